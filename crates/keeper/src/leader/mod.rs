@@ -30,8 +30,12 @@ mod policies;
 mod proposal;
 mod questions;
 mod queues;
+#[cfg(test)]
+mod rig;
 mod sends;
 mod splitter;
+#[cfg(test)]
+mod tests;
 mod timers;
 mod timing;
 mod until_proven;
@@ -64,6 +68,7 @@ use self::invocation::Class;
 use self::load::Load;
 use self::policies::ShardPolicies;
 use self::proposal::Proposal;
+pub use self::queues::Suspensions;
 use self::queues::{BACKGROUND_SHARE, Queues};
 pub use self::sends::Envelope;
 use self::sends::{Inbox, Owed, Sends};
@@ -114,9 +119,11 @@ impl Leader {
         self.effects.claims.into_backlog()
     }
 
+    /// `suspensions` must have been read to their end.
     pub fn take_office(
         env: &Env,
         (shard, term, epoch): (ShardId, u64, Epoch),
+        suspensions: Suspensions,
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<Self, Damaged> {
@@ -128,7 +135,7 @@ impl Leader {
         let mut leader = Self {
             admission: Admission::new(now),
             load: Load::new(limit),
-            queues: Queues::load(env, tables, (shard, term), limit)?,
+            queues: Queues::load(env, tables, (shard, term), limit, suspensions)?,
             brake: Brake::new(limit.div_ceil(BACKGROUND_SHARE), BACKLOG_FACTOR * limit),
             waits: Waits::default(),
             sends: Sends::load(env, epoch, tables, &mut proposal)?,

@@ -59,6 +59,8 @@ pub const ACKNOWLEDGE_UNFINISHED_AFTER: Duration = ms(100);
 pub const INQUIRE_EVERY: Duration = ms(1000);
 /// A parked send waits for a new build or another state of its entity, which may take days.
 pub const RETRY_PARKED: Backoff = Backoff::new(ms(250), ms(60_000));
+/// A new leader tries the parked sends this far apart, as they take the room of all other sends.
+pub const INHERITED_RETRIES_APART: Duration = Duration::from_micros(250);
 /// A send that has waited this long is listed for an operator, whatever it waits for.
 pub const LIST_SEND_AFTER: Duration = ms(5000);
 

@@ -44,7 +44,7 @@ pub use self::messages::ReplicaMessage;
 use self::timing::{CURED_AFTER, REBUILD, STUCK_AFTER};
 use self::upkeep::Upkeep;
 use crate::env::Env;
-use crate::leader::{Backlog, Leader, Proofs};
+use crate::leader::{Backlog, Leader, Proofs, Suspensions};
 use crate::out::Out;
 use crate::peer::Peer;
 
@@ -57,6 +57,8 @@ pub struct Replica {
     state: ShardState,
     /// From when an entry of its term is proven until it hands over.
     leader: Option<Box<Leader>>,
+    /// The term in which it is about to take office, and what it has read for that so far.
+    succession: Option<(u64, Box<Suspensions>)>,
     /// Of its past terms as the leader, until they are freed.
     backlogs: Vec<Backlog>,
     upkeep: Upkeep,
@@ -104,6 +106,7 @@ impl Replica {
             .descending_from(lineage),
             state: new_state(env, shard, opened.store, head),
             leader: None,
+            succession: None,
             backlogs: Vec::new(),
             upkeep: Upkeep::new(env, local, head.index()),
             is_new_on_disk,
@@ -219,7 +222,7 @@ impl Replica {
 
     pub fn next_wake(&self, env: &Env, local: &Local) -> Moment {
         let own = match &self.import {
-            _ if !self.backlogs.is_empty() => env.now.moment,
+            _ if !self.backlogs.is_empty() || self.succession.is_some() => env.now.moment,
             Some(import) => import.next_wake(),
             None if self.is_damaged || self.has_entries_to_apply() => env.now.moment,
             None => {
@@ -261,6 +264,7 @@ impl Replica {
         scheduler: &mut Scheduler,
     ) -> Result<(), Damaged> {
         self.serve_snapshots(env, out)?;
+        self.succeed(env, local, out)?;
         self.prove(env, local, out)?;
         self.propose(env, out, scheduler)?;
         // The disk works while the entries are applied.
@@ -392,21 +396,29 @@ impl Replica {
                     leader.act_on(env, proofs, tables, out)?;
                 }
                 // An entry of this term is proven, so the store holds all that was ever committed.
-                None if self.replicator.may_propose() => {
-                    let epoch = Epoch(local.rng.random_range(1..=u64::MAX));
-                    let leader = Leader::take_office(
-                        env,
-                        (self.shard, proof.place.term, epoch),
-                        tables,
-                        out,
-                    )?;
-                    self.leader = Some(Box::new(leader));
-                    self.state.note_leading(proof.place.term);
+                None if self.replicator.may_propose() && self.succession.is_none() => {
+                    self.succession = Some((proof.place.term, Box::new(Suspensions::new(tables)?)));
+                    self.succeed(env, local, out)?;
                 }
                 None => {}
             }
         }
         self.count_endings(out);
+        Ok(())
+    }
+
+    /// Reads a portion of what the next [`Leader`] needs, and has it take office after the last.
+    fn succeed(&mut self, env: &Env, local: &mut Local, out: &mut Out) -> Result<(), Damaged> {
+        let Some((term, mut suspensions)) = self.succession.take() else { return Ok(()) };
+        let tables = &mut self.state.tables;
+        if suspensions.read_portion(env, tables)? {
+            let office = (self.shard, term, Epoch(local.rng.random_range(1..=u64::MAX)));
+            let leader = Leader::take_office(env, office, *suspensions, tables, out)?;
+            self.leader = Some(Box::new(leader));
+            self.state.note_leading(term);
+        } else {
+            self.succession = Some((term, suspensions));
+        }
         Ok(())
     }
 
@@ -438,6 +450,7 @@ impl Replica {
             self.backlogs.push(leader.into_backlog());
             out.resign(self.shard);
         }
+        self.succession.take_if(|_| !self.replicator.may_propose());
         let shard = self.shard;
         while let Some(action) = self.replicator.poll_action() {
             match action {

@@ -52,6 +52,20 @@ fn inline_payouts_that_wait_for_the_bank_leave_room_for_other_calls() {
     assert!(refused.count() > 0, "they have no limit of their own");
 }
 
+/// A portion has 16 holds here.
+#[test]
+fn a_new_leader_takes_over_more_holds_than_it_reads_at_a_time() {
+    let (mut cluster, payers) = with_payers(40);
+    payers.iter().for_each(|payer| hold(&mut cluster, payer));
+    let leader = cluster.leader(&"account/ann".parse().unwrap()).unwrap();
+    cluster.kill(leader);
+    cluster.run_for(2 * SECOND);
+    assert!(is_ann_served(&mut cluster), "no leader takes office");
+    cluster.restart(leader);
+    cluster.set_bank_paused(false);
+    cluster.audit().unwrap();
+}
+
 #[test]
 fn any_number_of_held_accounts_leave_room_for_other_calls() {
     let (mut cluster, payers) = with_payers(12);

@@ -1,27 +1,23 @@
 //! One entity's queue and the endings of its runs, with a script in place of crews and other shards.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Key, Row, Scan, Store, Table};
 use twinrun_proto::encoded_request::EncodedRequest;
-use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{AttemptId, Member, Refusal};
 use twinrun_proto::request::{Origin, Purpose, Request, Subject};
 use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
 use twinrun_proto::tape::Tape;
-use twinrun_proto::version::Versions;
-use twinrun_proto::view::{Node, Role, Shape, View};
-use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId, Now, Seal, ShardId};
-use twinrun_shard::rows::{BookKey, Hold, HoldKey, Suspended};
-use twinrun_shard::{Head, ShardState};
+use twinrun_proto::{BuildId, Entity, MachineId, Moment, NodeId, Seal, ShardId};
+use twinrun_shard::ShardState;
+use twinrun_shard::rows::{Hold, HoldKey, Suspended};
 
 use super::*;
+use crate::Config;
+use crate::leader::queues::Suspensions;
+use crate::leader::rig::{Book, keeper_with};
 use crate::leader::sends::{ArrivingSend, Guesser};
-use crate::{Config, Router};
 
 const OFFICE: (ShardId, u64) = (ShardId(0), 1);
 const STREAM: StreamId = StreamId { from: ShardId(1), to: OFFICE.0, epoch: Epoch(7) };
@@ -94,7 +90,9 @@ fn an_invocation_that_is_put_off_waits_however_often_its_entity_is_woken() {
     let suspended =
         Some(Box::new(Suspended { request, build, tape, awaits, effects, next_ordinal }));
     let hold = Hold { entity: entity(), suspended, orphans: Vec::new() };
-    let mut rig = Rig::on(OnlyHold(Some(twinrun_proto::codec::encode(&hold))));
+    let mut book = Book::default();
+    book.insert(&HoldKey(&hold.entity), &hold);
+    let mut rig = Rig::on(book);
     "call:2 go a:r go call:3 go".split(' ').for_each(|word| rig.play(word));
     assert_eq!(rig.story, ["a=1"]);
     rig.env.now.moment = rig.env.now.moment + RESUME_AFTER;
@@ -161,34 +159,13 @@ fn number_of(Subject { origin, .. }: &Subject) -> String {
 
 impl Rig {
     fn new() -> Self {
-        Self::on(OnlyHold(None))
+        Self::on(Book::default())
     }
 
-    fn on(store: OnlyHold) -> Self {
-        let (shape, now, faults) = (Shape { copies: 2, shards: 1 }, Now::default(), Faults::new(0));
-        let keeper = Node {
-            name: "k0".into(),
-            role: Role::Keeper,
-            address: "127.0.0.1:1".into(),
-            machine: "m0".into(),
-            zone: None,
-            build: None,
-            versions: Default::default(),
-        };
-        let view = Arc::new(View::founding(shape, vec![keeper]));
-        let (node, incarnation, seed) = (NodeId(1), Incarnation(1), [0; 32]);
-        let config = Config {
-            node,
-            lane: 0,
-            router: Router::new(1),
-            bookings: Default::default(),
-            forked: Default::default(),
-            versions: Versions::OF_THIS_BUILD,
-            incarnation,
-            seed,
-            faults: faults.clone(),
-            tuning: Default::default(),
-        };
+    fn on(book: Book) -> Self {
+        let (env, mut state) = keeper_with(book);
+        let (view, now) = (env.view.clone(), env.now);
+        let Config { node, incarnation, seed, ref faults, .. } = env.config;
         let scheduling = twinrun_scheduler::Config {
             keeper: node,
             thread: 0,
@@ -197,12 +174,12 @@ impl Rig {
             bookings: Default::default(),
             faults: faults.clone(),
         };
-        let mut state = ShardState::new(OFFICE.0, shape, Box::new(store), Head::default(), faults);
         let (guesses, waits, runs, logged, story) = Default::default();
-        let env = Env::new(config, view.clone(), now);
+        let mut suspensions = Suspensions::new(&mut state.tables).unwrap();
+        assert!(suspensions.read_portion(&env, &mut state.tables).unwrap());
         Self {
             scheduler: Scheduler::new(&scheduling, view.clone(), now),
-            queues: Queues::load(&env, &mut state.tables, OFFICE, 1000).unwrap(),
+            queues: Queues::load(&env, &mut state.tables, OFFICE, 1000, suspensions).unwrap(),
             proposal: Proposal::new(OFFICE.0, OFFICE.1),
             out: Out::new(&env.config, view),
             env,
@@ -320,45 +297,4 @@ fn ended(ticket: Ticket, endings: &str) -> RunEnded {
     let attempt = AttemptId { shard: ticket.shard, term: ticket.term, number: 1 };
     let witnesses = Arc::new(Witnesses { attempt, build: BuildId(1), crew: Crew::new() });
     RunEnded { ticket, witnesses, input: Bytes::new(), agreed: agreed.collect(), stop }
-}
-
-/// Nothing is applied here, so the store has no rows but perhaps the entity's hold.
-struct OnlyHold(Option<Bytes>);
-
-impl OnlyHold {
-    fn at(&self, key: &[u8]) -> Option<&Bytes> {
-        self.0.as_ref().filter(|_| key[0] == HoldKey::PREFIX)
-    }
-}
-
-impl Store for OnlyHold {
-    fn read(&mut self, table: Table, key: Key) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
-        Ok(self.at(key.bytes).filter(|_| table == Table::Book).map(|hold| hold[..].into()))
-    }
-
-    fn write(&mut self, _: Table, _: Key, _: Option<&[u8]>) {}
-
-    fn book(&mut self, keys: Range<&[u8]>, _: usize) -> Result<Vec<Row>, Damaged> {
-        let key = Bytes::copy_from_slice(keys.start);
-        let row = |hold: &Bytes| Row { table: Table::Book, key, value: hold.clone() };
-        Ok(self.at(keys.start).map(row).into_iter().collect())
-    }
-
-    fn checkpoint(&mut self, _: Bytes) {}
-
-    fn is_saving(&self) -> bool {
-        false
-    }
-
-    fn check(&self) -> Result<(), Damaged> {
-        Ok(())
-    }
-
-    fn is_congested(&self) -> bool {
-        false
-    }
-
-    fn scan(&mut self) -> Box<dyn Scan> {
-        unreachable!("queues scan nothing")
-    }
 }

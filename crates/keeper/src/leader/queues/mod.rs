@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `open` | Holds each invocation, in a slot by which all the others name it. |
+//! | `suspensions` | Opens those that an earlier leader left suspended. |
 //! | `entities`, `queue` | What waits for each entity, and which of it goes into its next run. |
 //! | `arrivals` | Queues sends, proven or guessed. |
 //! | `preludes` | Follows the invocations that look something up before their turn. |
@@ -22,6 +23,7 @@ mod queue;
 mod runs;
 mod slow_sends;
 mod starting;
+mod suspensions;
 mod waiting;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -29,12 +31,10 @@ use std::sync::Arc;
 
 use slotmap::SlotMap;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Moment, ShardId};
 use twinrun_scheduler::{JobStep, Scheduler};
 use twinrun_shard::Tables;
-use twinrun_shard::rows::{HoldKey, StrikesKey};
 use twinrun_shard::split::Layout;
 
 use self::entities::{Entities, Named, QueueId};
@@ -44,6 +44,7 @@ use self::preludes::Preludes;
 use self::queue::WaitingSend;
 pub use self::runs::{Dependency, Remainder, RunId, Running};
 use self::slow_sends::SlowSends;
+pub use self::suspensions::Suspensions;
 pub use self::waiting::Rivals;
 use self::waiting::Waiting;
 use super::invocation::Invocation;
@@ -109,9 +110,10 @@ impl Queues {
         tables: &mut Tables,
         office: (ShardId, u64),
         limit: usize,
+        Suspensions { open, calls, ready, .. }: Suspensions,
     ) -> Result<Self, Damaged> {
         let mut this = Self {
-            open: Open::default(),
+            open,
             runs: SlotMap::default(),
             entities: Entities::default(),
             preludes: Preludes::new(
@@ -137,15 +139,8 @@ impl Queues {
             keeping_place: Vec::new(),
             job_steps: Vec::new(),
         };
-        this.open.strikes = tables.all::<StrikesKey>()?.map(|row| (row.id, row.crews)).collect();
-        for hold in tables.all::<HoldKey>()? {
-            let Some(suspended) = hold.suspended else { continue };
-            let invocation =
-                Invocation::new(EncodedRequest::new(&suspended.request), None, env.now.moment);
-            let slot = this.open.insert(Invocation { is_suspended: true, ..invocation });
-            this.note_waiting(slot);
-            this.wake(hold.entity);
-        }
+        calls.into_iter().for_each(|call| this.note_waiting(call));
+        ready.into_iter().for_each(|entity| this.wake(entity));
         Ok(this)
     }
 

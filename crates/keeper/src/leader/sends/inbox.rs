@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
+use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -12,7 +13,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Proven, Statement};
 use twinrun_proto::stream::{Batch, Content, Epoch, Receipt, SendId, StreamId, TrackedSend};
-use twinrun_proto::{Entity, Moment, Seal, ShardId};
+use twinrun_proto::{Backoff, Entity, Moment, Seal, ShardId};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry};
@@ -26,7 +27,9 @@ use super::replies::Replies;
 use crate::Map;
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::Queues;
-use crate::leader::timing::{ACCEPT_WITHIN, FORGET_REPLY_AFTER, RETRY_PARKED};
+use crate::leader::timing::{
+    ACCEPT_WITHIN, FORGET_REPLY_AFTER, INHERITED_RETRIES_APART, RETRY_PARKED,
+};
 use crate::out::{Caller, Out};
 
 /// How many queued sends a new leader reads in one flush, so that a backlog cannot stall its lane.
@@ -232,7 +235,7 @@ impl Inbox {
         self.backlog = self.backlog.saturating_sub(1);
         let failures = self.forget(id).map_or(0, |earlier| earlier.failures.saturating_add(1));
         if let Some(queued) = tables.get(&QueuedKey(id))? {
-            self.schedule(now, queued, failures);
+            self.schedule(now + RETRY_PARKED.pause(failures), queued, failures);
         }
         Ok(())
     }
@@ -273,7 +276,10 @@ impl Inbox {
             self.loading = portion.next;
             for (_, queued) in portion.rows {
                 match queued.parked {
-                    Some(_) => self.schedule(now, queued, 0),
+                    Some(_) => {
+                        let (pause, failures) = inherited_pause(self.parked.len());
+                        self.schedule(now + pause, queued, failures);
+                    }
                     None => {
                         self.backlog += 1;
                         queues.add_stored_send(queued);
@@ -296,11 +302,10 @@ impl Inbox {
         if self.loading.is_some() { now } else { retry }
     }
 
-    fn schedule(&mut self, now: Moment, Queued { id, send, parked, .. }: Queued, failures: u32) {
+    fn schedule(&mut self, at: Moment, Queued { id, send, parked, .. }: Queued, failures: u32) {
         let Some(Parked { reason, retry }) = parked else { return };
         tracing::info!(send = %id, entity = send.to.as_str(), reason, "a send is parked");
         if retry == Retry::Automatic {
-            let at = now + RETRY_PARKED.pause(failures);
             self.parked.insert(id, Retrying { entity: send.to, failures, at });
             self.retries.insert((at, id));
         }
@@ -308,5 +313,25 @@ impl Inbox {
 
     fn forget(&mut self, id: SendId) -> Option<Retrying> {
         self.parked.remove(&id).inspect(|retrying| _ = self.retries.remove(&(retrying.at, id)))
+    }
+}
+
+/// How long a new leader waits to try a parked send that it has found after `earlier` others, and how
+/// many failures it supposes. A few are tried as if they had just been parked. Many are spread over the
+/// longest pause, and each one's next pause grows from its first.
+fn inherited_pause(earlier: usize) -> (Duration, u32) {
+    let Backoff { first, longest } = RETRY_PARKED;
+    let spread = INHERITED_RETRIES_APART.as_micros() as u64 * earlier as u64;
+    let pause = first + Duration::from_micros(spread % (longest - first).as_micros() as u64);
+    (pause, (1 + spread / first.as_micros() as u64).ilog2())
+}
+
+#[test]
+fn an_inherited_send_waits_no_longer_than_any_parked_one_and_its_next_pause_is_longer() {
+    assert_eq!(inherited_pause(0), (RETRY_PARKED.first, 0));
+    for earlier in (0..2_000_000).step_by(997) {
+        let (pause, failures) = inherited_pause(earlier);
+        assert!((RETRY_PARKED.first..=RETRY_PARKED.longest).contains(&pause), "{earlier}");
+        assert!(RETRY_PARKED.pause(failures + 1) >= pause, "{earlier}");
     }
 }

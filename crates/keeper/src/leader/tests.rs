@@ -1,0 +1,108 @@
+//! What a new leader does with the many sends that an earlier one has left.
+
+use std::time::Duration;
+
+use twinrun_proto::effect::EffectKey;
+use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::request::{Origin, Purpose, Request};
+use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
+use twinrun_proto::tape::Tape;
+use twinrun_proto::{BuildId, Entity, Seal, ShardId, Timestamp};
+use twinrun_shard::Tables;
+use twinrun_shard::rows::{Awaited, Hold, HoldKey, Parked, Queued, QueuedKey, Retry, Suspended};
+
+use super::queues::{Queues, Suspensions};
+use super::rig::{Book, keeper_with};
+use super::sends::Inbox;
+use crate::env::Env;
+
+const STREAM: StreamId = StreamId { from: ShardId(1), to: ShardId(0), epoch: Epoch(7) };
+
+fn account(number: u64) -> Entity {
+    format!("account/{number}").parse().unwrap()
+}
+
+fn payout_by_send(position: u64) -> Request {
+    let StreamId { from, to, epoch } = STREAM;
+    let origin = Origin::Send { from, to, epoch, position, purpose: Purpose::Plain };
+    Request::new(account(position), origin, "pay".into(), "".into())
+}
+
+fn payout_by_call(number: u64) -> Request {
+    Request::new(account(number), Origin::Client { key: "1".into() }, "pay".into(), "".into())
+}
+
+/// Each of them holds its entity, and waits for an effect.
+fn holds_of(requests: impl Iterator<Item = Request>) -> Book {
+    let mut book = Book::default();
+    for request in requests {
+        let key = EffectKey::new(STREAM.to, request.subject.id(), 0);
+        let (entity, awaits) =
+            (request.subject.entity.clone(), Some(Awaited { key, call: 0, asked: Seal(0) }));
+        let (build, tape) = (BuildId(1), Tape::blank(Default::default(), [0; 16]));
+        let (effects, next_ordinal) = Default::default();
+        let suspended =
+            Some(Box::new(Suspended { request, build, tape, awaits, effects, next_ordinal }));
+        let hold = Hold { entity, suspended, orphans: Vec::new() };
+        book.insert(&HoldKey(&hold.entity), &hold);
+    }
+    book
+}
+
+/// Also returns how many portions that took.
+fn load(env: &Env, tables: &mut Tables) -> (Queues, usize) {
+    let mut suspensions = Suspensions::new(tables).unwrap();
+    let portions = (1..).find(|_| suspensions.read_portion(env, tables).unwrap()).unwrap();
+    let limit = env.config.tuning.open_invocations;
+    (Queues::load(env, tables, (STREAM.to, 1), limit, suspensions).unwrap(), portions)
+}
+
+#[test]
+fn holds_are_read_in_portions_and_none_is_missed() {
+    let (env, mut state) = keeper_with(holds_of((0..10_000).map(payout_by_send)));
+    let (queues, portions) = load(&env, &mut state.tables);
+    assert!(portions >= 3, "they are read in {portions} steps");
+    assert!((0..10_000).all(|it| queues.open.contains(payout_by_send(it).subject.id())));
+}
+
+#[test]
+fn holds_that_wait_for_their_effects_give_the_first_dispatch_nothing_to_do() {
+    let (env, mut state) = keeper_with(holds_of((0..3).map(payout_by_send)));
+    assert!(!load(&env, &mut state.tables).0.has_ready());
+}
+
+#[test]
+fn suspended_sends_take_no_room_from_the_callers_of_their_handler() {
+    let requests = (0..100).map(payout_by_send).chain((100..103).map(payout_by_call));
+    let (env, mut state) = keeper_with(holds_of(requests));
+    let (mut queues, _) = load(&env, &mut state.tables);
+    assert!(queues.sweep_waiting(env.now.moment, &env.config.tuning).is_empty());
+    let rivals = queues.rivals_of(&EncodedRequest::new(&payout_by_call(200)));
+    assert_eq!((rivals.waiting.calls, queues.open.waiting(), queues.open.calls()), (3, 3, 0));
+}
+
+#[test]
+fn many_parked_sends_are_tried_a_few_at_a_time_and_all_within_a_minute() {
+    const PARKED: u64 = 30_000;
+    let mut book = Book::default();
+    for position in 0..PARKED {
+        let (id, from, to) = (STREAM.at(position), account(0), account(position));
+        let (handler, purpose, (body, bounce, cause)) =
+            ("pay".into(), Purpose::Plain, Default::default());
+        let send = PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct: true };
+        let parked = Some(Parked { reason: "no".into(), retry: Retry::Automatic });
+        book.insert(&QueuedKey(id), &Queued { id, send, since: Timestamp(0), parked });
+    }
+    let (env, mut state) = keeper_with(book);
+    let (mut queues, _) = load(&env, &mut state.tables);
+    let mut inbox = Inbox::new();
+    for tenth in 0..600 {
+        let (now, before) = (env.now.moment + Duration::from_millis(100 * tenth), inbox.backlog());
+        while inbox.next_wake(now) <= now {
+            inbox.poll(now, &mut state.tables, &mut queues).unwrap();
+        }
+        let tried = inbox.backlog() - before;
+        assert!(tried <= 1000, "{tried} are tried at once");
+    }
+    assert_eq!(inbox.backlog() as u64, PARKED);
+}
