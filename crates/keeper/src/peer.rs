@@ -77,7 +77,4 @@ pub enum Peer {
     Withheld(Sealed<(Seal, Vec<Withholding>)>),
     /// The lineages that the directory has had while the sender's run of the cluster has lasted.
     Lineages(Sealed<Vec<Seal>>),
-    /// As `AskView`, from a keeper that cannot reach the directory's leader. The receiver asks for it,
-    /// and passes on the answer.
-    AskViewThrough(Sealed<u64>),
 }

@@ -126,11 +126,9 @@ impl PeerMessage {
             Peer::Lineages(_) | Peer::AvoidSender(_) | Peer::Withheld(_) | Peer::Dialled { .. } => {
                 None
             }
-            Peer::Change { .. }
-            | Peer::Census(_)
-            | Peer::ViewSummary(_)
-            | Peer::AskView(_)
-            | Peer::AskViewThrough(_) => Some(ShardId::DIRECTORY),
+            Peer::Change { .. } | Peer::Census(_) | Peer::ViewSummary(_) | Peer::AskView(_) => {
+                Some(ShardId::DIRECTORY)
+            }
             Peer::Leader(_) | Peer::Changed { .. } | Peer::View { .. } | Peer::Cut(_) => None,
         }
     }

@@ -1,6 +1,5 @@
 //! One thread's share of a keeper: some replicas, and the crews that their leaders use.
 
-mod carrying;
 mod census;
 mod changes;
 mod clients;
@@ -30,7 +29,6 @@ use twinrun_proto::view::View;
 use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{Moment, NodeId, Now, Sealed, ShardId};
 
-use self::carrying::CarriedQuestions;
 use self::census::Balancing;
 use self::changes::Changes;
 use self::cuts::Cuts;
@@ -61,7 +59,6 @@ pub struct Lane {
     views: Views,
     runs: runs::Runs,
     view_questions: ViewQuestions,
-    carried_questions: CarriedQuestions,
     changes: Changes,
     holdings: Holdings,
     balancing: Balancing,
@@ -95,7 +92,6 @@ impl Lane {
             views: Views::default(),
             runs: runs::Runs::default(),
             view_questions: ViewQuestions::default(),
-            carried_questions: CarriedQuestions::default(),
             changes: Changes::default(),
             holdings: Holdings::default(),
             env: Env::new(config, view, now),
@@ -343,15 +339,11 @@ impl Lane {
             Peer::Lineages(sealed) => sealed.open().into_iter().for_each(|it| self.runs.hear(it)),
             Peer::View { view, about } => {
                 if let Some(about) = about.open() {
-                    self.carry_answers(&view, &about);
                     self.hear_view(from, view, about);
                 }
             }
             Peer::AskView(sealed) => {
                 sealed.open().into_iter().for_each(|question| self.ask_for_view(from, question))
-            }
-            Peer::AskViewThrough(sealed) => {
-                sealed.open().into_iter().for_each(|question| self.carry_question(from, question))
             }
             Peer::AskDischarge(shard) => self.offer_discharge(from, shard),
             Peer::Discharge(shard, sealed) => {

@@ -75,19 +75,6 @@ impl Runs {
         }
     }
 
-    /// Most of `peers`, if that many show one lineage which is not known to be of this run. A rehearsal
-    /// that has fewer of them in reach must not be helped to answer this keeper.
-    pub fn most_of_another_lineage(&self, peers: &[NodeId]) -> Option<Vec<NodeId>> {
-        let mut by_lineage = BTreeMap::<Seal, Vec<NodeId>>::new();
-        for peer in peers {
-            let lineage = self.shown.get(peer).and_then(|shown| shown.lineage());
-            if let Some(lineage) = lineage.filter(|it| !self.lineages.contains(it)) {
-                by_lineage.entry(lineage).or_default().push(*peer);
-            }
-        }
-        by_lineage.into_values().find(|showing| 2 * showing.len() > peers.len())
-    }
-
     fn has_second_witness(&self, first: NodeId, trust: ViewTrust) -> bool {
         self.shown.iter().any(|(keeper, shown)| *keeper != first && *shown == trust)
     }

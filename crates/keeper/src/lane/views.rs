@@ -29,8 +29,6 @@ const COMPARISONS_IN_DOUBT: usize = 3;
 const HELP_DIRECTORY_AFTER: Duration = Duration::from_secs(10);
 /// A silence this long starts that time again, as no logs can have been compared in it.
 const RUMOUR_LAPSES: Duration = Duration::from_secs(2);
-/// A directory that is in reach answers long before this.
-const ASK_THROUGH_PEER_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Views {
@@ -38,7 +36,6 @@ pub struct Views {
     /// Names the question to the directory that is open. It is dropped whenever the view changes,
     /// so an answer is never older than the view that it replaces.
     question: Option<u64>,
-    first_asked: Moment,
     questions_sent: u32,
     /// Since the directory last answered, a peer has seemed to be of another run.
     doubts_lineage: bool,
@@ -244,32 +241,12 @@ impl Lane {
             peers.iter().for_each(|peer| out.send(*peer, lineages.clone()));
         }
         if needs_proof {
-            let question = *views.question.get_or_insert_with(|| {
-                views.first_asked = now;
-                local.rng.random()
-            });
+            let question = *views.question.get_or_insert_with(|| local.rng.random());
             let ask = Peer::AskView(Sealed::new(question));
             // This view may be wrong about who holds the directory. Any keeper names its leader.
             peers.iter().for_each(|peer| out.send(*peer, ask.clone()));
             out.send_to_leader(ShardId::DIRECTORY, views.questions_sent, ask);
             views.questions_sent = views.questions_sent.wrapping_add(1);
-            if now - views.first_asked >= ASK_THROUGH_PEER_AFTER {
-                self.ask_through_peer(question);
-            }
-        }
-    }
-
-    /// One lane asks for all, as the peers then tell the others that both lineages are of one run.
-    fn ask_through_peer(&mut self, question: u64) {
-        let Self { env, out, views, runs, .. } = self;
-        if !env.view_trust.is_proven() || !out.speaks_for(ShardId::DIRECTORY) {
-            return;
-        }
-        let keepers = env.view.with_role(Role::Keeper).map(|(node, _)| node);
-        let peers: Vec<_> = keepers.filter(|node| *node != env.config.node).collect();
-        if let Some(carriers) = runs.most_of_another_lineage(&peers) {
-            let carrier = carriers[views.questions_sent as usize % carriers.len()];
-            out.send(carrier, Peer::AskViewThrough(Sealed::new(question)));
         }
     }
 }

@@ -210,3 +210,31 @@ fn no_replica_says_that_it_waits_for_a_keeper_which_runs_and_is_in_reach() {
     });
     played.unwrap();
 }
+
+/// Keepers pass HTTP calls only to one that shares a lineage with another.
+#[test]
+#[should_panic(expected = "its peers take it for a rehearsal's")]
+fn a_keeper_that_slept_through_a_restart_joins_its_peers_run_round_a_broken_link() {
+    for director in 0..3 {
+        let mut cluster = funded(|plan| plan.keepers = 5);
+        let view = cluster.views().next().unwrap().clone();
+        let names: Vec<_> = view.replicas(ShardId::DIRECTORY).map(|it| view.name_of(it)).collect();
+        let is_director = |it: &_| names.contains(&cluster.name(*it).to_string());
+        let (mut others, rest): (Vec<_>, Vec<_>) =
+            cluster.keepers().into_iter().partition(is_director);
+        let [sleeper, peer] = rest.try_into().unwrap();
+        cluster.pause(sleeper);
+        others.push(peer);
+        others.iter().for_each(|keeper| cluster.kill(*keeper));
+        others.iter().for_each(|keeper| cluster.restart(*keeper));
+        cluster.run_for(6 * SECOND);
+        cluster.sever([sleeper, others[director]]);
+        cluster.resume(sleeper);
+        let has_joined =
+            |it: &Cluster| it.lineages(sleeper).iter().any(|own| it.lineages(peer).contains(own));
+        let joins_round_the_link = cluster.run_until(20 * SECOND, has_joined);
+        cluster.heal();
+        assert!(cluster.run_until(10 * SECOND, has_joined), "it never joins");
+        assert!(joins_round_the_link, "its peers take it for a rehearsal's");
+    }
+}

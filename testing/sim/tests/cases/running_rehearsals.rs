@@ -8,12 +8,11 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use twinrun_check::{Answer, Operation};
 use twinrun_keeper::PeerMessage;
+use twinrun_proto::ShardId;
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::view::Change;
-use twinrun_proto::{Sealed, ShardId};
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
-use crate::known_issues::funded;
 use crate::rehearsals::{cut_all, replace_disk};
 use crate::{SECOND, balance, deposit};
 
@@ -233,107 +232,4 @@ fn sends_go_round_a_broken_link_after_a_restart() -> Result<(), Failure> {
         assert_sends_pass(&mut cluster);
         cluster.audit()
     })
-}
-
-/// Keepers pass HTTP calls only to one that shares a lineage with another.
-#[test]
-fn a_keeper_that_slept_through_a_restart_joins_its_peers_run_round_a_broken_link() {
-    (0..3).for_each(|director| sleep_through_a_restart(director, &[]));
-}
-
-#[test]
-fn so_does_one_that_has_heard_nothing_of_one_peer_since_before_the_restart() {
-    (0..3).for_each(|director| sleep_through_a_restart(director, &[director]));
-}
-
-/// A known issue: the README lists it.
-#[test]
-#[should_panic(expected = "its peers take it for a rehearsal's")]
-fn so_does_one_that_hears_only_half_of_its_peers() {
-    (0..3).for_each(|director| sleep_through_a_restart(director, &[director, (director + 1) % 3]));
-}
-
-/// One of five keepers sleeps, and wakes with no link to one of the directory's three keepers. Its
-/// links to those in `unheard` break before the restart, so that it finds no messages of theirs waiting.
-fn sleep_through_a_restart(director: usize, unheard: &[usize]) {
-    let mut cluster = funded(|plan| plan.keepers = 5);
-    let view = cluster.views().next().unwrap().clone();
-    let names: Vec<_> = view.replicas(ShardId::DIRECTORY).map(|it| view.name_of(it)).collect();
-    let is_director = |it: &_| names.contains(&cluster.name(*it).to_string());
-    let (mut others, rest): (Vec<_>, Vec<_>) = cluster.keepers().into_iter().partition(is_director);
-    let [sleeper, peer] = rest.try_into().unwrap();
-    cluster.pause(sleeper);
-    unheard.iter().for_each(|nth| cluster.sever([sleeper, others[*nth]]));
-    others.push(peer);
-    others.iter().for_each(|keeper| cluster.kill(*keeper));
-    others.iter().for_each(|keeper| cluster.restart(*keeper));
-    cluster.run_for(6 * SECOND);
-    cluster.sever([sleeper, others[director]]);
-    cluster.resume(sleeper);
-    let has_joined =
-        |it: &Cluster| it.lineages(sleeper).iter().any(|own| it.lineages(peer).contains(own));
-    assert!(cluster.run_until(20 * SECOND, has_joined), "its peers take it for a rehearsal's");
-}
-
-/// Some of its four peers show a rehearsal's lineage, and its questions to the directory are lost.
-#[test]
-fn a_keeper_asks_through_its_peers_only_if_most_are_of_another_lineage() {
-    let stray = overhear("ViewSummary(", |copies, _| copies.run_for(3 * SECOND)).pop().unwrap();
-    for (misrouted, asks_through) in [(2, false), (3, true)] {
-        let (mut cluster, _) = with_payer(5);
-        let mut peers = cluster.keepers();
-        let view = cluster.views().next().unwrap().clone();
-        let names: Vec<_> = view.replicas(ShardId::DIRECTORY).map(|it| view.name_of(it)).collect();
-        peers.sort_by_key(|it| names.contains(&cluster.name(*it).to_string()));
-        let (keeper, stray, has_asked) =
-            (peers.remove(0), stray.clone(), Rc::new(Cell::new(false)));
-        let record = has_asked.clone();
-        cluster.intercept(move |from, to, message| {
-            record.set(record.get() || is_a("AskViewThrough(", message));
-            if from == keeper && is_a("AskView", message) {
-                *message = serde_json::from_value("Pong".into()).unwrap();
-            } else if to == keeper
-                && peers[..misrouted].contains(&from)
-                && is_a("ViewSummary(", message)
-            {
-                *message = stray.clone();
-            }
-        });
-        assert_eq!(cluster.run_until(30 * SECOND, |_| has_asked.get()), asks_through);
-    }
-}
-
-/// The asker would count the carrier as a witness of that lineage.
-#[test]
-fn a_keeper_carries_no_answer_of_a_rehearsals_directory() {
-    let ask = |kind: &str| serde_json::from_value(json!({kind: Sealed::new(7u64)})).unwrap();
-    let is_answer = |it: &_| is_a("View {", it) && format!("{it:?}").contains("}, [7]), ");
-    let stray = Rc::new(RefCell::new(None));
-    overhear("View {", |copies, _| {
-        let record = stray.clone();
-        copies.intercept(move |_, _, message| {
-            if is_a("ViewSummary(", message) {
-                *message = ask("AskView");
-            } else if is_answer(message) {
-                record.replace(Some(message.clone()));
-            }
-        });
-        copies.run_for(10 * SECOND);
-    });
-    for (stray, is_to_be_carried) in [(None, true), (Some(stray.take().unwrap()), false)] {
-        let (mut cluster, _) = with_payer(3);
-        let [asker, carrier, _] = cluster.keepers().try_into().unwrap();
-        let is_carried = Rc::new(Cell::new(false));
-        let record = is_carried.clone();
-        cluster.intercept(move |from, to, message| {
-            if (from, to) == (asker, carrier) && is_a("ViewSummary(", message) {
-                *message = ask("AskViewThrough");
-            } else if is_answer(message) && (from, to) == (carrier, asker) {
-                record.set(true);
-            } else if is_answer(message) {
-                stray.iter().for_each(|stray| *message = stray.clone());
-            }
-        });
-        assert_eq!(cluster.run_until(20 * SECOND, |_| is_carried.get()), is_to_be_carried);
-    }
 }
