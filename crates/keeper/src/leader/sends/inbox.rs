@@ -235,6 +235,7 @@ impl Inbox {
         self.backlog = self.backlog.saturating_sub(1);
         let failures = self.forget(id).map_or(0, |earlier| earlier.failures.saturating_add(1));
         if let Some(queued) = tables.get(&QueuedKey(id))? {
+            log_parked(&queued);
             self.schedule(now + RETRY_PARKED.pause(failures), queued, failures);
         }
         Ok(())
@@ -277,6 +278,11 @@ impl Inbox {
             for (_, queued) in portion.rows {
                 match queued.parked {
                     Some(_) => {
+                        // No batch is taken until all are read, and a line for each of a great
+                        // many would take most of that time.
+                        if self.loading.is_none() {
+                            log_parked(&queued);
+                        }
                         let (pause, failures) = inherited_pause(self.parked.len());
                         self.schedule(now + pause, queued, failures);
                     }
@@ -303,9 +309,7 @@ impl Inbox {
     }
 
     fn schedule(&mut self, at: Moment, Queued { id, send, parked, .. }: Queued, failures: u32) {
-        let Some(Parked { reason, retry }) = parked else { return };
-        tracing::info!(send = %id, entity = send.to.as_str(), reason, "a send is parked");
-        if retry == Retry::Automatic {
+        if parked.is_some_and(|it| it.retry == Retry::Automatic) {
             self.parked.insert(id, Retrying { entity: send.to, failures, at });
             self.retries.insert((at, id));
         }
@@ -313,6 +317,12 @@ impl Inbox {
 
     fn forget(&mut self, id: SendId) -> Option<Retrying> {
         self.parked.remove(&id).inspect(|retrying| _ = self.retries.remove(&(retrying.at, id)))
+    }
+}
+
+fn log_parked(Queued { id, send, parked, .. }: &Queued) {
+    if let Some(Parked { reason, .. }) = parked {
+        tracing::info!(send = %id, entity = send.to.as_str(), reason, "a send is parked");
     }
 }
 
