@@ -6,8 +6,11 @@
 
 **Cause.** The decoded JSON was validated as Python data, where a strict model takes no text for an enum or a time, and no list for a tuple.
 
-**Fix.** A result that fails as Python data is validated as JSON. Validating only as JSON was rejected, as a union may then pick another member than before.
+**Fix.** A result that fails as Python data is validated as JSON, if it passes as Python data once strictness is turned off. Validating only as JSON was rejected, as a union may then pick another member than before.
+
+The first fix, `d13a8ed0`, lacked that condition. A model that tested it found that pydantic 2.13 takes, as JSON, results that do not fit: an unknown value of an enum became the member whose value is `None`, and a balance
+under a field's own name became the default of its alias.
 
 **Cost.** Each typed result is encoded once more.
 
-**Test.** `test_a_strict_model_takes_its_own_json_as_a_result`.
+**Tests.** `test_a_strict_model_takes_its_own_json_as_a_result` and `test_a_result_that_does_not_fit_is_not_read_as_another`. The second can fail only with pydantic 2.13 or earlier.

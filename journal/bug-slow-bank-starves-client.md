@@ -23,4 +23,7 @@ A client that calls one handler behaves as before.
 
 **Limits.** The client knows only the handler's name, so a handler's slow calls still hold up its own quick ones. The cure for that is many calls on one connection, as the Rust client has.
 
+The lobby also keeps one pace for all handlers. A model that tested the fix made 8,000 deposits at once beside 4,000 slow payouts, and about half were turned away at once. Before the fix none committed.
+A pace for each handler is the likely cure, and was not tried. `test_a_burst_of_quick_calls_is_not_judged_by_the_pace_of_slow_ones` is expected to fail.
+
 **Tests.** `test_calls_that_wait_for_a_slow_handler_leave_a_connection_for_another`, and the test of that name in TypeScript. `test_a_handlers_slow_calls_leave_a_connection_for_its_quick_one` is expected to fail.

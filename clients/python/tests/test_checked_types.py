@@ -544,3 +544,20 @@ def test_a_strict_model_takes_its_own_json_as_a_result() -> None:
     assert decode(Committed(result, 1, [], 1, False)).result == receipt
     with pytest.raises(UnexpectedResult, match="legs"):
         decode(Committed(result | {"legs": [1, "2"]}, 1, [], 1, False))
+
+
+class WithNoOutcome(pydantic.BaseModel):
+    outcome: Enum("Outcome", {"settled": "settled", "absent": None})  # type: ignore[valid-type]
+
+
+class WithOtherName(pydantic.BaseModel, extra="forbid"):
+    balance: int = pydantic.Field(0, alias="available")
+
+
+@pytest.mark.parametrize(
+    ("kind", "result"), [(WithNoOutcome, {"outcome": "paid"}), (WithOtherName, {"balance": 95})]
+)
+def test_a_result_that_does_not_fit_is_not_read_as_another(kind: Any, result: object) -> None:
+    """Pydantic 2.13 takes both as JSON, and gives `absent` and a balance of 0."""
+    with pytest.raises(UnexpectedResult):
+        Handler("pay", int, kind).decode(Committed(result, 1, [], 1, False))

@@ -179,3 +179,50 @@ def test_a_misspelt_update_does_not_send_the_old_amount() -> None:
     old = Cents(amount=900)
     assert_refused(Cents, old.model_copy(update={"ammount": 500}), "without ammount")
     assert [*sent_by_both(Cents, old.model_copy(update={"amount": 500}))] == [{"amount": 500}] * 2
+
+
+class Routed(pydantic.BaseModel):
+    amount: int
+
+    @pydantic.computed_field
+    def route(self) -> str:
+        return "wire" if self.amount > 100 else "card"
+
+
+def test_an_update_may_hold_a_computed_field_only_as_it_is_sent() -> None:
+    old, new = Routed(amount=900), Routed(amount=5).model_dump()
+    assert [*sent_by_both(Routed, old.model_copy(update=new))] == [new] * 2
+    assert_refused(Routed, old.model_copy(update={"route": "card"}), "without route")
+
+
+class Documented(pydantic.BaseModel):
+    amount: int = pydantic.Field(json_schema_extra={"x-source": {"type": "model"}})
+
+
+def test_a_fields_documentation_is_not_taken_for_a_schema() -> None:
+    assert [*sent_by_both(Documented, Documented(amount=5))] == [{"amount": 5}] * 2
+
+
+@pydantic.dataclasses.dataclass
+class FromText:
+    amount: Annotated[int, pydantic.BeforeValidator(lambda text: text.replace(".", ""))]
+
+
+class WithMethods(FromText):
+    pass
+
+
+def test_a_plain_subclass_of_pydantics_dataclass_is_not_validated_again() -> None:
+    text: Any = "0.05"
+    assert sent(WithMethods, WithMethods(text)) == {"amount": 5}
+
+
+@dataclass
+class Encoded:
+    payee: pydantic.Base64Str
+
+
+@pytest.mark.xfail(raises=ValueError, strict=True, reason="its fields are checked as if input")
+def test_a_standard_dataclass_may_hold_a_value_that_pydantic_converted() -> None:
+    data = {"payee": "aGVsbG8="}
+    assert sent(Encoded, pydantic.TypeAdapter(Encoded).validate_python(data)) == data

@@ -118,3 +118,9 @@ def test_a_models_own_init_hides_neither_a_default_nor_an_extra_key() -> None:
     assert_refused(WithInit, {"amount": 5}, naming="day")
     assert_refused(WithInit, {"day": DAY, "currency": "JPY"}, naming="currency")
     assert sent(WithInit, {"day": DAY}) == {"amount": 5, "day": "2026-01-01"}
+
+
+@pytest.mark.parametrize("kind", [list[str], dict[str, int], bytes])
+def test_an_empty_collection_is_a_constant_default_however_it_is_named(kind: Any) -> None:
+    model = pydantic.create_model("Tagged", tags=(kind, pydantic.Field(default_factory=kind)))
+    assert sent(model, {}) == model().model_dump(mode="json")

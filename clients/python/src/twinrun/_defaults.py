@@ -3,14 +3,15 @@
 Drawing one twice does not show it, as today's date is the same both times.
 """
 
-from collections import Counter, OrderedDict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from decimal import Decimal
 from types import CodeType, FunctionType
-from typing import Any
+from typing import Any, get_origin
 
 from ._schemas import Node, rewritten
 
-_EMPTY = (list, tuple, set, frozenset, deque, dict, Counter, OrderedDict, str, int, float, Decimal)
+_COLLECTIONS = (list, tuple, set, frozenset, deque, dict, defaultdict, Counter, OrderedDict)
+_EMPTY = (*_COLLECTIONS, str, bytes, int, float, Decimal)
 
 
 def without_changing_defaults(schema: Any) -> Any:
@@ -45,4 +46,4 @@ def _is_constant(factory: Any) -> bool:
         is_flat = not any(isinstance(it, CodeType) for it in code.co_consts)
         has_defaults = factory.__defaults__ or factory.__kwdefaults__
         return is_flat and not (code.co_names or code.co_freevars or has_defaults)
-    return factory in _EMPTY
+    return (get_origin(factory) or factory) in _EMPTY

@@ -71,5 +71,7 @@ class Handler(Generic[Input, Result]):
         try:
             return self._result.validate_python(result)
         except ValueError:
-            # A strict model takes a text for an enum or a time only if it comes as JSON.
+            # A strict model takes a text for an enum or a time only if it comes as JSON. But as
+            # JSON, pydantic 2.13 also takes results that do not fit, and gives other values.
+            self._result.validate_python(json.loads(text), strict=False)
             return self._result.validate_json(text)

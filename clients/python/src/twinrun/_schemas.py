@@ -21,9 +21,9 @@ def rewritten(schema: Any, change: Callable[[Node], Node]) -> Any:
     if type(schema) is not dict:
         return schema
     is_node = isinstance(schema.get("type"), str)
-    # A default is the user's own data, whatever it looks like.
+    # A default and a field's documentation are the user's own data, whatever they look like.
     copy = {
-        name: part if is_node and name == "default" else rewritten(part, change)
+        name: part if is_node and name in ("default", "metadata") else rewritten(part, change)
         for name, part in schema.items()
     }
     return change(copy) if is_node else copy

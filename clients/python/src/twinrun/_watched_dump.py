@@ -193,7 +193,11 @@ def _note_undeclared_updates(value: object) -> None:
         return
     for name in getattr(value, "__pydantic_fields_set__", set()) - kind.model_fields.keys():
         is_own = name.startswith("_") or isinstance(getattr(kind, name, None), cached_property)
-        if name in vars(value) and not is_own:
+        if name not in vars(value) or is_own:
+            continue
+        # Another model's dump has the computed fields too.
+        is_computed = name in getattr(kind, "model_computed_fields", ())
+        if not is_computed or getattr(value, name) != vars(value)[name]:
             _findings.get().loss = TypeError(
                 f"a {kind.__name__} would be sent without {name}, which is none of its fields"
             )
