@@ -84,6 +84,90 @@ fn a_rehearsals_sends_credit_nobody_in_production() -> Result<(), Failure> {
     cluster.audit()
 }
 
+type Diverted = Rc<RefCell<Vec<(Host, Host, PeerMessage)>>>;
+
+/// Takes the messages of some links out of a simulation.
+fn divert(cluster: &mut Cluster, is_diverted: impl Fn(Host, Host) -> bool + 'static) -> Diverted {
+    let diverted = Diverted::default();
+    let record = diverted.clone();
+    cluster.intercept(move |from, to, message| {
+        if is_diverted(from, to) {
+            let idle = serde_json::from_value("Pong".into()).unwrap();
+            record.borrow_mut().push((from, to, std::mem::replace(message, idle)));
+        }
+    });
+    diverted
+}
+
+/// Ann's balance in production after a transfer in a rehearsal. The keeper that leads the payer's shard
+/// there takes its namesake's place on the links to so many of production's keepers, of which the first
+/// leads the directory.
+fn balance_beside_a_stray(links: usize) -> Option<i64> {
+    let [(mut production, _), (mut copies, _)] = [5; 2].map(with_payer);
+    cut_all(&mut copies);
+    copies.calm_down();
+    copies.run_for(10 * SECOND);
+    let view = production.views().next().unwrap().clone();
+    let host = |node| {
+        let is_it = |it: &Host| *production.name(*it) == view.name_of(node);
+        production.keepers().into_iter().find(is_it).unwrap()
+    };
+    let director = host(view.placement[&ShardId::DIRECTORY].preferred_node());
+    let anns = production.leader(&Cluster::account("ann")).unwrap();
+    assert_ne!(director, anns);
+    // A keeper that shares a shard with both would be outvoted there, and lead nothing.
+    let is_outvoted = |keeper: Host| {
+        view.placement.keys().any(|shard| {
+            let holders: Vec<_> = view.replicas(*shard).map(host).collect();
+            [keeper, director, anns].iter().all(|it| holders.contains(it))
+        })
+    };
+    let (payer, stray) = (0..1000)
+        .map(|nth| format!("payer{nth}"))
+        .filter_map(|payer| copies.leader(&Cluster::account(&payer)).map(|it| (payer, it)))
+        .find(|(_, leader)| !is_outvoted(*leader))
+        .unwrap();
+    let reached = [director, anns][..links].to_vec();
+    copies.invoke(&payer, Operation::Deposit { amount: 100 });
+    copies.await_calls();
+
+    let is_crossed = move |from, to| {
+        from == stray && reached.contains(&to) || to == stray && reached.contains(&from)
+    };
+    let inward = divert(&mut copies, is_crossed.clone());
+    let outward = divert(&mut production, move |from, to| from == stray || to == stray);
+    for step in 0..2000 {
+        if step == 1000 {
+            copies.invoke(&payer, Operation::Transfer { to: "ann".into(), amount: 7 });
+        }
+        copies.run_for(SECOND / 100);
+        for (from, to, message) in inward.take().into_iter().filter(|it| it.0 == stray) {
+            production.smuggle(from, to, message);
+        }
+        production.run_for(SECOND / 100);
+        for (from, to, message) in outward.take() {
+            if to == stray && is_crossed(from, to) {
+                copies.smuggle(from, to, message);
+            }
+        }
+    }
+    production.intercept(|_, _, _| {});
+    balance(&mut production)
+}
+
+#[test]
+fn a_rehearsals_keeper_that_reaches_only_the_directorys_leader_credits_nobody() {
+    assert_eq!(balance_beside_a_stray(1), Some(100));
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "production has committed the rehearsal's credit")]
+fn nor_does_one_that_reaches_a_second_keeper_too() {
+    let balance = balance_beside_a_stray(2).unwrap();
+    assert_eq!(balance, 100, "production has committed the rehearsal's credit");
+}
+
 #[test]
 fn a_keeper_that_has_just_started_does_not_take_a_rehearsals_view() -> Result<(), Failure> {
     start_beside_a_rehearsal(SECOND / 2)
