@@ -17,6 +17,7 @@ from proxy import Proxies, direct
 
 from twinrun import AsyncClient, Client, Unavailable
 from twinrun._connections import CONNECTIONS_PER_KEEPER, Connections, Ticket
+from twinrun._shares import FEW
 
 
 def test_a_burst_opens_few_connections_to_a_keeper_that_ends_no_handshake(
@@ -100,6 +101,28 @@ def test_calls_that_wait_for_a_slow_handler_leave_a_connection_for_another(
     for name in ("SILENCE_S", "LATEST_HEDGE_S", "GRACE_S"):
         monkeypatch.setattr(f"twinrun._call.{name}", 600)
     assert asyncio.run(handlers_called()) == [b"pay_out"] * 32 + [b"deposit"]
+
+
+def test_a_later_handler_gets_only_a_few_connections_ahead_of_its_turn() -> None:
+    async def kinds_sent() -> list[str]:
+        connections = Connections(asyncio.get_running_loop())
+        sent: list[Ticket] = []
+
+        def attempt(kind: str) -> None:
+            ticket: Ticket = Ticket(connections, kind, math.inf, lambda: sent.append(ticket))
+            connections.enqueue(ticket)
+            connections.end_handshake(ticket)
+
+        for kind in ["pay_out"] * 1000 + ["deposit"] * 100 + ["pay_out"]:
+            attempt(kind)
+        for ticket in sent:
+            if ticket.kind == "pay_out":
+                connections.release(ticket, is_reusable=True)
+        return [ticket.kind for ticket in sent]
+
+    early = ["pay_out"] * CONNECTIONS_PER_KEEPER + ["deposit"] * FEW
+    in_turn = ["pay_out"] * (1000 - CONNECTIONS_PER_KEEPER) + ["deposit"] * (100 - FEW)
+    assert asyncio.run(kinds_sent()) == [*early, *in_turn, "pay_out"]
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="they share one queue")

@@ -2,7 +2,7 @@
 
 import json
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, make_dataclass
 from typing import Annotated, Any, Generic, TypeVar
 
 import pydantic
@@ -11,7 +11,9 @@ from test_checked_types import assert_refused, sent_by_both
 from test_validators import sent
 from typing_extensions import TypedDict
 
+from twinrun._dataclass_fields import checking_dataclass_fields
 from twinrun._operations import invoke
+from twinrun._schemas import Node, rewritten
 
 T = TypeVar("T")
 
@@ -226,3 +228,21 @@ class Encoded:
 def test_a_standard_dataclass_may_hold_a_value_that_pydantic_converted() -> None:
     data = {"payee": "aGVsbG8="}
     assert sent(Encoded, pydantic.TypeAdapter(Encoded).validate_python(data)) == data
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each level doubles the schema")
+def test_the_check_of_nested_dataclasses_grows_in_step_with_their_depth() -> None:
+    def count_nodes(depth: int) -> int:
+        kind: type = int
+        for level in range(depth):
+            kind = make_dataclass(f"Level{level}", [("inner", kind)])
+        nodes = []
+
+        def note(node: Node) -> Node:
+            nodes.append(node)
+            return node
+
+        rewritten(checking_dataclass_fields(pydantic.TypeAdapter(kind).core_schema), note)
+        return len(nodes)
+
+    assert count_nodes(8) <= 3 * count_nodes(4)

@@ -1,11 +1,39 @@
-"""Which calls the lobby turns away, on a clock that the test moves."""
+"""Which calls the lobby lets in or turns away, on a clock that the test moves."""
 
+from collections.abc import Callable
+from functools import partial
 from types import SimpleNamespace
 from typing import Any
 
 import pytest
 
 from twinrun._lobby import UNSENT_CALLS, Lobby
+from twinrun._shares import FEW
+
+
+def test_a_later_handler_gets_only_a_few_places_ahead_of_its_turn() -> None:
+    wakings: list[Callable[[], None]] = []
+    loop: Any = SimpleNamespace(time=lambda: 0, call_soon=wakings.append)
+    lobby = Lobby(loop)
+    let_in: list[int] = []
+
+    def enter(calls: range, kind: str) -> None:
+        for call in calls:
+            if lobby.enter(call, kind, 100, partial(let_in.append, call)):
+                let_in.append(call)
+
+    enter(range(1000), "pay_out")
+    # These come while places are free, and those who wait have not yet been woken.
+    for call in range(100):
+        lobby.leave(call, "pay_out")
+    enter(range(1000, 1100), "deposit")
+    enter(range(1100, 1101), "pay_out")
+    for call in range(100, 1000):
+        lobby.leave(call, "pay_out")
+        while wakings:
+            wakings.pop()()
+    early = [*range(UNSENT_CALLS), *range(1000, 1000 + FEW)]
+    assert let_in == [*early, *range(UNSENT_CALLS, 1000), *range(1000 + FEW, 1101)]
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the lobby has one pace for all")

@@ -36,10 +36,11 @@ export interface Waiter {
 export class Connections {
   readonly #connect: buildConnector.connector;
   /** By the kind of call. */
-  readonly #queues = new Map<string, Waiter[]>();
+  readonly #queues = new Map<string, { waiter: Waiter; arrival: number }[]>();
   readonly #idle: Connection[] = [];
   readonly #handshakes = new Map<Connection, NodeJS.Timeout>();
   readonly #busy = new Shares(CONNECTIONS_PER_KEEPER);
+  #arrivals = 0;
 
   constructor(private readonly origin: string, secureContext: SecureContext) {
     this.#connect = buildConnector({ secureContext, timeout: CONNECT_MS });
@@ -51,7 +52,7 @@ export class Connections {
 
   enqueue(waiter: Waiter): void {
     const queue = this.#queues.get(waiter.kind) ?? [];
-    queue.push(waiter);
+    queue.push({ waiter, arrival: this.#arrivals++ });
     this.#queues.set(waiter.kind, queue);
     this.#admit();
   }
@@ -63,19 +64,19 @@ export class Connections {
   }
 
   #admit(): void {
-    for (let neediest; (neediest = this.#busy.neediest(this.#queues)); ) {
-      const [kind, queue] = neediest;
-      while (queue[0]?.isWithdrawn) queue.shift();
-      const [oldest] = queue;
-      if (!oldest) {
-        this.#queues.delete(kind);
+    for (let next; (next = this.#busy.nextOf(this.#queues, ([first]) => first?.arrival ?? 0)); ) {
+      const [kind, queue] = next;
+      const oldest = queue[0]?.waiter;
+      if (!oldest || oldest.isWithdrawn) {
+        while (queue[0]?.waiter.isWithdrawn) queue.shift();
+        if (queue.length === 0) this.#queues.delete(kind);
         continue;
       }
       while (this.#idle.length > 0 && !this.#idle.at(-1)?.socket?.writable) void this.#idle.pop()?.client.destroy();
       const canConnect = this.#idle.length > 0 || this.#handshakes.size < HANDSHAKES_PER_KEEPER;
       if (!canConnect || !this.#busy.hasRoomFor(kind)) return;
       // Under overload, the oldest calls would all be sent too late to be answered.
-      const waiter = oldest.staleAt < performance.now() ? queue.pop() : queue.shift();
+      const waiter = (oldest.staleAt < performance.now() ? queue.pop() : queue.shift())?.waiter;
       if (queue.length === 0) this.#queues.delete(kind);
       if (!waiter || waiter.isWithdrawn) continue;
       this.#busy.take(kind);

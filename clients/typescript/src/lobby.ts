@@ -21,7 +21,8 @@ export interface Guest {
 
 /** The calls of one kind that wait. */
 class Queue {
-  readonly #waiting = new Set<Guest>();
+  /** Each has its number among the arrivals of all kinds. */
+  readonly #waiting = new Map<Guest, number>();
   /** In order of arrival. Those before `#oldest`, and some after it, wait no more. */
   #arrivals: Guest[] = [];
   #oldest = 0;
@@ -30,14 +31,22 @@ class Queue {
     return this.#waiting.size;
   }
 
-  add(call: Guest): void {
-    this.#waiting.add(call);
+  firstArrival(): number {
+    for (let oldest; (oldest = this.#arrivals[this.#oldest]); this.#oldest++) {
+      const arrival = this.#waiting.get(oldest);
+      if (arrival !== undefined) return arrival;
+    }
+    return Infinity;
+  }
+
+  add(call: Guest, arrival: number): void {
+    this.#waiting.set(call, arrival);
     this.#arrivals.push(call);
   }
 
   delete(call: Guest): void {
     this.#waiting.delete(call);
-    if (this.#arrivals.length > 2 * this.size) [this.#arrivals, this.#oldest] = [[...this.#waiting], 0];
+    if (this.#arrivals.length > 2 * this.size) [this.#arrivals, this.#oldest] = [[...this.#waiting.keys()], 0];
   }
 
   /** The call whose turn it is, which must then be deleted. */
@@ -57,6 +66,7 @@ export class Lobby {
   readonly #shares = new Shares(UNSENT_CALLS);
   /** By the kind of call. None is empty. */
   readonly #queues = new Map<string, Queue>();
+  #arrivals = 0;
   #isWoken = false;
   /** Since when calls have waited, and how many have been let in. */
   #crowdedAt = 0;
@@ -64,7 +74,7 @@ export class Lobby {
 
   /** Whether a new call would wait for longer than this, at the pace so far. */
   isTooSlowFor(kind: string, timeoutMs: number): boolean {
-    // A kind with a short queue does not wait behind the long ones.
+    // A kind with a short queue has the spare places, so the long ones say little of it.
     if ((this.#queues.get(kind)?.size ?? 0) * this.#queues.size < FEW_CALLS) return false;
     const waiting = [...this.#queues.values()].reduce((sum, queue) => sum + queue.size, 0);
     if (waiting < FEW_CALLS || this.#letIn === 0) return false;
@@ -74,14 +84,15 @@ export class Lobby {
 
   /** Whether the call may go ahead. If not, its `sendFirst` is called when it may. */
   enter(call: Guest): boolean {
-    if (!this.#queues.has(call.kind) && this.#shares.hasRoomFor(call.kind)) {
+    const mayPass = !this.#queues.has(call.kind) && this.#shares.holdsFew(call.kind);
+    if ((mayPass || this.#queues.size === 0) && this.#shares.hasRoomFor(call.kind)) {
       this.#unsent.add(call);
       this.#shares.take(call.kind);
       return true;
     }
     if (this.#queues.size === 0) [this.#crowdedAt, this.#letIn] = [performance.now(), 0];
     const queue = this.#queues.get(call.kind) ?? new Queue();
-    queue.add(call);
+    queue.add(call, this.#arrivals++);
     this.#queues.set(call.kind, queue);
     return false;
   }
@@ -102,8 +113,8 @@ export class Lobby {
   }
 
   #letCallsIn(): void {
-    for (let neediest; (neediest = this.#shares.neediest(this.#queues)); ) {
-      const [kind, queue] = neediest;
+    for (let next; (next = this.#shares.nextOf(this.#queues, (queue) => queue.firstArrival())); ) {
+      const [kind, queue] = next;
       const call = this.#shares.hasRoomFor(kind) && queue.next();
       if (!call) break;
       this.#stopWaiting(call);

@@ -1,7 +1,8 @@
 // Shares a limited number of places, such as connections, among the kinds of call.
 //
 // A call that waits for a slow bank keeps its place for seconds. In order of arrival, such calls would
-// take every place, and the quick calls of other handlers would time out behind them.
+// take every place, and the quick calls of other handlers would time out behind them. Equal shares
+// would starve the slow calls instead. So only a kind that holds few places goes ahead of its turn.
 
 /** Once the places are taken, there are spare ones for each kind that holds only a few. */
 const SPARE = 64;
@@ -13,15 +14,22 @@ export class Shares {
 
   constructor(private readonly places: number) {}
 
-  /** The queue of the kind that holds the fewest places. */
-  neediest<Queue>(queues: Map<string, Queue>): [string, Queue] | undefined {
+  /** The kind whose turn it is, with its queue. If there is no room for it, there is none for the others. */
+  nextOf<Queue>(queues: Map<string, Queue>, firstArrival: (queue: Queue) => number): [string, Queue] | undefined {
     let found;
-    for (const entry of queues) if (!found || this.#heldBy(entry[0]) < this.#heldBy(found[0])) found = entry;
-    return found;
+    for (const entry of queues) {
+      const [held, arrival] = [Math.min(this.#heldBy(entry[0]), FEW), firstArrival(entry[1])];
+      if (!found || (held - found.held || arrival - found.arrival) < 0) found = { entry, held, arrival };
+    }
+    return found?.entry;
+  }
+
+  holdsFew(kind: string): boolean {
+    return this.#heldBy(kind) < FEW;
   }
 
   hasRoomFor(kind: string): boolean {
-    return this.#taken < this.places + (this.#heldBy(kind) < FEW ? SPARE : 0);
+    return this.#taken < this.places + (this.holdsFew(kind) ? SPARE : 0);
   }
 
   take(kind: string): void {

@@ -63,33 +63,64 @@ test('a call is turned away if its turn would come too late', async (t) => {
   await assert.rejects(stuck.get('account/a', { signal: AbortSignal.timeout(60_000) }), /started nothing: too many other calls/);
 });
 
-test('calls that wait for a slow handler leave a connection for another', { timeout: 120_000 }, async (t) => {
+/** A client of a server that ends no answer. A call keeps its connection until it is dropped. */
+async function heldCalls(t: TestContext) {
   // No time passes, so no attempt is hedged, and none is given up while its answer still comes.
   t.mock.method(performance, 'now', () => 0);
-  const [called, sockets, ending] = [[] as string[], [] as Socket[], new AbortController()];
+  const [called, sockets] = [[] as string[], [] as Socket[]];
+  const [endings, socketOf] = [new Map<string, AbortController>(), new Map<string, Socket>()];
   const server = createServer((socket) => {
     sockets.push(socket.on('error', () => null));
     socket.once('data', (request) => {
       called.push(/(\w+) HTTP/.exec(request.toString())?.[1] ?? '');
+      socketOf.set(/idempotency-key: (\S+)/i.exec(request.toString())?.[1] ?? '', socket);
       socket.write('HTTP/1.1 200 \r\ncontent-length: 1000000\r\n\r\n');
     });
   });
-  const trickle = setInterval(() => sockets.forEach((socket) => socket.bytesWritten && socket.write(' ')), 500);
+  const trickle = setInterval(() => sockets.forEach((socket) => socket.writable && socket.bytesWritten && socket.write(' ')), 500);
   t.after(() => {
-    ending.abort();
+    endings.forEach((ending) => ending.abort());
     clearInterval(trickle);
     server.close();
     sockets.forEach((socket) => socket.destroy());
   });
   await once(server.listen(0, '127.0.0.1'), 'listening');
   const client = new Client(`http://127.0.0.1:${(server.address() as AddressInfo).port}`, token, { timeoutMs: 1_000_000 });
-  const start = (handler: string, key: string) => void client.invoke('till/a', handler, 1, { key, signal: ending.signal }).catch(() => null);
+  const until = async (isSo: () => boolean) => {
+    while (!isSo()) await sleep(10, null, { signal: t.signal });
+  };
+  const start = (handler: string, key: string) => {
+    const ending = new AbortController();
+    endings.set(key, ending);
+    void client.invoke('till/a', handler, 1, { key, signal: ending.signal }).catch(() => null);
+  };
+  const drop = async (key: string) => {
+    await until(() => socketOf.has(key));
+    endings.get(key)?.abort();
+    socketOf.get(key)?.destroy();
+  };
+  return { called, until, start, drop };
+}
+
+test('calls that wait for a slow handler leave a connection for another', { timeout: 120_000 }, async (t) => {
+  const { called, until, start } = await heldCalls(t);
   // They fill the connections, the queue for those, and part of the lobby.
   for (let number = 0; number < 1500; number++) start('pay_out', `${number}`);
-  while (called.length < 512) await sleep(10, null, { signal: t.signal });
+  await until(() => called.length >= 512);
   start('deposit', 'k');
-  while (!called.includes('deposit')) await sleep(10, null, { signal: t.signal });
+  await until(() => called.includes('deposit'));
   assert.ok(called.indexOf('deposit') < 1024, 'it waited behind the others');
+});
+
+test('a later handler gets only a few places ahead of its turn', { timeout: 120_000 }, async (t) => {
+  const { called, until, start, drop } = await heldCalls(t);
+  for (let number = 0; number < 2000; number++) start('pay_out', `${number}`);
+  await until(() => called.length >= 512);
+  for (let number = 0; number < 100; number++) start('deposit', `d${number}`);
+  for (let number = 0; number < 600; number++) await drop(`${number}`);
+  await until(() => called.length >= 512 + 600);
+  // The first 16 took spare connections, and the next 16 spare places in the queue for those.
+  assert.equal(called.filter((handler) => handler === 'deposit').length, 32);
 });
 
 test('every call of a burst gets its turn', async () => {

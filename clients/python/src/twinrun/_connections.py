@@ -28,6 +28,7 @@ class Ticket:
     """When half of its call's time has gone."""
     on_admission: Callable[[], None] | None
     """`None` once it has left the queue."""
+    arrival: int = 0
     is_withdrawn: bool = False
     handshake: asyncio.TimerHandle | None = None
 
@@ -40,15 +41,16 @@ class Connections:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
         self._queues: dict[str, deque[Ticket]] = defaultdict(deque)
-        """By the kind of call."""
+        """By the kind of call. None is empty."""
         self._busy = Shares(CONNECTIONS_PER_KEEPER)
-        self._idle = self._handshakes = 0
+        self._idle = self._handshakes = self._arrivals = 0
 
     @property
     def has_backlog(self) -> bool:
-        return any(self._queues.values())
+        return bool(self._queues)
 
     def enqueue(self, ticket: Ticket) -> None:
+        ticket.arrival = self._arrivals = self._arrivals + 1
         self._queues[ticket.kind].append(ticket)
         self._admit()
 
@@ -80,18 +82,21 @@ class Connections:
 
     def _admit(self) -> None:
         while self._queues:
-            kind = self._busy.neediest(self._queues)
+            kind = self._busy.next_of(self._queues, lambda it: self._queues[it][0].arrival)
             queue = self._queues[kind]
-            while queue and queue[0].on_admission is None:
-                queue.popleft()
-            if not queue:
-                del self._queues[kind]
+            if queue[0].on_admission is None:
+                while queue and queue[0].on_admission is None:
+                    queue.popleft()
+                if not queue:
+                    del self._queues[kind]
                 continue
             can_connect = self._idle or self._handshakes < HANDSHAKES_PER_KEEPER
             if not (can_connect and self._busy.has_room_for(kind)):
                 return
             # Under overload, the oldest calls would all be sent too late to be answered.
             ticket = queue.pop() if queue[0].stale_at < self._loop.time() else queue.popleft()
+            if not queue:
+                del self._queues[kind]
             if (on_admission := ticket.on_admission) is None:
                 continue
             ticket.on_admission = None

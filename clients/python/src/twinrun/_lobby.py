@@ -17,7 +17,7 @@ UNSENT_CALLS = 512
 # No call is turned away while fewer wait, as the cause may be a failover that is about to end.
 FEW_CALLS = 4096
 
-_Queue = OrderedDict[object, tuple[float, Callable[[], None]]]
+_Queue = OrderedDict[object, tuple[int, float, Callable[[], None]]]
 
 
 class Lobby:
@@ -27,6 +27,7 @@ class Lobby:
         self._shares = Shares(UNSENT_CALLS)
         self._waiting: dict[str, _Queue] = defaultdict(OrderedDict)
         """By the kind of call. None is empty."""
+        self._arrivals = 0
         self._is_woken = False
         self._turned_away: object = None
         self._crowded_at, self._let_in = 0.0, 0
@@ -35,7 +36,7 @@ class Lobby:
     def is_too_slow_for(self, kind: str, timeout: float) -> bool:
         """Whether a new call would wait for longer than this, at the pace so far."""
         waiting = sum(map(len, self._waiting.values()))
-        # A kind with a short queue does not wait behind the long ones.
+        # A kind with a short queue has the spare places, so the long ones say little of it.
         is_queue_short = len(self._waiting.get(kind, ())) * len(self._waiting) < FEW_CALLS
         if waiting < FEW_CALLS or is_queue_short or not self._let_in:
             return False
@@ -49,13 +50,15 @@ class Lobby:
 
     def enter(self, call: object, kind: str, stale_at: float, send: Callable[[], None]) -> bool:
         """Whether the call may go ahead. If not, `send` is called when it may."""
-        if kind not in self._waiting and self._shares.has_room_for(kind):
+        may_pass = kind not in self._waiting and self._shares.holds_few(kind)
+        if (may_pass or not self._waiting) and self._shares.has_room_for(kind):
             self._unsent.add(call)
             self._shares.take(kind)
             return True
         if not self._waiting:
             self._crowded_at, self._let_in = self._loop.time(), 0
-        self._waiting[kind][call] = (stale_at, send)
+        self._arrivals += 1
+        self._waiting[kind][call] = (self._arrivals, stale_at, send)
         return False
 
     def leave(self, call: object, kind: str) -> None:
@@ -77,16 +80,19 @@ class Lobby:
             if not queue:
                 del self._waiting[kind]
 
+    def _first_arrival(self, kind: str) -> int:
+        return next(iter(self._waiting[kind].values()))[0]
+
     def _let_calls_in(self) -> None:
         while self._waiting:
-            kind = self._shares.neediest(self._waiting)
+            kind = self._shares.next_of(self._waiting, self._first_arrival)
             if not self._shares.has_room_for(kind):
                 break
             queue = self._waiting[kind]
             # Under overload, the oldest calls would all be sent too late to be answered.
-            stale_at, _ = next(iter(queue.values()))
+            _, stale_at, _ = next(iter(queue.values()))
             call = next(reversed(queue) if stale_at < self._loop.time() else iter(queue))
-            _, send = queue[call]
+            _, _, send = queue[call]
             self._stop_waiting(call, kind)
             self._unsent.add(call)
             self._shares.take(kind)
