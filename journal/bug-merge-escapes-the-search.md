@@ -13,19 +13,19 @@
 | An alias in 10,000 small maps got 503. | Only the keys of long maps shared a search, and the others spent the budget. | The same sharing by type. Behind a buffer, an object that takes a key twice is a map. | `an_alias_needs_no_migration_in_thousands_of_small_maps` |
 | A `BTreeSet` of variants that is left out as its default got 503. | A set's order was taken to be that of its text. | It may also be that of its variants' numbers. | `a_set_of_variants_may_be_left_out_as_its_default` |
 | An alias after 16 variants of other shapes got 503. | The search ended before it. | A text that would otherwise be refused gets the long search. | `an_alias_needs_no_migration_however_many_variants_come_before_it` |
-| `"007"` became `7` in a type that also takes numbers. | It passed for an alias of variant 7. | It is no variant if the plain number gives the same. | `a_text_is_not_respelt_by_a_type_that_also_takes_a_number` |
+| `"007"` became `7` in a type that also takes numbers. | It passed for an alias of variant 7. | It is no variant if more zeros before it give the same. | `a_text_is_not_respelt_by_a_type_that_also_takes_a_number` |
 
 `ordinary_changes_to_an_enum_need_no_migration` lists sound changes that must still pass.
 
 **Cost.** A conversion that upgrades `V1` to `V2` looks just like a merge, and now needs a `migrate`. So does one that makes a plain value of a variant, if its enum may have variants of other shapes.
-Pending work that holds such a variant is parked until a build keeps it. Each aliased variant takes one more trial, and behind a buffer a check may decode 160 MiB where it decoded 128.
+Pending work that holds such a variant is parked until a build keeps it. Each aliased variant takes one more trial, and behind a buffer a check may decode 176 MiB where it decoded 128.
 
 ## What is left
 
 Serde reads a flattened field, and an enum without an external tag, from a buffer of its own. There an enum shows neither its type nor, if it has a fallback or is inside an untagged enum, its length. Each gap has an expected failure.
 
 - Once the further budget is spent, which takes thousands of aliased variants, places with the same path, names and count of variants share a search again. Refusing instead would stop a plain alias in a long list of tagged entries.
-- The search ends after 256 variants in a row that refuse the content or give the fallback, and after 512 in all. At later places with the same path and names it ends after 16. Any bound leaves such a gap.
+- The search ends after 256 variants in a row that refuse the content or give the fallback, and after 512 in all. At later places with the same path and names it ends after 16, as it does once [its own budget](bug-search-for-merges-refuses-aliases.md) is spent. Any bound leaves such a gap.
 
 Three sound builds still get 503, as they did before, and each has an expected failure.
 

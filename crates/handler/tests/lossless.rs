@@ -930,6 +930,103 @@ fn a_text_is_not_respelt_by_a_type_that_also_takes_a_number() {
 }
 
 #[test]
+fn an_alias_may_be_a_number() {
+    data! {
+        #[serde(tag = "version")]
+        enum Doc {
+            #[default] #[serde(alias = "0")] Empty,
+            #[serde(alias = "1")] V1 { amount: u8 },
+            #[serde(rename = "2", alias = "V2")] V2 { cents: u8 },
+        }
+    }
+    readable_anywhere::<Doc>(r#"{"version":"0"}"#, r#"{"version":"Empty"}"#);
+    readable_anywhere::<Doc>(r#"{"amount":5,"version":"1"}"#, r#"{"version":"V1","amount":5}"#);
+    readable_anywhere::<Doc>(r#"{"cents":5,"version":"V2"}"#, r#"{"version":"2","cents":5}"#);
+}
+
+#[test]
+fn the_alias_of_a_key_may_be_a_number() {
+    data! {
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Rate { #[default] #[serde(alias = "0")] Exempt, #[serde(alias = "19")] Standard }
+    }
+    readable_anywhere::<BTreeMap<Rate, u8>>(r#"{"0":4,"19":5}"#, r#"{"Exempt":4,"Standard":5}"#);
+}
+
+#[test]
+fn a_large_value_behind_a_buffer_may_have_an_alias_or_leave_out_a_default() {
+    data! {
+        enum Status { #[default] Closed, #[serde(alias = "Open")] Active(String) }
+        struct Sparse { #[serde(default, skip_serializing_if = "is_basic")] tier: Tier, notes: String }
+        enum Tier { #[default] Basic, Gold }
+    }
+    fn is_basic(tier: &Tier) -> bool {
+        *tier == Tier::Basic
+    }
+    /// Unlike `read`, this does not return the state, which is too large for a result.
+    fn load<T: Data>(it: Value) -> Result<Value, Rejection> {
+        let load = async |cx: Context<Holder<InUntagged<T>>>, ()| {
+            Ok(cx.state().await.held != InUntagged::None)
+        };
+        let mut kit = TestKit::new(App::new().public("load", load));
+        kit.store::<Holder<InUntagged<T>>>("a", 1, &json!({"held": {"it": it}}));
+        kit.invoke("holder/a", "load", ())
+    }
+    let notes = "n".repeat(600_000);
+    assert_eq!(load::<Status>(json!({"Open": notes})).unwrap(), true);
+    assert_eq!(load::<Sparse>(json!({"notes": notes, "tier": "Basic"})).unwrap(), true);
+}
+
+#[test]
+fn each_node_of_a_tree_behind_a_buffer_may_have_an_alias() {
+    data! {
+        enum Rule {
+            #[default] Never,
+            #[serde(alias = "and")] And { left: Box<Rule>, right: Box<Rule> },
+            #[serde(alias = "limit")] Limit(u8),
+        }
+    }
+    let tree = (0..7).fold(json!({"limit": 5}), |it, _| json!({"and": {"left": it, "right": it}}));
+    read::<InUntagged<Rule>>(&json!({"it": tree}).to_string()).unwrap();
+}
+
+#[test]
+#[should_panic = "the merge passed"]
+fn known_issue_a_conversion_does_not_merge_the_variants_of_an_untagged_enum() {
+    data! {
+        #[serde(untagged)]
+        enum Stored { #[default] None, Credit { credit: u8 }, Debit { debit: u8 } }
+        #[serde(from = "Stored")]
+        struct Merged { credit: u8 }
+    }
+    impl From<Stored> for Merged {
+        fn from(stored: Stored) -> Self {
+            match stored {
+                Stored::Credit { credit } | Stored::Debit { debit: credit } => Self { credit },
+                Stored::None => Self::default(),
+            }
+        }
+    }
+    assert!(read::<Merged>(r#"{"debit":4}"#).is_err(), "the merge passed");
+}
+
+#[test]
+#[should_panic = "the merge passed"]
+fn known_issue_a_conversion_does_not_merge_a_variant_with_none() {
+    data! {
+        enum Why { #[default] Fraud, Court }
+        #[serde(from = "Option<Why>")]
+        struct Hold(Option<Why>);
+    }
+    impl From<Option<Why>> for Hold {
+        fn from(why: Option<Why>) -> Self {
+            Self(why.filter(|why| *why != Why::Court))
+        }
+    }
+    assert!(read::<Hold>(r#""Court""#).is_err(), "the merge passed");
+}
+
+#[test]
 fn ordinary_changes_to_an_enum_need_no_migration() {
     data! {
         enum Plain {

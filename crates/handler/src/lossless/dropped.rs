@@ -16,7 +16,7 @@ use super::Loss;
 use super::influence::{is_kept, quote};
 use super::numbered::{self, Identity};
 use super::parts::{Kind, Member, Parts, is_number, is_same_number};
-use super::place::{Container, Place, Rewrite, Trial, Trials};
+use super::place::{Container, Place, Rewrite, Spare, Trial, Trials};
 
 const DROPPED: &str = "is stored, and this build would drop it";
 const REORDERED: &str = "is stored, and this build would change its order";
@@ -141,19 +141,22 @@ fn is_merged(old: &Container, new_name: Option<&str>) -> Result<bool, Loss> {
             place.spend_on_number();
             try_key(old, 0, other)
         };
-        let same = numbered::search_keys(&trial, &|_| Ok(is_first))?.same;
+        let same = numbered::search_keys(place, &trial, &|_| Ok(is_first))?.same;
         // A struct's optional fields all read alike when they are null, but no enum does without its key.
         Ok(same > 1 && place.try_value("{}")? != Trial::Same)
     };
     let is_first = |scope| place.is_first_search(scope, &old.parts.members[0].key, new_name);
-    let count = match new_name.map(|_| numbered::identify(&|it| try_key(old, 0, it))).transpose()? {
+    let identity = new_name.map(|_| numbered::identify(place, &|it| try_key(old, 0, it)));
+    let count = match identity.transpose()? {
         Some(Identity::Type(id)) => return Ok(is_first(id) && search(true)?),
         Some(Identity::Count(count)) => count,
         None => None,
     };
     match is_first(format!("{} {count:?}", place.pattern()?)) {
         true => search(true),
-        false => place.with_spare_time(|| search(false)).unwrap_or(Ok(false)),
+        false => {
+            place.with_spare_time(Spare::RepeatedSearch, || search(false)).unwrap_or(Ok(false))
+        }
     }
 }
 
@@ -236,7 +239,8 @@ fn is_default_set_of_variants(old: &Container) -> Result<bool, Loss> {
     let mut last = None;
     for index in 0..old.parts.members.len() {
         let member = old.member(index, None);
-        let number = numbered::search(&|other| member.try_value(other), &|_| Ok(false))?.number;
+        let number =
+            numbered::search(&member, &|other| member.try_value(other), &|_| Ok(false))?.number;
         if !member.old.starts_with('"') || number <= last {
             return Ok(false);
         }

@@ -56,7 +56,7 @@ fn is_text_kept(
     let is_padded = new_text.as_ref().map(|new| has_gained_only_zeros(old, new));
     let may_be_alias = is_interchangeable && is_padded == Some(false);
     if may_be_alias
-        && let Identity::Type(id) = numbered::identify(trial)?
+        && let Identity::Type(id) = numbered::identify(place, trial)?
         && !place.is_first_search(id, old, new)
     {
         return Ok(true);
@@ -101,7 +101,7 @@ fn search_variants(
     trial: Try,
 ) -> Result<Found, Loss> {
     let goes_on = |same| Ok(same == 1 && place.is_first_search(place.pattern()?, old, new));
-    let found = numbered::search(trial, &goes_on)?;
+    let found = numbered::search(place, trial, &goes_on)?;
     if found.same > 0 || !may_be_alias {
         return Ok(found);
     }
@@ -109,7 +109,7 @@ fn search_variants(
         place.spend_on_number();
         trial(other)
     };
-    numbered::search(&priced, &|_| Ok(true))
+    numbered::search(place, &priced, &|_| Ok(true))
 }
 
 /// A type that takes both `"007"` and `7` would pass for an enum whose variant 7 has that alias.
@@ -119,11 +119,11 @@ fn is_read_as_number(
     found: &Found,
     trial: Try,
 ) -> Result<bool, Loss> {
-    // Behind a buffer a tag takes a plain number too, but it is not spelt as one.
     let is_numeric = |text: &str| text.trim_matches([' ', '"']).parse::<f64>().is_ok();
     let has_number = is_numeric(old) || new.is_some_and(is_numeric);
-    match found.number.filter(|_| found.same == 1 && has_number) {
-        Some(number) => Ok(trial(&number.to_string())? == Trial::Same),
+    // A variant's name may be a number too, but only a type that parses it takes more zeros before it.
+    match old.find(|it: char| it.is_ascii_digit()).filter(|_| found.same == 1 && has_number) {
+        Some(at) => Ok(trial(&quote(format!("{}0000{}", &old[..at], &old[at..])))? == Trial::Same),
         None => Ok(false),
     }
 }

@@ -16,7 +16,7 @@ use twinrun_proto::json;
 
 use super::Loss;
 use super::influence::{Try, quote};
-use super::place::Trial;
+use super::place::{Place, Spare, Trial};
 use super::watch::Notes;
 
 const MARK: &str = "\0twinrun variant ";
@@ -104,8 +104,10 @@ pub(super) enum Identity {
     Count(Option<u32>),
 }
 
-pub(super) fn identify(trial: Try) -> Result<Identity, Loss> {
-    let Trial::Refused(why) = trial(&Numbered { number: BEYOND, is_key: false }.text())? else {
+pub(super) fn identify(place: &Place, trial: Try) -> Result<Identity, Loss> {
+    let beyond = || trial(&Numbered { number: BEYOND, is_key: false }.text());
+    let Some(Trial::Refused(why)) = place.with_spare_time(Spare::Sharing, beyond).transpose()?
+    else {
         return Ok(Identity::Count(None));
     };
     Ok(match why.split_once(TYPE).and_then(|(_, rest)| rest.split_once(';')) {
@@ -125,9 +127,10 @@ pub(super) struct Found {
 }
 
 /// Tries every variant in the place of a text.
-pub(super) fn search(trial: Try, goes_on: GoesOn) -> Result<Found, Loss> {
-    let search =
-        |is_key| search_by(|number| trial(&Numbered { number, is_key }.text()), false, goes_on);
+pub(super) fn search(place: &Place, trial: Try, goes_on: GoesOn) -> Result<Found, Loss> {
+    let search = |is_key| {
+        search_by(place, |number| trial(&Numbered { number, is_key }.text()), false, goes_on)
+    };
     match search(false)? {
         Found { same: 0, .. } => search(true),
         found => Ok(found),
@@ -135,11 +138,12 @@ pub(super) fn search(trial: Try, goes_on: GoesOn) -> Result<Found, Loss> {
 }
 
 /// The same for the name of a variant with content.
-pub(super) fn search_keys(trial: Try, goes_on: GoesOn) -> Result<Found, Loss> {
-    search_by(|number| trial(&Numbered { number, is_key: false }.text()), true, goes_on)
+pub(super) fn search_keys(place: &Place, trial: Try, goes_on: GoesOn) -> Result<Found, Loss> {
+    search_by(place, |number| trial(&Numbered { number, is_key: false }.text()), true, goes_on)
 }
 
 fn search_by(
+    place: &Place,
     trial: impl Fn(u32) -> Result<Trial, Loss>,
     has_content: bool,
     goes_on: GoesOn,
@@ -156,7 +160,11 @@ fn search_by(
     };
     let (mut found, mut misses, mut most_misses) = (Found::default(), 0, FEW_MISSES);
     for number in 0..count.unwrap_or(UNCOUNTED_VARIANTS) {
-        let result = trial(number)?;
+        let result = match most_misses {
+            FEW_MISSES => Some(trial(number)),
+            _ => place.with_spare_time(Spare::LongSearch, || trial(number)),
+        };
+        let Some(result) = result.transpose()? else { break };
         if result == Trial::Same {
             (found.same, found.number) = (found.same + 1, Some(number));
         }

@@ -15,8 +15,6 @@ use super::parts::{Kind, Parts};
 
 /// The trials of one stored value may decode this much in all, which takes about a second.
 const TRIAL_BYTES: usize = 128 << 20;
-/// Searches that most likely repeat an earlier one may decode this much besides.
-const SPARE_BYTES: usize = 32 << 20;
 /// A trial takes as long as decoding this many bytes does, however short its text.
 const LEAST_TRIAL_BYTES: usize = 64;
 /// A trial of a variant's number takes a slower decoder, and mostly ends by wording an error.
@@ -39,10 +37,31 @@ pub(super) enum Trial {
     Refused(String),
 }
 
+/// Trials that the check can do without. Each kind has a budget of its own, so that it cannot use up
+/// the main one and have a sound value refused.
+#[derive(Clone, Copy)]
+pub(super) enum Spare {
+    /// A search that most likely repeats an earlier one.
+    RepeatedSearch,
+    /// The rest of a search whose enum has most likely ended.
+    LongSearch,
+    /// Finding out which places may share a search.
+    Sharing,
+}
+
+impl Spare {
+    fn bytes(self) -> usize {
+        match self {
+            Self::RepeatedSearch => 32 << 20,
+            Self::LongSearch | Self::Sharing => 8 << 20,
+        }
+    }
+}
+
 pub(super) struct Trials<'a> {
     rewrite: Rewrite<'a>,
     spent: Cell<usize>,
-    spare_spent: Cell<usize>,
+    spare_spent: [Cell<usize>; 3],
     /// An enum's type or the pattern of a path, with a variant's old name and its new one.
     searches: RefCell<BTreeSet<(String, String, Option<String>)>>,
     /// Whether a key is a map's, by the pattern of its object.
@@ -197,9 +216,9 @@ impl<'a> Place<'a> {
     }
 
     /// Runs trials on a budget of their own, unless that is used up.
-    pub fn with_spare_time<T>(&self, trials: impl FnOnce() -> T) -> Option<T> {
-        let Trials { spent, spare_spent, .. } = self.trials;
-        (spare_spent.get() < SPARE_BYTES).then(|| {
+    pub fn with_spare_time<T>(&self, spare: Spare, trials: impl FnOnce() -> T) -> Option<T> {
+        let (spent, spare_spent) = (&self.trials.spent, &self.trials.spare_spent[spare as usize]);
+        (spare_spent.get() < spare.bytes()).then(|| {
             spent.swap(spare_spent);
             let result = trials();
             spent.swap(spare_spent);
@@ -229,8 +248,9 @@ impl<'a> Place<'a> {
         if let Some(known) = self.trials.map_keys.borrow().get(&asked) {
             return Ok(*known);
         }
-        let twice = format!("{0},{1}:{0}", self.old, quote(key.into()));
-        let is_in_map = self.try_value(&twice)? == Trial::Same;
+        let twice = || self.try_value(&format!("{0},{1}:{0}", self.old, quote(key.into())));
+        let is_in_map =
+            self.with_spare_time(Spare::Sharing, twice).transpose()? == Some(Trial::Same);
         self.trials.map_keys.borrow_mut().insert(asked, is_in_map);
         Ok(is_in_map)
     }
