@@ -13,4 +13,7 @@ and reports at least what its last whole pass found.
 
 **Cost.** Under such a backlog those alerts begin and end a few scrapes late. A new leader starts its pass anew.
 
+A model that tested this found that a keeper which led a shard again gave the count of its earlier term: 6 unknown effects, after all were settled. Counts now end with their term, which
+`a_leader_that_returns_reports_no_count_of_its_earlier_term` shows.
+
 **Tests.** Those in `crates/client/src/admin/tallies.rs`, and `a_count_that_was_given_up_hides_no_other_and_is_not_a_zero` in `crates/http/src/metrics.rs`.

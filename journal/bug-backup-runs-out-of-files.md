@@ -6,6 +6,6 @@
 
 **Cause.** A backup keeps every shard's file open, and only `restore` raised the limit.
 
-**Fix.** Taking a backup raises it to the hard limit too.
+**Fix.** Taking a backup raises it to the hard limit too, and goes on if that fails. At first such a failure ended the backup, as a model that tested the fix showed.
 
 **Test.** `a_low_limit_on_open_files_refuses_no_backup` in `crates/twinrun/tests/backup/refusals.rs`.

@@ -71,8 +71,11 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     let led = replicas
         .iter()
         .filter(|it| it.role == ReplicaRole::Leader && it.shard != ShardId::DIRECTORY);
-    let backlogs =
-        join_all(led.map(|replica| admin.backlog(replica.shard, BACKLOG_PATIENCE, &TALLIES))).await;
+    let backlogs = join_all(led.map(|replica| {
+        TALLIES.note_term(replica.shard, replica.term);
+        admin.backlog(replica.shard, BACKLOG_PATIENCE, &TALLIES)
+    }))
+    .await;
 
     let mut page = Page::default();
     page.gauge("ready", "Whether /healthz answers 200", [(None, (host.is_ready)().into())]);

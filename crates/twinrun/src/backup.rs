@@ -117,8 +117,8 @@ pub fn export(ExportArgs { backup, live }: ExportArgs) -> anyhow::Result<()> {
 impl Live {
     #[tokio::main(flavor = "current_thread")]
     async fn take(&self, dir: &Path) -> anyhow::Result<Backup> {
-        // Every shard's file is open until the copy ends.
-        twinrun_net::allow_many_sockets()?;
+        // Every shard's file is open until the copy ends. If the limit stays, it may still be enough.
+        _ = twinrun_net::allow_many_sockets();
         let source = Source {
             client: self.target.connect(None).await?,
             cluster: cluster_named_in(&self.target.access()?.ca)?,

@@ -97,6 +97,11 @@ impl Admin {
         if name == OTHER_SERVICES && limits != [None; 2] {
             return Err(Error::bad_request("a limit is set for one service, by its name"));
         }
+        if name == OTHER_SERVICES && edit.deduplicates_for_s.flatten().is_some_and(|it| it > 0) {
+            return Err(Error::bad_request(
+                "deduplication is declared for one service, by its name",
+            ));
+        }
         let before = self.client.view().services.get(name).copied().unwrap_or_default();
         let is_checked = name != OTHER_SERVICES && services::may_be_misspelt(&edit, before);
         let policies = self.order(Change::EditService(name.into(), edit)).await?;

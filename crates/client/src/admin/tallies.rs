@@ -20,7 +20,10 @@ type Subject = (ShardId, Option<Discriminant<EffectState>>);
 
 /// Where the counts of [`Admin::backlog`](super::Admin::backlog) stand between its calls.
 #[derive(Default)]
-pub struct Tallies(Mutex<HashMap<Subject, (Tally, Instant)>>);
+pub struct Tallies {
+    counts: Mutex<HashMap<Subject, (Tally, Instant)>>,
+    terms: Mutex<HashMap<ShardId, u64>>,
+}
 
 #[derive(Clone, Default)]
 struct Tally {
@@ -31,6 +34,13 @@ struct Tally {
 }
 
 impl Tallies {
+    /// Forgets a shard's counts from an earlier term, as another leader may have given newer ones.
+    pub fn note_term(&self, shard: ShardId, term: u64) {
+        if self.terms.lock().insert(shard, term) != Some(term) {
+            self.counts.lock().retain(|(counted, _), _| *counted != shard);
+        }
+    }
+
     /// Goes on where the last call stopped. It gives a zero only if a pass has just ended with one.
     pub(super) async fn count<Asked: Future<Output = Result<Page<()>, Error>>>(
         &self,
@@ -38,7 +48,8 @@ impl Tallies {
         until: Instant,
         page_after: impl Fn(Bytes) -> Asked,
     ) -> Result<Option<u64>, Error> {
-        let kept = self.0.lock().get(&subject).filter(|it| it.1.elapsed() < STALE_AFTER).cloned();
+        let kept =
+            self.counts.lock().get(&subject).filter(|it| it.1.elapsed() < STALE_AFTER).cloned();
         let mut tally = kept.map(|(tally, _)| tally).unwrap_or_default();
         let (mut began_earlier, mut has_ended) = (!tally.after.is_empty(), false);
         loop {
@@ -52,7 +63,7 @@ impl Tallies {
                 Some(after) => Tally { after, found, ..tally },
                 None => Tally { found_in_last_pass: found, ..Tally::default() },
             };
-            self.0.lock().insert(subject, (tally.clone(), Instant::now()));
+            self.counts.lock().insert(subject, (tally.clone(), Instant::now()));
             if is_current || Instant::now() >= until {
                 let count = tally.found.max(tally.found_in_last_pass);
                 return Ok((count > 0 || has_ended).then_some(count));
@@ -97,6 +108,17 @@ mod tests {
         }
         // It has been settled.
         for expected in [Some(1), Some(1), Some(0), None] {
+            assert_eq!(count(&tallies, Duration::ZERO, &[0, 0, 0]).await, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_leader_that_returns_reports_no_count_of_its_earlier_term() {
+        let tallies = Tallies::default();
+        tallies.note_term(ShardId(0), 1);
+        assert_eq!(count(&tallies, HOUR, &[0, 6, 0]).await, Some(6));
+        for (term, expected) in [(1, Some(6)), (3, None)] {
+            tallies.note_term(ShardId(0), term);
             assert_eq!(count(&tallies, Duration::ZERO, &[0, 0, 0]).await, expected);
         }
     }

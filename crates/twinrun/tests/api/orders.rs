@@ -118,14 +118,12 @@ fn a_pause_that_was_given_up_behind_a_proxy_undoes_no_resumption() {
     abandon_an_order(true, false);
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "it is accepted and does nothing")]
-fn a_declaration_for_all_other_services_is_refused_or_holds() {
+fn a_declaration_for_all_other_services_is_refused_and_can_be_withdrawn() {
     let rig = Rig::start(|_| {});
-    if rig.order("/v1/services/*", json!({"deduplicates_for_s": 60})).status == 200 {
-        let policy = rig.post("/v1/services/bank", json!({})).ok();
-        assert_eq!(policy["deduplicates_for_s"], 60, "it is accepted and does nothing");
+    for (window, status) in [(json!(60), 400), (json!(0), 200), (json!(null), 200)] {
+        let answer = rig.order("/v1/services/*", json!({"deduplicates_for_s": window}));
+        assert_eq!(answer.status, status, "{window}");
     }
 }
 

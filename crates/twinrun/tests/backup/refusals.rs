@@ -187,11 +187,14 @@ fn a_low_limit_on_open_files_refuses_no_backup() {
     let dir = TempDir::new().unwrap();
     let site = Site::start(&dir.path().join("cluster"), |options| options.shards = Some(48));
     site.fund("ann", 1);
-    let output = std::process::Command::new("sh")
-        .args(["-c", "ulimit -Sn 40 && exec \"$0\" backup copy --cluster cluster --wait 60"])
-        .arg(env!("CARGO_BIN_EXE_twinrun"))
-        .current_dir(&dir)
-        .output()
-        .unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    // The second inherits the last descriptor that its hard limit allows.
+    for (copy, limit) in [("a", "ulimit -Sn 40"), ("b", "ulimit -n 256 && exec 255</dev/null")] {
+        let script = format!("{limit} && exec \"$0\" backup {copy} --cluster cluster --wait 60");
+        let output = std::process::Command::new("bash")
+            .args(["-c", &script, env!("CARGO_BIN_EXE_twinrun")])
+            .current_dir(&dir)
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{limit}: {}", String::from_utf8_lossy(&output.stderr));
+    }
 }
