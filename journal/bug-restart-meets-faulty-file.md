@@ -6,7 +6,7 @@
 
 **Cause.** A restart was a new start, and carried over only the request that caused it. The credentials and the services file were read again in the same way.
 
-**Fix.** A worker writes the texts that it goes by to a file in memory, which stays open through the restart (`worker/bequest.rs`). The new process uses one only in place of a file that it would have exited on.
+**Fix.** A worker writes the texts that it goes by to a file in memory, which stays open through the restart (`worker/bequest.rs`). The new process uses one in place of a file that it would have exited on, or [rejected](bug-restart-takes-rejected-file.md).
 The configuration is written as it is in force, with what faulty files have withdrawn, and before that takes effect. The new process then takes the withdrawals of the present file too, before it listens.
 The services file and the certificates that it names are kept or replaced together.
 

@@ -62,12 +62,14 @@ impl Files {
             self.https.as_ref().map(|it| self.load(it, tls::https_from, replace_https, &mut all));
         let (config, https) = (config.transpose()?, https.transpose()?);
         let mut access = Access { credentials, config, https, rejected_files: 0 };
+        // A process that has restarted itself judges each text as it would have while it ran. An
+        // empty one may be in the midst of being saved.
+        for file in all.iter_mut().filter(|it| self.in_force.is_some() && !it.text.is_empty()) {
+            let name = file.path.display().to_string();
+            let applied = (file.apply)(&mut access, &file.text).context(name);
+            file.problem = applied.err().map(|error| format!("{error:#}"));
+        }
         for file in all.iter().filter(|file| file.problem.is_some()) {
-            // A faulty text may withdraw more than the last one that was read before the restart.
-            // An empty one may be in the midst of being saved.
-            if !file.text.is_empty() {
-                _ = (file.apply)(&mut access, &file.text);
-            }
             access.rejected_files += 1;
             tracing::error!(problem = file.problem, "{KEEPING}");
         }
@@ -88,6 +90,7 @@ impl Files {
         Ok(access)
     }
 
+    /// Prefers what was in force before a restart, which the present text must be checked against.
     fn load<T>(
         &self,
         path: &Path,
@@ -101,7 +104,7 @@ impl Files {
         let problem = parsed.as_ref().err().map(|error| format!("{error:#}"));
         followed.push(Followed { path: path.into(), apply, text, problem, empty_since: None });
         let inherited = || parse(&self.in_force?.inherited(path)?).ok();
-        parsed.or_else(|error| inherited().ok_or(error))
+        inherited().map_or(parsed, Ok)
     }
 
     /// The configuration is written anew, so that it has what faulty files have withdrawn.

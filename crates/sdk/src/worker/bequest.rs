@@ -16,6 +16,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{Resource, getrlimit};
 use twinrun_net::FilesInForce;
 
 const NAME: &str = "twinrun-files-in-force";
@@ -58,7 +59,8 @@ impl FilesInForce for FilesOf {
     fn note(&self, path: &Path, text: &str) {
         let Bequest { file, is_incomplete, .. } = Bequest::get();
         let line = format!("{}\n", serde_json::json!([self.key(path), text]));
-        if file.as_ref().is_none_or(|mut file| file.write_all(line.as_bytes()).is_err()) {
+        let file = file.as_ref().filter(|file| has_room(file, line.len()));
+        if file.is_none_or(|mut file| file.write_all(line.as_bytes()).is_err()) {
             is_incomplete.store(true, SeqCst);
         }
     }
@@ -75,14 +77,41 @@ impl Bequest {
     }
 }
 
-fn take_inherited() -> Option<String> {
+/// The limit on a file's size holds in memory too, and a write past it ends the process.
+fn has_room(file: &File, bytes: usize) -> bool {
+    let fits = |limit| file.metadata().is_ok_and(|it| it.len() + bytes as u64 <= limit);
+    getrlimit(Resource::Fsize).current.is_none_or(fits)
+}
+
+/// The loader calls this before `main`, which may start other programs before it starts the worker.
+#[cfg(target_os = "linux")]
+#[used]
+#[unsafe(link_section = ".init_array")]
+static BEFORE_MAIN: extern "C" fn() = {
+    extern "C" fn hide_from_children() {
+        if std::env::var_os(super::program::CULPRIT).is_some()
+            && let Some(descriptor) = find_inherited()
+        {
+            // SAFETY: it was open a moment ago, and nothing closes it before `main`.
+            let file = unsafe { std::os::fd::BorrowedFd::borrow_raw(descriptor) };
+            _ = fcntl_setfd(file, FdFlags::CLOEXEC);
+        }
+    }
+    hide_from_children
+};
+
+fn find_inherited() -> Option<RawFd> {
     let name = format!("/memfd:{NAME} (deleted)");
     let mut open = fs::read_dir("/proc/self/fd").ok()?.flatten();
     let found = open.find(|it| it.path().read_link().is_ok_and(|it| it.as_os_str() == &*name))?;
-    let descriptor: RawFd = found.file_name().to_str()?.parse().ok()?;
+    found.file_name().to_str()?.parse().ok()
+}
+
+fn take_inherited() -> Option<String> {
+    let descriptor = find_inherited()?;
     // SAFETY: only `leave` lets a file of that name reach a new program, and this runs once in each.
     let _closed_on_return = unsafe { File::from_raw_fd(descriptor) };
-    Some(String::from_utf8_lossy(&fs::read(found.path()).ok()?).into())
+    Some(String::from_utf8_lossy(&fs::read(format!("/proc/self/fd/{descriptor}")).ok()?).into())
 }
 
 #[cfg(target_os = "linux")]

@@ -14,7 +14,7 @@ use twinrun_proto::BuildId;
 use twinrun_proto::incident::{Harm, Suspect};
 
 /// Carries a request's name across a restart, which may come too soon for any keeper to hear it.
-const CULPRIT: &str = "TWINRUN_RESTARTED_BY";
+pub(super) const CULPRIT: &str = "TWINRUN_RESTARTED_BY";
 /// Room for that variable, with its name.
 const CULPRIT_BYTES: usize = 128;
 

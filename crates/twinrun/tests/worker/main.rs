@@ -1,5 +1,6 @@
 //! A worker process keeps its word on effects through lost links, shutdown and bad handlers.
 
+#[cfg(target_os = "linux")]
 mod faulty_files;
 mod rig;
 
