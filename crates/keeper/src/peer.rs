@@ -54,6 +54,8 @@ pub enum Peer {
     View {
         view: Arc<View>,
         about: Sealed<(ViewSummary, Vec<u64>)>,
+        /// With answers: every lineage that the directory has had since its founding, if it knows them all.
+        past: Option<Sealed<Vec<Seal>>>,
     },
     /// Asks the directory's leader to prove its view anew. The number is random.
     AskView(Sealed<u64>),

@@ -32,6 +32,10 @@ pub(crate) struct Generation {
 }
 
 impl Generation {
+    fn name(&self) -> Seal {
+        self.seal + Seal(self.begins.term)
+    }
+
     /// Whether nothing can have committed in its term, and no keeper was done without.
     pub fn came_to_nothing(&self) -> bool {
         !self.is_established && !self.begins.term.is_multiple_of(TERMS_PER_RECOVERY)
@@ -118,7 +122,14 @@ impl Lineage {
 
     /// Names the last generation. Two logs with the same one have not forked.
     pub fn tip(&self) -> Seal {
-        self.generations.last().map_or(Seal::default(), |it| it.seal + Seal(it.begins.term))
+        self.generations.last().map_or(Seal::default(), Generation::name)
+    }
+
+    /// Every tip that a replica of this run can have had at a commit so far. `None` if there may be more,
+    /// because the beginning is not known or a forced recovery may have given up a generation.
+    pub fn tips_so_far(&self) -> Option<Vec<Seal>> {
+        let tips = self.generations.iter().map(Generation::name).chain([Seal::default()]);
+        (!self.is_partial() && self.recoveries() == 0).then(|| tips.collect())
     }
 
     /// Of the last generation, established or not.
@@ -280,6 +291,19 @@ mod tests {
         ] {
             assert_eq!(theirs.supersedes(&ours), supersedes, "{case}");
         }
+    }
+
+    #[test]
+    fn only_a_whole_lineage_that_was_never_recovered_lists_its_tips() {
+        let (founded, restarted) = ((1, 1, 7), (4, 50, 8));
+        let ours = lineage(&[founded, restarted], 6, 90);
+        let tips = ours.tips_so_far().unwrap();
+        for earlier in [Lineage::default(), lineage(&[founded], 3, 49), ours.clone()] {
+            assert!(tips.contains(&earlier.tip()));
+        }
+        assert!(!tips.contains(&lineage(&[founded, (4, 50, 9)], 4, 60).tip()));
+        assert_eq!(Lineage { known_after: 1, ..ours.clone() }.tips_so_far(), None);
+        assert_eq!(Lineage { last_term: TERMS_PER_RECOVERY, ..ours }.tips_so_far(), None);
     }
 
     #[test]

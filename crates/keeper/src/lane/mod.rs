@@ -337,8 +337,10 @@ impl Lane {
                 sealed.open().into_iter().for_each(|theirs| self.compare_views(from, theirs))
             }
             Peer::Lineages(sealed) => sealed.open().into_iter().for_each(|it| self.runs.hear(it)),
-            Peer::View { view, about } => {
-                if let Some(about) = about.open() {
+            Peer::View { view, about, past } => {
+                if let Some(about) = about.open()
+                    && past.is_none_or(|past| self.may_follow(about.0.trust, past))
+                {
                     self.hear_view(from, view, about);
                 }
             }

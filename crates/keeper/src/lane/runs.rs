@@ -7,6 +7,9 @@
 //! A keeper may miss that change for long, behind a broken link or while the directory is down. So
 //! lanes remember the lineages that they have been through, and tell each other. That is never saved,
 //! and so no copy of a disk has it.
+//!
+//! A rehearsal's keeper can find two witnesses in production, and its shards' sends would then pass for
+//! production's. So the directory's answers list its past lineages, and a lane whose own is missing stays out.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -34,6 +37,7 @@ pub struct Runs {
     first_shown: Option<Moment>,
     watchers: BTreeSet<ClientId>,
     has_untold: bool,
+    has_reported_other_run: bool,
 }
 
 impl Runs {
@@ -142,6 +146,21 @@ impl Lane {
             || self.has_logged(trust)
             || self.runs.has_second_witness(from, trust)
             || !own.is_proven() && self.runs.has_stood_unopposed(self.env.now.moment, trust)
+    }
+
+    /// False if the directory that gave this proof has never had this lane's lineage, or if its list is damaged.
+    pub(super) fn may_follow(&mut self, trust: ViewTrust, past: Sealed<Vec<Seal>>) -> bool {
+        let Some(past) = past.open() else { return false };
+        let may_follow = self.env.view_trust.lineage().is_none_or(|own| past.contains(&own))
+            || trust.lineage().is_some_and(|it| self.runs.lineages.contains(&it))
+            || self.has_logged(trust);
+        if !may_follow && !std::mem::replace(&mut self.runs.has_reported_other_run, true) {
+            tracing::error!(
+                remedy = "stop any rehearsal, and restart this keeper if its sends then wait",
+                "a directory of another run of the cluster has answered this keeper, and is ignored"
+            );
+        }
+        may_follow
     }
 
     /// Whether this lane's replica of the directory has that lineage, and so is a witness itself.

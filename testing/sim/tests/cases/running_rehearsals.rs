@@ -102,7 +102,7 @@ fn divert(cluster: &mut Cluster, is_diverted: impl Fn(Host, Host) -> bool + 'sta
 /// Ann's balance in production after a transfer in a rehearsal. The keeper that leads the payer's shard
 /// there takes its namesake's place on the links to so many of production's keepers, of which the first
 /// leads the directory.
-fn balance_beside_a_stray(links: usize) -> Option<i64> {
+fn balance_beside_a_stray(links: usize, restarts: bool) -> Option<i64> {
     let [(mut production, _), (mut copies, _)] = [5; 2].map(with_payer);
     cut_all(&mut copies);
     copies.calm_down();
@@ -131,13 +131,22 @@ fn balance_beside_a_stray(links: usize) -> Option<i64> {
     copies.invoke(&payer, Operation::Deposit { amount: 100 });
     copies.await_calls();
 
+    let mut unreached = copies.keepers();
+    unreached.retain(|it| *it != stray && !reached.contains(it));
     let is_crossed = move |from, to| {
         from == stray && reached.contains(&to) || to == stray && reached.contains(&from)
     };
     let inward = divert(&mut copies, is_crossed.clone());
     let outward = divert(&mut production, move |from, to| from == stray || to == stray);
     for step in 0..2000 {
-        if step == 1000 {
+        if restarts && step == 0 {
+            // It hears production first.
+            copies.kill(stray);
+            copies.block(&unreached, &[stray]);
+            copies.restart(stray);
+        } else if step == 300 {
+            copies.heal();
+        } else if step == 1000 {
             copies.invoke(&payer, Operation::Transfer { to: "ann".into(), amount: 7 });
         }
         copies.run_for(SECOND / 100);
@@ -157,14 +166,19 @@ fn balance_beside_a_stray(links: usize) -> Option<i64> {
 
 #[test]
 fn a_rehearsals_keeper_that_reaches_only_the_directorys_leader_credits_nobody() {
-    assert_eq!(balance_beside_a_stray(1), Some(100));
+    assert_eq!(balance_beside_a_stray(1, false), Some(100));
+}
+
+#[test]
+fn nor_does_one_that_reaches_a_second_keeper_too() {
+    assert_eq!(balance_beside_a_stray(2, false), Some(100));
 }
 
 /// A known issue: the README lists it.
 #[test]
 #[should_panic(expected = "production has committed the rehearsal's credit")]
-fn nor_does_one_that_reaches_a_second_keeper_too() {
-    let balance = balance_beside_a_stray(2).unwrap();
+fn nor_does_one_that_starts_within_reach_of_production() {
+    let balance = balance_beside_a_stray(2, true).unwrap();
     assert_eq!(balance, 100, "production has committed the rehearsal's credit");
 }
 
