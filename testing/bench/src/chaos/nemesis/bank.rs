@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 use twinrun_client::admin::ServiceEdit;
 use twinrun_client::proto::fault::{Fault, FaultKind};
 use twinrun_client::proto::view::Role;
@@ -18,6 +18,8 @@ use crate::load::insist;
 const STALL: Duration = Duration::from_secs(68);
 /// Time for the claims that were granted before a change of policy to arrive.
 const CLAIM_LAG: Duration = Duration::from_secs(2);
+/// How long a cut may keep a change unconfirmed, if another keeper's replica had no vote as it began.
+const WITHOUT_SPARE: Duration = Duration::from_secs(10);
 
 impl Nemesis<'_> {
     pub(super) async fn trouble_bank(
@@ -98,7 +100,14 @@ impl Nemesis<'_> {
         self.misbehave(banks, "refuse resends in front of the bank", refusing, dice).await?;
         let keeper = self.hands.pick(Role::Keeper, dice);
         let peers = self.hands.names(Role::Keeper).into_iter().map(Into::into).collect();
+        // A shard that has just lost a voter needs both of the others, so it may wait for the cut to end.
+        let recovering = insist(|| self.hands.admin.cluster()).await?.recovering;
+        let has_no_spare = recovering.iter().any(|it| *it.keeper != *keeper);
         self.hands.inject(&keeper, Fault { peers, ..Fault::always(FaultKind::Cut) }).await?;
+        if has_no_spare && timeout(WITHOUT_SPARE, declare(None)).await.is_err() {
+            self.count_other("end a cut beside a replica with no vote".into());
+            self.hands.heal(&keeper).await?;
+        }
         declare(None).await?;
         sleep(CLAIM_LAG).await;
         banks.set_behaviour(Behaviour::default()).await?;
