@@ -98,6 +98,15 @@ impl Image {
         self
     }
 
+    /// With its stores, but as [`Damage::LostLog`] leaves each shard.
+    #[must_use]
+    pub fn without_logs(mut self) -> Self {
+        for shard in self.shards.values_mut() {
+            (shard.log, shard.ballot, shard.tombstone) = Default::default();
+        }
+        self
+    }
+
     /// With its view, but no log and no store.
     #[must_use]
     pub fn without_shards(self) -> Self {

@@ -110,6 +110,27 @@ fn one_of_two_voters_heals_from_a_disk_that_predates_their_election() {
     assert_eq!(balance(&mut cluster), Some(101), "the shard has stopped");
 }
 
+/// Its store is from before the election, and the third keeper runs but has not logged that either.
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn one_of_two_voters_heals_from_losing_the_log_that_held_their_election() {
+    let mut cluster = funded(|plan| plan.tuning.checkpoint_interval = SECOND);
+    let [voter, _, behind] = cluster.keepers().try_into().unwrap();
+    cluster.cut_power(behind);
+    cluster.run_for(4 * SECOND);
+    let disk = cluster.image(voter);
+    replace_disk(&mut cluster, voter, disk.clone());
+    assert_eq!(deposit(&mut cluster, 1), Some(1001));
+    replace_disk(&mut cluster, voter, disk.without_logs());
+    cluster.restart(behind);
+    cluster.run_for(15 * SECOND);
+    let found = balance(&mut cluster);
+    replace_disk(&mut cluster, voter, Image::default());
+    cluster.run_for(15 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(1001), "an empty disk has not ended the stop");
+    assert!(found.is_some(), "the shard has stopped");
+}
+
 #[test]
 #[should_panic(expected = "the shard has stopped")]
 fn two_keepers_may_restart_in_quick_succession_beside_a_rehearsals_disk() {
