@@ -11,8 +11,7 @@ The third keeper then dropped its own copy.
 So the command first has the keepers that answer it ping each other, and does nothing if two that share a recovering shard cannot. It then gives the replicas 2 s to hear each other.
 Rust's `Admin::force_recovery` does both too, for each call. The command does them once, and then calls `force_recovery_unchecked`.
 
-**Cost.** The command takes 2 s longer. A recovery waits until such a link is mended, or one of its keepers is stopped. A keeper that has never heard the survivor still cannot tell it from a dead one, so links that break just after the pings are not covered.
-`a_recovery_takes_the_log_of_a_keeper_that_loses_both_links_just_before` is expected to fail for that.
+**Cost.** The command takes 2 s longer. A recovery waits until such a link is mended, or one of its keepers is stopped. Links that break just after the pings are covered by [a later fix](bug-recover-on-slow-disks.md).
 
 **Tests.** `a_recovery_over_a_broken_link_takes_the_log_that_one_empty_keeper_hears` in `testing/sim/tests/cases/forced_elections.rs`, and `recover_does_not_do_without_a_keeper_that_only_the_operator_reaches` in
 `crates/twinrun/tests/deployment/survivors.rs`.

@@ -75,7 +75,7 @@ impl Router {
             Ask::Admin(ask, _) => match &**ask {
                 AdminAsk::Shard(shard, _)
                 | AdminAsk::Backup(_, shard, _)
-                | AdminAsk::Lane(LaneAsk::ForceRecovery(shard)) => Some(*shard),
+                | AdminAsk::Lane(LaneAsk::ForceRecovery(shard, _)) => Some(*shard),
                 AdminAsk::Directory(_) => Some(ShardId::DIRECTORY),
                 AdminAsk::Lane(_) | AdminAsk::Node(..) => return 0..1,
             },

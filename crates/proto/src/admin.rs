@@ -96,7 +96,8 @@ pub enum ShardAsk {
 pub enum LaneAsk {
     Status,
     /// Lets a recovering replica carry on with the peers that answer, at the risk of losing commits.
-    ForceRecovery(ShardId),
+    /// It does without none of the keepers that are named, which have answered the operator.
+    ForceRecovery(ShardId, Vec<NodeId>),
     /// The reports that this lane keeps, newest first and without their replays.
     Divergences,
     /// One report with its replay, or `NotFound`.
@@ -353,6 +354,8 @@ pub struct ShardStatus {
     pub agreed: u64,
     /// Invocations that are queued or running here.
     pub open: u64,
+    /// Its disk has been replaced or is from another run, so a forced recovery does not wait for it.
+    pub counts_for_nothing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

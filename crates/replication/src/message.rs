@@ -190,6 +190,10 @@ pub enum Rider {
     },
     /// With the vote of a keeper whose disk has forked, and which votes as an empty disk would.
     Abstention,
+    /// With a forced candidacy: the keepers that the operator's order names as answering.
+    Forced {
+        answering: Vec<NodeId>,
+    },
 }
 
 /// A follower that keeps up gives one at a time.

@@ -125,7 +125,7 @@ mod tests {
             (Ask::Invoke(deposit), "iak"),
             (Ask::Distrust(ShardId(0)), "ak"),
             (Ask::Doubt(ShardId(0)), "friak"),
-            (admin(AdminAsk::Lane(LaneAsk::ForceRecovery(ShardId(0)))), "ak"),
+            (admin(AdminAsk::Lane(LaneAsk::ForceRecovery(ShardId(0), Vec::new()))), "ak"),
             (admin(AdminAsk::Node(NodeId(1), NodeAsk::ClearFaults)), "ak"),
             (admin(AdminAsk::Directory(pause)), "ak"),
             (claims_of("w"), "awk"),

@@ -13,7 +13,7 @@ use tracing::info;
 use twinrun_check::{Answer as Noted, Call, Operation};
 use twinrun_client::Question;
 use twinrun_client::calls::{Destination, Patience};
-use twinrun_proto::admin::{AdminAsk, LaneAsk, SendAction};
+use twinrun_proto::admin::SendAction;
 use twinrun_proto::view::{REPLICAS, View};
 use twinrun_proto::{Name, ShardId};
 
@@ -128,7 +128,7 @@ impl Cluster {
     fn force_recovery(&mut self) {
         let view = self.newest_view();
         let asks = view.placement.iter().flat_map(|(shard, placement)| {
-            let ask = || Box::new(AdminAsk::Lane(LaneAsk::ForceRecovery(*shard)));
+            let ask = || self.order_to_recover(*shard);
             placement.replicas.map(|keeper| Question::Admin(Destination::Keeper(keeper), ask()))
         });
         self.ask(Patience::insisting(SECOND), asks.collect::<Vec<_>>());

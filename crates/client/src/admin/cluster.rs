@@ -377,7 +377,15 @@ mod tests {
             (keepers[0].id(), View::founding(Shape { copies: 3, shards: 1 }, keepers.into()));
         let replica = |shard, leader| {
             let (role, term, agreed, open) = (ReplicaRole::Follower, 1, 1, 0);
-            twinrun_proto::admin::ShardStatus { shard, role, term, leader, agreed, open }
+            twinrun_proto::admin::ShardStatus {
+                shard,
+                role,
+                term,
+                leader,
+                agreed,
+                open,
+                counts_for_nothing: false,
+            }
         };
         let [directory, led] = [ShardId::DIRECTORY, ShardId(0)].map(|it| replica(it, Some(keeper)));
         for (shards, is_disk_full, expected) in [

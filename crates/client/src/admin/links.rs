@@ -18,6 +18,15 @@ pub const HEARD_WITHIN: Duration = Duration::from_secs(2);
 const PING_FOR: Duration = Duration::from_secs(3);
 const PING_EVERY: Duration = Duration::from_millis(50);
 
+/// The keepers that answered a check of their links, each with the shards in which its vote counts.
+pub struct Answering(Vec<(NodeId, BTreeSet<ShardId>)>);
+
+impl Answering {
+    pub(super) fn keepers_of(&self, shard: ShardId) -> Vec<NodeId> {
+        self.0.iter().filter(|(_, held)| held.contains(&shard)).map(|(keeper, _)| *keeper).collect()
+    }
+}
+
 impl Admin {
     /// The pairs that share a shard with this keeper, and between which no ping gets there and back.
     pub(super) async fn broken_links_beside(
@@ -36,14 +45,21 @@ impl Admin {
 
     /// Fails if two keepers both answer, have a replica of one of these shards, and cannot reach
     /// each other. A forced recovery would take one of the two for gone, and could drop its commits.
-    pub async fn check_links_of(&self, shards: &BTreeSet<ShardId>) -> Result<(), Error> {
+    pub async fn check_links_of(&self, shards: &BTreeSet<ShardId>) -> Result<Answering, Error> {
         let view = self.client.view();
         let shards_of = |(keeper, _)| async move {
             let replicas = self.lanes_of(keeper).await.into_iter().flat_map(|lane| lane.shards);
-            let held = replicas.map(|replica| replica.shard).filter(|it| shards.contains(it));
-            (keeper, held.collect::<BTreeSet<_>>())
+            let (mut held, mut counted) = (BTreeSet::new(), BTreeSet::new());
+            for replica in replicas.filter(|it| shards.contains(&it.shard)) {
+                held.insert(replica.shard);
+                if !replica.counts_for_nothing {
+                    counted.insert(replica.shard);
+                }
+            }
+            ((keeper, held), (keeper, counted))
         };
-        let keepers = join_all(view.with_role(Role::Keeper).map(shards_of)).await;
+        let answers = join_all(view.with_role(Role::Keeper).map(shards_of)).await;
+        let (keepers, answering): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
         let mut pairs = BTreeSet::new();
         for (one, held) in &keepers {
             let sharing = keepers.iter().filter(|it| *one < it.0 && !it.1.is_disjoint(held));
@@ -51,7 +67,7 @@ impl Admin {
         }
         let broken = self.unreached(pairs).await;
         if broken.is_empty() {
-            return Ok(());
+            return Ok(Answering(answering));
         }
         let names = |link: [NodeId; 2]| link.map(|keeper| view.name_of(keeper)).join(" and ");
         let links: Vec<_> = broken.into_iter().map(names).collect();

@@ -42,7 +42,7 @@ pub use self::faults::{FaultList, FaultOrder, FaultReport, Reach};
 pub use self::feed::FeedCursor;
 pub(crate) use self::feed::Watches;
 pub use self::history::{HistoryCursor, Order, Selection};
-pub use self::links::HEARD_WITHIN;
+pub use self::links::{Answering, HEARD_WITHIN};
 pub use self::machines::{MachineList, MachineReport};
 pub use self::paging::{Cursor, Listing, PAGE_ITEMS};
 pub use self::sends::{SendReport, Signature, TimerReport};
@@ -118,16 +118,21 @@ impl Admin {
     /// those peers hold are lost. It takes at least 2 s, and gives `Unavailable` and does nothing
     /// while two keepers of the shard answer and cannot reach each other.
     pub async fn force_recovery(&self, replica: &Recovering) -> Result<(), Error> {
-        self.check_links_of(&[replica.shard].into()).await?;
+        let answering = self.check_links_of(&[replica.shard].into()).await?;
         tokio::time::sleep(HEARD_WITHIN).await;
-        self.force_recovery_unchecked(replica).await
+        self.force_recovery_unchecked(replica, &answering).await
     }
 
     /// For a caller that forces many replicas, once it has called
     /// [`check_links_of`](Self::check_links_of) and has then waited for [`HEARD_WITHIN`].
-    pub async fn force_recovery_unchecked(&self, replica: &Recovering) -> Result<(), Error> {
+    pub async fn force_recovery_unchecked(
+        &self,
+        replica: &Recovering,
+        answering: &Answering,
+    ) -> Result<(), Error> {
         let link = NodeId::of(&replica.keeper);
-        let force = AdminAsk::Lane(LaneAsk::ForceRecovery(replica.shard));
+        let answering = answering.keepers_of(replica.shard);
+        let force = AdminAsk::Lane(LaneAsk::ForceRecovery(replica.shard, answering));
         ask(&self.client, Destination::Keeper(link), force).await.map(drop)
     }
 

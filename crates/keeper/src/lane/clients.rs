@@ -89,8 +89,11 @@ impl Lane {
             }
             AdminAsk::Backup(cut, shard, ask) => return self.serve_cut(asker, cut, shard, ask),
             AdminAsk::Directory(change) => return self.change_view(asker, change),
-            AdminAsk::Lane(LaneAsk::ForceRecovery(shard)) => match self.replicas.get_mut(&shard) {
-                Some(replica) => match replica.force_recovery(self.env.now.moment) {
+            AdminAsk::Lane(LaneAsk::ForceRecovery(shard, answering)) => match self
+                .replicas
+                .get_mut(&shard)
+            {
+                Some(replica) => match replica.force_recovery(self.env.now.moment, answering) {
                     Ok(()) => AdminAnswer::Done,
                     Err(why) => AdminAnswer::Refused(why),
                 },

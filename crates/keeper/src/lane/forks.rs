@@ -83,6 +83,11 @@ impl Lane {
         replicas.values_mut().for_each(|replica| replica.set_abstains(is_outvoted));
     }
 
+    /// Whether this lane has a replica of the shard that a forced recovery must wait for.
+    pub fn counts_in(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(|it| !it.counts_for_nothing(self.env.now.moment))
+    }
+
     /// Answers for an outvoted keeper, also in a shard that its forked view does not give it.
     pub(super) fn abstain(&mut self, from: NodeId, shard: ShardId, message: &ReplicaMessage) {
         let (Some(disk), ReplicaMessage::Log(packet)) = (self.fork_watch.stand_in, message) else {

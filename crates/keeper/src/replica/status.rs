@@ -71,13 +71,13 @@ impl Replica {
     }
 
     /// An operator's override. The error says why it can do nothing.
-    pub fn force_recovery(&mut self, now: Moment) -> Result<(), String> {
+    pub fn force_recovery(&mut self, now: Moment, answering: Vec<NodeId>) -> Result<(), String> {
         let shard = self.shard;
         if self.is_voting(now) {
             return Err(format!("shard {shard} is not recovering here"));
         }
         if self.is_leaderless(now) {
-            if !self.replicator.force_election(now) {
+            if !self.replicator.force_election(now, answering) {
                 return Err(format!(
                     "no other keeper of shard {shard} answers: start every one that has a disk, or \
                      else one with an empty disk, and recover again"
@@ -108,7 +108,13 @@ impl Replica {
             leader: self.replicator.leader().filter(|_| !self.is_leaderless(now)),
             agreed: self.state.head().index(),
             open: self.leader.as_ref().map_or(0, |leader| leader.unanswered() as u64),
+            counts_for_nothing: self.counts_for_nothing(now),
         }
+    }
+
+    /// See [`ShardStatus::counts_for_nothing`].
+    pub fn counts_for_nothing(&self, now: Moment) -> bool {
+        self.replicator.abstains() || self.replicator.standing(now) == Standing::Fenced
     }
 
     pub fn is_leaderless(&self, now: Moment) -> bool {

@@ -18,7 +18,12 @@ impl Replicator {
 
     /// An operator's override: elect a leader among those that answer. Commits that only the silent
     /// replicas hold are lost. Returns false if no peer answers, as the election needs one.
-    pub fn force_election(&mut self, now: Moment) -> bool {
+    ///
+    /// A peer in `answering` has answered the operator, and must vote however silent it is here. It may
+    /// only be waiting for a slow disk or a broken link, and have the best log.
+    pub fn force_election(&mut self, now: Moment, answering: Vec<NodeId>) -> bool {
+        // An earlier order may still be in force, even if this one is refused.
+        self.answering = answering;
         if self.is_alone(now) {
             return false;
         }
@@ -40,7 +45,9 @@ impl Replicator {
         // Empty disks that found the shard again would deny all that it has committed.
         let would_found_again = self.placement.has_started && self.log().last().index == 0;
         if self.forced_until.is_some() && now - self.opened_at > EXCUSE_AFTER {
-            self.consensus.campaign(Some(self.silent_peers(now, EXCUSE_AFTER)));
+            let mut excused = self.silent_peers(now, EXCUSE_AFTER);
+            excused.retain(|peer| !self.answering.contains(peer));
+            self.consensus.campaign(Some(excused));
         } else if would_found_again {
             // This only shows the peers that it is there.
             let ask = Body::AskMembership(self.consensus.me(), LogId::default());

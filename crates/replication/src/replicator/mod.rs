@@ -112,6 +112,8 @@ pub struct Replicator {
     acked: u64,
     /// While an operator's override is in force: when it lapses.
     forced_until: Option<Moment>,
+    /// The keepers that the latest override names as answering. It never does without one of them.
+    answering: Vec<NodeId>,
     /// A term that begins at or before this index may have been logged without an election.
     doubted: Option<u64>,
     rng: ChaCha8Rng,
@@ -163,6 +165,7 @@ impl Replicator {
             ack_at: Moment::NEVER,
             acked: 0,
             forced_until: None,
+            answering: Vec::new(),
             doubted: Some(u64::MAX),
             rng,
             actions: VecDeque::new(),
@@ -269,8 +272,12 @@ impl Replicator {
             Body::Abdicate if term == self.term => self.handle_link_lost(now, from),
             Body::Unelected(first) => self.doubt_elections(first.index),
             Body::RequestVote(candidacy) if candidacy.last < self.log().last() => {
-                if candidacy.is_forced && candidacy.is_pre_vote {
+                // The order passes to the better log, and binds it in the same way.
+                if let Rider::Forced { answering } = &rider
+                    && candidacy.is_pre_vote
+                {
                     self.forced_until = Some(now + FORCED_FOR);
+                    self.answering.clone_from(answering);
                 }
                 self.timer.note_stale_candidate(now);
             }
@@ -611,6 +618,9 @@ impl Replicator {
                         (Body::Ack(..), _) => {
                             let (applied, health) = (self.results.applied, host.health);
                             Rider::Follower { verdicts: Verdicts::new(), applied, health }
+                        }
+                        (Body::RequestVote(candidacy), _) if candidacy.is_forced => {
+                            Rider::Forced { answering: self.answering.clone() }
                         }
                         _ => Rider::None,
                     };

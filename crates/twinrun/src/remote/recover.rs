@@ -41,7 +41,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     }
     remark(&format!("{}\n\n{RISK}\n", describe(&replicas)));
     let shards = replicas.iter().map(|replica| replica.shard).collect();
-    admin.check_links_of(&shards).await?;
+    let answering = admin.check_links_of(&shards).await?;
     if !args.accept_data_loss {
         let why = "nothing was done: add --accept-data-loss to go ahead";
         return Err(Problem::bad_request(why).into());
@@ -50,7 +50,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     // One keeper that cannot act is no reason to leave the other shards waiting.
     let mut failures = Vec::new();
     for replica in &replicas {
-        let forced = admin.force_recovery_unchecked(replica).await;
+        let forced = admin.force_recovery_unchecked(replica, &answering).await;
         failures.extend(forced.err().map(|error| (replica, error)));
     }
     if !failures.is_empty() {

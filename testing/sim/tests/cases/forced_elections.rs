@@ -3,7 +3,7 @@
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Plan};
 
-use crate::{SECOND, SEEDS, balance, deposit};
+use crate::{SECOND, SEEDS, balance, deposit, slow_disk};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -65,6 +65,7 @@ fn an_order_that_cannot_act_does_not_wait_for_keepers_to_start() -> Result<(), F
     })
 }
 
+/// The command gives no order over a broken link between keepers that answer it, so this one names none.
 #[test]
 fn a_recovery_over_a_broken_link_takes_the_log_that_one_empty_keeper_hears() {
     for seed in 0..6 {
@@ -80,20 +81,19 @@ fn a_recovery_over_a_broken_link_takes_the_log_that_one_empty_keeper_hears() {
         emptied.iter().for_each(|keeper| cluster.restart(*keeper));
         cluster.run_for(5 * SECOND);
         // The order reaches the keepers one after another.
-        cluster.force_replica(cut_off, SHARD);
+        cluster.force_replica_naming_none(cut_off, SHARD);
         cluster.run_for(SECOND);
         for shard in [SHARD, ShardId::DIRECTORY] {
-            keepers.iter().rev().for_each(|keeper| cluster.force_replica(*keeper, shard));
+            keepers.iter().rev().for_each(|it| cluster.force_replica_naming_none(*it, shard));
         }
         cluster.run_for(10 * SECOND);
         assert_eq!(balance(&mut cluster), Some(100), "seed {seed}");
     }
 }
 
-/// A known issue: the README lists it. The links are whole until just before the order, as they are
-/// when `recover` has found none broken and waits.
+/// The links are whole until just before the order, as they are when `recover` has found none broken
+/// and waits.
 #[test]
-#[should_panic(expected = "the only whole log is dropped")]
 fn a_recovery_takes_the_log_of_a_keeper_that_loses_both_links_just_before() {
     let mut cluster = funded(0, 3);
     let [whole, emptied @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
@@ -112,4 +112,57 @@ fn a_recovery_takes_the_log_of_a_keeper_that_loses_both_links_just_before() {
     cluster.run_for(10 * SECOND);
     let kept = balance(&mut cluster);
     assert_eq!(kept.expect("the shard serves"), 100, "the only whole log is dropped");
+}
+
+/// A replica says nothing while its term is on the way to its disk, so it seems to be gone.
+#[test]
+fn a_recovery_on_slow_disks_takes_the_only_whole_log() {
+    for seed in 0..12 {
+        let mut cluster = funded(seed, 3);
+        let mut keepers: [_; 3] = cluster.keepers().try_into().unwrap();
+        keepers.rotate_left(seed as usize % 3);
+        let [_, emptied @ ..] = keepers;
+        let disk = cluster.rejoined_disk();
+        emptied.iter().for_each(|keeper| cluster.cut_power(*keeper));
+        emptied.iter().for_each(|keeper| cluster.swap_disk(*keeper, disk.clone()));
+        emptied.iter().for_each(|keeper| cluster.restart(*keeper));
+        cluster.run_for(4 * SECOND);
+        let force = |cluster: &mut Cluster| {
+            for shard in [SHARD, ShardId::DIRECTORY] {
+                keepers.iter().for_each(|keeper| cluster.force_replica(*keeper, shard));
+            }
+            cluster.run_for(17 * SECOND);
+        };
+        keepers.iter().for_each(|keeper| cluster.inject(*keeper, slow_disk(2500)));
+        cluster.run_for(3 * SECOND);
+        force(&mut cluster);
+        keepers.iter().for_each(|keeper| cluster.clear_faults(*keeper));
+        cluster.run_for(5 * SECOND);
+        force(&mut cluster);
+        assert_eq!(balance(&mut cluster), Some(100), "seed {seed}");
+    }
+}
+
+/// Only the empty keeper gets the order. It passes to the one that is behind, which would win without
+/// the third.
+#[test]
+fn an_order_that_passes_to_a_better_log_still_waits_for_the_keepers_that_answer() {
+    for seed in 0..3 {
+        let mut cluster = funded(seed, 3);
+        let mut keepers: [_; 3] = cluster.keepers().try_into().unwrap();
+        keepers.rotate_left(seed as usize);
+        let [behind, emptied, whole] = keepers;
+        cluster.cut_power(behind);
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        cluster.cut_power(emptied);
+        cluster.swap_disk(emptied, cluster.rejoined_disk());
+        [behind, emptied].into_iter().for_each(|keeper| cluster.sever([whole, keeper]));
+        [behind, emptied].into_iter().for_each(|keeper| cluster.restart(keeper));
+        cluster.run_for(5 * SECOND);
+        cluster.force_replica(emptied, SHARD);
+        cluster.run_for(5 * SECOND);
+        cluster.heal();
+        cluster.run_for(10 * SECOND);
+        assert_eq!(balance(&mut cluster), Some(101), "seed {seed}");
+    }
 }
