@@ -8,6 +8,8 @@
 
 **Fix.** Inline effects have a line of their own, and the two lines take turns. Always taking inline effects first was rejected, as under a service's limit they could keep committed effects waiting for ever.
 
-**Cost.** While both lines wait, each gets half of the pace, so a backlog can drain more slowly. A new committed effect still waits behind the backlog. It holds no entity and has no deadline.
+At first the lines always took turns. A model that tested that set a limit of 10 a second, and a batch that came after 220 inline payouts made over 60 of them time out. So a committed effect now passes no earlier inline one.
 
-**Test.** `inline_effects_take_turns_with_a_backlog` in `crates/keeper/src/leader/effects/tests.rs`.
+**Cost.** While inline effects wait behind a backlog, each line gets half of the pace, so a backlog can drain more slowly. A new committed effect still waits behind the backlog. It holds no entity and has no deadline.
+
+**Tests.** `inline_effects_take_turns_with_a_backlog` and `a_later_batch_does_not_delay_the_inline_effects_that_wait` in `crates/keeper/src/leader/effects/tests.rs`.

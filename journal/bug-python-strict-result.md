@@ -6,11 +6,11 @@
 
 **Cause.** The decoded JSON was validated as Python data, where a strict model takes no text for an enum or a time, and no list for a tuple.
 
-**Fix.** A result that fails as Python data is validated as JSON, if it passes as Python data once strictness is turned off. Validating only as JSON was rejected, as a union may then pick another member than before.
+**Fix.** A result that fails as Python data is validated as JSON, and is taken only if it gives the same value as Python data with strictness turned off. Validating only as JSON was rejected, as a union may then pick another member than before.
 
 The first fix, `d13a8ed0`, lacked that condition. A model that tested it found that pydantic 2.13 takes, as JSON, results that do not fit: an unknown value of an enum became the member whose value is `None`, and a balance
-under a field's own name became the default of its alias.
+under a field's own name became the default of its alias. Asking only that both pass still let a union be read as its other member.
 
-**Cost.** Each typed result is encoded once more.
+**Cost.** Each typed result is encoded once more. A result that has no lax Python form, as with `InstanceOf`, gets `UnexpectedResult`, as it did in release 0.3.
 
-**Tests.** `test_a_strict_model_takes_its_own_json_as_a_result` and `test_a_result_that_does_not_fit_is_not_read_as_another`. The second can fail only with pydantic 2.13 or earlier.
+**Tests.** `test_a_strict_model_takes_its_own_json_as_a_result`, `test_a_result_that_does_not_fit_is_not_read_as_another` and `test_a_strict_union_is_not_read_as_another_member`. The last two can fail only with pydantic 2.13 or earlier.

@@ -8,6 +8,7 @@ import string
 import subprocess
 import sys
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
 from enum import Enum
@@ -561,3 +562,20 @@ def test_a_result_that_does_not_fit_is_not_read_as_another(kind: Any, result: ob
     """Pydantic 2.13 takes both as JSON, and gives `absent` and a balance of 0."""
     with pytest.raises(UnexpectedResult):
         Handler("pay", int, kind).decode(Committed(result, 1, [], 1, False))
+
+
+Waiting = Enum("Waiting", {"pending": "pending", "absent": None})
+Ended = Enum("Ended", {"paid": "paid"})
+
+
+class StrictUnion(pydantic.BaseModel, strict=True):
+    outcome: Waiting | Ended
+
+
+def test_a_strict_union_is_not_read_as_another_member() -> None:
+    """As JSON, pydantic 2.13 reads it as `Waiting.absent`. An error is as good as the truth."""
+    with suppress(UnexpectedResult):
+        done = Handler("pay", int, StrictUnion).decode(
+            Committed({"outcome": "paid"}, 1, [], 1, False)
+        )
+        assert done.result.outcome is Ended.paid

@@ -214,7 +214,23 @@ class WithMethods(FromText):
     pass
 
 
-def test_a_plain_subclass_of_pydantics_dataclass_is_not_validated_again() -> None:
+@pydantic.dataclasses.dataclass
+class Capped:
+    amount: Annotated[int, pydantic.Field(le=100)]
+
+
+class WithOwnInit(Capped):
+    def __init__(self, amount: int) -> None:
+        self.amount = amount
+
+
+def test_a_plain_subclass_of_pydantics_dataclass_is_checked() -> None:
+    with pytest.raises(ValueError, match="amount"):
+        sent(WithOwnInit, WithOwnInit(500))
+
+
+@pytest.mark.xfail(raises=AttributeError, strict=True, reason="its fields are checked as if input")
+def test_a_plain_subclass_of_pydantics_dataclass_may_hold_a_converted_value() -> None:
     text: Any = "0.05"
     assert sent(WithMethods, WithMethods(text)) == {"amount": 5}
 

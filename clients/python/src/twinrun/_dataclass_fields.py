@@ -15,7 +15,7 @@ def checking_dataclass_fields(schema: Any) -> Any:
 
 
 def _checking_fields(node: Node) -> Node:
-    if node["type"] != "dataclass" or _is_pydantics(node["cls"]):
+    if node["type"] != "dataclass" or "__pydantic_validator__" in vars(node["cls"]):
         return node
     from pydantic_core import core_schema
 
@@ -44,12 +44,6 @@ def _checking_fields(node: Node) -> Node:
     ref = node.pop("ref", None)
     steps: list[Any] = [core_schema.no_info_wrap_validator_function(check, as_dict), node]
     return dict(core_schema.chain_schema(steps, ref=ref))
-
-
-def _is_pydantics(kind: type) -> bool:
-    """A subclass that is not decorated itself is made by its base's `__init__`."""
-    decorated = next(it for it in kind.__mro__ if "__dataclass_fields__" in vars(it))
-    return "__pydantic_validator__" in vars(decorated)
 
 
 def _is_default(value: object, schema: Node) -> bool:

@@ -73,5 +73,7 @@ class Handler(Generic[Input, Result]):
         except ValueError:
             # A strict model takes a text for an enum or a time only if it comes as JSON. But as
             # JSON, pydantic 2.13 also takes results that do not fit, and gives other values.
-            self._result.validate_python(json.loads(text), strict=False)
-            return self._result.validate_json(text)
+            typed = self._result.validate_json(text)
+            if typed != self._result.validate_python(json.loads(text), strict=False):
+                raise
+            return typed

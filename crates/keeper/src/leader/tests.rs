@@ -81,9 +81,9 @@ fn suspended_sends_take_no_room_from_the_callers_of_their_handler() {
     assert_eq!((rivals.waiting.calls, queues.open.waiting(), queues.open.calls()), (3, 3, 0));
 }
 
-#[test]
-fn many_parked_sends_are_tried_a_few_at_a_time_and_all_within_a_minute() {
-    const PARKED: u64 = 30_000;
+const PARKED: u64 = 30_000;
+
+fn parked_sends() -> Book {
     let mut book = Book::default();
     for position in 0..PARKED {
         let (id, from, to) = (STREAM.at(position), account(0), account(position));
@@ -93,7 +93,12 @@ fn many_parked_sends_are_tried_a_few_at_a_time_and_all_within_a_minute() {
         let parked = Some(Parked { reason: "no".into(), retry: Retry::Automatic });
         book.insert(&QueuedKey(id), &Queued { id, send, since: Timestamp(0), parked });
     }
-    let (env, mut state) = keeper_with(book);
+    book
+}
+
+#[test]
+fn many_parked_sends_are_tried_a_few_at_a_time_and_all_within_a_minute() {
+    let (env, mut state) = keeper_with(parked_sends());
     let (mut queues, _) = load(&env, &mut state.tables);
     let mut inbox = Inbox::new();
     for tenth in 0..600 {
@@ -105,4 +110,25 @@ fn many_parked_sends_are_tried_a_few_at_a_time_and_all_within_a_minute() {
         assert!(tried <= 1000, "{tried} are tried at once");
     }
     assert_eq!(inbox.backlog() as u64, PARKED);
+}
+
+/// The README lists this. Each leader lasts 5 s, and begins with the same rows.
+#[test]
+#[should_panic = "no leader tries the last"]
+fn known_issue_parked_sends_are_tried_within_a_minute_although_leaders_change() {
+    let (env, mut state) = keeper_with(parked_sends());
+    let (first, last) = (STREAM.at(0), STREAM.at(PARKED - 1));
+    let mut tried = [false; 2];
+    for leader in 0..12 {
+        let (mut queues, mut inbox) = (load(&env, &mut state.tables).0, Inbox::new());
+        for seconds in [0, 5] {
+            let now = env.now.moment + Duration::from_secs(5 * leader + seconds);
+            while inbox.next_wake(now) <= now {
+                inbox.poll(now, &mut state.tables, &mut queues).unwrap();
+            }
+        }
+        tried = [0, 1].map(|nth| tried[nth] || !inbox.awaits_retry([first, last][nth]));
+    }
+    assert!(tried[0], "none is tried");
+    assert!(tried[1], "no leader tries the last");
 }

@@ -208,6 +208,23 @@ fn inline_effects_take_turns_with_a_backlog() {
     assert_eq!(are_inline, [[true, false].repeat(10), vec![false; 2]].concat());
 }
 
+#[test]
+fn a_later_batch_does_not_delay_the_inline_effects_that_wait() {
+    let nth = |ordinal| {
+        let stage = if ordinal < 10 { Stage::Inline } else { Stage::Open };
+        EffectRow { key: nth_key(ordinal), ..row(stage) }
+    };
+    let mut ready = Queue::new(at(0).moment).ready;
+    (0..20).for_each(|ordinal| ready.push_back(&nth(ordinal)));
+    for next in (0..20).map(nth) {
+        // It keeps its place when it has to wait for a sender.
+        assert_eq!(ready.pop_front(), Some(next.key));
+        ready.push_front(&next);
+        assert_eq!(ready.pop_front(), Some(next.key));
+        ready.end_turn(&next);
+    }
+}
+
 /// The README lists this. Only a handler can tell a good answer from a bad one.
 #[test]
 #[should_panic = "the breaker stays open"]

@@ -308,6 +308,11 @@ impl Inbox {
         if self.loading.is_some() { now } else { retry }
     }
 
+    #[cfg(test)]
+    pub fn awaits_retry(&self, id: SendId) -> bool {
+        self.retries.iter().any(|(_, it)| *it == id)
+    }
+
     fn schedule(&mut self, at: Moment, Queued { id, send, parked, .. }: Queued, failures: u32) {
         if parked.is_some_and(|it| it.retry == Retry::Automatic) {
             self.parked.insert(id, Retrying { entity: send.to, failures, at });
