@@ -11,6 +11,9 @@
 The first fix, `d13a8ed0`, lacked that condition. A model that tested it found that pydantic 2.13 takes, as JSON, results that do not fit: an unknown value of an enum became the member whose value is `None`, and a balance
 under a field's own name became the default of its alias. Asking only that both pass still let a union be read as its other member.
 
-**Cost.** Each typed result is encoded once more. A result that has no lax Python form, as with `InstanceOf`, gets `UnexpectedResult`, as it did in release 0.3.
+**Cost.** Each typed result is encoded once more.
+
+**Still open.** As in release 0.3, such a result gets `UnexpectedResult` if its two readings differ, as with a default that is the time, or if it has no lax form, as with `InstanceOf`. Returning the lax reading would cure the first, but a lax
+union may pick a member that the strict one would not. `test_a_strict_result_may_have_a_default_that_changes` is expected to fail.
 
 **Tests.** `test_a_strict_model_takes_its_own_json_as_a_result`, `test_a_result_that_does_not_fit_is_not_read_as_another` and `test_a_strict_union_is_not_read_as_another_member`. The last two can fail only with pydantic 2.13 or earlier.

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from enum import Enum
 from functools import cached_property
+from itertools import count
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -579,3 +580,14 @@ def test_a_strict_union_is_not_read_as_another_member() -> None:
             Committed({"outcome": "paid"}, 1, [], 1, False)
         )
         assert done.result.outcome is Ended.paid
+
+
+class Numbered(pydantic.BaseModel, strict=True):
+    side: Side
+    number: int = pydantic.Field(default_factory=count().__next__)
+
+
+@pytest.mark.xfail(raises=UnexpectedResult, strict=True, reason="its two readings differ")
+def test_a_strict_result_may_have_a_default_that_changes() -> None:
+    done = Committed({"side": Side.BUY.value}, 1, [], 1, False)
+    assert Handler("pay", int, Numbered).decode(done).result.side is Side.BUY
