@@ -326,6 +326,15 @@ fn read<T: Data>(stored: &str) -> Result<String, Rejection> {
     migrated.map(|shown| shown[8..shown.len() - 1].to_owned())
 }
 
+/// For a state that is too large for the result of `read`.
+#[track_caller]
+fn assert_loads<T: Data>(held: Value) {
+    let load = async |cx: Context<Holder<T>>, ()| Ok(cx.state().await.held != T::default());
+    let mut kit = TestKit::new(App::new().public("load", load));
+    kit.store::<Holder<T>>("a", 1, &json!({"held": held}));
+    assert_eq!(kit.invoke("holder/a", "load", ()).unwrap(), true);
+}
+
 #[track_caller]
 fn unreadable<T: Data>(stored: &str, cause: &str) {
     let answer = read::<T>(stored);
@@ -930,6 +939,40 @@ fn a_text_is_not_respelt_by_a_type_that_also_takes_a_number() {
 }
 
 #[test]
+fn a_code_of_limited_length_keeps_its_zeros() {
+    data! {
+        #[serde(try_from = "String")]
+        struct Digits<const MOST: usize>(u8);
+        #[serde(untagged)]
+        enum AnyCode<const MOST: usize> { #[default] None, Number(u8), Text(Digits<MOST>) }
+        #[serde(from = "AnyCode<MOST>", into = "String")]
+        struct Code<const MOST: usize>(u8);
+    }
+    impl<const MOST: usize> TryFrom<String> for Digits<MOST> {
+        type Error = &'static str;
+        fn try_from(text: String) -> std::result::Result<Self, Self::Error> {
+            text.parse().ok().filter(|_| text.len() <= MOST).map(Self).ok_or("no code")
+        }
+    }
+    impl<const MOST: usize> From<AnyCode<MOST>> for Code<MOST> {
+        fn from(code: AnyCode<MOST>) -> Self {
+            match code {
+                AnyCode::None => Self(0),
+                AnyCode::Number(number) | AnyCode::Text(Digits(number)) => Self(number),
+            }
+        }
+    }
+    impl<const MOST: usize> From<Code<MOST>> for String {
+        fn from(code: Code<MOST>) -> Self {
+            code.0.to_string()
+        }
+    }
+    unreadable::<Code<3>>(r#""007""#, "`held` is stored");
+    unreadable::<Code<2>>(r#""07""#, "`held` is stored");
+    assert_eq!(read::<Code<3>>(r#""7""#).unwrap(), r#""7""#);
+}
+
+#[test]
 fn an_alias_may_be_a_number() {
     data! {
         #[serde(tag = "version")]
@@ -963,18 +1006,9 @@ fn a_large_value_behind_a_buffer_may_have_an_alias_or_leave_out_a_default() {
     fn is_basic(tier: &Tier) -> bool {
         *tier == Tier::Basic
     }
-    /// Unlike `read`, this does not return the state, which is too large for a result.
-    fn load<T: Data>(it: Value) -> Result<Value, Rejection> {
-        let load = async |cx: Context<Holder<InUntagged<T>>>, ()| {
-            Ok(cx.state().await.held != InUntagged::None)
-        };
-        let mut kit = TestKit::new(App::new().public("load", load));
-        kit.store::<Holder<InUntagged<T>>>("a", 1, &json!({"held": {"it": it}}));
-        kit.invoke("holder/a", "load", ())
-    }
     let notes = "n".repeat(600_000);
-    assert_eq!(load::<Status>(json!({"Open": notes})).unwrap(), true);
-    assert_eq!(load::<Sparse>(json!({"notes": notes, "tier": "Basic"})).unwrap(), true);
+    assert_loads::<InUntagged<Status>>(json!({"it": {"Open": notes}}));
+    assert_loads::<InUntagged<Sparse>>(json!({"it": {"notes": notes, "tier": "Basic"}}));
 }
 
 #[test]
@@ -1090,6 +1124,29 @@ fn an_alias_needs_no_migration_in_thousands_of_small_maps() {
     let days = Value::from_iter((0..12_000).map(|day| json!({day.to_string(): {"Fee": 5}})));
     assert!(read::<Days>(&days.to_string()).unwrap() == days.to_string().replace("Fee", "A"));
     read::<InTagged<Days>>(&json!({"it": days, "kind": "Some"}).to_string()).unwrap();
+}
+
+#[test]
+fn an_alias_needs_no_migration_in_tens_of_thousands_of_entries() {
+    data! {
+        #[serde(rename_all = "UPPERCASE")]
+        enum Currency {
+            #[default] Aed, Ars, Aud, Bgn, Brl, Cad, Chf, Clp, Cny, Cop, Czk, Dkk, Egp, Eur, Gbp, Hkd, Huf, Idr, Ils,
+            Inr, Isk, Jpy, Krw, Mxn, Myr, Ngn, Nok, Nzd, Pen, Php, Pln, Ron, Sar, Sek, Sgd, Thb, Try, Twd,
+            #[serde(alias = "Usd")] Usd, Zar,
+        }
+        struct Entry { amount: u8, currency: Currency }
+        struct Account {
+            owner_name: u64, owner_email: u64, country_code: u64, branch_code: u64, opened_at: u64,
+            closed_at: u64, balance: u64, reserved: u64, overdraft_limit: u64, daily_limit: u64,
+            monthly_limit: u64, interest_rate: u64, last_statement_at: u64, last_login_at: u64,
+            risk_score: u64, entries: Vec<Entry>,
+        }
+    }
+    let mut account = json!(Account::default());
+    account.as_object_mut().unwrap().values_mut().for_each(|field| *field = json!(1_700_000_000));
+    account["entries"] = json!(vec![json!({"amount": 5, "currency": "Usd"}); 30_000]);
+    assert_loads::<Account>(account);
 }
 
 #[test]

@@ -123,7 +123,17 @@ fn is_read_as_number(
     let has_number = is_numeric(old) || new.is_some_and(is_numeric);
     // A variant's name may be a number too, but only a type that parses it takes more zeros before it.
     match old.find(|it: char| it.is_ascii_digit()).filter(|_| found.same == 1 && has_number) {
-        Some(at) => Ok(trial(&quote(format!("{}0000{}", &old[..at], &old[at..])))? == Trial::Same),
+        Some(at) => {
+            let (sign, digits) = old.split_at(at);
+            // A type may limit the length, so a zero is also taken away.
+            let shorter = digits.strip_prefix('0').map(|it| quote(format!("{sign}{it}")));
+            for other in [quote(format!("{sign}0000{digits}"))].into_iter().chain(shorter) {
+                if trial(&other)? == Trial::Same {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        }
         None => Ok(false),
     }
 }

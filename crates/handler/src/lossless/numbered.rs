@@ -106,7 +106,11 @@ pub(super) enum Identity {
 
 pub(super) fn identify(place: &Place, trial: Try) -> Result<Identity, Loss> {
     let beyond = || trial(&Numbered { number: BEYOND, is_key: false }.text());
-    let Some(Trial::Refused(why)) = place.with_spare_time(Spare::Sharing, beyond).transpose()?
+    // A trial that shows the type saves a whole search, so it does not use up the budget.
+    let shows_type =
+        |it: &Result<_, _>| matches!(it, Ok(Trial::Refused(why)) if why.contains(TYPE));
+    let Some(Trial::Refused(why)) =
+        place.with_spare_time_unless(Spare::Sharing, beyond, shows_type).transpose()?
     else {
         return Ok(Identity::Count(None));
     };

@@ -226,6 +226,23 @@ impl<'a> Place<'a> {
         })
     }
 
+    /// The same, but the main budget pays for trials that turn out to be worth it.
+    pub fn with_spare_time_unless<T>(
+        &self,
+        spare: Spare,
+        trials: impl FnOnce() -> T,
+        is_worth_it: impl FnOnce(&T) -> bool,
+    ) -> Option<T> {
+        let spare_spent = &self.trials.spare_spent[spare as usize];
+        let before = spare_spent.get();
+        let result = self.with_spare_time(spare, trials)?;
+        if is_worth_it(&result) {
+            let cost = spare_spent.replace(before) - before;
+            self.trials.spent.update(|spent| spent + cost);
+        }
+        Some(result)
+    }
+
     pub fn spend_on_number(&self) {
         self.trials.spent.update(|spent| spent + NUMBER_BYTES);
     }
