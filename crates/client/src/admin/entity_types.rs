@@ -23,10 +23,13 @@ pub(crate) struct EntityTypes(Mutex<HashMap<BuildId, Vec<Name>>>);
 impl Admin {
     /// Fails only if the entity's type is known not to exist.
     pub async fn check_type(&self, entity: &Entity) -> Result<(), Error> {
-        if !matches!(self.ask_about_type(entity, ASKING_TIME).await, Some(Err(_))) {
+        let knows_a_build = self.client.view().builds.active.is_some();
+        if knows_a_build && !matches!(self.ask_about_type(entity, ASKING_TIME).await, Some(Err(_)))
+        {
             return Ok(());
         }
-        // A client hears of a new view only when a shard moves, so its own may lack the newest build.
+        // A client hears of a new view only when a shard moves, so its own may lack the newest build, or
+        // any.
         match tokio::time::timeout(ASKING_TIME, self.directory_view()).await {
             Ok(Ok(_)) => self.ask_about_type(entity, ASKING_TIME).await.unwrap_or(Ok(())),
             _ => Ok(()),

@@ -173,8 +173,11 @@ impl Admin {
     /// A keeper that has just answered, and so is neither down nor paused.
     async fn prompt_keeper(&self) -> Result<NodeId, Error> {
         let view = self.client.view();
+        // The first answer ends the wait, so silent keepers cost time only while all are silent.
+        let wait = self.client.patience().wait.max(BRIEFLY.wait);
+        let client = self.client.with_patience(Patience::yielding(wait));
         let pings = view.with_role(Role::Keeper).map(|(keeper, _)| {
-            let ping = self.hasty.ask(Question::View(Destination::Keeper(keeper)));
+            let ping = client.ask(Question::View(Destination::Keeper(keeper)));
             Box::pin(async move { ping.await.map(|_| keeper) })
         });
         Ok(select_ok(pings).await?.0)

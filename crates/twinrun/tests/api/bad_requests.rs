@@ -7,7 +7,7 @@ use serde_json::json;
 use twinrun_proto::limits;
 use twinrun_sdk::http::content_digest;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, eventually};
 
 const DEPOSIT: &str = "account/alice/deposit";
 const ONE: &str = r#"{"amount":1}"#;
@@ -134,9 +134,18 @@ fn a_bad_fault_is_not_injected() {
 fn a_misspelt_type_is_not_taken_for_an_empty_entity() {
     let rig = Rig::start(|_| {});
     rig.fund("alice", 1);
-    for rest in ["", "/invocations/k", "/history"] {
-        let misspelt = rig.get(&format!("/v1/entities/acount/alice{rest}"));
-        misspelt.problem(404, "unknown_type", "acount");
+    for keeper in rig.cluster.manifest().keepers() {
+        for rest in ["", "/invocations/k", "/history"] {
+            let path = format!("/v1/entities/acount/alice{rest}");
+            // A read that gets no worker's answer within a second says only that it found nothing.
+            let misspelt = eventually(&path, || {
+                let answer = rig.request_to(keeper.http.as_ref().unwrap(), "GET", &path).send("");
+                let found_nothing =
+                    answer.body["code"] == "not_found" || answer.body["commits"] == json!([]);
+                (!found_nothing).then_some(answer)
+            });
+            misspelt.problem(404, "unknown_type", "acount");
+        }
     }
     rig.get("/v1/entities/account/bob").problem(404, "not_found", "never written");
     assert_eq!(rig.get("/v1/entities/account/bob/history").ok()["commits"], json!([]));

@@ -1,5 +1,6 @@
 //! What handlers can do, on a real cluster of separate processes.
 
+mod admin;
 mod builds;
 mod feed;
 mod lab;
