@@ -305,6 +305,8 @@ pub struct LaneStatus {
     /// Of the shards that it leads.
     pub queues: Vec<ServiceQueue>,
     pub is_disk_full: bool,
+    /// The keeper has been told to stop, and only finishes what is open.
+    pub is_stopping: bool,
 }
 
 /// Since the process started. Each event is counted by the leader alone.

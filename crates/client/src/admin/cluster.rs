@@ -299,7 +299,9 @@ fn keeper_health(view: &View, keeper: NodeId, lanes: &[LaneStatus]) -> Health {
     });
     if lanes.is_empty() {
         Health::Down
-    } else if lacks_a_replica || replicas().any(|it| matches!(it.role, ReplicaRole::Recovering(_)))
+    } else if lacks_a_replica
+        || lanes.iter().any(|lane| lane.is_stopping)
+        || replicas().any(|it| matches!(it.role, ReplicaRole::Recovering(_)))
     {
         Health::Recovering
     } else if is_cut_off || lanes.iter().any(|lane| lane.is_disk_full) {

@@ -96,7 +96,9 @@ impl Admin {
             let how = match (peer.state, waits) {
                 (Health::Down, _) => "does not answer".into(),
                 (_, Some(replica)) => format!("is still recovering ({})", replica.waits_for),
-                (Health::Recovering, None) => "does not hold all its replicas yet".into(),
+                (Health::Recovering, None) => {
+                    "is stopping, or does not hold all its replicas yet".into()
+                }
                 _ => "has a full disk, or has lost touch with a leader".into(),
             };
             format!("it shares shards with {}, which {how}", peer.name)

@@ -132,6 +132,7 @@ impl Lane {
             queues,
             activity: out.meter.read(env.now.moment),
             is_disk_full: env.is_disk_full,
+            is_stopping: self.local.fitness.is_draining,
         }
     }
 }

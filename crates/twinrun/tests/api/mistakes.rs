@@ -1,5 +1,8 @@
 //! Commands that must not tell an operator that all is well.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use serde_json::json;
 use twinrun_local::Signal;
 use twinrun_proto::NodeId;
@@ -115,4 +118,26 @@ fn a_keeper_is_not_safe_to_stop_while_the_other_two_cannot_reach_each_other() {
 
     rig.request("DELETE", "/v1/faults").send("").ok();
     eventually("it is safe again", || command(&rig, &ask).0.success().then_some(()));
+}
+
+#[test]
+fn a_keeper_is_not_safe_to_stop_while_another_is_stopping() {
+    let rig = Rig::start(|_| {});
+    let ask = format!("node safe-to-stop {}", rig.keepers[1]);
+    eventually("it is safe", || command(&rig, &ask).0.success().then_some(()));
+    let stopping = rig.cluster.manifest().node(&rig.keepers[0]).unwrap();
+    let address = stopping.http.as_ref().unwrap().trim_start_matches("http://");
+    // The keeper lingers for a request whose body it has asked for.
+    let mut open = TcpStream::connect(address).unwrap();
+    let head = "POST /v1/entities/account/a/deposit HTTP/1.1\r\nhost: k\r\nidempotency-key: k\r\n\
+                expect: 100-continue\r\ncontent-length: 12";
+    write!(open, "{head}\r\nauthorization: Bearer {}\r\n\r\n", rig.token()).unwrap();
+    let mut interim = [0; 12];
+    open.read_exact(&mut interim).unwrap();
+    assert_eq!(&interim, b"HTTP/1.1 100");
+
+    rig.cluster.signal(&stopping.name, Signal::TERM).unwrap();
+    eventually("its HTTP port closes", || TcpStream::connect(address).err());
+    let risk = run(&rig, 1, &ask);
+    assert!(risk.contains(&stopping.name), "{risk}");
 }
