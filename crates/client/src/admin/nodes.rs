@@ -81,11 +81,13 @@ impl Admin {
                 others.filter(|other| other.state <= Health::Slow && other.build == node.build);
             let left = usable.map(|other| &other.machine).collect::<BTreeSet<_>>().len();
             let needed = 2 * usize::from(cluster.copies);
-            let is_active = view.builds.active.map(|build| build.to_string()) == node.build;
+            // The active build cannot stand in for a trial's once that has migrated a state.
+            let in_use = [view.builds.active, view.builds.trial.map(|trial| trial.build)];
+            let is_used = in_use.iter().flatten().any(|it| Some(it.to_string()) == node.build);
             let risk = format!(
                 "{left} worker machines of its build would be left, and two crews need {needed}"
             );
-            return Ok(Vec::from_iter((is_active && left < needed).then_some(risk)));
+            return Ok(Vec::from_iter((is_used && left < needed).then_some(risk)));
         }
         let shares_shard = |other: &&NodeReport| {
             let both = [NodeId::of(name), NodeId::of(&other.name)];

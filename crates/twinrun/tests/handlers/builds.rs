@@ -294,3 +294,15 @@ async fn a_client_that_outlives_a_deployment_knows_its_new_types() {
     lab.client.admin().directory_view().await.unwrap();
     assert_eq!(lab.client.cancel::<Value>(&purse("kept"), "k").await, Ok(Cancel::Done));
 }
+
+#[tokio::test]
+async fn a_worker_is_not_safe_to_stop_while_a_trial_needs_it() {
+    let lab = Lab::start(WORKERS, &[]).await;
+    let (_new_workers, admin) = (NewWorkers::start(&lab), lab.client.admin());
+    let build = await_new_build(&lab).await;
+    assert_eq!(admin.risks_of_stopping("new-0").await, Ok(Vec::new()));
+
+    operate(&lab, &format!("build try {build} --percent 50")).await;
+    let risks = admin.risks_of_stopping("new-0").await.unwrap();
+    assert!(risks.concat().contains("two crews need 6"), "{risks:?}");
+}
