@@ -11,7 +11,7 @@ The same happened if the survivor [lost both links](bug-recover-over-broken-link
 An order passes to a replica with a better log, so the names travel with each forced candidacy. A disk that has been replaced or outvoted is not named, as it has no vote to give.
 
 **Cost.** The order, a replica's status and a forced candidacy have changed in protocol 6. A keeper that answers and cannot vote, or that dies just after the check, makes the order lapse although the command exits 0.
-The operator must then mend or stop that keeper, and recover again. A keeper that does not answer the command within 1 s is not named, and is still taken for gone if its peers do not hear it either.
+The operator must then mend or stop that keeper, and recover again. A keeper that [never answers the command](bug-recover-forgets-a-listed-keeper.md) is not named, and is still taken for gone if its peers do not hear it either.
 
 **Tests.** In `testing/sim/tests/cases/forced_elections.rs`: `a_recovery_on_slow_disks_takes_the_only_whole_log`, `a_recovery_takes_the_log_of_a_keeper_that_loses_both_links_just_before` and
 `an_order_that_passes_to_a_better_log_still_waits_for_the_keepers_that_answer`.

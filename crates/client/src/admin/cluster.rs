@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures_util::future::{join, join_all};
 use serde::Serialize;
@@ -91,6 +92,18 @@ pub struct Recovering {
     pub keeper: String,
     pub shard: ShardId,
     pub waits_for: String,
+    /// The keepers that answered any question of the listing that this is from. A recovery of this
+    /// replica takes none of them for gone.
+    #[serde(skip)]
+    pub heard: Arc<BTreeSet<NodeId>>,
+}
+
+impl Recovering {
+    /// Whether it says that its log conflicts with a peer's, so that one of the two disks is wrong.
+    /// A sound disk beside two empty ones only says that it may be from another run.
+    pub fn is_disputed(&self) -> bool {
+        self.waits_for.ends_with("set the wrong one aside")
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -108,7 +121,7 @@ type Opinions = BTreeMap<NodeId, Vec<Health>>;
 impl Admin {
     /// Waits a second for a keeper that is paused, and not at all for one that is dead.
     pub async fn cluster(&self) -> Result<Cluster, Error> {
-        let view = self.view().await?;
+        let (prompt, view) = (self.prompt_keeper().await?, self.client.view());
         let keepers = || view.with_role(Role::Keeper).map(|(keeper, _)| keeper);
         let lanes = keepers().map(|keeper| async move { (keeper, self.lanes_of(keeper).await) });
         let answers = keepers().map(|keeper| self.http_answers_of(keeper));
@@ -120,6 +133,10 @@ impl Admin {
         for node in &mut cluster.nodes {
             node.answers = answers.remove(&NodeId::of(&node.name)).flatten();
         }
+        // A keeper with one busy lane gives no status in time, but its process may still answer.
+        let heard = cluster.nodes.iter().filter(|it| it.counters.is_some() || it.answers.is_some());
+        let heard = Arc::new(heard.map(|it| NodeId::of(&it.name)).chain([prompt]).collect());
+        cluster.recovering.iter_mut().for_each(|replica| replica.heard = Arc::clone(&heard));
         Ok(cluster)
     }
 
@@ -358,7 +375,8 @@ fn recovering(view: &View, statuses: &Statuses) -> Vec<Recovering> {
         for status in lanes.iter().flat_map(|lane| &lane.shards) {
             if let ReplicaRole::Recovering(waits_for) = &status.role {
                 let (keeper, waits_for) = (view.name_of(*keeper), waits_for.clone());
-                found.push(Recovering { keeper, shard: status.shard, waits_for });
+                let (shard, heard) = (status.shard, Arc::default());
+                found.push(Recovering { keeper, shard, waits_for, heard });
             }
         }
     }

@@ -116,9 +116,12 @@ impl Admin {
 
     /// Lets a recovering replica carry on without the peers that it waits for. Commits that only
     /// those peers hold are lost. It takes at least 2 s, and gives `Unavailable` and does nothing
-    /// while two keepers of the shard answer and cannot reach each other.
+    /// while two keepers of the shard answer and cannot reach each other. It gives `Conflict` and does
+    /// nothing if a keeper that answered the replica's [listing](Self::cluster) now gives no status.
+    ///
+    /// `Ok` means that the replica has taken the order, not that the shard has a leader.
     pub async fn force_recovery(&self, replica: &Recovering) -> Result<(), Error> {
-        let answering = self.check_links_of(&[replica.shard].into()).await?;
+        let answering = self.check_links_of(std::slice::from_ref(replica)).await?;
         tokio::time::sleep(HEARD_WITHIN).await;
         self.force_recovery_unchecked(replica, &answering).await
     }

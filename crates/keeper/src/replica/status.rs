@@ -126,6 +126,7 @@ impl Replica {
         let fork = self.fork(now).filter(|_| self.is_leaderless(now));
         Some(match self.replicator.abstains().then_some(Fork::Outvoted).or(fork)? {
             Fork::Outvoted => "its disk is from another run of the cluster: set it aside".into(),
+            // `twinrun recover` knows a conflict by the last five words, which no other cause may end in.
             Fork::With(peer) => format!(
                 "its disk or {}'s is from another run of the cluster: set the wrong one aside",
                 view.name_of(peer)

@@ -168,6 +168,7 @@ fn recover_states_its_risk_and_acts_only_when_that_is_accepted() {
 
     let warning = run(&rig, 2, "recover");
     assert!(warning.contains("is lost") && warning.contains("keeper-2"), "{warning}");
+    assert!(warning.contains("do without keeper-2 in 5 shards: it does not answer"), "{warning}");
     // The status leaves out a keeper that takes over a second to answer.
     eventually("every replica still waits", || (waiting() == 10).then_some(()));
     run(&rig, 0, "recover --accept-data-loss");

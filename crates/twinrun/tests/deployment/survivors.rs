@@ -9,8 +9,8 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use serde_json::Value;
-use twinrun_client::Client;
 use twinrun_client::admin::Recovering;
+use twinrun_client::{Client, Error};
 use twinrun_local::{Cluster, Options, Signal};
 
 use crate::support::{Http, TWINRUN, Traffic, eventually, small_cluster, twinrun};
@@ -241,7 +241,7 @@ fn recover_does_not_do_without_a_keeper_that_only_the_operator_reaches() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     // An order that got past the check would do no harm here, as this replica hears no peer.
     let (keeper, shard) = ("keeper-0".into(), twinrun_proto::ShardId(0));
-    let alone = Recovering { keeper, shard, waits_for: String::new() };
+    let alone = Recovering { keeper, shard, waits_for: String::new(), heard: Default::default() };
     eventually("a Rust caller is refused too", || {
         runtime.block_on(async {
             let Ok(client) = Client::from_cluster_file(cluster.manifest_file()).await else {
@@ -257,5 +257,96 @@ fn recover_does_not_do_without_a_keeper_that_only_the_operator_reaches() {
         _ = command("recover --accept-data-loss");
         cluster.waiting_for().unwrap().is_empty()
     });
+    assert_eq!(http.balance("ann"), 2);
+}
+
+/// The survivor falls silent between the listing and the check, and the two empty keepers could elect
+/// one of themselves.
+#[test]
+fn a_recovery_does_not_do_without_a_keeper_that_was_listed_as_answering() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let emptied = ["keeper-1", "keeper-2"];
+    emptied.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    for keeper in emptied {
+        fs::remove_dir_all(data_dir(&cluster, keeper)).unwrap();
+        cluster.restart(keeper).unwrap();
+    }
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut listed = None;
+    eventually("the survivor answers, and an empty keeper waits", || {
+        listed = runtime.block_on(async {
+            let admin = Client::from_cluster_file(cluster.manifest_file()).await.ok()?.admin();
+            let status = admin.cluster().await.ok()?;
+            status.nodes.iter().find(|it| &*it.name == "keeper-0" && it.counters.is_some())?;
+            let replica = status.recovering.iter().find(|it| it.keeper == "keeper-1")?.clone();
+            Some((admin, replica, status.recovering))
+        });
+        listed.is_some()
+    });
+    let (admin, replica, waiting) = listed.unwrap();
+    // The command must not advise an operator to stop the survivor.
+    assert!(!waiting.iter().any(Recovering::is_disputed), "{waiting:?}");
+    cluster.kill("keeper-0").unwrap();
+
+    let refusal = runtime.block_on(admin.force_recovery(&replica)).unwrap_err();
+    assert!(matches!(&refusal, Error::Conflict(why) if why.contains("keeper-0")), "{refusal}");
+    for keeper in emptied {
+        let log = fs::read_to_string(&cluster.manifest().node(keeper).unwrap().log).unwrap();
+        assert!(!log.contains("an operator forces recovery"), "{keeper} got an order");
+    }
+}
+
+/// An empty keeper cannot say which of the two disks is right, so neither is outvoted.
+#[test]
+fn recover_fails_while_a_keeper_on_a_disk_from_another_run_keeps_shards_stopped() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let recover = || twinrun(dir.path(), &["recover", "--accept-data-loss", "--cluster", "."]);
+    let keepers = ["keeper-0", "keeper-1", "keeper-2"];
+    let disks = keepers.map(|keeper| data_dir(&cluster, keeper));
+    let http = Http::of(cluster.manifest(), "keeper-0");
+    let run_and_stop = |cluster: &mut Cluster, deposits: &[&str]| {
+        keepers.iter().for_each(|keeper| cluster.restart(keeper).unwrap());
+        cluster.wait_until_ready().unwrap();
+        // With keeper-2 down, both of the others must have all that is confirmed.
+        cluster.kill("keeper-2").unwrap();
+        for key in deposits {
+            eventually("the deposit commits", || http.deposit("ann", key).0 == 200);
+        }
+        keepers[..2].iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    };
+    keepers.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    for disk in &disks {
+        let copy = disk.with_extension("copy");
+        assert!(Command::new("cp").arg("-a").args([disk, &copy]).status().unwrap().success());
+    }
+    run_and_stop(&mut cluster, &["rehearsed"]);
+    for disk in &disks {
+        fs::rename(disk, disk.with_extension("rehearsed")).unwrap();
+        fs::rename(disk.with_extension("copy"), disk).unwrap();
+    }
+    run_and_stop(&mut cluster, &["first", "second"]);
+    disks[1..].iter().for_each(|disk| fs::remove_dir_all(disk).unwrap());
+    fs::rename(disks[1].with_extension("rehearsed"), &disks[1]).unwrap();
+    keepers.iter().for_each(|keeper| cluster.restart(keeper).unwrap());
+    eventually("the two disks are in dispute", || {
+        let (_, status) = http.get("/v1/cluster");
+        let waiting = status["recovering"].as_array().into_iter().flatten();
+        let mut causes = waiting.filter_map(|replica| replica["waits_for"].as_str());
+        causes.any(|cause| cause.ends_with("set the wrong one aside"))
+    });
+
+    // A busy host can keep a keeper out of the listing. The order then lapses, and changes nothing.
+    eventually("recover says what stops it", || {
+        recover().is_err_and(|why| why.contains("two of their disks conflict"))
+    });
+    cluster.kill("keeper-1").unwrap();
+    eventually("every shard has a leader", || {
+        _ = recover();
+        let (_, status) = http.get("/v1/cluster");
+        status["shards"].as_array().is_some_and(|all| all.iter().all(|it| it["leader"].is_string()))
+    });
+    eventually("the shard serves", || !http.balance("ann").is_null());
     assert_eq!(http.balance("ann"), 2);
 }
