@@ -17,4 +17,4 @@ Models that tested the fix found them on real processes.
 - Three workers were asked at a time, and silent ones held their places for the whole 1.8 s. Now twice as many more are asked every 50 ms, until one has the name. Asking all at once would cost each pause a handshake with every worker.
 - Over HTTP the answer was 404, which means that nothing ran. It is now 409 `unknown_name`. Plain `conflict` was rejected, as a script could not tell it from a change that was overtaken and not made. The command still exits 4.
 
-Tests: `a_limit_or_a_declaration_for_a_name_that_no_worker_has_is_no_success` and `a_name_is_checked_while_only_the_last_worker_answers`.
+Tests: `a_limit_or_a_declaration_for_a_name_that_no_worker_has_is_no_success` and `a_name_and_a_type_are_checked_while_only_the_last_worker_answers`.

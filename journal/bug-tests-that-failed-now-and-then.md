@@ -13,3 +13,11 @@ On a host with a load average over 300, two API tests got 503 where they expecte
 
 A fourth, `two_accounts_that_wait_for_a_silent_bank_hold_up_nobody_else` in the simulator, passed only on its one seed. Its shard split by itself, and a handover can take longer than the test's 20 ms. It is about accounts that share a shard, so it now
 runs with that split off, and on five seeds. `no_call_waits_long_for_a_split` bounds the wait for a handover.
+
+## The API's tests starved each other
+
+In three runs of the suite, four different API tests failed once each. Two showed bugs: [a status that gave up](bug-status-gives-up-after-a-second.md) and [a type that went unchecked](bug-early-client-takes-any-type.md). In a third, all three
+keepers missed the second that a question to every keeper allows. The runner had started 32 clusters at once, with some 300 processes, and the load average was over 400. These tests now take turns, at one cluster for four cores. No test's own
+limits or load changed, and the other suites run as before.
+
+The fourth, `a_keeper_that_stops_answers_a_poll_that_waits`, got 503. It stopped the keeper without knowing that the poll had begun to wait, and a poll whose first read gets no answer for 10 s ends so. It now first waits for a later read of the feed.

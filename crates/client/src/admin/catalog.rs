@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_proto::catalog::Catalog;
@@ -17,7 +16,7 @@ use crate::{Error, Patience};
 
 /// Workers that are asked at once, so that one which is down costs no time.
 const AT_ONCE: usize = 3;
-/// A search for a name asks twice as many more workers after each such time, as most may be silent.
+/// A search asks twice as many more workers after each such time, as most may be silent.
 const WIDENING: Duration = Duration::from_millis(50);
 
 impl Admin {
@@ -30,14 +29,10 @@ impl Admin {
     pub(super) async fn catalog_of(&self, build: BuildId) -> Result<Catalog, Error> {
         let (relay, view) = (self.prompt_keeper().await?, self.client.view());
         let workers = view.with_role(Role::Worker).filter(|(_, node)| node.build == Some(build));
-        let catalog_of = async |worker| {
+        let mut answers = self.ask_workers(relay, workers.map(|(id, _)| id).collect());
+        while let Some(answer) = answers.next().await {
             // A worker may have restarted with another build since it joined.
-            self.ask_worker(relay, worker).await.filter(|it| it.build == build).ok_or(())
-        };
-        for some in workers.map(|(id, _)| id).collect::<Vec<_>>().chunks(AT_ONCE) {
-            if let Ok((catalog, _)) =
-                select_ok(some.iter().map(|id| Box::pin(catalog_of(*id)))).await
-            {
+            if let Some(catalog) = answer.filter(|it| it.build == build) {
                 return Ok(catalog);
             }
         }
@@ -56,12 +51,7 @@ impl Admin {
             let Ok(relay) = self.prompt_keeper().await else { return };
             let workers: Vec<_> =
                 self.client.view().with_role(Role::Worker).map(|(id, _)| id).collect();
-            let ask = async |nth: usize, worker| {
-                tokio::time::sleep(WIDENING * (nth / AT_ONCE + 1).ilog2()).await;
-                self.ask_worker(relay, worker).await
-            };
-            let mut answers: FuturesUnordered<_> =
-                workers.into_iter().enumerate().map(|(nth, worker)| ask(nth, worker)).collect();
+            let mut answers = self.ask_workers(relay, workers);
             while is_known != Some(true)
                 && let Some(answer) = answers.next().await
             {
@@ -77,6 +67,19 @@ impl Admin {
             "no worker that answered has a {what} named {name:?}. The change is kept, but it has \
              no effect until one does. If the name is misspelt, undo it and give the right one"
         )))
+    }
+
+    /// Gives each worker's answer as it comes, so that silent ones hold up no other.
+    fn ask_workers(
+        &self,
+        relay: NodeId,
+        workers: Vec<NodeId>,
+    ) -> FuturesUnordered<impl Future<Output = Option<Catalog>>> {
+        let ask = move |(nth, worker): (usize, NodeId)| async move {
+            tokio::time::sleep(WIDENING * (nth / AT_ONCE + 1).ilog2()).await;
+            self.ask_worker(relay, worker).await
+        };
+        workers.into_iter().enumerate().map(ask).collect()
     }
 
     async fn ask_worker(&self, relay: NodeId, worker: NodeId) -> Option<Catalog> {

@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Command};
 
+use serde_json::json;
 use twinrun_net::TokenDigest;
 use twinrun_net::provision::Folder;
 
@@ -64,8 +65,26 @@ fn a_keeper_that_stops_answers_a_poll_that_waits() {
     let mut rig = Rig::start(|_| {});
     rig.keepers.truncate(1);
     let waiting = poll(&rig, &rig.token());
+    // A poll begins to wait once every shard has answered it, as they then have this later read.
+    eventually("the feed is read", || (rig.get("/v1/changes").status == 200).then_some(()));
     rig.cluster.terminate(&rig.keepers[0].clone()).unwrap();
     assert_eq!(status(waiting), "200");
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "the call has no answer")]
+fn a_keeper_that_stops_answers_a_call_that_waits() {
+    let mut rig = Rig::start(|_| {});
+    rig.keepers.truncate(1);
+    rig.fund("alice", 1);
+    rig.post("/v1/services/bank", json!({"paused": true})).ok();
+    let body = r#"{"amount":1,"destination":"iban"}"#;
+    let mut waiting = begin(&rig, &rig.token(), "/v1/entities/account/alice/payout_now", body);
+    waiting.write_all(body.as_bytes()).unwrap();
+    rig.await_list("/v1/effects?state=pending", "effects", 1);
+    rig.cluster.terminate(&rig.keepers[0].clone()).unwrap();
+    assert_eq!(status(waiting), "503", "the call has no answer");
 }
 
 #[test]

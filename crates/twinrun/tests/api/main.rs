@@ -19,5 +19,6 @@ mod rust_client;
 mod schemas;
 mod sends;
 mod stalling;
+mod turns;
 mod warnings;
 mod worker_faults;

@@ -75,7 +75,7 @@ fn a_limit_or_a_declaration_for_a_name_that_no_worker_has_is_no_success() {
 }
 
 #[test]
-fn a_name_is_checked_while_only_the_last_worker_answers() {
+fn a_name_and_a_type_are_checked_while_only_the_last_worker_answers() {
     let rig = Rig::start(|_| {});
     let names = rig.cluster.processes().map(|(name, _)| name);
     let mut workers: Vec<_> = names.filter(|it| it.starts_with("worker")).collect();
@@ -84,6 +84,8 @@ fn a_name_is_checked_while_only_the_last_worker_answers() {
         rig.cluster.signal(silent, Signal::STOP).unwrap();
     }
     await_unknown_name(&rig, "service pause Bank");
+    let cancel = "cancel account/unwritten k --wait 1";
+    eventually(cancel, || command(&rig, cancel).0.success().then_some(()));
 }
 
 #[test]

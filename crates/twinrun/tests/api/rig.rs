@@ -13,6 +13,7 @@ use twinrun_sdk::http::content_digest;
 use ureq::http::HeaderMap;
 
 use crate::openapi;
+use crate::turns::await_turn;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_twinrun");
 
@@ -41,6 +42,7 @@ pub struct Answer {
 
 impl Rig {
     pub fn start(adjust: impl FnOnce(&mut Options)) -> Self {
+        await_turn();
         let dir = TempDir::new().unwrap();
         let mut options = Options::new(PROGRAM, dir.path());
         (options.workers, options.shards) = (6, Some(4));
