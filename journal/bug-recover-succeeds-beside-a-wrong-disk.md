@@ -13,4 +13,5 @@ A replica that only lacks a witness does not count. A sound survivor beside two 
 
 **Cost.** Such a command takes up to 20 s longer. On very slow disks it can fail although a leader follows. Rust's `Admin::force_recovery` still reports only that the order was taken.
 
-**Test.** `recover_fails_while_a_keeper_on_a_disk_from_another_run_keeps_shards_stopped` in `crates/twinrun/tests/deployment/survivors.rs`.
+**Tests.** `recover_fails_while_a_keeper_on_a_disk_from_another_run_keeps_shards_stopped` in `crates/twinrun/tests/deployment/survivors.rs`.
+For the stop itself, `a_recovery_does_without_a_disk_that_an_earlier_one_gave_up` in `testing/sim/tests/cases/forced_elections.rs` is expected to fail.

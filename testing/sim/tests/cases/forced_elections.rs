@@ -166,3 +166,34 @@ fn an_order_that_passes_to_a_better_log_still_waits_for_the_keepers_that_answer(
         assert_eq!(balance(&mut cluster), Some(101), "seed {seed}");
     }
 }
+
+/// Only one peer contradicts the old disk, so its keeper does not learn that it has been replaced.
+#[test]
+#[should_panic(expected = "the recovery waits for a disk that was given up")]
+fn a_recovery_does_without_a_disk_that_an_earlier_one_gave_up() {
+    let mut cluster = funded(0, 3);
+    let keepers @ [survivor, returning, emptied] = cluster.keepers().try_into().unwrap();
+    let empty = cluster.rejoined_disk();
+    let recover = |cluster: &mut Cluster| {
+        keepers.iter().for_each(|keeper| cluster.restart(*keeper));
+        cluster.run_for(7 * SECOND);
+        for shard in [SHARD, ShardId::DIRECTORY] {
+            keepers.iter().for_each(|keeper| cluster.force_replica(*keeper, shard));
+        }
+        cluster.run_for(20 * SECOND);
+    };
+    cluster.cut_power(survivor);
+    assert_eq!(deposit(&mut cluster, 50), Some(150));
+    [returning, emptied].into_iter().for_each(|keeper| cluster.cut_power(keeper));
+    let given_up = cluster.image(returning);
+    [returning, emptied].into_iter().for_each(|keeper| cluster.swap_disk(keeper, empty.clone()));
+    recover(&mut cluster);
+    assert_eq!(deposit(&mut cluster, 1), Some(101));
+    cluster.run_for(2 * SECOND);
+    keepers.iter().for_each(|keeper| cluster.cut_power(*keeper));
+    cluster.swap_disk(returning, given_up);
+    cluster.swap_disk(emptied, empty.clone());
+    recover(&mut cluster);
+    let kept = balance(&mut cluster).expect("the recovery waits for a disk that was given up");
+    assert_eq!(kept, 101);
+}
