@@ -8,6 +8,7 @@ Every keeper became ready, but no call for the moved slots was answered.
 **Cause.** The new shard's surviving log ends before its adoption, so it refuses those slots. It would otherwise answer that their entities do not exist.
 In the first seed the parent had survived on a fourth keeper, with the handover complete. In the second it had lost the split too, but took the new routes from a fourth keeper's view.
 A parent never copies again what it has handed over.
+Seed 90067903 of `fc8228c0` is the same stop. No account had moved, so it showed only when the new shard refused to list its parked sends.
 
 **Considered, and not built.**
 

@@ -100,3 +100,12 @@ with a marker of the snapshot's term and index. Dropping the log instead would a
 stall, at the price of a copy of entries that might be needed.
 
 The same 100,000 seeds then passed at `00f1a67`.
+
+## Two seeds that fail with no bug in the system
+
+Both are from 100,000 seeds at `fc8228c0`, and both still fail. Each cause was confirmed on a patched copy of the simulator.
+
+| Seed | Cause, as read from the trace | It passes if |
+| --- | --- | --- |
+| 90075767 | The directory had moved to a keeper that was no founder. After a power cut of all keepers, a founder came back empty. The simulator starts such a keeper from the founding view, and drops its messages to any keeper that this view lacks. So its vote never reached the only candidate that could win. A real keeper takes a peer's view before it starts, and answers a caller that its view lacks. | The simulator does either of those. Real processes were ready again after each of three such restarts. |
+| 90084479 | A recovered shard had forgotten another's split, and addressed two new credits to the parent, which had been recovered too. The child [parked them for an operator](bug-forwarded-send.md), as it is meant to. The audit's operator does not take that step. | Both sends are retried. The books then balance. |

@@ -206,6 +206,11 @@ impl Log {
         self.memberships.iter().rfind(|(from, _)| *from <= index).map(|(_, members)| members)
     }
 
+    /// It is not the last membership if unanimous elections have promoted nobody since.
+    pub(crate) fn last_membership_with_voters(&self) -> Option<&Membership> {
+        self.memberships.iter().map(|(_, members)| members).rfind(|it| it.voters().next().is_some())
+    }
+
     /// Each membership that an election could yet go by: the committed one, and all after it.
     pub fn live_memberships(&self) -> impl Iterator<Item = &Membership> {
         let committed = self.memberships.iter().rposition(|(from, _)| *from <= self.committed);

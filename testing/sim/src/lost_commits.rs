@@ -84,7 +84,7 @@ impl Cluster {
         self.run_for(5 * SECOND);
         let halves =
             self.strike_out_losses(&exposure).map_err(|it| exposure.mention_lost_split(it))?;
-        self.discard_lost_sends(&exposure, halves)
+        self.discard_lost_sends(&exposure, halves).map_err(|it| exposure.mention_lost_split(it))
     }
 
     /// Two keepers lose their disks while the third is behind.

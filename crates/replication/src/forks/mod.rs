@@ -17,7 +17,7 @@ pub use self::landmarks::Landmarks;
 use self::witnesses::Witnesses;
 use crate::consensus::Consensus;
 use crate::lineage::Generation;
-use crate::membership::QUORUM;
+use crate::membership::{QUORUM, ReplicaId};
 use crate::message::{Body, Descent, Message};
 use crate::timing::FORK_HEARD_WITHIN;
 use crate::{Lineage, Log, entry};
@@ -159,9 +159,10 @@ impl Forks {
         let same_past = landmarks.and_then(|it| it.agree_with(consensus.log()));
         self.witnesses.note_lineage(&self.ours, &theirs, same_past == Some(true));
         if let Some((sender, members)) = message.body.sender().zip(consensus.log().membership()) {
-            // A disk that is listed has not been replaced. It may never have been sent an entry.
+            // An empty disk that is listed may be sound, and never have been sent an entry.
             let is_listed = members.electors().any(|it| it.disk == sender.disk);
-            self.witnesses.note_emptied(now, from, has_lost_log && !is_listed || is_cut_short);
+            let is_replaced = !is_listed || replaces_an_elector(consensus.log(), sender);
+            self.witnesses.note_emptied(now, from, has_lost_log && is_replaced || is_cut_short);
         }
         let mut collides = false;
         if let Body::Append { after, .. } = message.body {
@@ -315,6 +316,14 @@ fn withhold_term(consensus: &Consensus, message: &mut Message) -> bool {
     }
     message.term = consensus.term();
     true
+}
+
+/// Whether the last membership that had voters lists another disk for this replica's node. A unanimous
+/// election lists a new disk at once, long before that disk has copied the shard.
+fn replaces_an_elector(log: &Log, replica: ReplicaId) -> bool {
+    log.last_membership_with_voters().is_some_and(|members| {
+        members.electors().any(|it| it.node == replica.node && it.disk != replica.disk)
+    })
 }
 
 /// It changes whenever the log's generations may have.

@@ -131,6 +131,31 @@ fn one_of_two_voters_heals_from_losing_the_log_that_held_their_election() {
     assert!(found.is_some(), "the shard has stopped");
 }
 
+/// The new disk has the beginning of the log, and so passes for an old one.
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn one_of_two_voters_may_restart_while_the_other_is_sent_the_log_on_a_new_disk() {
+    let mut cluster = funded(|_| {});
+    let [emptied, holder, dead] = cluster.keepers().try_into().unwrap();
+    fund(&mut cluster, 1000);
+    cluster.cut_power(dead);
+    cluster.run_for(4 * SECOND);
+    cluster.kill(emptied);
+    cluster.restart(emptied);
+    assert_eq!(deposit(&mut cluster, 1), Some(1001));
+    cluster.set_bandwidth(Some(1 << 20));
+    replace_disk(&mut cluster, emptied, Image::default());
+    assert!(cluster.run_until(5 * SECOND, |it| it.image(emptied).end(ShardId(0)).1.is_some()));
+    cluster.kill(holder);
+    cluster.restart(holder);
+    cluster.run_for(15 * SECOND);
+    let found = balance(&mut cluster);
+    replace_disk(&mut cluster, emptied, Image::default());
+    cluster.run_for(15 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(1001), "an empty disk has not ended the stop");
+    assert!(found.is_some(), "the shard has stopped");
+}
+
 #[test]
 #[should_panic(expected = "the shard has stopped")]
 fn two_keepers_may_restart_in_quick_succession_beside_a_rehearsals_disk() {

@@ -577,6 +577,43 @@ fn a_replaced_disk_returns_after_an_election_that_only_one_keeper_logged() -> Re
     })
 }
 
+/// The election lists the empty disk, which is still no witness, as it has yet to copy the shard.
+#[test]
+fn both_voters_restart_while_one_copies_the_shard_to_an_empty_disk() -> Result<(), Failure> {
+    (0..6).try_for_each(|seed| {
+        let mut plan = Plan::calm(seed as u64);
+        (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (1, 0);
+        let mut cluster = Cluster::start(plan);
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        let mut keepers = cluster.keepers();
+        keepers.rotate_left(seed % 3);
+        let [emptied, holder, dead] = keepers.try_into().unwrap();
+        cluster.cut_power(dead);
+        cluster.run_for(4 * SECOND);
+        cluster.kill(emptied);
+        cluster.restart(emptied);
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        cluster.run_for(SECOND);
+        cluster.tamper(|_, _, message| {
+            if message.pointer("/Replica/1/Chunk").is_some() {
+                *message = "Pong".into();
+            }
+        });
+        replace_disk(&mut cluster, emptied, Image::default());
+        // A second restart finds two elections that came to nothing.
+        for _ in 0..=seed / 3 {
+            cluster.run_for(3 * SECOND);
+            cut_all(&mut cluster);
+            [emptied, holder].into_iter().for_each(|keeper| cluster.restart(keeper));
+        }
+        assert!(count(&cluster, BEHIND) > 0 && count(&cluster, INSTALLED) == 0);
+        cluster.tamper(|_, _, _| {});
+        cluster.run_for(15 * SECOND);
+        assert_eq!(balance(&mut cluster), Some(101), "the shard has stopped");
+        cluster.audit()
+    })
+}
+
 /// The upgrade was rehearsed on copies. Production's stores name no elections, so no lineages conflict.
 #[test]
 fn a_rehearsal_does_not_win_at_the_first_start_after_an_upgrade() -> Result<(), Failure> {
