@@ -103,7 +103,13 @@ fn assert_the_view_is_whole(site: &Site) {
         ("services", &["acquirer", "3600", "bank"]),
         ("divergences", &["account/busy", "specimen/odd"]),
     ] {
-        let answer = get(site, path).to_string();
+        let mut answer = Value::Null;
+        // A list leaves out, and names, a keeper that takes over a second.
+        eventually("every keeper answers", || {
+            answer = get(site, path);
+            answer["unreachable"].as_array().is_none_or(Vec::is_empty)
+        });
+        let answer = answer.to_string();
         assert!(facts.iter().all(|fact| answer.contains(fact)), "{path}: {answer}");
     }
 }
