@@ -44,6 +44,21 @@ fn a_keeper_may_restart_just_after_another_has_died() {
     assert_eq!(balance(&mut cluster), Some(1000), "the shard has stopped");
 }
 
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn a_clone_may_end_after_it_has_won_an_election_beside_one_keeper() {
+    let mut cluster = funded(|_| {});
+    let [away, partner, cloned] = cluster.keepers().try_into().unwrap();
+    cluster.pause(away);
+    cluster.run_for(3 * SECOND);
+    cluster.start_twin(cloned, cluster.image(cloned), &[partner], 0.0);
+    cluster.run_for(5 * SECOND);
+    cluster.stop_twin();
+    cluster.resume(away);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(1000), "the shard has stopped");
+}
+
 /// It takes every other log for older than its own, and is refused itself. Nobody can tell it from the
 /// only keeper that has a commit, and an election after two restarts needs its vote.
 #[test]

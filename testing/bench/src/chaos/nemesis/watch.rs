@@ -10,7 +10,7 @@ use twinrun_client::proto::view::Role;
 use super::Nemesis;
 use crate::chaos::TIME_TO_FINISH;
 
-const POLL: Duration = Duration::from_millis(250);
+pub(super) const POLL: Duration = Duration::from_millis(250);
 
 impl Nemesis<'_> {
     /// Returns only if it fails.
