@@ -73,9 +73,11 @@ impl<'a> Planner<'a> {
 
     fn best(&self) -> Option<Move> {
         let survey = self.survey;
-        // A shard that has no leader copies nothing, and must not hold up the others.
+        // A shard copies nothing if it has no leader, or if its newcomers vote already, as they do in
+        // place of a dead keeper. It must not hold up the others, or the replacement of that keeper.
         let moving = survey.placements.iter().filter(|(shard, placement)| {
-            !placement.joining.is_empty() && survey.has_leader(**shard)
+            placement.joining.iter().any(|it| !survey.votes(*it, **shard))
+                && survey.has_leader(**shard)
         });
         if moving.clone().count() >= MOVING {
             return None;
