@@ -158,6 +158,7 @@ impl Newcomer {
         // An upgrade is not refused, as its data is on those machines already.
         if may_start && view.beginning.is_backup() {
             check_machines(view, survey)?;
+            check_restored_twice(view, &holders)?;
         }
         let mut view = View::clone(view);
         view.added.restores = restores(survey);
@@ -348,6 +349,18 @@ fn check_machines(view: &View, survey: &Survey) -> Result<(), NotFounded> {
                 )));
             }
         }
+    }
+    Ok(())
+}
+
+/// If a shard's only restored disk were lost before a peer had copied it, its keepers would start it empty.
+fn check_restored_twice(view: &View, restored: &BTreeSet<NodeId>) -> anyhow::Result<()> {
+    for shard in view.shards() {
+        ensure!(
+            view.replicas(shard).filter(|keeper| restored.contains(keeper)).count() > 1,
+            "shard {shard} has only one restored keeper, whose loss would empty it: stop the \
+             founders that have no data, and restore the backup on each"
+        );
     }
     Ok(())
 }

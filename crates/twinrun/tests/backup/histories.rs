@@ -55,6 +55,23 @@ fn keepers_restored_from_different_backups_refuse_each_other() {
 }
 
 #[test]
+fn a_cluster_does_not_start_on_one_restored_disk() {
+    let dir = TempDir::new().unwrap();
+    let (backup, home) = (dir.path().join("backup"), dir.path().join("cluster"));
+    let old = Site::start(&dir.path().join("old"), |_| {});
+    old.fund("alice", 100);
+    old.backup(&backup);
+    drop(old);
+    let (folder, _) = Cluster::configure(&options(&home)).unwrap();
+    restore(&backup, &folder, &home, "keeper-0");
+    let refusal = Cluster::start(options(&home)).err().expect("it has started").to_string();
+    assert!(refusal.contains("only one restored keeper"), "{refusal}");
+
+    restore(&backup, &folder, &home, "keeper-1");
+    assert_eq!(Site::start(&home, |_| {}).balance("alice"), 100);
+}
+
+#[test]
 fn a_restored_cluster_does_not_start_while_two_founders_share_a_machine() {
     let dir = TempDir::new().unwrap();
     let (backup, home) = (dir.path().join("backup"), dir.path().join("cluster"));
