@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::future::LocalBoxFuture;
 use schemars::JsonSchema;
@@ -24,6 +25,7 @@ use crate::invocation::{Ended, Invocation};
 use crate::outside::{Effect, Outcome};
 use crate::schemas::{Describe, Schemas};
 use crate::state::State;
+use crate::wire::{CheckStored, Wire};
 
 /// Every handler that a worker serves. Clones share one registry.
 ///
@@ -40,6 +42,10 @@ struct Registry {
     types: HashMap<&'static str, EntityType>,
     /// Lets a handler name another by its function, so that the compiler checks the input.
     names: HashMap<(TypeId, Invoker), Name>,
+    /// For each service, the types in which this build's effects write their requests.
+    requests: HashMap<&'static str, Vec<CheckStored>>,
+    /// For each service, the type in which this build writes its answers.
+    answers: HashMap<String, CheckStored>,
 }
 
 #[derive(Clone)]
@@ -127,10 +133,12 @@ impl App {
     /// Adds a handler that hears, once, whether an effect was performed.
     #[must_use]
     pub fn outcome<S: State, E: Effect>(
-        self,
+        mut self,
         name: &'static str,
         handler: impl Handler<S, Outcome<E>>,
     ) -> Self {
+        let requests = Arc::make_mut(&mut self.0).requests.entry(E::SERVICE).or_default();
+        requests.push(E::Request::check_stored);
         self.register(name, Invoker::Outcome, false, handler::outcome_input, handler)
     }
 
@@ -142,6 +150,28 @@ impl App {
         handler: impl Handler<S, Outcome<E>>,
     ) -> Self {
         self.register(name, Invoker::Repair, false, handler::repair_input, handler)
+    }
+
+    /// Declares the type in which a service of this build gives its answers.
+    #[doc(hidden)]
+    pub fn expect_answers(&mut self, service: &str, check: CheckStored) {
+        Arc::make_mut(&mut self.0).answers.insert(service.into(), check);
+    }
+
+    /// Fails if a stored answer has a part that this build's service could not have written. The
+    /// handler's own type is no guide, as it may leave out what it does not need.
+    pub(crate) fn check_answer(&self, service: &str, answer: &Bytes) -> Result<(), String> {
+        let checked = self.0.answers.get(service).map_or(Ok(()), |check| check(answer));
+        checked.map_err(|why| format!("this build cannot read all of {service}'s answer: {why}"))
+    }
+
+    /// Whether one of this build's effects has a field for every part of a stored request. A type
+    /// that takes any key, as `Bytes` and `Value` do, shows nothing.
+    #[doc(hidden)]
+    pub fn knows_request(&self, service: &str, request: &Bytes) -> bool {
+        let strange = Bytes::from_static(br#"{" ?":"?"}"#);
+        let mut checks = self.0.requests.get(service).into_iter().flatten();
+        checks.any(|check| check(&strange).is_err() && check(request).is_ok())
     }
 
     fn register<S: State, I: 'static, H: Handler<S, I>>(

@@ -328,7 +328,8 @@ impl Record {
         size_of::<Self>()
             + match &self.report.fate {
                 Fate::Answered(answer) => answer.len(),
-                Fate::Unanswered { why, .. } | Fate::Unsent(Unsent::Unreachable(why)) => why.len(),
+                Fate::Unanswered { why, .. }
+                | Fate::Unsent(Unsent::Unreachable(why) | Unsent::Unreadable(why)) => why.len(),
                 _ => 0,
             }
     }

@@ -109,7 +109,7 @@ pub(crate) fn bounce_input<I: Serialize + DeserializeOwned>(
 
 /// The user's code runs only on news that decides the effect. Any other ends in a ruling.
 pub(crate) fn outcome_input<E: Effect>(invocation: &Invocation) -> Result<Outcome<E>, Box<Ending>> {
-    let Notice { memo, news } = binary(invocation)?;
+    let Notice { memo, news } = notice::<E>(invocation)?;
     let ruling = match &news {
         News::Answered(answer) | News::AnsweredAmongOthers(answer) => {
             let is_sole = matches!(news, News::Answered(_));
@@ -124,8 +124,20 @@ pub(crate) fn outcome_input<E: Effect>(invocation: &Invocation) -> Result<Outcom
 }
 
 pub(crate) fn repair_input<E: Effect>(invocation: &Invocation) -> Result<Outcome<E>, Box<Ending>> {
-    let Notice { memo, news } = binary(invocation)?;
+    let Notice { memo, news } = notice::<E>(invocation)?;
     outcome(invocation, &memo, &news)
+}
+
+/// Another build may have stored the answer. It is parked, unjudged, until a build can read all of it.
+fn notice<E: Effect>(invocation: &Invocation) -> Result<Notice, Box<Ending>> {
+    let notice: Notice = binary(invocation)?;
+    if let News::Answered(answer)
+    | News::AnsweredAmongOthers(answer)
+    | News::AnsweredAfterSettlement { answer, .. } = &notice.news
+    {
+        invocation.check_answer(E::SERVICE, answer).map_err(malformed)?;
+    }
+    Ok(notice)
 }
 
 fn outcome<E: Effect>(

@@ -20,6 +20,13 @@ pub trait Wire: Sized {
     /// Every copy calls this on an answer, so this is the place to check a digest or a signature.
     fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire>;
 
+    /// Fails if this type would lose any part of these bytes, which another build may have written.
+    /// The effect or the outcome then waits for a build that can read them, so this must accept all
+    /// that [`Self::to_bytes`] gives.
+    fn check_stored(_bytes: &Bytes) -> Result<(), BadWire> {
+        Ok(())
+    }
+
     /// How the bytes read in the report of a divergence.
     fn describe(bytes: &Bytes) -> String {
         String::from_utf8_lossy(bytes).into_owned()
@@ -31,6 +38,9 @@ pub trait Wire: Sized {
         Setback::Transient
     }
 }
+
+/// Some type's [`Wire::check_stored`].
+pub(crate) type CheckStored = fn(&Bytes) -> Result<(), BadWire>;
 
 /// A request or an answer that cannot be encoded, or cannot be believed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,5 +78,9 @@ impl<T: Serialize + DeserializeOwned + PartialEq> Wire for Json<T> {
 
     fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {
         json::decode(bytes).map(Self).map_err(BadWire::new)
+    }
+
+    fn check_stored(bytes: &Bytes) -> Result<(), BadWire> {
+        lossless::check_readable::<T>(bytes).map_err(BadWire::new)
     }
 }

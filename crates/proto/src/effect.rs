@@ -229,6 +229,8 @@ pub enum Unsent {
     Expired,
     /// The service provably received nothing, as when it refused the connection.
     Unreachable(String),
+    /// The worker's build cannot read all of the request, which another build may have made.
+    Unreadable(String),
 }
 
 /// Why an attempt did not decide its effect. It affects when the effect is sent again, and never

@@ -266,6 +266,10 @@ impl Invocation {
         self.require(self.host.app.name_of::<H>(invoker))
     }
 
+    pub fn check_answer(&self, service: &str, answer: &Bytes) -> Result<(), String> {
+        self.host.app.check_answer(service, answer)
+    }
+
     /// Offers a chance to the injected faults of this kind.
     #[inline]
     pub fn chance(&self, kind: FaultKind) -> Option<damage::Damage> {

@@ -18,7 +18,7 @@ use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Suspect;
 use twinrun_proto::limits::{BODY_BYTES, TAPE_BYTES};
-use twinrun_proto::outcome::Ending;
+use twinrun_proto::outcome::{Ending, Refusal};
 use twinrun_proto::request::{Record, Request};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::Step;
@@ -30,7 +30,7 @@ use super::second_try::SecondTry;
 use super::{Invocation, Rules, Stage};
 use crate::boundary::Forbidden;
 use crate::engine::TaskId;
-use crate::error::{fail, message, panicked};
+use crate::error::{fail, message, panicked, refuse};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -432,6 +432,29 @@ impl Player {
         }
     }
 
+    /// An answer that came with the dispatch may be another build's. If this one cannot read all of
+    /// it, it is neither judged nor shown to the handler.
+    fn put_off(&self, event: &Event, read: &OpenRead) -> Option<Ending> {
+        let (Observed::Answer(answer)
+        | Observed::Attempt { answer, .. }
+        | Observed::Inconclusive(answer)) = &event.observed
+        else {
+            return None;
+        };
+        let service = match &read.question {
+            _ if self.taken >= self.step().tape.events.len() => return None,
+            Question::Lookup { service, .. } => *service,
+            Question::Effect { effect, .. } => &effect.service,
+            Question::Sleep { .. } | Question::Thread { .. } => return None,
+        };
+        let why = self.invocation.check_answer(service, answer).err()?;
+        // Both endings put a resumed invocation off, but `Retry` would also start a second try.
+        Some(match self.step().resumed {
+            true => refuse(Refusal::BadRequest, why),
+            false => Ending::Retry { message: message(why) },
+        })
+    }
+
     /// An inline effect's answer that decides nothing is kept from the handler. The invocation
     /// suspends on the same call again, and the shard decides whether to make another attempt.
     fn keep_waiting(&self, event: &Event, read: &OpenRead) -> Option<Ending> {
@@ -463,7 +486,9 @@ impl Player {
                 if matches!(read.question, Question::Thread { finished: false, .. }) {
                     return Progress::Waiting;
                 }
-                if let Some(ending) = self.keep_waiting(event, read) {
+                if let Some(ending) =
+                    self.put_off(event, read).or_else(|| self.keep_waiting(event, read))
+                {
                     return Progress::Ended(ending);
                 }
             }

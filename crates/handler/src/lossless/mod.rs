@@ -23,6 +23,7 @@ mod watch;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use twinrun_proto::json::{self, ReadBack};
 
 use self::fingerprint::Fingerprint;
@@ -104,6 +105,18 @@ fn compare<T: Serialize>(value: &T, read_back: &T, variants: impl Variants) -> R
 /// Decodes stored text, unless encoding the value again would drop some of it.
 pub(crate) fn read<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<T, Loss> {
     read_checking(stored, |_, _| Ok(()))
+}
+
+/// Checks that a `T` has all of some text, which passed only [`check`] when it was written. That lets
+/// a set read back in another order, so this must too, or a build could refuse its own text.
+pub(crate) fn check_readable<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<(), Loss> {
+    let value: T = json::decode(stored).map_err(|_| locate::<T>(stored))?;
+    let rewritten = json::encode(&value).map_err(|why| Loss(why.to_string()))?;
+    let sorted = |text| parts::with_sorted_arrays(serde_json::from_slice::<&RawValue>(text)?.get());
+    if rewritten == stored || sorted(&rewritten)? == sorted(stored)? {
+        return Ok(());
+    }
+    read::<T>(stored).map(drop)
 }
 
 /// Like [`read`], for a value that will be stored again. A build that could not do that refuses it

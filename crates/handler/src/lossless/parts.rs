@@ -96,6 +96,20 @@ impl<'a> Parts<'a> {
     }
 }
 
+/// The same text, with the elements of each array in the order of their own text.
+pub(super) fn with_sorted_arrays(text: &str) -> Result<String, Loss> {
+    let Some(mut parts) = Parts::of(text)?.filter(|it| !it.members.is_empty()) else {
+        return Ok(text.into());
+    };
+    for member in &mut parts.members {
+        member.text = with_sorted_arrays(&member.text)?.into();
+    }
+    if parts.kind == Kind::Array {
+        parts.members.sort_unstable_by(|a, b| a.text.cmp(&b.text));
+    }
+    Ok(parts.text())
+}
+
 pub(super) fn is_number(text: &str) -> bool {
     text.starts_with(|first: char| first == '-' || first.is_ascii_digit())
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::Wire;
+use crate::wire::CheckStored;
+use crate::{App, Wire};
 
 /// What a fake service does with a request.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +22,7 @@ type Fake = Box<dyn FnMut(&Bytes) -> Option<(Duration, Bytes)>>;
 
 #[derive(Default)]
 pub(super) struct Fakes {
-    fakes: BTreeMap<String, Fake>,
+    fakes: BTreeMap<String, (Fake, CheckStored)>,
     calls: BTreeMap<String, usize>,
 }
 
@@ -40,11 +41,15 @@ impl Fakes {
             };
             Some((delay, answer.to_bytes().expect("the fake's answer can be encoded")))
         };
-        self.fakes.insert(name.into(), Box::new(raw));
+        self.fakes.insert(name.into(), (Box::new(raw), A::check_stored));
+    }
+
+    pub fn declare_answers(&self, app: &mut App) {
+        self.fakes.iter().for_each(|(name, (_, check))| app.expect_answers(name, *check));
     }
 
     pub fn call(&mut self, service: &str, request: &Bytes) -> Option<(Duration, Bytes)> {
-        let Some(fake) = self.fakes.get_mut(service) else {
+        let Some((fake, _)) = self.fakes.get_mut(service) else {
             panic!("a handler called {service:?}: fake it with TestKit::service");
         };
         *self.calls.entry(service.into()).or_default() += 1;

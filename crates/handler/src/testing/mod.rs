@@ -63,6 +63,8 @@ pub struct Parked {
 pub struct TestKit {
     crew: ConfinedCrew,
     fakes: Fakes,
+    /// The build that has replaced the first. Only then can an answer be another build's.
+    deployed: Option<App>,
     rng: ChaCha8Rng,
     records: BTreeMap<Entity, Record>,
     events: BTreeMap<Entity, Vec<Value>>,
@@ -94,6 +96,7 @@ impl TestKit {
         Self {
             crew: ConfinedCrew::new(app, copies, seed, START),
             fakes: Fakes::default(),
+            deployed: None,
             rng: ChaCha8Rng::seed_from_u64(seed),
             records: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -113,6 +116,9 @@ impl TestKit {
         fake: impl FnMut(Q) -> Reply<A> + 'static,
     ) -> &mut Self {
         self.fakes.insert(name, fake);
+        if let Some(app) = self.deployed.take() {
+            self.deploy(app);
+        }
         self
     }
 
@@ -153,9 +159,12 @@ impl TestKit {
         self.records.insert(entity, record);
     }
 
-    /// Replaces the handlers. State, timers and effects stay.
-    pub fn deploy(&mut self, app: App) {
-        self.crew.deploy(app);
+    /// Replaces the handlers. State, timers and effects stay. From now on the latest fakes stand for
+    /// this build's services, so an earlier answer is parked if its fake's type cannot read all of it.
+    pub fn deploy(&mut self, mut app: App) {
+        self.fakes.declare_answers(&mut app);
+        self.crew.deploy(app.clone());
+        self.deployed = Some(app);
     }
 
     pub fn now(&self) -> Timestamp {

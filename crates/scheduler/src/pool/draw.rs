@@ -217,8 +217,10 @@ impl Pool {
         };
         let is_quiet = |worker: &Worker| now - worker.heard > SENDER_HEARD;
         let is_unwanted = |it: &Worker| Some(it.member.node) == avoid || now < it.bad_sender_until;
-        let best =
-            self.best(1, self.order_for_senders(), fits, |it| (is_unwanted(it), is_quiet(it)));
+        // Perhaps only one of the two builds can read the request, so they take turns at it.
+        let last_build = avoid.and_then(|node| self.get(node)?.build);
+        let reluctance = |it: &Worker| (is_unwanted(it), it.build == last_build, is_quiet(it));
+        let best = self.best(1, self.order_for_senders(), fits, reluctance);
         let Some(sender) = best.first().and_then(|it| self.get(it.node)) else {
             // On a busy host, every worker may be late with its answer to that ping.
             let may_answer = |it: &Worker| fits(it) && it.is_reached(now) && !it.is_out(now);

@@ -88,6 +88,31 @@ fn a_trial_sends_the_effects_of_its_own_entities_only() {
 }
 
 #[test]
+fn an_effect_on_trial_that_one_build_hands_back_goes_to_the_other() {
+    let mut rig = two_builds();
+    rig.change(Change::TryBuild(Trial { build: NEW, percent: 100 }));
+    let is_new = |rig: &Rig, node| (6..12).any(|worker| rig.id(worker) == node);
+    let mut picked = 0;
+    for turn in 0..240 {
+        rig.run_for(ms(1));
+        let last = rig.id(turn % 12);
+        let Ok((next, _)) = rig.scheduler.pick_sender(&payer(0), Some(last)) else { continue };
+        assert_ne!(is_new(&rig, next), is_new(&rig, last));
+        picked += 1;
+    }
+    assert!(picked > 120, "{picked}");
+
+    (6..12).for_each(|worker| rig.kill(worker));
+    rig.run_for(ms(1));
+    let last = rig.id(0);
+    let next = (0..1000).find_map(|_| {
+        rig.run_for(ms(1));
+        rig.scheduler.pick_sender(&payer(0), Some(last)).ok()
+    });
+    assert!(!is_new(&rig, next.expect("the active build sends it alone").0));
+}
+
+#[test]
 fn a_trial_whose_workers_die_falls_back_to_the_active_build() {
     let mut rig = two_builds();
     rig.change(Change::TryBuild(Trial { build: NEW, percent: 100 }));

@@ -1,27 +1,39 @@
 //! A worker's services by name, with their requests and answers as bytes.
 
 use std::collections::BTreeMap;
-use std::panic::AssertUnwindSafe;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use twinrun_handler::Wire;
+use twinrun_handler::{App, BadWire, Wire};
 use twinrun_proto::{Name, limits};
 
 use super::{Call, Failure, Service};
 
 #[derive(Clone, Default)]
-pub(crate) struct Services(BTreeMap<Name, Arc<dyn Erased>>);
+pub(crate) struct Services {
+    by_name: BTreeMap<Name, Arc<dyn Erased>>,
+    app: App,
+}
 
 trait Erased: Send + Sync {
+    fn check_stored(&self, app: &App, name: &str, request: &Bytes) -> Result<(), BadWire>;
     fn call<'a>(&'a self, request: &'a Bytes, call: &'a Call) -> Answering<'a>;
 }
 
 type Answering<'a> = LocalBoxFuture<'a, Result<Bytes, Failure>>;
 
 impl<S: Service> Erased for S {
+    fn check_stored(&self, app: &App, name: &str, request: &Bytes) -> Result<(), BadWire> {
+        // A service may choose to ignore a field that the effects of its own build write.
+        S::Request::check_stored(request).or_else(|loss| match app.knows_request(name, request) {
+            true => S::Request::from_bytes(request).map(drop),
+            false => Err(loss),
+        })
+    }
+
     fn call<'a>(&'a self, request: &'a Bytes, call: &'a Call) -> Answering<'a> {
         Box::pin(async move {
             let request = S::Request::from_bytes(request).map_err(Failure::unsendable)?;
@@ -33,21 +45,33 @@ impl<S: Service> Erased for S {
 }
 
 impl Services {
+    pub fn new(app: App) -> Self {
+        Self { by_name: BTreeMap::new(), app }
+    }
+
     pub fn insert(&mut self, name: Name, service: impl Service) {
-        self.0.insert(name, Arc::new(service));
+        self.by_name.insert(name, Arc::new(service));
     }
 
     pub fn names(&self) -> Vec<Name> {
-        self.0.keys().cloned().collect()
+        self.by_name.keys().cloned().collect()
     }
 
     pub fn contains(&self, name: &str) -> bool {
-        self.0.contains_key(name)
+        self.by_name.contains_key(name)
+    }
+
+    /// Fails if an effect's request, which another build may have made, would not reach its service whole.
+    pub fn check_stored(&self, name: &str, request: &Bytes) -> Result<(), String> {
+        let Some(service) = self.by_name.get(name) else { return Ok(()) };
+        catch_unwind(AssertUnwindSafe(|| service.check_stored(&self.app, name, request)))
+            .unwrap_or_else(|_| Err(BadWire::new("its type panicked")))
+            .map_err(|why| cut(format!("it waits for a build that can read its request: {why}")))
     }
 
     /// Whatever the service does, the result is within the limits of a tape.
     pub async fn call(&self, name: &str, request: &Bytes, call: &Call) -> Result<Bytes, Failure> {
-        let Some(service) = self.0.get(name) else {
+        let Some(service) = self.by_name.get(name) else {
             return Err(Failure::Unsent(format!("this worker has no service named {name:?}")));
         };
         match AssertUnwindSafe(service.call(request, call)).catch_unwind().await {
@@ -67,9 +91,15 @@ fn cut(mut message: String) -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::marker::PhantomData;
+
+    use serde::de::DeserializeOwned;
+    use serde::{Deserialize, Serialize};
     use twinrun_handler::http::HttpResponse;
 
     use super::*;
+    use crate::testing::Value;
+    use crate::{Context, Effect, Finding, Json, Outcome, State};
 
     struct Unruly;
 
@@ -97,6 +127,77 @@ mod tests {
             answer.headers.push(("server".into(), "a bank".into()));
             Ok(answer)
         }
+    }
+
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    struct Amount {
+        cents: u64,
+    }
+
+    impl State for Amount {
+        const TYPE: &'static str = "wallet";
+    }
+
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct NotedAmount {
+        cents: u64,
+        note: String,
+    }
+
+    struct Bank;
+
+    impl Service for Bank {
+        type Request = Json<Amount>;
+        type Answer = Bytes;
+
+        async fn call(&self, _: Json<Amount>, _: &Call) -> Result<Bytes, Failure> {
+            unreachable!("a check sends nothing")
+        }
+    }
+
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(bound = "")]
+    struct Pay<T>(PhantomData<T>);
+
+    impl<T: Serialize + DeserializeOwned + PartialEq + 'static> Effect for Pay<T> {
+        const SERVICE: &'static str = "bank";
+        type Request = Json<T>;
+        type Answer = Bytes;
+
+        fn request(&self) -> Json<T> {
+            unreachable!("no handler runs")
+        }
+
+        fn judge(_: &Bytes) -> Finding {
+            unreachable!("no handler runs")
+        }
+    }
+
+    /// In a build whose effect writes a `T`.
+    fn check<T>(request: &'static str) -> Result<(), String>
+    where
+        Pay<T>: Effect,
+    {
+        let paid = async |_: Context<Amount>, _: Outcome<Pay<T>>| Ok(());
+        let mut services = Services::new(App::new().outcome("paid", paid));
+        services.insert("bank".into(), Bank);
+        services.check_stored("bank", &request.into())
+    }
+
+    #[test]
+    fn a_request_that_this_build_cannot_read_whole_is_held_back() {
+        let in_yen = r#"{"cents":5,"currency":"JPY"}"#;
+        for checked in [check::<Amount>, check::<NotedAmount>, check::<Value>].map(|it| it(in_yen))
+        {
+            assert!(checked.unwrap_err().contains("`currency` is stored"));
+        }
+        assert!(check::<Amount>(r#"{"amount":5}"#).unwrap_err().contains("missing field"));
+        assert_eq!(check::<Amount>(r#"{"cents":5}"#), Ok(()));
+    }
+
+    #[test]
+    fn a_service_may_ignore_a_field_that_its_own_build_writes() {
+        assert_eq!(check::<NotedAmount>(r#"{"cents":5,"note":"rent"}"#), Ok(()));
     }
 
     #[tokio::test]

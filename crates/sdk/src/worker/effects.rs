@@ -144,6 +144,9 @@ impl EffectSender {
             let why = format!("this worker has no service named {}", claim.service);
             return Fate::Unsent(Unsent::Unreachable(why));
         }
+        if let Err(why) = self.services.check_stored(&claim.service, &claim.request) {
+            return Fate::Unsent(Unsent::Unreadable(why));
+        }
         let (deadline, node) = (Instant::now() + claim.timeout.min(YEAR), self.node.clone());
         let call = Call {
             traceparent: claim.trace,

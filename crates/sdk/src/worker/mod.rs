@@ -38,7 +38,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use twinrun_handler::App;
+use twinrun_handler::{App, Wire};
 use twinrun_proto::Name;
 use twinrun_proto::names::check_identifier;
 
@@ -84,7 +84,8 @@ impl Worker {
     }
 
     /// Adds a service that reaches the outside by its own means.
-    pub fn service(self, name: &str, service: impl Service) -> Self {
+    pub fn service<S: Service>(mut self, name: &str, service: S) -> Self {
+        self.app.expect_answers(name, S::Answer::check_stored);
         self.install(name, |services, name, _| {
             services.insert(name, service);
             Ok(())
@@ -93,10 +94,11 @@ impl Worker {
 
     /// Builds a service on the HTTP one that the flags configure under this name.
     pub fn service_over_http<S: Service>(
-        self,
+        mut self,
         name: &str,
         wrap: impl FnOnce(Http) -> anyhow::Result<S> + 'static,
     ) -> Self {
+        self.app.expect_answers(name, S::Answer::check_stored);
         self.install(name, |services, name, http| {
             let Some(http) = http else { bail!("it has no URL; pass --service {name}=URL") };
             services.insert(name, wrap(http)?);
@@ -128,7 +130,7 @@ impl Worker {
         twinrun_net::logging::init();
         let mut configured =
             services_file::configure_or_resume(args.services_file.as_deref(), &args.services)?;
-        let mut services = Services::default();
+        let mut services = Services::new(self.app.clone());
         for (name, install) in self.own_services {
             check_identifier("service name", &name)?;
             install(&mut services, name.clone(), configured.remove(&name))

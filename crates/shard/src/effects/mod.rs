@@ -38,7 +38,9 @@ use twinrun_proto::{Name, NodeId, codec};
 
 pub use self::checks::{check_closing, check_settlement, no_such_effect};
 pub use self::holds::Withdrawn;
-use self::timing::{LONGEST_RETRY_AFTER, PERSISTENT_ATTEMPTS, RECLAIM, RESEND};
+use self::timing::{
+    LONGEST_RETRY_AFTER, LONGEST_UNREADABLE_PAUSE, PERSISTENT_ATTEMPTS, RECLAIM, RESEND,
+};
 use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
 use crate::entry::{Deduplication, EffectStep};
@@ -305,6 +307,12 @@ impl Effects<'_, '_> {
                 match unsent {
                     Unsent::HandedBack | Unsent::Corrupted => {}
                     Unsent::Expired => row.detail = "its claim expired before it was sent".into(),
+                    // This is no failure of the service, whose other effects must not be slowed.
+                    Unsent::Unreadable(why) => {
+                        row.detail = why;
+                        let age = row.witnessed - row.issued;
+                        back_off(row, (age / 2).min(LONGEST_UNREADABLE_PAUSE));
+                    }
                     Unsent::Unreachable(why) => {
                         row.detail = why;
                         self.note_attempt(row, sender, AttemptResult::Failed { is_repeat: false });

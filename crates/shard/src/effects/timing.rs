@@ -7,6 +7,9 @@ use twinrun_proto::Backoff;
 /// The pause before an effect that was not sent is claimed again. The service saw nothing, and an
 /// outage opens the circuit breaker, so it need not grow.
 pub const RECLAIM: Duration = Duration::from_millis(50);
+/// An effect that its sender could not read may wait long for another build. Its pause is half of its
+/// age, up to this.
+pub const LONGEST_UNREADABLE_PAUSE: Duration = Duration::from_secs(10);
 /// The pause before the next attempt at an effect that reached its service. Its limit is how long
 /// the last effects wait after an outage has ended.
 pub const RESEND: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(10));

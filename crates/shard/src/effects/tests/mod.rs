@@ -483,3 +483,18 @@ fn what_one_machine_has_damaged_changes_nothing() {
     );
     assert_eq!((case.refusals, case.row()), (1, before));
 }
+
+#[test]
+fn an_effect_that_its_sender_cannot_read_stays_pending_and_is_offered_ever_less_often() {
+    let mut case = Case::play(false, &[]);
+    for (claim, waited_s, pause_ms) in [(0, 0, 50), (1, 4, 2000), (2, 3600, 10_000)] {
+        let unreadable = Fate::Unsent(Unsent::Unreadable("it has a currency".into()));
+        for event in [Waited(waited_s), Claimed(claim), Reported(claim, unreadable)] {
+            case.apply(event);
+        }
+        let row = case.row().unwrap();
+        assert_eq!((row.state(), &*row.detail), (Pending, "it has a currency"));
+        assert!(row.wants_claim() && !row.may_have_happened());
+        assert_eq!(row.not_before - row.witnessed, Duration::from_millis(pause_ms));
+    }
+}
