@@ -227,3 +227,18 @@ fn a_build_reads_whatever_it_writes() {
 fn a_set_may_not_drop_the_repeats_of_a_stored_list() {
     assert!(Json::<BTreeSet<u64>>::check_stored(&"[5,5,7]".into()).is_err());
 }
+
+#[test]
+#[should_panic = "the order is lost"]
+fn known_issue_a_set_may_not_change_the_order_of_a_stored_list() {
+    assert!(Json::<BTreeSet<u64>>::check_stored(&"[7,5]".into()).is_err(), "the order is lost");
+}
+
+#[test]
+#[should_panic = "the answer was misread"]
+fn known_issue_a_worker_without_the_service_parks_an_answer_that_it_cannot_read() {
+    let mut kit = TestKit::new(build::<Renamed>());
+    kit.service("bank", |_: Json<()>| Reply::Now(Json(First { payment: Some(7) })));
+    kit.invoke("wallet/w", "pay", ()).unwrap();
+    assert_eq!(kit.parked().len(), 1, "the answer was misread");
+}
