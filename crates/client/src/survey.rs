@@ -126,7 +126,7 @@ impl Witness {
     }
 
     /// `None` also if nothing could be routed by it.
-    fn view(&self) -> Option<&Arc<View>> {
+    pub(crate) fn view(&self) -> Option<&Arc<View>> {
         let Standing::Member { view, .. } = &self.standing else { return None };
         view.with_role(Role::Keeper).next().is_some().then_some(view)
     }

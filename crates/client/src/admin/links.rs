@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use tokio::time::{Instant, sleep};
 use twinrun_proto::admin::{AdminAnswer, LaneAsk};
 use twinrun_proto::view::{Role, View};
@@ -85,10 +85,12 @@ impl Admin {
 
     /// Fails if a forced recovery of these replicas could take a keeper that has answered for gone, and
     /// drop its commits. It gives `Conflict` if a keeper that answered their listing now gives no status,
-    /// and `Unavailable` if two that share one of their shards cannot reach each other.
+    /// or if a stale view leaves one out, and `Unavailable` if two that share one of their shards cannot reach each other.
     pub async fn check_links_of(&self, replicas: &[Recovering]) -> Result<Answering, Error> {
         let view = self.client.view();
-        let answering = self.answering(&view, replicas.iter().map(|it| it.shard).collect()).await;
+        let answering = self.answering(&view, replicas.iter().map(|it| it.shard).collect());
+        let (answering, views) = join(answering, self.check_views_of(&view, replicas)).await;
+        views?;
         let heard = replicas.iter().flat_map(|replica| replica.heard.iter());
         let silent = heard.filter(|keeper| !answering.votes.contains_key(keeper));
         let silent: BTreeSet<_> = silent.map(|keeper| view.name_of(*keeper)).collect();

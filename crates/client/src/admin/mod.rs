@@ -19,6 +19,7 @@ mod paging;
 mod sends;
 mod services;
 mod shards;
+mod stale_views;
 mod tallies;
 
 use std::sync::Arc;
@@ -117,7 +118,9 @@ impl Admin {
     /// Lets a recovering replica carry on without the peers that it waits for. Commits that only
     /// those peers hold are lost. It takes at least 2 s, and gives `Unavailable` and does nothing
     /// while two keepers of the shard answer and cannot reach each other. It gives `Conflict` and does
-    /// nothing if a keeper that answered the replica's [listing](Self::cluster) now gives no status.
+    /// nothing if a keeper that answered the replica's [listing](Self::cluster) now gives no status,
+    /// or if the replica's keeper or this client has a view from before the shard moved to a keeper that
+    /// answers. Only a keeper that is a seed, or is in the view of one that answers, can be found.
     ///
     /// `Ok` means that the replica has taken the order, not that the shard has a leader.
     pub async fn force_recovery(&self, replica: &Recovering) -> Result<(), Error> {

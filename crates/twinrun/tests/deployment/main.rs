@@ -9,5 +9,6 @@ mod init;
 mod joining;
 mod membership;
 mod restarts;
+mod stale_views;
 mod support;
 mod survivors;
