@@ -125,9 +125,13 @@ fn is_read_as_number(
     match old.find(|it: char| it.is_ascii_digit()).filter(|_| found.same == 1 && has_number) {
         Some(at) => {
             let (sign, digits) = old.split_at(at);
-            // A type may limit the length, so a zero is also taken away.
+            // A type may limit the length, so one zero more and one fewer are tried too.
             let shorter = digits.strip_prefix('0').map(|it| quote(format!("{sign}{it}")));
-            for other in [quote(format!("{sign}0000{digits}"))].into_iter().chain(shorter) {
+            for other in ["0000", "0"]
+                .map(|it| quote(format!("{sign}{it}{digits}")))
+                .into_iter()
+                .chain(shorter)
+            {
                 if trial(&other)? == Trial::Same {
                     return Ok(true);
                 }
