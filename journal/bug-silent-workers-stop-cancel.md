@@ -8,6 +8,9 @@
 
 **Fix.** It asks more workers every 50 ms while none has answered, as the search for a name already did. The two now share that code.
 
+**The first fix slowed reads.** It waited those 50 ms even when every worker had refused at once. A second model showed that reads of unwritten entities then queued for a second each while the workers were dead, and sometimes long after.
+A question now also starts as soon as an earlier one has ended (`neither_dead_workers_nor_silent_ones_hold_up_the_search` in the client).
+
 **Cost.** More workers are asked if the first are slow.
 
 **Test.** `a_name_and_a_type_are_checked_while_only_the_last_worker_answers` in `crates/twinrun/tests/api/mistakes.rs`.

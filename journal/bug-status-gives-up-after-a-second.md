@@ -8,6 +8,6 @@
 
 **Fix.** It has its caller's wait. The first answer still ends it, and a keeper that refuses connections still costs no time.
 
-**Cost.** While every keeper is silent, such a command fails after its wait and not after a second.
+**Cost.** While every keeper is silent, such a command fails later. It can still fail before its wait has ended, once every dial has timed out after 3 s. A model saw that in 2 of 270 tries.
 
 **Test.** `the_status_outwaits_a_silence_of_every_keeper` in `crates/twinrun/tests/handlers/admin.rs`.

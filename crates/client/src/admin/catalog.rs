@@ -1,9 +1,11 @@
 //! The active build's handlers. Only its workers know them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tokio::sync::Semaphore;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_proto::catalog::Catalog;
 use twinrun_proto::view::Role;
@@ -29,7 +31,7 @@ impl Admin {
     pub(super) async fn catalog_of(&self, build: BuildId) -> Result<Catalog, Error> {
         let (relay, view) = (self.prompt_keeper().await?, self.client.view());
         let workers = view.with_role(Role::Worker).filter(|(_, node)| node.build == Some(build));
-        let mut answers = self.ask_workers(relay, workers.map(|(id, _)| id).collect());
+        let mut answers = stagger(workers.map(|(worker, _)| self.ask_worker(relay, worker)));
         while let Some(answer) = answers.next().await {
             // A worker may have restarted with another build since it joined.
             if let Some(catalog) = answer.filter(|it| it.build == build) {
@@ -49,9 +51,9 @@ impl Admin {
         let mut is_known = None;
         let search = async {
             let Ok(relay) = self.prompt_keeper().await else { return };
-            let workers: Vec<_> =
-                self.client.view().with_role(Role::Worker).map(|(id, _)| id).collect();
-            let mut answers = self.ask_workers(relay, workers);
+            let view = self.client.view();
+            let workers = view.with_role(Role::Worker);
+            let mut answers = stagger(workers.map(|(worker, _)| self.ask_worker(relay, worker)));
             while is_known != Some(true)
                 && let Some(answer) = answers.next().await
             {
@@ -69,19 +71,6 @@ impl Admin {
         )))
     }
 
-    /// Gives each worker's answer as it comes, so that silent ones hold up no other.
-    fn ask_workers(
-        &self,
-        relay: NodeId,
-        workers: Vec<NodeId>,
-    ) -> FuturesUnordered<impl Future<Output = Option<Catalog>>> {
-        let ask = move |(nth, worker): (usize, NodeId)| async move {
-            tokio::time::sleep(WIDENING * (nth / AT_ONCE + 1).ilog2()).await;
-            self.ask_worker(relay, worker).await
-        };
-        workers.into_iter().enumerate().map(ask).collect()
-    }
-
     async fn ask_worker(&self, relay: NodeId, worker: NodeId) -> Option<Catalog> {
         let client = self.client.with_patience(Patience::yielding(RELAY_TIME));
         let question = AdminAsk::Node(worker, NodeAsk::Catalog);
@@ -89,5 +78,45 @@ impl Admin {
             Ok(AdminAnswer::Catalog(catalog)) => Some(catalog),
             _ => None,
         }
+    }
+}
+
+/// Gives each answer as it comes. A question starts once an earlier one has ended, or once it has
+/// waited its time, so that neither dead workers nor silent ones hold up the others.
+fn stagger<F: Future>(
+    questions: impl Iterator<Item = F>,
+) -> FuturesUnordered<impl Future<Output = F::Output>> {
+    let places = Arc::new(Semaphore::new(AT_ONCE));
+    let start = |(nth, question): (usize, F)| {
+        let (places, wait) = (places.clone(), WIDENING * (nth / AT_ONCE + 1).ilog2());
+        async move {
+            let _place = tokio::time::timeout(wait, places.acquire()).await;
+            question.await
+        }
+    };
+    questions.enumerate().map(start).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// When the last of 12 workers is asked, on a virtual clock.
+    async fn time_to_last(each_takes: Duration) -> Duration {
+        let began = Instant::now();
+        let question = |_| async {
+            let asked = began.elapsed();
+            sleep(each_takes).await;
+            asked
+        };
+        stagger((0..12).map(question)).collect::<Vec<_>>().await.into_iter().max().unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_dead_workers_nor_silent_ones_hold_up_the_search() {
+        assert_eq!(time_to_last(Duration::from_millis(1)).await, Duration::from_millis(3));
+        assert_eq!(time_to_last(RELAY_TIME).await, 2 * WIDENING);
     }
 }
