@@ -111,9 +111,28 @@ fn a_quarantined_machine_gets_no_work_until_it_is_released() {
         "not quarantined",
     );
     rig.get("/v1/machines/nobody").problem(404, "not_found", "nobody");
-    assert_eq!(metric(&rig, "twinrun_committed_total"), 40.0);
-    assert_eq!(metric(&rig, "twinrun_invocation_seconds_count"), 40.0);
-    assert_eq!(metric(&rig, r#"twinrun_stage_seconds_count{origin="call",stage="crew"}"#), 40.0);
+}
+
+#[test]
+fn each_call_is_counted_and_timed_once() {
+    let rig = Rig::start(|options| options.copies = Some(2));
+    let series = [
+        "twinrun_committed_total",
+        "twinrun_invocation_seconds_count",
+        r#"twinrun_stage_seconds_count{origin="call",stage="crew"}"#,
+    ];
+    // A leader does not time a call that the one before it had begun.
+    let counted = eventually("no leader changes during the calls", || {
+        let (elections, key) = (metric(&rig, "twinrun_elections_total"), rand::random::<u64>());
+        let before = series.map(|it| metric(&rig, it));
+        for n in 0..40 {
+            rig.invoke(&format!("account/a{n}/deposit"), &key.to_string(), json!({"amount": 1}))
+                .ok();
+        }
+        let counted = [0, 1, 2].map(|nth| metric(&rig, series[nth]) - before[nth]);
+        (metric(&rig, "twinrun_elections_total") == elections).then_some(counted)
+    });
+    assert_eq!(counted, [40.0; 3]);
 }
 
 #[test]
