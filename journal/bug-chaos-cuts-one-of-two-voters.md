@@ -10,4 +10,7 @@ In one, a slow keeper was demoted 0.7 s before the cut. In the other, a twin had
 **Fix.** The episode reads the status just before the cut. Only if that lists another keeper's replica as having no vote, and the change is unconfirmed after 10 s, the cut ends early. The change must then be confirmed as before,
 and the report counts the case.
 
-**Limits.** A replica that has not yet heard of its demotion is not listed, so that rarer case still ends the run.
+**That was not enough.** Three more runs failed so on a busy host, and one kept its logs. A split's new shard had gone on with two voters 1.5 s before the cut, and one of them was cut off. The cut did not end early. Either the status had not
+listed the third replica, or the change had passed once before that shard was counted, and the episode then repeated it with no limit. A replica that has not heard of its demotion is never listed.
+
+So a replica's status now has the voters of its log, and the episode makes the change once. The cut also ends early if, 10 s into it, another keeper's log has the cut keeper as one of just two voters.

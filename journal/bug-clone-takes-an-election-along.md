@@ -8,7 +8,9 @@
 
 **Why it is open.** The two worlds have the same disks and messages, so a rule that healed this one would let a rehearsal take over a shard.
 
-**Chaos.** It waited for a stop to end that the manual lists as a limit, and that the simulator's operator ends by the runbook. It now does as that operator does, only after a twin's episode, and only if the status has named that very keeper for 10 s.
+**Chaos.** It waited for a stop to end that the manual lists as a limit, and that the simulator's operator ends by the runbook. It now does as that operator does, only after a clone's episode, and only if the status has named that very keeper for 10 s.
 The report counts the case, and the record must still show that nothing was lost. Of 100 runs since, all passed, and 2 took that step.
+
+A model that checked the change called it less strict than before: chaos cannot see that the clone really joined an election, so another bug that had the same keeper named would be excused too. The simulator does check that.
 
 **Test.** `a_clone_may_end_after_it_has_won_an_election_beside_one_keeper` in the simulator is expected to fail.

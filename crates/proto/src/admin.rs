@@ -358,6 +358,8 @@ pub struct ShardStatus {
     pub open: u64,
     /// Its disk has been replaced or is from another run, so a forced recovery does not wait for it.
     pub counts_for_nothing: bool,
+    /// By the last membership in its log.
+    pub voters: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -405,6 +405,7 @@ mod tests {
                 agreed,
                 open,
                 counts_for_nothing: false,
+                voters: Vec::new(),
             }
         };
         let [directory, led] = [ShardId::DIRECTORY, ShardId(0)].map(|it| replica(it, Some(keeper)));

@@ -101,6 +101,7 @@ impl Replica {
             None if self.leader.is_some() => ReplicaRole::Leader,
             None => ReplicaRole::Follower,
         };
+        let members = self.replicator.log().membership();
         ShardStatus {
             shard: self.shard,
             role,
@@ -109,6 +110,7 @@ impl Replica {
             agreed: self.state.head().index(),
             open: self.leader.as_ref().map_or(0, |leader| leader.unanswered() as u64),
             counts_for_nothing: self.counts_for_nothing(now),
+            voters: members.into_iter().flat_map(|it| it.voters()).map(|it| it.node).collect(),
         }
     }
 

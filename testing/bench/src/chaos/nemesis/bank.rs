@@ -1,9 +1,12 @@
 //! The bank misbehaves, and an operator settles what is in doubt, while the other faults go on.
 
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use tokio::time::{sleep, timeout, timeout_at};
 use twinrun_client::admin::ServiceEdit;
+use twinrun_client::proto::NodeId;
 use twinrun_client::proto::fault::{Fault, FaultKind};
 use twinrun_client::proto::view::Role;
 use twinrun_mocks::bank::Behaviour;
@@ -100,19 +103,34 @@ impl Nemesis<'_> {
         self.misbehave(banks, "refuse resends in front of the bank", refusing, dice).await?;
         let keeper = self.hands.pick(Role::Keeper, dice);
         let peers = self.hands.names(Role::Keeper).into_iter().map(Into::into).collect();
-        // A shard that has just lost a voter needs both of the others, so it may wait for the cut to end.
         let recovering = insist(|| self.hands.admin.cluster()).await?.recovering;
-        let has_no_spare = recovering.iter().any(|it| *it.keeper != *keeper);
+        let had_no_spare = recovering.iter().any(|it| *it.keeper != *keeper);
         self.hands.inject(&keeper, Fault { peers, ..Fault::always(FaultKind::Cut) }).await?;
-        if has_no_spare && timeout(WITHOUT_SPARE, declare(None)).await.is_err() {
-            self.count_other("end a cut beside a replica with no vote".into());
-            self.hands.heal(&keeper).await?;
-        }
-        declare(None).await?;
+        let mut declared = pin!(declare(None));
+        let declared = loop {
+            if let Ok(declared) = timeout(WITHOUT_SPARE, &mut declared).await {
+                break declared;
+            }
+            // A shard that has just lost a voter needs both of the others, so it waits for the cut to end.
+            if had_no_spare || self.is_one_of_two_voters(&keeper).await {
+                self.count_other("end a cut beside a replica with no vote".into());
+                self.hands.heal(&keeper).await?;
+                break declared.await;
+            }
+        };
+        declared?;
         sleep(CLAIM_LAG).await;
         banks.set_behaviour(Behaviour::default()).await?;
         let lossy = Behaviour { loses_answers: 3, ..Behaviour::default() };
         self.misbehave(banks, "lose the bank's answers", lossy, dice).await?;
         self.hands.heal(&keeper).await.map(drop)
+    }
+
+    /// In any shard, by another keeper's log.
+    async fn is_one_of_two_voters(&self, keeper: &str) -> bool {
+        let others = self.hands.names(Role::Keeper).into_iter().filter(|it| it != keeper);
+        let lanes = join_all(others.map(|it| self.hands.admin.lanes_of(NodeId::of(&it)))).await;
+        let mut replicas = lanes.iter().flatten().flat_map(|lane| &lane.shards);
+        replicas.any(|it| it.voters.len() == 2 && it.voters.contains(&NodeId::of(keeper)))
     }
 }

@@ -46,7 +46,7 @@ impl Nemesis<'_> {
         spawn_blocking(|| fs::remove_dir_all(copy)).await??;
         tokio::select! {
             recovered = self.await_keepers() => recovered,
-            () = self.await_naming_as_old(&keeper) => self.set_disk_aside(&keeper).await,
+            () = self.await_naming_as_old(&keeper), if !is_replaced => self.set_disk_aside(&keeper).await,
         }
     }
 
