@@ -124,11 +124,11 @@ fn a_split_that_waits_for_a_keeper_stops_neither_the_others_nor_backups_and_can_
             eventually("the survivors are ready", || {
                 is_ready(&site, "keeper-0") && is_ready(&site, "keeper-1")
             });
-            let status = site.run("status --json");
-            assert!(
-                status.contains("the split of shard 0 waits") && !status.contains("no leader"),
-                "{status}"
-            );
+            // A serving shard may be between two leaders for a moment, but the child never has one.
+            eventually("the status names the split, and no shard without a leader", || {
+                let status = site.run("status --json");
+                status.contains("the split of shard 0 waits") && !status.contains("no leader")
+            });
         });
         let checked = checks.join();
         site.run("shard split --cancel");
