@@ -19,7 +19,7 @@ Two things pass the check so that a single build keeps working. A set may read b
 ## The cost
 
 Each `Json<T>` request is decoded and encoded once more, which was not timed. An effect that was handed back waits up to 10 s for its next claim. `Unsent` has a new variant in protocol 6.
-A `Value` or `Bytes` request with a key that its service ignores now waits, as it cannot be told from another build's.
+Another build's `Value` or `Bytes` request with a key that its service ignores [now waits](bug-own-request-is-never-sent.md).
 
 ## What is left
 

@@ -17,12 +17,12 @@ The check uses the `Answer` type of the build's own service. Rejected: using the
 ## The cost
 
 Each copy decodes and encodes a `Json<T>` answer once more, which was not timed. An invocation that resumes on the old build cannot read an answer to which a new build's service has added a field.
-It holds its entity for 300 s, and is then repaired.
+It holds its entity for 300 s, and is then repaired. [The choice of sender](bug-deployment-parks-paid-effects.md) makes that rare.
 
 ## What is left
 
 A worker that does not register the service checks nothing, and neither does one whose service answers with `Bytes` or a `Value`. A list may be read as a set, in another order.
-The two `known_issue_` tests in the file below show the first and the last.
+The two `known_issue_` tests in the file below show the first and the last. A type that only a lookup uses [is not compared](bug-alias-in-the-service-alone.md) with the service's.
 
 ## Tests
 

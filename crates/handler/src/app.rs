@@ -2,6 +2,7 @@
 
 use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ use crate::invocation::{Ended, Invocation};
 use crate::outside::{Effect, Outcome};
 use crate::schemas::{Describe, Schemas};
 use crate::state::State;
-use crate::wire::{CheckStored, Wire};
+use crate::wire::Reader;
 
 /// Every handler that a worker serves. Clones share one registry.
 ///
@@ -42,10 +43,17 @@ struct Registry {
     types: HashMap<&'static str, EntityType>,
     /// Lets a handler name another by its function, so that the compiler checks the input.
     names: HashMap<(TypeId, Invoker), Name>,
-    /// For each service, the types in which this build's effects write their requests.
-    requests: HashMap<&'static str, Vec<CheckStored>>,
+    /// For each service, this build's effects.
+    effects: HashMap<&'static str, Vec<EffectTypes>>,
     /// For each service, the type in which this build writes its answers.
-    answers: HashMap<String, CheckStored>,
+    answers: HashMap<String, Reader>,
+}
+
+#[derive(Clone)]
+struct EffectTypes {
+    name: &'static str,
+    request: Reader,
+    answer: Reader,
 }
 
 #[derive(Clone)]
@@ -137,8 +145,12 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, Outcome<E>>,
     ) -> Self {
-        let requests = Arc::make_mut(&mut self.0).requests.entry(E::SERVICE).or_default();
-        requests.push(E::Request::check_stored);
+        let effects = Arc::make_mut(&mut self.0).effects.entry(E::SERVICE).or_default();
+        effects.push(EffectTypes {
+            name: std::any::type_name::<E>(),
+            request: Reader::of::<E::Request>(),
+            answer: Reader::of::<E::Answer>(),
+        });
         self.register(name, Invoker::Outcome, false, handler::outcome_input, handler)
     }
 
@@ -154,24 +166,34 @@ impl App {
 
     /// Declares the type in which a service of this build gives its answers.
     #[doc(hidden)]
-    pub fn expect_answers(&mut self, service: &str, check: CheckStored) {
-        Arc::make_mut(&mut self.0).answers.insert(service.into(), check);
+    pub fn expect_answers(&mut self, service: &str, reader: Reader) {
+        Arc::make_mut(&mut self.0).answers.insert(service.into(), reader);
     }
 
-    /// Fails if a stored answer has a part that this build's service could not have written. The
-    /// handler's own type is no guide, as it may leave out what it does not need.
+    /// Fails if a stored answer has a part that this build's service could not have written. An
+    /// effect's own type may leave out what it does not need, but must read the rest as it would from
+    /// this build's service.
     pub(crate) fn check_answer(&self, service: &str, answer: &Bytes) -> Result<(), String> {
-        let checked = self.0.answers.get(service).map_or(Ok(()), |check| check(answer));
-        checked.map_err(|why| format!("this build cannot read all of {service}'s answer: {why}"))
+        let Some(own) = self.0.answers.get(service) else { return Ok(()) };
+        let unreadable =
+            |why: &dyn Display| format!("this build cannot read all of {service}'s answer: {why}");
+        (own.check)(answer).map_err(|why| unreadable(&why))?;
+        let Some(respelt) = own.respell(answer) else { return Ok(()) };
+        let mut effects = self.0.effects.get(service).into_iter().flatten();
+        match effects.find(|it| it.answer.misses_a_part(answer, &respelt)) {
+            Some(effect) => Err(unreadable(&format_args!(
+                "the `Answer` of {} lacks an alias or a default that the service's has",
+                effect.name
+            ))),
+            None => Ok(()),
+        }
     }
 
-    /// Whether one of this build's effects has a field for every part of a stored request. A type
-    /// that takes any key, as `Bytes` and `Value` do, shows nothing.
+    /// Whether one of this build's effects writes every part of a stored request as a field.
     #[doc(hidden)]
     pub fn knows_request(&self, service: &str, request: &Bytes) -> bool {
-        let strange = Bytes::from_static(br#"{" ?":"?"}"#);
-        let mut checks = self.0.requests.get(service).into_iter().flatten();
-        checks.any(|check| check(&strange).is_err() && check(request).is_ok())
+        let mut effects = self.0.effects.get(service).into_iter().flatten();
+        effects.any(|it| it.request.has_fields_for(request))
     }
 
     fn register<S: State, I: 'static, H: Handler<S, I>>(

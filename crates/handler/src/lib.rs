@@ -48,3 +48,4 @@ pub mod author {
 
 pub use author::*;
 pub use engine::Engine;
+pub use wire::Reader;

@@ -39,8 +39,52 @@ pub trait Wire: Sized {
     }
 }
 
-/// Some type's [`Wire::check_stored`].
-pub(crate) type CheckStored = fn(&Bytes) -> Result<(), BadWire>;
+/// How some [`Wire`] type reads stored bytes.
+#[doc(hidden)]
+#[derive(Clone, Copy)]
+pub struct Reader {
+    pub(crate) check: fn(&Bytes) -> Result<(), BadWire>,
+    /// Decodes them, and encodes the value.
+    rewrite: fn(&Bytes) -> Option<Bytes>,
+}
+
+impl Reader {
+    pub fn of<W: Wire>() -> Self {
+        Self { check: W::check_stored, rewrite: |bytes| W::from_bytes(bytes).ok()?.to_bytes().ok() }
+    }
+
+    /// Whether it writes this very JSON, and has a field for each key. A `Value` or a map would keep
+    /// a strange key too, so one is put into every object.
+    pub(crate) fn has_fields_for(&self, text: &Bytes) -> bool {
+        let (mut probe, mut is_quoted, mut is_escaped) = (Vec::new(), false, false);
+        for (at, &byte) in text.iter().enumerate() {
+            probe.push(byte);
+            match byte {
+                _ if is_escaped => is_escaped = false,
+                b'\\' => is_escaped = true,
+                b'"' => is_quoted = !is_quoted,
+                // An empty object has no key to lose.
+                b'{' if !is_quoted && text.get(at + 1) != Some(&b'}') => {
+                    probe.extend(br#"" ?":"?","#)
+                }
+                _ => {}
+            }
+        }
+        probe.len() > text.len() && (self.rewrite)(&probe.into()).as_ref() == Some(text)
+    }
+
+    /// What it would have written for the value in `stored`, if that is another text.
+    pub(crate) fn respell(&self, stored: &Bytes) -> Option<Bytes> {
+        (self.rewrite)(stored).filter(|it| !lossless::is_same_but_for_order(it, stored))
+    }
+
+    /// Whether it leaves out a part of `stored` that it reads from `respelt`.
+    pub(crate) fn misses_a_part(&self, stored: &Bytes, respelt: &Bytes) -> bool {
+        let Some(meant) = (self.rewrite)(respelt) else { return false };
+        let is_as_meant = |read: Bytes| lossless::is_same_but_for_order(&read, &meant);
+        (self.check)(stored).is_err() && !(self.rewrite)(stored).is_some_and(is_as_meant)
+    }
+}
 
 /// A request or an answer that cannot be encoded, or cannot be believed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -36,6 +36,7 @@ fn proven(token: Token) -> Proven<Claim> {
         timeout: Duration::from_secs(1),
         granted: NOW.wall,
         entity: "account/alice".parse().unwrap(),
+        build: None,
         trace: None,
     };
     let place = Place { shard: SHARD, term: token.term, index: 1 };

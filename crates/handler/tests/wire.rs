@@ -7,6 +7,7 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use twinrun_handler::Reader;
 use twinrun_handler::author::testing::{Rejection, Reply, TestKit, Value, json};
 use twinrun_handler::author::*;
 
@@ -124,6 +125,35 @@ fn an_answer_is_parked_until_a_build_can_read_all_of_it() {
 }
 
 #[test]
+fn an_answer_is_parked_if_only_the_service_has_an_alias_for_a_field_that_the_effect_reads() {
+    let mut kit = paid_by_the_first_build();
+    kit.deploy(build::<Renamed>());
+    kit.service("bank", |_: Json<()>| Reply::<Json<Aliased>>::Never);
+    kit.advance(MINUTE);
+    assert_eq!((heard(&kit), kit.parked().len()), (vec![], 1));
+    deploy::<Aliased>(&mut kit);
+    assert_eq!((heard(&kit), kit.parked().len()), (vec!["Performed".into()], 0));
+}
+
+#[test]
+fn a_service_may_rename_and_add_fields_of_its_answer_that_the_effect_does_not_read() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Grown {
+        payment: u64,
+        #[serde(alias = "fee")]
+        charge: u64,
+        note: Option<String>,
+    }
+    let mut kit = TestKit::new(build::<First>());
+    kit.service("bank", |_: Json<()>| Reply::After(SECOND, Json(json!({"payment": 7, "fee": 1}))));
+    kit.invoke("wallet/w", "pay", ()).unwrap();
+    kit.deploy(build::<First>());
+    kit.service("bank", |_: Json<()>| Reply::<Json<Grown>>::Never);
+    kit.advance(MINUTE);
+    assert_eq!(heard(&kit), ["Performed"]);
+}
+
+#[test]
 fn an_answer_after_a_settlement_is_parked_too_and_then_shows_the_conflict() {
     let mut kit = paid_by_the_first_build();
     kit.settle(kit.effects_in_doubt()[0].key, false);
@@ -136,7 +166,7 @@ fn an_answer_after_a_settlement_is_parked_too_and_then_shows_the_conflict() {
 /// The fake stands for a worker of the first build, beside handlers of one that has renamed a field.
 fn answered_by_another_build() -> TestKit {
     let mut app = build::<Renamed>();
-    app.expect_answers("bank", Json::<Renamed>::check_stored);
+    app.expect_answers("bank", Reader::of::<Json<Renamed>>());
     let mut kit = TestKit::new(app);
     kit.service("bank", |_: Json<()>| Reply::Now(Json(First { payment: Some(7) })));
     kit

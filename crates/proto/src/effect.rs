@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Entity, Incarnation, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
+use crate::{BuildId, Entity, Incarnation, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
 
 /// A leader asks about a claim that has no final report at least this often. A worker that is
 /// about to stop waits for that question, in case it has missed a claim.
@@ -174,6 +174,7 @@ pub struct Token {
 
 /// Tells one worker process to send an effect. It acts only on a claim with a valid proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedClaim", into = "EncodedClaim")]
 pub struct Claim {
     pub token: Token,
     pub key: EffectKey,
@@ -184,7 +185,45 @@ pub struct Claim {
     pub granted: Timestamp,
     /// The entity whose handler issued the effect.
     pub entity: Entity,
+    /// The build that made the request, if that is known.
+    pub build: Option<BuildId>,
     pub trace: Option<Box<str>>,
+}
+
+/// A claim's seal is part of its entry's digest, so one with no build is encoded as earlier releases did.
+#[derive(Serialize, Deserialize)]
+struct EncodedClaim(Token, EffectKey, Name, Bytes, Duration, Timestamp, Entity, ClaimTail);
+
+/// The first two are encoded as an `Option` of the trace.
+#[derive(Serialize, Deserialize)]
+enum ClaimTail {
+    Bare,
+    Traced(Box<str>),
+    Built(BuildId, Option<Box<str>>),
+}
+
+impl From<Claim> for EncodedClaim {
+    fn from(claim: Claim) -> Self {
+        let Claim { token, key, service, request, timeout, granted, entity, build, trace } = claim;
+        let tail = match (build, trace) {
+            (None, None) => ClaimTail::Bare,
+            (None, Some(trace)) => ClaimTail::Traced(trace),
+            (Some(build), trace) => ClaimTail::Built(build, trace),
+        };
+        Self(token, key, service, request, timeout, granted, entity, tail)
+    }
+}
+
+impl From<EncodedClaim> for Claim {
+    fn from(encoded: EncodedClaim) -> Self {
+        let EncodedClaim(token, key, service, request, timeout, granted, entity, tail) = encoded;
+        let (build, trace) = match tail {
+            ClaimTail::Bare => (None, None),
+            ClaimTail::Traced(trace) => (None, Some(trace)),
+            ClaimTail::Built(build, trace) => (Some(build), trace),
+        };
+        Self { token, key, service, request, timeout, granted, entity, build, trace }
+    }
 }
 
 /// What became of a claim, as its worker reports it.

@@ -63,6 +63,14 @@ use twinrun_proto::{BuildId, Entity, Incarnation, Moment, NodeId, Now, Seal, Sha
 
 const NO_FRESH_CREW: &str = "its copies diverged, and too few workers are up for a fresh crew";
 
+/// The build that issued an effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Issuer {
+    pub build: BuildId,
+    /// Whether an invocation has just suspended on the effect, and so will resume on this build.
+    pub has_just_suspended: bool,
+}
+
 pub struct Scheduler {
     cx: Context,
     jobs: Queue<Draft>,
@@ -431,9 +439,10 @@ impl Scheduler {
     pub fn pick_sender(
         &mut self,
         entity: &Entity,
+        issuer: Option<Issuer>,
         avoid: Option<NodeId>,
     ) -> Result<(NodeId, Incarnation), Shortage> {
-        self.cx.pool.draw_sender(entity, avoid)
+        self.cx.pool.draw_sender(entity, issuer, avoid)
     }
 
     /// A worker damaged an effect or its answer. It should send no effects for a while.

@@ -66,7 +66,7 @@ impl<'e> Turns<'_, 'e> {
             return Ok(self.end_send(admitted)?);
         }
         match &mut CommitRef::of(turn.outcome, self.arena) {
-            Some(commit) => self.commit(logs, admitted, state, commit, &witnesses.crew),
+            Some(commit) => self.commit(logs, admitted, state, commit, witnesses),
             None => self.end_without_commit(admitted, witnesses, turn),
         }
     }
@@ -116,7 +116,7 @@ impl<'e> Turns<'_, 'e> {
         admitted: &Admitted,
         state: &mut State,
         commit: &mut CommitRef,
-        crew: &[Member],
+        Witnesses { build, crew, .. }: &Witnesses,
     ) -> Result<(), Halt> {
         let (subject, version) = (admitted.subject, commit.record.version);
         ensure(commit.record.is_intact(subject.entity.seal), "the new record fails its seal")?;
@@ -126,7 +126,7 @@ impl<'e> Turns<'_, 'e> {
         self.cx.tables.replace_state(subject.entity, state, commit.encoded_record);
 
         let sends = &self.post_sends(&mut logs.timers, admitted, cause, commit)?;
-        self.effects().committed(admitted, commit.effects_and_findings.take())?;
+        self.effects().committed(admitted, *build, commit.effects_and_findings.take())?;
         self.cx.output.tally.committed += 1;
         // A send that commits leaves no conclusion.
         if admitted.send.is_some() {

@@ -112,11 +112,16 @@ pub(crate) fn read<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<T, 
 pub(crate) fn check_readable<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<(), Loss> {
     let value: T = json::decode(stored).map_err(|_| locate::<T>(stored))?;
     let rewritten = json::encode(&value).map_err(|why| Loss(why.to_string()))?;
-    let sorted = |text| parts::with_sorted_arrays(serde_json::from_slice::<&RawValue>(text)?.get());
-    if rewritten == stored || sorted(&rewritten)? == sorted(stored)? {
+    if is_same_but_for_order(&rewritten, stored) {
         return Ok(());
     }
     read::<T>(stored).map(drop)
+}
+
+/// Whether two texts differ at most in the order of their arrays' elements.
+pub(crate) fn is_same_but_for_order(a: &[u8], b: &[u8]) -> bool {
+    let sorted = |text| parts::with_sorted_arrays(serde_json::from_slice::<&RawValue>(text)?.get());
+    a == b || matches!((sorted(a), sorted(b)), (Ok(a), Ok(b)) if a == b)
 }
 
 /// Like [`read`], for a value that will be stored again. A build that could not do that refuses it

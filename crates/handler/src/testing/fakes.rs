@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::wire::CheckStored;
+use crate::wire::Reader;
 use crate::{App, Wire};
 
 /// What a fake service does with a request.
@@ -22,7 +22,7 @@ type Fake = Box<dyn FnMut(&Bytes) -> Option<(Duration, Bytes)>>;
 
 #[derive(Default)]
 pub(super) struct Fakes {
-    fakes: BTreeMap<String, (Fake, CheckStored)>,
+    fakes: BTreeMap<String, (Fake, Reader)>,
     calls: BTreeMap<String, usize>,
 }
 
@@ -41,11 +41,11 @@ impl Fakes {
             };
             Some((delay, answer.to_bytes().expect("the fake's answer can be encoded")))
         };
-        self.fakes.insert(name.into(), (Box::new(raw), A::check_stored));
+        self.fakes.insert(name.into(), (Box::new(raw), Reader::of::<A>()));
     }
 
     pub fn declare_answers(&self, app: &mut App) {
-        self.fakes.iter().for_each(|(name, (_, check))| app.expect_answers(name, *check));
+        self.fakes.iter().for_each(|(name, (_, reader))| app.expect_answers(name, *reader));
     }
 
     pub fn call(&mut self, service: &str, request: &Bytes) -> Option<(Duration, Bytes)> {

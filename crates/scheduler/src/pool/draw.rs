@@ -8,7 +8,7 @@ use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId};
 use super::order::Order;
 use super::{Listed, Pool, Worker};
 use crate::timing::{SENDER_HEARD, SPILL_AFTER};
-use crate::{Crew, Past};
+use crate::{Crew, Issuer, Past};
 
 /// What a piece of work asks of its workers. Work with equal demands can share a dispatch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -201,6 +201,7 @@ impl Pool {
     pub fn draw_sender(
         &mut self,
         entity: &Entity,
+        issuer: Option<Issuer>,
         avoid: Option<NodeId>,
     ) -> Result<(NodeId, Incarnation), Shortage> {
         let now = self.now();
@@ -209,7 +210,16 @@ impl Pool {
         let builds = &self.view.builds;
         // A trial's own code and settings send the effect, so it must not reach past its share.
         let trial = builds.trial.filter(|trial| trial.covers(entity));
-        let is_chosen = |build| build == builds.active || build == trial.map(|it| it.build);
+        // The first try goes to the build that made the request and is likeliest to read the answer.
+        let issuer = issuer.filter(|_| avoid.is_none());
+        // A build that was rolled back is never the previous one.
+        let replaced =
+            issuer.filter(|it| it.has_just_suspended && builds.previous == Some(it.build));
+        let is_chosen = |build| {
+            build == builds.active
+                || build == trial.map(|it| it.build)
+                || replaced.is_some_and(|it| build == Some(it.build))
+        };
         let fits = |worker: &Worker| {
             is_chosen(worker.build)
                 && worker.probe.is_none()
@@ -219,7 +229,11 @@ impl Pool {
         let is_unwanted = |it: &Worker| Some(it.member.node) == avoid || now < it.bad_sender_until;
         // Perhaps only one of the two builds can read the request, so they take turns at it.
         let last_build = avoid.and_then(|node| self.get(node)?.build);
-        let reluctance = |it: &Worker| (is_unwanted(it), it.build == last_build, is_quiet(it));
+        let is_second_choice = |it: &Worker| match issuer {
+            Some(issuer) => it.build != Some(issuer.build),
+            None => it.build == last_build,
+        };
+        let reluctance = |it: &Worker| (is_unwanted(it), is_second_choice(it), is_quiet(it));
         let best = self.best(1, self.order_for_senders(), fits, reluctance);
         let Some(sender) = best.first().and_then(|it| self.get(it.node)) else {
             // On a busy host, every worker may be late with its answer to that ping.

@@ -367,7 +367,7 @@ fn a_worker_that_has_fallen_silent_is_given_no_effect() {
     let mut senders = Vec::new();
     for _ in 0..100 {
         rig.scheduler.advance_clock(rig.now());
-        senders.extend(rig.scheduler.pick_sender(&payer(0), None).map(|(sender, _)| sender));
+        senders.extend(rig.scheduler.pick_sender(&payer(0), None, None).map(|(sender, _)| sender));
         rig.run_for(ms(1));
     }
     assert!(senders.len() > 90 && !senders.contains(&rig.id(0)), "{senders:?}");
@@ -379,9 +379,9 @@ fn effects_avoid_a_distrusted_sender_while_there_is_another() {
     let (bad, good) = (rig.id(0), rig.id(1));
     rig.scheduler.distrust_sender(rig.now(), bad, std::time::Duration::from_secs(60));
     assert!(
-        (0..10).all(|_| rig.scheduler.pick_sender(&payer(0), None) == Ok((good, Incarnation(1))))
+        (0..10).all(|_| rig.scheduler.pick_sender(&payer(0), None, None) == Ok((good, Incarnation(1))))
     );
     rig.kill(1);
     rig.run_for(ms(1));
-    assert_eq!(rig.scheduler.pick_sender(&payer(0), Some(bad)), Ok((bad, Incarnation(1))));
+    assert_eq!(rig.scheduler.pick_sender(&payer(0), None, Some(bad)), Ok((bad, Incarnation(1))));
 }

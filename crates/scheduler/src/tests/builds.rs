@@ -6,12 +6,12 @@ use twinrun_proto::divergence::Cause;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::view::{Change, Node, Trial};
-use twinrun_proto::{BuildId, Seal};
+use twinrun_proto::{BuildId, Moment, Seal};
 
 use super::leader::step;
 use super::rig::Rig;
 use super::{ms, payer};
-use crate::{Input, JobStep, Past, Recording};
+use crate::{Input, Issuer, JobStep, Past, Recording};
 
 const OLD: BuildId = BuildId(1);
 const NEW: BuildId = BuildId(2);
@@ -52,7 +52,10 @@ fn a_build_that_nobody_chose_never_stands_in_for_the_active_one() {
     (0..6).for_each(|worker| rig.kill(worker));
     rig.load(&["add", "ask_first"], ms(10));
     rig.run_for(ms(60_000));
-    assert_eq!((rig.leader.open, rig.scheduler.pick_sender(&payer(0), None).ok()), (20, None));
+    assert_eq!(
+        (rig.leader.open, rig.scheduler.pick_sender(&payer(0), None, None).ok()),
+        (20, None)
+    );
     rig.change(Change::ActivateBuild(NEW));
     rig.assert_all_committed();
 }
@@ -78,7 +81,7 @@ fn a_trial_sends_the_effects_of_its_own_entities_only() {
     let mut sent_by_trial = 0;
     for entity in (0..500).map(payer) {
         rig.run_for(ms(1));
-        let Ok((sender, _)) = rig.scheduler.pick_sender(&entity, None) else { continue };
+        let Ok((sender, _)) = rig.scheduler.pick_sender(&entity, None, None) else { continue };
         if (6..12).any(|worker| rig.id(worker) == sender) {
             assert!(trial.covers(&entity), "{entity} is not on trial");
             sent_by_trial += 1;
@@ -96,7 +99,9 @@ fn an_effect_on_trial_that_one_build_hands_back_goes_to_the_other() {
     for turn in 0..240 {
         rig.run_for(ms(1));
         let last = rig.id(turn % 12);
-        let Ok((next, _)) = rig.scheduler.pick_sender(&payer(0), Some(last)) else { continue };
+        let Ok((next, _)) = rig.scheduler.pick_sender(&payer(0), None, Some(last)) else {
+            continue;
+        };
         assert_ne!(is_new(&rig, next), is_new(&rig, last));
         picked += 1;
     }
@@ -107,9 +112,56 @@ fn an_effect_on_trial_that_one_build_hands_back_goes_to_the_other() {
     let last = rig.id(0);
     let next = (0..1000).find_map(|_| {
         rig.run_for(ms(1));
-        rig.scheduler.pick_sender(&payer(0), Some(last)).ok()
+        rig.scheduler.pick_sender(&payer(0), None, Some(last)).ok()
     });
     assert!(!is_new(&rig, next.expect("the active build sends it alone").0));
+}
+
+/// The builds of the workers that are given an effect's first claim, over a second.
+fn first_senders(rig: &mut Rig, build: BuildId, has_just_suspended: bool) -> Vec<BuildId> {
+    let (issuer, mut builds) = (Some(Issuer { build, has_just_suspended }), Vec::new());
+    for _ in 0..1000 {
+        rig.run_for(ms(1));
+        let Ok((node, _)) = rig.scheduler.pick_sender(&payer(0), issuer, None) else { continue };
+        builds.push(if (6..12).any(|worker| rig.id(worker) == node) { NEW } else { OLD });
+    }
+    builds.dedup();
+    builds
+}
+
+#[test]
+fn an_effect_on_trial_goes_first_to_the_build_that_issued_it() {
+    let mut rig = two_builds();
+    assert_eq!(first_senders(&mut rig, NEW, false), [OLD]);
+    rig.change(Change::TryBuild(Trial { build: NEW, percent: 100 }));
+    assert_eq!(first_senders(&mut rig, NEW, false), [NEW]);
+    assert_eq!(first_senders(&mut rig, OLD, false), [OLD]);
+}
+
+#[test]
+fn an_effect_does_not_wait_for_an_issuer_whose_workers_are_dead_or_frozen() {
+    for is_frozen in [false, true] {
+        let mut rig = two_builds();
+        rig.change(Change::ActivateBuild(NEW));
+        assert_eq!(first_senders(&mut rig, OLD, true), [OLD]);
+        for worker in 0..6 {
+            match is_frozen {
+                true => rig.hosts[worker].paused_until = Moment::NEVER,
+                false => rig.kill(worker),
+            }
+        }
+        assert_eq!(first_senders(&mut rig, OLD, true).last(), Some(&NEW));
+    }
+}
+
+#[test]
+fn a_replaced_build_sends_only_what_it_has_just_suspended_on_and_a_withdrawn_one_nothing() {
+    let mut rig = two_builds();
+    rig.change(Change::ActivateBuild(NEW));
+    assert_eq!(first_senders(&mut rig, OLD, true), [OLD]);
+    assert_eq!(first_senders(&mut rig, OLD, false), [NEW]);
+    rig.change(Change::RollBack(NEW));
+    assert_eq!(first_senders(&mut rig, NEW, true), [OLD]);
 }
 
 #[test]

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use twinrun_handler::{App, BadWire, Wire};
-use twinrun_proto::{Name, limits};
+use twinrun_proto::effect::Claim;
+use twinrun_proto::{BuildId, Name, limits};
 
 use super::{Call, Failure, Service};
 
@@ -61,9 +62,13 @@ impl Services {
         self.by_name.contains_key(name)
     }
 
-    /// Fails if an effect's request, which another build may have made, would not reach its service whole.
-    pub fn check_stored(&self, name: &str, request: &Bytes) -> Result<(), String> {
-        let Some(service) = self.by_name.get(name) else { return Ok(()) };
+    /// Fails if a request that another build may have made would not reach its service whole. A service
+    /// reads those of its `own` build as it likes.
+    pub fn check_claim(&self, claim: &Claim, own: BuildId) -> Result<(), String> {
+        let Claim { service: name, request, build, .. } = claim;
+        let Some(service) = self.by_name.get(name).filter(|_| *build != Some(own)) else {
+            return Ok(());
+        };
         catch_unwind(AssertUnwindSafe(|| service.check_stored(&self.app, name, request)))
             .unwrap_or_else(|_| Err(BadWire::new("its type panicked")))
             .map_err(|why| cut(format!("it waits for a build that can read its request: {why}")))
@@ -96,6 +101,8 @@ mod tests {
     use serde::de::DeserializeOwned;
     use serde::{Deserialize, Serialize};
     use twinrun_handler::http::HttpResponse;
+    use twinrun_proto::effect::{EffectKey, Token};
+    use twinrun_proto::{Incarnation, InvocationId, NodeId, ShardId};
 
     use super::*;
     use crate::testing::Value;
@@ -173,15 +180,51 @@ mod tests {
         }
     }
 
-    /// In a build whose effect writes a `T`.
+    const OWN: BuildId = BuildId(1);
+
+    /// Another build's request, in a build whose effect writes a `T`.
     fn check<T>(request: &'static str) -> Result<(), String>
+    where
+        Pay<T>: Effect,
+    {
+        check_made_by::<T>(Some(BuildId(2)), request)
+    }
+
+    fn check_made_by<T>(build: Option<BuildId>, request: &'static str) -> Result<(), String>
     where
         Pay<T>: Effect,
     {
         let paid = async |_: Context<Amount>, _: Outcome<Pay<T>>| Ok(());
         let mut services = Services::new(App::new().outcome("paid", paid));
         services.insert("bank".into(), Bank);
-        services.check_stored("bank", &request.into())
+        let (shard, worker, incarnation) = (ShardId(0), NodeId(9), Incarnation(1));
+        let claim = Claim {
+            token: Token { worker, incarnation, shard, term: 1, number: 0 },
+            key: EffectKey::new(shard, InvocationId([1; 16]), 0),
+            service: "bank".into(),
+            request: request.into(),
+            timeout: Default::default(),
+            granted: Default::default(),
+            entity: "wallet/ann".parse().unwrap(),
+            build,
+            trace: None,
+        };
+        services.check_claim(&claim, OWN)
+    }
+
+    #[test]
+    fn a_service_may_ignore_a_key_of_a_value_only_if_its_own_build_made_the_request() {
+        let request = r#"{"cents":5,"memo":"rent"}"#;
+        assert_eq!(check_made_by::<Value>(Some(OWN), request), Ok(()));
+        assert!(check_made_by::<Value>(Some(BuildId(2)), request).is_err());
+        assert!(check_made_by::<Value>(None, request).is_err());
+    }
+
+    /// The README lists this. The key cannot be told from one that only the other build's service reads.
+    #[test]
+    #[should_panic = "it waits for a build"]
+    fn known_issue_a_request_whose_key_both_builds_ignore_is_sent_after_a_deployment() {
+        check::<Value>(r#"{"cents":5,"memo":"rent"}"#).unwrap();
     }
 
     #[test]
@@ -196,8 +239,26 @@ mod tests {
     }
 
     #[test]
+    fn a_key_of_a_nested_value_or_an_alias_in_the_effect_alone_excuses_no_loss() {
+        #[derive(PartialEq, Serialize, Deserialize)]
+        struct Loose {
+            cents: u64,
+            details: Value,
+        }
+        #[derive(PartialEq, Serialize, Deserialize)]
+        struct Aliased {
+            cents: u64,
+            #[serde(alias = "payee")]
+            beneficiary: String,
+        }
+        assert!(check::<Loose>(r#"{"cents":5,"details":{"currency":"JPY"}}"#).is_err());
+        assert!(check::<Aliased>(r#"{"cents":5,"payee":"ann"}"#).is_err());
+    }
+
+    #[test]
     fn a_service_may_ignore_a_field_that_its_own_build_writes() {
         assert_eq!(check::<NotedAmount>(r#"{"cents":5,"note":"rent"}"#), Ok(()));
+        assert_eq!(check::<NotedAmount>(r#"{"cents":5,"note":"\"{a\\"}"#), Ok(()));
     }
 
     #[tokio::test]

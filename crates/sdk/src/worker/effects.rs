@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use twinrun_client::{Client, Error};
 use twinrun_handler::claims::{Claimed, Claims, LISTEN_TIME, Permit};
 use twinrun_net::{DialError, Node, Purpose, Sender};
-use twinrun_proto::ShardId;
 use twinrun_proto::effect::{ClaimReport, Fate, Unsent};
 use twinrun_proto::worker::{FromWorker, ToWorker};
+use twinrun_proto::{BuildId, ShardId};
 
 use super::threads::spawn_thread;
 use crate::service::{Call, ClaimCheck, Failure, Services};
@@ -42,15 +42,16 @@ pub struct Effects {
 struct EffectSender {
     node: Node,
     claims: Arc<Mutex<Claims<Link>>>,
+    build: BuildId,
     services: Services,
 }
 
 impl Effects {
-    pub fn start(node: &Node, services: Services) -> anyhow::Result<Self> {
+    pub fn start(node: &Node, build: BuildId, services: Services) -> anyhow::Result<Self> {
         let claims = Claims::new(node.id(), node.incarnation(), node.faults().clone());
         let claims = Arc::new(Mutex::new(claims));
         let sender =
-            Arc::new(EffectSender { node: node.clone(), claims: claims.clone(), services });
+            Arc::new(EffectSender { node: node.clone(), claims: claims.clone(), build, services });
         let (permits, mut granted) = mpsc::unbounded_channel();
         spawn_thread("effects", async move || {
             tokio::task::spawn_local(sender.clone().push_reports());
@@ -144,7 +145,7 @@ impl EffectSender {
             let why = format!("this worker has no service named {}", claim.service);
             return Fate::Unsent(Unsent::Unreachable(why));
         }
-        if let Err(why) = self.services.check_stored(&claim.service, &claim.request) {
+        if let Err(why) = self.services.check_claim(&claim, self.build) {
             return Fate::Unsent(Unsent::Unreadable(why));
         }
         let (deadline, node) = (Instant::now() + claim.timeout.min(YEAR), self.node.clone());

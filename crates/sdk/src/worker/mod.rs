@@ -38,7 +38,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use twinrun_handler::{App, Wire};
+use twinrun_handler::{App, Reader};
 use twinrun_proto::Name;
 use twinrun_proto::names::check_identifier;
 
@@ -85,7 +85,7 @@ impl Worker {
 
     /// Adds a service that reaches the outside by its own means.
     pub fn service<S: Service>(mut self, name: &str, service: S) -> Self {
-        self.app.expect_answers(name, S::Answer::check_stored);
+        self.app.expect_answers(name, Reader::of::<S::Answer>());
         self.install(name, |services, name, _| {
             services.insert(name, service);
             Ok(())
@@ -98,7 +98,7 @@ impl Worker {
         name: &str,
         wrap: impl FnOnce(Http) -> anyhow::Result<S> + 'static,
     ) -> Self {
-        self.app.expect_answers(name, S::Answer::check_stored);
+        self.app.expect_answers(name, Reader::of::<S::Answer>());
         self.install(name, |services, name, http| {
             let Some(http) = http else { bail!("it has no URL; pass --service {name}=URL") };
             services.insert(name, wrap(http)?);

@@ -44,7 +44,7 @@ impl Effects<'_, '_> {
         });
         ensure(is_new, "an inline effect that was already issued")?;
 
-        let key = self.issue(admitted, effect, Stage::Inline)?;
+        let key = self.issue(admitted, build, effect, Stage::Inline)?;
         let entity = &admitted.entity();
         self.change_hold(entity, |hold| {
             let mut effects = hold.suspended.take().map(|s| s.effects).unwrap_or_default();

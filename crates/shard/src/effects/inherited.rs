@@ -15,9 +15,9 @@ use crate::rows::Kind;
 impl Effects<'_, '_> {
     /// A restore or an operator is taking over this effect, which its invocation may still await.
     pub(super) fn mark_as_inherited(&self, row: &mut EffectRow) {
-        let is_awaited = row.stage == Stage::Inline && row.kind == Kind::Inline;
+        let is_awaited = row.stage == Stage::Inline && row.origin.kind == Kind::Inline;
         if is_awaited && self.cx.entry.is_restored && !self.replays_earlier_release() {
-            row.kind = Kind::Inherited;
+            row.origin.kind = Kind::Inherited;
         }
     }
 
@@ -27,7 +27,7 @@ impl Effects<'_, '_> {
         row: &mut EffectRow,
     ) -> Result<(), Damaged> {
         if self.follows_inherited_unknown(by, row.effect.ordinal)? {
-            row.kind = Kind::KeyInDoubt { is_inline: row.stage == Stage::Inline };
+            row.origin.kind = Kind::KeyInDoubt { is_inline: row.stage == Stage::Inline };
             (row.maybe_performed, row.is_stopped) = (true, true);
             row.detail =
                 "it follows an inline effect that a restore left unknown, and is not sent".into();
@@ -44,8 +44,9 @@ impl Effects<'_, '_> {
         let inline_effects = by.suspended().into_iter().flat_map(|it| &it.effects);
         for (_, key) in inline_effects.filter(|(earlier, _)| *earlier < ordinal) {
             let row = self.cx.tables.get(key)?;
-            if row.is_some_and(|it| it.kind == Kind::Inherited && it.stage == Stage::InlineUnknown)
-            {
+            if row.is_some_and(|it| {
+                it.origin.kind == Kind::Inherited && it.stage == Stage::InlineUnknown
+            }) {
                 return Ok(true);
             }
         }

@@ -34,7 +34,7 @@ use twinrun_proto::stream::PendingSend;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Name, NodeId, codec};
+use twinrun_proto::{BuildId, Name, NodeId, codec};
 
 pub use self::checks::{check_closing, check_settlement, no_such_effect};
 pub use self::holds::Withdrawn;
@@ -62,12 +62,19 @@ enum Row {
 }
 
 impl Effects<'_, '_> {
-    fn issue(&mut self, by: &Admitted, effect: Effect, stage: Stage) -> Result<EffectKey, Damaged> {
+    fn issue(
+        &mut self,
+        by: &Admitted,
+        build: BuildId,
+        effect: Effect,
+        stage: Stage,
+    ) -> Result<EffectKey, Damaged> {
         // Of the root, so that a retry has the same key after a split or a restore.
         let root = by.subject.entity.slot(self.cx.entry.shape.shards).root;
         let key = EffectKey::new(root, by.subject.id.id, effect.ordinal).salted(self.cx.entry.salt);
         let issuer = (by.entity(), by.subject.idempotency_key().map(Name::from));
         let mut row = EffectRow::new(key, issuer, effect, stage, self.cx.entry.at);
+        row.origin.build = Some(build).filter(|_| !self.replays_earlier_release());
         self.stop_if_key_is_in_doubt(by, &mut row)?;
         let mut slot = self.cx.tables.open(&key)?;
         slot.row.get_or_insert(EffectRow {
@@ -155,6 +162,7 @@ impl Effects<'_, '_> {
     pub fn committed(
         &mut self,
         by: &Admitted,
+        build: BuildId,
         effects_and_findings: Option<Box<(Vec<Effect>, Findings)>>,
     ) -> Result<(), Damaged> {
         let was_told = by.hold.is_some()
@@ -164,7 +172,7 @@ impl Effects<'_, '_> {
         }
         let (effects, findings) = effects_and_findings.map(|it| *it).unwrap_or_default();
         for effect in effects {
-            self.issue(by, effect, Stage::Open)?;
+            self.issue(by, build, effect, Stage::Open)?;
         }
         self.apply_findings(by, &findings)
     }
@@ -272,6 +280,7 @@ impl Effects<'_, '_> {
                 timeout,
                 granted,
                 entity,
+                build: row.origin.build,
                 trace,
             }));
         }

@@ -207,7 +207,7 @@ impl Effects<'_, '_> {
                 Stage::Unheard(earlier) => row.stage = Stage::Settled(earlier),
                 Stage::Settled(_) | Stage::Conflict(_) => {}
                 // The service's report names only the key, and may be about a different request.
-                _ if matches!(row.kind, Kind::KeyInDoubt { .. }) => {}
+                _ if matches!(row.origin.kind, Kind::KeyInDoubt { .. }) => {}
                 // Of two handlers that disagree, the one that causes no refund is believed.
                 _ if row.deferred.as_ref().is_some_and(|earlier| earlier.performed) => {}
                 _ => (row.deferred, row.is_stopped) = (Some(settlement), true),

@@ -7,7 +7,7 @@ use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_released as released;
 
 use super::{sends, unchanged};
-use crate::rows::{Awaited, EffectRow, Hold, Kind, Received, Stage, Suspended};
+use crate::rows::{Awaited, EffectRow, Hold, Kind, Origin, Received, Stage, Suspended};
 
 /// The upgrade is a full stop, so no worker of the release will report on its claims. An effect that
 /// was being sent may have been performed, as after the loss of its sender.
@@ -46,7 +46,10 @@ pub fn row(old: released::rows::EffectRow) -> EffectRow {
     let was_sent = maybe_performed || !answers.is_empty();
     let issuer = (old.entity, old.idempotency_key);
     EffectRow {
-        kind: if old.inline { Kind::Inline } else { Kind::Committed },
+        origin: Origin {
+            kind: if old.inline { Kind::Inline } else { Kind::Committed },
+            build: None,
+        },
         is_judging: is_judging && !answers.is_empty(),
         answers,
         maybe_performed,

@@ -9,7 +9,7 @@ use twinrun_proto::effect::{
     ClaimReport, Effect, EffectKey, Fate, Settlement, TRANSMIT_TIME, Token, claim_lifetime,
 };
 use twinrun_proto::limits::CLOCK_SKEW;
-use twinrun_proto::{Entity, Name, NodeId, Timestamp};
+use twinrun_proto::{BuildId, Entity, Name, NodeId, Timestamp};
 
 /// How long after its timeout an effect whose sender is alive cannot be settled as not performed.
 /// Most answers that come at all come within it, and then no operator is needed.
@@ -27,7 +27,7 @@ pub struct EffectRow {
     /// The key of the client's invocation that led to it, also by way of sends.
     pub cause: Option<Name>,
     pub effect: Effect,
-    pub kind: Kind,
+    pub origin: Origin,
     /// By the leader's clock alone.
     pub issued: Timestamp,
     /// The time of its latest step, which two machines bore out. All its deadlines count from this.
@@ -64,6 +64,49 @@ pub struct EffectRow {
     pub repair: Option<u64>,
     /// Why it is in its present state, for operators.
     pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedOrigin", into = "EncodedOrigin")]
+pub struct Origin {
+    pub kind: Kind,
+    /// The build that issued the effect. Earlier releases did not record that.
+    pub build: Option<BuildId>,
+}
+
+/// An origin with no build is encoded as its [`Kind`] alone, so the rows of earlier releases keep their bytes.
+#[derive(Serialize, Deserialize)]
+enum EncodedOrigin {
+    Committed,
+    Inline,
+    Inherited,
+    KeyInDoubt { is_inline: bool },
+    Built(BuildId, Kind),
+}
+
+impl From<Origin> for EncodedOrigin {
+    fn from(Origin { kind, build }: Origin) -> Self {
+        match (build, kind) {
+            (Some(build), kind) => Self::Built(build, kind),
+            (None, Kind::Committed) => Self::Committed,
+            (None, Kind::Inline) => Self::Inline,
+            (None, Kind::Inherited) => Self::Inherited,
+            (None, Kind::KeyInDoubt { is_inline }) => Self::KeyInDoubt { is_inline },
+        }
+    }
+}
+
+impl From<EncodedOrigin> for Origin {
+    fn from(encoded: EncodedOrigin) -> Self {
+        let (build, kind) = match encoded {
+            EncodedOrigin::Built(build, kind) => (Some(build), kind),
+            EncodedOrigin::Committed => (None, Kind::Committed),
+            EncodedOrigin::Inline => (None, Kind::Inline),
+            EncodedOrigin::Inherited => (None, Kind::Inherited),
+            EncodedOrigin::KeyInDoubt { is_inline } => (None, Kind::KeyInDoubt { is_inline }),
+        };
+        Self { kind, build }
+    }
 }
 
 /// How an effect came about. The first two are encoded as the flag that earlier releases stored.
@@ -164,7 +207,10 @@ impl EffectRow {
             cause: idempotency_key.clone(),
             idempotency_key,
             effect,
-            kind: if stage == Stage::Inline { Kind::Inline } else { Kind::Committed },
+            origin: Origin {
+                kind: if stage == Stage::Inline { Kind::Inline } else { Kind::Committed },
+                build: None,
+            },
             issued,
             witnessed: Timestamp::default(),
             stage,
@@ -263,7 +309,7 @@ impl EffectRow {
     pub fn describe(self) -> EffectInfo {
         let state = self.state();
         let reported = self.waiting_settlement().map(|it| it.performed);
-        let Self { key, entity, idempotency_key, effect, kind, issued, detail, .. } = self;
+        let Self { key, entity, idempotency_key, effect, origin, issued, detail, .. } = self;
         let settlement = self.stage.settlement().cloned();
         let detail = match self.stage {
             Stage::Unheard(_) => {
@@ -277,11 +323,12 @@ impl EffectRow {
             }
             None => detail,
         };
-        let detail = match kind {
+        let detail = match origin.kind {
             Kind::KeyInDoubt { .. } => format!("{detail}; {KEY_IN_DOUBT}"),
             _ => detail,
         };
-        let inline = !matches!(kind, Kind::Committed | Kind::KeyInDoubt { is_inline: false });
+        let inline =
+            !matches!(origin.kind, Kind::Committed | Kind::KeyInDoubt { is_inline: false });
         let Effect { service, memo, request, .. } = effect;
         let claimed_by = self.last_sender;
         EffectInfo {

@@ -20,7 +20,9 @@ use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal};
 
-pub use self::effects::{BY_HANDLER, EffectRow, Kind, OpenClaim, Progress, Received, Stage};
+pub use self::effects::{
+    BY_HANDLER, EffectRow, Kind, OpenClaim, Origin, Progress, Received, Stage,
+};
 pub use self::history::{Links, OpenPage, PageId};
 pub use self::home::Home;
 pub use self::ids::IdRow;

@@ -262,6 +262,7 @@ impl Link {
             timeout,
             granted: Timestamp((UNIX_EPOCH.elapsed().unwrap() - ago).as_micros() as u64),
             entity: "account/alice".parse().unwrap(),
+            build: None,
             trace: None,
         };
         let place = Place { shard: SHARD, term: 1, index: number };

@@ -14,14 +14,14 @@ use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, SLOWEST_INQUIRY, Token
 use twinrun_proto::view::View;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Entity, Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId, Timestamp};
-use twinrun_scheduler::Shortage;
+use twinrun_scheduler::{Issuer, Shortage};
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::{Deduplication, EffectStep};
 use twinrun_shard::rows::{EffectRow, Progress, Stage};
 
 use super::coordinator::{Demand, Grant, Message};
 use super::queue::{Ask, Queue};
-use super::timing::{FIRST_INQUIRY, SILENT_SENDER};
+use super::timing::{FIRST_INQUIRY, JUST_SUSPENDED, SILENT_SENDER};
 use crate::Map;
 
 /// A new leader that finds more effects waiting for one service releases them gradually.
@@ -35,6 +35,7 @@ pub trait Workers {
     fn pick_sender(
         &mut self,
         entity: &Entity,
+        issuer: Option<Issuer>,
         avoid: Option<NodeId>,
     ) -> Result<(NodeId, Incarnation), Shortage>;
     /// Whether this process seems to have ended.
@@ -298,9 +299,12 @@ impl Claims {
             }
             let entity = &watch.row.entity;
             let needs_active = view.builds.trial.is_some_and(|trial| !trial.covers(entity));
+            let has_just_suspended =
+                watch.row.stage == Stage::Inline && now.wall < watch.row.issued + JUST_SUSPENDED;
+            let issuer = watch.row.origin.build.map(|build| Issuer { build, has_just_suspended });
             let sender = match needs_active && is_active_down {
                 true => Err(Shortage::Lasting),
-                false => workers.pick_sender(entity, watch.row.last_sender),
+                false => workers.pick_sender(entity, issuer, watch.row.last_sender),
             };
             let (worker, incarnation) = match sender {
                 Ok(sender) => sender,

@@ -19,7 +19,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Unsent};
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Incarnation, Moment, NodeId, Now, Sealed, ShardId};
-use twinrun_scheduler::{Scheduler, Shortage};
+use twinrun_scheduler::{Issuer, Scheduler, Shortage};
 use twinrun_shard::entry::{EffectStep, Item};
 use twinrun_shard::split::{Phase, SplittingKey};
 use twinrun_shard::{Portion, Tables};
@@ -43,9 +43,10 @@ impl Workers for Scheduler {
     fn pick_sender(
         &mut self,
         entity: &Entity,
+        issuer: Option<Issuer>,
         avoid: Option<NodeId>,
     ) -> Result<(NodeId, Incarnation), Shortage> {
-        Scheduler::pick_sender(self, entity, avoid)
+        Scheduler::pick_sender(self, entity, issuer, avoid)
     }
 
     fn is_gone(&mut self, worker: NodeId, incarnation: Incarnation) -> bool {

@@ -12,7 +12,7 @@ use twinrun_proto::view::{Node, Role, ServicePolicy, Shape, Trial, View};
 use twinrun_proto::{
     BuildId, Entity, Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp,
 };
-use twinrun_scheduler::Shortage;
+use twinrun_scheduler::{Issuer, Shortage};
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::EffectStep;
 use twinrun_shard::rows::{EffectRow, OpenClaim, Progress, Received, Stage};
@@ -38,6 +38,7 @@ impl Workers for OneWorker {
     fn pick_sender(
         &mut self,
         _: &Entity,
+        _: Option<Issuer>,
         _: Option<NodeId>,
     ) -> Result<(NodeId, Incarnation), Shortage> {
         (!self.is_gone).then_some((NodeId(9), Incarnation(1))).ok_or(Shortage::Lasting)
@@ -96,10 +97,11 @@ fn the_effects_of_a_trial_pass_those_that_wait_for_the_active_build() {
         fn pick_sender(
             &mut self,
             entity: &Entity,
+            _: Option<Issuer>,
             avoid: Option<NodeId>,
         ) -> Result<(NodeId, Incarnation), Shortage> {
             OneWorker { is_gone: self.0.is_none_or(|it| !it.covers(entity)) }
-                .pick_sender(entity, avoid)
+                .pick_sender(entity, None, avoid)
         }
 
         fn is_down(&self, _: NodeId) -> bool {
@@ -177,6 +179,7 @@ fn inline_effects_take_turns_with_a_backlog() {
         fn pick_sender(
             &mut self,
             _: &Entity,
+            _: Option<Issuer>,
             _: Option<NodeId>,
         ) -> Result<(NodeId, Incarnation), Shortage> {
             self.0 = !self.0;
@@ -206,6 +209,41 @@ fn inline_effects_take_turns_with_a_backlog() {
     claimed.extend(claimed_during(&mut claims, 110..2000, workers));
     let are_inline = Vec::from_iter(claimed.iter().take(22).map(|it| *it >= 1000));
     assert_eq!(are_inline, [[true, false].repeat(10), vec![false; 2]].concat());
+}
+
+#[test]
+fn only_a_new_inline_effect_asks_for_a_build_that_may_have_been_replaced() {
+    struct Asked(Option<Issuer>);
+
+    impl Workers for Asked {
+        fn pick_sender(
+            &mut self,
+            _: &Entity,
+            issuer: Option<Issuer>,
+            _: Option<NodeId>,
+        ) -> Result<(NodeId, Incarnation), Shortage> {
+            self.0 = issuer;
+            Ok((NodeId(9), Incarnation(1)))
+        }
+
+        fn is_down(&self, _: NodeId) -> bool {
+            false
+        }
+
+        fn is_gone(&mut self, _: NodeId, _: Incarnation) -> bool {
+            false
+        }
+    }
+
+    let cases = [(Stage::Inline, 0, true), (Stage::Inline, 5000, false), (Stage::Open, 0, false)];
+    for (stage, ms, has_just_suspended) in cases {
+        let (mut claims, mut asked, build) = (Claims::new(SHARD, 2), Asked(None), BuildId(7));
+        let mut row = EffectRow { key: nth_key(0), ..row(stage) };
+        row.origin.build = Some(build);
+        claims.load(at(ms), [row].into_iter(), true);
+        claimed_during(&mut claims, ms..ms + 100, &mut asked);
+        assert_eq!(asked.0, Some(Issuer { build, has_just_suspended }));
+    }
 }
 
 #[test]

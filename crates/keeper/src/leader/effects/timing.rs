@@ -59,3 +59,6 @@ pub const FAILURES_FADE: Duration = ms(3_600_000);
 pub const SENDER_PATIENCE: Duration = ms(4000);
 /// How long a bad sender is avoided, by how often it was before. Each return spoils a few effects.
 pub const AVOID_SENDER: Backoff = Backoff::new(ms(60_000), ms(3_600_000));
+/// For this long after it issued an inline effect, a build may send it although another was activated.
+/// An effect that has waited longer, as at a pause, may be waiting for the new build's service.
+pub const JUST_SUSPENDED: Duration = Duration::from_secs(5);

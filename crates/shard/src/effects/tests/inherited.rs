@@ -18,7 +18,8 @@ impl Case {
             );
         } else {
             let findings = Findings { unknown: vec![0], ..Findings::default() };
-            self.with(|it| it.committed(&by, Some(Box::new((vec![effect], findings))))).unwrap();
+            self.with(|it| it.committed(&by, BuildId(1), Some(Box::new((vec![effect], findings)))))
+                .unwrap();
         }
     }
 

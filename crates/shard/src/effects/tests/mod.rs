@@ -78,6 +78,8 @@ struct Case {
     index: u64,
     /// The claims that replicas have vouched for, and so the requests that may have been sent.
     claims: usize,
+    /// The issuer that the latest of them named.
+    claimed_build: Option<BuildId>,
     refusals: usize,
     /// How many calls of outcome handlers and repair handlers have been posted.
     notices: usize,
@@ -101,6 +103,7 @@ impl Case {
             is_restored,
             index,
             claims,
+            claimed_build: None,
             refusals,
             notices,
             forgotten,
@@ -110,7 +113,9 @@ impl Case {
         let admitted = case.admit(request.subject.clone(), arena);
         match is_inline {
             true => case.suspend(&admitted, request),
-            false => _ = case.with(|it| it.issue(&admitted, payout(), Stage::Open).unwrap()),
+            false => {
+                _ = case.with(|it| it.issue(&admitted, BuildId(1), payout(), Stage::Open).unwrap())
+            }
         }
         events.iter().for_each(|event| case.apply(event.clone()));
         case
@@ -247,6 +252,9 @@ impl Case {
         for statement in &statements {
             if let AnyStatement::Batch(batch) = statement {
                 self.notices += batch.sends().count();
+            }
+            if let AnyStatement::Claim(claim) = statement {
+                self.claimed_build = claim.build;
             }
         }
         self.claims += statements.iter().filter(|it| matches!(it, AnyStatement::Claim(_))).count();
@@ -482,6 +490,16 @@ fn what_one_machine_has_damaged_changes_nothing() {
         case.with(|it| it.take_steps(time, vec![EffectStep::TimeOut(key)], |_, _| Ok(()))).is_err()
     );
     assert_eq!((case.refusals, case.row()), (1, before));
+}
+
+#[test]
+fn a_claim_names_the_build_that_issued_its_effect_unless_an_earlier_release_logged_that() {
+    for is_inline in [false, true] {
+        for (version, build) in [(Version::THIRD, Some(BuildId(1))), (Version::SECOND, None)] {
+            let case = Case::play_at(version, is_inline, &[Claimed(0)]);
+            assert_eq!((case.claims, case.claimed_build), (1, build));
+        }
+    }
 }
 
 #[test]

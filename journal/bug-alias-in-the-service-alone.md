@@ -1,0 +1,25 @@
+# An alias in the service's type alone let a paid payout be refunded
+
+## How it showed
+
+A model that tested the check of stored answers renamed a field, with an alias in the service's `Answer` and none in the effect's. 20 of 20 paid payouts were refunded, and none was listed.
+
+## The cause
+
+Only the service's type was checked, and the effect's type then decoded the old text.
+
+## The fix
+
+If the service's type would write the stored answer in another way, each effect of that service decodes both texts. The answer is held up if one of them drops a part of the stored text and reads the two differently.
+
+## The cost
+
+Each copy decodes and encodes an answer once more, which was not timed. One effect's missing alias or default holds up the old answers of that service's other effects too.
+
+## What is left
+
+Lookups are not registered, so a type that only a lookup uses is not compared. Nor is a `Value` that a handler searches for the new name.
+
+## Tests
+
+`an_answer_is_parked_if_only_the_service_has_an_alias_for_a_field_that_the_effect_reads` in `crates/handler/tests/wire.rs`.
