@@ -24,10 +24,11 @@ The fourth, `a_keeper_that_stops_answers_a_poll_that_waits`, got 503. It stopped
 
 A model that checked these changes found the test of a misspelt type looser in time, as a first read that was always wrong would pass, and the poll's narrower, as no signal arrives during its first read.
 
-## Three more that assumed a quiet cluster
+## Four more that assumed a quiet cluster
 
 | Test | Cause | Fix |
 | --- | --- | --- |
 | `a_cluster_that_was_killed_under_load_opens_whole` | The list of divergences named a keeper as unreachable, and lacked its reports. | It checks the first list that every keeper has answered. |
 | `a_quarantined_machine_gets_no_work_until_it_is_released` | 39 of 40 calls were timed. By reading, a leader had changed during one. | `each_call_is_counted_and_timed_once` now requires the exact counts, of 40 calls during which no leader changed. |
 | `a_split_that_waits_for_a_keeper_stops_neither_the_others_nor_backups_and_can_be_cancelled` | One of the five serving shards had no leader in the one status that it read. | It waits for a status in which all have one. |
+| `a_burst_of_thirty_thousand_keeps_its_order_across_changes_of_leader` | It failed twice at load averages over 200, as 15,000 sends to one entity had not all arrived within its client's 60 s. That made it a test of speed, and it could not tell a slow host from a stall. | It repeats a call whose sends are pending, and fails if none has arrived in 60 s. |

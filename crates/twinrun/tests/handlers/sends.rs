@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use serde_json::json;
 use twinrun_client::admin::{Cursor, Signature};
-use twinrun_client::{Client, Invocation, Patience};
+use twinrun_client::{Client, Error, Invocation, Patience};
 use twinrun_proto::Timestamp;
 use twinrun_proto::admin::SendAction;
 
@@ -17,7 +17,19 @@ async fn burst(client: Client, to: &str, calls: Range<u64>) {
     let call = async |id: u64| {
         let input = json!({"to": to, "count": 1000});
         let burst = Invocation::new(specimen("sender"), "burst", &id.to_string(), &input).unwrap();
-        assert_eq!(committed::<()>(client.invoke(burst).await.unwrap()).sends, None);
+        let mut version = None;
+        // How fast the sends arrive depends on the host, but each of the client's waits must see some.
+        let ended = loop {
+            match client.invoke(burst.clone()).await {
+                Err(Error::Pending(_)) => {
+                    let receiver = client.get_raw(&specimen(to)).await.unwrap();
+                    let earlier = std::mem::replace(&mut version, receiver.map(|it| it.version));
+                    assert_ne!(earlier, version, "no send has arrived");
+                }
+                ended => break ended.unwrap(),
+            }
+        };
+        assert_eq!(committed::<()>(ended).sends, None);
     };
     join_all(calls.map(call)).await;
 }
