@@ -100,6 +100,10 @@ impl Staleness {
                 }
             }
         }
+        // A holder that has itself missed a later move must not give the empty keepers its view.
+        if !found.left_out.is_subset(&found.behind) {
+            found.left_out = &found.left_out - &found.behind;
+        }
         found
     }
 }
@@ -143,5 +147,22 @@ mod tests {
             let expected = Staleness { left_out: ids(left_out), behind: ids(behind) };
             assert_eq!(Staleness::of(own, &views, &[replica]), expected, "{keeper} in {shard}");
         }
+    }
+
+    #[test]
+    fn a_holder_that_has_missed_a_later_move_is_not_the_one_to_recover_with() {
+        let [first, second, third] = [("c", 0), ("d", 1), ("e", 2)].map(|(holder, moves)| {
+            let keepers = ["a", "b", holder].map(|name| Node::named(name, Role::Keeper));
+            let mut view = View::founding(Shape { copies: 3, shards: 1 }, keepers.into());
+            view.placement.get_mut(&ShardId(0)).unwrap().epoch += moves;
+            view
+        });
+        let views = [("a", &first), ("d", &second), ("e", &third)];
+        let views = views.map(|(keeper, view)| (NodeId::of(keeper), view)).into();
+        let (shard, waits_for, heard) = (ShardId(0), String::new(), Default::default());
+        let replica = Recovering { keeper: "a".into(), shard, waits_for, heard };
+        let found = Staleness::of(&first, &views, &[replica]);
+        assert_eq!(found.left_out, [NodeId::of("e")].into());
+        assert_eq!(found.behind, ["a", "d"].map(NodeId::of).into());
     }
 }
