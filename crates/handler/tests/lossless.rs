@@ -970,6 +970,7 @@ fn a_code_of_limited_length_keeps_its_zeros() {
     unreadable::<Code<3>>(r#""007""#, "`held` is stored");
     unreadable::<Code<2>>(r#""07""#, "`held` is stored");
     unreadable::<Code<3>>(r#""+7""#, "`held` is stored");
+    unreadable::<Code<3>>(r#""+44""#, "`held` is stored");
     assert_eq!(read::<Code<3>>(r#""7""#).unwrap(), r#""7""#);
 }
 

@@ -125,12 +125,15 @@ fn is_read_as_number(
     match old.find(|it: char| it.is_ascii_digit()).filter(|_| found.same == 1 && has_number) {
         Some(at) => {
             let (sign, digits) = old.split_at(at);
-            // A type may limit the length, so one zero more and one fewer are tried too.
+            // A type may limit the length, so one zero more, one fewer and one in the place of a
+            // plus sign are tried too.
             let shorter = digits.strip_prefix('0').map(|it| quote(format!("{sign}{it}")));
+            let unsigned = (sign == "+").then(|| quote(format!("0{digits}")));
             for other in ["0000", "0"]
                 .map(|it| quote(format!("{sign}{it}{digits}")))
                 .into_iter()
                 .chain(shorter)
+                .chain(unsigned)
             {
                 if trial(&other)? == Trial::Same {
                     return Ok(true);
