@@ -10,7 +10,7 @@ Only the service's type was checked, and the effect's type then decoded the old 
 
 ## The fix
 
-If the service's type would write the stored answer in another way, each effect of that service decodes both texts. The answer is held up if one of them drops a part of the stored text and reads the two differently.
+If the service's type would write the stored answer in another way, each effect of that service decodes both texts, or the lookup does if it is a lookup's answer. The answer is held up if one of them drops a part of the stored text and reads the two differently.
 
 ## The cost
 
@@ -18,8 +18,9 @@ Each copy decodes and encodes an answer once more, which was not timed. One effe
 
 ## What is left
 
-Lookups are not registered, so a type that only a lookup uses is not compared. Nor is a `Value` that a handler searches for the new name.
+A `Value` that a handler searches for the new name is not compared.
 
 ## Tests
 
-`an_answer_is_parked_if_only_the_service_has_an_alias_for_a_field_that_the_effect_reads` in `crates/handler/tests/wire.rs`.
+`an_answer_is_parked_if_only_the_service_has_an_alias_for_a_field_that_the_effect_reads` and
+`a_call_is_put_off_if_only_the_service_has_an_alias_for_a_field_that_its_lookup_reads` in `crates/handler/tests/wire.rs`.

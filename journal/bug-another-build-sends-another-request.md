@@ -14,12 +14,12 @@ The sender decoded the stored request with its own build's type, with no check f
 The sender first asks `Wire::check_stored`, and hands the claim back as `Unsent::Unreadable` if that fails. The effect stays `pending`, and its `detail` names the field. This does not count as a failure of
 the service, as an open circuit breaker would hold up the effects that can be sent. During a trial, each further claim prefers the build that did not have the last.
 
-Two things pass the check so that a single build keeps working. A set may read back in another order, as `Json::to_bytes` allows that. And a service may ignore a field that a typed request of its own build has.
+A set may read back in another order, as `Json::to_bytes` allows that. At first a service could also [ignore a field](bug-effect-type-excuses-a-loss.md) that a typed request of its own build had.
 
 ## The cost
 
 Each `Json<T>` request is decoded and encoded once more, which was not timed. An effect that was handed back waits up to 10 s for its next claim. `Unsent` has a new variant in protocol 6.
-Another build's `Value` or `Bytes` request with a key that its service ignores [now waits](bug-own-request-is-never-sent.md).
+Another build's request with a key that its service ignores [now waits](bug-own-request-is-never-sent.md).
 
 ## What is left
 

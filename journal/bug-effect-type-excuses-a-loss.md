@@ -11,16 +11,16 @@ A service may ignore a field that an effect of its own build has. The check aske
 
 ## The fix
 
-A strange key is put into every object of the request. The effect's type must then write exactly the stored text. A `Value` or a map would keep the key, and an alias would change a name.
+Nothing excuses a loss in another build's request: the service's own type must keep all of it. A build's own requests [are not checked](bug-own-request-is-never-sent.md).
+
+The first fix, in 014c0c87, kept the excuse and narrowed it: with a strange key put into every object, the effect's type had to write exactly the stored text. It was removed because two builds
+may both write a field that only one's service reads, and the other then sent the request without it.
 
 ## The cost
 
-Another build's request now also waits if the service ignores a typed field and the request has a map or an enum with data elsewhere.
-
-## What is left
-
-If both builds write a field, and only one build's service reads it, either may still send the request.
+If a service ignores a field of its requests, those that are pending at a deployment or an upgrade wait until a build reads it, or are withheld.
 
 ## Tests
 
-`a_key_of_a_nested_value_or_an_alias_in_the_effect_alone_excuses_no_loss` in `crates/sdk/src/service/registry.rs`.
+`a_service_may_ignore_a_part_of_a_request_only_if_its_own_build_made_that` and `a_request_that_this_build_cannot_read_whole_is_held_back` in `crates/sdk/src/service/registry.rs`.
+They register no effect, as the sender no longer sees the effects' types. With an effect that wrote the ignored field, the first failed before the excuse was removed.

@@ -43,17 +43,10 @@ struct Registry {
     types: HashMap<&'static str, EntityType>,
     /// Lets a handler name another by its function, so that the compiler checks the input.
     names: HashMap<(TypeId, Invoker), Name>,
-    /// For each service, this build's effects.
-    effects: HashMap<&'static str, Vec<EffectTypes>>,
+    /// For each service, the types in which this build's effects read its answers.
+    effects: HashMap<&'static str, Vec<Reader>>,
     /// For each service, the type in which this build writes its answers.
     answers: HashMap<String, Reader>,
-}
-
-#[derive(Clone)]
-struct EffectTypes {
-    name: &'static str,
-    request: Reader,
-    answer: Reader,
 }
 
 #[derive(Clone)]
@@ -146,11 +139,7 @@ impl App {
         handler: impl Handler<S, Outcome<E>>,
     ) -> Self {
         let effects = Arc::make_mut(&mut self.0).effects.entry(E::SERVICE).or_default();
-        effects.push(EffectTypes {
-            name: std::any::type_name::<E>(),
-            request: Reader::of::<E::Request>(),
-            answer: Reader::of::<E::Answer>(),
-        });
+        effects.push(Reader::of::<E::Answer>());
         self.register(name, Invoker::Outcome, false, handler::outcome_input, handler)
     }
 
@@ -170,30 +159,31 @@ impl App {
         Arc::make_mut(&mut self.0).answers.insert(service.into(), reader);
     }
 
-    /// Fails if a stored answer has a part that this build's service could not have written. An
-    /// effect's own type may leave out what it does not need, but must read the rest as it would from
-    /// this build's service.
-    pub(crate) fn check_answer(&self, service: &str, answer: &Bytes) -> Result<(), String> {
+    /// Fails if a stored answer has a part that this build's service could not have written. The type
+    /// of its `lookup`, or else of each effect, may leave out what it does not need, but must read the
+    /// rest as it would from this build's service.
+    pub(crate) fn check_answer(
+        &self,
+        service: &str,
+        answer: &Bytes,
+        lookup: Option<&Reader>,
+    ) -> Result<(), String> {
         let Some(own) = self.0.answers.get(service) else { return Ok(()) };
         let unreadable =
             |why: &dyn Display| format!("this build cannot read all of {service}'s answer: {why}");
         (own.check)(answer).map_err(|why| unreadable(&why))?;
         let Some(respelt) = own.respell(answer) else { return Ok(()) };
-        let mut effects = self.0.effects.get(service).into_iter().flatten();
-        match effects.find(|it| it.answer.misses_a_part(answer, &respelt)) {
-            Some(effect) => Err(unreadable(&format_args!(
-                "the `Answer` of {} lacks an alias or a default that the service's has",
-                effect.name
+        let readers = match lookup {
+            Some(lookup) => std::slice::from_ref(lookup),
+            None => self.0.effects.get(service).map_or(&[][..], Vec::as_slice),
+        };
+        match readers.iter().find(|it| it.misses_a_part(answer, &respelt)) {
+            Some(reader) => Err(unreadable(&format_args!(
+                "the `Answer` {} lacks an alias or a default that the service's has",
+                reader.name
             ))),
             None => Ok(()),
         }
-    }
-
-    /// Whether one of this build's effects writes every part of a stored request as a field.
-    #[doc(hidden)]
-    pub fn knows_request(&self, service: &str, request: &Bytes) -> bool {
-        let mut effects = self.0.effects.get(service).into_iter().flatten();
-        effects.any(|it| it.request.has_fields_for(request))
     }
 
     fn register<S: State, I: 'static, H: Handler<S, I>>(

@@ -135,7 +135,7 @@ fn notice<E: Effect>(invocation: &Invocation) -> Result<Notice, Box<Ending>> {
     | News::AnsweredAmongOthers(answer)
     | News::AnsweredAfterSettlement { answer, .. } = &notice.news
     {
-        invocation.check_answer(E::SERVICE, answer).map_err(malformed)?;
+        invocation.check_answer(E::SERVICE, answer, None).map_err(malformed)?;
     }
     Ok(notice)
 }

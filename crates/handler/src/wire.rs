@@ -43,6 +43,7 @@ pub trait Wire: Sized {
 #[doc(hidden)]
 #[derive(Clone, Copy)]
 pub struct Reader {
+    pub(crate) name: &'static str,
     pub(crate) check: fn(&Bytes) -> Result<(), BadWire>,
     /// Decodes them, and encodes the value.
     rewrite: fn(&Bytes) -> Option<Bytes>,
@@ -50,27 +51,11 @@ pub struct Reader {
 
 impl Reader {
     pub fn of<W: Wire>() -> Self {
-        Self { check: W::check_stored, rewrite: |bytes| W::from_bytes(bytes).ok()?.to_bytes().ok() }
-    }
-
-    /// Whether it writes this very JSON, and has a field for each key. A `Value` or a map would keep
-    /// a strange key too, so one is put into every object.
-    pub(crate) fn has_fields_for(&self, text: &Bytes) -> bool {
-        let (mut probe, mut is_quoted, mut is_escaped) = (Vec::new(), false, false);
-        for (at, &byte) in text.iter().enumerate() {
-            probe.push(byte);
-            match byte {
-                _ if is_escaped => is_escaped = false,
-                b'\\' => is_escaped = true,
-                b'"' => is_quoted = !is_quoted,
-                // An empty object has no key to lose.
-                b'{' if !is_quoted && text.get(at + 1) != Some(&b'}') => {
-                    probe.extend(br#"" ?":"?","#)
-                }
-                _ => {}
-            }
+        Self {
+            name: std::any::type_name::<W>(),
+            check: W::check_stored,
+            rewrite: |bytes| W::from_bytes(bytes).ok()?.to_bytes().ok(),
         }
-        probe.len() > text.len() && (self.rewrite)(&probe.into()).as_ref() == Some(text)
     }
 
     /// What it would have written for the value in `stored`, if that is another text.

@@ -193,6 +193,24 @@ fn a_call_is_put_off_if_it_cannot_read_an_answer_of_its_prelude() {
 }
 
 #[test]
+fn a_call_is_put_off_if_only_the_service_has_an_alias_for_a_field_that_its_lookup_reads() {
+    fn ask<R: Receipt>() -> Result<Value, Rejection> {
+        let ask = async |cx: Context<Heard>, ()| Ok(cx.lookup(Pay::<R>(PhantomData)).await?);
+        let mut app = App::new().public("ask", ask);
+        app.expect_answers("bank", Reader::of::<Json<Aliased>>());
+        let mut kit = TestKit::new(app);
+        kit.service("bank", |_: Json<()>| Reply::Now(Json(First { payment: Some(7) })));
+        kit.invoke("wallet/w", "ask", ())
+    }
+    let ended = ask::<Renamed>();
+    assert!(
+        matches!(&ended, Err(Rejection::Unavailable(why)) if why.contains("lacks an alias")),
+        "{ended:?}"
+    );
+    assert_eq!(ask::<Aliased>(), Ok(json!(true)));
+}
+
+#[test]
 fn a_handler_may_read_only_a_part_of_what_its_own_service_answers() {
     #[derive(PartialEq, Serialize, Deserialize)]
     struct Full {

@@ -16,7 +16,7 @@ use crate::handler::Handler;
 use crate::invocation::{Call, Invocation, Question, Rules, ShowWire, finding_of};
 use crate::outside::{Effect, Lookup, Outcome, rule};
 use crate::state::State;
-use crate::wire::Wire;
+use crate::wire::{Reader, Wire};
 
 impl<S: State> Context<S> {
     /// Asks a service. One copy performs the lookup, and every copy gets that answer.
@@ -31,6 +31,7 @@ impl<S: State> Context<S> {
                 request: encode_request(&invocation, L::SERVICE, &lookup.request()),
                 timeout: L::TIMEOUT,
                 answer_limit: L::Answer::MAX_BYTES,
+                reader: Reader::of::<L::Answer>(),
                 show: ShowWire::of::<L::Request, L::Answer>(),
             };
             let interpret = |observed| match observed {

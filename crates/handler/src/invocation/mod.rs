@@ -43,6 +43,7 @@ use twinrun_proto::{Entity, Name, Seal, Timestamp, json};
 use crate::app::{App, Invoker};
 use crate::error::fail;
 use crate::lossless::{self, Loss};
+use crate::wire::Reader;
 
 /// What all the invocations of one engine share.
 pub(crate) struct Host {
@@ -266,8 +267,13 @@ impl Invocation {
         self.require(self.host.app.name_of::<H>(invoker))
     }
 
-    pub fn check_answer(&self, service: &str, answer: &Bytes) -> Result<(), String> {
-        self.host.app.check_answer(service, answer)
+    pub fn check_answer(
+        &self,
+        service: &str,
+        answer: &Bytes,
+        lookup: Option<&Reader>,
+    ) -> Result<(), String> {
+        self.host.app.check_answer(service, answer, lookup)
     }
 
     /// Offers a chance to the injected faults of this kind.

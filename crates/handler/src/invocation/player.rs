@@ -441,13 +441,13 @@ impl Player {
         else {
             return None;
         };
-        let service = match &read.question {
+        let (service, lookup) = match &read.question {
             _ if self.taken >= self.step().tape.events.len() => return None,
-            Question::Lookup { service, .. } => *service,
-            Question::Effect { effect, .. } => &effect.service,
+            Question::Lookup { service, reader, .. } => (*service, Some(reader)),
+            Question::Effect { effect, .. } => (&*effect.service, None),
             Question::Sleep { .. } | Question::Thread { .. } => return None,
         };
-        let why = self.invocation.check_answer(service, answer).err()?;
+        let why = self.invocation.check_answer(service, answer, lookup).err()?;
         // Both endings put a resumed invocation off, but `Retry` would also start a second try.
         Some(match self.step().resumed {
             true => refuse(Refusal::BadRequest, why),

@@ -14,7 +14,7 @@ use super::second_try::LEFT_OPEN;
 use super::{Call, Invocation};
 use crate::engine::TaskId;
 use crate::outside::Finding;
-use crate::wire::Wire;
+use crate::wire::{Reader, Wire};
 
 /// What an answer that was received at some time proves.
 type Rule = fn(&Bytes, Timestamp) -> Ruling;
@@ -25,6 +25,7 @@ pub(crate) enum Question {
         request: Bytes,
         timeout: Duration,
         answer_limit: usize,
+        reader: Reader,
         show: ShowWire,
     },
     Effect {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use twinrun_handler::{App, BadWire, Wire};
+use twinrun_handler::{BadWire, Wire};
 use twinrun_proto::effect::Claim;
 use twinrun_proto::{BuildId, Name, limits};
 
@@ -16,23 +16,18 @@ use super::{Call, Failure, Service};
 #[derive(Clone, Default)]
 pub(crate) struct Services {
     by_name: BTreeMap<Name, Arc<dyn Erased>>,
-    app: App,
 }
 
 trait Erased: Send + Sync {
-    fn check_stored(&self, app: &App, name: &str, request: &Bytes) -> Result<(), BadWire>;
+    fn check_stored(&self, request: &Bytes) -> Result<(), BadWire>;
     fn call<'a>(&'a self, request: &'a Bytes, call: &'a Call) -> Answering<'a>;
 }
 
 type Answering<'a> = LocalBoxFuture<'a, Result<Bytes, Failure>>;
 
 impl<S: Service> Erased for S {
-    fn check_stored(&self, app: &App, name: &str, request: &Bytes) -> Result<(), BadWire> {
-        // A service may choose to ignore a field that the effects of its own build write.
-        S::Request::check_stored(request).or_else(|loss| match app.knows_request(name, request) {
-            true => S::Request::from_bytes(request).map(drop),
-            false => Err(loss),
-        })
+    fn check_stored(&self, request: &Bytes) -> Result<(), BadWire> {
+        S::Request::check_stored(request)
     }
 
     fn call<'a>(&'a self, request: &'a Bytes, call: &'a Call) -> Answering<'a> {
@@ -46,10 +41,6 @@ impl<S: Service> Erased for S {
 }
 
 impl Services {
-    pub fn new(app: App) -> Self {
-        Self { by_name: BTreeMap::new(), app }
-    }
-
     pub fn insert(&mut self, name: Name, service: impl Service) {
         self.by_name.insert(name, Arc::new(service));
     }
@@ -69,7 +60,7 @@ impl Services {
         let Some(service) = self.by_name.get(name).filter(|_| *build != Some(own)) else {
             return Ok(());
         };
-        catch_unwind(AssertUnwindSafe(|| service.check_stored(&self.app, name, request)))
+        catch_unwind(AssertUnwindSafe(|| service.check_stored(request)))
             .unwrap_or_else(|_| Err(BadWire::new("its type panicked")))
             .map_err(|why| cut(format!("it waits for a build that can read its request: {why}")))
     }
@@ -96,17 +87,13 @@ fn cut(mut message: String) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::marker::PhantomData;
-
-    use serde::de::DeserializeOwned;
     use serde::{Deserialize, Serialize};
     use twinrun_handler::http::HttpResponse;
     use twinrun_proto::effect::{EffectKey, Token};
     use twinrun_proto::{Incarnation, InvocationId, NodeId, ShardId};
 
     use super::*;
-    use crate::testing::Value;
-    use crate::{Context, Effect, Finding, Json, Outcome, State};
+    use crate::Json;
 
     struct Unruly;
 
@@ -136,19 +123,9 @@ mod tests {
         }
     }
 
-    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize)]
     struct Amount {
         cents: u64,
-    }
-
-    impl State for Amount {
-        const TYPE: &'static str = "wallet";
-    }
-
-    #[derive(PartialEq, Serialize, Deserialize)]
-    struct NotedAmount {
-        cents: u64,
-        note: String,
     }
 
     struct Bank;
@@ -162,40 +139,15 @@ mod tests {
         }
     }
 
-    #[derive(PartialEq, Serialize, Deserialize)]
-    #[serde(bound = "")]
-    struct Pay<T>(PhantomData<T>);
-
-    impl<T: Serialize + DeserializeOwned + PartialEq + 'static> Effect for Pay<T> {
-        const SERVICE: &'static str = "bank";
-        type Request = Json<T>;
-        type Answer = Bytes;
-
-        fn request(&self) -> Json<T> {
-            unreachable!("no handler runs")
-        }
-
-        fn judge(_: &Bytes) -> Finding {
-            unreachable!("no handler runs")
-        }
-    }
-
     const OWN: BuildId = BuildId(1);
 
-    /// Another build's request, in a build whose effect writes a `T`.
-    fn check<T>(request: &'static str) -> Result<(), String>
-    where
-        Pay<T>: Effect,
-    {
-        check_made_by::<T>(Some(BuildId(2)), request)
+    /// Another build's request.
+    fn check(request: &'static str) -> Result<(), String> {
+        check_made_by(Some(BuildId(2)), request)
     }
 
-    fn check_made_by<T>(build: Option<BuildId>, request: &'static str) -> Result<(), String>
-    where
-        Pay<T>: Effect,
-    {
-        let paid = async |_: Context<Amount>, _: Outcome<Pay<T>>| Ok(());
-        let mut services = Services::new(App::new().outcome("paid", paid));
+    fn check_made_by(build: Option<BuildId>, request: &'static str) -> Result<(), String> {
+        let mut services = Services::default();
         services.insert("bank".into(), Bank);
         let (shard, worker, incarnation) = (ShardId(0), NodeId(9), Incarnation(1));
         let claim = Claim {
@@ -213,52 +165,27 @@ mod tests {
     }
 
     #[test]
-    fn a_service_may_ignore_a_key_of_a_value_only_if_its_own_build_made_the_request() {
+    fn a_service_may_ignore_a_part_of_a_request_only_if_its_own_build_made_that() {
         let request = r#"{"cents":5,"memo":"rent"}"#;
-        assert_eq!(check_made_by::<Value>(Some(OWN), request), Ok(()));
-        assert!(check_made_by::<Value>(Some(BuildId(2)), request).is_err());
-        assert!(check_made_by::<Value>(None, request).is_err());
+        assert_eq!(check_made_by(Some(OWN), request), Ok(()));
+        assert!(check_made_by(Some(BuildId(2)), request).is_err());
+        assert!(check_made_by(None, request).is_err());
     }
 
     /// The README lists this. The key cannot be told from one that only the other build's service reads.
     #[test]
     #[should_panic = "it waits for a build"]
     fn known_issue_a_request_whose_key_both_builds_ignore_is_sent_after_a_deployment() {
-        check::<Value>(r#"{"cents":5,"memo":"rent"}"#).unwrap();
+        check(r#"{"cents":5,"memo":"rent"}"#).unwrap();
     }
 
     #[test]
     fn a_request_that_this_build_cannot_read_whole_is_held_back() {
-        let in_yen = r#"{"cents":5,"currency":"JPY"}"#;
-        for checked in [check::<Amount>, check::<NotedAmount>, check::<Value>].map(|it| it(in_yen))
-        {
-            assert!(checked.unwrap_err().contains("`currency` is stored"));
-        }
-        assert!(check::<Amount>(r#"{"amount":5}"#).unwrap_err().contains("missing field"));
-        assert_eq!(check::<Amount>(r#"{"cents":5}"#), Ok(()));
-    }
-
-    #[test]
-    fn a_key_of_a_nested_value_or_an_alias_in_the_effect_alone_excuses_no_loss() {
-        #[derive(PartialEq, Serialize, Deserialize)]
-        struct Loose {
-            cents: u64,
-            details: Value,
-        }
-        #[derive(PartialEq, Serialize, Deserialize)]
-        struct Aliased {
-            cents: u64,
-            #[serde(alias = "payee")]
-            beneficiary: String,
-        }
-        assert!(check::<Loose>(r#"{"cents":5,"details":{"currency":"JPY"}}"#).is_err());
-        assert!(check::<Aliased>(r#"{"cents":5,"payee":"ann"}"#).is_err());
-    }
-
-    #[test]
-    fn a_service_may_ignore_a_field_that_its_own_build_writes() {
-        assert_eq!(check::<NotedAmount>(r#"{"cents":5,"note":"rent"}"#), Ok(()));
-        assert_eq!(check::<NotedAmount>(r#"{"cents":5,"note":"\"{a\\"}"#), Ok(()));
+        let in_yen = check(r#"{"cents":5,"currency":"JPY"}"#);
+        assert!(in_yen.unwrap_err().contains("`currency` is stored"));
+        assert!(check(r#"{"cents":5,"details":{"currency":"JPY"}}"#).is_err());
+        assert!(check(r#"{"amount":5}"#).unwrap_err().contains("missing field"));
+        assert_eq!(check(r#"{"cents":5}"#), Ok(()));
     }
 
     #[tokio::test]

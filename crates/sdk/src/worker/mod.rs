@@ -130,7 +130,7 @@ impl Worker {
         twinrun_net::logging::init();
         let mut configured =
             services_file::configure_or_resume(args.services_file.as_deref(), &args.services)?;
-        let mut services = Services::new(self.app.clone());
+        let mut services = Services::default();
         for (name, install) in self.own_services {
             check_identifier("service name", &name)?;
             install(&mut services, name.clone(), configured.remove(&name))
