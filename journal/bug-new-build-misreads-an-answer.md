@@ -22,7 +22,7 @@ It holds its entity for 300 s, and is then repaired. [The choice of sender](bug-
 ## What is left
 
 A worker that does not register the service checks nothing, and neither does one whose service answers with `Bytes` or a `Value`. A list may be read as a set, in another order.
-The two `known_issue_` tests in the file below show the first and the last.
+Two `known_issue_` tests in the file below show the first and the last.
 
 ## Tests
 

@@ -290,3 +290,13 @@ fn known_issue_a_worker_without_the_service_parks_an_answer_that_it_cannot_read(
     kit.invoke("wallet/w", "pay", ()).unwrap();
     assert_eq!(kit.parked().len(), 1, "the answer was misread");
 }
+
+#[test]
+#[should_panic = "the outcome is held up"]
+fn known_issue_an_open_effect_ends_after_a_build_drops_an_unused_field_of_its_answer() {
+    let mut kit = TestKit::new(build::<First>());
+    kit.service("bank", |_: Json<()>| Reply::After(SECOND, Json(json!({"payment": 7, "fee": 1}))));
+    kit.invoke("wallet/w", "pay", ()).unwrap();
+    deploy::<First>(&mut kit);
+    assert_eq!(heard(&kit), ["Performed"], "the outcome is held up");
+}
