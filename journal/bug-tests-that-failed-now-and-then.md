@@ -24,11 +24,16 @@ The fourth, `a_keeper_that_stops_answers_a_poll_that_waits`, got 503. It stopped
 
 A model that checked these changes found the test of a misspelt type looser in time, as a first read that was always wrong would pass, and the poll's narrower, as no signal arrives during its first read.
 
-## Four more that assumed a quiet cluster
+## More that assumed a quiet cluster
 
 | Test | Cause | Fix |
 | --- | --- | --- |
 | `a_cluster_that_was_killed_under_load_opens_whole` | The list of divergences named a keeper as unreachable, and lacked its reports. | It checks the first list that every keeper has answered. |
 | `a_quarantined_machine_gets_no_work_until_it_is_released` | 39 of 40 calls were timed. By reading, a leader had changed during one. | `each_call_is_counted_and_timed_once` now requires the exact counts, of 40 calls during which no leader changed. |
 | `a_split_that_waits_for_a_keeper_stops_neither_the_others_nor_backups_and_can_be_cancelled` | One of the five serving shards had no leader in the one status that it read. | It waits for a status in which all have one. |
-| `a_burst_of_thirty_thousand_keeps_its_order_across_changes_of_leader` | It failed twice at load averages over 200, as 15,000 sends to one entity had not all arrived within its client's 60 s. That made it a test of speed, and it could not tell a slow host from a stall. | It repeats a call whose sends are pending, and fails if none has arrived in 60 s. |
+| `a_burst_of_thirty_thousand_keeps_its_order_across_changes_of_leader` | It failed twice at load averages over 200, as 15,000 sends to one entity had not all arrived within its client's 60 s. That made it a test of speed, and it could not tell a slow host from a stall. | It waits for up to 15 minutes, and fails after any minute in which no send arrived while a call was open. A first version repeated the calls, and a model that checked it found that it would pass a lost receipt. |
+| `a_replaced_keepers_old_machine_boots_again_and_changes_nothing` | Its callers had not reached all eight accounts when the pauses ended, and an account with no deposit does not exist. | Each caller makes at least eight deposits. |
+| `a_keeper_that_moves_to_the_machine_of_a_peer_stops` | The keeper served for a moment, once, beside several builds. It did not recur in 96 runs. By reading, its saved view lacked the peer's machine, or the peer took over a second to answer. | It waits until the saved view has that machine. The second cause would still fail it. |
+
+`an_upgrade_rolls_forward_and_back_and_is_finished_with_no_client_error` failed in that run too: half of 400 calls waited for about 10 s, and 29 timed out. Its logs were not kept, and it passed 32 runs at load averages
+up to 285. A stall of the shared disk would explain it, but that was not shown. The test is unchanged.

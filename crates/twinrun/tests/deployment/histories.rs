@@ -79,13 +79,23 @@ fn nothing_is_founded_while_two_founders_share_a_machine() {
 fn a_keeper_that_moves_to_the_machine_of_a_peer_stops() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = small_cluster(dir.path());
+    cluster.terminate("keeper-1").unwrap();
+    cluster.set_machine("keeper-1", "host-7").unwrap();
+    cluster.restart("keeper-1").unwrap();
+    cluster.wait_until_ready().unwrap();
+    // A view is saved in the background, and the known issue below is what happens without it.
+    let saved = data_dir(&cluster, "keeper-2").join("view");
+    let lists_the_peer = || String::from_utf8_lossy(&fs::read(&saved).unwrap()).contains("host-7");
+    eventually("the saved view has the peer's machine", lists_the_peer);
+
     cluster.terminate("keeper-2").unwrap();
-    cluster.set_machine("keeper-2", "keeper-1").unwrap();
+    cluster.set_machine("keeper-2", "host-7").unwrap();
     let log = cluster.manifest().node("keeper-2").unwrap().log.clone();
     fs::write(&log, "").unwrap();
     cluster.restart("keeper-2").unwrap();
-    assert_stops(&mut cluster, "keeper-2", "is also on machine keeper-1");
-    assert!(!fs::read_to_string(&log).unwrap().contains("draining"), "it served first");
+    assert_stops(&mut cluster, "keeper-2", "is also on machine host-7");
+    let log = fs::read_to_string(&log).unwrap();
+    assert!(!log.contains("draining"), "it served first: {log}");
 
     cluster.set_machine("keeper-2", "another").unwrap();
     cluster.restart("keeper-2").unwrap();

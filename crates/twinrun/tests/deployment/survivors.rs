@@ -125,7 +125,8 @@ fn no_version_is_used_twice(cluster: &Cluster, disk: &Path) {
     eventually("the second process listens", || second.get("/healthz").0 != 0);
     let deposit = |(caller, http): (usize, &Http)| {
         let mut commits = Vec::new();
-        for count in (0..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+        // However slow the host is, each caller reaches every account.
+        for count in (0..).take_while(|count| *count < 8 || !is_over.load(Ordering::Relaxed)) {
             let account = (count % 8).to_string();
             let (status, body) = http.deposit(&account, &format!("{caller}-{count}"));
             assert_eq!(status, 200, "{body}");

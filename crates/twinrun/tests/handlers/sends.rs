@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use serde_json::json;
 use twinrun_client::admin::{Cursor, Signature};
-use twinrun_client::{Client, Error, Invocation, Patience};
+use twinrun_client::{Client, Invocation, Patience};
 use twinrun_proto::Timestamp;
 use twinrun_proto::admin::SendAction;
 
@@ -17,21 +17,19 @@ async fn burst(client: Client, to: &str, calls: Range<u64>) {
     let call = async |id: u64| {
         let input = json!({"to": to, "count": 1000});
         let burst = Invocation::new(specimen("sender"), "burst", &id.to_string(), &input).unwrap();
-        let mut version = None;
-        // How fast the sends arrive depends on the host, but each of the client's waits must see some.
-        let ended = loop {
-            match client.invoke(burst.clone()).await {
-                Err(Error::Pending(_)) => {
-                    let receiver = client.get_raw(&specimen(to)).await.unwrap();
-                    let earlier = std::mem::replace(&mut version, receiver.map(|it| it.version));
-                    assert_ne!(earlier, version, "no send has arrived");
-                }
-                ended => break ended.unwrap(),
-            }
-        };
-        assert_eq!(committed::<()>(ended).sends, None);
+        assert_eq!(committed::<()>(client.invoke(burst).await.unwrap()).sends, None);
     };
     join_all(calls.map(call)).await;
+}
+
+/// How fast the sends arrive depends on the host, but some must in every minute until their calls end.
+async fn require_progress(lab: &Lab, to: &str, sent: u64) -> ! {
+    let mut taken = lab.tally(to, "taken").await;
+    loop {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let earlier = std::mem::replace(&mut taken, lab.tally(to, "taken").await);
+        assert!((earlier + 1..=sent).contains(&taken), "{earlier} and then {taken} of {sent}");
+    }
 }
 
 /// Kills the leader of an entity's shard as soon as more than `taken` sends have arrived.
@@ -48,15 +46,23 @@ async fn kill_leader(lab: &mut Lab, of: &str, (to, taken): (&str, u64)) -> Strin
 #[tokio::test]
 async fn a_burst_of_thirty_thousand_keeps_its_order_across_changes_of_leader() {
     let mut lab = Lab::start(4, &[]).await;
-    let (client, view) = (lab.client.clone(), lab.client.view());
+    let client = lab.client.with_patience(Patience::insisting(Duration::from_secs(900)));
+    let view = lab.client.view();
     let is_apart =
         |key: &String| view.shard_of(&specimen(key)) != view.shard_of(&specimen("sender"));
     let to = &(0..).map(|n| format!("receiver-{n}")).find(is_apart).unwrap();
 
     for (calls, victim) in [(0..15, to.as_str()), (15..30, "sender")] {
-        let taken = (to.as_str(), calls.start * 1000);
-        let ((), killed) =
-            join(burst(client.clone(), to, calls), kill_leader(&mut lab, victim, taken)).await;
+        let (taken, sent) = ((to.as_str(), calls.start * 1000), calls.end * 1000);
+        let (has_killed, killed) = tokio::sync::oneshot::channel();
+        let watch = async {
+            has_killed.send(kill_leader(&mut lab, victim, taken).await).unwrap();
+            require_progress(&lab, to, sent).await
+        };
+        let killed = tokio::select! {
+            ((), killed) = join(burst(client.clone(), to, calls), killed) => killed.unwrap(),
+            never = watch => never,
+        };
         lab.cluster.restart(&killed).unwrap();
         lab.cluster.wait_until_ready().unwrap();
     }
