@@ -20,7 +20,7 @@ A trial's workers now send the first try of all its effects. If the preferred bu
 
 ## What is left
 
-Later tries still take turns between the builds, so that a trial whose service is broken does not stop its effects. Such a try, an inline effect that has waited for 5 s, and an answer that is stored before a switch
+Later tries still take turns between the builds, so that a trial whose service is broken does not stop its effects. Such a try, a first try while the service [is failing](bug-broken-trial-stops-payouts.md), an inline effect that has waited for 5 s, and an answer that is stored before a switch
 and read after it, can all be held up as before. An outcome that is parked in this way cannot be settled, and runs when a build that reads its answer is active.
 
 ## Tests

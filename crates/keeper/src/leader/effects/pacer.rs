@@ -148,6 +148,11 @@ impl Pacer {
         }
     }
 
+    /// Whether an attempt has failed since the service last answered.
+    pub fn is_failing(&self) -> bool {
+        self.failures > 0
+    }
+
     fn is_open(&self) -> bool {
         self.failures >= FAILURES
     }

@@ -211,8 +211,8 @@ fn inline_effects_take_turns_with_a_backlog() {
     assert_eq!(are_inline, [[true, false].repeat(10), vec![false; 2]].concat());
 }
 
-#[test]
-fn only_a_new_inline_effect_asks_for_a_build_that_may_have_been_replaced() {
+/// The issuer that a leader names when it picks the sender of an effect of build 7.
+fn issuer_asked_for(stage: Stage, ms: u64, earlier_attempts: &[AttemptResult]) -> Option<Issuer> {
     struct Asked(Option<Issuer>);
 
     impl Workers for Asked {
@@ -235,15 +235,31 @@ fn only_a_new_inline_effect_asks_for_a_build_that_may_have_been_replaced() {
         }
     }
 
+    let (mut claims, mut asked) = (Claims::new(SHARD, 2), Asked(None));
+    let mut row = EffectRow { key: nth_key(0), ..row(stage) };
+    row.origin.build = Some(BuildId(7));
+    claims.load(at(ms), [row].into_iter(), true);
+    for result in earlier_attempts {
+        claims.note_attempt(at(ms).moment, &"bank".into(), NodeId(9), *result);
+    }
+    assert_eq!(claimed_during(&mut claims, ms..ms + 100, &mut asked), [0]);
+    asked.0
+}
+
+#[test]
+fn only_a_new_inline_effect_asks_for_a_build_that_may_have_been_replaced() {
     let cases = [(Stage::Inline, 0, true), (Stage::Inline, 5000, false), (Stage::Open, 0, false)];
     for (stage, ms, has_just_suspended) in cases {
-        let (mut claims, mut asked, build) = (Claims::new(SHARD, 2), Asked(None), BuildId(7));
-        let mut row = EffectRow { key: nth_key(0), ..row(stage) };
-        row.origin.build = Some(build);
-        claims.load(at(ms), [row].into_iter(), true);
-        claimed_during(&mut claims, ms..ms + 100, &mut asked);
-        assert_eq!(asked.0, Some(Issuer { build, has_just_suspended }));
+        let issuer = Issuer { build: BuildId(7), has_just_suspended };
+        assert_eq!(issuer_asked_for(stage, ms, &[]), Some(issuer));
     }
+}
+
+#[test]
+fn no_build_is_preferred_while_a_service_fails() {
+    let failed = AttemptResult::Failed { is_repeat: false };
+    assert_eq!(issuer_asked_for(Stage::Open, 0, &[failed]), None);
+    assert!(issuer_asked_for(Stage::Open, 0, &[failed, AttemptResult::Succeeded]).is_some());
 }
 
 #[test]
