@@ -10,17 +10,14 @@ Only the service's type was checked, and the effect's type then decoded the old 
 
 ## The fix
 
-If the service's type would write the stored answer in another way, each effect of that service decodes both texts, or the lookup does if it is a lookup's answer. The answer is held up if one of them drops a part of the stored text and reads the two differently.
+If the service's type would write the stored answer in another way, each effect of that service decodes both texts, or the lookup does if it is a lookup's answer. The answer is held up if one of them reads the two differently.
+At first it also had to drop a part of the stored text. A second model then had 10 of 10 paid payouts refunded by a flattened map, by a variant that was read as a `String`, and by another default.
 
 ## The cost
 
-Each copy decodes and encodes an answer once more, which was not timed. One effect's missing alias or default holds up the old answers of that service's other effects too.
-
-## What is left
-
-A `Value` that a handler searches for the new name is not compared.
+Each copy decodes and encodes an answer once more, which was not timed. One effect's missing alias or default holds up the old answers of that service's other effects too. So does an effect that reads `Bytes` or a `Value`, once its service's type gains or renames a field.
 
 ## Tests
 
-`an_answer_is_parked_if_only_the_service_has_an_alias_for_a_field_that_the_effect_reads` and
+`an_answer_is_parked_if_only_the_service_has_an_alias_for_a_field_that_the_effect_reads`, the test after it, and
 `a_call_is_put_off_if_only_the_service_has_an_alias_for_a_field_that_its_lookup_reads` in `crates/handler/tests/wire.rs`.

@@ -18,6 +18,9 @@ An effect's row records the build of the crew that issued it, and its claim name
 The row and the claim each have a new variant in data directory 5, backup 4 and protocol 6. Without a build they keep the bytes that releases 0.2 and 0.3 gave them.
 A plain new field was tried first, and `tests::released_logs` refused it.
 
+Protocol 6 was not yet released, and its entries now apply differently under the same number. A model showed that replicas disagree when they replay a log with effects that an earlier commit of this
+protocol wrote, such as 5b84dc72. Nothing is lost, as that commit still serves the disks. A rolling restart, a restore, or 75 s of rest before the stop all worked. The releases' data is not affected.
+
 ## What is left
 
 Such a request still waits if it is pending when its build is replaced, or when release 0.3 is upgraded. The new build cannot tell a key that both builds ignore from one that only the old service reads.

@@ -63,11 +63,10 @@ impl Reader {
         (self.rewrite)(stored).filter(|it| !lossless::is_same_but_for_order(it, stored))
     }
 
-    /// Whether it leaves out a part of `stored` that it reads from `respelt`.
-    pub(crate) fn misses_a_part(&self, stored: &Bytes, respelt: &Bytes) -> bool {
+    /// Whether it reads another value from `stored` than from `respelt`.
+    pub(crate) fn misreads(&self, stored: &Bytes, respelt: &Bytes) -> bool {
         let Some(meant) = (self.rewrite)(respelt) else { return false };
-        let is_as_meant = |read: Bytes| lossless::is_same_but_for_order(&read, &meant);
-        (self.check)(stored).is_err() && !(self.rewrite)(stored).is_some_and(is_as_meant)
+        !(self.rewrite)(stored).is_some_and(|read| lossless::is_same_but_for_order(&read, &meant))
     }
 }
 

@@ -38,6 +38,12 @@ macro_rules! receipt {
     };
 }
 
+impl Receipt for Value {
+    fn is_paid(&self) -> bool {
+        self["payment_id"].is_u64()
+    }
+}
+
 receipt!(First, payment: Option<u64>);
 receipt!(Renamed, payment_id: Option<u64>);
 receipt!(Required, payment_id: u64);
@@ -133,6 +139,28 @@ fn an_answer_is_parked_if_only_the_service_has_an_alias_for_a_field_that_the_eff
     assert_eq!((heard(&kit), kit.parked().len()), (vec![], 1));
     deploy::<Aliased>(&mut kit);
     assert_eq!((heard(&kit), kit.parked().len()), (vec!["Performed".into()], 0));
+}
+
+#[test]
+fn an_answer_is_parked_if_the_effect_keeps_all_of_it_but_not_as_its_service_means_it() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct WithTheRest {
+        payment_id: Option<u64>,
+        #[serde(flatten)]
+        rest: BTreeMap<String, Value>,
+    }
+    impl Receipt for WithTheRest {
+        fn is_paid(&self) -> bool {
+            self.payment_id.is_some()
+        }
+    }
+    for lossless in [build::<WithTheRest>(), build::<Value>()] {
+        let mut kit = paid_by_the_first_build();
+        kit.deploy(lossless);
+        kit.service("bank", |_: Json<()>| Reply::<Json<Aliased>>::Never);
+        kit.advance(MINUTE);
+        assert_eq!((heard(&kit), kit.parked().len()), (vec![], 1));
+    }
 }
 
 #[test]
