@@ -4,9 +4,11 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use twinrun_proto::disk::{Damaged, Key, LogId, Row, Scan, Store, Table};
+use twinrun_proto::effect::Effect;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{AttemptId, Commit, Crew, Ending, Execution, Member, Outcome};
 use twinrun_proto::proof::{Agreement, Place, Proof};
@@ -113,6 +115,21 @@ pub fn commit(entity: &Entity, version: u64, at: Timestamp) -> Commit {
         sends: Vec::new(),
         effects: Vec::new(),
         findings: Default::default(),
+    }
+}
+
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+
+pub fn payout() -> Effect {
+    Effect {
+        ordinal: 0,
+        service: "bank".into(),
+        request: "pay".into(),
+        timeout: TIMEOUT,
+        on_outcome: "told".into(),
+        on_orphan: Some("repair".into()),
+        memo: "{}".into(),
+        trace: None,
     }
 }
 

@@ -44,7 +44,7 @@ impl TestKit {
         let to = request.subject.entity.clone();
         let mut inline = Vec::new();
         let ended = match (self.conclude(&request, &mut inline), purpose) {
-            (Err(Rejection::Failed(message)), Purpose::Bouncing) => {
+            (Err(Rejection::Failed(message)), Purpose::Bouncing) if inline.is_empty() => {
                 Err(Rejection::Declined(format!("handler_failed: {message}")))
             }
             (ended, _) => ended,

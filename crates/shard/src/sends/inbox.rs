@@ -3,7 +3,7 @@
 use bumpalo::Bump;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::positions::Positions;
-use twinrun_proto::proof::{Conclusion, Statement};
+use twinrun_proto::proof::{Conclusion, End, Statement};
 use twinrun_proto::request::{Bounce, Purpose};
 use twinrun_proto::stream::{Epoch, PendingSend, Receipt, Report, SendId, StreamId, TrackedSend};
 use twinrun_proto::version::Version;
@@ -95,10 +95,20 @@ impl<'e> Inbox<'e> {
         received: &Received,
         conclusion: &Conclusion,
     ) -> Result<(), Damaged> {
+        let mut reason = refusal(&conclusion.end).unwrap_or_default();
         if received.send.bounce.is_some() {
+            // A bounce would refund what an inline effect may have paid. A handler that declines
+            // has seen the effect's outcome, and otherwise only an operator can tell.
+            let Conclusion { end, orphans, .. } = conclusion;
+            let may_have_paid = !orphans.is_empty() && !matches!(end, End::Declined { .. });
+            if may_have_paid && cx.entry.version >= Version::THIRD {
+                reason.extend(orphans.iter().map(|it| format!("; effect {it} may have happened")));
+                self.set_aside(cx, received, Parked { reason, retry: Retry::Never });
+                return Ok(());
+            }
             cx.tables.insert(&received.id.invocation(), conclusion);
         }
-        self.bounce_or_strand(cx, outbox, received, refusal(&conclusion.end).unwrap_or_default())
+        self.bounce_or_strand(cx, outbox, received, reason)
     }
 
     /// If this send has just been parked, only an operator will have it tried again.

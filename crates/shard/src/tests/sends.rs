@@ -1,20 +1,24 @@
 //! A send from one entity to another of the same shard, which plays both sides.
 
+use twinrun_proto::admin::{AdminAnswer, Intervention, SendAction};
 use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
+use twinrun_proto::effect::{ClaimReport, Fate, Token};
 use twinrun_proto::fault::Faults;
-use twinrun_proto::outcome::{Commit, Ending, Outgoing};
+use twinrun_proto::outcome::{Commit, Ending, Outgoing, dated_input_seal, input_seal};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
-use twinrun_proto::request::Subject;
+use twinrun_proto::request::{Request, Subject};
 use twinrun_proto::stream::{Batch, Content, Epoch, Predecessor, StreamId};
+use twinrun_proto::tape::Tape;
+use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
-use twinrun_proto::{NodeId, Seal};
+use twinrun_proto::{Incarnation, NodeId, Seal};
 
-use crate::entry::Item;
-use crate::rig::{Rig, SHAPE, SHARD, account, commit, request, turn, witnesses};
-use crate::rows::{BatchKey, InLineKey, LossesKey, OutstandingKey, Side};
+use crate::entry::{EffectStep, Item};
+use crate::rig::{Rig, SHAPE, SHARD, account, commit, payout, request, turn, witnesses};
+use crate::rows::{BatchKey, InLineKey, LossesKey, OutstandingKey, QueuedKey, Side};
 use crate::sends::{Receiving, Sending};
-use crate::{Answer, AnyStatement, ShardState};
+use crate::{Answer, AnyStatement, Applied, ShardState};
 
 fn prove<S: Statement>(statement: S) -> Proven<S> {
     let place = Place { shard: SHARD, term: 1, index: 1 };
@@ -173,6 +177,65 @@ fn a_declined_send_bounces_with_the_key_that_led_to_it() {
     assert_eq!((bounce.cause.as_deref(), rig.record(&account("bob"))), (Some("one"), None));
 }
 
+/// Suspends a request on an inline effect, which the bank answers. Gives the input that it resumes on.
+fn pay_inline(rig: &mut Rig, request: Request) -> Seal {
+    let (now, entity) = (rig.now, request.subject.entity.clone());
+    let tape = Tape { began: now, turn: now, seed: [0; 16], prelude: None, events: Vec::new() };
+    let (effect, tape) = (Box::new(payout()), Box::new(tape));
+    let suspend = Ending::Suspend { effect, call: 0, asked: Seal(0), tape, ruling: None };
+    let mut turn = turn(&request.subject, Seal::default(), suspend);
+    turn.request = Some(Box::new(request));
+    rig.apply(vec![Item::Turns { witnesses: witnesses(), turns: vec![turn] }]);
+    let suspended = |rig: &mut Rig| rig.state.tables.hold(&entity).unwrap()?.suspended;
+
+    let (_, key) = suspended(rig).unwrap().effects[0];
+    let (worker, incarnation) = (NodeId(9), Incarnation(1));
+    let token = Token { worker, incarnation, shard: SHARD, term: 1, number: 0 };
+    let steps = vec![
+        EffectStep::Claim { key, token, deduplication: None },
+        EffectStep::Report(ClaimReport::new(token, key, Fate::Answered("paid".into()))),
+    ];
+    rig.apply(vec![Item::Effects { time: WitnessedTime::agreed(now), steps }]);
+    let seal = if rig.version == Version::THIRD { input_seal } else { dated_input_seal };
+    seal(Seal::default(), Some(&suspended(rig).unwrap().tape))
+}
+
+#[test]
+fn a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so() {
+    let bounces = |applied: Applied| {
+        assert_eq!(applied.voided, 0);
+        applied.statements.iter().any(|it| {
+            matches!(it, AnyStatement::Batch(batch)
+                if batch.sends().any(|send| send.unwrap().1.handler == "refund"))
+        })
+    };
+    let fail = Ending::Fail { message: "a panic".into() };
+    for (ending, version, is_bounced) in [
+        (Ending::Decline { reason: "the bank refused".into() }, Version::THIRD, true),
+        (fail.clone(), Version::THIRD, false),
+        // Its log replays as that release applied it.
+        (fail, Version::SECOND, true),
+    ] {
+        let mut rig = Rig::new();
+        rig.version = version;
+        rig.apply(vec![Item::Sending(Sending::Epoch(Epoch(1)))]);
+        let (batch, subject) = pay(&mut rig, "one");
+        let (id, send) = batch.sends().next().unwrap().unwrap();
+        assert!(!bounces(rig.apply(vec![accept(prove(batch))])));
+        let resumed = pay_inline(&mut rig, send.into_request(id));
+        let turns = vec![turn(&subject, resumed, ending)];
+        let ended = rig.apply(vec![Item::Turns { witnesses: witnesses(), turns }]);
+        assert_eq!(bounces(ended), is_bounced, "{version}");
+        assert_eq!(rig.state.tables.size_of(&QueuedKey(id)).unwrap() == 0, is_bounced);
+        for (action, is_bounced) in [(SendAction::Retry, false), (SendAction::Bounce, !is_bounced)]
+        {
+            let order = Intervention { id, action, by: "ops".into(), note: "checked".into() };
+            let order = Item::Intervene(Box::new(twinrun_proto::Sealed::new(order)));
+            assert_eq!(bounces(rig.apply(vec![order])), is_bounced, "{action:?}");
+        }
+    }
+}
+
 #[test]
 fn a_bounce_names_the_entity_on_which_its_invocation_began() {
     let mut rig = Rig::new();
@@ -255,8 +318,6 @@ fn a_repeat_calls_a_send_committed_only_once_the_log_has_proof_of_that() {
 
 #[test]
 fn the_record_of_a_retry_does_not_answer_for_a_send_that_has_left() {
-    use twinrun_proto::admin::{AdminAnswer, Intervention, SendAction};
-
     let mut rig = Rig::new();
     rig.version = Version::THIRD;
     let (batch, subject) = pay(&mut rig, "one");

@@ -4,6 +4,7 @@ use serde_json::value::RawValue;
 use twinrun_client::{Cancel, Client, Ended, Entity, Error};
 use twinrun_http::{CancelAnswer, Problem};
 
+use super::invoke::effect_warnings;
 use super::output::Output;
 
 #[derive(clap::Args)]
@@ -38,8 +39,16 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
 }
 
 fn describe(ended: Result<Ended<Box<RawValue>>, Error>) -> String {
+    let warnings = Vec::from_iter(ended.iter().flat_map(effect_warnings));
     match ended.map_err(Problem::from).and_then(Problem::unless_committed) {
         Ok(commit) => format!("it committed as version {}, with {}", commit.version, commit.result),
-        Err(problem) => problem.detail,
+        Err(problem) => [vec![problem.detail], warnings].concat().join("; "),
     }
+}
+
+#[test]
+fn a_cancellation_that_is_too_late_names_the_inline_effects() {
+    let key = "a".repeat(36);
+    let declined = Ended::Declined { reason: "no".into(), effects: vec![key.parse().unwrap()] };
+    assert!(describe(Ok(declined)).ends_with(&format!("; effect {key} may have happened")));
 }

@@ -52,7 +52,7 @@ pub fn show(ended: Result<Ended<Box<RawValue>>, Error>, output: Output) -> anyho
     show_commit(&Problem::unless_committed(ended?)?, output)
 }
 
-fn effect_warnings<R>(ended: &Ended<R>) -> impl Iterator<Item = String> {
+pub fn effect_warnings<R>(ended: &Ended<R>) -> impl Iterator<Item = String> {
     let effects = match ended {
         Ended::Declined { effects, .. }
         | Ended::Diverged { effects, .. }

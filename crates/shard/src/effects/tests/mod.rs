@@ -18,9 +18,7 @@ use super::*;
 use crate::context::EntryInfo;
 use crate::in_place::SubjectRef;
 use crate::output::Output;
-use crate::rig::{Rig, SHAPE, SHARD, account, request};
-
-const TIMEOUT: Duration = Duration::from_secs(30);
+use crate::rig::{Rig, SHAPE, SHARD, TIMEOUT, account, payout, request};
 
 #[derive(Clone, Debug)]
 enum Event {
@@ -293,19 +291,6 @@ impl Case {
     fn is_resumable(&mut self) -> Option<bool> {
         assert!(self.is_inline);
         Some(self.rig.state.tables.hold(&account("ann")).unwrap()?.suspended?.awaits.is_none())
-    }
-}
-
-fn payout() -> Effect {
-    Effect {
-        ordinal: 0,
-        service: "bank".into(),
-        request: "pay".into(),
-        timeout: TIMEOUT,
-        on_outcome: "told".into(),
-        on_orphan: Some("repair".into()),
-        memo: "{}".into(),
-        trace: None,
     }
 }
 

@@ -1,0 +1,73 @@
+//! Which sends the test kit gives back to their senders.
+
+use serde::{Deserialize, Serialize};
+use twinrun_handler::author::testing::{Reply, TestKit};
+use twinrun_handler::author::*;
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Wallet {
+    refunds: u32,
+}
+
+impl State for Wallet {
+    const TYPE: &'static str = "wallet";
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Pay;
+
+impl Effect for Pay {
+    const SERVICE: &'static str = "bank";
+    type Request = Bytes;
+    type Answer = Bytes;
+
+    fn request(&self) -> Bytes {
+        Bytes::new()
+    }
+
+    fn judge(_: &Bytes) -> Finding {
+        Finding::Performed
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Order {
+    pays: bool,
+    panics: bool,
+}
+
+async fn order(cx: Context<Wallet>, order: Order) -> Result<()> {
+    cx.send("gateway", disburse, order).bounce(refund);
+    Ok(())
+}
+
+async fn disburse(cx: Context<Wallet>, order: Order) -> Result<()> {
+    if order.pays {
+        cx.effect_now(Pay, hear, hear).await;
+    }
+    assert!(!order.panics);
+    Err(Error::decline("closed"))
+}
+
+async fn hear(_: Context<Wallet>, _: Outcome<Pay>) -> Result<()> {
+    Ok(())
+}
+
+async fn refund(cx: Context<Wallet>, _: Bounced<Order>) -> Result<()> {
+    cx.state().await.refunds += 1;
+    Ok(())
+}
+
+#[test]
+fn a_send_that_fails_after_an_inline_effect_is_parked_and_not_bounced() {
+    for (pays, panics, refunds) in [(false, true, 1), (true, false, 1), (true, true, 0)] {
+        let app = App::new().public("order", order).internal("disburse", disburse);
+        let app = app.bounce("refund", refund).outcome("hear", hear).repair("repair", hear);
+        let mut kit = TestKit::new(app);
+        kit.service("bank", |_: Bytes| Reply::Now(Bytes::new()));
+        kit.invoke("wallet/ann", "order", Order { pays, panics }).unwrap();
+        kit.advance(MINUTE);
+        let ended = (kit.state::<Wallet>("ann").refunds, kit.parked().len() as u32);
+        assert_eq!((ended, kit.calls_to("bank")), ((refunds, 1 - refunds), pays.into()));
+    }
+}
