@@ -13,6 +13,7 @@ use twinrun_proto::request::Cancellation;
 use twinrun_proto::{Entity, InvocationId, Moment, Name, Seal, limits, names};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Item;
+use twinrun_shard::sends::recall_bytes;
 use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::invocation::{Invocation, large_bytes};
@@ -95,7 +96,7 @@ impl Admission {
                 } else {
                     proposal.ask(
                         env,
-                        (asker, tables.size_of(&id)?),
+                        (asker, recall_bytes(tables, id)?),
                         Item::Recall { entity, id, nonce },
                         out,
                     );
@@ -103,7 +104,7 @@ impl Admission {
             }
             EntityAsk::Cancel(cancellation) => {
                 let id = cancellation.id();
-                if proposal.questions.admit(env, asker, tables.size_of(&id)?, out) {
+                if proposal.questions.admit(env, asker, recall_bytes(tables, id)?, out) {
                     let entity = cancellation.entity.clone();
                     proposal.push(Item::Cancel(cancellation));
                     proposal.ending.insert(id);
@@ -184,7 +185,7 @@ fn repeat(
     out: &mut Out,
 ) -> Result<(), Damaged> {
     let recall = Item::Recall { entity, id, nonce: Seal::default() };
-    proposal.ask(env, (asker, tables.size_of(&id)?), recall, out);
+    proposal.ask(env, (asker, recall_bytes(tables, id)?), recall, out);
     Ok(())
 }
 

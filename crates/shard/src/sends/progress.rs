@@ -25,6 +25,15 @@ pub fn is_pending(tables: &mut Tables, send: OutstandingKey) -> Result<bool, Dam
     Ok(is_on_its_way || tables.size_of(&send)? > 0)
 }
 
+/// About how large the answer to a recall is. Its sends' bounces can far outweigh its result.
+pub fn recall_bytes(tables: &mut Tables, id: InvocationId) -> Result<usize, Damaged> {
+    let mut bytes = tables.size_of(&id)?;
+    for send in tables.get(&id)?.iter().flat_map(sends_of) {
+        bytes += tables.size_of(&UndeliveredKey(send))?;
+    }
+    Ok(bytes)
+}
+
 /// `root` is the shard that held the invocation's entity when the cluster was founded.
 pub(crate) fn progress(
     tables: &mut Tables,

@@ -17,7 +17,7 @@ use twinrun_proto::{Incarnation, NodeId, Seal};
 use crate::entry::{EffectStep, Item};
 use crate::rig::{Rig, SHAPE, SHARD, account, commit, payout, request, turn, witnesses};
 use crate::rows::{BatchKey, InLineKey, LossesKey, OutstandingKey, QueuedKey, Side};
-use crate::sends::{Receiving, Sending};
+use crate::sends::{Receiving, Sending, recall_bytes};
 use crate::{Answer, AnyStatement, Applied, ShardState};
 
 fn prove<S: Statement>(statement: S) -> Proven<S> {
@@ -314,6 +314,28 @@ fn a_repeat_calls_a_send_committed_only_once_the_log_has_proof_of_that() {
     };
     rig.apply(vec![Item::Sending(Sending::Settle(Box::new(prove(*report))))]);
     assert_eq!(recall(&mut rig), Sends::Committed);
+}
+
+#[test]
+fn the_size_of_a_recall_includes_the_reasons_of_its_bounces() {
+    let mut rig = Rig::new();
+    let (batch, subject) = pay(&mut rig, "one");
+    let id = request(&account("ann"), "one").subject.id();
+    assert!(recall_bytes(&mut rig.state.tables, id).unwrap() < 1000);
+    let decline = rig.turn(&subject, Ending::Decline { reason: "x".repeat(1000) });
+    for statement in rig.apply(vec![accept(prove(batch)), decline]).statements {
+        match statement {
+            AnyStatement::Receipt(receipt) => {
+                let receipt = prove(receipt);
+                rig.apply(vec![Item::Sending(Sending::Acknowledge { receipt, through: 1 })]);
+            }
+            AnyStatement::Report(report) => {
+                rig.apply(vec![Item::Sending(Sending::Settle(Box::new(prove(*report))))]);
+            }
+            _ => {}
+        }
+    }
+    assert!(recall_bytes(&mut rig.state.tables, id).unwrap() > 1000);
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# Repeats of a key with many bounced sends stalled its shard
+
+**Found by** a model that tested the HTTP API on real processes.
+
+**How it showed.** One invocation had 1,000 sends that bounced with reasons of 1,000 bytes. 600 recalls of its key at once stalled the shard for 10 s, caused elections, and took a keeper from 280 MB to over 1.7 GB.
+
+**Cause.** Open questions are bounded by the size of their answers, and a recall counted only its conclusion's row. The bounces lie in other rows.
+
+**Fix.** Recalls, repeats and cancellations count those rows too.
+
+**Cost.** The leader decodes the conclusion once more for each of them, and looks up one row for each of its sends. That was not timed.
+
+**What is left.** By reading, repeats that already wait when the sends bounce are answered without being counted.
+
+**Test.** `the_size_of_a_recall_includes_the_reasons_of_its_bounces` in `crates/shard/src/tests/sends.rs`.
