@@ -189,6 +189,7 @@ impl Effects<'_, '_> {
                     return Ok(this.heard(row, performed));
                 }
                 row.end_telling();
+                this.compare_told(row, performed);
                 Ok(Row::Keep)
             })?,
             Some(Purpose::Repair(key)) => self.change_effect(key, |this, row| {

@@ -233,6 +233,18 @@ impl Effects<'_, '_> {
         self.notify_outcome(row, News::Settled { performed })
     }
 
+    /// The outcome handler has committed on a settlement. An earlier release's rows do not show that
+    /// this was yet to come, so an operator may have reversed the settlement meanwhile.
+    pub(super) fn compare_told(&mut self, row: &mut EffectRow, performed: Option<bool>) {
+        if let Stage::Settled(settlement) | Stage::Unheard(settlement) = row.stage.clone()
+            && performed == Some(!settlement.performed)
+            && !self.replays_earlier_release()
+        {
+            let why = "its outcome handler has acted on the settlement that was reversed";
+            self.list_conflict(row, settlement, why);
+        }
+    }
+
     /// Has the next answer judged, or lists a conflict if no attempt can have performed an effect
     /// that was settled as performed.
     pub(super) fn compare_with_settlement(&mut self, row: &mut EffectRow) -> Result<Row, Damaged> {

@@ -275,6 +275,20 @@ fn a_settlement_cannot_be_reversed_while_its_outcome_handler_has_yet_to_run() {
     assert_eq!(case.cell(&[Closed(true)]), "y");
 }
 
+#[test]
+fn a_refund_that_follows_the_reversal_of_an_earlier_releases_settlement_is_listed() {
+    let settled = [Claimed(0), overdue(0), GaveUp, Waited(60), Operator(false)];
+    let mut case = Case::play_at(Version::SECOND, false, &settled);
+    case.rig.version = Version::THIRD;
+    assert_eq!(case.cell(&[lost(), Closed(true)]), "y", "its row does not show who has been told");
+    assert_eq!(case.cell(&[Heard(Some(false))]), "c");
+    let (key, checked) =
+        (case.key, Settlement { note: "debited again".into(), ..settlement(true) });
+    let seal = checked.closing_seal_for(key);
+    case.ask(|it| it.settle(key, checked, true, seal, None));
+    assert_eq!(case.state(), Some(Settled));
+}
+
 /// A known issue: the README lists it. Nobody listens any more, so the payment is no event here.
 #[test]
 #[should_panic(expected = "paid and refunded")]
