@@ -146,6 +146,20 @@ fn ambiguous_or_broken_text_is_refused() {
 }
 
 #[test]
+fn the_key_that_serde_json_reserves_is_refused_wherever_it_stands() {
+    let key = "$serde_json::private::RawValue";
+    for map in [HashMap::from([(key, "5")]), HashMap::from([("#", "5"), (key, "5")])] {
+        assert!(encode(&[&map]).unwrap_err().to_string().contains("reserved"));
+        let text = serde_json::to_string(&[map]).unwrap();
+        for text in [text.replace('$', r"\u0024"), text] {
+            assert!(canonicalize(text.as_bytes()).unwrap_err().to_string().contains("reserved"));
+        }
+    }
+    let plain = encode(&HashMap::from([("$ref", key)])).unwrap();
+    serde_json::from_slice::<&serde_json::value::RawValue>(&plain).unwrap();
+}
+
+#[test]
 fn every_shape_of_serde_is_written_as_serde_json_writes_it() {
     #[derive(Serialize)]
     struct Unit;

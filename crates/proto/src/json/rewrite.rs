@@ -7,6 +7,10 @@ use smallvec::SmallVec;
 use super::BadJson;
 use crate::limits::NESTING;
 
+/// `serde_json` takes an object with this key for its own wrapper of raw text. It misreads one as a
+/// `Value`, and refuses to read one as a `RawValue`.
+pub(super) const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+
 /// Of an object's members.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Order {
@@ -67,6 +71,9 @@ impl Rewriter<'_> {
             self.peek();
             self.string()?;
             let key = start + 1..self.out.len() - 1;
+            if self.order == Order::Sorted && self.out[key.clone()] == *RESERVED_KEY.as_bytes() {
+                return Err(BadJson(format!("the key \"{RESERVED_KEY}\" is reserved")));
+            }
             self.punctuation();
             let goes_first = self.order == Order::TagsFirst && self.peek() == b'"';
             self.value(depth)?;

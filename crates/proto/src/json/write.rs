@@ -11,6 +11,7 @@ use serde::ser::{self, Error as _, Serializer};
 use serde_json::{Error, Result};
 
 use super::BadJson;
+use super::rewrite::RESERVED_KEY;
 use crate::limits::NESTING;
 
 /// Starts the names of the structs that stand for raw text, such as a `RawValue`.
@@ -58,7 +59,7 @@ pub(super) enum Sorting {
 pub(super) struct Writer<'a> {
     out: &'a mut Vec<u8>,
     depth: usize,
-    /// A key was not above the one before it, or the value brought text of its own.
+    /// A key was reserved or not above the one before it, or the value brought text of its own.
     pub needs_rewrite: bool,
     pub lists: Lists,
 }
@@ -421,6 +422,7 @@ impl ser::SerializeMap for Map<'_, '_> {
         out.truncate(brace);
         serde_json::Serializer::new(&mut *out).serialize_map(None)?.serialize_key(key)?;
         let key = brace + 2..out.len() - 1;
+        self.writer.needs_rewrite |= out[key.clone()] == *RESERVED_KEY.as_bytes();
         if let Some(earlier) = self.latest_key.replace(key.clone()) {
             out[brace] = b',';
             self.writer.needs_rewrite |= out[earlier] >= out[key];
