@@ -1,9 +1,10 @@
 //! `twinrun sends` and `twinrun timers`
 
-use twinrun_client::Client;
+use anyhow::Context;
 use twinrun_client::admin::{
     Listing, PAGE_ITEMS, SendReport, Signature, TimerReport, parse_rfc3339,
 };
+use twinrun_client::{Client, Error};
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::stream::SendId;
 
@@ -70,13 +71,16 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         Action::Discard(order) => (SendAction::Discard, order),
         Action::Retry(order) => (SendAction::Retry, order),
     };
+    // A repeat of the command no longer finds the sends that have run, and must reach the others.
+    let mut all_found = Ok(());
     for id in &ids {
         let signature = Signature { by: by.clone(), note: note.clone() };
-        admin
-            .intervene(*id, action, signature)
-            .await
-            .map_err(|error| anyhow::Error::from(error).context(format!("send {id}")))?;
+        let ordered = admin.intervene(*id, action, signature).await;
+        let is_missing = matches!(ordered, Err(Error::NotFound(_)));
+        let ordered = ordered.with_context(|| format!("send {id}"));
+        if is_missing { all_found = all_found.and(ordered) } else { ordered? }
     }
+    all_found?;
     let ids: Vec<_> = ids.iter().map(SendId::to_string).collect();
     output.show(&serde_json::json!({"action": action, "ids": ids}), || {
         format!("done: {}", ids.join(" "))

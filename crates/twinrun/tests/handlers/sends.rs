@@ -9,6 +9,7 @@ use twinrun_client::admin::{Cursor, Signature};
 use twinrun_client::{Client, Invocation, Patience};
 use twinrun_proto::Timestamp;
 use twinrun_proto::admin::SendAction;
+use twinrun_proto::stream::SendId;
 
 use crate::lab::{Lab, bounces, committed, specimen};
 
@@ -82,7 +83,7 @@ async fn a_send_that_stops_its_workers_bounces_or_waits_for_an_operator() {
     let parked = loop {
         let mut listed = admin.parked_sends(Cursor::default(), 10).await.unwrap().items;
         match listed.pop().filter(|it| it.reason.starts_with("handler_failed")) {
-            Some(parked) => break parked.id.parse().unwrap(),
+            Some(parked) => break parked.id.parse::<SendId>().unwrap(),
             None => _ = hasty.invoke_raw(call.clone()).await,
         }
     };
@@ -93,6 +94,18 @@ async fn a_send_that_stops_its_workers_bounces_or_waits_for_an_operator() {
 
     let order = |action| admin.intervene(parked, action, Signature::default());
     assert!(order(SendAction::Bounce).await.unwrap_err().to_string().contains("no bounce handler"));
+    // A send that is not found does not keep the command from the next one.
+    let ids =
+        [SendId { position: parked.position + 1000, ..parked }, parked].map(|it| it.to_string());
+    let mut discard = tokio::process::Command::new(env!("CARGO_BIN_EXE_twinrun"));
+    discard.env("TWINRUN_CLUSTER", lab.cluster.manifest_file()).args(["sends", "discard"]);
+    let discarded =
+        discard.args(ids).args(["--note", "stuck", "--wait", "60"]).output().await.unwrap();
+    assert_eq!(discarded.status.code(), Some(4), "{discarded:?}");
+    let handled = async || admin.handled_sends(Cursor::default(), 10).await.unwrap().items;
+    // A shard that is changing its leader is left out of a list.
+    let is_listed = async { while handled().await.is_empty() {} };
+    tokio::time::timeout(Duration::from_secs(60), is_listed).await.expect("it was not discarded");
     order(SendAction::Discard).await.unwrap();
     assert_eq!(bounces(lab.client.invoke(call).await).len(), 1);
 }
