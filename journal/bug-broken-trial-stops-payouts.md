@@ -6,7 +6,7 @@
 
 **Cause.** Every first try went to the trial, so the circuit breaker opened. Each probe was another first try, and the retries that the active build would have sent waited behind the backlog.
 
-**Fix.** No build is preferred from a failed attempt until the service next answers. Dropping the preference only while the breaker is open would let the backlog open it again after every 16 effects.
+**Fix.** No build is preferred from a failed attempt until the service next answers, nor for 10 s after it has said that it is busy, as a second model showed the same with 429 and 503. Dropping the preference only while the breaker is open would let the backlog open it again after every 16 effects.
 
 **Cost.** A first try that follows a failure may go to the other build, whose answer the issuer may have to [hold up](bug-deployment-parks-paid-effects.md#what-is-left).
 

@@ -20,6 +20,7 @@ A plain new field was tried first, and `tests::released_logs` refused it.
 
 Protocol 6 was not yet released, and its entries now apply differently under the same number. A model showed that replicas disagree when they replay a log with effects that an earlier commit of this
 protocol wrote, such as 5b84dc72. Nothing is lost, as that commit still serves the disks. A rolling restart, a restore, or 75 s of rest before the stop all worked. The releases' data is not affected.
+The same holds for such a commit's log if it has [bounced a send that paid](bug-paid-send-bounces.md).
 
 ## What is left
 

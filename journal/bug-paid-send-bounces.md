@@ -10,8 +10,14 @@ so the resumed send ended as `diverged`. The bank had paid 60, the wallet was ba
 **Fix.** Such a send bounces only if its handler declined, as that has seen the effect's outcome. If it failed or diverged, it is parked for good with the effects' keys in its reason, and an operator bounces or discards it.
 The test kit does the same. Entries of earlier releases replay as they were applied.
 
+A model that tested this found two more ways to a refund. A `?` on the handler's own error is a decline, so the copies now turn a decline of such a send into a failure, unless every inline effect was refused.
+And an operator's `bounce` of a send with a slow bank was repeated by the client until the send had paid and was parked. It is now refused for good while the send is suspended.
+
 Rejected: bouncing once the repair has found every effect refused. The send would have to wait on a second handler in a new stage, and the operator's `bounce` already gives that result.
 
-**Cost.** A send that fails after an effect which the service refused now waits for an operator too, and its sender's caller gets 202 meanwhile. A handler that pays and then declines is still bounced.
+**Cost.** A send that fails after an effect which the service refused now waits for an operator too, and its sender's caller gets 202 meanwhile. So does one that declines on purpose after a harmless effect.
 
-**Tests.** `a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so` in `crates/shard/src/tests/sends.rs`, and `crates/handler/tests/bounces.rs`.
+**What is left.** By reading, a `bounce` that is given while a send runs can still arrive after it has paid, if the whole inline effect falls between two of the client's tries.
+
+**Tests.** `a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so` in `crates/shard/src/tests/sends.rs`, `crates/handler/tests/bounces.rs`,
+and `a_bounce_is_refused_for_good_while_its_send_waits_for_an_inline_effect` in `crates/keeper/src/leader/tests.rs`.

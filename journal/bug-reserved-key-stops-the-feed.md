@@ -8,7 +8,8 @@
 
 **Fix.** Canonical JSON may not have the key. An input with it is refused, and a handler that writes it fails. Rejected: an older `serde_json`, which reads such an object as its own wrapper when it makes a `Value`.
 
-**Cost.** One comparison for each key of a map that is written, which was not timed.
+**Cost.** One comparison for each key of a map that is written, which was not timed. A handler that pays inline and then makes a key of a caller's text fails, and if its repair does the same,
+the entity is held until an operator closes the effect.
 
 ## What is left
 

@@ -37,3 +37,6 @@ A model that checked these changes found the test of a misspelt type looser in t
 
 `an_upgrade_rolls_forward_and_back_and_is_finished_with_no_client_error` failed in that run too: half of 400 calls waited for about 10 s, and 29 timed out. Its logs were not kept, and it passed 32 runs at load averages
 up to 285. A stall of the shared disk would explain it, but that was not shown. The test is unchanged.
+
+A model that read the last three changes found their assertions on safety the same. It judged the burst's test looser in time, the old machine's able to pass with no deposit during its pauses, and the moving keeper's narrower,
+as it no longer covers a view that is saved late.

@@ -177,7 +177,7 @@ impl App {
             Some(lookup) => std::slice::from_ref(lookup),
             None => self.0.effects.get(service).map_or(&[][..], Vec::as_slice),
         };
-        match readers.iter().find(|it| it.misreads(answer, &respelt)) {
+        match readers.iter().find(|it| (it.misreads)(answer, &respelt)) {
             Some(reader) => Err(unreadable(&format_args!(
                 "the `Answer` {} lacks an alias or a default that the service's has",
                 reader.name

@@ -27,6 +27,12 @@ pub trait Wire: Sized {
         Ok(())
     }
 
+    /// Whether it reads another value from `stored` than from `respelt`.
+    #[doc(hidden)]
+    fn misreads(stored: &Bytes, respelt: &Bytes) -> bool {
+        rewrite::<Self>(respelt).is_some_and(|meant| rewrite::<Self>(stored) != Some(meant))
+    }
+
     /// How the bytes read in the report of a divergence.
     fn describe(bytes: &Bytes) -> String {
         String::from_utf8_lossy(bytes).into_owned()
@@ -45,29 +51,24 @@ pub trait Wire: Sized {
 pub struct Reader {
     pub(crate) name: &'static str,
     pub(crate) check: fn(&Bytes) -> Result<(), BadWire>,
-    /// Decodes them, and encodes the value.
+    pub(crate) misreads: fn(&Bytes, &Bytes) -> bool,
     rewrite: fn(&Bytes) -> Option<Bytes>,
 }
 
 impl Reader {
     pub fn of<W: Wire>() -> Self {
-        Self {
-            name: std::any::type_name::<W>(),
-            check: W::check_stored,
-            rewrite: |bytes| W::from_bytes(bytes).ok()?.to_bytes().ok(),
-        }
+        let name = std::any::type_name::<W>();
+        Self { name, check: W::check_stored, misreads: W::misreads, rewrite: rewrite::<W> }
     }
 
     /// What it would have written for the value in `stored`, if that is another text.
     pub(crate) fn respell(&self, stored: &Bytes) -> Option<Bytes> {
         (self.rewrite)(stored).filter(|it| !lossless::is_same_but_for_order(it, stored))
     }
+}
 
-    /// Whether it reads another value from `stored` than from `respelt`.
-    pub(crate) fn misreads(&self, stored: &Bytes, respelt: &Bytes) -> bool {
-        let Some(meant) = (self.rewrite)(respelt) else { return false };
-        !(self.rewrite)(stored).is_some_and(|read| lossless::is_same_but_for_order(&read, &meant))
-    }
+fn rewrite<W: Wire>(bytes: &Bytes) -> Option<Bytes> {
+    W::from_bytes(bytes).ok()?.to_bytes().ok()
 }
 
 /// A request or an answer that cannot be encoded, or cannot be believed.
@@ -110,5 +111,10 @@ impl<T: Serialize + DeserializeOwned + PartialEq> Wire for Json<T> {
 
     fn check_stored(bytes: &Bytes) -> Result<(), BadWire> {
         lossless::check_readable::<T>(bytes).map_err(BadWire::new)
+    }
+
+    /// A handler only reads an answer, so its type need not be able to write one.
+    fn misreads(stored: &Bytes, respelt: &Bytes) -> bool {
+        Self::from_bytes(respelt).is_ok_and(|meant| Self::from_bytes(stored) != Ok(meant))
     }
 }

@@ -25,8 +25,8 @@ impl Effect for Pay {
         Bytes::new()
     }
 
-    fn judge(_: &Bytes) -> Finding {
-        Finding::Performed
+    fn judge(answer: &Bytes) -> Finding {
+        if answer == "paid" { Finding::Performed } else { Finding::Refused }
     }
 }
 
@@ -59,12 +59,19 @@ async fn refund(cx: Context<Wallet>, _: Bounced<Order>) -> Result<()> {
 }
 
 #[test]
-fn a_send_that_fails_after_an_inline_effect_is_parked_and_not_bounced() {
-    for (pays, panics, refunds) in [(false, true, 1), (true, false, 1), (true, true, 0)] {
+fn a_send_that_may_have_paid_is_parked_and_not_bounced() {
+    for (answer, panics, refunds) in [
+        (None, true, 1),
+        (None, false, 1),
+        (Some("refused"), false, 1),
+        (Some("paid"), true, 0),
+        (Some("paid"), false, 0),
+    ] {
+        let pays = answer.is_some();
         let app = App::new().public("order", order).internal("disburse", disburse);
         let app = app.bounce("refund", refund).outcome("hear", hear).repair("repair", hear);
         let mut kit = TestKit::new(app);
-        kit.service("bank", |_: Bytes| Reply::Now(Bytes::new()));
+        kit.service("bank", move |_: Bytes| Reply::Now(Bytes::from(answer.unwrap())));
         kit.invoke("wallet/ann", "order", Order { pays, panics }).unwrap();
         kit.advance(MINUTE);
         let ended = (kit.state::<Wallet>("ann").refunds, kit.parked().len() as u32);

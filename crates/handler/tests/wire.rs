@@ -47,6 +47,7 @@ impl Receipt for Value {
 receipt!(First, payment: Option<u64>);
 receipt!(Renamed, payment_id: Option<u64>);
 receipt!(Required, payment_id: u64);
+receipt!(OneWay, #[serde(skip_serializing)] payment_id: Option<u64>);
 receipt!(Aliased, #[serde(alias = "payment")] payment_id: Option<u64>);
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -142,7 +143,7 @@ fn an_answer_is_parked_if_only_the_service_has_an_alias_for_a_field_that_the_eff
 }
 
 #[test]
-fn an_answer_is_parked_if_the_effect_keeps_all_of_it_but_not_as_its_service_means_it() {
+fn an_answer_is_parked_if_any_type_of_the_effect_reads_it_otherwise_than_its_service_means() {
     #[derive(PartialEq, Serialize, Deserialize)]
     struct WithTheRest {
         payment_id: Option<u64>,
@@ -154,9 +155,9 @@ fn an_answer_is_parked_if_the_effect_keeps_all_of_it_but_not_as_its_service_mean
             self.payment_id.is_some()
         }
     }
-    for lossless in [build::<WithTheRest>(), build::<Value>()] {
+    for unaliased in [build::<WithTheRest>(), build::<Value>(), build::<OneWay>()] {
         let mut kit = paid_by_the_first_build();
-        kit.deploy(lossless);
+        kit.deploy(unaliased);
         kit.service("bank", |_: Json<()>| Reply::<Json<Aliased>>::Never);
         kit.advance(MINUTE);
         assert_eq!((heard(&kit), kit.parked().len()), (vec![], 1));

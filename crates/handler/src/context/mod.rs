@@ -18,9 +18,10 @@ pub use tasks::race;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::{BODY_BYTES, STATE_BYTES};
 use twinrun_proto::outcome::Ending;
+use twinrun_proto::request::Purpose;
 use twinrun_proto::{Entity, Seal, Timestamp};
 
-use crate::error::Result;
+use crate::error::{Result, fail};
 use crate::invocation::{Call, Ended, Invocation, text};
 use crate::lossless;
 use crate::state::{self, State, StateGuard};
@@ -155,7 +156,21 @@ impl<S: State> Context<S> {
                 });
                 Ok(())
             }
-            Err(error) => Err(error.into_ending(invocation.writes.borrow().after_effect).into()),
+            Err(error) => {
+                let writes = invocation.writes.borrow();
+                let purpose = invocation.step.request.subject.purpose();
+                Err(Box::new(match error.into_ending(writes.after_effect) {
+                    // A decline would bounce, and its sender would refund what has been paid.
+                    Ending::Decline { reason }
+                        if writes.may_have_paid && purpose == Some(Purpose::Bouncing) =>
+                    {
+                        fail(format_args!(
+                            "declined after an inline effect that was not refused: {reason}"
+                        ))
+                    }
+                    ending => ending,
+                }))
+            }
         }
     }
 

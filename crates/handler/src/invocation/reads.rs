@@ -286,7 +286,9 @@ impl Invocation {
             Question::Effect { effect, rule, .. } => {
                 let mut writes = self.writes.borrow_mut();
                 writes.after_effect = true;
-                writes.note_finding(effect.ordinal, finding_of(observed, *rule).0);
+                let (finding, _) = finding_of(observed, *rule);
+                writes.may_have_paid |= finding != Finding::Refused;
+                writes.note_finding(effect.ordinal, finding);
                 self.reads.borrow_mut().restart_timeouts(self.clock.get());
             }
             Question::Lookup { .. } | Question::Thread { .. } => {}

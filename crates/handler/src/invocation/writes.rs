@@ -21,6 +21,8 @@ pub(crate) struct Writes {
     pub findings: Findings,
     /// Whether an inline effect has been answered.
     pub after_effect: bool,
+    /// Whether one of those was not refused.
+    pub may_have_paid: bool,
     /// A JSON array that lacks its closing bracket, or nothing.
     events: Vec<u8>,
     pub ordinals: u16,
@@ -47,6 +49,7 @@ impl Writes {
             effects,
             findings,
             after_effect,
+            may_have_paid,
             events,
             ordinals,
             held,
@@ -55,7 +58,8 @@ impl Writes {
             outcome,
         } = self;
         let Findings { unknown, refused, settled } = findings;
-        (*after_effect, *ordinals, *held, *held_bytes) = (false, 0, 0, 0);
+        (*after_effect, *may_have_paid) = (false, false);
+        (*ordinals, *held, *held_bytes) = (0, 0, 0);
         empty(sends);
         empty(effects);
         empty(unknown);

@@ -5,7 +5,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::request::Purpose;
-use twinrun_proto::stream::PendingSend;
+use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Sealed, Timestamp, codec, limits};
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, Timer, TimerKey};
@@ -42,6 +42,13 @@ pub fn handle(
             None => AdminAnswer::Refused("the order was damaged on its way".into()),
             Some(order) if order.note.len().max(order.by.len()) > limits::MESSAGE_BYTES => {
                 AdminAnswer::Refused(format!("a note may have {} bytes", limits::MESSAGE_BYTES))
+            }
+            // A client would repeat a passing refusal, and so bounce the send just after it has paid.
+            Some(order)
+                if order.action == SendAction::Bounce && is_suspended(tables, order.id)? =>
+            {
+                let why = "this send has issued an inline effect; look again once it has ended";
+                AdminAnswer::Refused(why.into())
             }
             Some(order) => {
                 let queued = tables.get(&QueuedKey(order.id))?;
@@ -144,6 +151,12 @@ pub fn handle(
         proposal.push(Item::Barrier);
     }
     Ok(())
+}
+
+fn is_suspended(tables: &mut Tables, id: SendId) -> Result<bool, Damaged> {
+    let Some(queued) = tables.get(&QueuedKey(id))? else { return Ok(false) };
+    let suspended = tables.hold(&queued.send.to)?.and_then(|hold| hold.suspended);
+    Ok(suspended.is_some_and(|it| it.request.subject.send_id() == Some(id)))
 }
 
 /// Adds what only the leader knows: why the effect waits to be sent.

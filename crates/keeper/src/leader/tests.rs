@@ -2,19 +2,24 @@
 
 use std::time::Duration;
 
+use twinrun_proto::admin::{AdminAnswer, Intervention, SendAction, ShardAsk};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::{Origin, Purpose, Request};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::tape::Tape;
-use twinrun_proto::{BuildId, Entity, Seal, ShardId, Timestamp};
+use twinrun_proto::{BuildId, Entity, Seal, Sealed, ShardId, Timestamp};
 use twinrun_shard::Tables;
 use twinrun_shard::rows::{Awaited, Hold, HoldKey, Parked, Queued, QueuedKey, Retry, Suspended};
 
+use super::effects::Effects;
+use super::operator;
+use super::proposal::Proposal;
 use super::queues::{Queues, Suspensions};
 use super::rig::{Book, keeper_with};
 use super::sends::Inbox;
 use crate::env::Env;
+use crate::out::{Asker, Out};
 
 const STREAM: StreamId = StreamId { from: ShardId(1), to: ShardId(0), epoch: Epoch(7) };
 
@@ -79,6 +84,28 @@ fn suspended_sends_take_no_room_from_the_callers_of_their_handler() {
     assert!(queues.sweep_waiting(env.now.moment, &env.config.tuning).is_empty());
     let rivals = queues.rivals_of(&EncodedRequest::new(&payout_by_call(200)));
     assert_eq!((rivals.waiting.calls, queues.open.waiting(), queues.open.calls()), (3, 3, 0));
+}
+
+#[test]
+fn a_bounce_is_refused_for_good_while_its_send_waits_for_an_inline_effect() {
+    let mut book = holds_of([payout_by_send(0)].into_iter());
+    let (id, from, to, (body, cause)) = (STREAM.at(0), account(1), account(0), Default::default());
+    let (handler, purpose, bounce) = ("pay".into(), Purpose::Plain, Some("refund".into()));
+    let send = PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct: true };
+    book.insert(&QueuedKey(id), &Queued { id, send, since: Timestamp(0), parked: None });
+    let (env, mut state) = keeper_with(book);
+    let tables = &mut state.tables;
+    let (mut queues, mut proposal) = (load(&env, tables).0, Proposal::new(STREAM.to, 1));
+    let effects = Effects::load(&env, (STREAM.to, 1), tables).unwrap();
+
+    let order =
+        Intervention { id, action: SendAction::Bounce, by: "ops".into(), note: "slow".into() };
+    let asked = (Asker::Nobody, ShardAsk::Intervene(Sealed::new(order)));
+    let (parts, out) =
+        ((&effects, &mut queues, &mut proposal), &mut Out::new(&env.config, env.view.clone()));
+    operator::handle(&env, asked, tables, parts, &mut Default::default(), out).unwrap();
+    let answer = proposal.questions.pop().and_then(|(_, held)| held).expect("it is to be repeated");
+    assert!(matches!(&*answer, AdminAnswer::Refused(why) if why.contains("inline effect")));
 }
 
 const PARKED: u64 = 30_000;

@@ -97,8 +97,8 @@ impl<'e> Inbox<'e> {
     ) -> Result<(), Damaged> {
         let mut reason = refusal(&conclusion.end).unwrap_or_default();
         if received.send.bounce.is_some() {
-            // A bounce would refund what an inline effect may have paid. A handler that declines
-            // has seen the effect's outcome, and otherwise only an operator can tell.
+            // A bounce would refund what an inline effect may have paid. The copies let such a send
+            // decline only if every one was refused, and otherwise only an operator can tell.
             let Conclusion { end, orphans, .. } = conclusion;
             let may_have_paid = !orphans.is_empty() && !matches!(end, End::Declined { .. });
             if may_have_paid && cx.entry.version >= Version::THIRD {

@@ -301,8 +301,8 @@ impl Claims {
             let needs_active = view.builds.trial.is_some_and(|trial| !trial.covers(entity));
             let has_just_suspended =
                 watch.row.stage == Stage::Inline && now.wall < watch.row.issued + JUST_SUSPENDED;
-            // The failures may be the issuer's own, and its backlog would keep the breaker open.
-            let build = watch.row.origin.build.filter(|_| !queue.pacer.is_failing());
+            // The failures may be the issuer's own, and its backlog would keep the pace low.
+            let build = watch.row.origin.build.filter(|_| !queue.pacer.is_failing(now.moment));
             let issuer = build.map(|build| Issuer { build, has_just_suspended });
             let sender = match needs_active && is_active_down {
                 true => Err(Shortage::Lasting),

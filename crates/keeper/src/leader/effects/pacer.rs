@@ -148,9 +148,9 @@ impl Pacer {
         }
     }
 
-    /// Whether an attempt has failed since the service last answered.
-    pub fn is_failing(&self) -> bool {
-        self.failures > 0
+    /// Whether an attempt has failed since the service last answered, or it has lately been busy.
+    pub fn is_failing(&self, now: Moment) -> bool {
+        self.failures > 0 || self.was_busy_within(now, PACE_MEMORY)
     }
 
     fn is_open(&self) -> bool {

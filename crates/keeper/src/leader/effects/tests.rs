@@ -259,6 +259,7 @@ fn only_a_new_inline_effect_asks_for_a_build_that_may_have_been_replaced() {
 fn no_build_is_preferred_while_a_service_fails() {
     let failed = AttemptResult::Failed { is_repeat: false };
     assert_eq!(issuer_asked_for(Stage::Open, 0, &[failed]), None);
+    assert_eq!(issuer_asked_for(Stage::Open, 0, &[AttemptResult::Busy(Duration::ZERO)]), None);
     assert!(issuer_asked_for(Stage::Open, 0, &[failed, AttemptResult::Succeeded]).is_some());
 }
 
