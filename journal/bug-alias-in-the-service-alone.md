@@ -12,7 +12,8 @@ Only the service's type was checked, and the effect's type then decoded the old 
 
 If the service's type would write the stored answer in another way, each effect of that service decodes both texts, or the lookup does if it is a lookup's answer. The answer is held up if one of them reads the two differently.
 At first it also had to drop a part of the stored text. A second model then had 10 of 10 paid payouts refunded by a flattened map, by a variant that was read as a `String`, and by another default.
-A third did the same with a type that cannot write what it reads, so the decoded values are compared, and not their texts.
+A third did the same with a type that cannot write what it reads, so the decoded values were compared in place of their texts. A fourth did it with a `PartialEq` that leaves the field out, so now both must be equal.
+A `Wire` type of the user's own that cannot write is held up, as it cannot be compared.
 
 ## The cost
 

@@ -12,12 +12,11 @@ The test kit does the same. Entries of earlier releases replay as they were appl
 
 A model that tested this found two more ways to a refund. A `?` on the handler's own error is a decline, so the copies now turn a decline of such a send into a failure, unless every inline effect was refused.
 And an operator's `bounce` of a send with a slow bank was repeated by the client until the send had paid and was parked. It is now refused for good while the send is suspended.
+Another model showed that a quick effect still fell between two of the client's tries. So a bounce of a send that was parked in this way must also have the effect's key in its note, which an earlier order cannot.
 
 Rejected: bouncing once the repair has found every effect refused. The send would have to wait on a second handler in a new stage, and the operator's `bounce` already gives that result.
 
 **Cost.** A send that fails after an effect which the service refused now waits for an operator too, and its sender's caller gets 202 meanwhile. So does one that declines on purpose after a harmless effect.
-
-**What is left.** By reading, a `bounce` that is given while a send runs can still arrive after it has paid, if the whole inline effect falls between two of the client's tries.
 
 **Tests.** `a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so` in `crates/shard/src/tests/sends.rs`, `crates/handler/tests/bounces.rs`,
 and `a_bounce_is_refused_for_good_while_its_send_waits_for_an_inline_effect` in `crates/keeper/src/leader/tests.rs`.

@@ -27,10 +27,11 @@ pub trait Wire: Sized {
         Ok(())
     }
 
-    /// Whether it reads another value from `stored` than from `respelt`.
+    /// Whether it reads another value from `stored` than from `respelt`, or cannot show that it does not.
     #[doc(hidden)]
     fn misreads(stored: &Bytes, respelt: &Bytes) -> bool {
-        rewrite::<Self>(respelt).is_some_and(|meant| rewrite::<Self>(stored) != Some(meant))
+        let is_alike = |meant| rewrite::<Self>(stored) == Some(meant);
+        Self::from_bytes(respelt).is_ok_and(|meant| !meant.to_bytes().is_ok_and(is_alike))
     }
 
     /// How the bytes read in the report of a divergence.
@@ -113,8 +114,11 @@ impl<T: Serialize + DeserializeOwned + PartialEq> Wire for Json<T> {
         lossless::check_readable::<T>(bytes).map_err(BadWire::new)
     }
 
-    /// A handler only reads an answer, so its type need not be able to write one.
+    /// A type that only reads answers may leave a part out of its text, or out of its `PartialEq`.
     fn misreads(stored: &Bytes, respelt: &Bytes) -> bool {
-        Self::from_bytes(respelt).is_ok_and(|meant| Self::from_bytes(stored) != Ok(meant))
+        let Ok(Self(meant)) = Self::from_bytes(respelt) else { return false };
+        let text = |value: &T| json::encode(value).ok();
+        !Self::from_bytes(stored)
+            .is_ok_and(|Self(read)| read == meant && text(&read) == text(&meant))
     }
 }

@@ -155,7 +155,23 @@ fn an_answer_is_parked_if_any_type_of_the_effect_reads_it_otherwise_than_its_ser
             self.payment_id.is_some()
         }
     }
-    for unaliased in [build::<WithTheRest>(), build::<Value>(), build::<OneWay>()] {
+    #[derive(Serialize, Deserialize)]
+    struct Uncompared {
+        payment_id: Option<u64>,
+    }
+    impl PartialEq for Uncompared {
+        fn eq(&self, _: &Self) -> bool {
+            true
+        }
+    }
+    impl Receipt for Uncompared {
+        fn is_paid(&self) -> bool {
+            self.payment_id.is_some()
+        }
+    }
+    for unaliased in
+        [build::<WithTheRest>(), build::<Value>(), build::<OneWay>(), build::<Uncompared>()]
+    {
         let mut kit = paid_by_the_first_build();
         kit.deploy(unaliased);
         kit.service("bank", |_: Json<()>| Reply::<Json<Aliased>>::Never);

@@ -11,6 +11,7 @@ use twinrun_proto::{Entity, Seal, ShardId, codec};
 
 use super::by_shard::ByShard;
 use super::intake::{Intake, intake};
+use super::interventions::DOUBT;
 use super::outbox::{Outbox, first_position};
 use super::progress::refusal;
 use super::queue::{Queue, Received};
@@ -102,7 +103,7 @@ impl<'e> Inbox<'e> {
             let Conclusion { end, orphans, .. } = conclusion;
             let may_have_paid = !orphans.is_empty() && !matches!(end, End::Declined { .. });
             if may_have_paid && cx.entry.version >= Version::THIRD {
-                reason.extend(orphans.iter().map(|it| format!("; effect {it} may have happened")));
+                reason.extend(orphans.iter().map(|it| format!("{DOUBT}{it} may have happened")));
                 self.set_aside(cx, received, Parked { reason, retry: Retry::Never });
                 return Ok(());
             }

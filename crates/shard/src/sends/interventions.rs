@@ -25,7 +25,7 @@ pub fn intervene(
     let key = InterventionKey::new(order.id, order.action);
     let mut record = cx.tables.open(&key)?;
     let (send, reason) = if let Some(received) = inbox.queue.find(cx, order.id)? {
-        if let Some(why) = objection(&mut Effects { cx, outbox }, &received, order.action)? {
+        if let Some(why) = objection(&mut Effects { cx, outbox }, &received, &order)? {
             return Ok(AdminAnswer::Refused(why.into()));
         }
         carry_out(cx, inbox, outbox, &received, &order)?;
@@ -104,11 +104,21 @@ fn is_earlier_release(cx: &Context) -> bool {
     cx.entry.version < Version::THIRD
 }
 
+/// Comes before each effect's key in the reason of a send that was parked in place of a bounce.
+pub(super) const DOUBT: &str = "; effect ";
+
+/// The last one, as a handler's own message comes first and could hold anything.
+fn doubted_effect<'a>(received: &'a Received) -> Option<&'a str> {
+    let parked = received.parked().filter(|it| it.retry == Retry::Never)?;
+    parked.reason.rsplit_once(DOUBT)?.1.split(' ').next()
+}
+
 fn objection(
     effects: &mut Effects,
     received: &Received,
-    action: SendAction,
+    order: &Intervention,
 ) -> Result<Option<&'static str>, Damaged> {
+    let action = order.action;
     let SendRef { purpose, bounce, .. } = received.send;
     let is_stranded = received.parked().is_some_and(|it| it.retry == Retry::Never);
     let may_discard = action == SendAction::Discard && !is_earlier_release(effects.cx);
@@ -126,6 +136,15 @@ fn objection(
             Some("an effect waits for this handler; deploy a build that can run it, and retry it")
         }
         (SendAction::Bounce, _) if bounce.is_none() => Some("this send has no bounce handler"),
+        // The order may have been given, or repeated, since before the send paid.
+        (SendAction::Bounce, _)
+            if doubted_effect(received).is_some_and(|it| !order.note.contains(it)) =>
+        {
+            Some(
+                "this send may have paid; check the effects that `twinrun sends` gives in its reason, \
+             and if none was performed, bounce it with their keys in the note",
+            )
+        }
         _ => None,
     })
 }

@@ -3,7 +3,7 @@
 use twinrun_proto::admin::{AdminAnswer, Intervention, SendAction};
 use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
-use twinrun_proto::effect::{ClaimReport, Fate, Token};
+use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Token};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{Commit, Ending, Outgoing, dated_input_seal, input_seal};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
@@ -227,9 +227,14 @@ fn a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so(
         let ended = rig.apply(vec![Item::Turns { witnesses: witnesses(), turns }]);
         assert_eq!(bounces(ended), is_bounced, "{version}");
         assert_eq!(rig.state.tables.size_of(&QueuedKey(id)).unwrap() == 0, is_bounced);
-        for (action, is_bounced) in [(SendAction::Retry, false), (SendAction::Bounce, !is_bounced)]
-        {
-            let order = Intervention { id, action, by: "ops".into(), note: "checked".into() };
+        // An order that does not name the effect may have been given before the send paid.
+        let checked = format!("the bank has no {}", EffectKey::new(SHARD, id.invocation(), 0));
+        for (action, note, is_bounced) in [
+            (SendAction::Retry, &*checked, false),
+            (SendAction::Bounce, "it is slow", false),
+            (SendAction::Bounce, &checked, !is_bounced),
+        ] {
+            let order = Intervention { id, action, by: "ops".into(), note: note.into() };
             let order = Item::Intervene(Box::new(twinrun_proto::Sealed::new(order)));
             assert_eq!(bounces(rig.apply(vec![order])), is_bounced, "{action:?}");
         }
