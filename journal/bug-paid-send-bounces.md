@@ -12,7 +12,8 @@ The test kit does the same. Entries of earlier releases replay as they were appl
 
 A model that tested this found two more ways to a refund. A `?` on the handler's own error is a decline, so the copies now turn a decline of such a send into a failure, unless every inline effect was refused.
 And an operator's `bounce` of a send with a slow bank was repeated by the client until the send had paid and was parked. It is now refused for good while the send is suspended.
-Another model showed that a quick effect still fell between two of the client's tries. So a bounce of a send that was parked in this way must also have the effect's key in its note, which an earlier order cannot.
+Another model showed that a quick effect still fell between two of the client's tries. So a bounce of a send that was parked in this way must have a mark from its reason in the note, which an earlier order cannot.
+The effect's key served as that mark at first, but a third model took it from an earlier try that was withdrawn.
 
 Rejected: bouncing once the repair has found every effect refused. The send would have to wait on a second handler in a new stage, and the operator's `bounce` already gives that result.
 

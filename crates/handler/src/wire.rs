@@ -117,8 +117,8 @@ impl<T: Serialize + DeserializeOwned + PartialEq> Wire for Json<T> {
     /// A type that only reads answers may leave a part out of its text, or out of its `PartialEq`.
     fn misreads(stored: &Bytes, respelt: &Bytes) -> bool {
         let Ok(Self(meant)) = Self::from_bytes(respelt) else { return false };
-        let text = |value: &T| json::encode(value).ok();
-        !Self::from_bytes(stored)
-            .is_ok_and(|Self(read)| read == meant && text(&read) == text(&meant))
+        let Ok(Self(read)) = Self::from_bytes(stored) else { return true };
+        let (Ok(a), Ok(b)) = (json::encode(&read), json::encode(&meant)) else { return true };
+        read != meant || !lossless::is_same_but_for_order(&a, &b)
     }
 }

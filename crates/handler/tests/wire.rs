@@ -1,6 +1,6 @@
 //! What one build stored of a service's request or answer, as another build reads it.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::marker::PhantomData;
 
@@ -178,6 +178,22 @@ fn an_answer_is_parked_if_any_type_of_the_effect_reads_it_otherwise_than_its_ser
         kit.advance(MINUTE);
         assert_eq!((heard(&kit), kit.parked().len()), (vec![], 1));
     }
+}
+
+#[test]
+fn the_order_of_a_hash_map_makes_no_two_answers_differ() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Fees {
+        #[serde(serialize_with = "as_list")]
+        fees: HashMap<u64, u64>,
+    }
+    fn as_list<S: serde::Serializer>(fees: &HashMap<u64, u64>, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(fees.iter())
+    }
+    let fees = BTreeMap::from_iter((0..50).zip(0..50));
+    let [stored, respelt] = [json!({"fees": fees}), json!({"fees": fees, "note": null})];
+    let [stored, respelt] = [stored, respelt].map(|it| Bytes::from(it.to_string()));
+    assert!(!Json::<Fees>::misreads(&stored, &respelt));
 }
 
 #[test]

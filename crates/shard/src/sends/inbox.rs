@@ -11,7 +11,7 @@ use twinrun_proto::{Entity, Seal, ShardId, codec};
 
 use super::by_shard::ByShard;
 use super::intake::{Intake, intake};
-use super::interventions::DOUBT;
+use super::interventions::MARK;
 use super::outbox::{Outbox, first_position};
 use super::progress::refusal;
 use super::queue::{Queue, Received};
@@ -103,7 +103,8 @@ impl<'e> Inbox<'e> {
             let Conclusion { end, orphans, .. } = conclusion;
             let may_have_paid = !orphans.is_empty() && !matches!(end, End::Declined { .. });
             if may_have_paid && cx.entry.version >= Version::THIRD {
-                reason.extend(orphans.iter().map(|it| format!("{DOUBT}{it} may have happened")));
+                reason.extend(orphans.iter().map(|it| format!("; effect {it} may have happened")));
+                reason += &format!("{MARK}m{}", cx.entry.index);
                 self.set_aside(cx, received, Parked { reason, retry: Retry::Never });
                 return Ok(());
             }

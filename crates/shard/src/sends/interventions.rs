@@ -104,13 +104,14 @@ fn is_earlier_release(cx: &Context) -> bool {
     cx.entry.version < Version::THIRD
 }
 
-/// Comes before each effect's key in the reason of a send that was parked in place of a bounce.
-pub(super) const DOUBT: &str = "; effect ";
+/// Ends the reason of a send that was parked in place of a bounce, before a word that nobody could
+/// know earlier. An effect's key would not do, as it is the same in each try.
+pub(super) const MARK: &str = "; mark ";
 
 /// The last one, as a handler's own message comes first and could hold anything.
-fn doubted_effect<'a>(received: &'a Received) -> Option<&'a str> {
+fn mark_of<'a>(received: &'a Received) -> Option<&'a str> {
     let parked = received.parked().filter(|it| it.retry == Retry::Never)?;
-    parked.reason.rsplit_once(DOUBT)?.1.split(' ').next()
+    Some(parked.reason.rsplit_once(MARK)?.1)
 }
 
 fn objection(
@@ -137,12 +138,10 @@ fn objection(
         }
         (SendAction::Bounce, _) if bounce.is_none() => Some("this send has no bounce handler"),
         // The order may have been given, or repeated, since before the send paid.
-        (SendAction::Bounce, _)
-            if doubted_effect(received).is_some_and(|it| !order.note.contains(it)) =>
-        {
+        (SendAction::Bounce, _) if mark_of(received).is_some_and(|it| !order.note.contains(it)) => {
             Some(
                 "this send may have paid; check the effects that `twinrun sends` gives in its reason, \
-             and if none was performed, bounce it with their keys in the note",
+             and if none was performed, bounce it with that reason's mark in the note",
             )
         }
         _ => None,

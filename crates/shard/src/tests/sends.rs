@@ -227,11 +227,12 @@ fn a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so(
         let ended = rig.apply(vec![Item::Turns { witnesses: witnesses(), turns }]);
         assert_eq!(bounces(ended), is_bounced, "{version}");
         assert_eq!(rig.state.tables.size_of(&QueuedKey(id)).unwrap() == 0, is_bounced);
-        // An order that does not name the effect may have been given before the send paid.
-        let checked = format!("the bank has no {}", EffectKey::new(SHARD, id.invocation(), 0));
+        // An order without the mark may have been given before the send paid, even if it has the key.
+        let stale = format!("the bank has no {}", EffectKey::new(SHARD, id.invocation(), 0));
+        let checked = format!("{stale}, m{}", rig.state.applied());
         for (action, note, is_bounced) in [
             (SendAction::Retry, &*checked, false),
-            (SendAction::Bounce, "it is slow", false),
+            (SendAction::Bounce, &stale, false),
             (SendAction::Bounce, &checked, !is_bounced),
         ] {
             let order = Intervention { id, action, by: "ops".into(), note: note.into() };
