@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Brings a SQLite copy of the example ledger's accounts up to date. See docs/history.md.
+"""Brings a SQLite copy of the example ledger's accounts up to date. See docs/guide/history.md.
 
 Usage: warehouse.py DATABASE [OPTIONS], where the options tell `twinrun` which cluster to ask.
 It may be killed at any time, and run again.

@@ -28,7 +28,7 @@ pub enum Inconsistent {
 
 /// What has become of a send whose batch its sender still keeps.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Progress {
+pub enum SendStage {
     Unreceived,
     /// Release 0.1 declined it, and had yet to bounce it.
     Declined,
@@ -75,24 +75,27 @@ impl Cut {
         &self.0
     }
 
-    pub fn progress(&self, (from, to): (ShardId, ShardId), position: u64) -> Progress {
+    pub fn progress(&self, (from, to): (ShardId, ShardId), position: u64) -> SendStage {
         let receiver = &self.0[usize::from(to.0)];
         match receiver.received.get(&from) {
-            Some(Received { latest: Some((_, taken)), .. }) if position < *taken => Progress::Taken,
-            Some(it) if !released(it).is_some_and(|used| used.contains(position)) => {
-                Progress::Unreceived
+            Some(Received { latest: Some((_, taken)), .. }) if position < *taken => {
+                SendStage::Taken
             }
-            Some(_) if receiver.declined.contains(&(from, position)) => Progress::Declined,
-            Some(_) => Progress::Taken,
-            None => Progress::Unreceived,
+            Some(it) if !released(it).is_some_and(|used| used.contains(position)) => {
+                SendStage::Unreceived
+            }
+            Some(_) if receiver.declined.contains(&(from, position)) => SendStage::Declined,
+            Some(_) => SendStage::Taken,
+            None => SendStage::Unreceived,
         }
     }
 
     pub fn sends_in_flight(&self) -> u64 {
         let of_shard = |shard: &Survey| {
             let sends = shard.sent.iter().flat_map(|(to, it)| it.sends.iter().map(|at| (*to, *at)));
-            let is_untaken =
-                |&(to, position): &_| self.progress((shard.shard, to), position) != Progress::Taken;
+            let is_untaken = |&(to, position): &_| {
+                self.progress((shard.shard, to), position) != SendStage::Taken
+            };
             shard.held().queued + sends.filter(is_untaken).count() as u64
         };
         self.0.iter().map(of_shard).sum()

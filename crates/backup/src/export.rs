@@ -13,7 +13,7 @@ use twinrun_proto::request::{Bounce, Purpose, Record};
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Entity, Name, Timestamp, codec};
 
-use crate::cut::Progress;
+use crate::cut::SendStage;
 use crate::{Backup, Summary};
 
 const FORMAT: u32 = 1;
@@ -109,9 +109,11 @@ impl Backup {
                 let line = |send: Result<(SendId, _), _>| {
                     let (SendId { stream, position }, send) = send?;
                     match self.cut.progress((stream.from, stream.to), position) {
-                        Progress::Taken => Ok(None),
-                        progress => send_line(send, progress == Progress::Declined, parked.clone())
-                            .map(Some),
+                        SendStage::Taken => Ok(None),
+                        progress => {
+                            send_line(send, progress == SendStage::Declined, parked.clone())
+                                .map(Some)
+                        }
                     }
                 };
                 return batch.sends().filter_map(|send| line(send).transpose()).collect();

@@ -10,7 +10,7 @@ use twinrun_net::files;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::ServicePolicy;
-use twinrun_proto::{HistoryId, Name, Seal, ShardId, Timestamp};
+use twinrun_proto::{Name, Seal, ShardId, TimelineId, Timestamp};
 use twinrun_released::view as released;
 use twinrun_shard::migration;
 
@@ -22,7 +22,7 @@ const FORMAT: u32 = 4;
 pub struct Manifest {
     pub cluster: Name,
     /// Format 1 has none.
-    pub history: Option<HistoryId>,
+    pub history: Option<TimelineId>,
     /// Formats 1 and 2 have none. It is then left out of the seal too, so that theirs still hold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub salt: Option<Salt>,

@@ -17,7 +17,7 @@ use twinrun_keeper::image::restored_log;
 use twinrun_net::Identity;
 use twinrun_net::config::Config;
 use twinrun_proto::disk::{Disk, LogWrite};
-use twinrun_proto::history::Beginning;
+use twinrun_proto::timeline::Beginning;
 use twinrun_proto::view::{OTHER_SERVICES, View};
 use twinrun_proto::{Seal, ShardId};
 use twinrun_server::DataDir;

@@ -89,7 +89,7 @@ impl Reader {
                 return visit(rows);
             }
             let (of_book, others): (Vec<_>, _) =
-                rows.iter().cloned().partition(|row| row.table == Table::Book);
+                rows.iter().cloned().partition(|row| row.table == Table::Metadata);
             book.extend(of_book);
             visit(&others)
         })?;

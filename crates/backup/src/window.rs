@@ -27,7 +27,7 @@ struct State {
 }
 
 /// The right to ask for one chunk.
-pub struct Place<'a> {
+pub struct ChunkPermit<'a> {
     window: &'a Window,
     permit: SemaphorePermit<'a>,
     since: Instant,
@@ -43,14 +43,14 @@ impl Default for Window {
 }
 
 impl Window {
-    pub async fn enter(&self) -> Place<'_> {
+    pub async fn enter(&self) -> ChunkPermit<'_> {
         let permit = self.places.acquire().await.expect("it is never closed");
         let size = self.state.lock().expect("nothing panics under this lock").size;
-        Place { window: self, permit, since: Instant::now(), size }
+        ChunkPermit { window: self, permit, since: Instant::now(), size }
     }
 }
 
-impl Place<'_> {
+impl ChunkPermit<'_> {
     /// The answer has come, with so many bytes.
     pub fn leave(self, bytes: usize) {
         let Self { window, permit, since, size } = self;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use twinrun_net::{Dialer, Retries};
-use twinrun_proto::HistoryId;
-use twinrun_proto::history::NotFounded;
+use twinrun_proto::TimelineId;
+use twinrun_proto::timeline::NotFounded;
 
 use crate::survey::{self, Survey, Witness};
 use crate::{Access, ConnectError};
@@ -21,7 +21,7 @@ pub enum FoundError {
 impl Access {
     /// Founds the cluster, which needs an admin token. For as long as `patience` lasts, it waits
     /// for founders that are still starting, and afterwards for a keeper to serve.
-    pub async fn found(&self, patience: Duration) -> Result<HistoryId, FoundError> {
+    pub async fn found(&self, patience: Duration) -> Result<TimelineId, FoundError> {
         let (dialer, began) = (self.dialer()?, Instant::now());
         let mut retries = Retries::default();
         let history = loop {
@@ -43,7 +43,7 @@ impl Access {
         Ok(history)
     }
 
-    async fn try_to_found(&self, dialer: &Dialer) -> Result<HistoryId, FoundError> {
+    async fn try_to_found(&self, dialer: &Dialer) -> Result<TimelineId, FoundError> {
         // The operator may know of keepers that the founders' configuration does not name.
         let survey = Survey::take(dialer, &self.seeds, Duration::ZERO, |_| false).await;
         for Witness { address, standing, .. } in &survey.witnesses {

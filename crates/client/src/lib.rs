@@ -45,5 +45,5 @@ pub use twinrun_proto as proto;
 pub use twinrun_proto::Entity;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/client.md")]
+#[doc = include_str!("../../../docs/guide/client.md")]
 struct ManualPage;

@@ -9,9 +9,9 @@ use std::time::Duration;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::timeout;
 use twinrun_net::{DialError, Dialer, Purpose};
-use twinrun_proto::history::{NotFounded, Standing, StandingAsk, StandingReply};
+use twinrun_proto::timeline::{Affiliation, NotFounded, StandingAsk, StandingReply};
 use twinrun_proto::view::{Role, View};
-use twinrun_proto::{HistoryId, NodeId};
+use twinrun_proto::{NodeId, TimelineId};
 
 use crate::ConnectError;
 
@@ -24,7 +24,7 @@ pub(crate) const ANSWER_TIME: Duration = Duration::from_secs(3);
 pub struct Witness {
     pub keeper: NodeId,
     pub address: String,
-    pub standing: Standing,
+    pub standing: Affiliation,
 }
 
 #[derive(Default)]
@@ -86,13 +86,13 @@ impl Survey {
         self.witnesses.iter().find(|witness| witness.keeper == keeper)
     }
 
-    pub fn votes_for(&self, history: HistoryId) -> usize {
+    pub fn votes_for(&self, history: TimelineId) -> usize {
         self.witnesses.iter().filter(|it| it.standing.history() == Some(history)).count()
     }
 
     /// The newest view of the history that serves or, failing that, that has the most keepers.
     /// `None` if two histories tie.
-    pub fn best(&self, bound: Option<HistoryId>) -> Option<(&Arc<View>, &Witness)> {
+    pub fn best(&self, bound: Option<TimelineId>) -> Option<(&Arc<View>, &Witness)> {
         let members = self.witnesses.iter().filter_map(|witness| Some((witness.view()?, witness)));
         let members = members.filter(|(view, _)| bound.is_none_or(|it| it == view.history));
         let rank = |(view, witness): &(&Arc<View>, &Witness)| {
@@ -104,7 +104,7 @@ impl Survey {
     }
 
     /// Why [`Survey::best`] found nothing.
-    pub fn complaint(&self, bound: Option<HistoryId>) -> ConnectError {
+    pub fn complaint(&self, bound: Option<TimelineId>) -> ConnectError {
         let describe = |witness: &Witness| {
             let address = &witness.address;
             match (witness.standing.history(), bound) {
@@ -122,12 +122,12 @@ impl Survey {
 
 impl Witness {
     pub fn is_serving(&self) -> bool {
-        matches!(self.standing, Standing::Member { is_serving: true, .. })
+        matches!(self.standing, Affiliation::Member { is_serving: true, .. })
     }
 
     /// `None` also if nothing could be routed by it.
     pub(crate) fn view(&self) -> Option<&Arc<View>> {
-        let Standing::Member { view, .. } = &self.standing else { return None };
+        let Affiliation::Member { view, .. } = &self.standing else { return None };
         view.with_role(Role::Keeper).next().is_some().then_some(view)
     }
 }
@@ -136,7 +136,7 @@ impl Witness {
 pub async fn found(
     dialer: &Dialer,
     address: &str,
-) -> Result<Result<Standing, NotFounded>, DialError> {
+) -> Result<Result<Affiliation, NotFounded>, DialError> {
     Ok(ask(dialer, address, StandingAsk::Found, FOUNDING_TIME).await?.1)
 }
 
@@ -154,8 +154,8 @@ async fn ask(
     address: &str,
     ask: StandingAsk,
     patience: Duration,
-) -> Result<(NodeId, Result<Standing, NotFounded>), DialError> {
-    let connection = dialer.dial(address, None, Purpose::Standing).await?;
+) -> Result<(NodeId, Result<Affiliation, NotFounded>), DialError> {
+    let connection = dialer.dial(address, None, Purpose::Affiliation).await?;
     let keeper = connection.peer.id().expect("only nodes accept links");
     let (sender, mut receiver) = connection.split::<_, StandingReply>();
     sender.send(&ask);
@@ -176,8 +176,8 @@ mod tests {
         let witness = |(number, &(history, is_serving))| {
             let founders = vec![Node::named("keeper", Role::Keeper)];
             let view = View::founding(Shape { copies: 3, shards: 1 }, founders);
-            let view = Arc::new(View { history: HistoryId(history), ..view });
-            let standing = Standing::Member { view, is_serving, machine: "machine".into() };
+            let view = Arc::new(View { history: TimelineId(history), ..view });
+            let standing = Affiliation::Member { view, is_serving, machine: "machine".into() };
             Witness { keeper: NodeId(number), address: String::new(), standing }
         };
         Survey { witnesses: (1..).zip(keepers).map(witness).collect(), failures: Vec::new() }
@@ -194,7 +194,7 @@ mod tests {
             (&[(1, false), (2, true)], Some(1), Some(1)),
             (&[(2, true)], Some(1), None),
         ] {
-            let best = survey(keepers).best(bound.map(HistoryId)).map(|(view, _)| view.history.0);
+            let best = survey(keepers).best(bound.map(TimelineId)).map(|(view, _)| view.history.0);
             assert_eq!(best, chosen, "{keepers:?}");
         }
     }

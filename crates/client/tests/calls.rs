@@ -236,7 +236,7 @@ fn a_sound_proof_from_another_history_is_not_believed() {
     let call = rig.submit(Question::Read(alice()));
     let Ask::Read { nonce, .. } = call.ask else { panic!() };
     let ours = prove(Reading { entity: alice(), nonce, record: None });
-    let quorum = Quorum { history: twinrun_proto::HistoryId(7), ..ours.proof.quorum };
+    let quorum = Quorum { history: twinrun_proto::TimelineId(7), ..ours.proof.quorum };
     let by = |it: Verdict| Verdict::new(it.keeper, ours.proof.place, quorum, ours.statement.seal());
     let proof = Proof { quorum, verdicts: ours.proof.verdicts.map(by), ..ours.proof };
     let theirs = Proven { proof, ..ours.clone() };

@@ -78,7 +78,7 @@ impl Content {
                 Ok(Self::Id(InvocationId(id)))
             }
             Table::History => Ok(Self::Other),
-            Table::Book => Self::of_book(key, value).map_err(|_| damaged("is malformed")),
+            Table::Metadata => Self::of_book(key, value).map_err(|_| damaged("is malformed")),
         }
     }
 
@@ -149,7 +149,8 @@ fn log_after(
 ) -> Vec<LogWrite> {
     let term = last.term + 1;
     let append = |(index, items)| {
-        let write = |data: &mut _| Entry { version: Version::THIRD, at, items }.encode_into(data);
+        let write =
+            |data: &mut _| Entry { version: Version::RELEASE_0_5, at, items }.encode_into(data);
         let place = Place { shard, term, index };
         LogWrite::Append(vec![twinrun_replication::entry::build(
             place,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use twinrun_client::{Access, ConnectError, FoundError};
-use twinrun_proto::history::NotFounded;
+use twinrun_proto::timeline::NotFounded;
 
 use crate::Manifest;
 

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::Role;
-use twinrun_proto::{HistoryId, NodeId};
+use twinrun_proto::{NodeId, TimelineId};
 
 use crate::connection::{Stream, certificate_of, prepare};
 use crate::hello::{self, Hello, Welcome};
@@ -54,7 +54,7 @@ impl From<io::Error> for DialError {
 #[derive(Clone)]
 pub struct Dialer {
     caller: Caller,
-    history: Option<HistoryId>,
+    history: Option<TimelineId>,
 }
 
 #[derive(Clone)]
@@ -75,12 +75,12 @@ impl Dialer {
 
     /// Keepers of any other history refuse its links.
     #[must_use]
-    pub fn bound_to(&self, history: HistoryId) -> Self {
+    pub fn bound_to(&self, history: TimelineId) -> Self {
         Self { history: Some(history), ..self.clone() }
     }
 
     /// A node's dialer has that node's history, once it has one.
-    pub fn history(&self) -> Option<HistoryId> {
+    pub fn history(&self) -> Option<TimelineId> {
         match &self.caller {
             Caller::Client(..) => self.history,
             Caller::Node(node) => node.history(),
@@ -134,7 +134,7 @@ impl Dialer {
 
 fn check_peer(peer: &Identity, expected: Option<NodeId>, purpose: Purpose) -> Result<(), String> {
     let role = match purpose {
-        Purpose::Client | Purpose::Peer | Purpose::Standing => Role::Keeper,
+        Purpose::Client | Purpose::Peer | Purpose::Affiliation => Role::Keeper,
         Purpose::Work => Role::Worker,
         Purpose::Ops => peer.role,
     };

@@ -7,7 +7,7 @@ use std::io;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use twinrun_proto::HistoryId;
+use twinrun_proto::TimelineId;
 use twinrun_proto::version::{Version, Versions};
 
 use crate::connection::Stream;
@@ -28,15 +28,15 @@ pub enum Purpose {
     /// From a keeper to any node's process: one `NodeAsk`. No injected fault cuts it.
     Ops,
     /// To a keeper, whatever its history: one `StandingAsk`. No injected fault cuts it.
-    Standing,
+    Affiliation,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub purpose: Purpose,
     pub token: Option<Token>,
-    /// The caller's. Only a [`Purpose::Standing`] link needs none.
-    pub history: Option<HistoryId>,
+    /// The caller's. Only a [`Purpose::Affiliation`] link needs none.
+    pub history: Option<TimelineId>,
     /// Where the node that dials is itself reached.
     pub address: Option<String>,
 }
@@ -79,7 +79,7 @@ fn parse<T: DeserializeOwned>(bytes: &[u8], ours: Versions) -> Result<(Version, 
     let newest = next()?;
     // Release 0.1 states one version and no range.
     let theirs =
-        Versions { newest, oldest: if newest < Version::FIRST { newest } else { next()? } };
+        Versions { newest, oldest: if newest < Version::RELEASE_0_2 { newest } else { next()? } };
     let version = ours.common(theirs);
     let version =
         version.ok_or_else(|| format!("wire versions {theirs} and {ours} cannot talk"))?;

@@ -44,7 +44,7 @@ impl Listener {
         self.address
     }
 
-    /// A worker gets only [`Purpose::Work`] links, and a keeper `Client`, `Peer` and `Standing`.
+    /// A worker gets only [`Purpose::Work`] links, and a keeper `Client`, `Peer` and `Affiliation`.
     /// `Work` and `Peer` links always come from keepers. Cancelling loses nothing.
     pub async fn accept(&mut self) -> Connection {
         self.accepted.recv().await.expect("the accepting task lives as long as the listener")
@@ -142,7 +142,7 @@ fn check_version(node: &Node, caller: &Evidence, version: Version) -> Result<(),
 }
 
 async fn check_history(node: &Node, hello: &Hello, caller: &Evidence) -> Result<(), String> {
-    if hello.purpose == Purpose::Standing {
+    if hello.purpose == Purpose::Affiliation {
         return Ok(());
     }
     let theirs = hello.history.ok_or("the link names no timeline")?;
@@ -170,7 +170,7 @@ fn check_purpose(access: &Access, caller: &Evidence, purpose: Purpose) -> Result
         (_, Purpose::Peer | Purpose::Work | Purpose::Ops) if !is_keeper(caller) => {
             Err("only a keeper may open this kind of link".into())
         }
-        (Role::Keeper, Purpose::Client | Purpose::Peer | Purpose::Standing) => Ok(()),
+        (Role::Keeper, Purpose::Client | Purpose::Peer | Purpose::Affiliation) => Ok(()),
         (Role::Worker, Purpose::Work) | (_, Purpose::Ops) => Ok(()),
         _ => Err(format!("this node does not serve {purpose:?}")),
     }

@@ -4,8 +4,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::admin::{AdminAnswer, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
-use twinrun_proto::history::{StandingAsk, StandingReply};
 use twinrun_proto::limits::{BODY_BYTES, FRAME_BYTES};
+use twinrun_proto::timeline::{StandingAsk, StandingReply};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
 pub trait Message: Serialize + DeserializeOwned + 'static {

@@ -15,7 +15,7 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::version::{Version, Versions};
 use twinrun_proto::view::{self, Role};
-use twinrun_proto::{BuildId, HistoryId, Incarnation, Name, NodeId};
+use twinrun_proto::{BuildId, Incarnation, Name, NodeId, TimelineId};
 
 use crate::access::Access;
 use crate::config::{Config, KEEPER_PORT, WORKER_PORT, split_address};
@@ -76,7 +76,7 @@ struct Shared {
     _reserved: Option<TcpSocket>,
     seeds: Vec<String>,
     /// Set once. A process never changes its history.
-    history: watch::Sender<Option<HistoryId>>,
+    history: watch::Sender<Option<TimelineId>>,
     /// Where the latest keepers were that dialled with another history, or before there was one.
     strangers: watch::Sender<VecDeque<String>>,
     incarnation: Incarnation,
@@ -225,16 +225,16 @@ impl Node {
         all.into_iter().cloned().collect()
     }
 
-    pub fn history(&self) -> Option<HistoryId> {
+    pub fn history(&self) -> Option<TimelineId> {
         *self.0.history.borrow()
     }
 
     /// From now on, every link to or from this node is of this history. Only the first call counts.
-    pub fn bind(&self, history: HistoryId) {
+    pub fn bind(&self, history: TimelineId) {
         self.0.history.send_modify(|bound| _ = bound.get_or_insert(history));
     }
 
-    pub async fn await_history(&self) -> HistoryId {
+    pub async fn await_history(&self) -> TimelineId {
         let mut history = self.0.history.subscribe();
         let bound = history.wait_for(Option::is_some).await.ok().and_then(|bound| *bound);
         bound.expect("this node holds the sender")

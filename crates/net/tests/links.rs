@@ -14,7 +14,7 @@ use twinrun_proto::client::{Call, ToClient};
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::limits::FRAME_BYTES;
 use twinrun_proto::view::{self, Role};
-use twinrun_proto::{HistoryId, NodeId};
+use twinrun_proto::{NodeId, TimelineId};
 
 const CLIENT: Purpose = Purpose::Client;
 const PEER: Purpose = Purpose::Peer;
@@ -30,7 +30,7 @@ struct Cluster {
     authority: Authority,
     config: Config,
     token: Token,
-    history: HistoryId,
+    history: TimelineId,
 }
 
 impl Cluster {
@@ -50,7 +50,7 @@ impl Cluster {
             revoked: vec![],
         };
         let (dir, authority) = (TempDir::new().unwrap(), Authority::found().unwrap());
-        let cluster = Self { dir, authority, config, token, history: HistoryId(1) };
+        let cluster = Self { dir, authority, config, token, history: TimelineId(1) };
         cluster.save();
         cluster
     }
@@ -261,14 +261,14 @@ async fn another_history_may_ask_for_a_keepers_standing_and_for_nothing_else() {
     let mut cluster = Cluster::new();
     let (_, keeper) = cluster.start(Role::Keeper, "keeper").await;
     let (_, worker) = cluster.start(Role::Worker, "worker").await;
-    cluster.history = HistoryId(2);
+    cluster.history = TimelineId(2);
     let (stray, client) = (cluster.start(Role::Keeper, "stray").await.0.dialer(), cluster.client());
     for (from, to, purpose) in
         [(&stray, &keeper, PEER), (&stray, &worker, WORK), (&client, &keeper, CLIENT)]
     {
         let refusal = dial(from, to, purpose).await.err().unwrap().to_string();
         assert!(refusal.contains("different clusters"), "{refusal}");
-        assert!(dial(from, &keeper, Purpose::Standing).await.is_ok());
+        assert!(dial(from, &keeper, Purpose::Affiliation).await.is_ok());
     }
 }
 

@@ -136,14 +136,14 @@ pub enum Table {
     /// once. Nearly every lookup is for a key that is absent.
     Ids,
     /// Sends in flight, timers, effects and the like. Ordered. Most rows live for milliseconds.
-    Book,
+    Metadata,
     /// Pages of past commits. They are written once and seldom read, and stay on the disk.
     History,
 }
 
 impl Table {
     /// In the order of their discriminants, which index the arrays that have an item for each.
-    pub const ALL: [Self; 4] = [Self::State, Self::Ids, Self::Book, Self::History];
+    pub const ALL: [Self; 4] = [Self::State, Self::Ids, Self::Metadata, Self::History];
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,7 +203,7 @@ pub trait Store: Send {
     /// The same, for rows that are about to be written.
     fn warm_for_write(&mut self, _table: Table, _hashes: &[u64]) {}
 
-    /// Up to `limit` rows of [`Table::Book`] whose keys are in `keys`, in key order.
+    /// Up to `limit` rows of [`Table::Metadata`] whose keys are in `keys`, in key order.
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged>;
 
     /// Starts saving the rows as they are now, together with `head`, atomically. Not called while

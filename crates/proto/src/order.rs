@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::policies::Policies;
 use crate::view::{Change, ServicePolicy};
-use crate::{HistoryId, MachineId, Name};
+use crate::{MachineId, Name, TimelineId};
 
 /// A point in the sequence of operators' changes. It rises with each, and is at least the time of
 /// the change in microseconds, so that a directory that has lost commits does not use one again.
@@ -20,7 +20,7 @@ pub type Revision = u64;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
     pub change: Change,
-    pub history: HistoryId,
+    pub history: TimelineId,
     /// The directory's revision, as read while the operator was waiting for this change.
     pub issued_at: Revision,
 }

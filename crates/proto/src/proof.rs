@@ -16,7 +16,7 @@ use crate::client::Sends;
 use crate::effect::{Claim, EffectKey};
 use crate::request::Record;
 use crate::stream::{Batch, Receipt, Report};
-use crate::{Entity, HistoryId, InvocationId, NodeId, Seal, ShardId};
+use crate::{Entity, InvocationId, NodeId, Seal, ShardId, TimelineId};
 
 /// A position in a shard's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct Place {
 /// Whose word a verdict is: that of a voter of this membership, in this history of the cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quorum {
-    pub history: HistoryId,
+    pub history: TimelineId,
     /// The seal of the membership that was in force at the entry.
     pub membership: Seal,
 }

@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entity, HistoryId, Seal, Sealed, ShardId};
+use crate::{Entity, Seal, Sealed, ShardId, TimelineId};
 
 /// The unit in which entities move between shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -95,13 +95,13 @@ pub struct Split {
 pub struct Cancellation {
     pub split: Split,
     /// The last view that ordered the split. The very same split may be ordered again in a later one.
-    pub history: HistoryId,
+    pub history: TimelineId,
     pub view_version: u64,
 }
 
 impl Cancellation {
     /// Whether a split that this view of this history orders has been called off by now.
-    pub fn covers(&self, history: HistoryId, view_version: u64) -> bool {
+    pub fn covers(&self, history: TimelineId, view_version: u64) -> bool {
         self.history == history && self.view_version >= view_version
     }
 }

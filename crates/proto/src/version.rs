@@ -9,7 +9,8 @@
 //! | 3 | Release 0.1. It cannot roll, and its data is migrated after a full stop. |
 //! | 4 | Release 0.2. Ranges, and the cluster's version. Its links are not spoken, and its entries are still applied. |
 //! | 5 | Release 0.3. Its links are not spoken, and its entries are still applied. |
-//! | 6 | The first that later builds can roll from. |
+//! | 6 | Release 0.4. Its links are not spoken, and its entries are still applied. |
+//! | 7 | The first that later builds can roll from. |
 
 use std::fmt;
 
@@ -20,15 +21,47 @@ pub struct Version(pub u16);
 
 impl Version {
     /// The first that a cluster can have. A migrated one starts here.
-    pub const FIRST: Self = Self(4);
-    pub const SECOND: Self = Self(5);
+    pub const RELEASE_0_2: Self = Self(4);
+    pub const RELEASE_0_3: Self = Self(5);
+    pub const RELEASE_0_4: Self = Self(6);
     /// What a cluster of an earlier version becomes when its keepers start again after a full stop.
-    pub const THIRD: Self = Self(6);
+    pub const RELEASE_0_5: Self = Self(7);
+}
+
+/// The version from which each rule holds. An older entry must give the rows that it gave then.
+impl Version {
+    /// A commit records where its invocation came from.
+    pub const COMMIT_ORIGINS: Self = Self::RELEASE_0_3;
+
+    /// The view stores `View::added`.
+    pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;
+    /// Replicas check the order of the sends between two entities.
+    pub const CHECKED_SEND_ORDER: Self = Self::RELEASE_0_4;
+    /// A late answer or a second settlement cannot erase an effect's settlement.
+    pub const GUARDED_SETTLEMENTS: Self = Self::RELEASE_0_4;
+    /// A build that was rolled back does not become active again by itself.
+    pub const LASTING_ROLLBACKS: Self = Self::RELEASE_0_4;
+    /// A crew's refusal of a request is logged.
+    pub const LOGGED_REFUSALS: Self = Self::RELEASE_0_4;
+    /// A send that may have paid is parked, and is not bounced.
+    pub const PARKED_PAID_SENDS: Self = Self::RELEASE_0_4;
+    /// The cap on quarantines counts the active build's machines.
+    pub const QUARANTINE_BY_BUILD: Self = Self::RELEASE_0_4;
+    /// An operator's change names the revision at which it was issued.
+    pub const REVISIONS: Self = Self::RELEASE_0_4;
+    /// History is indexed by time.
+    pub const TIME_INDEX: Self = Self::RELEASE_0_4;
+    /// A shard traces a send that a split has forwarded.
+    pub const TRACED_SENDS: Self = Self::RELEASE_0_4;
+    /// The seal over a turn's input is `input_seal`, and not `dated_input_seal`.
+    pub const UNDATED_INPUT_SEALS: Self = Self::RELEASE_0_4;
+    /// A timer counts from a time that its crew has witnessed.
+    pub const WITNESSED_TIMERS: Self = Self::RELEASE_0_4;
 }
 
 impl Default for Version {
     fn default() -> Self {
-        Self::FIRST
+        Self::RELEASE_0_2
     }
 }
 
@@ -40,7 +73,8 @@ pub struct Versions {
 }
 
 impl Versions {
-    pub const OF_THIS_BUILD: Self = Self { oldest: Version::THIRD, newest: Version::THIRD };
+    pub const OF_THIS_BUILD: Self =
+        Self { oldest: Version::RELEASE_0_5, newest: Version::RELEASE_0_5 };
 
     /// As the next build will have them, for rehearsing an upgrade.
     #[must_use]
@@ -66,9 +100,14 @@ impl Versions {
     pub fn check(self, cluster: Version) -> Result<(), String> {
         let advice = match cluster {
             _ if self.includes(cluster) => return Ok(()),
-            // The directory's log may hold the joins of release 0.3's own full stop.
-            Version::FIRST if self.includes(Version::SECOND) => return Ok(()),
-            Version::FIRST | Version::SECOND if self.includes(Version::THIRD) => return Ok(()),
+            // Each of these came with a full stop, whose joins the directory's log may still hold.
+            _ if cluster >= Version::RELEASE_0_2
+                && [Version::RELEASE_0_3, Version::RELEASE_0_4, Version::RELEASE_0_5]
+                    .into_iter()
+                    .any(|stop| cluster < stop && self.includes(stop)) =>
+            {
+                return Ok(());
+            }
             _ if cluster > self.newest => "run a newer build, as a finished upgrade is final",
             _ => "first upgrade the cluster with a build that speaks both",
         };

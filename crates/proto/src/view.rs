@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::effect::Salt;
 use crate::evidence::Evidence;
-use crate::history::{Beginning, RestoreId};
 use crate::order::{Order, Policies, Revisions, ServiceEdit};
 use crate::outcome::AttemptId;
 use crate::slots::{Cancellation, SlotMap, Split, SplitOrder};
+use crate::timeline::{Beginning, RestoreId};
 use crate::version::{Version, Versions};
 use crate::{
-    BuildId, Entity, HistoryId, MachineId, Name, NodeId, Seal, Sealed, ShardId, Timestamp,
+    BuildId, Entity, MachineId, Name, NodeId, Seal, Sealed, ShardId, TimelineId, Timestamp,
 };
 
 /// How many keepers hold each shard.
@@ -26,7 +26,7 @@ pub const OTHER_SERVICES: &str = "*";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct View {
-    pub history: HistoryId,
+    pub history: TimelineId,
     pub beginning: Beginning,
     /// 0 for the view that a cluster is founded with, and higher after each change or forced recovery.
     pub version: u64,
@@ -49,7 +49,7 @@ pub struct View {
     /// Each as `type/handler`. Their calls are put off, and their sends wait.
     pub paused_handlers: BTreeSet<Name>,
     /// The machines that have ever had a strike or been quarantined.
-    pub machines: BTreeMap<MachineId, Standing>,
+    pub machines: BTreeMap<MachineId, MachineRecord>,
     /// The divergence for which each machine was last remanded.
     pub remands: BTreeMap<MachineId, AttemptId>,
     /// Raised when so many machines look guilty that the directory has stopped quarantining them.
@@ -60,7 +60,7 @@ pub struct View {
     pub added: Added,
 }
 
-/// The fields that a view has from [`Version::THIRD`] on. In an earlier one they are the defaults.
+/// The fields that a view has from [`Version::ADDED_VIEW_FIELDS`] on. In an earlier one they are the defaults.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Added {
     /// The restored disks that this history began with. No other restored disk may join it.
@@ -122,7 +122,7 @@ impl Placement {
         if !self.joined.is_empty() {
             return self.joined.get(&keeper).copied();
         }
-        // The move is from before `Version::THIRD`. Each keeper that is leaving has added one to the
+        // The move is from before `Version::ADDED_VIEW_FIELDS`. Each keeper that is leaving has added one to the
         // epoch, and so has calling the move off.
         let is_called_off = self.joining.is_empty();
         let newcomers = if is_called_off { &self.leaving } else { &self.joining };
@@ -210,7 +210,7 @@ pub struct ServicePolicy {
 
 /// A machine's record. It outlives the machine's processes, so a restart clears nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct MachineRecord {
     pub trust: Trust,
     /// The latest strikes, oldest first.
     pub strikes: Vec<Strike>,
@@ -332,7 +332,7 @@ pub enum Change {
         was_too_late: bool,
     },
     EditService(Name, ServiceEdit),
-    /// From [`Version::THIRD`] on, an operator's change is taken only in this form. Answered with
+    /// From [`Version::ADDED_VIEW_FIELDS`] on, an operator's change is taken only in this form. Answered with
     /// the policies that result.
     Order(Box<Sealed<Order>>),
     /// Answered with the policies.
@@ -395,7 +395,7 @@ impl View {
             Placement::new(std::array::from_fn(|nth| ids[(first + nth) % ids.len()]))
         };
         Self {
-            history: HistoryId::default(),
+            history: TimelineId::default(),
             beginning: Beginning::Empty,
             version: 0,
             protocol: Versions::OF_THIS_BUILD.newest,

@@ -37,7 +37,7 @@ pub struct Agreement {
 pub enum Item {
     /// Handlers that one crew ran and agreed on.
     Turns {
-        witnesses: Witnesses,
+        attestors: Attestors,
         turns: Vec<Turn>,
     },
     /// Charges an invocation one retry, and rejects it if it has none left.
@@ -107,7 +107,7 @@ pub enum Item {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witnesses {
+pub struct Attestors {
     pub attempt: AttemptId,
     pub build: BuildId,
     pub crew: Crew,

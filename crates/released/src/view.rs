@@ -29,7 +29,7 @@ pub struct View {
     pub draining: BTreeSet<NodeId>,
     pub services: BTreeMap<Name, ServicePolicy>,
     /// The machines that have ever had a strike or been quarantined.
-    pub machines: BTreeMap<MachineId, Standing>,
+    pub machines: BTreeMap<MachineId, MachineRecord>,
     /// The divergence for which each machine was last remanded.
     pub remands: BTreeMap<MachineId, AttemptId>,
     /// Raised when so many machines look guilty that the directory has stopped quarantining them.
@@ -120,7 +120,7 @@ pub struct ServicePolicy {
 
 /// A machine's record. It outlives the machine's processes, so a restart clears nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct MachineRecord {
     pub trust: Trust,
     /// The latest strikes, oldest first.
     pub strikes: Vec<Strike>,

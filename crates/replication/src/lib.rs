@@ -4,7 +4,7 @@
 //! process on one disk, so a restart or a clone never inherits it. Every follower checks the votes
 //! that elected its leader. And an entry counts as committed only with a
 //! [`Proof`](twinrun_proto::proof::Proof) that two voters have synced it and computed the same
-//! result from it. `docs/replication.md` gives the rules, and the argument that they are safe.
+//! result from it. `docs/internals/replication.md` gives the rules, and the argument that they are safe.
 //!
 //! | Module | Job |
 //! | --- | --- |
@@ -32,4 +32,4 @@ pub use lineage::Lineage;
 pub use log::{Checkpoint, Log, Reader};
 pub use membership::Membership;
 pub use message::{Fitness, Health, Packet};
-pub use replicator::{Action, Host, Machines, Replicator, Standing};
+pub use replicator::{Action, Host, Machines, Replicator, VotingStatus};

@@ -17,7 +17,7 @@ const LAST_TERM: u64 = u64::MAX / 2;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
     message: Message,
-    rider: Rider,
+    piggyback: Piggyback,
     descent: Descent,
     /// Over all but the entries, which have their own.
     seal: Seal,
@@ -28,10 +28,10 @@ impl Packet {
         shard: ShardId,
         from: NodeId,
         message: Message,
-        rider: Rider,
+        piggyback: Piggyback,
         descent: Descent,
     ) -> Self {
-        let mut packet = Self { message, rider, descent, seal: Seal::default() };
+        let mut packet = Self { message, piggyback, descent, seal: Seal::default() };
         packet.seal = packet.seal_from(shard, from);
         packet
     }
@@ -49,19 +49,20 @@ impl Packet {
         let vote = Some(Vote::new(shard, candidacy.term, voter.node, LogId::default()));
         let body = Body::Vote { candidacy, voter, vote };
         let message = Message { term: 0, body, entries: Vec::new() };
-        (self.seal == self.seal_from(shard, from) && !candidacy.is_forced)
-            .then(|| Self::new(shard, voter.node, message, Rider::Abstention, Descent::default()))
+        (self.seal == self.seal_from(shard, from) && !candidacy.is_forced).then(|| {
+            Self::new(shard, voter.node, message, Piggyback::Abstention, Descent::default())
+        })
     }
 
     /// `None` if it was damaged on its way.
-    pub fn open(self, shard: ShardId, from: NodeId) -> Option<(Message, Rider, Descent)> {
+    pub fn open(self, shard: ShardId, from: NodeId) -> Option<(Message, Piggyback, Descent)> {
         let is_sound = self.seal == self.seal_from(shard, from) && self.message.term <= LAST_TERM;
-        is_sound.then_some((self.message, self.rider, self.descent))
+        is_sound.then_some((self.message, self.piggyback, self.descent))
     }
 
     fn seal_from(&self, shard: ShardId, from: NodeId) -> Seal {
-        let Self { message, rider, descent, .. } = self;
-        Seal::of(&(shard, from, message.term, &message.body, rider, descent))
+        let Self { message, piggyback, descent, .. } = self;
+        Seal::of(&(shard, from, message.term, &message.body, piggyback, descent))
     }
 }
 
@@ -170,7 +171,7 @@ pub struct Candidacy {
 
 /// What rides on a message, instead of costing a packet of its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Rider {
+pub enum Piggyback {
     None,
     /// With each append.
     Leader {

@@ -165,7 +165,7 @@ pub struct Retry {
 pub struct RunEnded {
     pub ticket: Ticket,
     /// Runs that the same crew ended in one attempt share these.
-    pub witnesses: Arc<Witnesses>,
+    pub attestors: Arc<Attestors>,
     /// The encoded record that the run started from, unless an agreed step has replaced it.
     pub input: Bytes,
     /// The first steps of the run, on which every copy agreed.
@@ -176,7 +176,7 @@ pub struct RunEnded {
 
 /// The crew that has reported a run.
 #[derive(PartialEq, Eq)]
-pub struct Witnesses {
+pub struct Attestors {
     pub attempt: AttemptId,
     pub build: BuildId,
     pub crew: Crew,

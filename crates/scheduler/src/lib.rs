@@ -536,7 +536,7 @@ impl Scheduler {
 /// The end of a job that no worker was given.
 fn unrun(ticket: Ticket, stop: Stop) -> Ended {
     let attempt = AttemptId { shard: ticket.shard, term: ticket.term, number: 0 };
-    let witnesses = Arc::new(Witnesses { attempt, build: BuildId(0), crew: Crew::new() });
+    let attestors = Arc::new(Attestors { attempt, build: BuildId(0), crew: Crew::new() });
     let (input, agreed) = Default::default();
-    Ended::Run(RunEnded { ticket, witnesses, input, agreed, stop })
+    Ended::Run(RunEnded { ticket, attestors, input, agreed, stop })
 }

@@ -12,9 +12,9 @@ pub use twinrun_handler::author::*;
 pub use worker::{Worker, WorkerArgs, build_of};
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/services.md")]
+#[doc = include_str!("../../../docs/guide/services.md")]
 struct ManualPage;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/handlers.md")]
+#[doc = include_str!("../../../docs/guide/handlers.md")]
 struct HandlersPage;

@@ -22,10 +22,10 @@ use twinrun_net::config::Config;
 use twinrun_net::provision::private_folder;
 use twinrun_net::{Identity, Retries, files};
 use twinrun_proto::divergence::Divergence;
-use twinrun_proto::history::Beginning;
 use twinrun_proto::incident::Withheld;
+use twinrun_proto::timeline::Beginning;
 use twinrun_proto::view::View;
-use twinrun_proto::{HistoryId, Name, Seal, codec};
+use twinrun_proto::{Name, Seal, TimelineId, codec};
 
 pub(crate) use self::lock::Folder;
 
@@ -57,19 +57,19 @@ pub enum Past {
     Unstarted(View),
     Member(View),
     /// Both copies of the view are damaged.
-    Viewless(HistoryId),
+    Viewless(TimelineId),
 }
 
 impl Past {
     fn of(view: View) -> Self {
-        if view.history == HistoryId::default() {
+        if view.history == TimelineId::default() {
             Self::Unstarted(view)
         } else {
             Self::Member(view)
         }
     }
 
-    pub(crate) fn history(&self) -> Option<HistoryId> {
+    pub(crate) fn history(&self) -> Option<TimelineId> {
         match self {
             Self::Nothing | Self::Unstarted(_) => None,
             Self::Member(view) => Some(view.history),
@@ -110,7 +110,7 @@ impl DataDir {
         let views = owner.map(|owner| owner.view).into_iter().chain(self.load(VIEW, FORMAT));
         let (views, mut histories): (Vec<View>, _) = (views.collect(), self.marked_histories()?);
         histories.extend(views.iter().map(|view| view.history));
-        histories.remove(&HistoryId::default());
+        histories.remove(&TimelineId::default());
         ensure!(histories.len() <= 1, "{path} mixes the files of two timelines; set it aside");
         let history = histories.pop_first();
         // The one that was saved last. It may have replaced a wrong one with a higher version.
@@ -131,7 +131,7 @@ impl DataDir {
         let (cluster, node) = (node.cluster.clone(), node.name.clone());
         self.save(OWNER, &Owner { cluster, node, view: view.clone() })?;
         self.save(VIEW, view)?;
-        if view.history != HistoryId::default() {
+        if view.history != TimelineId::default() {
             files::replace(&self.0.join(format!("{HISTORY_PREFIX}{}", view.history)), "")?;
         }
         Ok(())
@@ -144,12 +144,12 @@ impl DataDir {
         })
     }
 
-    fn marked_histories(&self) -> io::Result<BTreeSet<HistoryId>> {
+    fn marked_histories(&self) -> io::Result<BTreeSet<TimelineId>> {
         let history = |entry: io::Result<fs::DirEntry>| {
             let name = entry.ok()?.file_name();
             u64::from_str_radix(name.to_str()?.strip_prefix(HISTORY_PREFIX)?, 16)
                 .ok()
-                .map(HistoryId)
+                .map(TimelineId)
         };
         match fs::read_dir(&self.0) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),

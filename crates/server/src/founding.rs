@@ -18,10 +18,10 @@ use twinrun_client::survey::{self, Survey, Witness};
 use twinrun_net::config::{Config, FOUNDING};
 use twinrun_net::{Connection, Listener, Node, Peer, Retries, Scope};
 use twinrun_proto::effect::Salt;
-use twinrun_proto::history::{Beginning, NotFounded, RestoreId, Standing, StandingAsk};
+use twinrun_proto::timeline::{Affiliation, Beginning, NotFounded, RestoreId, StandingAsk};
 use twinrun_proto::version::Version;
 use twinrun_proto::view::{Role, View};
-use twinrun_proto::{HistoryId, NodeId, Sealed};
+use twinrun_proto::{NodeId, Sealed, TimelineId};
 
 use crate::data_dir::{DataDir, Past};
 
@@ -98,16 +98,21 @@ impl Newcomer {
     }
 
     /// It never waits for the lock: a keeper that holds its own may be surveying this one.
-    fn standing(&self) -> anyhow::Result<Standing> {
+    fn standing(&self) -> anyhow::Result<Affiliation> {
         let view = self.view.try_lock().ok().and_then(|view| view.clone());
         let machine = self.node.machine().clone();
         Ok(match (view, self.past.history()) {
-            (Some(view), _) => Standing::Member { view, is_serving: false, machine },
-            (None, Some(history)) => Standing::Viewless(history),
+            (Some(view), _) => Affiliation::Member { view, is_serving: false, machine },
+            (None, Some(history)) => Affiliation::Viewless(history),
             (None, None) => {
                 self.check_still_empty()?;
                 let (holds, restore) = (self.past.holds(), self.restore());
-                Standing::Waiting { holds, restore, founding: self.config.founding_seal(), machine }
+                Affiliation::Waiting {
+                    holds,
+                    restore,
+                    founding: self.config.founding_seal(),
+                    machine,
+                }
             }
         })
     }
@@ -183,7 +188,7 @@ impl Newcomer {
     fn holders(&self, survey: &Survey) -> anyhow::Result<BTreeSet<NodeId>> {
         let mut holders = BTreeSet::new();
         for Witness { keeper, address, standing } in &survey.witnesses {
-            if let Standing::Waiting { holds, .. } = standing
+            if let Affiliation::Waiting { holds, .. } = standing
                 && *holds != Beginning::Empty
             {
                 self.check_fit(*holds, address)?;
@@ -204,7 +209,7 @@ impl Newcomer {
         Ok(())
     }
 
-    async fn found(&self) -> Result<Standing, NotFounded> {
+    async fn found(&self) -> Result<Affiliation, NotFounded> {
         let first = &self.config.founders[0];
         if first.name != *self.node.name() {
             let asked = survey::found(&self.node.dialer(), &first.address).await;
@@ -218,7 +223,7 @@ impl Newcomer {
         let survey = self.survey(|_| false).await;
         self.check_founders(&survey)?;
         for Witness { address, standing, .. } in &survey.witnesses {
-            if let Standing::Waiting { holds, .. } = standing
+            if let Affiliation::Waiting { holds, .. } = standing
                 && *holds != Beginning::Empty
             {
                 return Err(NotFounded::Refused(format!(
@@ -232,7 +237,7 @@ impl Newcomer {
         let founded = self.enter(with_new_history(founded)).map_err(refused)?;
         *view = Some(founded.clone());
         let machine = self.node.machine().clone();
-        Ok(Standing::Member { view: founded, is_serving: false, machine })
+        Ok(Affiliation::Member { view: founded, is_serving: false, machine })
     }
 
     /// No keeper in reach has a history, and every founder waits with the same configuration.
@@ -245,7 +250,7 @@ impl Newcomer {
         }
         for founder in &self.config.founders {
             match survey.of(NodeId::of(&founder.name)).map(|witness| &witness.standing) {
-                Some(Standing::Waiting { founding, .. })
+                Some(Affiliation::Waiting { founding, .. })
                     if *founding == self.config.founding_seal() => {}
                 Some(_) => {
                     return Err(NotFounded::Refused(format!(
@@ -289,7 +294,7 @@ impl Newcomer {
 }
 
 /// Answers for a keeper that has its history.
-pub async fn answer_as_member(link: Connection, node: Node, standing: Standing) {
+pub async fn answer_as_member(link: Connection, node: Node, standing: Affiliation) {
     let history = standing.history().unwrap_or_default();
     answer(link, async |ask| match ask {
         StandingAsk::Tell => Ok(standing),
@@ -300,7 +305,7 @@ pub async fn answer_as_member(link: Connection, node: Node, standing: Standing) 
 
 async fn answer(
     link: Connection,
-    reply: impl AsyncFnOnce(StandingAsk) -> Result<Standing, NotFounded>,
+    reply: impl AsyncFnOnce(StandingAsk) -> Result<Affiliation, NotFounded>,
 ) {
     let may_found =
         link.peer == Peer::Client(Scope::Admin) || link.peer.role() == Some(Role::Keeper);
@@ -327,7 +332,7 @@ pub fn identify_restore(past: &mut Past, data_dir: &DataDir, node: &Node) -> any
         && view.added.restores.is_empty()
     {
         // An earlier release may have made the restore, and its views store no such ID.
-        view.protocol = view.protocol.max(Version::THIRD);
+        view.protocol = view.protocol.max(Version::ADDED_VIEW_FIELDS);
         view.added.restores.insert(node.id(), RestoreId(rand::random()));
         data_dir.enter(&node.identity(), view)?;
     }
@@ -339,7 +344,7 @@ fn check_machines(view: &View, survey: &Survey) -> Result<(), NotFounded> {
     for shard in view.shards() {
         let mut taken = BTreeMap::new();
         for witness in view.replicas(shard).filter_map(|keeper| survey.of(keeper)) {
-            if let Standing::Waiting { machine, .. } = &witness.standing
+            if let Affiliation::Waiting { machine, .. } = &witness.standing
                 && let Some(other) = taken.insert(machine, &witness.address)
             {
                 return Err(NotFounded::Refused(format!(
@@ -367,7 +372,7 @@ fn check_restored_twice(view: &View, restored: &BTreeSet<NodeId>) -> anyhow::Res
 
 fn restores(survey: &Survey) -> BTreeMap<NodeId, RestoreId> {
     let restore = |witness: &Witness| match witness.standing {
-        Standing::Waiting { restore, .. } => Some((witness.keeper, restore?)),
+        Affiliation::Waiting { restore, .. } => Some((witness.keeper, restore?)),
         _ => None,
     };
     survey.witnesses.iter().filter_map(restore).collect()
@@ -378,9 +383,9 @@ fn refused(error: anyhow::Error) -> NotFounded {
 }
 
 fn with_new_history(view: View) -> View {
-    View { history: HistoryId(rand::random_range(1..=u64::MAX)), ..view }
+    View { history: TimelineId(rand::random_range(1..=u64::MAX)), ..view }
 }
 
-fn already_founded(node: &Node, history: HistoryId) -> NotFounded {
+fn already_founded(node: &Node, history: TimelineId) -> NotFounded {
     NotFounded::Already { keeper: node.name().to_string(), history }
 }

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use twinrun_client::Client;
 use twinrun_client::survey::{Survey, Witness};
 use twinrun_net::{Node, Retries};
-use twinrun_proto::history::Standing;
+use twinrun_proto::timeline::Affiliation;
 use twinrun_proto::view::{Change, Role, View};
 
 use crate::lane::Lanes;
@@ -94,7 +94,7 @@ async fn check_machine(node: &Node, view: &View) -> anyhow::Result<()> {
     let peers = view.nodes.iter().filter(|(id, _)| view.share_a_shard(node.id(), **id));
     let addresses: Vec<_> = peers.map(|(_, peer)| peer.address.clone()).collect();
     let is_beside = |witness: &Witness| {
-        let Standing::Member { view: theirs, machine, .. } = &witness.standing else {
+        let Affiliation::Member { view: theirs, machine, .. } = &witness.standing else {
             return false;
         };
         let view = if theirs.version > view.version { theirs } else { view };
@@ -143,7 +143,7 @@ async fn peers_view(node: &Node, own: &View) -> Option<Arc<View>> {
     addresses.extend(node.contacts());
     addresses.shuffle(&mut rand::rng());
     let view_of = |witness: &Witness| match &witness.standing {
-        Standing::Member { view, .. } if witness.keeper != node.id() => Some(view.clone())
+        Affiliation::Member { view, .. } if witness.keeper != node.id() => Some(view.clone())
             .filter(|view| view.is_of_the_cluster_of(own) && view.version >= own.version),
         _ => None,
     };

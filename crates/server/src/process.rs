@@ -124,7 +124,7 @@ async fn follow_version(node: &Node, mut views: watch::Receiver<Arc<View>>) -> a
 async fn deal_links(mut listener: Listener, node: Node, lanes: Lanes) {
     loop {
         match listener.accept().await {
-            link if link.purpose == Purpose::Standing => {
+            link if link.purpose == Purpose::Affiliation => {
                 tokio::spawn(answer_as_member(link, node.clone(), lanes.standing()));
             }
             link => lanes.adopt(link),

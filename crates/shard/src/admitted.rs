@@ -36,7 +36,8 @@ impl<'e> Admitted<'e> {
     /// The input seal that its copies attest.
     #[inline]
     pub fn input(&self, state: &State, version: Version) -> Seal {
-        let seal = if version >= Version::THIRD { input_seal } else { dated_input_seal };
+        let seal =
+            if version >= Version::UNDATED_INPUT_SEALS { input_seal } else { dated_input_seal };
         seal(state.seal, self.suspended().map(|suspended| &suspended.tape))
     }
 

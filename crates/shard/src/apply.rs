@@ -11,7 +11,7 @@ use crate::address::EntityRef;
 use crate::context::{Context, Halt, ensure};
 use crate::directory::ViewRow;
 use crate::effects::Effects;
-use crate::entry::{Item, Receiving, Witnesses};
+use crate::entry::{Attestors, Item, Receiving};
 use crate::in_place::{ContentRef, ItemRef, TurnRef};
 use crate::output::{Answer, AnyStatement};
 use crate::sends::{self, Cursors, Inbox, Outbox, Timers};
@@ -79,7 +79,7 @@ struct Parts<'a, 'e> {
 impl<'e> Parts<'_, 'e> {
     fn item(&mut self, item: ItemRef<'e>) -> Result<(), Halt> {
         match item {
-            ItemRef::Turns(witnesses, turns) => Ok(self.turns(&witnesses, turns)?),
+            ItemRef::Turns(attestors, turns) => Ok(self.turns(&attestors, turns)?),
             ItemRef::Read { entity, encoded, nonce } => read(self.cx, entity, encoded, nonce),
             ItemRef::Accept(proven) => {
                 self.inbox.accept(self.cx, self.outbox, proven)?;
@@ -97,13 +97,13 @@ impl<'e> Parts<'_, 'e> {
         }
     }
 
-    fn turns(&mut self, witnesses: &Witnesses, all: &'e [TurnRef<'e>]) -> Result<(), Damaged> {
-        if let Err(Halt::Void(why)) = check_crew(&witnesses.crew, self.cx.entry.shape) {
+    fn turns(&mut self, attestors: &Attestors, all: &'e [TurnRef<'e>]) -> Result<(), Damaged> {
+        if let Err(Halt::Void(why)) = check_crew(&attestors.crew, self.cx.entry.shape) {
             return all.iter().try_for_each(|_| self.tolerate_void(Err(Halt::Void(why))));
         }
         for turn in all {
             let Self { cx, inbox, outbox, arena, logs, .. } = self;
-            let result = Turns { cx, inbox, outbox, arena }.turn(logs, witnesses, turn);
+            let result = Turns { cx, inbox, outbox, arena }.turn(logs, attestors, turn);
             self.tolerate_void(result)?;
         }
         Ok(())
@@ -122,8 +122,8 @@ impl<'e> Parts<'_, 'e> {
             Item::Fatal { candidate, incidents } => {
                 Turns { cx, inbox, outbox, arena }.fatal(candidate, &incidents)?
             }
-            Item::Expired { witnesses, turn, time } => {
-                Turns { cx, inbox, outbox, arena }.expired(&witnesses, *turn, time)?
+            Item::Expired { attestors, turn, time } => {
+                Turns { cx, inbox, outbox, arena }.expired(&attestors, *turn, time)?
             }
             Item::Recall { entity, id, nonce } => {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;

@@ -15,7 +15,7 @@ use twinrun_proto::{codec, limits};
 use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
 use crate::effects::Withdrawn;
-use crate::entry::{Candidate, Turn, Witnesses};
+use crate::entry::{Attestors, Candidate, Turn};
 use crate::in_place::SubjectRef;
 use crate::output::Note;
 use crate::rows::{Strikes, StrikesKey, UncancelledKey};
@@ -68,15 +68,15 @@ impl<'e> Turns<'_, 'e> {
 
     pub fn expired(
         &mut self,
-        witnesses: &Witnesses,
+        attestors: &Attestors,
         turn: Turn,
         time: WitnessedTime,
     ) -> Result<(), Halt> {
         let admitted = self.admit(self.borrow(&turn.candidate.subject), turn.candidate.retried)?;
         let state = self.cx.tables.state(admitted.subject.entity)?;
-        check_crew(&witnesses.crew, self.cx.entry.shape)?;
+        check_crew(&attestors.crew, self.cx.entry.shape)?;
         let input = admitted.input(&state, self.cx.entry.version);
-        check_attestations(witnesses, &admitted, input, &turn.outcome, turn.attestations)?;
+        check_attestations(attestors, &admitted, input, &turn.outcome, turn.attestations)?;
         let ending = codec::decode::<Outcome>(&turn.outcome).map(|outcome| outcome.ending);
         let is_unfinished = matches!(
             ending,
@@ -127,7 +127,7 @@ mod tests {
     use super::*;
     use crate::entry::Item;
     use crate::output::AnyStatement;
-    use crate::rig::{Rig, account, candidate, crew, request, turn, witnesses};
+    use crate::rig::{Rig, account, attestors, candidate, crew, request, turn};
 
     fn subject(key: &str) -> Subject {
         request(&account("ann"), key).subject
@@ -135,7 +135,7 @@ mod tests {
 
     /// A crew on these machines attests these outcomes of the call `of`, on an entity with no state.
     fn diverged(machines: [u32; 3], outcomes: [u64; 3], of: &str) -> Item {
-        let (Witnesses { attempt, build, .. }, crew) = (witnesses(), crew(&machines));
+        let (Attestors { attempt, build, .. }, crew) = (attestors(), crew(&machines));
         let testify = |(by, outcome)| {
             let execution = Execution::sealed(attempt, build, &subject(of), Seal(0), outcome);
             Testimony { by, attempt, outcome, attestation: execution.attestation(by) }
@@ -200,7 +200,7 @@ mod tests {
     #[test]
     fn a_refusal_stands_only_for_an_unused_id_and_the_present_state() {
         let mut rig = Rig::new();
-        rig.version = Version::THIRD;
+        rig.version = Version::RELEASE_0_4;
         let refusal = || Ending::Refuse { why: Refusal::BadRequest, message: "no".into() };
         let stands = |rig: &mut Rig, item| {
             let applied = rig.apply(vec![item]);
@@ -224,7 +224,7 @@ mod tests {
         let mut rig = Rig::new();
         let turn = Box::new(turn(&subject("k"), Seal(0), Ending::Retry { message: String::new() }));
         let time = WitnessedTime::agreed(rig.now + 2 * limits::RESUME_TIME);
-        assert_eq!(rig.apply(vec![Item::Expired { witnesses: witnesses(), turn, time }]).voided, 1);
+        assert_eq!(rig.apply(vec![Item::Expired { attestors: attestors(), turn, time }]).voided, 1);
         assert!(!is_rejected(&mut rig));
     }
 }

@@ -17,7 +17,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{BuildId, Entity, MachineId, NodeId, Seal, ShardId, Timestamp, codec};
 
-use crate::entry::{Candidate, Entry, Item, Turn, Witnesses};
+use crate::entry::{Attestors, Candidate, Entry, Item, Turn};
 use crate::{Applied, Head, ShardState, Sum};
 
 pub const SHARD: ShardId = ShardId(0);
@@ -89,7 +89,7 @@ impl Rig {
     /// A turn on the entity's present state that every copy attests.
     pub fn turn(&mut self, subject: &Subject, ending: Ending) -> Item {
         let input = Record::seal_of(self.record(&subject.entity).as_ref());
-        Item::Turns { witnesses: witnesses(), turns: vec![turn(subject, input, ending)] }
+        Item::Turns { attestors: attestors(), turns: vec![turn(subject, input, ending)] }
     }
 }
 
@@ -139,16 +139,16 @@ pub fn crew(machines: &[u32]) -> Crew {
     (100..).zip(machines).map(member).collect()
 }
 
-pub fn witnesses() -> Witnesses {
+pub fn attestors() -> Attestors {
     let attempt = AttemptId { shard: SHARD, term: 1, number: 1 };
-    Witnesses { attempt, build: BuildId(1), crew: crew(&[1, 2, 3]) }
+    Attestors { attempt, build: BuildId(1), crew: crew(&[1, 2, 3]) }
 }
 
 pub fn turn(subject: &Subject, input: Seal, ending: Ending) -> Turn {
-    turn_by(&witnesses(), subject, input, ending)
+    turn_by(&attestors(), subject, input, ending)
 }
 
-pub fn turn_by(by: &Witnesses, subject: &Subject, input: Seal, ending: Ending) -> Turn {
+pub fn turn_by(by: &Attestors, subject: &Subject, input: Seal, ending: Ending) -> Turn {
     let outcome = codec::encode(&Outcome { ending, calls: Seal(0) });
     let execution = Execution::new(by.attempt, by.build, subject, input, &outcome);
     let attestations = execution.attested_by(&by.crew);
@@ -185,7 +185,7 @@ impl Store for MemoryStore {
     }
 
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
-        let is_wanted = |row: &Row| row.table == Table::Book && keys.contains(&&row.key[..]);
+        let is_wanted = |row: &Row| row.table == Table::Metadata && keys.contains(&&row.key[..]);
         Ok(self.rows().into_iter().filter(is_wanted).take(limit).collect())
     }
 

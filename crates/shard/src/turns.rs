@@ -19,7 +19,7 @@ use twinrun_proto::{Entity, Seal, ShardId, codec};
 use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
 use crate::effects::Effects;
-use crate::entry::Witnesses;
+use crate::entry::Attestors;
 use crate::history;
 use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
 use crate::output::{AnyStatement, Offspring, SendNote};
@@ -48,7 +48,7 @@ impl<'e> Turns<'_, 'e> {
     pub fn turn(
         &mut self,
         logs: &mut CommitLogs,
-        witnesses: &Witnesses,
+        attestors: &Attestors,
         turn: &'e TurnRef<'e>,
     ) -> Result<(), Halt> {
         let admitted = &self.admit(&turn.subject, turn.retried)?;
@@ -59,15 +59,15 @@ impl<'e> Turns<'_, 'e> {
         let state = &mut State::default();
         self.cx.tables.fill_state(admitted.subject.entity, state)?;
         let input = admitted.input(state, self.cx.entry.version);
-        check_attestations(witnesses, admitted, input, turn.outcome, turn.attestations)?;
+        check_attestations(attestors, admitted, input, turn.outcome, turn.attestations)?;
 
         if self.effects().is_called_off(admitted.subject)? {
             self.effects().end_called_off(admitted)?;
             return Ok(self.end_send(admitted)?);
         }
         match &mut CommitRef::of(turn.outcome, self.arena) {
-            Some(commit) => self.commit(logs, admitted, state, commit, witnesses),
-            None => self.end_without_commit(admitted, witnesses, turn),
+            Some(commit) => self.commit(logs, admitted, state, commit, attestors),
+            None => self.end_without_commit(admitted, attestors, turn),
         }
     }
 
@@ -116,7 +116,7 @@ impl<'e> Turns<'_, 'e> {
         admitted: &Admitted,
         state: &mut State,
         commit: &mut CommitRef,
-        Witnesses { build, crew, .. }: &Witnesses,
+        Attestors { build, crew, .. }: &Attestors,
     ) -> Result<(), Halt> {
         let (subject, version) = (admitted.subject, commit.record.version);
         ensure(commit.record.is_intact(subject.entity.seal), "the new record fails its seal")?;
@@ -182,7 +182,7 @@ impl<'e> Turns<'_, 'e> {
     fn end_without_commit(
         &mut self,
         admitted: &Admitted,
-        witnesses: &Witnesses,
+        attestors: &Attestors,
         turn: &TurnRef,
     ) -> Result<(), Halt> {
         let outcome: Outcome =
@@ -197,11 +197,11 @@ impl<'e> Turns<'_, 'e> {
             Ending::Suspend { effect, call, asked, tape, ruling: None } => {
                 let request =
                     turn.request().ok_or(Halt::Void("a suspension without its request"))?;
-                let build = witnesses.build;
+                let build = attestors.build;
                 self.effects().suspend(admitted, request, build, *tape, *effect, (call, asked))
             }
             Ending::Refuse { why, message }
-                if self.cx.entry.version >= Version::THIRD
+                if self.cx.entry.version >= Version::LOGGED_REFUSALS
                     && admitted.send.is_none()
                     && admitted.suspended().is_none() =>
             {
@@ -268,7 +268,7 @@ pub fn check_crew(crew: &[Member], shape: Shape) -> Result<(), Halt> {
 /// Checks that every copy attested this outcome of this invocation on this input.
 #[inline]
 pub fn check_attestations(
-    Witnesses { attempt, build, crew }: &Witnesses,
+    Attestors { attempt, build, crew }: &Attestors,
     admitted: &Admitted,
     input: Seal,
     outcome: &[u8],

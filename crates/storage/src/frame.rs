@@ -14,12 +14,12 @@ pub const HEADER_BYTES: usize = 16;
 
 /// Where a frame belongs.
 #[derive(Clone, Copy)]
-pub struct Place {
+pub struct FramePosition {
     pub salt: u64,
     pub offset: u64,
 }
 
-impl Place {
+impl FramePosition {
     pub fn after(self, bytes: usize) -> Self {
         Self { offset: self.offset + bytes as u64, ..self }
     }
@@ -35,7 +35,7 @@ impl Place {
 }
 
 /// Appends a frame that holds `head` and then `tail` to a buffer that will be written at `start`.
-pub fn append(buffer: &mut Vec<u8>, start: Place, head: &impl Serialize, tail: &[u8]) {
+pub fn append(buffer: &mut Vec<u8>, start: FramePosition, head: &impl Serialize, tail: &[u8]) {
     let at = buffer.len();
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
     postcard::to_io(head, &mut *buffer).expect("plain data serialises into memory");
@@ -50,7 +50,7 @@ pub fn append(buffer: &mut Vec<u8>, start: Place, head: &impl Serialize, tail: &
 }
 
 /// The body of the frame that `bytes` starts with, if it is whole and belongs at `place`.
-pub fn parse(bytes: &[u8], place: Place) -> Option<&[u8]> {
+pub fn parse(bytes: &[u8], place: FramePosition) -> Option<&[u8]> {
     let (marker, rest) = bytes.split_first_chunk()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
@@ -69,12 +69,12 @@ mod tests {
 
         #[test]
         fn any_flip_cut_or_move_is_noticed(body: Vec<u8>, salt: u64, offset: u32) {
-            let place = Place { salt, offset: offset.into() };
+            let place = FramePosition { salt, offset: offset.into() };
             let mut frame = Vec::new();
             append(&mut frame, place, &(), &body);
             prop_assert_eq!(parse(&frame, place), Some(&body[..]));
             prop_assert_eq!(parse(&frame, place.after(1)), None);
-            prop_assert_eq!(parse(&frame, Place { salt: salt ^ 1 << 40, ..place }), None);
+            prop_assert_eq!(parse(&frame, FramePosition { salt: salt ^ 1 << 40, ..place }), None);
             for bit in 0..frame.len() * 8 {
                 let mut flipped = frame.clone();
                 flipped[bit / 8] ^= 1 << (bit % 8);

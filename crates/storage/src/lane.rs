@@ -7,20 +7,20 @@ use std::time::Duration;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Disk, LogEntry, LogWrite, Opened, Store, Tombstone};
 
-use crate::log::Progress;
+use crate::log::SyncProgress;
 use crate::store::ShardStore;
 use crate::{Shared, Wake};
 
 pub struct Lane {
     shared: Arc<Shared>,
     wake: Wake,
-    progress: Arc<Progress>,
+    progress: Arc<SyncProgress>,
     last_ticket: u64,
 }
 
 impl Lane {
     pub fn new(shared: Arc<Shared>, wake: Wake) -> Self {
-        Self { shared, progress: Arc::new(Progress::new(wake.clone())), wake, last_ticket: 0 }
+        Self { shared, progress: Arc::new(SyncProgress::new(wake.clone())), wake, last_ticket: 0 }
     }
 }
 

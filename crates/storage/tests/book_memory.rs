@@ -22,7 +22,7 @@ fn rows_of_the_book_leave_memory_once_they_are_saved() {
     let (mut store, before) = (disk.open(ShardId(0)).store, held_mib());
     for batch in 0..16_u32 {
         for row in 0..8192 {
-            store.put(Table::Book, &(batch * 8192 + row).to_be_bytes(), Some(&[1; 1024]));
+            store.put(Table::Metadata, &(batch * 8192 + row).to_be_bytes(), Some(&[1; 1024]));
         }
         store.checkpoint("head".into());
         while store.is_saving() {

@@ -29,8 +29,8 @@ fn data(index: u64) -> Bytes {
 fn apply(store: &mut dyn Store, index: u64) {
     store.put(Table::State, b"last", Some(&data(index)));
     store.put(Table::Ids, &index.to_le_bytes(), Some(&data(index)));
-    store.put(Table::Book, &index.to_le_bytes(), Some(&data(index)));
-    store.put(Table::Book, &(index - 1).to_le_bytes(), None);
+    store.put(Table::Metadata, &index.to_le_bytes(), Some(&data(index)));
+    store.put(Table::Metadata, &(index - 1).to_le_bytes(), None);
 }
 
 fn checkpointed(opened: &Opened) -> u64 {
@@ -74,7 +74,10 @@ fn check(dir: &Path, confirmed: u64) -> u64 {
     assert_eq!(get(Table::State, b"last"), (saved > 0).then(|| data(saved)));
     for index in 1..confirmed + 10 {
         assert_eq!(get(Table::Ids, &index.to_le_bytes()), (index <= saved).then(|| data(index)));
-        assert_eq!(get(Table::Book, &index.to_le_bytes()), (index == saved).then(|| data(index)));
+        assert_eq!(
+            get(Table::Metadata, &index.to_le_bytes()),
+            (index == saved).then(|| data(index))
+        );
     }
     saved
 }

@@ -16,7 +16,7 @@ pub struct Args {
     #[command(subcommand)]
     later: Option<Later>,
     #[command(flatten)]
-    place: Place,
+    place: NodeSite,
     /// A founding keeper's address, and its zone if it has one. Give three or more
     #[arg(long = "keeper", value_name = "HOST[:PORT][@ZONE]")]
     #[arg(default_values = ["keeper-0", "keeper-1", "keeper-2"])]
@@ -33,7 +33,7 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-struct Place {
+struct NodeSite {
     /// The folder that holds the cluster's files
     #[arg(long, default_value = "twinrun-cluster")]
     dir: PathBuf,
@@ -42,7 +42,7 @@ struct Place {
 #[derive(clap::Args)]
 struct Issuing {
     #[command(flatten)]
-    place: Place,
+    place: NodeSite,
     /// How long the new certificates last
     #[arg(long, default_value_t = CERTIFICATE_DAYS, value_parser = clap::value_parser!(u32).range(1..=3650))]
     days: u32,
@@ -73,13 +73,13 @@ enum Later {
         #[arg(long)]
         scope: Scope,
         #[command(flatten)]
-        place: Place,
+        place: NodeSite,
     },
     /// Shut out a node by its name, or one certificate by its serial number
     Revoke {
         name_or_serial: String,
         #[command(flatten)]
-        place: Place,
+        place: NodeSite,
     },
     /// Make new credentials for every node
     Renew(Issuing),
@@ -197,7 +197,7 @@ fn replace_authority(step: Step, issuing: &Issuing) -> anyhow::Result<()> {
     Ok(())
 }
 
-impl Place {
+impl NodeSite {
     fn folder(&self) -> Folder {
         Folder::at(&self.dir)
     }

@@ -9,7 +9,7 @@ use twinrun_client::calls::Patience;
 use twinrun_client::{Answer, Error, Question};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::{FaultKind, Faults};
-use twinrun_proto::history::Beginning;
+use twinrun_proto::timeline::Beginning;
 use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{BuildId, Moment, Name, Seal};
 

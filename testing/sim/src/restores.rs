@@ -11,9 +11,9 @@ use twinrun_client::{Answer, Error, Question};
 use twinrun_keeper::image::{Head, restored_log};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ShardAsk};
 use twinrun_proto::disk::Row;
-use twinrun_proto::history::Beginning;
+use twinrun_proto::timeline::Beginning;
 use twinrun_proto::view::{Role, View};
-use twinrun_proto::{HistoryId, ShardId, codec};
+use twinrun_proto::{ShardId, TimelineId, codec};
 
 use crate::cluster::node;
 use crate::hosts::{Client, Purpose};
@@ -134,7 +134,7 @@ impl Cluster {
         let names = keepers.iter().map(|keeper| self.world.process(*keeper).name.clone());
         let founders = names.map(|name| node(name.clone(), Role::Keeper, name)).collect();
         let mut view = View {
-            history: HistoryId(self.world.dice.random()),
+            history: TimelineId(self.world.dice.random()),
             beginning: Beginning::of_backup(Default::default(), old.beginning.salt()),
             services: old.services.clone(),
             ..View::dealt(old.shape.copies, old.slots.clone(), old.split(), founders)

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use twinrun_proto::commits::{Cause, HistoryPart, PastCommit};
-use twinrun_proto::{HistoryId, Name, Sealed};
+use twinrun_proto::{Name, Sealed, TimelineId};
 
-use super::feed::Progress;
+use super::feed::FeedPage;
 use super::{Admin, rfc3339};
 use crate::Error;
 
@@ -46,7 +46,7 @@ pub(super) enum Sources {
     /// The page has a run of their commits.
     History(Vec<Sealed<HistoryPart>>),
     /// The second copy of the page's progress holds them. The page has all their commits.
-    Feed(Box<Progress>),
+    Feed(Box<FeedPage>),
 }
 
 impl<C> CommitPage<C> {
@@ -93,7 +93,7 @@ impl Admin {
     /// Fails with [`Error::NotFound`] if a cursor's timeline is not the cluster's.
     pub(super) async fn check_timeline(
         &self,
-        of_cursor: HistoryId,
+        of_cursor: TimelineId,
         serves: impl Future<Output = Result<impl Sized, Error>>,
     ) -> Result<(), Error> {
         if of_cursor == self.client.view().history {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::commits::{HistoryAsk, HistoryPart, PastAsk, PastCommit};
-use twinrun_proto::{Entity, HistoryId, Sealed, ShardId, Timestamp, codec};
+use twinrun_proto::{Entity, Sealed, ShardId, TimelineId, Timestamp, codec};
 
 use super::Admin;
 use super::commits::{CommitPage, Sources, damaged, has_room, lost_commits, opened};
@@ -43,7 +43,7 @@ pub struct Selection {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryCursor {
     entity: Entity,
-    history: Option<HistoryId>,
+    history: Option<TimelineId>,
     selection: Selection,
     /// Of the next commit.
     version: u64,
@@ -139,7 +139,7 @@ impl Page {
     /// goes on at the same place. [`is_intact`](Self::is_intact) checks what those commits hold.
     pub fn is_answer_to(
         &self,
-        history: HistoryId,
+        history: TimelineId,
         entity: &Entity,
         start: (Option<HistoryCursor>, Selection),
         limit: u32,
@@ -175,7 +175,7 @@ impl<'a> Reading<'a> {
         Ok(Self { source, entity, selection, from, limit, commits, parts, missing_through, newest })
     }
 
-    async fn into_page(mut self, history: HistoryId) -> Result<Page, Error> {
+    async fn into_page(mut self, history: TimelineId) -> Result<Page, Error> {
         let next = match self.selection.order {
             Some(Order::OldestFirst) => self.forwards(self.from).await?,
             _ => self.backwards(self.from.unwrap_or(u64::MAX)).await?,
@@ -367,7 +367,7 @@ impl FromStr for HistoryCursor {
 mod tests {
     use super::*;
 
-    const TIMELINE: HistoryId = HistoryId(9);
+    const TIMELINE: TimelineId = TimelineId(9);
 
     /// Versions 4 to 2 of an entity, newest first.
     fn page(entity: &Entity) -> Page {
@@ -412,8 +412,8 @@ mod tests {
     #[test]
     fn a_cursor_without_an_anchor_keeps_its_place() {
         let entity: Entity = "account/ann".parse().unwrap();
-        let text = show_cursor(&(entity, Some(HistoryId(9)), Selection::default(), 7u64));
+        let text = show_cursor(&(entity, Some(TimelineId(9)), Selection::default(), 7u64));
         let cursor: HistoryCursor = text.parse().unwrap();
-        assert_eq!((cursor.history, cursor.version, cursor.newest), (Some(HistoryId(9)), 7, None));
+        assert_eq!((cursor.history, cursor.version, cursor.newest), (Some(TimelineId(9)), 7, None));
     }
 }

@@ -23,7 +23,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, Seal, Sealed, ShardId};
 
 use self::open::{FAILED_PROOF, Next, Open, SILENCE};
-use self::progress::Progress;
+use self::progress::LastReplies;
 pub use self::question::{Answer, Destination, Outcome, Patience, Question};
 use self::routes::Routes;
 use self::throttle::Throttle;
@@ -52,7 +52,7 @@ pub struct Calls<T> {
     last_number: u64,
     open: HashMap<u64, Box<Open<T>>, FixedState>,
     wakes: Wakes,
-    progress: Progress,
+    progress: LastReplies,
     throttle: Throttle,
     subscribed: BTreeMap<NodeId, Moment>,
     /// Why a keeper last refused a link, if none has come up since.
@@ -71,7 +71,7 @@ impl<T> Calls<T> {
             last_number: UNAWAITED,
             open: HashMap::default(),
             wakes: Wakes::default(),
-            progress: Progress::default(),
+            progress: LastReplies::default(),
             throttle: Throttle::default(),
             subscribed: BTreeMap::new(),
             refusal: None,

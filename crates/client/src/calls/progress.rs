@@ -7,7 +7,7 @@ use twinrun_proto::{Moment, NodeId};
 use super::open::{Open, SILENCE};
 
 #[derive(Default)]
-pub(super) struct Progress(BTreeMap<NodeId, LastReply>);
+pub(super) struct LastReplies(BTreeMap<NodeId, LastReply>);
 
 #[derive(Default)]
 struct LastReply {
@@ -16,7 +16,7 @@ struct LastReply {
     heard: Moment,
 }
 
-impl Progress {
+impl LastReplies {
     pub fn note_reply<T>(&mut self, call: &Open<T>, now: Moment) {
         // A reply to a call that was sent twice does not say which send it answers.
         if let Some(link) = call.sent_on.filter(|_| call.tries == 1) {

@@ -13,7 +13,7 @@ use twinrun_proto::{Moment, Now};
 
 use super::run::RunCopy;
 use super::waits::{Wait, Waits, Window};
-use super::{ExecutorId, Identity, Notice, Output, Progress, RunId, TaskId, Update, Work};
+use super::{Activity, ExecutorId, Identity, Notice, Output, RunId, TaskId, Update, Work};
 use crate::App;
 use crate::invocation::{Host, Stage};
 
@@ -110,7 +110,7 @@ impl Executor {
         })
     }
 
-    pub fn progress(&self) -> Arc<Progress> {
+    pub fn progress(&self) -> Arc<Activity> {
         self.stage.host.pulse.clone()
     }
 

@@ -32,7 +32,7 @@ use twinrun_proto::{Moment, Now};
 pub use work::{Batch, Command, Notice, Ran, RunId, Update, Work};
 
 use crate::App;
-pub use crate::invocation::Progress;
+pub use crate::invocation::Activity;
 
 const ONLY: ExecutorId = ExecutorId(0);
 

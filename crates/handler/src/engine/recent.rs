@@ -49,12 +49,12 @@ impl Recent {
 /// The finished runs of one attempt. They are written end to end, and are seldom read.
 #[derive(Default)]
 pub(super) struct Finished {
-    runs: Vec<Place>,
+    runs: Vec<Extent>,
     bytes: Vec<u8>,
 }
 
 /// One run's bytes are its attestations and its outcomes, if those were not sent, and its state.
-struct Place {
+struct Extent {
     head: ReportHead,
     start: u32,
     outcome_bytes: u32,
@@ -84,7 +84,7 @@ impl Finished {
         let left = left.map(|left| [left.start, left.end].map(|at| (self.bytes.len() + at) as u32));
         self.bytes.extend_from_slice(kept);
         let outcome_bytes = if is_disclosed { 0 } else { ran.outcome_bytes as u32 };
-        self.runs.push(Place { head, start, outcome_bytes, left });
+        self.runs.push(Extent { head, start, outcome_bytes, left });
     }
 
     /// See [`Ran::left`].
@@ -110,14 +110,16 @@ impl Finished {
         })
     }
 
-    fn place(&self, run: u32) -> Option<&Place> {
+    fn place(&self, run: u32) -> Option<&Extent> {
         // Runs nearly always end in order.
-        let is_it = |place: &&Place| place.head.run == run;
+        let is_it = |place: &&Extent| place.head.run == run;
         self.runs.get(run as usize).filter(is_it).or_else(|| self.runs.iter().find(is_it))
     }
 
     fn size(&self) -> usize {
-        size_of::<(Key, Self)>() + self.runs.capacity() * size_of::<Place>() + self.bytes.capacity()
+        size_of::<(Key, Self)>()
+            + self.runs.capacity() * size_of::<Extent>()
+            + self.bytes.capacity()
     }
 }
 

@@ -49,18 +49,18 @@ use crate::wire::Reader;
 pub(crate) struct Host {
     pub app: App,
     pub faults: Faults,
-    pub pulse: Arc<Progress>,
+    pub pulse: Arc<Activity>,
 }
 
 /// What another thread can see of an engine at work.
 #[derive(Default)]
-pub struct Progress {
+pub struct Activity {
     steps: AtomicU64,
     suspect: [AtomicU64; 2],
     at_each_step: OnceLock<fn()>,
 }
 
-impl Progress {
+impl Activity {
     /// Counts each time that a handler starts, resumes or is given an event. If it stands still while
     /// the engine is busy, one handler is holding the thread.
     pub fn steps(&self) -> u64 {

@@ -107,7 +107,7 @@ pub(crate) struct Played {
 }
 
 /// Whether play can go on after a standstill.
-enum Progress {
+enum AfterStandstill {
     Made,
     Waiting,
     Ended(Ending),
@@ -323,9 +323,9 @@ impl Player {
                 return Some(self.untaken_event().map_or(ended, |ending| Err(ending.into())));
             }
             match self.at_standstill(outside) {
-                Progress::Made => {}
-                Progress::Waiting => return None,
-                Progress::Ended(ending) => return Some(Err(ending.into())),
+                AfterStandstill::Made => {}
+                AfterStandstill::Waiting => return None,
+                AfterStandstill::Ended(ending) => return Some(Err(ending.into())),
             }
         }
     }
@@ -373,7 +373,7 @@ impl Player {
         Some(Ending::OffTape { call: event.call, made: "none, as the handler had ended".into() })
     }
 
-    fn at_standstill(&mut self, outside: &mut impl Outside) -> Progress {
+    fn at_standstill(&mut self, outside: &mut impl Outside) -> AfterStandstill {
         let invocation = self.invocation.clone();
         take(&mut invocation.reads.borrow_mut().abandoned)
             .into_iter()
@@ -382,10 +382,10 @@ impl Player {
         let (in_prelude, asked) = (self.role == Role::Prelude, invocation.turn.is_asked());
         let waits_outside = !invocation.reads.borrow().open.is_empty();
         if !in_prelude && !asked && waits_outside && self.step().tape.prelude.is_none() {
-            return Progress::Ended(Ending::NeedsPrelude);
+            return AfterStandstill::Ended(Ending::NeedsPrelude);
         }
         if in_prelude && asked && !invocation.reads.borrow().awaits_lookup(self.winding_down) {
-            return Progress::Ended(Ending::NeedsPrelude);
+            return AfterStandstill::Ended(Ending::NeedsPrelude);
         }
         if !self.winding_down {
             let threads = take(&mut invocation.reads.borrow_mut().unstarted_threads);
@@ -395,10 +395,10 @@ impl Player {
             return self.take_event();
         }
         if let Some(ending) = self.ending_at_tape_end() {
-            return Progress::Ended(ending);
+            return AfterStandstill::Ended(ending);
         }
         if self.role == Role::Follower {
-            return Progress::Waiting;
+            return AfterStandstill::Waiting;
         }
         if !self.winding_down {
             let unstarted = take(&mut invocation.reads.borrow_mut().unstarted);
@@ -473,32 +473,32 @@ impl Player {
         })
     }
 
-    fn take_event(&mut self) -> Progress {
+    fn take_event(&mut self) -> AfterStandstill {
         let invocation = &*self.invocation;
         let dispatched = &invocation.step.tape.events;
         let event = match self.taken.checked_sub(dispatched.len()) {
             None => &dispatched[self.taken],
             Some(index) if self.added[index].is_intact() => &self.added[index],
-            Some(_) => return Progress::Ended(Ending::BadInput { what: "an event".into() }),
+            Some(_) => return AfterStandstill::Ended(Ending::BadInput { what: "an event".into() }),
         };
         match invocation.reads.borrow().open.get(&event.call) {
             Some(read) if read.asked == event.asked => {
                 if matches!(read.question, Question::Thread { finished: false, .. }) {
-                    return Progress::Waiting;
+                    return AfterStandstill::Waiting;
                 }
                 if let Some(ending) =
                     self.put_off(event, read).or_else(|| self.keep_waiting(event, read))
                 {
-                    return Progress::Ended(ending);
+                    return AfterStandstill::Ended(ending);
                 }
             }
-            other => return Progress::Ended(off_tape(event.call, other)),
+            other => return AfterStandstill::Ended(off_tape(event.call, other)),
         }
         // A replay has all its events at hand, and its stretches of computing must not add up to a hang.
         self.tick();
         self.taken += 1;
         if self.second_try.as_ref().is_some_and(|it| it.ends_trial(self.taken)) {
-            return Progress::Ended(Ending::Retry { message: "a trial has ended".into() });
+            return AfterStandstill::Ended(Ending::Retry { message: "a trial has ended".into() });
         }
         self.taken_bytes += event.size();
         invocation.answer(event);
@@ -507,7 +507,7 @@ impl Player {
             self.limit_tape();
         }
         self.grant_if_due();
-        Progress::Made
+        AfterStandstill::Made
     }
 
     fn limit_tape(&self) {
@@ -533,7 +533,7 @@ impl Player {
     }
 
     /// Puts the earliest finished read that is still awaited on the tape.
-    fn record_event(&mut self, outside: &mut impl Outside) -> Progress {
+    fn record_event(&mut self, outside: &mut impl Outside) -> AfterStandstill {
         let reads = self.invocation.reads.borrow();
         while let Some((call, observed)) = self.finished.pop_front() {
             let Some(read) = reads.open.get(&call) else { continue };
@@ -548,9 +548,9 @@ impl Player {
                 outside.stream(self.taken as u32, &event);
             }
             self.added.push(event);
-            return Progress::Made;
+            return AfterStandstill::Made;
         }
-        Progress::Waiting
+        AfterStandstill::Waiting
     }
 }
 

@@ -30,11 +30,11 @@ pub(super) struct Tracked {
     answer: Option<Bytes>,
     /// When its handler asked for it.
     issued: Timestamp,
-    standing: Standing,
+    standing: EffectState,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
+enum EffectState {
     Open,
     /// Its service has asked for it to be sent later.
     Waiting,
@@ -48,9 +48,9 @@ enum Standing {
 impl TestKit {
     pub fn effects_in_doubt(&self) -> Vec<EffectInDoubt> {
         let in_doubt = |(key, tracked): (&EffectKey, &Tracked)| {
-            let conflict = tracked.standing == Standing::Conflict;
+            let conflict = tracked.standing == EffectState::Conflict;
             let (entity, service) = (tracked.entity.clone(), tracked.effect.service.to_string());
-            let listed = conflict || tracked.standing == Standing::Open;
+            let listed = conflict || tracked.standing == EffectState::Open;
             listed.then_some(EffectInDoubt { key: *key, entity, service, conflict })
         };
         self.effects.iter().filter_map(in_doubt).collect()
@@ -59,8 +59,8 @@ impl TestKit {
     /// Settles an effect in doubt as an operator would, which invokes its outcome handler.
     pub fn settle(&mut self, key: EffectKey, performed: bool) {
         let tracked = self.tracked(key);
-        assert!(tracked.standing == Standing::Open, "the effect is not open");
-        tracked.standing = Standing::Settled { performed };
+        assert!(tracked.standing == EffectState::Open, "the effect is not open");
+        tracked.standing = EffectState::Settled { performed };
         self.tell_outcome(key, News::Settled { performed });
         self.run_until(self.now());
     }
@@ -68,17 +68,17 @@ impl TestKit {
     pub(super) fn track(&mut self, request: &Request, effect: Effect) -> EffectKey {
         let key = EffectKey::new(SHARD, request.subject.id(), effect.ordinal);
         let entity = request.subject.entity.clone();
-        let (issued, standing) = (self.now(), Standing::Open);
+        let (issued, standing) = (self.now(), EffectState::Open);
         self.effects.insert(key, Tracked { effect, entity, answer: None, issued, standing });
         key
     }
 
     pub(super) fn perform(&mut self, key: EffectKey) {
         let standing = &mut self.tracked(key).standing;
-        if !matches!(standing, Standing::Open | Standing::Waiting) {
+        if !matches!(standing, EffectState::Open | EffectState::Waiting) {
             return;
         }
-        *standing = Standing::Open;
+        *standing = EffectState::Open;
         let Effect { service, request, .. } = &self.effects[&key].effect;
         if let Some((delay, answer)) = self.fakes.call(service, request) {
             self.schedule(self.now() + delay, Due::Answer(key, answer));
@@ -129,12 +129,12 @@ impl TestKit {
             return;
         };
         match tracked.standing {
-            Standing::Open | Standing::Waiting => {
-                tracked.standing = Standing::Settled { performed };
+            EffectState::Open | EffectState::Waiting => {
+                tracked.standing = EffectState::Settled { performed };
                 self.tell_outcome(key, News::Settled { performed });
             }
-            Standing::Settled { performed: earlier } if earlier != performed => {
-                tracked.standing = Standing::Conflict;
+            EffectState::Settled { performed: earlier } if earlier != performed => {
+                tracked.standing = EffectState::Conflict;
             }
             _ => {}
         }
@@ -142,11 +142,11 @@ impl TestKit {
 
     pub(super) fn hear(&mut self, key: EffectKey, answer: Bytes) {
         match self.tracked(key).standing {
-            Standing::Open => self.tell_outcome(key, News::Answered(answer)),
-            Standing::Settled { performed } => {
+            EffectState::Open => self.tell_outcome(key, News::Answered(answer)),
+            EffectState::Settled { performed } => {
                 self.tell_outcome(key, News::AnsweredAfterSettlement { answer, performed });
             }
-            Standing::Waiting | Standing::Resolved | Standing::Conflict => {}
+            EffectState::Waiting | EffectState::Resolved | EffectState::Conflict => {}
         }
     }
 
@@ -160,21 +160,21 @@ impl TestKit {
 
     pub(super) fn resolve(&mut self, key: EffectKey) {
         let standing = &mut self.tracked(key).standing;
-        if *standing == Standing::Open {
-            *standing = Standing::Resolved;
+        if *standing == EffectState::Open {
+            *standing = EffectState::Resolved;
         }
     }
 
     pub(super) fn rule(&mut self, key: EffectKey, ruling: Ruling) {
         let standing = &mut self.tracked(key).standing;
         match (*standing, ruling) {
-            (Standing::Open, Ruling::TryLater(pause)) => {
-                *standing = Standing::Waiting;
+            (EffectState::Open, Ruling::TryLater(pause)) => {
+                *standing = EffectState::Waiting;
                 self.schedule(self.now() + pause.max(RESEND_PAUSE), Due::Perform(key));
             }
-            (Standing::Settled { performed: false }, Ruling::Performed)
-            | (Standing::Settled { performed: true }, Ruling::Refused | Ruling::TryLater(_)) => {
-                *standing = Standing::Conflict;
+            (EffectState::Settled { performed: false }, Ruling::Performed)
+            | (EffectState::Settled { performed: true }, Ruling::Refused | Ruling::TryLater(_)) => {
+                *standing = EffectState::Conflict;
             }
             _ => {}
         }

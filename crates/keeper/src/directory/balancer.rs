@@ -143,7 +143,7 @@ fn median(history: &VecDeque<u32>, seconds: usize) -> u32 {
 #[cfg(test)]
 mod tests {
     use twinrun_proto::Timestamp;
-    use twinrun_proto::history::Beginning;
+    use twinrun_proto::timeline::Beginning;
     use twinrun_proto::view::{Node, Role, Shape, ShardEpoch};
 
     use super::*;

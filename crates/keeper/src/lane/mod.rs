@@ -24,7 +24,6 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::incident::Withheld;
-use twinrun_proto::version::Version;
 use twinrun_proto::view::View;
 use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{Moment, NodeId, Now, Sealed, ShardId};
@@ -381,16 +380,14 @@ impl Lane {
     ) {
         if let Some((leader, _)) = self.replicas.get_mut(&shard).and_then(Replica::leader) {
             leader.handle_effect_message(&self.env, from, message, &mut self.out);
-        } else if !is_passed_on && self.env.view.protocol >= Version::THIRD {
+        } else if !is_passed_on {
             self.out.send_to_leader(shard, 0, Peer::PassedEffects(shard, message));
         }
     }
 
     /// One lane of each keeper also repeats what it has heard, which so outlasts a rolling restart.
     fn tell_withheld(&mut self) {
-        if let Some(told) = self.scheduler.tell_withheld(self.out.speaks_for(ShardId::DIRECTORY))
-            && self.env.view.protocol >= Version::THIRD
-        {
+        if let Some(told) = self.scheduler.tell_withheld(self.out.speaks_for(ShardId::DIRECTORY)) {
             self.out.broadcast(&Peer::Withheld(Sealed::new(told)));
         }
     }

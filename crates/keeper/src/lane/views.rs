@@ -2,7 +2,7 @@
 //!
 //! A lane starts from the view that its keeper saved, which may be a rehearsal's. It takes a newer
 //! one that is trusted at least as far as its own. In any doubt it asks the directory, whose answer
-//! replaces its view whatever the versions are. `docs/replication.md` has the rules under "Views".
+//! replaces its view whatever the versions are. `docs/internals/replication.md` has the rules under "Views".
 
 use std::sync::Arc;
 use std::time::Duration;

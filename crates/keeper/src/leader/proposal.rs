@@ -9,7 +9,7 @@ use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, SendId, StreamId};
 use twinrun_proto::{InvocationId, Moment, Seal, ShardId, limits};
 use twinrun_replication::consensus::TERMS_PER_RECOVERY;
-use twinrun_scheduler::Witnesses;
+use twinrun_scheduler::Attestors;
 use twinrun_shard::entry::{self, EncodedTurn, EntryWriter, Item};
 use twinrun_shard::sends::Receiving;
 
@@ -29,7 +29,7 @@ pub struct Proposal {
     /// Each with roughly its encoded size.
     entries: Vec<(EntryWriter, usize)>,
     /// Those of the last turn.
-    witnesses: Option<Arc<Witnesses>>,
+    attestors: Option<Arc<Attestors>>,
     /// The batches that those entries take.
     accepted: Vec<(StreamId, Range<u64>)>,
     /// By sender: batches whose sends may be running, each with when it must be logged at the latest.
@@ -49,12 +49,12 @@ pub struct Proposal {
 
 impl Proposal {
     pub fn new(shard: ShardId, term: u64) -> Self {
-        let (entries, witnesses, accepted, unlogged, unproven, questions) = Default::default();
+        let (entries, attestors, accepted, unlogged, unproven, questions) = Default::default();
         Self {
             shard,
             term,
             entries,
-            witnesses,
+            attestors,
             accepted,
             unlogged,
             accept_at: Moment::NEVER,
@@ -85,7 +85,7 @@ impl Proposal {
         self.room_for(bytes).push(&item);
     }
 
-    /// Puts an item ahead of those that were pushed, so that it parts no turns from their witnesses.
+    /// Puts an item ahead of those that were pushed, so that it parts no turns from their attestors.
     pub fn push_first(&mut self, item: Item, bytes: usize) {
         self.room_for(bytes).push_first(&item);
     }
@@ -177,13 +177,13 @@ impl Proposal {
         }
     }
 
-    /// Turns of one attempt share their witnesses. `send` is the turn's invocation, if it is one.
+    /// Turns of one attempt share their attestors. `send` is the turn's invocation, if it is one.
     #[inline]
-    pub fn push_turn(&mut self, by: &Arc<Witnesses>, send: Option<SendId>, turn: EncodedTurn) {
+    pub fn push_turn(&mut self, by: &Arc<Attestors>, send: Option<SendId>, turn: EncodedTurn) {
         send.into_iter().for_each(|send| self.accept_through(send));
-        let is_same_crew = self.witnesses.as_ref() == Some(by);
+        let is_same_crew = self.attestors.as_ref() == Some(by);
         if !is_same_crew {
-            self.witnesses = Some(by.clone());
+            self.attestors = Some(by.clone());
         }
         let request_bytes = turn.request.map_or(0, |request| request.body.len());
         let entry = self.room_for(turn.outcome.len() + request_bytes);
@@ -232,6 +232,6 @@ impl Proposal {
 }
 
 /// A crew, as the log names it.
-pub fn logged(Witnesses { attempt, build, crew }: &Witnesses) -> entry::Witnesses {
-    entry::Witnesses { attempt: *attempt, build: *build, crew: crew.clone() }
+pub fn logged(Attestors { attempt, build, crew }: &Attestors) -> entry::Attestors {
+    entry::Attestors { attempt: *attempt, build: *build, crew: crew.clone() }
 }

@@ -59,7 +59,7 @@ impl Book {
 
 impl Store for Book {
     fn read(&mut self, table: Table, key: Key) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
-        Ok(self.0.get(key.bytes).filter(|_| table == Table::Book).map(|row| row[..].into()))
+        Ok(self.0.get(key.bytes).filter(|_| table == Table::Metadata).map(|row| row[..].into()))
     }
 
     fn write(&mut self, _: Table, _: Key, _: Option<&[u8]>) {}
@@ -68,7 +68,7 @@ impl Store for Book {
         let rows =
             self.0.range::<[u8], _>((Bound::Included(keys.start), Bound::Excluded(keys.end)));
         let rows = rows.take(limit).map(|(key, value)| (key.clone(), value.clone()));
-        Ok(rows.map(|(key, value)| Row { table: Table::Book, key, value }).collect())
+        Ok(rows.map(|(key, value)| Row { table: Table::Metadata, key, value }).collect())
     }
 
     fn checkpoint(&mut self, _: Bytes) {}

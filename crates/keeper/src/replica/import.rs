@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use twinrun_proto::disk::{LogId, Row, Store};
-use twinrun_proto::{HistoryId, Moment, NodeId, ShardId};
+use twinrun_proto::{Moment, NodeId, ShardId, TimelineId};
 use twinrun_replication::{Lineage, Log, Membership, Replicator};
 use twinrun_shard::{Head, Sum, TermEnds, WARM_KEYS};
 
@@ -51,7 +51,7 @@ struct Session {
     /// The chunk that was last asked for, and when.
     pulled: (u64, Moment),
     heard: Moment,
-    snapshot: Option<(Snapshot, Progress)>,
+    snapshot: Option<(Snapshot, ImportStage)>,
 }
 
 pub struct Snapshot {
@@ -63,7 +63,7 @@ pub struct Snapshot {
 }
 
 #[derive(PartialEq, Eq)]
-enum Progress {
+enum ImportStage {
     /// With the sum of the rows so far.
     Filling(Sum),
     Checked,
@@ -78,7 +78,9 @@ impl Session {
     }
 
     fn is_filling(&self) -> bool {
-        self.snapshot.as_ref().is_none_or(|(_, progress)| matches!(progress, Progress::Filling(_)))
+        self.snapshot
+            .as_ref()
+            .is_none_or(|(_, progress)| matches!(progress, ImportStage::Filling(_)))
     }
 }
 
@@ -139,7 +141,7 @@ impl Import {
             let (term_ends, store) =
                 (term_ends.open().unwrap_or_default(), local.disk.stage(self.shard));
             let snapshot = Snapshot { head, membership, lineage, term_ends, store };
-            session.snapshot = Some((snapshot, Progress::Filling(Sum::default())));
+            session.snapshot = Some((snapshot, ImportStage::Filling(Sum::default())));
             session.scan = scan;
         }
         // A repeated first pull begins another scan if the source has restarted, or has served another
@@ -158,12 +160,12 @@ impl Import {
         (session.next_chunk, session.heard, session.pull_at) = (number + 1, now, now);
         self.advanced_at = now;
         match (rows, progress) {
-            (Some(rows), Progress::Filling(sum)) => {
+            (Some(rows), ImportStage::Filling(sum)) => {
                 sum.add_rows(&rows);
                 put_rows(&mut *snapshot.store, &rows);
             }
-            (None, progress) if *progress == Progress::Filling(head.sum) => {
-                *progress = Progress::Checked;
+            (None, progress) if *progress == ImportStage::Filling(head.sum) => {
+                *progress = ImportStage::Checked;
             }
             _ => {
                 tracing::warn!(shard = %self.shard, "a snapshot's rows do not match its head");
@@ -195,15 +197,15 @@ impl Import {
         let session = &mut self.session;
         if let Some((snapshot, progress)) = &mut session.snapshot {
             // This must not wait for the old store: if that is damaged, it may be saving for ever.
-            if *progress == Progress::Checked {
+            if *progress == ImportStage::Checked {
                 let Snapshot { head, membership, lineage, store, .. } = snapshot;
                 store.checkpoint(super::stored_head(head, membership, lineage));
-                *progress = Progress::Saving;
+                *progress = ImportStage::Saving;
             }
-            if *progress == Progress::Saving && !snapshot.store.is_saving() {
+            if *progress == ImportStage::Saving && !snapshot.store.is_saving() {
                 return session.snapshot.take().map(|(snapshot, _)| snapshot);
             }
-            if *progress == Progress::Saving || snapshot.store.is_congested() {
+            if *progress == ImportStage::Saving || snapshot.store.is_congested() {
                 (session.heard, session.pull_at) = (now, now + BREATHER);
                 if now - session.pulled.1 > KEEP_ALIVE {
                     self.pull(env, out, self.session.pulled.0);
@@ -262,7 +264,7 @@ impl Import {
     }
 }
 
-fn is_proven(shard: ShardId, history: HistoryId, Chunk { head, membership, .. }: &Chunk) -> bool {
+fn is_proven(shard: ShardId, history: TimelineId, Chunk { head, membership, .. }: &Chunk) -> bool {
     // A store from the first release, or from a backup, comes before this group's first membership.
     let quorum = head.agreement().map(|it| it.proof.quorum).filter(|it| it.history == history);
     head.is_valid(shard) && quorum.unwrap_or_default().membership == membership.seal()

@@ -3,7 +3,7 @@
 use twinrun_proto::admin::{ReplicaRole, ShardStatus};
 use twinrun_proto::view::{REPLICAS, ShardEpoch, View};
 use twinrun_proto::{Moment, NodeId};
-use twinrun_replication::{Fork, Standing};
+use twinrun_replication::{Fork, VotingStatus};
 
 use super::Replica;
 use crate::env::Env;
@@ -20,7 +20,7 @@ impl Replica {
 
     /// Whether it votes in a group that has a leader, and has a store to give verdicts from.
     pub fn is_voting(&self, now: Moment) -> bool {
-        self.replicator.standing(now) == Standing::Voter && self.can_apply()
+        self.replicator.standing(now) == VotingStatus::Voter && self.can_apply()
     }
 
     /// Whether the shard is moving to or from this keeper, and does not count on it meanwhile.
@@ -116,11 +116,11 @@ impl Replica {
 
     /// See [`ShardStatus::counts_for_nothing`].
     pub fn counts_for_nothing(&self, now: Moment) -> bool {
-        self.replicator.abstains() || self.replicator.standing(now) == Standing::Fenced
+        self.replicator.abstains() || self.replicator.standing(now) == VotingStatus::Fenced
     }
 
     pub fn is_leaderless(&self, now: Moment) -> bool {
-        matches!(self.replicator.standing(now), Standing::Leaderless(_))
+        matches!(self.replicator.standing(now), VotingStatus::Leaderless(_))
     }
 
     /// A replica that goes on with its leader has nothing to say of a third keeper's disk.
@@ -150,20 +150,22 @@ impl Replica {
             _ if self.needs_newer_build() => {
                 "its log is of a newer version: run a newer build".into()
             }
-            (Standing::Fenced, _) => "another disk has replaced this one: stop this process".into(),
+            (VotingStatus::Fenced, _) => {
+                "another disk has replaced this one: stop this process".into()
+            }
             // It lacks nothing, and may only be cut off.
-            (Standing::Leaderless(_), None) if self.replicator.is_voter() => return None,
-            (Standing::Leaderless(silent), _) if !silent.is_empty() => {
+            (VotingStatus::Leaderless(_), None) if self.replicator.is_voter() => return None,
+            (VotingStatus::Leaderless(silent), _) if !silent.is_empty() => {
                 let names: Vec<_> = silent.into_iter().map(|node| view.name_of(node)).collect();
                 format!("waiting for {} to answer", names.join(" and "))
             }
-            (Standing::Leaderless(_), _) => {
+            (VotingStatus::Leaderless(_), _) => {
                 "waiting for an election, which cannot be won if two disks are lost".into()
             }
             (_, Some(source)) => format!("copying a snapshot from {}", view.name_of(source)),
             _ if self.is_copying() => "waiting to copy a snapshot".into(),
-            (Standing::Learner, _) => "catching up with the leader".into(),
-            (Standing::Voter, _) => return None,
+            (VotingStatus::Learner, _) => "catching up with the leader".into(),
+            (VotingStatus::Voter, _) => return None,
         })
     }
 }

@@ -20,7 +20,10 @@ impl<'a> Cause<'a> {
 
     /// As an entry of this version records it.
     pub fn new(idempotency_key: &'a str, origin: &'a str, version: Version) -> Self {
-        Self { idempotency_key, origin: Some(origin).filter(|_| version >= Version::SECOND) }
+        Self {
+            idempotency_key,
+            origin: Some(origin).filter(|_| version >= Version::COMMIT_ORIGINS),
+        }
     }
 
     pub fn of_send(send: &'a PendingSend, version: Version) -> Option<Self> {

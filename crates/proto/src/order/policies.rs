@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Revision, Setting, Subject};
 use crate::view::{Builds, OTHER_SERVICES, ServicePolicy, Trust, View};
-use crate::{BuildId, HistoryId, MachineId, Name};
+use crate::{BuildId, MachineId, Name, TimelineId};
 
 /// The part of the view that says what leaders may start, and where. A change to it is confirmed
 /// once every shard has logged it, since a keeper's view may be of any age.
@@ -16,7 +16,7 @@ use crate::{BuildId, HistoryId, MachineId, Name};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policies {
     /// A restored shard holds those of the cluster that was backed up, and must not follow them.
-    pub history: HistoryId,
+    pub history: TimelineId,
     pub revision: Revision,
     /// When each subject last changed.
     pub changed: BTreeMap<Subject, Revision>,

@@ -21,7 +21,7 @@ struct OriginalFields(#[serde(with = "View")] View);
 
 impl View {
     fn stores_added(&self) -> bool {
-        self.protocol >= Version::THIRD
+        self.protocol >= Version::ADDED_VIEW_FIELDS
     }
 }
 

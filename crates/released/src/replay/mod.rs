@@ -85,9 +85,9 @@ impl Applying<'_> {
 
     fn item(&mut self, item: Item) -> Result<(), Halt> {
         match item {
-            Item::Turns { witnesses, turns } => {
+            Item::Turns { attestors, turns } => {
                 for turn in turns {
-                    let result = self.turn(&witnesses, turn.candidate.subject.id(), turn);
+                    let result = self.turn(&attestors, turn.candidate.subject.id(), turn);
                     self.tolerate_void(result)?;
                 }
             }

@@ -14,7 +14,7 @@ use crate::{InvocationId, codec};
 use super::inbox::Unused;
 use super::tables::Slot;
 use super::{Applying, Halt, ensure};
-use crate::entry::{Candidate, Turn, Witnesses};
+use crate::entry::{Attestors, Candidate, Turn};
 use crate::names::shard_of;
 use crate::outcome::Crew;
 use crate::rows::{Hold, HoldKey, Stage, Strikes, StrikesKey};
@@ -36,11 +36,11 @@ pub struct Admitted {
 impl Applying<'_> {
     pub(super) fn turn(
         &mut self,
-        witnesses: &Witnesses,
+        attestors: &Attestors,
         id: InvocationId,
         turn: Turn,
     ) -> Result<(), Halt> {
-        let Witnesses { attempt, build, crew } = witnesses;
+        let Attestors { attempt, build, crew } = attestors;
         let admitted = &self.admit(id, turn.candidate)?;
         ensure(!admitted.is_blocked())?;
         let state = self.tables.record(&admitted.subject.entity)?;

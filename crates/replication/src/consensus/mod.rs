@@ -20,7 +20,7 @@ pub use self::change::Change;
 use self::change::Knowledge;
 use self::election::Campaign;
 use self::follower::Follower;
-pub use self::progress::Progress;
+pub use self::progress::FollowerProgress;
 use crate::entry::{self, Election, Header, Vote};
 use crate::log::Reader;
 use crate::membership::{DiskId, ReplicaId};
@@ -49,7 +49,7 @@ pub enum Output {
 struct Leader {
     /// The index of the term's first entry.
     first: u64,
-    progress: BTreeMap<NodeId, Progress>,
+    progress: BTreeMap<NodeId, FollowerProgress>,
     /// These two are explained in [`Knowledge`].
     incumbents: Vec<ReplicaId>,
     before_demotion: Option<Membership>,
@@ -127,7 +127,7 @@ impl Consensus {
         if self.is_leader() { Some(self.me.node) } else { self.follower.leader }
     }
 
-    pub fn progress(&self, node: NodeId) -> Option<&Progress> {
+    pub fn progress(&self, node: NodeId) -> Option<&FollowerProgress> {
         self.leader.as_ref()?.progress.get(&node)
     }
 
@@ -527,7 +527,7 @@ impl Consensus {
         let Some(Leader { progress, .. }) = &mut self.leader else { return };
         progress.retain(|node, _| peers.contains(node));
         for peer in peers {
-            progress.entry(peer).or_insert_with(|| Progress::new(sent));
+            progress.entry(peer).or_insert_with(|| FollowerProgress::new(sent));
         }
     }
 

@@ -10,7 +10,7 @@ use crate::message::Ack;
 const WINDOW_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Progress {
+pub struct FollowerProgress {
     /// The process that last answered for the node. All else is about that process.
     pub replica: Option<ReplicaId>,
     pub durable: u64,
@@ -23,7 +23,7 @@ pub struct Progress {
     needs_snapshot: bool,
 }
 
-impl Progress {
+impl FollowerProgress {
     /// Hopes that the follower holds the log up to `sent`.
     pub fn new(sent: u64) -> Self {
         Self { replica: None, durable: 0, sent, drained: sent, round: 0, needs_snapshot: false }

@@ -1,7 +1,7 @@
 //! Keeps apart replicas whose logs have forked, as when one of them is on a disk from a rehearsal.
 //!
 //! Every packet passes through here before the consensus sees even its term. Dropping a packet is
-//! always safe. `docs/replication.md` gives the rules under "Forks".
+//! always safe. `docs/internals/replication.md` gives the rules under "Forks".
 
 mod hearsay;
 mod landmarks;

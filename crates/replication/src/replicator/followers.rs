@@ -6,7 +6,7 @@ use twinrun_proto::{Moment, NodeId};
 
 use super::Host;
 use crate::Log;
-use crate::consensus::Progress;
+use crate::consensus::FollowerProgress;
 use crate::membership::ReplicaId;
 use crate::message::{Fitness, Health};
 use crate::timing::{DEMOTE_AFTER, LAGGARD_PATIENCE, LEVEL_WITHIN, QUIET_BEAT, SUPERSEDE_AFTER};
@@ -18,7 +18,7 @@ const KEPT_FOR_STUCK_BYTES: u64 = 32 << 20;
 
 /// A replica at one moment, for the choice of a successor or of the next change of membership.
 #[derive(Clone, Copy, Debug)]
-pub struct Sighting {
+pub struct ReplicaState {
     pub node: NodeId,
     /// The process that answers for the node, once one has.
     pub replica: Option<ReplicaId>,
@@ -33,7 +33,7 @@ pub struct Sighting {
     pub fit_for: Duration,
 }
 
-impl Sighting {
+impl ReplicaState {
     /// Whether another process has been heard in place of this one.
     pub fn has_replaced(&self, replica: ReplicaId) -> bool {
         self.replica.is_some_and(|other| other.node == replica.node && other != replica)
@@ -111,11 +111,11 @@ impl FollowerWatch {
     /// A silence of up to `patience` is normal.
     pub fn sight(
         &mut self,
-        (node, progress): (NodeId, &Progress),
+        (node, progress): (NodeId, &FollowerProgress),
         log: &Log,
         &Host { now, health: own, .. }: &Host,
         patience: Duration,
-    ) -> Sighting {
+    ) -> ReplicaState {
         // The leader's own pause counts for little, as answers may be waiting in its sockets. It
         // does not start the count again, or a leader that is often late would demote nobody.
         self.silence += (now - std::mem::replace(&mut self.sighted_at, now)).min(QUIET_BEAT);
@@ -134,7 +134,7 @@ impl FollowerWatch {
         if !is_responsive || self.health.is_outpaced_by(own) {
             self.fit_since = now;
         }
-        Sighting {
+        ReplicaState {
             node,
             replica: progress.replica,
             silence,
@@ -165,10 +165,10 @@ pub(super) mod tests {
 
     /// `"b1"` is well, `"b1-"` is behind, `"b1?"` has just fallen silent and `"b1!"` long ago.
     /// `"b1#"` answers, and is stuck.
-    pub fn sightings(names: &str) -> Vec<Sighting> {
+    pub fn replica_states(names: &str) -> Vec<ReplicaState> {
         let sight = |name: &str| {
             let (id, state) = (replica(&name[..2]), &name[2..]);
-            Sighting {
+            ReplicaState {
                 node: id.node,
                 replica: Some(id),
                 silence: Duration::from_millis(match state {

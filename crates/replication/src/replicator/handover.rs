@@ -5,7 +5,7 @@ use std::time::Duration;
 use twinrun_proto::NodeId;
 use twinrun_proto::view::Placement;
 
-use super::followers::Sighting;
+use super::followers::ReplicaState;
 use crate::Membership;
 use crate::message::{Fitness, Health};
 use crate::timing::{BUSY_PATIENCE, CHANGE_PATIENCE, PREFERRED_WELL_FOR, SHORTEST_TENURE};
@@ -48,10 +48,10 @@ pub struct Incumbent<'a> {
 }
 
 impl Incumbent<'_> {
-    pub fn successor(&self, followers: &[Sighting]) -> Option<NodeId> {
+    pub fn successor(&self, followers: &[ReplicaState]) -> Option<NodeId> {
         let Self { health, tenure, membership, placement, .. } = *self;
         let can_commit = membership.can_commit();
-        let could_win = |it: &&Sighting| {
+        let could_win = |it: &&ReplicaState| {
             it.replica.is_some_and(|replica| membership.is_voter(replica) || !can_commit)
         };
         let mut able = followers.iter().filter(could_win).filter(|it| it.is_responsive);
@@ -62,8 +62,8 @@ impl Incumbent<'_> {
         let is_wanted = |node| placement.replicas.contains(&node);
         let level = able.clone().filter(|it| can_commit && it.is_level);
         let level = level.filter(|it| is_wanted(it.node) || self.must_go);
-        let is_fit = |it: &Sighting| it.health.fitness == Fitness::Fit;
-        let rank = |it: &&Sighting| (is_fit(it), it.node == placement.preferred_node());
+        let is_fit = |it: &ReplicaState| it.health.fitness == Fitness::Fit;
+        let rank = |it: &&ReplicaState| (is_fit(it), it.node == placement.preferred_node());
         let mut fit = level.clone().filter(|it| is_fit(it));
 
         let successor = if !is_wanted(self.node) {
@@ -92,7 +92,7 @@ impl Incumbent<'_> {
 mod tests {
     use super::*;
     use crate::membership::tests::{membership, replica};
-    use crate::replicator::followers::tests::sightings;
+    use crate::replicator::followers::tests::replica_states;
 
     #[test]
     fn a_leader_hands_over_only_to_a_voter_that_would_do_better() {
@@ -122,7 +122,7 @@ mod tests {
             ("abc", "b1- c1", [storeless, well, unfit], Some("c1")),
         ] {
             let nodes: [u8; 3] = wanted.as_bytes().try_into().unwrap();
-            let mut followers = sightings(seen);
+            let mut followers = replica_states(seen);
             (followers[0].health, followers[1].health) = (b, c);
             let incumbent = Incumbent {
                 node: replica("a1").node,

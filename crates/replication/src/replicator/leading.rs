@@ -8,7 +8,7 @@ use twinrun_proto::view::Placement;
 use twinrun_proto::{Moment, NodeId, limits};
 
 use super::allowance::Allowance;
-use super::followers::{FollowerWatch, Sighting};
+use super::followers::{FollowerWatch, ReplicaState};
 use super::handover::Incumbent;
 use super::reconcile::Survey;
 use super::tally::Tally;
@@ -16,7 +16,7 @@ use super::{Host, Machines};
 use crate::consensus::{Change, Consensus};
 use crate::log::Reader;
 use crate::membership::ReplicaId;
-use crate::message::{Body, Fitness, Rider};
+use crate::message::{Body, Fitness, Piggyback};
 use crate::timing::{BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, QUIET_AFTER, QUIET_BEAT};
 use crate::{Log, Membership, entry};
 
@@ -43,7 +43,7 @@ pub struct Leading {
     offered: u64,
     /// The index of the last agreement that it has logged.
     pub logged_agreement: u64,
-    /// For the riders of the next appends.
+    /// For the piggybacks of the next appends.
     pub repeat_after: Option<u64>,
     pub must_go: bool,
     handover: Option<(NodeId, Moment)>,
@@ -86,7 +86,7 @@ impl Leading {
         self.next_beat = self.next_beat.min(now.next_multiple_of(BUSY_BEAT));
     }
 
-    pub fn rider(&self, to: NodeId, consensus: &Consensus, placement: &Placement) -> Rider {
+    pub fn piggyback(&self, to: NodeId, consensus: &Consensus, placement: &Placement) -> Piggyback {
         let has_no_predecessor = |replica: &ReplicaId| {
             let mut electors = consensus.log().live_memberships().flat_map(Membership::electors);
             electors.all(|elector| elector.node != to || elector == *replica)
@@ -94,7 +94,7 @@ impl Leading {
         let receiver = placement.is_moving().then(|| consensus.progress(to)?.replica).flatten();
         let cleared = receiver.filter(has_no_predecessor).map(|replica| replica.incarnation);
         let is_serving = self.tally.has_proven() && !self.is_handing_over();
-        Rider::Leader { is_serving, repeat_after: self.repeat_after, cleared }
+        Piggyback::Leader { is_serving, repeat_after: self.repeat_after, cleared }
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -118,9 +118,15 @@ impl Leading {
     }
 
     /// After the consensus has handled an acknowledgement that was admitted.
-    pub fn note_ack(&mut self, now: Moment, consensus: &Consensus, from: ReplicaId, rider: Rider) {
-        let (Rider::Follower { verdicts, applied, health }, Some(progress)) =
-            (rider, consensus.progress(from.node))
+    pub fn note_ack(
+        &mut self,
+        now: Moment,
+        consensus: &Consensus,
+        from: ReplicaId,
+        piggyback: Piggyback,
+    ) {
+        let (Piggyback::Follower { verdicts, applied, health }, Some(progress)) =
+            (piggyback, consensus.progress(from.node))
         else {
             return;
         };
@@ -163,13 +169,13 @@ impl Leading {
         self.review_at = now.next_multiple_of(BUSY_BEAT);
 
         let (current, holding) = (current.clone(), consensus.holding());
-        let sightings = self.sight(host, consensus);
+        let replica_states = self.sight(host, consensus);
         let survey = Survey {
             me,
             current: &current,
             placement,
             machines,
-            sightings: &sightings,
+            replica_states: &replica_states,
             holding: &holding,
             age: now - self.changed_at,
         };
@@ -201,7 +207,7 @@ impl Leading {
             self.note_busy(now);
         } else if (consensus.could_undo() || survey.awaits_demotion()) && !self.must_go {
             // A successor would start to count the silence again, and could not undo a demotion.
-        } else if let Some(successor) = incumbent.successor(&sightings[1..]) {
+        } else if let Some(successor) = incumbent.successor(&replica_states[1..]) {
             tracing::info!(%shard, ?successor, "a leader hands over");
             self.handover = Some((successor, now));
             self.note_busy(now);
@@ -270,9 +276,9 @@ impl Leading {
     }
 
     /// The leader first, and then its followers.
-    fn sight(&mut self, host: &Host, consensus: &Consensus) -> Vec<Sighting> {
+    fn sight(&mut self, host: &Host, consensus: &Consensus) -> Vec<ReplicaState> {
         let (now, me) = (host.now, consensus.me());
-        let mut sightings = vec![Sighting {
+        let mut replica_states = vec![ReplicaState {
             node: me.node,
             replica: Some(me),
             silence: Duration::ZERO,
@@ -288,10 +294,10 @@ impl Leading {
         for node in peers {
             if let Some(progress) = consensus.progress(node) {
                 let watch = self.watch(now, node);
-                sightings.push(watch.sight((node, progress), consensus.log(), host, patience));
+                replica_states.push(watch.sight((node, progress), consensus.log(), host, patience));
             }
         }
-        sightings
+        replica_states
     }
 
     fn watch(&mut self, now: Moment, node: NodeId) -> &mut FollowerWatch {

@@ -8,7 +8,7 @@ use super::{Action, Host, Replicator};
 use crate::Lineage;
 use crate::forks::{Fork, Forks};
 use crate::log::Reader;
-use crate::message::{Body, Descent, Message, Packet, Rider};
+use crate::message::{Body, Descent, Message, Packet, Piggyback};
 use crate::timing::{INQUIRY_LAPSES, LEADERLESS_GRACE, WITNESS_PATIENCE};
 
 /// The peers are being asked about an election that only one of them has shown.
@@ -89,7 +89,7 @@ impl Replicator {
         }
         if ruling.needs_answer || shows_leader {
             let answer = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
-            self.send(from, answer, Rider::None);
+            self.send(from, answer, Piggyback::None);
         }
         ruling.is_admitted && self.believes(now, from, message)
     }
@@ -116,7 +116,7 @@ impl Replicator {
         for peer in self.peers().into_iter().filter(|it| *it != from) {
             let question = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
             let descent = Descent { tip: self.forks.tip(), ..Descent::default() };
-            let packet = Packet::new(shard, me, question, Rider::None, descent);
+            let packet = Packet::new(shard, me, question, Piggyback::None, descent);
             self.actions.push_back(Action::Send(peer, packet));
         }
         false

@@ -20,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use twinrun_proto::disk::{Damaged, LogId, LogWrite};
 use twinrun_proto::proof::{Agreement, Proof};
 use twinrun_proto::view::Placement;
-use twinrun_proto::{HistoryId, Incarnation, MachineId, Moment, NodeId, Seal};
+use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, TimelineId};
 
 use self::election_timer::ElectionTimer;
 use self::leading::{Exit, Leading};
@@ -30,7 +30,7 @@ use crate::consensus::{Consensus, Output, Peers};
 use crate::forks::Forks;
 use crate::log::Reader;
 use crate::membership::DiskId;
-use crate::message::{Body, Health, Message, Packet, Rider, Verdicts};
+use crate::message::{Body, Health, Message, Packet, Piggyback, Verdicts};
 use crate::timing::*;
 use crate::{Checkpoint, Lineage, Log, Membership};
 
@@ -67,7 +67,7 @@ pub enum Action {
 
 /// What a replica counts for at the moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum VotingStatus {
     Voter,
     /// It follows a leader, and will be made a voter once it is level, if it is wanted.
     Learner,
@@ -83,7 +83,7 @@ pub struct Replicator {
     consensus: Consensus,
     placement: Placement,
     machines: Arc<Machines>,
-    history: HistoryId,
+    history: TimelineId,
     results: Results,
     forks: Forks,
     inquiry: Option<Inquiry>,
@@ -103,7 +103,7 @@ pub struct Replicator {
     /// The same, for a leader that takes requests.
     served_at: Option<Moment>,
     fenced_at: Option<Moment>,
-    /// This replica, as it was when a leader last named it in [`Rider::Leader`].
+    /// This replica, as it was when a leader last named it in [`Piggyback::Leader`].
     cleared: Option<Incarnation>,
     /// The shard has begun to move here while the process was running.
     is_newcomer: bool,
@@ -123,7 +123,7 @@ pub struct Replicator {
 impl Replicator {
     /// `seed` must be new at each start, for the incarnation is drawn from it.
     pub fn new(
-        (node, history): (NodeId, HistoryId),
+        (node, history): (NodeId, TimelineId),
         log: Log,
         placement: Placement,
         now: Moment,
@@ -208,16 +208,16 @@ impl Replicator {
         log.membership().filter(|_| log.membership_index() <= log.committed().index)
     }
 
-    pub fn standing(&self, now: Moment) -> Standing {
+    pub fn standing(&self, now: Moment) -> VotingStatus {
         let is_recent = |at: Option<Moment>| at.is_some_and(|at| now - at < LEADERLESS_GRACE);
         if self.is_voter() && is_recent(self.led_at) {
-            Standing::Voter
+            VotingStatus::Voter
         } else if is_recent(self.fenced_at) {
-            Standing::Fenced
+            VotingStatus::Fenced
         } else if is_recent(self.led_at) {
-            Standing::Learner
+            VotingStatus::Learner
         } else {
-            Standing::Leaderless(self.silent_peers(now, LEADERLESS_GRACE))
+            VotingStatus::Leaderless(self.silent_peers(now, LEADERLESS_GRACE))
         }
     }
 
@@ -230,7 +230,7 @@ impl Replicator {
     /// started. Until it can, a disk that this node has lost is still one of the group's faults.
     pub fn is_spared(&self, now: Moment) -> bool {
         let is_cleared = self.cleared == Some(self.consensus.me().incarnation);
-        is_cleared && self.standing(now) == Standing::Learner
+        is_cleared && self.standing(now) == VotingStatus::Learner
             || self.is_newcomer && now - self.opened_at < LEADERLESS_GRACE
     }
 
@@ -255,11 +255,11 @@ impl Replicator {
 
     pub fn handle(&mut self, host: &Host, from: NodeId, packet: Packet) {
         let (now, shard) = (host.now, self.log().shard());
-        let Some((mut message, rider, descent)) = packet.open(shard, from) else {
+        let Some((mut message, piggyback, descent)) = packet.open(shard, from) else {
             return tracing::warn!(%shard, "a replica's message fails its seal");
         };
-        let is_of_this_log = match rider {
-            Rider::Abstention => self.forks.takes_abstention(now, &self.consensus, from),
+        let is_of_this_log = match piggyback {
+            Piggyback::Abstention => self.forks.takes_abstention(now, &self.consensus, from),
             _ => self.compare_lineages(now, (from, descent), &mut message),
         };
         if !is_of_this_log || self.abstains || !self.admits(now, from, &message) {
@@ -273,7 +273,7 @@ impl Replicator {
             Body::Unelected(first) => self.doubt_elections(first.index),
             Body::RequestVote(candidacy) if candidacy.last < self.log().last() => {
                 // The order passes to the better log, and binds it in the same way.
-                if let Rider::Forced { answering } = &rider
+                if let Piggyback::Forced { answering } = &piggyback
                     && candidacy.is_pre_vote
                 {
                     self.forced_until = Some(now + FORCED_FOR);
@@ -298,8 +298,8 @@ impl Replicator {
         if is_spoiler {
             self.timer.note_spoiled_election(now, self.rivals_ahead());
         }
-        match (rider, &mut self.leading, sender) {
-            (Rider::Leader { is_serving, repeat_after, cleared }, ..) if is_from_leader => {
+        match (piggyback, &mut self.leading, sender) {
+            (Piggyback::Leader { is_serving, repeat_after, cleared }, ..) if is_from_leader => {
                 if cleared == Some(self.consensus.me().incarnation) {
                     self.cleared = cleared;
                 }
@@ -312,8 +312,8 @@ impl Replicator {
                     self.actions.push_back(Action::LeaderServes(from, term));
                 }
             }
-            (rider, Some(leading), Some(sender)) if term == self.term => {
-                leading.note_ack(now, &self.consensus, sender, rider);
+            (piggyback, Some(leading), Some(sender)) if term == self.term => {
+                leading.note_ack(now, &self.consensus, sender, piggyback);
             }
             _ => {}
         }
@@ -585,7 +585,7 @@ impl Replicator {
         (self.ack_at, self.acked) = (Moment::NEVER, durable);
         if let Some((leader, message)) = self.consensus.acknowledgement() {
             let (applied, health) = (self.results.applied, host.health);
-            self.send(leader, message, Rider::Follower { verdicts, applied, health });
+            self.send(leader, message, Piggyback::Follower { verdicts, applied, health });
         }
     }
 
@@ -611,20 +611,20 @@ impl Replicator {
         while let Some(output) = self.consensus.poll_output() {
             match output {
                 Output::Send(to, message) => {
-                    let rider = match (&message.body, &self.leading) {
+                    let piggyback = match (&message.body, &self.leading) {
                         (Body::Append { .. }, Some(leading)) => {
-                            leading.rider(to, &self.consensus, &self.placement)
+                            leading.piggyback(to, &self.consensus, &self.placement)
                         }
                         (Body::Ack(..), _) => {
                             let (applied, health) = (self.results.applied, host.health);
-                            Rider::Follower { verdicts: Verdicts::new(), applied, health }
+                            Piggyback::Follower { verdicts: Verdicts::new(), applied, health }
                         }
                         (Body::RequestVote(candidacy), _) if candidacy.is_forced => {
-                            Rider::Forced { answering: self.answering.clone() }
+                            Piggyback::Forced { answering: self.answering.clone() }
                         }
-                        _ => Rider::None,
+                        _ => Piggyback::None,
                     };
-                    self.send(to, message, rider);
+                    self.send(to, message, piggyback);
                 }
                 Output::Cut(index) => {
                     self.results.roll_back(index - 1);
@@ -641,11 +641,11 @@ impl Replicator {
         }
     }
 
-    fn send(&mut self, to: NodeId, message: Message, rider: Rider) {
+    fn send(&mut self, to: NodeId, message: Message, piggyback: Piggyback) {
         let me = self.consensus.me().node;
         let has_had_log = self.placement.counts_on_log_of(me);
         let descent = self.forks.descent_for(self.log(), to, &message.body, has_had_log);
-        let packet = Packet::new(self.log().shard(), me, message, rider, descent);
+        let packet = Packet::new(self.log().shard(), me, message, piggyback, descent);
         self.actions.push_back(Action::Send(to, packet));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use twinrun_proto::view::{Placement, REPLICAS};
 
 use super::Machines;
-use super::followers::Sighting;
+use super::followers::ReplicaState;
 use crate::Membership;
 use crate::consensus::Change;
 use crate::membership::{QUORUM, ReplicaId, Role};
@@ -17,7 +17,7 @@ pub struct Survey<'a> {
     pub placement: &'a Placement,
     pub machines: &'a Machines,
     /// Of every peer, and of the leader itself.
-    pub sightings: &'a [Sighting],
+    pub replica_states: &'a [ReplicaState],
     /// Who has the current membership on disk.
     pub holding: &'a [ReplicaId],
     /// For how long this leader has had that membership.
@@ -52,7 +52,7 @@ impl Survey<'_> {
 
     /// Whether a voter has stopped answering, and is soon to be demoted.
     pub fn awaits_demotion(&self) -> bool {
-        let is_fading = |it: &Sighting| (CHANGE_PATIENCE..DEMOTE_AFTER).contains(&it.silence);
+        let is_fading = |it: &ReplicaState| (CHANGE_PATIENCE..DEMOTE_AFTER).contains(&it.silence);
         self.current.voters().count() == REPLICAS
             && self.current.voters().any(|voter| self.is(voter, is_fading))
     }
@@ -90,7 +90,7 @@ impl Survey<'_> {
             return Some(Change::Promote(vec![standby]));
         }
         // After an election, the third may simply not have answered yet.
-        let is_expected = |it: &Sighting| it.silence < CHANGE_PATIENCE && !it.health.is_copying;
+        let is_expected = |it: &ReplicaState| it.silence < CHANGE_PATIENCE && !it.health.is_copying;
         if self.age < CHANGE_PATIENCE && self.standbys().any(|it| self.is(it, is_expected)) {
             return None;
         }
@@ -104,7 +104,7 @@ impl Survey<'_> {
 
     fn demotion(&self) -> Option<Change> {
         // One that cannot store a term would stop the shard at the next restart of another.
-        let works = |it: &Sighting| {
+        let works = |it: &ReplicaState| {
             it.silence < DEMOTE_AFTER && (!it.health.is_stuck || it.node == self.me.node)
         };
         let is_gone = |voter| !self.is(voter, works);
@@ -114,9 +114,10 @@ impl Survey<'_> {
         let mut voters = self.current.voters();
         let voter = voters.clone().find(|it| is_gone(*it)).or(voters.find(|it| is_leaving(*it)))?;
         // A planned move can wait until the two that it relies on are as quick as the one that goes.
-        let leaver = self.sightings.iter().find(|it| it.node == voter.node && !is_gone(voter));
-        let can_work = |it: &Sighting| {
-            let keeps_up = |leaver: &Sighting| it.is_level && !it.health.holds_up(leaver.health);
+        let leaver = self.replica_states.iter().find(|it| it.node == voter.node && !is_gone(voter));
+        let can_work = |it: &ReplicaState| {
+            let keeps_up =
+                |leaver: &ReplicaState| it.is_level && !it.health.holds_up(leaver.health);
             it.is_responsive
                 && !it.health.is_copying
                 && !it.health.is_stuck
@@ -138,7 +139,7 @@ impl Survey<'_> {
                 && self.is_apart(*replica, staying())
                 && !self.current.is_fenced(replica.disk)
         };
-        let level = self.sightings.iter().filter(|it| it.is_level).filter_map(|it| it.replica);
+        let level = self.replica_states.iter().filter(|it| it.is_level).filter_map(|it| it.replica);
         level.filter(is_free).find(|replica| is_informed && self.is_wanted(*replica))
     }
 
@@ -162,8 +163,8 @@ impl Survey<'_> {
     }
 
     /// Whether no other process has replaced this one, and it is seen to be like this.
-    fn is(&self, replica: ReplicaId, like: impl Fn(&Sighting) -> bool) -> bool {
-        let of_node = self.sightings.iter().find(|it| it.node == replica.node);
+    fn is(&self, replica: ReplicaId, like: impl Fn(&ReplicaState) -> bool) -> bool {
+        let of_node = self.replica_states.iter().find(|it| it.node == replica.node);
         of_node.is_some_and(|it| !it.has_replaced(replica) && like(it))
     }
 }
@@ -175,7 +176,7 @@ mod tests {
     use super::Change::*;
     use super::*;
     use crate::membership::tests::{membership, replica, replicas};
-    use crate::replicator::followers::tests::sightings;
+    use crate::replicator::followers::tests::replica_states;
 
     #[test]
     fn the_membership_follows_the_placement_and_who_is_there() {
@@ -238,13 +239,13 @@ mod tests {
 
     fn next_change(current: &str, wanted: &str, seen: &str, machines: &Machines) -> Option<Change> {
         let wanted: Vec<_> = replicas(wanted).iter().map(|it| it.node).collect();
-        let (members, sightings) = (membership(current), sightings(seen));
+        let (members, replica_states) = (membership(current), replica_states(seen));
         let survey = Survey {
             me: replica("a1"),
             current: &members,
             placement: &Placement::new(wanted.try_into().unwrap()),
             machines,
-            sightings: &sightings,
+            replica_states: &replica_states,
             age: Duration::from_secs(1),
             holding: &members.electors().collect::<Vec<_>>(),
         };

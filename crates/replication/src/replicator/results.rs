@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use twinrun_proto::disk::LogId;
 use twinrun_proto::proof::{Place, Quorum, Verdict};
-use twinrun_proto::{HistoryId, Seal};
+use twinrun_proto::{Seal, TimelineId};
 
 use crate::Membership;
 use crate::consensus::Consensus;
@@ -15,7 +15,7 @@ const VERDICTS_PER_MESSAGE: usize = 4096;
 
 #[derive(Default)]
 pub struct Results {
-    history: HistoryId,
+    history: TimelineId,
     /// Each entry, with the sum of the seals of its statements.
     totals: VecDeque<(LogId, Seal)>,
     /// The last entry that has been applied.
@@ -25,7 +25,7 @@ pub struct Results {
 }
 
 impl Results {
-    pub fn new(history: HistoryId, applied: u64) -> Self {
+    pub fn new(history: TimelineId, applied: u64) -> Self {
         Self { history, applied, ..Self::default() }
     }
 

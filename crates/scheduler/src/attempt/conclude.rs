@@ -12,7 +12,7 @@ use super::compare::Comparison;
 use super::crew::LEAD;
 use super::open_run::{OpenRun, Reported};
 use super::{CrewAttempt, Setback};
-use crate::Witnesses;
+use crate::Attestors;
 use crate::analysis::Dispute;
 use crate::job::state_after;
 use crate::{Agreed, Context, Ended, RunEnded, Stop};
@@ -84,7 +84,7 @@ impl CrewAttempt {
         setback: Option<Setback>,
     ) {
         let Some(run) = &self.runs[index] else { return };
-        let witnesses = self.witnesses_of(run, cx.pool.copies());
+        let attestors = self.attestors_of(run, cx.pool.copies());
         let dispute = diverged.then(|| Box::new(self.dispute(cx.pool.now(), index, run, &agreed)));
         let is_full = setback.is_none();
         // Without a full crew the steps before a divergence are not agreed, so only a first is charged.
@@ -111,11 +111,11 @@ impl CrewAttempt {
             cx.analyses.add(&mut cx.pool, *dispute);
         }
         let ticket = self.tickets[index];
-        cx.ended.push(Ended::Run(RunEnded { ticket, witnesses, input, agreed, stop }));
+        cx.ended.push(Ended::Run(RunEnded { ticket, attestors, input, agreed, stop }));
     }
 
     /// The first `count` of the copies that have reported a run, and then of those that have not.
-    fn witnesses_of(&self, run: &OpenRun, count: usize) -> Arc<Witnesses> {
+    fn attestors_of(&self, run: &OpenRun, count: usize) -> Arc<Attestors> {
         if run.reports.len() == count
             && self.drawn.crew.len() == count
             && self.copies.len() == count
@@ -125,7 +125,7 @@ impl CrewAttempt {
         let mut copies: Vec<_> = self.copies.iter().enumerate().collect();
         copies.sort_by_key(|(at, _)| run.report_of(*at).is_none());
         let crew = copies.iter().take(count).map(|(_, copy)| copy.member).collect();
-        Arc::new(Witnesses { attempt: self.id(), build: self.build, crew })
+        Arc::new(Attestors { attempt: self.id(), build: self.build, crew })
     }
 
     /// The step after `agreed`, as its copies saw it.

@@ -18,7 +18,7 @@ use super::{Age, Assignment, Presence, Setback};
 use crate::draft::Draft;
 use crate::pool::{Cost, Demand, Pool};
 use crate::queue::Batch;
-use crate::{Context, JobStep, Ticket, Witnesses};
+use crate::{Attestors, Context, JobStep, Ticket};
 
 /// The lead's place among the copies.
 pub(super) const LEAD: usize = 0;
@@ -40,7 +40,7 @@ pub struct CrewAttempt {
     /// The messages that hold the runs' reports.
     pub(super) messages: SmallVec<[RunReports; 3]>,
     /// The crew as drawn.
-    pub(super) drawn: Arc<Witnesses>,
+    pub(super) drawn: Arc<Attestors>,
     /// It began on the lead alone.
     pub(super) probe: bool,
     pub(super) age: Age,
@@ -67,7 +67,7 @@ impl CrewAttempt {
         dispatch.ping = probe.then(|| cx.pool.number_ping(dispatch.lead)).flatten();
         let dispatch = Arc::new(dispatch);
         let (copies, reported, messages) = Default::default();
-        let drawn = Arc::new(Witnesses { attempt, build, crew: crew.clone() });
+        let drawn = Arc::new(Attestors { attempt, build, crew: crew.clone() });
         let mut this = Self {
             dispatch,
             build,

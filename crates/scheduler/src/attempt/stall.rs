@@ -20,7 +20,7 @@ const MOST_COPIES: usize = 6;
 
 /// What is known of one copy at a review.
 #[derive(Clone, Copy)]
-struct Standing {
+struct CopyStatus {
     presence: Presence,
     /// It ignores pings, or has fallen behind in other work.
     ailing: bool,
@@ -58,7 +58,7 @@ impl CrewAttempt {
         }
     }
 
-    fn standings(&self, cx: &mut Context) -> SmallVec<[Standing; 4]> {
+    fn standings(&self, cx: &mut Context) -> SmallVec<[CopyStatus; 4]> {
         let pool = &mut cx.pool;
         let standing = |(at, copy): (usize, &Assignment)| {
             let presence = copy.presence(pool);
@@ -67,13 +67,13 @@ impl CrewAttempt {
                 && (copy.is_silent(pool, pool.patience.for_answers())
                     || pool.get(copy.node()).is_some_and(|worker| worker.has_lapsed()));
             let stopped = ailing && copy.has_stopped(pool);
-            Standing { presence, ailing, stopped }
+            CopyStatus { presence, ailing, stopped }
         };
         self.copies.iter().enumerate().map(standing).collect()
     }
 
     /// Whether to give up on the runs that no copy has finished, as every copy ignores pings.
-    fn is_silent(&self, cx: &mut Context, standings: &[Standing]) -> bool {
+    fn is_silent(&self, cx: &mut Context, standings: &[CopyStatus]) -> bool {
         let Context { pool, hazards, .. } = cx;
         if hazards.is_probing(self.id().number)
             || !self.open_runs().any(|(_, run)| run.is_unheard())
@@ -101,7 +101,7 @@ impl CrewAttempt {
         &self,
         cx: &mut Context,
         index: usize,
-        standings: &[Standing],
+        standings: &[CopyStatus],
         is_silent: bool,
     ) -> Option<Setback> {
         let run = self.runs[index].as_ref()?;
@@ -142,7 +142,7 @@ impl CrewAttempt {
         self.age.is_overdue(&mut cx.pool, last_start).then_some(overdue)
     }
 
-    fn make_up_numbers(&mut self, cx: &mut Context, standings: &[Standing]) {
+    fn make_up_numbers(&mut self, cx: &mut Context, standings: &[CopyStatus]) {
         let short: Vec<_> =
             (0..self.runs.len()).filter_map(|run| self.shortfall(cx, run, standings)).collect();
         let Some(spares) = short.iter().map(|short| short.missing).max() else { return };
@@ -189,7 +189,7 @@ impl CrewAttempt {
         first.is_none_or(|first| cx.pool.clock.reached(first + cx.pool.patience.unusual_lag()))
     }
 
-    fn shortfall(&self, cx: &mut Context, index: usize, standings: &[Standing]) -> Option<Short> {
+    fn shortfall(&self, cx: &mut Context, index: usize, standings: &[CopyStatus]) -> Option<Short> {
         let run = self.runs[index].as_ref().filter(|run| !run.reports.is_empty())?;
         let (mut prompt, mut possible) = (run.reports.len(), run.reports.len());
         let mut stopped = 0;
@@ -211,7 +211,7 @@ impl CrewAttempt {
     }
 
     /// Whether a copy is further behind the first to report than its own work can explain.
-    fn is_late(&self, cx: &mut Context, run: &OpenRun, copy: usize, standing: Standing) -> bool {
+    fn is_late(&self, cx: &mut Context, run: &OpenRun, copy: usize, standing: CopyStatus) -> bool {
         let Some(FirstReport { at: first, took, busy }) = run.first_report else { return false };
         // A lead's event leaves only when it next waits, so the others may have its computing ahead.
         let (first, took) = (first + busy.saturating_sub(took), took.max(busy));

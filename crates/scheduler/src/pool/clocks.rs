@@ -1,6 +1,6 @@
 //! Compares this keeper's clock with its workers'.
 //!
-//! Processes on one machine share its clocks, and so its mistakes. Witnesses are therefore counted
+//! Processes on one machine share its clocks, and so its mistakes. Attestors are therefore counted
 //! by machine.
 
 use std::collections::BTreeSet;
@@ -43,9 +43,9 @@ impl Pool {
             let agrees = |(read, by_now): &(ClockReading, Timestamp)| {
                 read.wall.is_near(at) && by_now.is_near(at)
             };
-            let mut witnesses = clocks.clone().filter(agrees).map(|(read, _)| read);
-            let first = witnesses.next()?;
-            let second = witnesses.find(|other| other.machine != first.machine)?;
+            let mut attestors = clocks.clone().filter(agrees).map(|(read, _)| read);
+            let first = attestors.next()?;
+            let second = attestors.find(|other| other.machine != first.machine)?;
             Some(WitnessedTime { at, readings: [first, second] })
         };
         witness(now.wall).or_else(|| clocks.clone().find_map(|(_, by_now)| witness(by_now)))

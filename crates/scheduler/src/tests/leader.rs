@@ -111,7 +111,7 @@ impl Leader {
                     None => {}
                 }
                 (invocation.crew, invocation.build) =
-                    (run.witnesses.crew.clone(), run.witnesses.build);
+                    (run.attestors.crew.clone(), run.attestors.build);
                 run.stop
             }
         };
@@ -161,7 +161,7 @@ impl Invocation {
     /// What the replicas check.
     fn is_attested(&self, run: &RunEnded) -> bool {
         let (agreed, subject) = (&run.agreed[0], &self.step.request.decode().subject);
-        let Witnesses { attempt, build, crew } = &*run.witnesses;
+        let Attestors { attempt, build, crew } = &*run.attestors;
         let execution = Execution::new(*attempt, *build, subject, Seal::default(), &agreed.outcome);
         execution.attested_by(crew) == agreed.attestations
     }

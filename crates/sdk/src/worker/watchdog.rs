@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use twinrun_handler::engine::Progress;
+use twinrun_handler::engine::Activity;
 use twinrun_proto::incident::{Harm, Suspect};
 
 use super::halt::Halting;
@@ -64,7 +64,7 @@ pub struct Pulse {
     beats: AtomicU64,
     /// The thread that last ran it.
     thread: AtomicI32,
-    progress: OnceLock<Arc<Progress>>,
+    progress: OnceLock<Arc<Activity>>,
     /// For work on a thread: the request that it belongs to.
     request: OnceLock<Suspect>,
     /// Set by the thread itself, which then stops for good.
@@ -326,7 +326,7 @@ impl Pulse {
 
     /// Takes each step of an engine as a sign of life, so that a long batch is not a hang. Nor is a
     /// step charged for the memory that earlier ones took.
-    pub fn follow(&self, progress: Arc<Progress>) {
+    pub fn follow(&self, progress: Arc<Activity>) {
         progress.call_at_each_step(Allocated::count_afresh);
         let _ = self.progress.set(progress);
     }

@@ -2,9 +2,9 @@
 
 use twinrun_net::config::Config;
 use twinrun_proto::divergence::Divergence;
-use twinrun_proto::history::Beginning;
+use twinrun_proto::timeline::Beginning;
 use twinrun_proto::view::View;
-use twinrun_proto::{HistoryId, Name, Seal};
+use twinrun_proto::{Name, Seal, TimelineId};
 
 use super::{DataDir, OWNER, VIEW};
 
@@ -33,7 +33,7 @@ impl DataDir {
 /// Each keeper works out the history alone, so it must follow from what all of them store.
 /// Two clusters with the same credentials still differ in the microsecond at which their first
 /// worker joined. A keeper that never heard of a worker leaves the history to its peers.
-pub(super) fn history_of(cluster: &str, view: &View) -> Option<HistoryId> {
+pub(super) fn history_of(cluster: &str, view: &View) -> Option<TimelineId> {
     let first_joined = view.builds.registered.values().min();
-    first_joined.map(|at| HistoryId(Seal::of(&(cluster, at)).0))
+    first_joined.map(|at| TimelineId(Seal::of(&(cluster, at)).0))
 }

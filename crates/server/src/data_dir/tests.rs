@@ -16,7 +16,7 @@ fn config() -> Config {
 }
 
 fn view(history: u64) -> View {
-    View { history: HistoryId(history), ..config().founding_view() }
+    View { history: TimelineId(history), ..config().founding_view() }
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn no_damage_makes_a_folder_forget_its_history() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, ours) = (DataDir::at(folder.path()), keeper("a", "keeper-0"));
     dir.enter(&ours, &view(7)).unwrap();
-    for (file, past) in [(OWNER, Past::Member(view(7))), (VIEW, Past::Viewless(HistoryId(7)))] {
+    for (file, past) in [(OWNER, Past::Member(view(7))), (VIEW, Past::Viewless(TimelineId(7)))] {
         let path = folder.path().join(file);
         let intact = fs::read(&path).unwrap();
         for bit in 0..intact.len() * 8 {
@@ -64,7 +64,7 @@ fn shards_are_set_aside_only_once_no_file_says_whose_they_are() {
     let entries = || fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path());
     for file in entries().filter(|path| path.is_file()).collect::<Vec<_>>() {
         dir.set_unowned_shards_aside().unwrap();
-        assert_eq!(dir.past(&ours, &config()).unwrap().history(), Some(HistoryId(7)));
+        assert_eq!(dir.past(&ours, &config()).unwrap().history(), Some(TimelineId(7)));
         fs::remove_file(file).unwrap();
     }
     dir.set_unowned_shards_aside().unwrap();
@@ -75,7 +75,7 @@ fn shards_are_set_aside_only_once_no_file_says_whose_they_are() {
 }
 
 /// The timeline that a keeper of release 0.1 works out, if it remembers builds that joined at these times.
-fn timeline_at_the_upgrade(joined: std::ops::RangeInclusive<u64>) -> Option<HistoryId> {
+fn timeline_at_the_upgrade(joined: std::ops::RangeInclusive<u64>) -> Option<TimelineId> {
     let mut view = view(0);
     view.builds.registered = joined.map(|at| (BuildId(at), Timestamp(at))).collect();
     format_1::history_of("a", &view)

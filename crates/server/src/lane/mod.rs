@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use twinrun_keeper::{Input, Router, ViewRank};
 use twinrun_net::{Connection, Node};
 use twinrun_proto::Seal;
-use twinrun_proto::history::Standing;
+use twinrun_proto::timeline::Affiliation;
 use twinrun_proto::view::{Change, View};
 use twinrun_storage::Storage;
 
@@ -174,11 +174,11 @@ impl Lanes {
     }
 
     /// Nobody is given a view from a disk that has been shown to be of another run of the cluster.
-    pub fn standing(&self) -> Standing {
+    pub fn standing(&self) -> Affiliation {
         let view = self.0.shown_view.borrow().clone();
         match self.0.forked.is_outvoted(self.0.node.clock().now().moment) {
-            true => Standing::Viewless(view.history),
-            false => Standing::Member {
+            true => Affiliation::Viewless(view.history),
+            false => Affiliation::Member {
                 view,
                 is_serving: self.are_ready() && self.holds_shards(),
                 machine: self.0.node.machine().clone(),

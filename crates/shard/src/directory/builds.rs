@@ -88,7 +88,7 @@ pub fn roll_back(view: &mut View, build: BuildId) -> Result<(), String> {
     let was_active = view.builds.active == Some(build);
     if was_active {
         // The text enters the entry's digest, so an earlier release's log needs its own.
-        let none = match view.protocol >= Version::THIRD {
+        let none = match view.protocol >= Version::LASTING_ROLLBACKS {
             true => {
                 "no build was active before this one, or it was rolled back: use `build activate`"
             }
@@ -96,7 +96,7 @@ pub fn roll_back(view: &mut View, build: BuildId) -> Result<(), String> {
         };
         activate(view, view.builds.previous.ok_or(none)?)?;
     }
-    if view.protocol >= Version::THIRD {
+    if view.protocol >= Version::LASTING_ROLLBACKS {
         // Whoever deploys by restarts will deploy the corrected build in that way too.
         view.builds.pinned = was_pinned;
         view.builds.previous.take_if(|previous| *previous == build);

@@ -20,7 +20,7 @@ pub fn apply_logged(
     change: &Change,
     at: Timestamp,
 ) -> Result<AdminAnswer, String> {
-    if view.protocol < Version::THIRD {
+    if view.protocol < Version::REVISIONS {
         return apply(view, change, at).map(|()| AdminAnswer::Done);
     }
     match change {

@@ -18,7 +18,7 @@ pub fn begin_move(view: &mut View, at: ShardEpoch, from: NodeId, to: NodeId) -> 
     }
     // Even a shard that has not been seen to start may have been founded, and need the vote of `from`.
     current(view, at)?.replace(from, to);
-    if view.protocol < Version::THIRD {
+    if view.protocol < Version::ADDED_VIEW_FIELDS {
         // Such a view is stored without it, and must be the same once it is read back.
         view.placement.entry(at.shard).and_modify(|placement| placement.joined.clear());
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinrun_proto::evidence::Evidence;
 use twinrun_proto::version::Version;
-use twinrun_proto::view::{Alarm, Role, Standing, Strike, Trust, View};
+use twinrun_proto::view::{Alarm, MachineRecord, Role, Strike, Trust, View};
 use twinrun_proto::{MachineId, Timestamp, limits};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -68,7 +68,7 @@ fn sentence(view: &View, evidence: &Evidence, handler: &str, at: Timestamp) -> S
     let by_strikes =
         |id: &MachineId| matches!(view.trust(*id), Trust::Quarantined { note: None, .. });
     // Earlier releases counted replaced machines too, and their logs must give the same views.
-    let counted = match view.protocol >= Version::THIRD {
+    let counted = match view.protocol >= Version::QUARANTINE_BY_BUILD {
         true => view.machines_in_quarantine(),
         false => view.machines.keys().copied().collect(),
     };
@@ -79,7 +79,7 @@ fn sentence(view: &View, evidence: &Evidence, handler: &str, at: Timestamp) -> S
     let others = view.machines.iter().filter(|(id, _)| **id != machine && in_service.contains(id));
     let others = others.filter(|(_, standing)| standing.strikes.iter().any(is_alike)).count();
 
-    let Standing { trust, strikes } = &view.machines[&machine];
+    let MachineRecord { trust, strikes } = &view.machines[&machine];
     let strikes = strikes.iter().filter(|strike| at - strike.at < STRIKE_LIFE).count();
     let on_probation = matches!(trust, Trust::Probation { until } if at < *until);
     if !evidence.is_repeated() && !on_probation {
@@ -107,8 +107,9 @@ fn leaves_a_crew(view: &View, without: MachineId) -> bool {
     let crew = usize::from(view.shape.copies);
     let active = view.machines_in_service(|node| node.build == view.builds.active);
     // Earlier releases counted all builds together, and their logs must give the same views.
-    let breaks_up_last_crew =
-        view.protocol >= Version::THIRD && active.len() == crew && active.contains(&without);
+    let breaks_up_last_crew = view.protocol >= Version::QUARANTINE_BY_BUILD
+        && active.len() == crew
+        && active.contains(&without);
     view.machines_in_service(|_| true).len() > crew && !breaks_up_last_crew
 }
 

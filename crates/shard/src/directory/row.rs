@@ -24,8 +24,8 @@ impl ViewRow {
         ensure(Statement::seal(&leaders) == seal, "a damaged view")?;
         let (history, beginning) = (leaders.history, leaders.beginning);
         let (is_current, recoveries) =
-            (cx.entry.version >= Version::THIRD, cx.entry.term / TERMS_PER_RECOVERY);
-        let at = cx.entry.at;
+            (cx.entry.version >= Version::ADDED_VIEW_FIELDS, cx.entry.term / TERMS_PER_RECOVERY);
+        let (at, version) = (cx.entry.at, cx.entry.version);
         let stored = self.view(cx)?;
         let has_recovered =
             is_current && recoveries != stored.as_ref().map_or(0, |stored| stored.added.recoveries);
@@ -36,7 +36,7 @@ impl ViewRow {
         if has_recovered {
             view.version =
                 (view.version / VERSIONS_PER_RECOVERY + 1).saturating_mul(VERSIONS_PER_RECOVERY);
-            view.protocol = view.protocol.max(Version::THIRD);
+            view.protocol = view.protocol.max(version);
             view.added.recoveries = recoveries;
             super::orders::note_recovery(&mut view.added.revisions, at);
         }
@@ -51,8 +51,8 @@ impl ViewRow {
         let view = self.view(cx)?.as_mut().ok_or(Halt::Void("a change before any view"))?;
         let mut changed = view.clone();
         // The first change after a full stop may set a field that earlier versions do not store.
-        if cx.entry.version >= Version::THIRD {
-            changed.protocol = changed.protocol.max(Version::THIRD);
+        if cx.entry.version >= Version::ADDED_VIEW_FIELDS {
+            changed.protocol = changed.protocol.max(cx.entry.version);
         }
         let answer = match super::apply_logged(&mut changed, change, cx.entry.at) {
             Ok(answer) => answer,

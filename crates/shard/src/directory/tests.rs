@@ -172,7 +172,7 @@ fn a_quarantine_leaves_a_crew_on_the_active_build() {
     assert!(directory.view.alarm.is_some());
 
     let quarantine = || Change::Quarantine { machine: "w1".into(), note: String::new() };
-    let mut earlier = View { protocol: Version::SECOND, ..directory.view.clone() };
+    let mut earlier = View { protocol: Version::RELEASE_0_3, ..directory.view.clone() };
     apply(&mut earlier, &quarantine(), directory.now)
         .expect("an old log replays as it was applied");
     directory.refuse(quarantine(), "too few machines");
@@ -299,7 +299,7 @@ fn a_keeper_that_leaves_the_child_of_a_split_holds_it_until_the_move_is_settled(
 #[test]
 fn a_cluster_of_the_first_version_rises_when_a_node_returns_from_the_full_stop() {
     let mut directory = Directory::new(6);
-    directory.view.protocol = twinrun_proto::version::Version::FIRST;
+    directory.view.protocol = twinrun_proto::version::Version::RELEASE_0_2;
     let node = directory.view.nodes.values().next().unwrap().clone();
     directory.accept(Change::Join(Node { versions: Versions::OF_THIS_BUILD, ..node }));
     assert_eq!(directory.view.protocol, Versions::OF_THIS_BUILD.oldest);

@@ -11,7 +11,7 @@
 //! Answers are opaque here. A crew judges them one at a time, by running the handler that is to
 //! hear the outcome: a decisive answer ends in that handler's commit, and any other in a [`Ruling`].
 //!
-//! The table of what each event does in each stage is in `docs/services.md`, and `tests/stages.rs`
+//! The table of what each event does in each stage is in `docs/guide/services.md`, and `tests/stages.rs`
 //! checks every cell.
 
 mod checks;
@@ -45,7 +45,7 @@ use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
 use crate::entry::{Deduplication, EffectStep};
 use crate::output::{AnyStatement, AttemptResult, Note};
-use crate::rows::{EffectRow, OpenClaim, Progress, Received, Stage};
+use crate::rows::{EffectRow, EffectStage, OpenClaim, Received, Stage};
 use crate::sends::Outbox;
 
 /// Changes effects and holds. Handlers hear of an effect by sends to their own entity.
@@ -146,7 +146,7 @@ impl Effects<'_, '_> {
 
     /// Entries that earlier releases logged must give the rows that they gave then.
     fn replays_earlier_release(&self) -> bool {
-        self.cx.entry.version < Version::THIRD
+        self.cx.entry.version < Version::GUARDED_SETTLEMENTS
     }
 
     /// An outcome handler's copies have judged an answer, and found nothing to tell the handler.
@@ -268,7 +268,7 @@ impl Effects<'_, '_> {
             it.service == row.effect.service && row.fits_window(granted, it.window_s)
         });
         if row.wants_claim() && (!row.may_have_happened() || is_deduplicated) {
-            row.claims.push(OpenClaim { token, granted, progress: Progress::Sending });
+            row.claims.push(OpenClaim { token, granted, progress: EffectStage::Sending });
             row.first_sent.get_or_insert(granted);
             (row.attempts, row.last_sender) = (row.attempts + 1, Some(token.worker));
             let Effect { service, request, timeout, trace, .. } = row.effect.clone();
@@ -289,7 +289,7 @@ impl Effects<'_, '_> {
 
     fn record_fate(&mut self, row: &mut EffectRow, token: Token, fate: Fate) {
         let at = row.claims.iter().position(|it| it.token == token).expect("the report is news");
-        let (sender, was_on_time) = (token.worker, row.claims[at].progress == Progress::Sending);
+        let (sender, was_on_time) = (token.worker, row.claims[at].progress == EffectStage::Sending);
         let failed = AttemptResult::Failed { is_repeat: row.attempts > 1 };
         if fate.is_final() {
             row.claims.remove(at);
@@ -297,12 +297,12 @@ impl Effects<'_, '_> {
         match fate {
             Fate::InFlight => {}
             Fate::Overdue => {
-                row.claims[at].progress = Progress::Overdue;
+                row.claims[at].progress = EffectStage::Overdue;
                 row.detail = "there was no answer within the timeout".into();
                 self.note_attempt(row, sender, failed);
             }
             Fate::SenderLost => {
-                row.claims[at].progress = Progress::SenderLost;
+                row.claims[at].progress = EffectStage::SenderLost;
                 row.detail = "its worker's process has ended".into();
             }
             Fate::Answered(answer) => {

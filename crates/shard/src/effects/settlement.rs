@@ -16,7 +16,7 @@ use super::checks::{
 };
 use super::{EffectRow, Effects, Row, Stage, finish_judging, start_judging};
 use crate::output::{AttemptResult, Note, SendNote};
-use crate::rows::{BY_HANDLER, Kind, Progress};
+use crate::rows::{BY_HANDLER, EffectStage, Kind};
 
 fn damaged() -> AdminAnswer {
     AdminAnswer::Refused("the settlement was damaged on its way; try again".into())
@@ -31,13 +31,13 @@ impl Effects<'_, '_> {
                 row.claims.clear();
             }
             // A claim that was lost already has been listed, and an operator may have closed that.
-            if row.claims.iter().any(|it| it.progress != Progress::SenderLost) {
+            if row.claims.iter().any(|it| it.progress != EffectStage::SenderLost) {
                 this.list_as_unheard(row);
             }
             // The service may still hold these requests, so a refund must be listed. The claims
             // count as expired, since waiting would not stop that cluster from granting new ones.
             for claim in &mut row.claims {
-                (claim.progress, claim.granted) = (Progress::SenderLost, Timestamp::default());
+                (claim.progress, claim.granted) = (EffectStage::SenderLost, Timestamp::default());
             }
             if matches!(row.state(), EffectState::Pending) {
                 row.detail = "it was open in the backup that this cluster was restored from".into();
@@ -121,7 +121,7 @@ impl Effects<'_, '_> {
             this.record_settlement(row, settlement)?;
             // A request can outlive its connection, as behind a gateway that has given up.
             if row.maybe_performed
-                || row.claims.iter().any(|it| it.progress == Progress::SenderLost)
+                || row.claims.iter().any(|it| it.progress == EffectStage::SenderLost)
             {
                 this.list_as_unheard(row);
             }

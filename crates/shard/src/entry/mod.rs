@@ -37,7 +37,7 @@ pub struct Entry {
 pub enum Item {
     /// Handlers that one crew ran and agreed on.
     Turns {
-        witnesses: Witnesses,
+        attestors: Attestors,
         turns: Vec<Turn>,
     },
     /// Charges an invocation one retry, and rejects it if it has none left.
@@ -53,7 +53,7 @@ pub enum Item {
     },
     /// Ends a suspended invocation that still asks to be tried again when its time is up.
     Expired {
-        witnesses: Witnesses,
+        attestors: Attestors,
         turn: Box<Turn>,
         time: WitnessedTime,
     },
@@ -167,7 +167,7 @@ impl Item {
 
 /// The crew that attested some turns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witnesses {
+pub struct Attestors {
     pub attempt: AttemptId,
     pub build: BuildId,
     pub crew: Crew,

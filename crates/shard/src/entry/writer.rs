@@ -9,7 +9,7 @@ use twinrun_proto::request::Request;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Seal, Timestamp, codec};
 
-use super::{Item, Witnesses, packing};
+use super::{Attestors, Item, packing};
 
 /// The tag of [`Item::Turns`].
 const TURNS: u8 = 0;
@@ -51,7 +51,7 @@ impl EntryWriter {
         codec::encode_into(item, &mut self.rest);
     }
 
-    /// Puts an item ahead of those that were pushed, so that it parts no turns from their witnesses.
+    /// Puts an item ahead of those that were pushed, so that it parts no turns from their attestors.
     pub fn push_first(&mut self, item: &Item) {
         self.items += 1;
         codec::encode_into(item, &mut self.first);
@@ -62,15 +62,15 @@ impl EntryWriter {
         self.turns.is_some()
     }
 
-    pub fn start_turns(&mut self, witnesses: &Witnesses) {
+    pub fn start_turns(&mut self, attestors: &Attestors) {
         self.items += 1;
-        codec::encode_into(&(TURNS, witnesses, 0_usize), &mut self.rest);
+        codec::encode_into(&(TURNS, attestors, 0_usize), &mut self.rest);
         self.turns = Some((self.rest.len() - 1, 0));
     }
 
     #[inline]
     pub fn push_turn(&mut self, turn: EncodedTurn) {
-        let (at, count) = self.turns.as_mut().expect("a turn follows its witnesses");
+        let (at, count) = self.turns.as_mut().expect("a turn follows its attestors");
         *count += 1;
         // The count is a varint, which grows a byte at each power of 128.
         for (place, shift) in (*at..).zip((0..=count.ilog2()).step_by(7)) {
@@ -120,14 +120,14 @@ mod tests {
 
     use super::*;
     use crate::entry::Entry;
-    use crate::rig::{account, request, turn, witnesses};
+    use crate::rig::{account, attestors, request, turn};
 
     #[test]
     fn it_writes_the_derived_encoding() {
         let request = request(&account("ann"), "key");
         let (mut writer, mut items) = (EntryWriter::default(), vec![Item::Barrier]);
         for count in [1, 127, 128, 129, 16_385] {
-            writer.start_turns(&witnesses());
+            writer.start_turns(&attestors());
             let turns = (0..count).map(|n| {
                 let ending = Ending::Decline { reason: "no".repeat(n % 100) };
                 let mut turn = turn(&request.subject, Seal(0), ending);
@@ -142,7 +142,7 @@ mod tests {
                 });
                 turn
             });
-            items.push(Item::Turns { witnesses: witnesses(), turns: turns.collect() });
+            items.push(Item::Turns { attestors: attestors(), turns: turns.collect() });
         }
         writer.push_first(&Item::Barrier);
         assert!(writer.takes_turns());

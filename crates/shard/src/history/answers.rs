@@ -38,7 +38,8 @@ fn history_part(cx: &mut Context, asked: HistoryAsk) -> Result<AdminAnswer, Dama
 
 fn feed_part(cx: &mut Context, asked: FeedAsk) -> Result<AdminAnswer, Damaged> {
     let (tables, shard, since) = (&mut *cx.tables, cx.entry.shard, asked.filter.since);
-    let seek = if cx.entry.version >= Version::THIRD { time_index::seek } else { protocol_5::seek };
+    let seek =
+        if cx.entry.version >= Version::TIME_INDEX { time_index::seek } else { protocol_5::seek };
     let start = match asked.from {
         FeedPosition::START if since > Timestamp(0) => seek(tables, shard, since)?,
         from => from,

@@ -82,7 +82,7 @@ impl FeedEnd {
     }
 
     pub fn note(&mut self, Row { table, key, value }: &Row) -> Result<(), Damaged> {
-        if *table == Table::Book && key[..] == OpenPageKey.raw()[..] {
+        if *table == Table::Metadata && key[..] == OpenPageKey.raw()[..] {
             let open = OpenPageKey::decode(value)?;
             self.open = Some((open.end()?, Seal::of_bytes(&open.commits)));
         } else if *table == Table::History

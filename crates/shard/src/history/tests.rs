@@ -26,7 +26,7 @@ fn runs(rig: &mut Rig, runs: &[(&Entity, u64)]) -> Vec<Item> {
             turns.push(rig::turn(&subject, input, Ending::Commit(commit)));
         }
     }
-    vec![Item::Turns { witnesses: rig::witnesses(), turns }]
+    vec![Item::Turns { attestors: rig::attestors(), turns }]
 }
 
 fn commit_runs(rig: &mut Rig, counts: &[(&Entity, u64)]) {
@@ -151,11 +151,11 @@ fn fill_page(rig: &mut Rig, number: u64, at: Timestamp) {
 fn a_search_for_a_time_skips_no_commit_however_many_late_ones_follow() {
     use super::time_index::{BLOCK_PAGES, seek};
     let (mut rig, minute) = (Rig::new(), |n: u64| Timestamp(n * 60_000_000));
-    rig.version = Version::SECOND;
+    rig.version = Version::RELEASE_0_3;
     let time_of = |page| if page <= 70 || page >= 300 { minute(page) } else { minute(0) };
     for page in 0..400 {
         if page == 200 {
-            rig.version = Version::THIRD;
+            rig.version = Version::RELEASE_0_4;
             assert_eq!(seek(&mut rig.state.tables, SHARD, minute(70)).unwrap().page, 0);
             assert_eq!(seek(&mut rig.state.tables, SHARD, Timestamp(u64::MAX)).unwrap().page, 200);
         }

@@ -65,7 +65,7 @@ impl Writer {
             cx.tables.replace_bytes(Table::History, &page.id.key(), None, Some(&page.commits));
             page.commits.clear();
             page.commits.shrink_to(4 * PAGE_BYTES);
-            if cx.entry.version >= Version::THIRD {
+            if cx.entry.version >= Version::TIME_INDEX {
                 time_index::extend(cx.tables, page.id)?;
             }
             page.id.number += 1;

@@ -12,7 +12,7 @@ use super::cursor::Cursor;
 use super::sends::ProvenBatchRef;
 use super::subject::SubjectRef;
 use crate::address::EntityRef;
-use crate::entry::{Item, Witnesses, packing};
+use crate::entry::{Attestors, Item, packing};
 
 /// How the encodings of these kinds of [`Item`] begin.
 const TURNS: u8 = 0;
@@ -34,7 +34,7 @@ pub struct EntryRef<'e> {
 }
 
 pub enum ItemRef<'e> {
-    Turns(Witnesses, &'e [TurnRef<'e>]),
+    Turns(Attestors, &'e [TurnRef<'e>]),
     Read {
         entity: EntityRef<'e>,
         encoded: &'e [u8],
@@ -105,12 +105,12 @@ impl<'e> ItemRef<'e> {
     #[inline]
     fn read(rest: &mut Cursor<'e>, hasher: Hasher, arena: &'e Bump) -> Option<Self> {
         Some(if rest.skip([TURNS]) {
-            let (witnesses, count) = (witnesses(rest)?, rest.count()?);
+            let (attestors, count) = (attestors(rest)?, rest.count()?);
             let mut turns = ArenaVec::with_capacity_in(count.min(MOST_RESERVED), arena);
             for _ in 0..count {
                 turns.push(TurnRef::read(rest, hasher)?);
             }
-            Self::Turns(witnesses, turns.into_bump_slice())
+            Self::Turns(attestors, turns.into_bump_slice())
         } else if rest.skip([READ]) {
             let start = *rest;
             let (entity, nonce) = (EntityRef::new(rest.text()?, hasher), Seal(rest.word()?));
@@ -139,15 +139,15 @@ impl<'a> TurnRef<'a> {
 }
 
 #[inline]
-fn witnesses(rest: &mut Cursor) -> Option<Witnesses> {
+fn attestors(rest: &mut Cursor) -> Option<Attestors> {
     let attempt = AttemptId { shard: rest.shard()?, term: rest.varint()?, number: rest.varint()? };
-    let mut witnesses =
-        Witnesses { attempt, build: BuildId(rest.word()?), crew: Default::default() };
+    let mut attestors =
+        Attestors { attempt, build: BuildId(rest.word()?), crew: Default::default() };
     for _ in 0..rest.count()? {
         let both = rest.word()?;
-        witnesses
+        attestors
             .crew
             .push(Member { node: NodeId(both as u32), machine: MachineId((both >> 32) as u32) });
     }
-    Some(witnesses)
+    Some(attestors)
 }

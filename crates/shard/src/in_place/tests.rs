@@ -105,7 +105,7 @@ fn item() -> impl Strategy<Value = Item> {
     };
     prop_oneof![
         prop::collection::vec(turn(), 0..3)
-            .prop_map(|turns| Item::Turns { witnesses: rig::witnesses(), turns }),
+            .prop_map(|turns| Item::Turns { attestors: rig::attestors(), turns }),
         (outgoing(), any::<u64>())
             .prop_map(|(it, nonce)| Item::Read { entity: it.to, nonce: Seal(nonce) }),
         batch().prop_map(accept),
@@ -115,8 +115,8 @@ fn item() -> impl Strategy<Value = Item> {
 
 fn assert_is_read(read: &ItemRef, item: &Item) {
     match (read, item) {
-        (ItemRef::Turns(by, read), Item::Turns { witnesses, turns }) => {
-            assert_eq!((by, read.len()), (witnesses, turns.len()));
+        (ItemRef::Turns(by, read), Item::Turns { attestors, turns }) => {
+            assert_eq!((by, read.len()), (attestors, turns.len()));
             for (read, Turn { candidate, outcome, attestations, request }) in read.iter().zip(turns)
             {
                 let (subject, own) = (&candidate.subject, &read.subject);

@@ -68,7 +68,7 @@ pub fn convert(shard: ShardId, rows: &[Row]) -> Result<Vec<Row>, Damaged> {
         }
     }
     traffic.convert(shard, &mut book)?;
-    Ok(book.0.into_iter().map(|(key, value)| Row { table: Table::Book, key, value }).collect())
+    Ok(book.0.into_iter().map(|(key, value)| Row { table: Table::Metadata, key, value }).collect())
 }
 
 /// Converts the book as part of the entry that is being applied. Rows that come out the same are
@@ -80,11 +80,11 @@ pub(crate) fn convert_in_place(shard: ShardId, tables: &mut Tables) -> Result<()
     for Row { key, value, .. } in &new {
         let before = old.remove(&key[..]);
         if before != Some(value) {
-            tables.replace_bytes(Table::Book, key, before, Some(value));
+            tables.replace_bytes(Table::Metadata, key, before, Some(value));
         }
     }
     for (key, before) in old {
-        tables.replace_bytes(Table::Book, key, Some(before), None);
+        tables.replace_bytes(Table::Metadata, key, Some(before), None);
     }
     Ok(())
 }

@@ -8,8 +8,8 @@ use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::version::{Version, Versions};
 use twinrun_proto::view::{
-    Alarm, Builds, Node, Placement, Role, ServicePolicy, Shape, Standing, Strike, Trial, Trust,
-    View,
+    Alarm, Builds, MachineRecord, Node, Placement, Role, ServicePolicy, Shape, Strike, Trial,
+    Trust, View,
 };
 use twinrun_released::view as released;
 
@@ -18,7 +18,7 @@ pub fn view(old: released::View) -> View {
         history: Default::default(),
         beginning: Default::default(),
         version: old.version,
-        protocol: Version::FIRST,
+        protocol: Version::RELEASE_0_2,
         slots: SlotMap::unsplit(old.shape.shards),
         splitting: Default::default(),
         shape: shape(old.shape),
@@ -50,7 +50,7 @@ fn node(released::Node { name, role, address, machine, zone, build }: released::
         released::Role::Keeper => Role::Keeper,
         released::Role::Worker => Role::Worker,
     };
-    let versions = Versions { oldest: Version::FIRST, newest: Version::FIRST };
+    let versions = Versions { oldest: Version::RELEASE_0_2, newest: Version::RELEASE_0_2 };
     Node { name, role, address, machine, zone, build, versions }
 }
 
@@ -60,7 +60,7 @@ fn placement(old: released::Placement) -> Placement {
     Placement { preferred, ..Placement::new(seats) }
 }
 
-fn standing(old: released::Standing) -> Standing {
+fn standing(old: released::MachineRecord) -> MachineRecord {
     let trust = match old.trust {
         released::Trust::Trusted => Trust::Trusted,
         released::Trust::Quarantined { since, note } => Trust::Quarantined { since, note },
@@ -72,7 +72,7 @@ fn standing(old: released::Standing) -> Standing {
         worker: old.worker,
         handler: old.handler,
     };
-    Standing { trust, strikes: old.strikes.into_iter().map(strike).collect() }
+    MachineRecord { trust, strikes: old.strikes.into_iter().map(strike).collect() }
 }
 
 pub(super) fn attempt(old: twinrun_released::outcome::AttemptId) -> AttemptId {

@@ -157,12 +157,12 @@ impl Stage {
 pub struct OpenClaim {
     pub token: Token,
     pub granted: Timestamp,
-    pub progress: Progress,
+    pub progress: EffectStage,
 }
 
 /// It only moves forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Progress {
+pub enum EffectStage {
     Sending,
     Overdue,
     SenderLost,
@@ -185,8 +185,8 @@ impl OpenClaim {
     pub fn fenced_at(&self, timeout: Duration) -> Timestamp {
         let silent = self.unusable_at(timeout);
         match self.progress {
-            Progress::SenderLost => silent,
-            Progress::Sending | Progress::Overdue => {
+            EffectStage::SenderLost => silent,
+            EffectStage::Sending | EffectStage::Overdue => {
                 silent.max(self.granted + timeout + LATE_ANSWER)
             }
         }
@@ -238,12 +238,12 @@ impl EffectRow {
 
     /// Whether an attempt has ended or timed out without showing that it was not performed.
     pub fn is_in_doubt(&self) -> bool {
-        self.maybe_performed || self.claims.iter().any(|it| it.progress != Progress::Sending)
+        self.maybe_performed || self.claims.iter().any(|it| it.progress != EffectStage::Sending)
     }
 
     /// Whether an attempt is within its timeout, or an answer waits to be judged.
     pub fn is_busy(&self) -> bool {
-        !self.answers.is_empty() || self.claims.iter().any(|it| it.progress == Progress::Sending)
+        !self.answers.is_empty() || self.claims.iter().any(|it| it.progress == EffectStage::Sending)
     }
 
     pub fn wants_claim(&self) -> bool {
@@ -290,8 +290,8 @@ impl EffectRow {
         let claim = self.claims.iter().find(|claim| claim.token == report.token);
         claim.is_some_and(|claim| match report.fate {
             Fate::InFlight => false,
-            Fate::Overdue => claim.progress < Progress::Overdue,
-            Fate::SenderLost => claim.progress < Progress::SenderLost,
+            Fate::Overdue => claim.progress < EffectStage::Overdue,
+            Fate::SenderLost => claim.progress < EffectStage::SenderLost,
             Fate::Answered(_) | Fate::Unsent(_) | Fate::Unanswered { .. } => true,
         })
     }

@@ -37,7 +37,7 @@ pub trait BookKey: Serialize {
 
 impl<K: BookKey> Key for K {
     type Row = K::Row;
-    const TABLE: Table = Table::Book;
+    const TABLE: Table = Table::Metadata;
 
     fn raw(&self) -> RawKey {
         codec::with_encoded(&(K::PREFIX, self), RawKey::from_slice)

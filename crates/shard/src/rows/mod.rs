@@ -21,7 +21,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal};
 
 pub use self::effects::{
-    BY_HANDLER, EffectRow, Kind, OpenClaim, Origin, Progress, Received, Stage,
+    BY_HANDLER, EffectRow, EffectStage, Kind, OpenClaim, Origin, Received, Stage,
 };
 pub use self::history::{Links, OpenPage, PageId};
 pub use self::home::Home;
@@ -109,7 +109,7 @@ impl Home {
                 value.and_then(|it| IdRow::offset(key, it)).map_or(Self::Both, Self::Slot)
             }
             Table::History => Self::Both,
-            Table::Book => home_in_book(key, value, roots)?,
+            Table::Metadata => home_in_book(key, value, roots)?,
         })
     }
 }

@@ -102,7 +102,7 @@ impl<'e> Inbox<'e> {
             // decline only if every one was refused, and otherwise only an operator can tell.
             let Conclusion { end, orphans, .. } = conclusion;
             let may_have_paid = !orphans.is_empty() && !matches!(end, End::Declined { .. });
-            if may_have_paid && cx.entry.version >= Version::THIRD {
+            if may_have_paid && cx.entry.version >= Version::PARKED_PAID_SENDS {
                 reason.extend(orphans.iter().map(|it| format!("; effect {it} may have happened")));
                 reason += &format!("{MARK}m{}", cx.entry.index);
                 self.set_aside(cx, received, Parked { reason, retry: Retry::Never });
@@ -140,7 +140,7 @@ impl<'e> Inbox<'e> {
     /// Parks a send whose try has had no outcome. Its divergences stand, so that it does not go on
     /// with the machines of its last crew.
     pub fn put_off(&mut self, cx: &mut Context, id: SendId, reason: String) -> Result<(), Damaged> {
-        if cx.entry.version < Version::THIRD {
+        if cx.entry.version < Version::PARKED_PAID_SENDS {
             return self.park(cx, id, reason);
         }
         if let Some(received) = self.queue.find(cx, id)? {
@@ -320,11 +320,14 @@ impl<'e> Inbox<'e> {
             return Ok(());
         }
         // A shard inherits sends only from older ones. This one went to a child that may still hold it.
-        if stream.to > cx.entry.shard && cx.entry.version >= Version::THIRD {
+        if stream.to > cx.entry.shard && cx.entry.version >= Version::TRACED_SENDS {
             return Ok(());
         }
         let mut refusal = refusal_of(cx, send.id)?;
-        if stream.to != cx.entry.shard && refusal.is_none() && cx.entry.version >= Version::THIRD {
+        if stream.to != cx.entry.shard
+            && refusal.is_none()
+            && cx.entry.version >= Version::TRACED_SENDS
+        {
             return split::trace(cx, outbox, send);
         }
         if stream.to == cx.entry.shard && refusal.is_none() {

@@ -101,7 +101,7 @@ fn dismiss_loss(cx: &mut Context, order: &Intervention) -> Result<Option<String>
 }
 
 fn is_earlier_release(cx: &Context) -> bool {
-    cx.entry.version < Version::THIRD
+    cx.entry.version < Version::PARKED_PAID_SENDS
 }
 
 /// Ends the reason of a send that was parked in place of a bounce, before a word that nobody could

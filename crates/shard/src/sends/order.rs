@@ -83,7 +83,9 @@ pub(super) fn has_order(id: SendId, send: &SendRef) -> bool {
 /// A new shard queues sends before it has inherited the lines that they would join.
 #[inline]
 fn is_ordered(cx: &mut Context, id: SendId, send: &SendRef) -> bool {
-    cx.entry.version >= Version::THIRD && has_order(id, send) && cx.layout().owns_name(send.to)
+    cx.entry.version >= Version::CHECKED_SEND_ORDER
+        && has_order(id, send)
+        && cx.layout().owns_name(send.to)
 }
 
 fn last_of<'a>(send: &SendRef<'a>) -> InLineKey<'a> {

@@ -38,7 +38,7 @@ impl Timers {
         let cause = cause.map(|it| it.text(from.as_str()));
         // A split brings timers that another shard's entries have set.
         let entry = first_position(cx.entry.shard, cx.entry.shape.shards) + cx.entry.index;
-        let set = match cx.entry.version >= Version::THIRD {
+        let set = match cx.entry.version >= Version::WITNESSED_TIMERS {
             true => in_key_order(entry, self.set),
             false => (entry, self.set),
         };
@@ -53,7 +53,7 @@ impl Timers {
 /// How much a timer is put off because its handler's clock was old by the time of the commit. That
 /// clock stands still while a handler computes, and while it replays the work of its past.
 fn age_of(clock: Timestamp, cx: &Context) -> Duration {
-    match cx.entry.version >= Version::THIRD {
+    match cx.entry.version >= Version::WITNESSED_TIMERS {
         // The entry's time is one machine's word, so it may delay a timer only so much.
         true => (cx.entry.at - clock).saturating_sub(STAMP_LIFE).min(ATTEMPT_TIME),
         false => Duration::ZERO,
@@ -134,7 +134,7 @@ mod tests {
             let timer = Outgoing { to, handler, body: "1".into(), delay, bounce: None };
             let commit = Ending::Commit(Commit { sends: vec![timer], ..rig.commit(&ann) });
             let (turn, clock) = (rig.turn(&request(&ann, "k").subject, commit), rig.now);
-            (rig.version, rig.now) = (Version::THIRD, clock + seconds(clock_age));
+            (rig.version, rig.now) = (Version::WITNESSED_TIMERS, clock + seconds(clock_age));
             rig.apply(vec![turn]);
             let due = rig.state.tables.all::<TimerKey>().unwrap().next().unwrap().key.due;
             assert_eq!(Timestamp(due) - clock, seconds(due_after));
@@ -147,7 +147,7 @@ mod tests {
     fn known_issue_timers_with_equal_delays_keep_their_order_under_two_leaders() {
         let (mut rig, ann, seconds) = (Rig::new(), account("ann"), Duration::from_secs);
         let start = rig.now;
-        rig.version = Version::THIRD;
+        rig.version = Version::WITNESSED_TIMERS;
         for (body, clock, leaders_clock) in [("1", 0, 4), ("2", 1, 1)] {
             let (to, handler, delay) = (ann.clone(), "note".into(), Some(seconds(8)));
             let timer = Outgoing { to, handler, body: body.into(), delay, bounce: None };
@@ -165,7 +165,7 @@ mod tests {
     #[test]
     fn timers_that_are_due_together_are_listed_in_the_order_in_which_they_were_set() {
         let mut rig = Rig::new();
-        rig.version = Version::THIRD;
+        rig.version = Version::WITNESSED_TIMERS;
         set_timers(&mut rig, 0..599);
         let listed = rig.state.tables.all::<TimerKey>().unwrap().map(|timer| timer.send.body);
         assert_eq!(listed.collect::<Vec<_>>(), Vec::from_iter((0..599).map(|it| it.to_string())));
@@ -175,11 +175,11 @@ mod tests {
     fn timers_that_an_earlier_release_set_fire_in_the_order_in_which_they_were_set() {
         for batch in [7, 256, 1000] {
             let mut rig = Rig::new();
-            rig.version = Version::SECOND;
+            rig.version = Version::RELEASE_0_3;
             set_timers(&mut rig, 0..200);
             rig.now = rig.now + Duration::from_secs(1);
             set_timers(&mut rig, 200..800);
-            rig.version = Version::THIRD;
+            rig.version = Version::WITNESSED_TIMERS;
             set_timers(&mut rig, 800..1200);
 
             let (mut order, mut fired) = (FiringOrder::default(), Vec::new());

@@ -109,7 +109,7 @@ fn start_clearing(cx: &mut Context, claim: Option<(ShardId, Attempt)>) -> Result
 fn delete_if_inherited(cx: &mut Context, table: Table, key: &[u8]) -> Result<(), Damaged> {
     let Some(value) = cx.tables.get_raw(table, key)? else { return Ok(()) };
     // Sends have been addressed to this shard only if its parent has lost the commits of a handover.
-    let is_own_send = (table, key.first()) == (Table::Book, Some(&QueuedKey::PREFIX))
+    let is_own_send = (table, key.first()) == (Table::Metadata, Some(&QueuedKey::PREFIX))
         && decode::<Queued>(&value)?.id.stream.to == cx.entry.shard;
     if !is_own_send && Home::of(table, key, Some(&value), cx.entry.shape.shards)? != Home::Shard {
         cx.tables.put_raw(table, key, None)?;

@@ -30,7 +30,7 @@ pub fn forward(
     id: SendId,
     send: PendingSend,
 ) -> Result<(), Damaged> {
-    if cx.entry.version < Version::THIRD {
+    if cx.entry.version < Version::TRACED_SENDS {
         return outbox.post(cx, &PendingSend { is_direct: false, ..send }).map(drop);
     }
     // It tells of a row that this shard has given away. The owner tells its entity from its own.

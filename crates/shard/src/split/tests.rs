@@ -293,7 +293,7 @@ fn a_cancellation_does_nothing_once_the_handover_has_begun_or_to_a_later_attempt
 #[test]
 fn a_parent_does_not_vouch_for_a_send_that_went_to_its_child() {
     let (mut shards, to) = (Shards::new(), entity_of(CHILD));
-    shards.rig(PARENT).version = Version::THIRD;
+    shards.rig(PARENT).version = Version::RELEASE_0_4;
     let id = StreamId { from: OTHER, to: CHILD, epoch: Epoch(7) }.at(0);
     let send = Box::new(TrackedSend { id, from: entity_of(OTHER), to });
     let applied = shards.rig(PARENT).apply(vec![Item::Receiving(Receiving::Report(send))]);
@@ -316,12 +316,12 @@ fn the_answer_to_an_earlier_claim_does_not_start_the_copy() {
 /// The split has ended, and the other shard sends to a moved entity as if it had not heard of that.
 fn with_a_misrouted_send() -> (Shards, TrackedSend) {
     let (mut shards, from, to) = (Shards::new(), entity_of(OTHER), entity_of(CHILD));
-    shards.rigs.iter_mut().for_each(|rig| rig.version = Version::THIRD);
+    shards.rigs.iter_mut().for_each(|rig| rig.version = Version::RELEASE_0_4);
     shards.begin();
     assert!(shards.list(|_| false));
     shards.finish();
     *shards.rig(OTHER) = Rig::of(OTHER, SHAPE);
-    shards.rig(OTHER).version = Version::THIRD;
+    shards.rig(OTHER).version = Version::RELEASE_0_4;
     shards.apply(OTHER, Item::Sending(Sending::Epoch(Epoch(8))));
     assert!(shards.commit(OTHER, &from, "key", vec![send(&to, 1, None)]));
     let id = StreamId { from: OTHER, to: PARENT, epoch: Epoch(8) }.at(0);
@@ -384,7 +384,7 @@ fn a_forwarded_send_is_reported_again_once_it_has_committed() {
 fn a_parent_that_lost_its_split_does_not_have_the_child_run_a_send_again() {
     for has_run in [false, true] {
         let (mut shards, from, to) = (Shards::new(), entity_of(OTHER), entity_of(CHILD));
-        shards.rigs.iter_mut().for_each(|rig| rig.version = Version::THIRD);
+        shards.rigs.iter_mut().for_each(|rig| rig.version = Version::RELEASE_0_4);
         assert!(shards.commit(OTHER, &from, "key", vec![send(&to, 1, None)]));
         let batch = shards.on_their_way[&(OTHER, PARENT)][0].clone();
         shards.begin();
@@ -398,7 +398,7 @@ fn a_parent_that_lost_its_split_does_not_have_the_child_run_a_send_again() {
         let routes = shards.rig(CHILD).state.tables.layout().unwrap().routes.clone();
         *shards.rig(PARENT) = Rig::of(PARENT, SHAPE);
         (shards.rig(PARENT).version, shards.rig(PARENT).term) =
-            (Version::THIRD, TERMS_PER_RECOVERY);
+            (Version::RELEASE_0_4, TERMS_PER_RECOVERY);
         shards.apply(PARENT, Item::Sending(Sending::Epoch(Epoch(8))));
         assert!(shards.step(Step::Routes(Sealed::new(routes))));
         assert!(shards.apply(PARENT, Item::Receiving(Receiving::Accept(batch))));

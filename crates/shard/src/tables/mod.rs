@@ -323,7 +323,7 @@ impl Tables {
     pub(crate) fn whole_book(&mut self) -> Result<Vec<Row>, Damaged> {
         let stored = self.store.book(&[0][..]..&[u8::MAX][..], usize::MAX)?;
         let mut rows: BTreeMap<_, _> = stored.into_iter().map(|row| (row.key, row.value)).collect();
-        for (key, value) in self.overlay.changes(Table::Book) {
+        for (key, value) in self.overlay.changes(Table::Metadata) {
             match value {
                 Some(value) => {
                     rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))
@@ -331,7 +331,10 @@ impl Tables {
                 None => rows.remove(key),
             };
         }
-        Ok(rows.into_iter().map(|(key, value)| Row { table: Table::Book, key, value }).collect())
+        Ok(rows
+            .into_iter()
+            .map(|(key, value)| Row { table: Table::Metadata, key, value })
+            .collect())
     }
 
     pub(crate) fn read_bytes<T>(
@@ -352,7 +355,7 @@ impl Tables {
         new: Option<&[u8]>,
     ) {
         // `hold` asks only the store, which would not know of a hold that is written here.
-        if table == Table::Book && key.first() == Some(&HoldKey::PREFIX) {
+        if table == Table::Metadata && key.first() == Some(&HoldKey::PREFIX) {
             self.may_have_holds = Some(true);
         }
         let address = self.address(table, key);

@@ -13,7 +13,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, Node, Role, Shape, View};
 use twinrun_proto::{MachineId, Seal, ShardId, Timestamp};
 
-use crate::entry::{Item, Turn, Witnesses};
+use crate::entry::{Attestors, Item, Turn};
 use crate::rig::{self, Rig, SHAPE, account, request};
 use crate::rows::TimerKey;
 use crate::{Answer, AnyStatement, Applied};
@@ -41,16 +41,16 @@ fn input(rig: &mut Rig) -> Seal {
 }
 
 /// A sound commit under a new key, which may be altered before the crew attests it and after.
-fn commit(rig: &mut Rig, before: fn(&mut Witnesses, &mut Commit), after: fn(&mut Turn)) -> Item {
-    let (mut witnesses, mut commit) = (rig::witnesses(), rig.commit(&account("ann")));
-    before(&mut witnesses, &mut commit);
-    let mut turn = rig::turn_by(&witnesses, &call("new"), input(rig), Ending::Commit(commit));
+fn commit(rig: &mut Rig, before: fn(&mut Attestors, &mut Commit), after: fn(&mut Turn)) -> Item {
+    let (mut attestors, mut commit) = (rig::attestors(), rig.commit(&account("ann")));
+    before(&mut attestors, &mut commit);
+    let mut turn = rig::turn_by(&attestors, &call("new"), input(rig), Ending::Commit(commit));
     after(&mut turn);
-    Item::Turns { witnesses, turns: vec![turn] }
+    Item::Turns { attestors, turns: vec![turn] }
 }
 
 fn diverged(rig: &mut Rig, machines: &[u32], outcomes: [u64; 2]) -> Item {
-    let (Witnesses { attempt, build, .. }, crew) = (rig::witnesses(), rig::crew(machines));
+    let (Attestors { attempt, build, .. }, crew) = (rig::attestors(), rig::crew(machines));
     let (subject, input) = (call("new"), input(rig));
     let testify = |(&by, outcome)| {
         let attestation =
@@ -177,7 +177,7 @@ fn a_turn_counts_only_if_a_full_crew_attests_it_on_the_present_state() {
             |it| {
                 let commit = Ending::Commit(it.commit(&account("ann")));
                 let turns = vec![rig::turn(&call("new"), Seal::default(), commit)];
-                Item::Turns { witnesses: rig::witnesses(), turns }
+                Item::Turns { attestors: rig::attestors(), turns }
             },
             VOID,
         ),
@@ -212,7 +212,7 @@ fn questions_timers_and_rejections_state_what_the_rows_bear_out() {
                 let retry = Ending::Retry { message: String::new() };
                 let turn = Box::new(rig::turn(&call("new"), input(it), retry));
                 let time = WitnessedTime::agreed(it.now + HOUR);
-                Item::Expired { witnesses: rig::witnesses(), turn, time }
+                Item::Expired { attestors: rig::attestors(), turn, time }
             },
             VOID,
         ),
@@ -246,7 +246,7 @@ fn a_timer_fires_once() {
 #[test]
 fn the_directory_counts_each_change_and_takes_a_keepers_view_only_after_a_recovery() {
     let mut rig = Rig::of(ShardId::DIRECTORY, SHAPE);
-    rig.version = Version::THIRD;
+    rig.version = Version::RELEASE_0_4;
     let keepers = ["a", "b", "c"].map(|name| Node::named(name, Role::Keeper));
     let view = |version| Box::new(View { version, ..View::founding(SHAPE, keepers.to_vec()) });
     let publish = |version| Item::Publish(view(version), Statement::seal(&*view(version)));
@@ -284,11 +284,11 @@ fn a_portion_of_a_listing_is_bounded_in_rows_and_in_bytes() {
 
     for (crew_count, limit, most) in [(1, 30, 30), (50_000, 2000, 32)] {
         let mut rig = Rig::new();
-        let (mut store, crew) = (rig.store.clone(), rig::witnesses().crew);
+        let (mut store, crew) = (rig.store.clone(), rig::attestors().crew);
         for nth in 0..100 {
             let id = InvocationId([nth; 16]);
             let row = Strikes { id, crews: vec![crew.clone(); crew_count] };
-            store.put(Table::Book, &StrikesKey(id).raw(), Some(&codec::encode(&row)));
+            store.put(Table::Metadata, &StrikesKey(id).raw(), Some(&codec::encode(&row)));
         }
         let (mut next, mut seen) = (Some(bytes::Bytes::new()), Vec::new());
         while let Some(after) = next {

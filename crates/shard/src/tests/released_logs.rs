@@ -1,7 +1,7 @@
 //! An upgrade applies the end of the earlier release's log again. If one entry then gives another
 //! digest, even by the text of a refusal, every replica takes itself for damaged and the shard stops.
 //!
-//! Each release's own tests and simulator made these logs. `docs/formats.md` says how.
+//! Each release's own tests and simulator made these logs. `docs/internals/formats.md` says how.
 
 use std::fs::File;
 use std::io::Read;
@@ -11,8 +11,8 @@ use serde::Deserialize;
 use twinrun_proto::disk::{LogId, Store, Table};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;
-use twinrun_proto::history::Beginning;
 use twinrun_proto::proof::{Agreement, Place, Proof};
+use twinrun_proto::timeline::Beginning;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{NodeId, Seal, ShardId, codec};
 

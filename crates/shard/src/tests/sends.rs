@@ -15,7 +15,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::{Incarnation, NodeId, Seal};
 
 use crate::entry::{EffectStep, Item};
-use crate::rig::{Rig, SHAPE, SHARD, account, commit, payout, request, turn, witnesses};
+use crate::rig::{Rig, SHAPE, SHARD, account, attestors, commit, payout, request, turn};
 use crate::rows::{BatchKey, InLineKey, LossesKey, OutstandingKey, QueuedKey, Side};
 use crate::sends::{Receiving, Sending, recall_bytes};
 use crate::{Answer, AnyStatement, Applied, ShardState};
@@ -91,7 +91,7 @@ fn replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities() {
         ("ab|p|AB", 0),
     ] {
         let mut rig = Rig::new();
-        rig.version = Version::THIRD;
+        rig.version = Version::RELEASE_0_4;
         rig.apply(vec![Item::Sending(Sending::Epoch(Epoch(1)))]);
         let paid = ["a", "b", "c"].map(|key| pay(&mut rig, key));
         let of = |step: char| &paid[step.to_ascii_lowercase() as usize - 'a' as usize];
@@ -108,7 +108,7 @@ fn replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities() {
                     let commit = commit(&account("bob"), version, rig.now);
                     let input = std::mem::replace(&mut input, commit.record.seal);
                     let turns = vec![turn(&of(step).1, input, Ending::Commit(commit))];
-                    Item::Turns { witnesses: witnesses(), turns }
+                    Item::Turns { attestors: attestors(), turns }
                 }
             });
             let items = items.collect();
@@ -185,7 +185,7 @@ fn pay_inline(rig: &mut Rig, request: Request) -> Seal {
     let suspend = Ending::Suspend { effect, call: 0, asked: Seal(0), tape, ruling: None };
     let mut turn = turn(&request.subject, Seal::default(), suspend);
     turn.request = Some(Box::new(request));
-    rig.apply(vec![Item::Turns { witnesses: witnesses(), turns: vec![turn] }]);
+    rig.apply(vec![Item::Turns { attestors: attestors(), turns: vec![turn] }]);
     let suspended = |rig: &mut Rig| rig.state.tables.hold(&entity).unwrap()?.suspended;
 
     let (_, key) = suspended(rig).unwrap().effects[0];
@@ -196,7 +196,7 @@ fn pay_inline(rig: &mut Rig, request: Request) -> Seal {
         EffectStep::Report(ClaimReport::new(token, key, Fate::Answered("paid".into()))),
     ];
     rig.apply(vec![Item::Effects { time: WitnessedTime::agreed(now), steps }]);
-    let seal = if rig.version == Version::THIRD { input_seal } else { dated_input_seal };
+    let seal = if rig.version == Version::RELEASE_0_4 { input_seal } else { dated_input_seal };
     seal(Seal::default(), Some(&suspended(rig).unwrap().tape))
 }
 
@@ -211,10 +211,10 @@ fn a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so(
     };
     let fail = Ending::Fail { message: "a panic".into() };
     for (ending, version, is_bounced) in [
-        (Ending::Decline { reason: "the bank refused".into() }, Version::THIRD, true),
-        (fail.clone(), Version::THIRD, false),
+        (Ending::Decline { reason: "the bank refused".into() }, Version::RELEASE_0_4, true),
+        (fail.clone(), Version::RELEASE_0_4, false),
         // Its log replays as that release applied it.
-        (fail, Version::SECOND, true),
+        (fail, Version::RELEASE_0_3, true),
     ] {
         let mut rig = Rig::new();
         rig.version = version;
@@ -224,7 +224,7 @@ fn a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so(
         assert!(!bounces(rig.apply(vec![accept(prove(batch))])));
         let resumed = pay_inline(&mut rig, send.into_request(id));
         let turns = vec![turn(&subject, resumed, ending)];
-        let ended = rig.apply(vec![Item::Turns { witnesses: witnesses(), turns }]);
+        let ended = rig.apply(vec![Item::Turns { attestors: attestors(), turns }]);
         assert_eq!(bounces(ended), is_bounced, "{version}");
         assert_eq!(rig.state.tables.size_of(&QueuedKey(id)).unwrap() == 0, is_bounced);
         // An order without the mark may have been given before the send paid, even if it has the key.
@@ -245,7 +245,7 @@ fn a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so(
 #[test]
 fn a_bounce_names_the_entity_on_which_its_invocation_began() {
     let mut rig = Rig::new();
-    rig.version = Version::SECOND;
+    rig.version = Version::RELEASE_0_3;
     let (batch, subject) = pay(&mut rig, "one");
     let decline = rig.turn(&subject, Ending::Decline { reason: "closed".into() });
     let back = batch_in(rig.apply(vec![accept(prove(batch)), decline]).statements);
@@ -347,7 +347,7 @@ fn the_size_of_a_recall_includes_the_reasons_of_its_bounces() {
 #[test]
 fn the_record_of_a_retry_does_not_answer_for_a_send_that_has_left() {
     let mut rig = Rig::new();
-    rig.version = Version::THIRD;
+    rig.version = Version::RELEASE_0_4;
     let (batch, subject) = pay(&mut rig, "one");
     rig.apply(vec![accept(prove(batch))]);
     let is_done = |rig: &mut Rig| {

@@ -77,7 +77,7 @@ fn released_rig() -> Rig {
 
     let (mut rig, mut sum) = (Rig::new(), Sum::default());
     let (key, value) = (NextPositionKey(SHARD).raw().to_vec().into(), codec::encode(&7u64));
-    let row = Row { table: Table::Book, key, value };
+    let row = Row { table: Table::Metadata, key, value };
     rig.store.put(row.table, &row.key, Some(&row.value));
     sum.add_rows(&[row]);
     let (chain, place) = (Seal(9), Place { shard: SHARD, term: 1, index: 5 });

@@ -165,8 +165,12 @@ impl<'a> Lane<'a> {
         let keys: Vec<_> = share(Part::Book, 5, 9).map(|n| *next_book_row + n).collect();
         *next_book_row += keys.len() as u64;
         tally.book.time(&keys, |row| {
-            store.put(Table::Book, &(row + BOOK_ROWS_ALIVE).to_be_bytes(), Some(&value::<100>()));
-            store.put(Table::Book, &row.to_be_bytes(), None);
+            store.put(
+                Table::Metadata,
+                &(row + BOOK_ROWS_ALIVE).to_be_bytes(),
+                Some(&value::<100>()),
+            );
+            store.put(Table::Metadata, &row.to_be_bytes(), None);
         });
     }
 

@@ -38,13 +38,13 @@ pub struct Log {
 }
 
 /// How far one lane's writes are durable.
-pub struct Progress {
+pub struct SyncProgress {
     synced: AtomicU64,
     sync_micros: AtomicU64,
     wake: Wake,
 }
 
-impl Progress {
+impl SyncProgress {
     pub fn new(wake: Wake) -> Self {
         Self { synced: AtomicU64::new(0), sync_micros: AtomicU64::new(0), wake }
     }
@@ -93,7 +93,7 @@ impl Log {
         self.index.lock().held(shard)
     }
 
-    pub fn write(&self, writes: Vec<(ShardId, LogWrite)>, lane: Arc<Progress>, ticket: u64) {
+    pub fn write(&self, writes: Vec<(ShardId, LogWrite)>, lane: Arc<SyncProgress>, ticket: u64) {
         self.writer.send(Job::Write { writes, lane, ticket });
     }
 

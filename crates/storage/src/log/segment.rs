@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Ballot, Damaged, LogEntry, Tombstone};
 
 use crate::directory::{FORMAT, OLDEST_FORMAT, numbered_file};
-use crate::frame::{self, Place};
+use crate::frame::{self, FramePosition};
 use crate::volume;
 
 pub const EXTENSION: &str = "segment";
@@ -88,13 +88,13 @@ pub struct Segment {
 }
 
 impl Segment {
-    pub fn place(&self, offset: u64) -> Place {
-        Place { salt: self.salt, offset }
+    pub fn place(&self, offset: u64) -> FramePosition {
+        FramePosition { salt: self.salt, offset }
     }
 
     pub fn append_header(&self, buffer: &mut Vec<u8>, previous: End) {
         let header = Header { format: FORMAT, salt: self.salt, previous };
-        frame::append(buffer, Place { salt: self.number, offset: 0 }, &header, &[]);
+        frame::append(buffer, FramePosition { salt: self.number, offset: 0 }, &header, &[]);
     }
 }
 
@@ -119,19 +119,20 @@ pub fn read(dir: &Path, number: u64, buffer: &mut Vec<u8>) -> io::Result<(Segmen
 /// so a kill can leave that.
 pub fn is_unstarted(dir: &Path, number: u64) -> bool {
     std::fs::read(numbered_file(dir, number, EXTENSION)).is_ok_and(|bytes| {
-        let has_header_of = |salt| frame::parse(&bytes, Place { salt, offset: 0 }).is_some();
+        let has_header_of =
+            |salt| frame::parse(&bytes, FramePosition { salt, offset: 0 }).is_some();
         bytes.iter().all(|it| *it == 0) || (1..number).rev().any(has_header_of)
     })
 }
 
 pub fn parse(bytes: &[u8], number: u64) -> Option<Contents> {
-    let body = frame::parse(bytes, Place { salt: number, offset: 0 })?;
+    let body = frame::parse(bytes, FramePosition { salt: number, offset: 0 })?;
     let Header { format: OLDEST_FORMAT..=FORMAT, salt, previous } =
         postcard::from_bytes(body).ok()?
     else {
         return None;
     };
-    let mut place = Place { salt, offset: 0 }.after(frame::HEADER_BYTES + body.len());
+    let mut place = FramePosition { salt, offset: 0 }.after(frame::HEADER_BYTES + body.len());
     let mut records = Vec::new();
     while let Some(body) = frame::parse(&bytes[place.offset as usize..], place)
         && let Ok(record) = postcard::from_bytes(body)
@@ -202,10 +203,10 @@ mod tests {
         ) {
             let mut bytes = Vec::new();
             let header = Header { format: FORMAT, salt: 5, previous: End::default() };
-            frame::append(&mut bytes, Place { salt: 1, offset: 0 }, &header, &[]);
+            frame::append(&mut bytes, FramePosition { salt: 1, offset: 0 }, &header, &[]);
             let mut offset = bytes.len() as u64;
             for body in &bodies {
-                frame::append(&mut bytes, Place { salt: 5, offset: 0 }, &(), body);
+                frame::append(&mut bytes, FramePosition { salt: 5, offset: 0 }, &(), body);
             }
             bytes.extend(tail);
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{LogEntry, LogWrite, Tombstone};
 
-use super::Progress;
+use super::SyncProgress;
 use super::index::Index;
 use super::segment::{End, Placed, Record, Segment};
 use super::supply::Supply;
@@ -34,7 +34,7 @@ const READERS_PATIENCE: Duration = Duration::from_secs(1);
 pub enum Job {
     Write {
         writes: Vec<(ShardId, LogWrite)>,
-        lane: Arc<Progress>,
+        lane: Arc<SyncProgress>,
         ticket: u64,
     },
     Remove(ShardId, Tombstone),
@@ -64,7 +64,7 @@ pub struct Writer {
 struct Batch {
     buffer: Vec<u8>,
     records: Vec<Placed>,
-    tickets: Vec<(Arc<Progress>, u64)>,
+    tickets: Vec<(Arc<SyncProgress>, u64)>,
 }
 
 impl Writer {
@@ -275,7 +275,7 @@ impl Writer {
 
     fn add(&mut self, record: Record, data: &[u8]) {
         let Batch { buffer, records, .. } = &mut self.batch;
-        let start = frame::Place { salt: self.end.salt, offset: self.end.offset };
+        let start = frame::FramePosition { salt: self.end.salt, offset: self.end.offset };
         let at = buffer.len();
         frame::append(buffer, start, &record, data);
         let bytes = (buffer.len() - at) as u32;

@@ -78,7 +78,7 @@ impl Book {
         let rows = self.settled.range::<[u8], _>((Bound::Included(keys.start), Bound::Unbounded));
         let rows = rows.take_while(|(key, _)| key.as_slice() < keys.end).take(limit);
         let to_row = |(key, value): (&OwnedKey, &Vec<u8>)| Row {
-            table: Table::Book,
+            table: Table::Metadata,
             key: key.to_vec().into(),
             value: value.clone().into(),
         };

@@ -33,7 +33,7 @@ pub struct Changes {
 /// Where a row starts. Later rows have greater places. A row that is longer than [`CHUNK_BYTES`] has
 /// a chunk to itself, so every offset is below that.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Place {
+struct RowOffset {
     chunk: u16,
     offset: u16,
 }
@@ -41,7 +41,7 @@ struct Place {
 /// Holds part of the hash, so that the table can grow without visiting the rows.
 struct Slot {
     short_hash: u32,
-    place: Place,
+    place: RowOffset,
 }
 
 impl Changes {
@@ -82,7 +82,7 @@ impl Changes {
         (self.rows, self.hash_sum) = (self.rows + 1, self.hash_sum.wrapping_add(key.hash));
 
         if let Some(latest) = &mut self.latest {
-            let (short_hash, place) = (key.hash as u32, Place::new(last, offset));
+            let (short_hash, place) = (key.hash as u32, RowOffset::new(last, offset));
             let rehash = |slot: &Slot| widen(slot.short_hash);
             let entry = latest.entry(widen(short_hash), |it| it.holds(key, &self.chunks), rehash);
             entry.insert(Slot { short_hash, place });
@@ -112,7 +112,11 @@ impl Changes {
         for (number, chunk) in self.chunks.iter().enumerate() {
             let mut offset = 0;
             while let Some(Decoded { key, encoded_bytes, .. }) = row::decode(&chunk[offset..]) {
-                rows.push((hasher.key(key).hash, Place::new(number, offset), encoded_bytes as u32));
+                rows.push((
+                    hasher.key(key).hash,
+                    RowOffset::new(number, offset),
+                    encoded_bytes as u32,
+                ));
                 offset += encoded_bytes;
             }
         }
@@ -134,7 +138,7 @@ impl Changes {
     }
 }
 
-impl Place {
+impl RowOffset {
     #[inline]
     fn new(chunk: usize, offset: usize) -> Self {
         let chunk = chunk.try_into().expect("changes are frozen long before they reach 2 GiB");

@@ -18,7 +18,7 @@ use super::run::{self, Run, RunFile, RunInfo};
 use super::tables::Tables;
 use crate::damage;
 use crate::directory::{FORMAT, OLDEST_FORMAT, numbered_file, numbered_files};
-use crate::frame::{self, Place};
+use crate::frame::{self, FramePosition};
 use crate::volume::{self, Closed, Volume, sync_all};
 
 pub const MANIFEST: &str = "manifest";
@@ -37,8 +37,8 @@ pub struct Manifest {
 
 impl Manifest {
     /// The shard is the salt, so a manifest is valid in its own folder only.
-    fn place(shard: ShardId) -> Place {
-        Place { salt: shard.0.into(), offset: 0 }
+    fn place(shard: ShardId) -> FramePosition {
+        FramePosition { salt: shard.0.into(), offset: 0 }
     }
 
     pub fn parse(bytes: &[u8], shard: ShardId) -> Option<Self> {
@@ -171,7 +171,7 @@ impl Home {
         }
         for RunInfo { id, footer, .. } in manifest.runs.iter().flatten() {
             let path = numbered_file(&self.dir, *id, run::EXTENSION);
-            let place = Place { salt: *id, offset: footer.start };
+            let place = FramePosition { salt: *id, offset: footer.start };
             if volume::reread(&path, footer.clone())?
                 .is_none_or(|it| frame::parse(&it, place).is_none())
             {

@@ -17,7 +17,7 @@ pub type PerTable<T> = [T; Table::ALL.len()];
 
 /// Whether all of a table's rows are also in memory, so that its runs are never searched.
 pub fn is_resident(table: Table) -> bool {
-    matches!(table, Table::State | Table::Book)
+    matches!(table, Table::State | Table::Metadata)
 }
 
 /// A set of changes to one table.

@@ -142,7 +142,7 @@ fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
     let live = match table {
         Table::State => layers.state_bytes.load(Ordering::Relaxed),
         // What was live when it was last rewritten.
-        Table::Book => bundles.first().map_or(0, |oldest| oldest.row_bytes()),
+        Table::Metadata => bundles.first().map_or(0, |oldest| oldest.row_bytes()),
         Table::Ids | Table::History => return false,
     };
     let stored: u64 = bundles.iter().map(|bundle| bundle.row_bytes()).sum();

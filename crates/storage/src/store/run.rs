@@ -27,7 +27,7 @@ use super::index_cache::note_vain_read;
 use super::recycler::Recycler;
 use super::row;
 use crate::directory::numbered_file;
-use crate::frame::{self, Place};
+use crate::frame::{self, FramePosition};
 use crate::volume;
 
 pub const EXTENSION: &str = "run";
@@ -61,8 +61,8 @@ impl RunFile {
         self.is_saved.store(is_saved, Ordering::Relaxed);
     }
 
-    pub fn place(&self, offset: u64) -> Place {
-        Place { salt: self.id, offset }
+    pub fn place(&self, offset: u64) -> FramePosition {
+        FramePosition { salt: self.id, offset }
     }
 
     fn damaged(&self, cause: impl Display) -> Damaged {

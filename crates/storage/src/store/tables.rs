@@ -39,7 +39,7 @@ impl Tables {
             }
             Ok(())
         })?;
-        merge(&Layer::sources(&layers.of(Table::Book)), hasher, |key, value| {
+        merge(&Layer::sources(&layers.of(Table::Metadata)), hasher, |key, value| {
             if let Some(value) = value {
                 tables.book.load(key.bytes, value);
             }
@@ -53,7 +53,7 @@ impl Tables {
         match table {
             Table::State => Some(self.state.get(key)),
             Table::Ids | Table::History => self.changes[table as usize].get(key),
-            Table::Book => Some(self.book.get(key)),
+            Table::Metadata => Some(self.book.get(key)),
         }
     }
 
@@ -67,8 +67,8 @@ impl Tables {
     pub fn put(&mut self, table: Table, key: Key, value: Option<&[u8]>) {
         let changes = &mut self.changes[table as usize];
         match (table, value) {
-            (Table::Book, Some(value)) => return self.book.put(key, value, changes),
-            (Table::Book, None) => return self.book.remove(key, changes),
+            (Table::Metadata, Some(value)) => return self.book.put(key, value, changes),
+            (Table::Metadata, None) => return self.book.remove(key, changes),
             (Table::State, Some(value)) => self.state.put(key, value),
             (Table::State, None) => self.state.remove(key),
             (Table::Ids | Table::History, _) => {}
@@ -77,7 +77,7 @@ impl Tables {
     }
 
     pub fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Vec<Row> {
-        self.book.list(keys, limit, &mut self.changes[Table::Book as usize])
+        self.book.list(keys, limit, &mut self.changes[Table::Metadata as usize])
     }
 
     pub fn state_bytes(&self) -> u64 {
@@ -90,7 +90,7 @@ impl Tables {
 
     pub fn take_changes(&mut self, table: Table) -> Option<Changes> {
         let changes = &mut self.changes[table as usize];
-        if table == Table::Book {
+        if table == Table::Metadata {
             self.book.settle(changes);
         }
         (changes.rows() > 0).then(|| mem::replace(changes, changes.successor()))

@@ -69,7 +69,7 @@ proptest! {
                     let rows = store.book(&keys.start..&keys.end, limit).unwrap();
                     let found = rows.into_iter().map(|row| ((row.table, row.key), row.value));
                     let wanted = model.clone().into_iter();
-                    let wanted = wanted.filter(|((t, key), _)| *t == Table::Book && keys.contains(key));
+                    let wanted = wanted.filter(|((t, key), _)| *t == Table::Metadata && keys.contains(key));
                     prop_assert!(found.eq(wanted.take(limit)));
                 }
                 // Later steps run while the checkpoint is being saved and the scan is being read.

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use twinrun_client::FoundError;
-use twinrun_client::proto::history::NotFounded;
+use twinrun_client::proto::timeline::NotFounded;
 use twinrun_http::{Code, Problem};
 
 use super::{Output, Target};

@@ -19,7 +19,7 @@ fn restore(backup: &Path, folder: &Folder, dir: &Path, keeper: &str) {
     restore_keeper(backup, folder, keeper, &dir.join(keeper)).unwrap();
 }
 
-fn history(site: &Site) -> twinrun_proto::HistoryId {
+fn history(site: &Site) -> twinrun_proto::TimelineId {
     site.client.view().history
 }
 

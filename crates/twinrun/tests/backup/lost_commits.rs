@@ -14,7 +14,7 @@ use twinrun_client::admin::{FeedCursor, Order, Selection};
 use twinrun_client::{Ended, Error, Patience};
 use twinrun_local::Signal;
 use twinrun_proto::commits::FeedFilter;
-use twinrun_proto::{HistoryId, Seal, Sealed, ShardId, codec};
+use twinrun_proto::{Seal, Sealed, ShardId, TimelineId, codec};
 
 use crate::site::{Site, eventually, invocation};
 
@@ -56,7 +56,7 @@ fn accept_the_loss(site: &mut Site) {
 
 /// The same place, without the seal over the commits before it.
 fn as_of_release_0_2(cursor: &FeedCursor) -> FeedCursor {
-    type Marked = (u8, Option<HistoryId>, Vec<(u64, usize)>, Option<Seal>, FeedFilter, u16);
+    type Marked = (u8, Option<TimelineId>, Vec<(u64, usize)>, Option<Seal>, FeedFilter, u16);
     let bytes = URL_SAFE_NO_PAD.decode(cursor.to_string()).unwrap();
     let (_, history, positions, .., turn) =
         codec::decode::<Sealed<Marked>>(&bytes).unwrap().open().unwrap();

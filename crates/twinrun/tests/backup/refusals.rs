@@ -14,7 +14,7 @@ use twinrun_proto::disk::{Row, Table};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::ServicePolicy;
-use twinrun_proto::{HistoryId, Seal, Timestamp, codec};
+use twinrun_proto::{Seal, TimelineId, Timestamp, codec};
 
 use crate::fixture::unpack;
 use crate::site::{Site, options, twinrun};
@@ -44,7 +44,7 @@ pub fn edit_manifest(backup: &Path, edit: impl FnOnce(&mut Value)) {
     type Services = BTreeMap<String, ServicePolicy>;
     type Content = (
         String,
-        Option<HistoryId>,
+        Option<TimelineId>,
         Option<Salt>,
         Timestamp,
         u8,

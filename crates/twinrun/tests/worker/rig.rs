@@ -14,13 +14,13 @@ use twinrun_net::{Connection, Node, NodeArgs, Purpose, Receiver, Sender};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, ShardAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Token};
-use twinrun_proto::history::{Standing, StandingAsk, StandingReply};
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::{Origin, Request};
+use twinrun_proto::timeline::{Affiliation, StandingAsk, StandingReply};
 use twinrun_proto::view::{Role, Shape, View};
 use twinrun_proto::worker::{Dispatch, FromWorker, Pong, Run, Stamp, StepSpec, ToWorker};
-use twinrun_proto::{HistoryId, InvocationId, NodeId, Seal, Sealed, ShardId, Timestamp};
+use twinrun_proto::{InvocationId, NodeId, Seal, Sealed, ShardId, TimelineId, Timestamp};
 use twinrun_sdk::Wire;
 use twinrun_sdk::http::HttpRequest;
 
@@ -59,12 +59,15 @@ fn view_of(keeper: &Node) -> View {
 async fn tell_standing(keeper: Node, other_links: mpsc::UnboundedSender<Connection>) {
     let view = view_of(&keeper);
     keeper.bind(view.history);
-    let standing =
-        Standing::Member { view: view.into(), is_serving: true, machine: keeper.machine().clone() };
+    let standing = Affiliation::Member {
+        view: view.into(),
+        is_serving: true,
+        machine: keeper.machine().clone(),
+    };
     let mut listener = keeper.listen().await.unwrap();
     loop {
         let link = listener.accept().await;
-        if link.purpose != Purpose::Standing {
+        if link.purpose != Purpose::Affiliation {
             drop(other_links.send(link));
             continue;
         }
@@ -155,7 +158,7 @@ impl Rig {
         self.listening.spawn(tell_standing(self.keeper.clone(), mpsc::unbounded_channel().0));
     }
 
-    pub fn history(&self) -> HistoryId {
+    pub fn history(&self) -> TimelineId {
         view_of(&self.keeper).history
     }
 

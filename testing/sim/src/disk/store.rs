@@ -102,9 +102,9 @@ impl Store for VirtualStore {
 
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
         let from = (Bound::Included(keys.start), Bound::Unbounded);
-        let rows = self.rows.0[Table::Book as usize].range::<[u8], _>(from);
+        let rows = self.rows.0[Table::Metadata as usize].range::<[u8], _>(from);
         let rows = rows.take_while(|(key, _)| **key < keys.end).take(limit);
-        rows.map(|held| row(Table::Book, held)).collect()
+        rows.map(|held| row(Table::Metadata, held)).collect()
     }
 
     fn checkpoint(&mut self, head: Bytes) {

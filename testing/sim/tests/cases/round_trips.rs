@@ -2,7 +2,7 @@
 
 use twinrun_sim::{Failure, Load, Trial};
 
-const MANUAL: &str = include_str!("../../../../docs/architecture.md");
+const MANUAL: &str = include_str!("../../../../docs/internals/architecture.md");
 const ROUND_TRIP_US: u32 = 10_000;
 
 fn documented(handler: &str) -> f64 {

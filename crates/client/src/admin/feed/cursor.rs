@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::commits::{FeedFilter, FeedPosition};
 use twinrun_proto::names::check_identifier;
-use twinrun_proto::{HistoryId, Seal, ShardId, Timestamp, codec};
+use twinrun_proto::{Seal, ShardId, TimelineId, Timestamp, codec};
 
 use crate::Error;
 use crate::admin::paging::{parse_cursor, show_cursor};
@@ -18,7 +18,7 @@ use crate::admin::parse_rfc3339;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Stored", from = "Stored")]
 pub struct FeedCursor {
-    pub(super) history: Option<HistoryId>,
+    pub(super) history: Option<TimelineId>,
     /// Of each shard that is being read. A new shard is read only once its parent has been read past
     /// the split, which keeps each entity's commits in order.
     pub(super) positions: BTreeMap<ShardId, FeedPosition>,
@@ -66,7 +66,7 @@ impl FeedCursor {
 
     /// After all the commits in a backup, given the end of each of its shards and that end's mark.
     pub fn after_cut(
-        history: HistoryId,
+        history: TimelineId,
         ends: impl Iterator<Item = (ShardId, (FeedPosition, Seal))>,
     ) -> Self {
         let (mut positions, mut marks) = (BTreeMap::new(), Seal::default());
@@ -84,9 +84,9 @@ impl FeedCursor {
 enum Stored {
     /// This and the next are the two cases of the `Option` that a cursor of release 0.2 begins with.
     Unused(BTreeMap<ShardId, Bytes>, u16),
-    Unmarked(HistoryId, BTreeMap<ShardId, Bytes>, u16),
+    Unmarked(TimelineId, BTreeMap<ShardId, Bytes>, u16),
     Marked {
-        history: Option<HistoryId>,
+        history: Option<TimelineId>,
         /// By shard, so that each takes a few bytes: 1 plus its page, or else 0, and its `read`.
         positions: Vec<(u64, usize)>,
         marks: Option<Seal>,
@@ -150,7 +150,7 @@ mod tests {
     fn a_cursor_of_2520_shards_with_4_gb_of_commits_each_fits_in_a_url() {
         let end = (FeedPosition { page: 2_000_000, read: 19 }, Seal(1));
         let ends = (0..2521).filter(|shard| *shard != 7).map(|shard| (ShardId(shard), end));
-        let cursor = FeedCursor::after_cut(HistoryId(1), ends);
+        let cursor = FeedCursor::after_cut(TimelineId(1), ends);
         let text = cursor.to_string();
         assert!(text.len() < 14_000, "{} bytes", text.len());
         assert_eq!(text.parse::<FeedCursor>().unwrap().positions, cursor.positions);
@@ -160,9 +160,9 @@ mod tests {
     fn a_cursor_of_the_last_release_keeps_its_place() {
         let positions =
             [(ShardId(0), Bytes::new()), (ShardId(3), codec::encode(&(300u64, 5usize)))];
-        let text = show_cursor(&(Some(HistoryId(9)), BTreeMap::from(positions), 4u16));
+        let text = show_cursor(&(Some(TimelineId(9)), BTreeMap::from(positions), 4u16));
         let cursor: FeedCursor = text.parse().unwrap();
-        assert_eq!((cursor.history, cursor.marks), (Some(HistoryId(9)), None));
+        assert_eq!((cursor.history, cursor.marks), (Some(TimelineId(9)), None));
         let expected = [(0, FeedPosition::START), (3, FeedPosition { page: 300, read: 5 })];
         assert_eq!(cursor.positions, expected.map(|(shard, at)| (ShardId(shard), at)).into());
     }

@@ -18,7 +18,7 @@ use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedPosition, PastAs
 use twinrun_proto::{Sealed, ShardId};
 
 pub use self::cursor::FeedCursor;
-pub(super) use self::progress::Progress;
+pub(super) use self::progress::FeedPage;
 use self::twins::Twins;
 pub(crate) use self::watches::Watches;
 use super::Admin;
@@ -100,7 +100,7 @@ impl<'a> Reading<'a> {
                 break;
             }
         }
-        self.twins.step(Progress::fix_start)
+        self.twins.step(FeedPage::fix_start)
     }
 
     async fn await_commits(&mut self, give_up: impl Future<Output = ()>) -> Result<(), Error> {
@@ -132,7 +132,7 @@ impl<'a> Reading<'a> {
     /// Puts one question to each shard that is not at its end.
     async fn read_shards(&mut self) -> Result<(), Error> {
         let Self { admin, twins } = self;
-        let asks = twins.step(Progress::ask)?.into_iter();
+        let asks = twins.step(FeedPage::ask)?.into_iter();
         let answers = try_join_all(asks.map(|(shard, ask)| admin.ask_feed(shard, ask))).await?;
         let is_unmarked = twins.step(|it| it.cursor.marks.is_none())?;
         twins.step(|it| it.hear(&answers))??;
@@ -145,7 +145,7 @@ impl<'a> Reading<'a> {
         for (&parent, &kept) in &twins.first().parents {
             admin.view_with_splits(parent, Some(kept)).await?;
         }
-        twins.step_by(&admin.client.sealed_slots(), Progress::add_children)
+        twins.step_by(&admin.client.sealed_slots(), FeedPage::add_children)
     }
 }
 

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 
 use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedTip, PastCommit};
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange};
-use twinrun_proto::{HistoryId, Seal, Sealed, ShardId, Timestamp};
+use twinrun_proto::{Seal, Sealed, ShardId, TimelineId, Timestamp};
 
 use super::FeedCursor;
 use crate::Error;
 use crate::admin::commits::{damaged, has_room, lost_commits, opened};
 
 #[derive(Clone, Debug, PartialEq)]
-pub(in crate::admin) struct Progress {
+pub(in crate::admin) struct FeedPage {
     /// The cursor that the page was asked for.
     pub(super) start: FeedCursor,
     pub(super) limit: u32,
@@ -30,14 +30,14 @@ pub(in crate::admin) struct Progress {
     asked: Vec<(ShardId, FeedAsk)>,
 }
 
-impl Progress {
+impl FeedPage {
     pub(super) fn new(start: FeedCursor, limit: u32) -> Self {
         let (commits, parts, marks, tips, parents, asked) = Default::default();
         Self { cursor: start.clone(), start, limit, commits, parts, marks, tips, parents, asked }
     }
 
     /// Returns the cursor's timeline, which is the given one on a first page.
-    pub(super) fn begin(&mut self, history: HistoryId, slots: &SlotMap) -> HistoryId {
+    pub(super) fn begin(&mut self, history: TimelineId, slots: &SlotMap) -> TimelineId {
         for root in (0..slots.roots()).map(ShardId) {
             self.cursor.positions.entry(root).or_default();
         }

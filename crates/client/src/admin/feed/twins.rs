@@ -7,22 +7,22 @@
 use twinrun_proto::Sealed;
 use twinrun_proto::slots::SlotMap;
 
-use super::{FeedCursor, Progress};
+use super::{FeedCursor, FeedPage};
 use crate::Error;
 use crate::admin::commits::{CommitPage, Sources, damaged};
 
-pub(super) struct Twins([Progress; 2]);
+pub(super) struct Twins([FeedPage; 2]);
 
 impl Twins {
     pub fn new(start: FeedCursor, limit: u32) -> Self {
-        Self([start.clone(), start].map(|it| Progress::new(it, limit)))
+        Self([start.clone(), start].map(|it| FeedPage::new(it, limit)))
     }
 
-    pub fn first(&self) -> &Progress {
+    pub fn first(&self) -> &FeedPage {
         &self.0[0]
     }
 
-    pub fn step<T: PartialEq>(&mut self, step: impl Fn(&mut Progress) -> T) -> Result<T, Error> {
+    pub fn step<T: PartialEq>(&mut self, step: impl Fn(&mut FeedPage) -> T) -> Result<T, Error> {
         let [first, second] = self.0.each_mut().map(step);
         (first == second).then_some(first).ok_or_else(damaged)
     }
@@ -31,7 +31,7 @@ impl Twins {
     pub fn step_by<T: PartialEq>(
         &mut self,
         slots: &Sealed<SlotMap>,
-        step: impl Fn(&mut Progress, &SlotMap) -> Result<T, Error>,
+        step: impl Fn(&mut FeedPage, &SlotMap) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.step(|it| step(it, &slots.clone().open().ok_or_else(damaged)?))?
     }
@@ -43,7 +43,7 @@ impl Twins {
             return Err(damaged());
         }
         let more = !first.is_at_end();
-        let Progress { mut commits, cursor, .. } = first;
+        let FeedPage { mut commits, cursor, .. } = first;
         // The sort is stable, and an entity's time never goes back.
         commits.sort_by_key(|commit| commit.at);
         CommitPage::new(commits, Sources::Feed(Box::new(second)), cursor, more)
@@ -64,7 +64,7 @@ impl CommitPage<FeedCursor> {
 #[cfg(test)]
 mod tests {
     use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedPosition, FeedTip};
-    use twinrun_proto::{HistoryId, Seal, ShardId, Timestamp, codec};
+    use twinrun_proto::{Seal, ShardId, TimelineId, Timestamp, codec};
 
     use super::*;
 
@@ -100,12 +100,12 @@ mod tests {
     /// Asks the shards so many times, and does the damage after the first.
     fn read(rounds: usize, damage: impl Fn(&mut Twins)) -> Result<Page, Error> {
         let (mut twins, slots) = (Twins::new(start(), LIMIT), Sealed::new(slots()));
-        twins.step_by(&slots, |it, slots| Ok(it.begin(HistoryId(9), slots)))?;
+        twins.step_by(&slots, |it, slots| Ok(it.begin(TimelineId(9), slots)))?;
         for round in 0..rounds {
             if twins.step(|it| it.wants_more())? {
-                let answers: Vec<_> = twins.step(Progress::ask)?.into_iter().map(answer).collect();
+                let answers: Vec<_> = twins.step(FeedPage::ask)?.into_iter().map(answer).collect();
                 twins.step(|it| it.hear(&answers))??;
-                twins.step_by(&slots, Progress::add_children)?;
+                twins.step_by(&slots, FeedPage::add_children)?;
             }
             if round == 0 {
                 damage(&mut twins);
@@ -125,12 +125,12 @@ mod tests {
 
     #[test]
     fn damage_to_how_far_the_shards_have_been_read_shows() {
-        let damages: [fn(&mut Progress); 5] = [
+        let damages: [fn(&mut FeedPage); 5] = [
             |it| _ = it.tips.insert(PARENT, FeedTip::default()),
             |it| _ = it.cursor.positions.insert(CHILD, FeedPosition::START),
             |it| it.cursor.filter.since = FeedFilter::NOW,
             |it| it.cursor.filter.entity_type = Some("accoung".into()),
-            |it| it.cursor.history = Some(HistoryId(8)),
+            |it| it.cursor.history = Some(TimelineId(8)),
         ];
         for (nth, damage) in damages.into_iter().enumerate() {
             for (rounds, copy) in [(1, 0), (1, 1), (3, 0), (3, 1)] {

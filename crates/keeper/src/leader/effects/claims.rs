@@ -17,7 +17,7 @@ use twinrun_proto::{Entity, Incarnation, Moment, Name, NodeId, Now, Sealed, Shar
 use twinrun_scheduler::{Issuer, Shortage};
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::{Deduplication, EffectStep};
-use twinrun_shard::rows::{EffectRow, Progress, Stage};
+use twinrun_shard::rows::{EffectRow, EffectStage, Stage};
 
 use super::coordinator::{Demand, Grant, Message};
 use super::queue::{Ask, Queue};
@@ -432,9 +432,9 @@ fn check_claims(
     // Once the entity has acted as if the effect was not performed, the loss of that worker is news.
     let (open, needs_listener) = (row.claims.len(), row.is_presumed_unperformed());
     row.claims.retain(|it| match it.progress {
-        Progress::Sending => true,
-        Progress::Overdue if needs_listener || !workers.is_down(it.token.worker) => true,
-        Progress::Overdue | Progress::SenderLost => now.wall < it.fenced_at(timeout),
+        EffectStage::Sending => true,
+        EffectStage::Overdue if needs_listener || !workers.is_down(it.token.worker) => true,
+        EffectStage::Overdue | EffectStage::SenderLost => now.wall < it.fenced_at(timeout),
     });
     row.maybe_performed |= row.claims.len() < open;
 
@@ -444,11 +444,11 @@ fn check_claims(
         let is_removed = view.removed.get(&token.worker).is_some_and(|at| *at > claim.granted);
         let is_silent = now.moment - *claim_known > timeout.saturating_add(SILENT_SENDER);
         let fate = match claim.progress {
-            Progress::SenderLost => continue,
+            EffectStage::SenderLost => continue,
             _ if is_removed || workers.is_gone(token.worker, token.incarnation) => Fate::SenderLost,
             _ if needs_listener && workers.is_down(token.worker) => Fate::SenderLost,
-            Progress::Sending if is_silent => Fate::Overdue,
-            Progress::Sending | Progress::Overdue => continue,
+            EffectStage::Sending if is_silent => Fate::Overdue,
+            EffectStage::Sending | EffectStage::Overdue => continue,
         };
         actions.push(Action::Log(EffectStep::Report(ClaimReport::new(token, key, fate))));
     }

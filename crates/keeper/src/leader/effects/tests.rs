@@ -15,7 +15,7 @@ use twinrun_proto::{
 use twinrun_scheduler::{Issuer, Shortage};
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::EffectStep;
-use twinrun_shard::rows::{EffectRow, OpenClaim, Progress, Received, Stage};
+use twinrun_shard::rows::{EffectRow, EffectStage, OpenClaim, Received, Stage};
 
 use super::claims::{Action, Claims, Workers};
 use super::coordinator::{Coordinator, Demand, Grant};
@@ -325,7 +325,7 @@ fn known_issue_a_stalled_attempt_whose_hang_up_is_lost_is_counted_or_hung_up_on_
     let view = View::founding(Shape { copies: 2, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
     let token =
         Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
-    let stalled = OpenClaim { token, granted: Timestamp(0), progress: Progress::Overdue };
+    let stalled = OpenClaim { token, granted: Timestamp(0), progress: EffectStage::Overdue };
     let row = EffectRow { claims: vec![stalled], ..row(Stage::Open) };
     let mut claims = claims_of(row.clone());
     claims.review(at(0), row.key, None);
@@ -353,12 +353,12 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
     let pausing = EffectRow { not_before: at(5000).wall, ..open.clone() };
     let token =
         Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
-    let claims = vec![OpenClaim { token, granted: Timestamp(0), progress: Progress::Sending }];
+    let claims = vec![OpenClaim { token, granted: Timestamp(0), progress: EffectStage::Sending }];
     let claimed = EffectRow { claims, ..open.clone() };
     let (by, note, settled_at) = Default::default();
     let refunded = EffectRow {
         stage: Stage::Settled(Settlement { performed: false, by, note, at: settled_at }),
-        claims: vec![OpenClaim { progress: Progress::Overdue, ..claimed.claims[0] }],
+        claims: vec![OpenClaim { progress: EffectStage::Overdue, ..claimed.claims[0] }],
         ..open.clone()
     };
 

@@ -16,7 +16,7 @@ use twinrun_proto::outcome::Ending;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{InvocationId, limits};
 use twinrun_scheduler::{
-    Agreed, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket, Witnesses,
+    Agreed, Attestors, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket,
 };
 use twinrun_shard::entry::{EncodedTurn, Item, Turn};
 use twinrun_shard::sends::Receiving;
@@ -141,7 +141,7 @@ impl<G: Guessed> Endings<'_, G> {
         let steps = ended.agreed.iter().enumerate().take(guess).skip(self.queues.runs[id].logged);
         for (at, step) in steps.take_while(|(_, step)| step.uncommitted.is_none()) {
             self.queues.runs[id].logged += 1;
-            self.step_agreed(self.queues.runs[id].steps[at], &ended.witnesses, step)?;
+            self.step_agreed(self.queues.runs[id].steps[at], &ended.attestors, step)?;
         }
         self.queues.runs[id].back = Some(ended);
         Ok(())
@@ -155,7 +155,7 @@ impl<G: Guessed> Endings<'_, G> {
             return Ok(None);
         };
         let mut stop = std::mem::replace(&mut ended.stop, Stop::Together);
-        let RunEnded { ticket, ref witnesses, ref agreed, .. } = *ended;
+        let RunEnded { ticket, ref attestors, ref agreed, .. } = *ended;
         let (slots, mut agreed) = (&steps[logged..], &agreed[logged..]);
         if let Some(step) = void_from {
             (agreed, stop) = (&agreed[..agreed.len().min(step - logged)], Stop::Together);
@@ -174,7 +174,7 @@ impl<G: Guessed> Endings<'_, G> {
         }
         let (done, mut untried) = slots.split_at(agreed.len());
         for (slot, agreed) in done.iter().zip(agreed) {
-            self.step_agreed(*slot, witnesses, agreed)?;
+            self.step_agreed(*slot, attestors, agreed)?;
         }
         let mut stopped_after =
             (stop == Stop::Together && !untried.is_empty() && void_from.is_none())
@@ -185,7 +185,7 @@ impl<G: Guessed> Endings<'_, G> {
                 let invocation = &mut self.queues.open[*slot];
                 (invocation.prelude, invocation.rare().past.recorder) = (None, recorder);
                 let has_retry =
-                    evidence.is_none_or(|it| self.charge_retry(*slot, witnesses.crew.clone(), it));
+                    evidence.is_none_or(|it| self.charge_retry(*slot, attestors.crew.clone(), it));
                 let goes_next = has_retry && self.may_retry(ticket, *slot);
                 untried = if goes_next { untried } else { rest };
                 // The steps behind a divergence are run for nothing, so runs shrink where it recurs.
@@ -223,7 +223,7 @@ impl<G: Guessed> Endings<'_, G> {
     fn step_agreed(
         &mut self,
         slot: Slot,
-        witnesses: &Arc<Witnesses>,
+        attestors: &Arc<Attestors>,
         agreed: &Agreed,
     ) -> Result<(), Damaged> {
         let invocation = &mut self.queues.open[slot];
@@ -254,7 +254,7 @@ impl<G: Guessed> Endings<'_, G> {
             }
             Some(unlogged) => {
                 match self.expiry(slot) {
-                    Some(time) => self.expire(slot, witnesses, agreed, time),
+                    Some(time) => self.expire(slot, attestors, agreed, time),
                     None => self.end_without_outcome(slot, unlogged.clone()),
                 }
                 return Ok(());
@@ -270,21 +270,21 @@ impl<G: Guessed> Endings<'_, G> {
             attestations: agreed.attestations,
             request: suspended.as_deref(),
         };
-        self.proposal.push_turn(witnesses, request.send_id(), turn);
+        self.proposal.push_turn(attestors, request.send_id(), turn);
         if suspended.is_some() {
             self.queues.note_waiting(slot);
         }
         Ok(())
     }
 
-    fn expire(&mut self, slot: Slot, by: &Witnesses, agreed: &Agreed, time: WitnessedTime) {
+    fn expire(&mut self, slot: Slot, by: &Attestors, agreed: &Agreed, time: WitnessedTime) {
         let turn = Box::new(Turn {
             candidate: self.queues.open[slot].candidate(),
             outcome: agreed.outcome.clone(),
             attestations: agreed.attestations,
             request: None,
         });
-        self.proposal.push(Item::Expired { witnesses: logged(by), turn, time });
+        self.proposal.push(Item::Expired { attestors: logged(by), turn, time });
     }
 
     fn end_without_outcome(&mut self, slot: Slot, ending: Ending) {

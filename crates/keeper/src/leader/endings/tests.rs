@@ -295,6 +295,6 @@ fn ended(ticket: Ticket, endings: &str) -> RunEnded {
         _ => Stop::Together,
     };
     let attempt = AttemptId { shard: ticket.shard, term: ticket.term, number: 1 };
-    let witnesses = Arc::new(Witnesses { attempt, build: BuildId(1), crew: Crew::new() });
-    RunEnded { ticket, witnesses, input: Bytes::new(), agreed: agreed.collect(), stop }
+    let attestors = Arc::new(Attestors { attempt, build: BuildId(1), crew: Crew::new() });
+    RunEnded { ticket, attestors, input: Bytes::new(), agreed: agreed.collect(), stop }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::evidence::Evidence;
-use crate::view::{Alarm, Role, Standing, Strike, Trust, View};
+use crate::view::{Alarm, MachineRecord, Role, Strike, Trust, View};
 use crate::{MachineId, Timestamp};
 
 use super::machines_in_service;
@@ -67,7 +67,7 @@ enum Sentence {
 fn sentence(view: &View, evidence: &Evidence, handler: &str, at: Timestamp) -> Sentence {
     let machine = evidence.accused.machine;
     let in_service = machines_in_service(view, |_| true);
-    let by_strikes = |s: &&Standing| matches!(s.trust, Trust::Quarantined { note: None, .. });
+    let by_strikes = |s: &&MachineRecord| matches!(s.trust, Trust::Quarantined { note: None, .. });
     let quarantined = view.machines.values().filter(by_strikes).count();
     let cap = ((in_service.len() + quarantined) / CAP_DIVISOR).max(1);
 
@@ -75,7 +75,7 @@ fn sentence(view: &View, evidence: &Evidence, handler: &str, at: Timestamp) -> S
     let others = view.machines.iter().filter(|(id, _)| **id != machine && in_service.contains(id));
     let others = others.filter(|(_, standing)| standing.strikes.iter().any(is_alike)).count();
 
-    let Standing { trust, strikes } = &view.machines[&machine];
+    let MachineRecord { trust, strikes } = &view.machines[&machine];
     let strikes = strikes.iter().filter(|strike| at - strike.at < STRIKE_LIFE).count();
     let on_probation = matches!(trust, Trust::Probation { until } if at < *until);
     if !evidence.is_repeated() && !on_probation {

@@ -87,7 +87,7 @@ struct Case {
 
 impl Case {
     fn play(is_inline: bool, events: &[Event]) -> Self {
-        Self::play_at(Version::THIRD, is_inline, events)
+        Self::play_at(Version::RELEASE_0_4, is_inline, events)
     }
 
     fn play_at(version: Version, is_inline: bool, events: &[Event]) -> Self {
@@ -480,7 +480,9 @@ fn what_one_machine_has_damaged_changes_nothing() {
 #[test]
 fn a_claim_names_the_build_that_issued_its_effect_unless_an_earlier_release_logged_that() {
     for is_inline in [false, true] {
-        for (version, build) in [(Version::THIRD, Some(BuildId(1))), (Version::SECOND, None)] {
+        for (version, build) in
+            [(Version::RELEASE_0_4, Some(BuildId(1))), (Version::RELEASE_0_3, None)]
+        {
             let case = Case::play_at(version, is_inline, &[Claimed(0)]);
             assert_eq!((case.claims, case.claimed_build), (1, build));
         }

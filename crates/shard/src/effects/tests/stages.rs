@@ -183,7 +183,7 @@ fn the_entries_of_earlier_releases_keep_their_results() {
         (true, late(&[Rejected, RepairSuspended]), Operator(false), "n#"),
     ] {
         assert_eq!(
-            Case::play_at(Version::SECOND, is_inline, &lead).cell(&[event]),
+            Case::play_at(Version::RELEASE_0_3, is_inline, &lead).cell(&[event]),
             cell,
             "{lead:?}"
         );
@@ -193,8 +193,8 @@ fn the_entries_of_earlier_releases_keep_their_results() {
 #[test]
 fn closing_frees_an_entity_that_an_earlier_release_left_to_a_repair_that_had_ended() {
     let lead = [Claimed(0), broke(0), GaveUp, Rejected, RepairSuspended, Operator(false)];
-    let mut case = Case::play_at(Version::SECOND, true, &lead);
-    case.rig.version = Version::THIRD;
+    let mut case = Case::play_at(Version::RELEASE_0_3, true, &lead);
+    case.rig.version = Version::RELEASE_0_4;
     assert_eq!(case.cell(&[Closed(false)]), "n#+");
     let hold = case.rig.state.tables.hold(&account("ann")).unwrap().unwrap();
     assert!(hold.suspended.is_none() && hold.orphans.len() == 1 && hold.orphans != [case.key]);
@@ -278,8 +278,8 @@ fn a_settlement_cannot_be_reversed_while_its_outcome_handler_has_yet_to_run() {
 #[test]
 fn a_refund_that_follows_the_reversal_of_an_earlier_releases_settlement_is_listed() {
     let settled = [Claimed(0), overdue(0), GaveUp, Waited(60), Operator(false)];
-    let mut case = Case::play_at(Version::SECOND, false, &settled);
-    case.rig.version = Version::THIRD;
+    let mut case = Case::play_at(Version::RELEASE_0_3, false, &settled);
+    case.rig.version = Version::RELEASE_0_4;
     assert_eq!(case.cell(&[lost(), Closed(true)]), "y", "its row does not show who has been told");
     assert_eq!(case.cell(&[Heard(Some(false))]), "c");
     let (key, checked) =

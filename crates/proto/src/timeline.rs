@@ -1,0 +1,128 @@
+//! Tells one cluster's past from every other's.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::effect::Salt;
+use crate::view::View;
+use crate::{Name, Seal, Sealed};
+
+/// Names one unbroken sequence of commits. It is drawn when a cluster is founded or restored.
+///
+/// Credentials cannot do this job: an operator may found a second cluster with the same ones, and
+/// then both have a `keeper-0`, a shard 3 and a send at position 7. So disks, links and proofs all
+/// name their history, and are refused by any other.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TimelineId(#[serde(with = "crate::word")] pub u64);
+
+impl fmt::Display for TimelineId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Debug for TimelineId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// Tells one restore of a keeper's disk from every other, even of the same backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreId(#[serde(with = "crate::word")] pub u64);
+
+/// The data that a history starts with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Beginning {
+    /// None, and no salt. Release 0.2 founded such histories.
+    #[default]
+    Empty,
+    /// The backup whose manifest has this seal, and no salt.
+    Backup(Seal),
+    /// Data directories of format 2, which named no history.
+    Migration,
+    /// None. Only `twinrun found` starts such a history.
+    Founding(Salt),
+    /// The backup whose manifest has this seal and this salt.
+    SaltedBackup(Seal, Salt),
+}
+
+impl Beginning {
+    pub fn of_backup(manifest: Seal, salt: Option<Salt>) -> Self {
+        salt.map_or(Self::Backup(manifest), |salt| Self::SaltedBackup(manifest, salt))
+    }
+
+    pub fn salt(self) -> Option<Salt> {
+        match self {
+            Self::Founding(salt) | Self::SaltedBackup(_, salt) => Some(salt),
+            Self::Empty | Self::Backup(_) | Self::Migration => None,
+        }
+    }
+
+    pub fn is_backup(self) -> bool {
+        matches!(self, Self::Backup(_) | Self::SaltedBackup(..))
+    }
+
+    pub fn may_be_from_release_0_1(self) -> bool {
+        matches!(self, Self::Backup(_) | Self::Migration)
+    }
+}
+
+impl fmt::Display for Beginning {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Empty | Self::Founding(_) => f.write_str("no data"),
+            Self::Backup(seal) | Self::SaltedBackup(seal, _) => write!(f, "backup {seal:?}"),
+            Self::Migration => f.write_str("an upgraded data directory"),
+        }
+    }
+}
+
+/// What may be asked of a keeper without knowing its history. Each is answered with a [`Affiliation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StandingAsk {
+    Tell,
+    /// Found the cluster, which needs an admin token.
+    Found,
+}
+
+/// The error says why a cluster was not founded.
+pub type StandingReply = Sealed<Result<Affiliation, NotFounded>>;
+
+/// Whether a keeper belongs to a history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Affiliation {
+    /// It has none yet. `founding` is the seal of what its configuration would found.
+    Waiting { holds: Beginning, restore: Option<RestoreId>, founding: Seal, machine: Name },
+    /// `is_serving` says that its replicas have leaders, which a stray keeper's never do.
+    Member { view: Arc<View>, is_serving: bool, machine: Name },
+    /// It has a history, and waits for a peer to replace its damaged view.
+    Viewless(TimelineId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NotFounded {
+    #[error("the cluster is already founded: {keeper} has timeline {history}")]
+    Already { keeper: String, history: TimelineId },
+    /// Asking again may succeed.
+    #[error("every founder must be running: {0}")]
+    Unreachable(String),
+    #[error("founding a cluster needs the admin scope")]
+    Forbidden,
+    #[error("{0}")]
+    Refused(String),
+    #[error("this needs the read scope")]
+    MayNotRead,
+}
+
+impl Affiliation {
+    pub fn history(&self) -> Option<TimelineId> {
+        match self {
+            Self::Waiting { .. } => None,
+            Self::Member { view, .. } => Some(view.history),
+            Self::Viewless(history) => Some(*history),
+        }
+    }
+}

@@ -1,0 +1,36 @@
+# What the fixes since release 0.3 cost
+
+Each bug's entry has its own cost. This one has their sum on the payment's path, and the costs in availability that an operator will meet.
+
+## Speed
+
+Commit `f9da062e` took turns with `ac1958c` on one virtual machine with 32 cores, three runs each. Both were built with 16 codegen units. All twelve audits passed.
+
+    twinrun bench --mix halvard --copies N --workers 12 --accounts 1000000 --seconds 3 --seed 1 --rate 30000,60000,120000,240000
+
+Each figure is the median, with the range in brackets.
+
+| Measure | Copies | Release 0.3 | With the fixes |
+| --- | --- | --- | --- |
+| Thousands committed a second, of 240 offered | 3 | 167 (150 to 171) | 151 (149 to 152) |
+| | 2 | 201 (192 to 209) | 179 (171 to 186) |
+| p50 at 120,000 a second, ms | 3 | 12.6 (11.1 to 13.0) | 13.6 (12.7 to 14.4) |
+| | 2 | 11.5 (10.3 to 11.7) | 12.0 (11.7 to 12.0) |
+| p99 there | 3 | 23 (19 to 23) | 30 (26 to 43) |
+| | 2 | 19 (17 to 21) | 21 (21 to 22) |
+
+So the fixes cost about a tenth of the peak rate, and some of the p99 near it. At `04e3dd1b` the peaks were 149 against 168, and 179 against 205. An earlier trial at `a3afe22`, on a host too busy to compare rates, found the keepers' processor time 13% higher at 3 copies.
+
+## Availability
+
+| When | Release 0.3 | Now |
+| --- | --- | --- |
+| An old disk starts beside the only other holder of the last election | It healed, and so could a [rehearsal win](../bugs/recovery/running-rehearsal-wins-idle-shard.md) | The shard stops until the disk is set aside |
+| A keeper that missed an election hears only one peer | It followed | It stays a standby |
+| The directory's keepers restart together | Sends went on | They [wait](../bugs/recovery/running-rehearsal-credits-production.md) until both ends have heard from the directory |
+| A keeper starts on an empty disk, and the directory has no leader | It took its peer's view at once | It opens the directory after 10 s, and `recover` is refused until then |
+| A migrated or restored shard lacks one of its keepers | It started without that one | It waits |
+| A keeper runs on the machine of a peer | It served | It [exits](../bugs/keepers/two-replicas-on-one-machine.md) |
+| The active build's workers are down, and a trial's are up | The trial's sent every effect | The other entities' effects wait |
+| A disk stalls for 3 s | Nothing | Its keeper is [demoted](../bugs/keepers/keepers-out-of-order.md), and fails `/healthz` meanwhile |
+| A keeper answers `recover`, and cannot vote or is behind a broken link | The shard could be recovered without its log | The recovery [waits for it](../bugs/recovery/recover-over-broken-link.md) |

@@ -1,232 +1,0 @@
-# Runs of the simulator and of chaos
-
-These are records of particular commits. [Testing](../docs/testing.md) and [Chaos](../docs/chaos.md) describe the tools as they are now.
-
-## Planted bugs
-
-`testing/sim/planted/run` applies each patch in that folder to a scratch copy, and runs seeds from 0
-until ten have failed, or for `SEEDS` (4,000 below, on commit 27af9e3).
-
-| Removed | Caught by | Seeds that failed |
-| --- | --- | --- |
-| one copy's attestation | `Balances`, `Errands`, `Order`, `Progress` | 19 of 65 |
-| the fsync | `Errands`, `Progress`, `Repeats` | 10 of 234 |
-| the ID check | `Progress` | 21 of 21 |
-| the claim token | `Errands`, `Payouts` | 21 of 29 |
-| a claim's expiry | `Fencing` | 10 of 245 |
-| the listing of a payment after a refund | `Payouts` | 9 of 494 |
-| the check that no other attempt can have been performed | `Errands`, `Payouts` | 3 of 2,000 |
-| a new incarnation at each start | `Order`, `Progress`, `Repeats` | 10 of 472 |
-| the check of a voter's incarnation in elections | `Panic`, `Progress` | 12 of 18 |
-| the replica's check of an entry's seal | `Balances`, `Progress` | 10 of 2,263 |
-| the replica's check of attestations and state | `Balances`, `Errands`, `Order`, `Payouts` | 11 of 1,322 |
-| the cluster's version on an entry | `Progress` | 8 of 300 |
-| a state row's link to its latest commit | `Progress` | 12 of 12 |
-| the counting of clock witnesses by machine (a later commit) | `Errands` | 3 of 495 |
-| the voiding of runs behind one that did not end whole (a later commit) | `Blame` | 3 of 11 |
-| read confirmation | `Order` | 10 of 1,762 |
-| send deduplication (a later commit) | `Panic`, `Progress` | 13 of 17 |
-| a send's wait behind an earlier one (a later commit) | `SendOrder` | 12 of 26 |
-| a batch's wait for its predecessor (a later commit) | `Balances`, `Errands`, `Progress` | 11 of 195 |
-| a receipt's wait for the send's commit (a later commit) | `Balances` | 11 of 74 |
-| the changes that a split forwards during its copy (a later commit) | not recorded | 8 of 48 |
-| a split's wait for sends to be rerouted (a later commit) | `SendOrder` | 2 of 321 |
-| a new epoch for each leader's sends (a later commit) | `Errands` | 3 of 628 |
-
-Counting the votes of keepers that lack an election got past 6,000 seeds with rehearsals at `e5e759c`, although seed 385 had once caught it. Two of the model checker's searches catch it at once, so it is planted there.
-
-## The new core
-
-A sweep of 40,000 seeds from 4000000, on `52d4943`, found two shards that never served again. Both are fixed.
-
-| Seed | Cause | Fix |
-| --- | --- | --- |
-| 4035754 | A split's new shard moved before it had started, and its first leader deleted its replica. No election could be unanimous again. | `0ca7acd` |
-| 4039320 | A keeper dropped an unelected entry only in memory. After a restart, that entry won it an election with a stale log. | `78eb174` |
-
-On `0dd1ff5`, 100,800 seeds lost no commit and gave no wrong answer. They ran on 34 machines, with 900 seeds for each core, from
-6000000 plus 10,000 times the machine's number. Five failed. In 6171797 a clone had denied the true leader, so a keeper
-ignored a former leader that named it, and kept sending there. It now forgets that former leader. The other four were not fixed then. The first three were [ties in elections](election-ties.md), and `abcc57bd` fixed the last.
-
-| Seed | Check | What the log shows |
-| --- | --- | --- |
-| 6071527 | `Progress` | Failed syncs restart all six keepers. The directory holds elections afterwards, but no leader serves. |
-| 6010442 | `Progress` | Batches of sends are offered to shard 0 for ever, and a keeper is never ready. |
-| 6000128 | `Progress` | A keeper is never ready. |
-| 6313310 | `Blame` | A sound machine has a strike, while bits flip in messages. |
-
-A separate recorder and checker, which is not in this repository, checked 695,163 answers of real processes under faults on
-`3102e4c`, and 253,016 on `0dd1ff5`. It found no violation, and failed on each of 9 doctored records. `twinrun chaos` ran for 50 s at each copy count on
-`0dd1ff5` with no violation. Chaos excuses a stalled payout that was paid and refunded if its sender was ever killed, which is most workers in a run.
-
-## Protocol 5
-
-On `17ba857`, 101,200 seeds from 25000000 had no failure, nor had 101,200 from 24000000 on `d3751d1`. Earlier sweeps had found eleven.
-Three of those were rehearsals with two voters, and random rehearsals now [stay within that limit](forks.md), so only scripts cover it.
-
-On `d3751d1` or just after, each of the 46 planted bugs was caught. `refused-resend` is the rarest: none of the first 4,000 seeds
-catches it, and 3 of 20,000 do. So `planted/run` tries up to 20,000.
-
-## An independent check of the rewritten hot path
-
-The checker was a language model that wrote none of Twinrun's code. It wrote its own client, bank and checks, which are not in this
-repository. All runs are of release builds on real processes, on one 32-core host that other work mostly kept overloaded.
-
-**Method.** 250 HTTP callers run every public handler of the ledger on 400 accounts, with duplicates, repeats, recalls, reused keys, reads
-and cancellations that race with their invocations. Each exchange is recorded with its start and end, and so is each request at the
-bank. At the end, unknown payouts are settled and every account's history is read. The record is then checked:
-
-| Promise | Check |
-| --- | --- |
-| 1 | Each key has one outcome. Each success is exactly one commit in the history, with the version and balance of its reply. |
-| 2 | The bank sees each key at most once. |
-| 3 | A declined, cancelled or diverged key has no commit but an orphan's repair. A rejection comes after four attempts, and names its effect. |
-| 4 | Versions have no gaps and balances chain. Reads, commits and declines fit the order of real time, and a 200 counts for its credits too. |
-| 5 | Each success names a full crew. Nothing that starts while too few workers run succeeds before the others wake. |
-| 6 | Digests hold, and each write and each request at the bank is what its caller asked for. |
-| 7 | Each credit arrives once or is refunded, each payout is at the bank or listed, and each account's books agree with the bank. |
-
-It failed on each of 11 doctored records: a lost commit, a wrong balance, a second payment, a rejection and a cancellation that
-wrote, a stale read, a crew of one, a commit while workers were paused, an altered payout, a dropped credit and a dropped payout.
-It sees that copies agreed only through its results under injected corruption.
-
-**Faults.** Workers are killed or paused every second or two. Keepers are killed, paused, stopped, cut off, drained, and restarted on old and empty
-disks. All nodes are killed at once, shards split, and 13 kinds of corruption are injected, `flip_reply` among them. In the two long
-runs `twinrun bench` added 3,000 transfers a second through the Rust client, with no error and a clean audit.
-
-| On `3bf74da` | Invocations | Exchanges | Requests at the bank | Violations |
-| --- | --- | --- | --- | --- |
-| 3 copies, HTTP, 120 s | 119,299 | 192,011 | 13,573 | 0 |
-| 2 copies, HTTPS, 120 s | 81,972 | 133,831 | 9,273 | 0 |
-| 2 copies, on data of `9782f52` that was killed under load with 44 inline effects open | 35,454 | 57,383 | 4,055 | 0 |
-| `twinrun chaos --seed 9 --seconds 75`, by its own checks | 185,772 | 243,211 | 4,406 | 0 |
-
-Five runs on `7ccf526` checked another 312,477 invocations with no violation. Chaos found none in 90 s with 2 copies on that commit, or with 3 on `d3751d1`.
-
-| Also tried | Commit | Result |
-| --- | --- | --- |
-| Pings and reports beside a handler of 50 ms, with `--threads` 1 and 4 | `d3751d1` | Pings took 0.8 ms at p99. A finished report took 4.6 ms at p50 and 11 ms at most, of which 3 ms is its wait for the rest of its batch. |
-| The same beside hung handlers | `d3751d1` | Pings took at most 3.2 ms, and reports 7.1 ms. Once 16 more handlers hang than `--threads` allows, no run starts, and pings are still answered. |
-| A handler that tries eight ordinary calls on each of its worker's sockets | `7ccf526` | All were refused, each invocation failed by the call's name, and no link broke. |
-| Bursts over HTTPS, with a SIGTERM in one | `7ccf526` | Each keeper changed its number of HTTP threads over 50 times. The keeper drained in 3.1 s, and the record and three audits were clean. The bursts were far above what the host could serve, so many calls timed out and were resolved by their keys. |
-| 700 uploads that stall after 240 KB | `7ccf526` | 242 were evicted early and the rest closed later. Ten other large requests were read, and none of the 700 ran. |
-| Inline effects that `9782f52` had suspended when it was killed | `7ccf526` | The 27 that were at the bank became unknown, and were not sent again. The 16 that had not been sent were sent once. |
-| 5,175 damaged or odd requests on links of the Rust client's protocol | `3bf74da` | 2,097 ended their link and the rest were answered. Other links and the keepers went on. |
-| `--handler-us 1000` at 3,000 transfers a second, on two workers with 4 threads each | `3bf74da` | With idle cores on the host, a worker used 3.5 to 3.6 cores and kept up, as `9782f52` does. |
-
-**Not explained.** While other work filled the host, that last load committed 565 to 1,644 a second in eight runs of `7ccf526` and `d3751d1`, and
-1,419 to 3,018 in five of `9782f52`. Where it was sampled, the handlers' threads were runnable and waited for cores. The other work was not controlled, so this only
-suggests that costly handlers now get a smaller share of a crowded machine.
-
-## Release 0.1
-
-Forwarding, pinning, seats and understudies were part of that release, and have since been removed or renamed.
-
-### Random seeds
-
-`twinrun-sim --seed 500000 --count 40000 --threads 12 --marks` found no violation on commit 7ddffc3. Built without
-LTO, it took 293 s on a busy 32-core host, for 9 million calls and 131 virtual hours.
-
-| Path | Seeds that reached it |
-| --- | --- |
-| a snapshot is installed | 20,031 |
-| an inline effect is orphaned | 12,208 |
-| a replica's seat goes to another keeper | 10,960 |
-| an effect's outcome is unknown | 6,839 |
-| a replica rebuilds its store | 4,594 |
-| a silent crew is given up | 4,227 |
-| a ledger request is rejected as diverged | 2,189 |
-| a log item is void | 2,096 |
-| an understudy is dismissed | 1,543 |
-| a circuit breaker opens | 374 |
-| an effect is answered late | 341 |
-| a snapshot's rows do not match its head | 241 |
-| a comparison passes wrongly | 145 |
-| a probe finds its worker already held | 112 |
-| a running replica repairs its log | 39 |
-| no peer has the snapshot that a replica wants | 17 |
-| a retry waits for its handler's budget | 0; two scripts cover it |
-| a late answer contradicts a settlement | 0; a script covers it |
-
-### Large simulated clusters
-
-These are runs of `twinrun-sim --workers N`, with 12 keepers of 4 lanes each. Both passed the audit.
-
-| | 600 workers | 2,000 workers |
-| --- | --- | --- |
-| virtual time until all have joined | 103 ms | 101 ms |
-| bytes between keepers meanwhile | 2.0 MB | 6.1 MB |
-| most workers a lane talks to, once settled | 28 | 66 |
-| most lanes that talk to one worker | 3 | 3 |
-| idle: pings and pongs a second | 600 | 1,536 |
-| idle: messages between keepers a second | 1,076 | 1,076 |
-| loaded: messages to and from workers a second | 106,613 | 106,765 |
-| loaded: messages between keepers a second | 173,118 | 172,533 |
-| from corruption to quarantine everywhere | 29 ms | 88 ms |
-
-Lanes here flush after every input, so nothing is batched. All 48 lanes talk to the first workers
-that join, and let go of them after half a minute.
-
-### Chaos
-
-These ran two at a time on one 32-core host, beside builds and the simulator, on commit 7ddffc3 built without LTO.
-
-    TWINRUN_FORWARD=true twinrun chaos --rate 8000 --seconds 85 --no-pinning --copies 2 --seed 144020945
-
-| | 2 copies, forwarding | 3 copies, forwarding | 2 copies, without | 3 copies, without |
-| --- | --- | --- | --- | --- |
-| Seed | 144020945 | 1989712393 | 11844315 | 1685456965 |
-| Invocations ended | 736,248 | 727,232 | 685,777 | 737,638 |
-| Answers and reads checked | 1,075,534 | 1,053,785 | 921,337 | 965,608 |
-| Requests at the bank | 24,680 | 24,088 | 24,040 | 24,487 |
-| Kills, pauses and bad disks | 35 | 43 | 33 | 35 |
-| Other faults | 22 | 17 | 20 | 23 |
-| Corruptions fired | 13,950 | 18,795 | 8,908 | 20,847 |
-| Unknown payouts, all settled | 139 | 253 | 22 | 69 |
-| Quarantines | 94 | 137 | 146 | 196 |
-| Longest wait until all keepers were up and all shards led | 2.8 s | 2.5 s | 1.1 s | 3.4 s |
-| Violations | 0 | 0 | 0 | 0 |
-
-A pinned run with forwarding and 3 copies, at `--rate 20000 --seconds 80 --seed 4259602352`, ended 1,635,201
-invocations with no violation.
-
-#### Longer runs
-
-These are of an earlier build, which had no forwarding and stored format 1. One run each, on a 32-core
-host that other work kept at a load average near 100. So the recovery times say little about a quiet machine.
-
-    faults=kill,pause,disk,cut,skew,slow-disk,failed-sync,worker-corruption,keeper-corruption,epidemic
-    twinrun chaos --rate 10500 --seconds 1800 --shards 4 --faults $faults --copies 2 --seed 32  # A
-    twinrun chaos --rate 10500 --seconds 1800 --shards 4 --faults $faults --copies 3 --seed 33  # B
-    twinrun chaos --rate 500 --seconds 3600 --workers 9 --faults pause,skew,overload --seed 41            # C
-
-| | A: 2 copies | B: 3 copies | C: no corruption |
-| --- | --- | --- | --- |
-| Commit | b5e1e4a | b5e1e4a | 8b0061f, with the chaos code of ccf3f6d |
-| Invocations ended, and a second | 18,765,751; 10,425 | 18,735,131; 10,408 | 4,848,000; 1,346 |
-| Answers and reads checked | 26,733,388 | 27,639,290 | 9,270,878 |
-| Requests at the bank | 737,271 | 735,071 | 106,295 |
-| Kills, pauses and bad disks | 606 | 573 | 1,934 |
-| Other faults | 418 | 411 | 1,144, of which 97 overloads |
-| Corruptions fired, of all 13 kinds | 202,805 | 368,661 | 0 |
-| Of those, on keepers | 5,300 | 6,204 | 0 |
-| Unknown payouts, all settled | 1,402 | 1,326 | 0 |
-| Quarantines | 355 | 3,252 | 0 |
-| Longest wait until all keepers were up and all shards led | 55 s | 94 s | 5.7 s |
-| Violations | 0 | 0 | 0 |
-
-A keeper's corruptions are few because it hands over or rebuilds at the first: `flip_state` fired
-about 30 times in each run.
-
-### Bugs planted for chaos
-
-Each was run for 60 s at 500 invocations a second, and the last for 20 s at 1,000.
-
-| Removed | `--faults` | Caught by |
-| --- | --- | --- |
-| the ID check | `skew` | `Repeats`, `Payouts`, `Balances`, `Books` |
-| send deduplication | `kill,pause` | `Balances`, `Books` |
-| the restart rule | `disk` | `Order`, `Repeats`, `Payouts`, `Balances`, `Books` |
-| the client's check of a reply's proof | `keeper-corruption` | `Repeats`, and malformed replies |
-| a worker's last check of an effect | `worker-corruption` | an unknown payout although no worker was killed |
-| a forwarded reply's wait for its receipt | `kill,pause` | `Balances` |
