@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use twinrun_client::calls::{Calls, Destination, OPEN_CALLS};
+use twinrun_client::calls::{Calls, Destination, OPEN_BYTES, OPEN_CALLS};
 use twinrun_client::{Answer, Entity, Error, Invocation, Outcome, Patience, Question, Topic};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, NodeAsk, Page};
 use twinrun_proto::bundle::Bundle;
@@ -636,6 +636,19 @@ fn open_calls_are_bounded() {
     }
     assert_eq!(rig.outcome(), Err(Error::Overloaded));
     assert_eq!(rig.calls.open_calls(), OPEN_CALLS);
+}
+
+#[test]
+fn large_requests_are_bounded_by_their_bytes_and_leave_room_for_small_ones() {
+    const BYTES: usize = 256 << 10;
+    let mut rig = Rig::new();
+    let large = Invocation::new(alice(), "note", "key", &"x".repeat(BYTES - 2)).unwrap();
+    let calls: Vec<_> = (0..OPEN_BYTES / BYTES).map(|_| rig.submit(large.clone())).collect();
+    rig.calls.submit(rig.now, large.clone().into(), Patience::default(), ());
+    assert_eq!(rig.outcome(), Err(Error::Overloaded));
+    rig.submit(deposit(5));
+    rig.reply(0, &calls[0], Reply::Overloaded);
+    rig.submit(large);
 }
 
 #[test]

@@ -29,7 +29,9 @@ impl Throttle {
 
     /// For a step that is to use up more time than the interval.
     pub fn spend_for(&mut self, now: Instant, time: Duration) {
-        self.full_at = Some(self.full_at.map_or(now, |at| at.max(now)) + time);
+        // Steps that were taken without a token run up no debt, or one pause would pay for them all.
+        let last_token = now + self.interval * (Self::BURST - 1);
+        self.full_at = Some(self.full_at.map_or(now, |at| at.clamp(now, last_token)) + time);
     }
 }
 
@@ -54,5 +56,16 @@ mod tests {
         assert_eq!(passed(MILLISECOND), 1000);
         assert_eq!(passed(Duration::ZERO), 8);
         assert_eq!(passed(MILLISECOND / 10), 8 + 99);
+    }
+
+    /// A lane passes without a rest while it follows, and begins to rest once it leads.
+    #[test]
+    fn steps_that_did_not_wait_are_not_made_up_for_later() {
+        let (mut throttle, mut now) = (Throttle::new(MILLISECOND), Instant::now());
+        for _ in 0..10_000 {
+            now += MILLISECOND;
+            throttle.spend_for(now, MILLISECOND * 2);
+        }
+        assert_eq!(throttle.blocked_until(now).map(|at| at - now), Some(MILLISECOND * 2));
     }
 }

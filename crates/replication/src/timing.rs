@@ -45,6 +45,9 @@ pub const FORCED_FOR: Duration = ms(15_000);
 
 /// A leader whose successor has not taken over by then steps down.
 pub const HANDOVER_TIMEOUT: Duration = ms(150);
+/// The leader steps down much sooner if its successor says nothing, as the shard serves nobody during
+/// a hand-over. A successor that was only slow loses nothing by it, as it has been told to campaign.
+pub const SUCCESSOR_SILENCE: Duration = ms(40);
 /// How long the preferred replica must have been well before it is given the lead back.
 pub const PREFERRED_WELL_FOR: Duration = ms(3000);
 /// Machines that are all slow, or take turns at it, must not pass the lead round faster than this.

@@ -34,6 +34,11 @@ use crate::Error;
 
 /// Calls past this many are refused as overloaded.
 pub const OPEN_CALLS: usize = 1 << 18;
+/// Large requests are refused as overloaded while the bodies of those that are open add up to this.
+/// More would only wait in this process until their time was up.
+pub const OPEN_BYTES: usize = 64 << 20;
+/// Smaller requests are limited by their number alone, so that large ones cannot crowd them out.
+const LARGE_BYTES: usize = 2048;
 /// The least time between two requests to one keeper for its view and its leaders.
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Resends fall on multiples of this, so that the calls of a busy client share their timers.
@@ -51,6 +56,8 @@ pub struct Calls<T> {
     seed: u64,
     last_number: u64,
     open: HashMap<u64, Box<Open<T>>, FixedState>,
+    /// The total size of the bodies of the large requests in `open`.
+    open_bytes: usize,
     wakes: Wakes,
     progress: LastReplies,
     throttle: Throttle,
@@ -70,6 +77,7 @@ impl<T> Calls<T> {
             seed,
             last_number: UNAWAITED,
             open: HashMap::default(),
+            open_bytes: 0,
             wakes: Wakes::default(),
             progress: LastReplies::default(),
             throttle: Throttle::default(),
@@ -141,10 +149,12 @@ impl<T> Calls<T> {
             }
             _ => false,
         };
-        if is_throttled || self.open.len() >= OPEN_CALLS {
+        let bytes = large_bytes(&open.call.ask);
+        if is_throttled || self.open.len() >= OPEN_CALLS || self.open_bytes + bytes > OPEN_BYTES {
             return self.finished.push_back((open.tag, Err(Error::Overloaded)));
         }
         self.last_number = number;
+        self.open_bytes += bytes;
         self.open.insert(number, Box::new(open));
         self.send(now, number);
     }
@@ -501,11 +511,19 @@ impl<T> Calls<T> {
 
     fn finish(&mut self, number: u64, result: Result<Answer, Error>) {
         let open = self.open.remove(&number).expect("a call finishes once");
+        self.open_bytes = self.open_bytes.saturating_sub(large_bytes(&open.call.ask));
         open.wake.inspect(|wake| self.wakes.clear(*wake));
         let result = match open.evidence {
             Some(evidence) => evidence.vouch(open.call.ask, result),
             None => result,
         };
         self.finished.push_back((open.tag, result));
+    }
+}
+
+fn large_bytes(ask: &Ask) -> usize {
+    match ask {
+        Ask::Invoke(request) if request.body_bytes() > LARGE_BYTES => request.body_bytes(),
+        _ => 0,
     }
 }

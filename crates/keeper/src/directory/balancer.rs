@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::slots::{Slot, SlotMap};
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Moment, NodeId, ShardId};
 
@@ -47,15 +48,26 @@ pub struct Balancer {
     censuses: BTreeMap<NodeId, (Census, Moment)>,
     /// Each shard's load at every turn, oldest first.
     history: BTreeMap<ShardId, VecDeque<u32>>,
+    /// The slots that those loads are of.
+    slots: Option<SlotMap>,
     /// For how many turns on end some leader has been worth moving.
     uneven_turns: u32,
 }
 
 impl Balancer {
     pub fn new(now: Moment) -> Self {
-        let (censuses, history, uneven_turns, unfit_since) = Default::default();
+        let (censuses, history, slots, uneven_turns, unfit_since) = Default::default();
         let earlier = Attendance::new(now);
-        Self { since: now, planned_at: now, earlier, unfit_since, censuses, history, uneven_turns }
+        Self {
+            since: now,
+            planned_at: now,
+            earlier,
+            unfit_since,
+            censuses,
+            history,
+            slots,
+            uneven_turns,
+        }
     }
 
     /// Otherwise a dead keeper would keep its shards for as long as the directory kept changing leaders.
@@ -82,6 +94,7 @@ impl Balancer {
     pub fn plan(&mut self, now: Moment, view: &View, dead_after: Duration) -> Vec<Change> {
         self.planned_at = now;
         self.censuses.retain(|node, _| view.nodes.contains_key(node));
+        self.divide_loads(&view.slots);
         self.record_loads(now);
         let silence = |node: &NodeId| now - self.censuses.get(node).map_or(self.since, |it| it.1);
         let holders = view.placement.values().flat_map(|placement| placement.holders());
@@ -112,6 +125,20 @@ impl Balancer {
             changes.extend(handovers);
         }
         changes
+    }
+
+    /// Gives each new shard half of its parent's past loads. Its own are those of a shard with no slots.
+    fn divide_loads(&mut self, slots: &SlotMap) {
+        let Some(before) = self.slots.replace(slots.clone()) else { return };
+        for child in slots.shards().skip(before.count().into()) {
+            let Some(range) = slots.range_of(child) else { continue };
+            let parent = before.owner(Slot { root: range.root, offset: range.first });
+            if let Some(loads) = self.history.get_mut(&parent) {
+                loads.iter_mut().for_each(|load| *load /= 2);
+                let half = loads.clone();
+                self.history.insert(child, half);
+            }
+        }
     }
 
     fn record_loads(&mut self, now: Moment) {
@@ -153,6 +180,7 @@ mod tests {
         balancer: Balancer,
         view: View,
         dead: Vec<NodeId>,
+        handovers: Vec<ShardId>,
     }
 
     fn keeper(number: usize) -> Node {
@@ -164,19 +192,28 @@ mod tests {
             let mut view =
                 View::founding(Shape { copies: 3, shards }, (0..founders).map(keeper).collect());
             view.nodes.extend((founders..keepers).map(|it| (keeper(it).id(), keeper(it))));
-            Self { balancer: Balancer::new(Moment::default()), view, dead: Vec::new() }
+            Self {
+                balancer: Balancer::new(Moment::default()),
+                view,
+                dead: Vec::new(),
+                handovers: Vec::new(),
+            }
         }
 
         /// Reports for some seconds that shard 0 has this load, and counts the replicas moved.
         fn run(&mut self, seconds: u32, load: u32) -> usize {
-            let Self { balancer, view, dead } = self;
+            self.run_with(seconds, |shard, _| load * u32::from(shard.0 == 0))
+        }
+
+        fn run_with(&mut self, seconds: u32, load: impl Fn(ShardId, Moment) -> u32) -> usize {
+            let Self { balancer, view, dead, handovers } = self;
             let mut moves = 0;
             for _ in 0..seconds {
                 let now = balancer.planned_at + Duration::from_secs(1);
                 for &node in view.nodes.keys().filter(|node| !dead.contains(node)) {
                     let held = view.placement.iter().filter(|(_, it)| it.replicas.contains(&node));
                     let led = held.clone().filter(|(_, it)| it.preferred_node() == node);
-                    let leads = led.map(|(shard, _)| (*shard, load * u32::from(shard.0 == 0)));
+                    let leads = led.map(|(shard, _)| (*shard, load(*shard, now)));
                     let voting = held.map(|(shard, _)| *shard).collect();
                     balancer.record(
                         now,
@@ -191,6 +228,9 @@ mod tests {
                 changes.extend(balancer.plan(now, view, Duration::from_secs(120)));
                 for change in changes {
                     moves += usize::from(matches!(change, Change::Move { .. }));
+                    if let Change::Prefer { at, .. } = change {
+                        handovers.push(at.shard);
+                    }
                     twinrun_shard::directory::apply(view, &change, Timestamp::default()).unwrap();
                 }
             }
@@ -209,6 +249,46 @@ mod tests {
         assert_eq!(rig.run(300, 0), 0);
         assert_eq!(rig.run(120, 20_000), 0);
         assert!(rig.run(60, 20_000) > 0);
+    }
+
+    /// Each shard's load drifts by up to a tenth, in spells of half a minute.
+    fn drifting(shard: ShardId, now: Moment) -> u32 {
+        19_000 + (twinrun_proto::Seal::of(&(shard, now.0 / 30_000_000)).0 % 2000) as u32
+    }
+
+    fn split(rig: &mut Rig, changes: &[Change]) {
+        let apply = |it| twinrun_shard::directory::apply(&mut rig.view, it, Timestamp::default());
+        changes.iter().try_for_each(apply).unwrap();
+    }
+
+    const SPLIT: Change = Change::Split { shard: ShardId(0), offset: 1 << 15 };
+
+    #[test]
+    fn an_idle_shard_does_not_chase_the_drifting_loads_of_busy_ones() {
+        let mut rig = Rig::new(6, 6, 7);
+        rig.run_with(600, |shard, now| if shard.0 == 6 { 0 } else { drifting(shard, now) });
+        assert_eq!(rig.handovers, []);
+    }
+
+    #[test]
+    fn the_halves_of_a_split_are_not_moved_for_the_loads_that_they_had_before_it() {
+        let mut rig = Rig::new(6, 6, 6);
+        // So shard 0 is as busy as two others, until it has split.
+        let load = |parent, child| {
+            move |shard: ShardId, _| {
+                [parent, 9000, 9000, 9000, 9000, 0, child, 0][usize::from(shard.0.min(7))]
+            }
+        };
+        rig.run_with(400, load(18_000, 0));
+        split(&mut rig, &[SPLIT]);
+        rig.handovers.clear();
+        assert_eq!(rig.run_with(20, load(18_000, 0)), 0);
+        assert!(!rig.handovers.contains(&ShardId(6)), "{:?}", rig.handovers);
+
+        split(&mut rig, &[Change::FinishSplit(ShardId(6))]);
+        rig.run_with(1, load(9000, 9000));
+        let weights = rig.balancer.weights(&rig.view, REPLICA_HISTORY);
+        assert_eq!([0, 6].map(|shard| weights[&ShardId(shard)]), [9000.0 + IDLE_LOAD; 2]);
     }
 
     #[test]

@@ -10,6 +10,10 @@ use twinrun_proto::{NodeId, ShardId};
 
 use super::survey::{Loads, Survey, WORTHWHILE, Weights};
 
+/// A keeper's load drifts by about this share. A shard that is less than that would follow the drift
+/// from keeper to keeper, and relieve none.
+const DRIFT: f64 = 0.06;
+
 pub fn plan(survey: &Survey, weights: &Weights) -> Vec<Change> {
     let loads = survey.loads(weights, |placement| vec![placement.preferred_node()]);
     let mut keepers: Vec<NodeId> = survey.censuses.keys().copied().collect();
@@ -36,7 +40,7 @@ fn relieve(
         steps.sort_by(|(_, a), (_, b)| loads.on(*a).total_cmp(&loads.on(*b)));
         for (shard, to) in steps {
             let first = weights[chain.first().map_or(&shard, |(first, _)| first)];
-            let limit = loads.on(source) - WORTHWHILE * first;
+            let limit = loads.on(source) - (WORTHWHILE * first).max(DRIFT * loads.on(source));
             let is_on_chain = to == source || chain.iter().any(|(_, keeper)| *keeper == to);
             if is_on_chain || loads.on(from) + gained - weights[&shard] >= limit {
                 continue;
@@ -55,8 +59,10 @@ fn relieve(
 
 /// Each shard that a keeper should lead now, with each replica that could lead it instead.
 fn handovers(survey: &Survey, keeper: NodeId) -> impl Iterator<Item = (ShardId, NodeId)> {
-    let led = survey.placements.iter().filter(move |(_, placement)| {
-        placement.preferred_node() == keeper && !placement.is_moving()
+    let led = survey.placements.iter().filter(move |(shard, placement)| {
+        placement.preferred_node() == keeper
+            && !placement.is_moving()
+            && !survey.is_splitting(**shard)
     });
     led.flat_map(|(shard, placement)| placement.replicas.map(|to| (*shard, to)))
         .filter(|(shard, to)| survey.is_available(*to) && survey.votes(*to, *shard))

@@ -93,7 +93,7 @@ impl<'a> Planner<'a> {
 
         let mut best: Option<(Merit, Move)> = None;
         for (shard, placement) in self.unplanned() {
-            let is_whole = survey.is_whole(shard, placement);
+            let is_whole = survey.is_whole(shard, placement) && !survey.is_splitting(shard);
             for from in placement.replicas.into_iter().filter(|it| self.may_leave(shard, *it)) {
                 for candidate in targets.iter().map(|&to| Move { shard, from, to }) {
                     let merit = self.merit(candidate);

@@ -68,6 +68,11 @@ impl Survey<'_> {
         !placement.is_moving() && placement.replicas.iter().all(|it| self.votes(*it, shard))
     }
 
+    /// Whether this is either half of the split that is under way, and so is about to change its load.
+    pub fn is_splitting(&self, shard: ShardId) -> bool {
+        self.view.split().is_some_and(|split| [split.parent, split.child].contains(&shard))
+    }
+
     pub fn has_leader(&self, shard: ShardId) -> bool {
         self.censuses.values().any(|census| census.leads.contains_key(&shard))
     }

@@ -75,6 +75,11 @@ impl FollowerWatch {
         }
     }
 
+    /// Since when its keeper has said nothing. `None` if another process has answered for it.
+    pub fn silent_since(&self) -> Option<Moment> {
+        self.rival_since.is_none().then_some(self.heard)
+    }
+
     /// Whether to go over to another process that answers for this node. Of two that are both
     /// alive, the one that was there first stays.
     pub fn yields_to_rival(&mut self, now: Moment) -> bool {

@@ -17,7 +17,9 @@ use crate::consensus::{Change, Consensus};
 use crate::log::Reader;
 use crate::membership::ReplicaId;
 use crate::message::{Body, Fitness, Piggyback};
-use crate::timing::{BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, QUIET_AFTER, QUIET_BEAT};
+use crate::timing::{
+    BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, QUIET_AFTER, QUIET_BEAT, SUCCESSOR_SILENCE,
+};
 use crate::{Log, Membership, entry};
 
 /// Why a leader cannot go on.
@@ -156,8 +158,11 @@ impl Leading {
         stretch: u32,
     ) -> Result<(), Exit> {
         let (now, me, shard) = (host.now, consensus.me(), consensus.log().shard());
-        if let Some((_, since)) = self.handover {
-            return if now - since > HANDOVER_TIMEOUT { Err(Exit::StepDown) } else { Ok(()) };
+        if let Some((successor, since)) = self.handover {
+            let heard = self.watch(now, successor).silent_since().unwrap_or(now);
+            let silence = now - heard.max(since).max(host.resumed_at);
+            let has_failed = silence > SUCCESSOR_SILENCE || now - since > HANDOVER_TIMEOUT;
+            return if has_failed { Err(Exit::StepDown) } else { Ok(()) };
         }
         let Some(current) = consensus.log().membership() else { return Err(Exit::StepDown) };
         // While there are standbys, each acknowledgement may allow the next step.

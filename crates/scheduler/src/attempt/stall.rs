@@ -186,7 +186,7 @@ impl CrewAttempt {
     fn is_unusually_late(&self, cx: &mut Context, short: &[Short]) -> bool {
         let firsts = short.iter().filter_map(|it| self.runs[it.run].as_ref()?.first_report);
         let first = firsts.map(|first| first.at).min();
-        first.is_none_or(|first| cx.pool.clock.reached(first + cx.pool.patience.unusual_lag()))
+        first.is_none_or(|first| cx.pool.clock.reached(first + cx.pool.patience.for_chains()))
     }
 
     fn shortfall(&self, cx: &mut Context, index: usize, standings: &[CopyStatus]) -> Option<Short> {

@@ -26,6 +26,8 @@ pub struct Patience {
     for_copies: Duration,
     /// A lag that is unusual even for a busy pool.
     unusual: Duration,
+    /// Well over that unless the pool is calm, as the slowest of many copies passes it many times a second.
+    for_chains: Duration,
     /// How long a batch takes to be answered, apart from its handlers.
     round_trip: Duration,
     spares: Budget,
@@ -39,6 +41,7 @@ impl Patience {
         Self {
             for_copies: LEAST_PATIENCE,
             unusual: LEAST_PATIENCE,
+            for_chains: LEAST_PATIENCE,
             round_trip: Duration::ZERO,
             spares,
             wary_until: Moment::default(),
@@ -50,8 +53,9 @@ impl Patience {
         self.for_copies
     }
 
-    pub fn unusual_lag(&self) -> Duration {
-        self.unusual
+    /// How far a copy may lag before all of a hot entity's open runs are begun again.
+    pub fn for_chains(&self) -> Duration {
+        self.for_chains
     }
 
     /// How long after a message is sent its answer is late.
@@ -89,6 +93,7 @@ impl Patience {
         peaks.sort_unstable();
         let median = peaks.get(peaks.len() / 2).copied().unwrap_or_default();
         self.unusual = (median * 3 / 2).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        self.for_chains = (median * 6).clamp(LEAST_PATIENCE, MOST_PATIENCE);
         self.scale(1.0);
     }
 

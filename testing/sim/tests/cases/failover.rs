@@ -38,6 +38,26 @@ fn a_shard_serves_again_soon_after_its_leader_fails_in_any_way() -> Result<(), F
 }
 
 #[test]
+fn a_hand_over_to_a_keeper_that_has_just_failed_is_soon_given_up() -> Result<(), Failure> {
+    let faults: [Fail; 2] = [Cluster::kill, Cluster::pause];
+    // One of the two followers is the successor.
+    let mut cases = faults.into_iter().flat_map(|fail| [(fail, 0), (fail, 1)]);
+    cases.try_for_each(|(fail, nth)| {
+        script(|cluster, leader, followers| {
+            assert!(deposit(cluster, 1).is_some());
+            let handovers = |cluster: &Cluster| count(cluster, "a leader hands over");
+            let before = handovers(cluster);
+            cluster.drain(leader);
+            assert!(cluster.run_until(SECOND, |cluster| handovers(cluster) > before));
+            fail(cluster, followers[nth]);
+            let took = time_a_deposit(cluster);
+            assert!(took < 100 * MS, "{took:?}");
+            cluster.kill(leader);
+        })
+    })
+}
+
+#[test]
 fn a_leader_that_is_only_busy_keeps_its_place() -> Result<(), Failure> {
     script(|cluster, leader, _| {
         let elections = count(cluster, "a leader takes office");
