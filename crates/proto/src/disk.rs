@@ -4,8 +4,10 @@
 //! reply waits for. No method here may wait for a sync: the caller is the thread that serves
 //! requests. A failed sync stops the process.
 
+use std::any::Any;
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -98,6 +100,10 @@ pub trait Disk: Send {
     /// it leaves nothing behind. It is filled with a whole snapshot before that checkpoint, so it
     /// must spill to disk as it grows.
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store>;
+
+    /// As [`Disk::stage`], but the store starts with the rows of a fork of another shard's store on
+    /// this disk. The two share the files that those rows are in.
+    fn stage_fork(&mut self, shard: ShardId, fork: &StoreFork) -> Box<dyn Task<Box<dyn Store>>>;
 
     /// Deletes the log, ballot and store of a shard that has moved away. The tombstone is kept for
     /// good, and is durable before the log or the ballot is gone.
@@ -220,7 +226,8 @@ pub trait Store: Send {
     /// True when puts have outrun the disk. The keeper then pauses copying a snapshot in.
     fn is_congested(&self) -> bool;
 
-    /// The size of the rows of [`Table::State`], which are all in memory.
+    /// The size of the rows of [`Table::State`], which are all in memory. It is 0 until
+    /// [`Store::evict`] has finished.
     fn state_bytes(&self) -> u64 {
         0
     }
@@ -231,6 +238,52 @@ pub trait Store: Send {
 
     /// Every row as it is now, once each, in any order, unaffected by later puts.
     fn scan(&mut self) -> Box<dyn Scan>;
+
+    /// Keeps the rows as they are now for [`Disk::stage_fork`], and copies none.
+    fn fork(&mut self) -> StoreFork;
+
+    /// Adds up a number for each row as it is now, with wrapping. [`Table::History`] is left out.
+    fn add_up(&mut self, term: RowFn<u64>) -> Box<dyn Task<u64>> {
+        Box::new(ScannedSum { scan: self.scan(), term, sum: 0 })
+    }
+
+    /// Lets the store drop the rows that `is_unwanted` picks, whenever it likes. Until it has, reads
+    /// and scans still find them. A checkpoint that was begun earlier keeps them all.
+    fn shed(&mut self, _is_unwanted: RowFn<bool>) {}
+
+    /// Frees the memory of a few rows that were shed. Returns whether there may be more.
+    fn evict(&mut self) -> bool {
+        false
+    }
+}
+
+/// A store's rows at one moment. Only the disk that made it can tell what is inside.
+pub type StoreFork = Arc<dyn Any + Send + Sync>;
+
+/// A function of a row's table, key and value, which any thread may call.
+pub type RowFn<T> = Arc<dyn Fn(Table, &[u8], &[u8]) -> T + Send + Sync>;
+
+/// Work that takes longer the larger a store is, and so goes on in the background.
+pub trait Task<T>: Send {
+    /// `None` until the work is done. It is not called again after that, or after an error.
+    fn poll(&mut self) -> Result<Option<T>, Damaged>;
+}
+
+/// [`Store::add_up`] for a store that has no threads of its own.
+struct ScannedSum {
+    scan: Box<dyn Scan>,
+    term: RowFn<u64>,
+    sum: u64,
+}
+
+impl Task<u64> for ScannedSum {
+    fn poll(&mut self) -> Result<Option<u64>, Damaged> {
+        let Some(rows) = self.scan.next(1 << 20)? else { return Ok(Some(self.sum)) };
+        for Row { table, key, value } in rows.iter().filter(|row| row.table != Table::History) {
+            self.sum = self.sum.wrapping_add((self.term)(*table, key, value));
+        }
+        Ok(None)
+    }
 }
 
 /// A pass over a store's rows in bounded memory. It feeds snapshots, backups and the scrub.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, Key, LogId, Row, Scan, Store, Table};
+use twinrun_proto::disk::{Damaged, Key, LogId, Row, RowFn, Scan, Store, StoreFork, Table};
 use twinrun_proto::effect::Effect;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{AttemptId, Commit, Crew, Ending, Execution, Member, Outcome};
@@ -204,6 +204,22 @@ impl Store for MemoryStore {
     }
 
     fn scan(&mut self) -> Box<dyn Scan> {
-        unreachable!("applying entries scans nothing")
+        Box::new(AllAtOnce(Some(self.rows())))
+    }
+
+    fn fork(&mut self) -> StoreFork {
+        Arc::new(self.rows())
+    }
+
+    fn shed(&mut self, is_unwanted: RowFn<bool>) {
+        self.0.lock().unwrap().retain(|(table, key), value| !is_unwanted(*table, key, value));
+    }
+}
+
+struct AllAtOnce(Option<Vec<Row>>);
+
+impl Scan for AllAtOnce {
+    fn next(&mut self, _max_bytes: usize) -> Result<Option<Vec<Row>>, Damaged> {
+        Ok(self.0.take())
     }
 }

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Disk, LogEntry, LogWrite, Opened, Store, Tombstone};
+use twinrun_proto::disk::{
+    Damaged, Disk, LogEntry, LogWrite, Opened, Store, StoreFork, Task, Tombstone,
+};
 
 use crate::log::SyncProgress;
-use crate::store::ShardStore;
+use crate::store::{Loaded, ShardStore, load_fork};
 use crate::{Shared, Wake};
 
 pub struct Lane {
@@ -33,7 +35,11 @@ impl Disk for Lane {
     }
 
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
-        Box::new(ShardStore::stage(self.shared.clone(), shard, self.wake.clone()))
+        Box::new(ShardStore::stage(self.shared.clone(), Loaded::empty(shard), self.wake.clone()))
+    }
+
+    fn stage_fork(&mut self, shard: ShardId, fork: &StoreFork) -> Box<dyn Task<Box<dyn Store>>> {
+        load_fork(&self.shared, shard, fork, self.wake.clone())
     }
 
     fn remove(&mut self, shard: ShardId, tombstone: Tombstone) {

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Disk, LogEntry, LogWrite, Opened, Store, Tombstone};
+use twinrun_proto::disk::{
+    Damaged, Disk, LogEntry, LogWrite, Opened, Store, StoreFork, Task, Tombstone,
+};
 
 #[derive(Default)]
 pub struct Log {
@@ -32,6 +34,10 @@ impl<D: Disk> Disk for TickingDisk<D> {
 
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
         self.0.stage(shard)
+    }
+
+    fn stage_fork(&mut self, shard: ShardId, fork: &StoreFork) -> Box<dyn Task<Box<dyn Store>>> {
+        self.0.stage_fork(shard, fork)
     }
 
     fn remove(&mut self, shard: ShardId, tombstone: Tombstone) {

@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, Key, Row, Scan, Store, Table};
+use twinrun_proto::disk::{Damaged, Key, Row, Scan, Store, StoreFork, Table};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::{Node, Role, Shape, View};
@@ -83,6 +83,10 @@ impl Store for Book {
 
     fn is_congested(&self) -> bool {
         false
+    }
+
+    fn fork(&mut self) -> StoreFork {
+        unreachable!("these tests split nothing")
     }
 
     fn scan(&mut self) -> Box<dyn Scan> {

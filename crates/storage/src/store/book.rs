@@ -18,6 +18,9 @@ use super::changes::Changes;
 const RECENT_ROWS_MAX: usize = if cfg!(test) { 8 } else { 2048 };
 const RECENT_VALUE_BYTES_MAX: usize = if cfg!(test) { 100 } else { 4096 };
 
+/// How many rows one call of [`Book::evict`] looks at.
+const EVICTED_ROWS_MAX: usize = if cfg!(test) { 4 } else { 256 };
+
 type OwnedKey = SmallVec<[u8; 24]>;
 
 #[derive(Default)]
@@ -71,6 +74,21 @@ impl Book {
             changes.push(Key { hash, bytes: &key }, Some(&value));
             self.settled.insert(key, value);
         }
+    }
+
+    /// Drops those of a few rows from the key `first` on that `is_unwanted` picks, and returns the
+    /// key to go on from. Recent rows were written since the others were shed, and are wanted.
+    pub fn evict(
+        &mut self,
+        first: &[u8],
+        is_unwanted: impl Fn(&[u8], &[u8]) -> bool,
+    ) -> Option<Vec<u8>> {
+        let mut rows = self.settled.range::<[u8], _>((Bound::Included(first), Bound::Unbounded));
+        let some = rows.by_ref().take(EVICTED_ROWS_MAX);
+        let gone: Vec<_> = some.filter(|(k, v)| is_unwanted(k, v)).map(|it| it.0.clone()).collect();
+        let next = rows.next().map(|(key, _)| key.to_vec());
+        gone.iter().for_each(|key| _ = self.settled.remove(key));
+        next
     }
 
     pub fn list(&mut self, keys: Range<&[u8]>, limit: usize, changes: &mut Changes) -> Vec<Row> {

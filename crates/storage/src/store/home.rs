@@ -1,5 +1,6 @@
 //! A shard's folder: its runs, and the manifest that says which of them are its checkpoint.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use twinrun_proto::disk::{Damaged, Hasher, Table};
 use super::bundle::{Bundle, Footprint};
 use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers, PerTable, is_resident};
+use super::merge::Source;
 use super::recycler::Recycler;
 use super::run::{self, Run, RunFile, RunInfo};
 use super::tables::Tables;
@@ -33,6 +35,8 @@ pub struct Manifest {
     head: Bytes,
     /// For each table, oldest first.
     runs: PerTable<Vec<RunInfo>>,
+    /// The salt of each run that was linked from another shard's folder, by its ID in this one.
+    salts: BTreeMap<u64, u64>,
 }
 
 impl Manifest {
@@ -41,9 +45,14 @@ impl Manifest {
         FramePosition { salt: shard.0.into(), offset: 0 }
     }
 
+    fn salt_of(&self, run: u64) -> u64 {
+        self.salts.get(&run).copied().unwrap_or(run)
+    }
+
     pub fn parse(bytes: &[u8], shard: ShardId) -> Option<Self> {
-        // Format 2 ends before the list of history runs, and a zero is an empty list.
-        let body = [frame::parse(bytes, Self::place(shard))?, &[0]].concat();
+        // Format 2 ends before the list of history runs, and formats 3 to 5 before the salts. A zero
+        // is an empty list.
+        let body = [frame::parse(bytes, Self::place(shard))?, &[0, 0]].concat();
         let manifest: Self = postcard::from_bytes(&body).ok()?;
         (OLDEST_FORMAT..=FORMAT).contains(&manifest.format).then_some(manifest)
     }
@@ -61,6 +70,12 @@ impl Loaded {
         let hasher = Hasher { seed: rand::random() };
         let layers = Arc::new(Layers::new(shard, hasher, Default::default()));
         Self { layers, tables: Tables::new(hasher), head: None }
+    }
+
+    fn of(layers: Layers, head: Option<Bytes>, cache: &IndexCache) -> Result<Self, Damaged> {
+        let layers = Arc::new(layers);
+        cache.track(&layers);
+        Ok(Self { tables: Tables::load(&layers)?, layers, head })
     }
 }
 
@@ -108,7 +123,8 @@ impl Home {
                 volume::delete(&numbered_file(&home.dir, id, run::EXTENSION));
                 continue;
             }
-            match RunFile::open_saved(&home.dir, id, recycler) {
+            let salt = home.manifest.as_ref().map_or(id, |it| it.salt_of(id));
+            match RunFile::open_saved(&home.dir, id, salt, recycler) {
                 Ok(file) => home.files.push(Arc::new(file)),
                 Err(error) => damage::report!(dir = ?home.dir, %error, "cannot open run {id:x}"),
             }
@@ -132,32 +148,45 @@ impl Home {
         })
     }
 
+    /// A store with the rows of another's layers, whose runs it links into this folder.
+    pub fn load_linked(
+        &self,
+        hasher: Hasher,
+        theirs: &PerTable<Vec<Layer>>,
+        recycler: &Arc<Recycler>,
+        cache: &IndexCache,
+    ) -> Result<Loaded, Damaged> {
+        let mut tables: PerTable<Vec<Layer>> = Default::default();
+        for ((table, ours), theirs) in Table::ALL.into_iter().zip(&mut tables).zip(theirs) {
+            let (mut runs, mut frozen) = (Vec::new(), Vec::new());
+            for source in Layer::sources(theirs) {
+                match source {
+                    Source::Run(run) => {
+                        let file = Arc::new(run.file.link_into(&self.dir, recycler)?);
+                        runs.push((RunInfo { id: file.id, ..run.info.clone() }, file));
+                    }
+                    Source::Frozen(changes) => frozen.push(Layer::Frozen(changes)),
+                }
+            }
+            *ours = [open_runs(table, &runs, cache)?, frozen].concat();
+        }
+        Loaded::of(Layers::new(self.shard, hasher, tables), None, cache)
+    }
+
     fn load_intact(&self, manifest: &Manifest, cache: &IndexCache) -> Result<Loaded, Damaged> {
         let mut tables: PerTable<Vec<Layer>> = Default::default();
         for ((table, layers), runs) in Table::ALL.into_iter().zip(&mut tables).zip(&manifest.runs) {
-            let open = |info: &RunInfo| {
-                let _turn = cache.loading_turn(info.footer.end - info.footer.start);
-                Ok(Arc::new(cache.admit(table, self.open_run(info)?)))
-            };
-            for some in runs.chunks(RUNS_JOINED_AT_THE_START) {
-                let bundles = some.iter().map(open).collect::<Result<Vec<_>, Damaged>>()?;
-                for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled()) {
-                    layers.push(Layer::Saved(match alike {
-                        [alone] => alone.clone(),
-                        several => Arc::new(Bundle::join(several)),
-                    }));
-                }
-            }
+            let runs = runs.iter().map(|info| Ok((info.clone(), self.file_of(info)?)));
+            *layers = open_runs(table, &runs.collect::<Result<Vec<_>, _>>()?, cache)?;
         }
-        let layers = Arc::new(Layers::new(self.shard, manifest.hasher, tables));
-        cache.track(&layers);
-        Ok(Loaded { tables: Tables::load(&layers)?, layers, head: Some(manifest.head.clone()) })
+        let head = Some(manifest.head.clone());
+        Loaded::of(Layers::new(self.shard, manifest.hasher, tables), head, cache)
     }
 
-    fn open_run(&self, info: &RunInfo) -> Result<Bundle, Damaged> {
+    fn file_of(&self, info: &RunInfo) -> Result<Arc<RunFile>, Damaged> {
         let file = self.files.iter().find(|file| file.id == info.id);
         let missing = || Damaged(format!("{:?} lacks run {:016x}", self.dir, info.id));
-        Run::open(file.ok_or_else(missing)?.clone(), info.clone())
+        file.cloned().ok_or_else(missing)
     }
 
     /// The first of the checkpoint's files that a restart could not open. A scan reads only the runs'
@@ -171,7 +200,7 @@ impl Home {
         }
         for RunInfo { id, footer, .. } in manifest.runs.iter().flatten() {
             let path = numbered_file(&self.dir, *id, run::EXTENSION);
-            let place = FramePosition { salt: *id, offset: footer.start };
+            let place = FramePosition { salt: manifest.salt_of(*id), offset: footer.start };
             if volume::reread(&path, footer.clone())?
                 .is_none_or(|it| frame::parse(&it, place).is_none())
             {
@@ -197,7 +226,9 @@ impl Home {
     pub fn save(&mut self, volume: &Volume, layers: &Layers, head: Bytes) -> Result<(), Closed> {
         let runs = Table::ALL.map(|table| layers.runs(table));
         let infos = runs.each_ref().map(|runs| runs.iter().map(|run| run.info.clone()).collect());
-        let manifest = Manifest { format: FORMAT, hasher: layers.hasher, head, runs: infos };
+        let files = runs.iter().flatten().map(|run| (run.file.id, run.file.salt));
+        let salts = files.filter(|(id, salt)| id != salt).collect();
+        let manifest = Manifest { format: FORMAT, hasher: layers.hasher, head, runs: infos, salts };
         let mut bytes = Vec::new();
         frame::append(&mut bytes, Manifest::place(self.shard), &manifest, &[]);
 
@@ -238,4 +269,27 @@ impl Home {
         files.iter().for_each(|file| file.set_saved(true));
         self.files = files;
     }
+}
+
+/// The layers of a table that has these runs, oldest first.
+fn open_runs(
+    table: Table,
+    runs: &[(RunInfo, Arc<RunFile>)],
+    cache: &IndexCache,
+) -> Result<Vec<Layer>, Damaged> {
+    let open = |(info, file): &(RunInfo, Arc<RunFile>)| {
+        let _turn = cache.loading_turn(info.footer.end - info.footer.start);
+        Ok(Arc::new(cache.admit(table, Run::open(file.clone(), info.clone())?)))
+    };
+    let mut layers = Vec::new();
+    for some in runs.chunks(RUNS_JOINED_AT_THE_START) {
+        let bundles = some.iter().map(open).collect::<Result<Vec<_>, Damaged>>()?;
+        for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled()) {
+            layers.push(Layer::Saved(match alike {
+                [alone] => alone.clone(),
+                several => Arc::new(Bundle::join(several)),
+            }));
+        }
+    }
+    Ok(layers)
 }

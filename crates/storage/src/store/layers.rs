@@ -1,11 +1,11 @@
 //! The immutable part of a store, which its lane shares with the background threads.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Hasher, Key, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Key, RowFn, Table};
 
 use super::bundle::Bundle;
 use super::changes::Changes;
@@ -68,6 +68,8 @@ pub struct Layers {
     pub is_saving: AtomicBool,
     /// Set when the lane has dropped the store, so that no more is written for it.
     pub is_abandoned: AtomicBool,
+    /// Picks the rows that merges leave out.
+    pub is_unwanted: Mutex<Option<RowFn<bool>>>,
     damage: OnceLock<Damaged>,
 }
 
@@ -81,6 +83,7 @@ impl Layers {
             state_bytes: AtomicU64::new(0),
             is_saving: AtomicBool::new(false),
             is_abandoned: AtomicBool::new(false),
+            is_unwanted: Mutex::default(),
             damage: OnceLock::new(),
         }
     }
@@ -102,16 +105,16 @@ impl Layers {
     }
 
     pub fn push_frozen(&self, table: Table, changes: Arc<Changes>) {
-        self.frozen_bytes.fetch_add(changes.bytes(), Ordering::Relaxed);
         self.tables[table as usize].lock().push(Layer::Frozen(changes));
     }
 
-    /// Puts `bundle` in the place of the adjacent layers that it was made from.
+    /// Puts `bundle` in the place of the adjacent layers that it was made from, unless it is empty.
     pub fn replace(&self, table: Table, sources: &[Layer], bundle: Bundle) {
         let mut layers = self.tables[table as usize].lock();
         let start = layers.iter().position(|layer| layer.is(&sources[0]));
         let start = start.expect("a layer is replaced by one thread only");
-        let new = [Layer::Saved(Arc::new(bundle))];
+        let bundle = Arc::new(bundle);
+        let new = (bundle.rows() > 0).then(|| Layer::Saved(bundle.clone()));
         let _freed_after_the_lock: Vec<_> =
             layers.splice(start..start + sources.len(), new).collect();
         drop(layers);

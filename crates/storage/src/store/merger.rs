@@ -103,6 +103,7 @@ struct Merger {
 impl Merger {
     fn merge_if_due(&self, layers: &Layers, table: Table) {
         let Some((sources, is_oldest)) = self.choose(layers, table) else { return };
+        let is_unwanted = layers.is_unwanted.lock().clone();
         let plan = RunPlan {
             volume: &self.volume,
             recycler: &self.recycler,
@@ -110,6 +111,7 @@ impl Merger {
             urgency: Urgency::Optional,
             is_searched: !is_resident(table),
             keeps_deletions: !is_oldest,
+            leaves_out: &|key, value| is_unwanted.as_ref().is_some_and(|it| it(table, key, value)),
         };
         match plan.write(&sources, layers.hasher) {
             Ok(bundle) => layers.replace(table, &sources, self.cache.admit(table, bundle)),

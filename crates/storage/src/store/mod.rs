@@ -7,10 +7,12 @@
 //! State and book rows are also held in memory, so their runs are only ever read in sequence. IDs
 //! are looked up in their runs, and a locator in memory says in which.
 
+mod background;
 mod bits;
 mod book;
 mod bundle;
 mod changes;
+mod fork;
 mod home;
 mod index_cache;
 mod layers;
@@ -39,7 +41,9 @@ use std::sync::mpsc::channel;
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
 
-use self::home::{Home, Loaded};
+pub use self::fork::load_fork;
+use self::home::Home;
+pub use self::home::Loaded;
 use self::index_cache::IndexCache;
 pub use self::index_cache::vain_reads;
 use self::merger::Mergers;
@@ -61,6 +65,8 @@ pub struct Stores {
     /// All of a shard's jobs go to the same one.
     savers: Vec<Worker<Job>>,
     scanners: Starter,
+    dir: PathBuf,
+    recycler: Arc<Recycler>,
     spill_bytes: usize,
     pub cache: Arc<IndexCache>,
 }
@@ -100,7 +106,7 @@ impl Stores {
         };
         let savers = (0..SAVERS).map(spawn_saver).collect::<io::Result<_>>()?;
         let scanners = Starter::spawn("store-scan")?;
-        Ok(Self { known: Mutex::new(known), savers, scanners, spill_bytes, cache })
+        Ok(Self { known: Mutex::new(known), savers, scanners, dir, recycler, spill_bytes, cache })
     }
 
     fn queue(&self, shard: ShardId, job: Job) {

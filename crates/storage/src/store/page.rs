@@ -28,6 +28,16 @@ pub enum Value<'a> {
     Large(&'a Bytes),
 }
 
+impl<'a> Value<'a> {
+    #[inline]
+    pub fn bytes(self) -> &'a [u8] {
+        match self {
+            Self::Small(value) => value,
+            Self::Large(value) => value,
+        }
+    }
+}
+
 /// A lookup needs only the first fields, which share a cache line.
 #[derive(Default)]
 #[repr(C, align(64))]
@@ -63,10 +73,7 @@ impl Page {
         let slot = self.slots.find(slot_hash(key.hash), |&slot| {
             found.insert(decode(&self.packed, slot)).key == key.bytes
         })?;
-        Some(match self.value(*slot, &found?) {
-            Value::Small(value) => value,
-            Value::Large(value) => value,
-        })
+        Some(self.value(*slot, &found?).bytes())
     }
 
     /// The first slot that a search for `hash` would try.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,10 @@ impl Recycler {
 
     /// Nothing may read the file any more, and no saved manifest may list it.
     pub fn keep(&self, id: u64, path: &Path, file: &File) {
+        // A spare is overwritten or cut short, and the other half of a split may still read this one.
+        if !file.metadata().is_ok_and(|it| it.nlink() == 1) {
+            return volume::delete(path);
+        }
         // A shard that has moved away will write no more.
         let is_in_use = path.with_file_name(home::MANIFEST).exists();
         let time = if is_in_use { KEEP_FOR } else { Duration::ZERO };

@@ -85,6 +85,25 @@ impl RowMap {
         self.row_bytes -= self.pages[page].remove(key).map_or(0, |bytes| key.bytes.len() + bytes);
     }
 
+    /// Drops the rows of one page that `is_unwanted` picks. Returns false if there is no such page.
+    ///
+    /// A page that splits keeps its number and adds one at the end, so a pass misses no row.
+    pub fn evict(&mut self, number: usize, is_unwanted: impl Fn(&[u8], &[u8]) -> bool) -> bool {
+        let Some(page) = self.pages.get_mut(number) else { return false };
+        let (gone, kept): (Vec<_>, Vec<_>) =
+            page.iter().partition(|(key, value)| is_unwanted(key, value.bytes()));
+        if !gone.is_empty() {
+            self.row_bytes -= gone.iter().map(|(k, v)| k.len() + v.bytes().len()).sum::<usize>();
+            let bytes = page.packed_bytes() * kept.len() / page.rows();
+            let mut smaller = Page::with_capacity(kept.len(), bytes + bytes / 16);
+            for (key, value) in kept {
+                smaller.insert_absent(self.hasher.key(key), value, self.hasher);
+            }
+            *page = smaller;
+        }
+        true
+    }
+
     fn split(&mut self, hash: u64) {
         let page = self.page(hash);
         if self.slots_of_page_at(self.slot(hash)).len() == 1 {

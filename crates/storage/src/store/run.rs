@@ -4,12 +4,12 @@
 //! block | block | ... | footer
 //! ```
 //!
-//! Each is a frame, salted with the file's random ID. The manifest says where the footer is, and
-//! a trailer in the same frame gives the run's format. A block is compressed with LZ4, which about
+//! Each is a frame, salted with the random ID that the file was first given. The manifest says where
+//! the footer is, and a trailer in the same frame gives the run's format. A block is compressed with LZ4, which about
 //! halves it.
 
 use std::fmt::Display;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -36,6 +36,8 @@ pub const EXTENSION: &str = "run";
 /// So only background threads may drop one.
 pub struct RunFile {
     pub id: u64,
+    /// The same as `id`, unless this is a link to another shard's run.
+    pub salt: u64,
     pub file: File,
     path: PathBuf,
     is_saved: AtomicBool,
@@ -48,13 +50,33 @@ impl RunFile {
         let id = rand::random();
         let path = numbered_file(dir, id, EXTENSION);
         let file = recycler.take(&path, bytes)?;
-        Ok(Self { id, file, path, is_saved: false.into(), recycler: recycler.clone() })
+        Ok(Self { id, salt: id, file, path, is_saved: false.into(), recycler: recycler.clone() })
     }
 
-    pub fn open_saved(dir: &Path, id: u64, recycler: &Arc<Recycler>) -> io::Result<Self> {
+    pub fn open_saved(
+        dir: &Path,
+        id: u64,
+        salt: u64,
+        recycler: &Arc<Recycler>,
+    ) -> io::Result<Self> {
         let path = numbered_file(dir, id, EXTENSION);
         let file = volume::open(&path)?;
-        Ok(Self { id, file, path, is_saved: true.into(), recycler: recycler.clone() })
+        Ok(Self { id, salt, file, path, is_saved: true.into(), recycler: recycler.clone() })
+    }
+
+    /// The same file in another shard's folder. It gets a new name, because an earlier fork may have
+    /// a link there that it is about to delete.
+    pub fn link_into(&self, dir: &Path, recycler: &Arc<Recycler>) -> Result<Self, Damaged> {
+        let id = rand::random();
+        let path = numbered_file(dir, id, EXTENSION);
+        // Some file systems have no hard links.
+        let copy = |_| fs::copy(&self.path, &path).and_then(|_| File::open(&path)?.sync_all());
+        let linked = fs::hard_link(&self.path, &path).or_else(copy);
+        let opened = linked.and_then(|()| Self::open_saved(dir, id, self.salt, recycler));
+        opened.inspect(|file| file.set_saved(false)).map_err(|error| {
+            volume::delete(&path);
+            Damaged(format!("cannot link {:?} into {dir:?}: {error}", self.path))
+        })
     }
 
     pub fn set_saved(&self, is_saved: bool) {
@@ -62,7 +84,7 @@ impl RunFile {
     }
 
     pub fn place(&self, offset: u64) -> FramePosition {
-        FramePosition { salt: self.id, offset }
+        FramePosition { salt: self.salt, offset }
     }
 
     fn damaged(&self, cause: impl Display) -> Damaged {

@@ -59,6 +59,8 @@ pub struct RunPlan<'a> {
     pub is_searched: bool,
     /// False when there are no older rows left for a deletion to hide.
     pub keeps_deletions: bool,
+    /// Picks rows by their key and value. It must pick every version of a row, or none.
+    pub leaves_out: &'a dyn Fn(&[u8], &[u8]) -> bool,
 }
 
 impl RunPlan<'_> {
@@ -85,6 +87,7 @@ impl RunPlan<'_> {
         };
         merge(&sources, hasher, |key, value| match value {
             None if !self.keeps_deletions => Ok(()),
+            Some(value) if (self.leaves_out)(key.bytes, value) => Ok(()),
             _ => writer.add(key, value),
         })?;
         writer.finish()
@@ -183,6 +186,10 @@ impl RunWriter<'_> {
             &[],
         );
         self.write_out()?;
+        // The file may be a spare that was chosen for all the sources' rows, of which many were shed.
+        if self.file.file.metadata().is_ok_and(|it| it.len() > self.written + self.written / 2) {
+            self.plan.attempt(|| self.file.file.set_len(self.written))?;
+        }
         let info =
             RunInfo { id: self.file.id, rows: self.rows, footer: footer_start..self.written };
         let run =

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::disk::{Damaged, RowFn, Table};
 
 use super::changes::Changes;
 use super::home::{Home, Loaded};
@@ -41,6 +41,8 @@ pub enum Job {
         takes_over: bool,
         wake: Wake,
     },
+    /// Lets merges drop these rows. It waits its turn, so that no earlier checkpoint lacks them.
+    Shed(Arc<Layers>, RowFn<bool>),
     Load(ShardId, Sender<Loaded>),
     Remove(ShardId),
     /// Checks this store's saved checkpoint, which no other job can replace meanwhile.
@@ -92,6 +94,7 @@ impl Saver {
                 layers.is_saving.store(false, Ordering::Release);
                 wake();
             }
+            Job::Shed(layers, is_unwanted) => *layers.is_unwanted.lock() = Some(is_unwanted),
             Job::Load(shard, reply) => {
                 let cache = self.cache.clone();
                 _ = reply.send(self.home(shard).load(&cache));
@@ -151,6 +154,7 @@ impl Saver {
             urgency,
             is_searched: !is_resident(table),
             keeps_deletions: true,
+            leaves_out: &|_, _| false,
         };
         let bytes = changes.bytes();
         let sources = [Layer::Frozen(changes)];

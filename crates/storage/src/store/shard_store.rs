@@ -8,10 +8,13 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Hasher, Key, Row, Scan, Store, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task};
 
+use super::background::add_up;
+use super::changes::Changes;
+use super::fork::Fork;
 use super::home::Loaded;
-use super::layers::{Layers, is_resident};
+use super::layers::{Layer, Layers, is_resident};
 use super::saver::Job;
 use super::scan::LayerScan;
 use super::tables::Tables;
@@ -37,11 +40,20 @@ impl ShardStore {
         (Self { layers, tables, is_staged: false, wake, shared }, head)
     }
 
-    pub fn stage(shared: Arc<Shared>, shard: ShardId, wake: Wake) -> Self {
-        shared.stores.mark_in_use(shard);
-        let Loaded { layers, tables, .. } = Loaded::empty(shard);
+    /// `loaded` is empty, or a fork of another store.
+    pub fn stage(shared: Arc<Shared>, loaded: Loaded, wake: Wake) -> Self {
+        let Loaded { layers, tables, .. } = loaded;
+        shared.stores.mark_in_use(layers.shard);
         shared.stores.cache.track(&layers);
-        Self { layers, tables, is_staged: true, wake, shared }
+        let store = Self { layers, tables, is_staged: true, wake, shared };
+        for table in Table::ALL {
+            for layer in store.layers.of(table) {
+                if let Layer::Frozen(changes) = layer {
+                    store.spill(table, changes);
+                }
+            }
+        }
+        store
     }
 
     fn queue(&self, job: Job) {
@@ -51,8 +63,13 @@ impl ShardStore {
     /// Turns a table's changes into a layer, in constant time, and has it written.
     fn freeze(&mut self, table: Table) {
         let Some(changes) = self.tables.take_changes(table).map(Arc::new) else { return };
-        self.layers.state_bytes.store(self.tables.state_bytes(), Ordering::Relaxed);
         self.layers.push_frozen(table, changes.clone());
+        self.spill(table, changes);
+    }
+
+    fn spill(&self, table: Table, changes: Arc<Changes>) {
+        self.layers.state_bytes.store(self.tables.state_bytes(), Ordering::Relaxed);
+        self.layers.frozen_bytes.fetch_add(changes.bytes(), Ordering::Relaxed);
         let (layers, wake) = (self.layers.clone(), self.wake.clone());
         self.queue(Job::Spill { layers, table, changes, wake });
     }
@@ -124,12 +141,32 @@ impl Store for ShardStore {
     }
 
     fn state_bytes(&self) -> u64 {
-        self.tables.state_bytes()
+        if self.tables.is_evicting() { 0 } else { self.tables.state_bytes() }
     }
 
     fn scan(&mut self) -> Box<dyn Scan> {
         self.freeze_all();
         Box::new(LayerScan::start(&self.layers, self.wake.clone(), &self.shared.stores.scanners))
+    }
+
+    fn fork(&mut self) -> StoreFork {
+        self.freeze_all();
+        Arc::new(Fork::of(&self.layers, self.shared.clone()))
+    }
+
+    fn add_up(&mut self, term: RowFn<u64>) -> Box<dyn Task<u64>> {
+        self.freeze_all();
+        Box::new(add_up(&self.shared, &self.layers, term))
+    }
+
+    fn shed(&mut self, is_unwanted: RowFn<bool>) {
+        self.queue(Job::Shed(self.layers.clone(), is_unwanted.clone()));
+        self.tables.shed(is_unwanted);
+    }
+
+    fn evict(&mut self) -> bool {
+        self.tables.evict();
+        self.tables.is_evicting()
     }
 }
 

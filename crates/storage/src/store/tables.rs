@@ -3,7 +3,7 @@
 use std::mem;
 use std::ops::Range;
 
-use twinrun_proto::disk::{Damaged, Hasher, Key, Row, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Key, Row, RowFn, Table};
 
 use super::book::Book;
 use super::changes::Changes;
@@ -15,6 +15,15 @@ pub struct Tables {
     changes: PerTable<Changes>,
     state: RowMap,
     book: Book,
+    eviction: Option<Eviction>,
+}
+
+/// A pass over the resident rows that drops those which were shed.
+struct Eviction {
+    is_unwanted: RowFn<bool>,
+    /// `None` once it has been through the book.
+    next_key: Option<Vec<u8>>,
+    next_page: usize,
 }
 
 impl Tables {
@@ -22,7 +31,7 @@ impl Tables {
         let changes = Table::ALL.map(|table| {
             if is_resident(table) { Changes::default() } else { Changes::searchable() }
         });
-        Self { changes, state: RowMap::for_rows(hasher, 0), book: Book::default() }
+        Self { changes, state: RowMap::for_rows(hasher, 0), book: Book::default(), eviction: None }
     }
 
     /// Reads the resident tables into memory.
@@ -78,6 +87,29 @@ impl Tables {
 
     pub fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Vec<Row> {
         self.book.list(keys, limit, &mut self.changes[Table::Metadata as usize])
+    }
+
+    pub fn shed(&mut self, is_unwanted: RowFn<bool>) {
+        self.book.settle(&mut self.changes[Table::Metadata as usize]);
+        self.eviction = Some(Eviction { is_unwanted, next_key: Some(Vec::new()), next_page: 0 });
+    }
+
+    pub fn is_evicting(&self) -> bool {
+        self.eviction.is_some()
+    }
+
+    pub fn evict(&mut self) {
+        let Some(Eviction { is_unwanted, next_key, next_page }) = &mut self.eviction else {
+            return;
+        };
+        if let Some(first) = next_key {
+            *next_key =
+                self.book.evict(first, |key, value| is_unwanted(Table::Metadata, key, value));
+        } else if self.state.evict(*next_page, |key, value| is_unwanted(Table::State, key, value)) {
+            *next_page += 1;
+        } else {
+            self.eviction = None;
+        }
     }
 
     pub fn state_bytes(&self) -> u64 {

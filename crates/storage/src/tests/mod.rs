@@ -1,6 +1,7 @@
 //! Tests of the whole crate through its public traits, with tiny segments, pages and runs.
 
 mod damage;
+mod forks;
 mod formats;
 mod full_disk;
 mod index_cache;

@@ -13,12 +13,12 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{
-    Ballot, Damaged, Disk, LogEntry, LogWrite, Opened, Row, Store, Tombstone,
+    Ballot, Damaged, Disk, LogEntry, LogWrite, Opened, Row, Store, StoreFork, Task, Tombstone,
 };
 use twinrun_proto::view::View;
 use twinrun_replication::{Lineage, entry};
 
-use self::store::{Checkpoint, Rows, VirtualStore};
+use self::store::{Checkpoint, Loading, Rows, VirtualStore};
 use crate::Dice;
 
 /// All that a disk holds when the power is off.
@@ -284,6 +284,10 @@ impl Disk for LaneDisk {
 
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
         Box::new(VirtualStore::new(self.drive.clone(), shard, Rows::default()))
+    }
+
+    fn stage_fork(&mut self, shard: ShardId, fork: &StoreFork) -> Box<dyn Task<Box<dyn Store>>> {
+        Box::new(Loading::start(&self.drive, shard, fork))
     }
 
     fn remove(&mut self, shard: ShardId, tombstone: Tombstone) {

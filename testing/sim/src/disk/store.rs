@@ -8,11 +8,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use twinrun_proto::disk::{Damaged, Key, Row, Scan, Store, Table};
+use twinrun_proto::disk::{Damaged, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task};
 use twinrun_proto::fault::{Hit, Pattern};
 use twinrun_proto::{Seal, ShardId};
 
-use super::{Damage, SharedDrive};
+use super::{Damage, Drive, SharedDrive};
 use crate::Dice;
 
 #[derive(Clone, Default)]
@@ -62,11 +62,12 @@ pub struct VirtualStore {
     saving: Arc<()>,
     /// Its checkpoint ran into damage, and will never end.
     is_spoiled: bool,
+    is_unwanted: Option<RowFn<bool>>,
 }
 
 impl VirtualStore {
     pub fn new(drive: SharedDrive, shard: ShardId, rows: Rows) -> Self {
-        Self { drive, shard, rows, saving: Arc::new(()), is_spoiled: false }
+        Self { drive, shard, rows, saving: Arc::new(()), is_spoiled: false, is_unwanted: None }
     }
 }
 
@@ -131,12 +132,33 @@ impl Store for VirtualStore {
         self.drive.lock().is_full
     }
 
+    fn fork(&mut self) -> StoreFork {
+        Arc::new(self.rows.clone())
+    }
+
+    fn shed(&mut self, is_unwanted: RowFn<bool>) {
+        self.is_unwanted = Some(is_unwanted);
+    }
+
+    /// Real merges drop rows at times of their own, so each replica keeps others of them.
+    fn evict(&mut self) -> bool {
+        let Some(is_unwanted) = self.is_unwanted.take() else { return false };
+        let salt = self.drive.lock().salt();
+        for (table, rows) in Table::ALL.into_iter().zip(&mut self.rows.0) {
+            rows.retain(|key, value| {
+                Seal::of_bytes(key).then(salt).0.is_multiple_of(3)
+                    || !value.as_ref().is_ok_and(|value| is_unwanted(table, key, value))
+            });
+        }
+        false
+    }
+
     fn scan(&mut self) -> Box<dyn Scan> {
         let tables = Table::ALL.into_iter().zip(&self.rows.0);
         let mut rows: Vec<_> =
             tables.flat_map(|(table, rows)| rows.iter().map(move |r| row(table, r))).collect();
         // A scan promises no order, so each has its own.
-        let salt = Seal::of(&self.drive.lock().lanes.values().map(|q| q.synced).sum::<u64>());
+        let salt = self.drive.lock().salt();
         rows.sort_by_cached_key(|row| row.as_ref().ok().map(|r| Seal::of_bytes(&r.key).then(salt)));
         Box::new(VirtualScan { drive: self.drive.clone(), rows, calls: salt.0 % 8 })
     }
@@ -162,5 +184,33 @@ impl Scan for VirtualScan {
             rows.push(row);
         }
         Ok(Some(rows))
+    }
+}
+
+/// A fork on its way into memory, which takes a few polls.
+pub struct Loading {
+    store: Option<VirtualStore>,
+    polls_left: u64,
+}
+
+impl Loading {
+    pub fn start(drive: &SharedDrive, shard: ShardId, fork: &StoreFork) -> Self {
+        let rows: &Rows = fork.downcast_ref().expect("a virtual store made the fork");
+        let polls_left = drive.lock().salt().0 % 4;
+        Self { store: Some(VirtualStore::new(drive.clone(), shard, rows.clone())), polls_left }
+    }
+}
+
+impl Task<Box<dyn Store>> for Loading {
+    fn poll(&mut self) -> Result<Option<Box<dyn Store>>, Damaged> {
+        self.polls_left = self.polls_left.saturating_sub(1);
+        Ok(self.store.take_if(|_| self.polls_left == 0).map(|store| Box::new(store) as _))
+    }
+}
+
+impl Drive {
+    /// Differs between disks and moments, and draws nothing from the simulation's dice.
+    fn salt(&self) -> Seal {
+        Seal::of(&self.lanes.values().map(|queue| queue.synced).sum::<u64>())
     }
 }
