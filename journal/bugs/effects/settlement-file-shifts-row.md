@@ -10,3 +10,8 @@ key, the decision and a final note.
 A file whose rows are padded beyond its header, or cut short of it, must be mended. A row that both has a stray comma and leaves its last cell out still cannot be told from a sound one.
 
 Test: `a_doubtful_row_is_named_and_never_guessed` in `crates/twinrun/src/remote/settlements.rs`.
+
+## One rule
+
+The exception for a final note is gone, so every row has exactly the header's cells. In a file whose author leaves notes out, the sound rows now refuse the file, and with it the row that has a stray comma.
+A file whose only short row is also the one with the stray comma is well formed, and no reader can tell.

@@ -129,9 +129,9 @@ impl Columns {
             record.len() <= self.width,
             "it has more cells than the header: put a cell that holds the separator in double quotes"
         );
-        // A lost cell shifts it too. Only a note that alone follows the two may be left out.
+        // A lost cell shifts it too, and would hide a stray separator.
         ensure!(
-            record.len() == self.width || (self.width, self.note) == (3, Some(2)),
+            record.len() == self.width,
             "it has fewer cells than the header: keep the empty ones"
         );
         let cell = |at| record.get(at).unwrap_or_default();
@@ -170,7 +170,7 @@ mod tests {
             note: note.into(),
         };
         for text in [
-            format!("key,performed,note\n{A},true,\"paid, late\"\n{B},false\n"),
+            format!("key,performed,note\n{A},true,\"paid, late\"\n{B},false,\n"),
             format!(
                 "Payouts\r\n\r\nNote;Key;Performed;Sum\r\npaid, late; {A} ;YES;3\r\n;;;\r\n;{B};0;4"
             ),
@@ -207,6 +207,7 @@ mod tests {
             (format!("{A},true,\n{A},false,"), "is on line 2 too"),
             (format!("{A},true,paid, late"), "line 2: it has more cells"),
             (format!("{A},0,true,"), "line 2: it has more cells"),
+            (format!("{A},0,true\n{B},true"), "line 3: it has fewer cells"),
             (format!("{A},true,\"paid\n{B},false,"), "line 2: a cell runs on"),
             ("1.00E+35,true,".into(), "line 2: `key` is \"1.00E+35\""),
         ] {
