@@ -548,11 +548,14 @@ fn a_follower_does_not_blame_a_request_for_a_slow_lead() {
 }
 
 #[test]
-fn a_request_is_not_blamed_for_threads_that_others_held() {
-    for node in [LEAD, FOLLOWER] {
-        let mut worker = Worker::running(node, None, vec![step("threads", 0)]);
-        worker.engine.note_crowded_out(NOW, worker.threads[0]);
-        assert!(!reports_overdue(worker));
+fn a_request_is_not_blamed_for_threads_that_others_may_have_held() {
+    for (node, (handler, is_proof)) in
+        [LEAD, FOLLOWER].into_iter().flat_map(|it| [(it, ("threads", false)), (it, ("nap", true))])
+    {
+        let mut worker = Worker::running(node, None, vec![step(handler, 70 * u64::from(is_proof))]);
+        worker.run_until(limits::ATTEMPT_TIME);
+        let Some(FromWorker::Overdue { incident, .. }) = worker.messages.last() else { panic!() };
+        assert_eq!(incident.harm.is_proof(), is_proof, "{handler}");
     }
 }
 

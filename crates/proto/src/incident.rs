@@ -24,12 +24,6 @@ pub struct Suspect {
 impl Suspect {
     const NO_STATE: u64 = u64::MAX;
 
-    /// The same request on a state that no entity has, for a worker that cannot tell whether it was
-    /// the cause or a victim. Keepers then probe it and hold it back, and never fail it for that.
-    pub fn unproven(self) -> Self {
-        Self { state: Some(Seal(Self::NO_STATE - 1)), ..self }
-    }
-
     /// For keeping it in atomics.
     pub fn to_words(self) -> [u64; 2] {
         [self.request.0, self.state.map_or(Self::NO_STATE, |state| state.0)]
@@ -58,13 +52,21 @@ pub struct Incident {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Harm {
-    /// It held its thread for too long without awaiting.
+    /// It held its thread for too long without awaiting, or ran out of time after work on a thread.
     Hung,
     /// It aborted, overflowed its stack, made a bad memory access or called `exit`.
     Crashed,
     OutOfMemory,
     /// It was still waiting after [`ATTEMPT_TIME`].
     OutOfTime,
+}
+
+impl Harm {
+    /// Whether the request that was running must be the cause. One that hangs may only be waiting for
+    /// a lock or a thread that another holds, and no worker can tell.
+    pub fn is_proof(self) -> bool {
+        self != Self::Hung
+    }
 }
 
 impl Incident {

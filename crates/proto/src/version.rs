@@ -57,6 +57,9 @@ impl Version {
     pub const UNDATED_INPUT_SEALS: Self = Self::RELEASE_0_4;
     /// A timer counts from a time that its crew has witnessed.
     pub const WITNESSED_TIMERS: Self = Self::RELEASE_0_4;
+
+    /// No request fails for a hang.
+    pub const WITHHELD_HANGS: Self = Self::RELEASE_0_5;
 }
 
 impl Default for Version {

@@ -8,7 +8,7 @@
 //! A request fails for good only when a crew's worth of machines name it in an [`Incident`], on the
 //! state that it would now run on. One whose probes keep being lost without a word is only withheld for a
 //! while, as a run of killed machines looks just the same. So is one that the same few machines name
-//! again and again.
+//! again and again, and one that hangs them, as it may only have waited for a lock that another held.
 //!
 //! Nothing of that is logged. Schedulers tell each other what they withhold, and go on doing so, so
 //! that the next leader does not lose as many workers again, even on a keeper that has just started.
@@ -77,6 +77,12 @@ struct Record {
     incidents: VecDeque<(Incident, Moment)>,
 }
 
+impl Record {
+    fn is_withheld(&self, now: Moment) -> bool {
+        self.times_withheld > 0 && now < self.not_before
+    }
+}
+
 /// An operator's order to run a request again, whatever it did before.
 struct Pardon {
     ordered: Timestamp,
@@ -129,7 +135,7 @@ impl Hazards {
         }
         let why =
             "the workers that last ran this request were lost, so it is held back for a while";
-        (record.times_withheld > 0 && now < record.not_before).then_some(Setback::Withheld(why))
+        record.is_withheld(now).then_some(Setback::Withheld(why))
     }
 
     /// What other schedulers are to be told now.
@@ -138,9 +144,7 @@ impl Hazards {
             return Vec::new();
         }
         self.tell_at = now + TELL_WITHHELD;
-        let is_told = |it: &Record| {
-            it.times_withheld > 0 && now < it.not_before && (repeats_hearsay || !it.is_hearsay)
-        };
+        let is_told = |it: &Record| it.is_withheld(now) && (repeats_hearsay || !it.is_hearsay);
         self.withholdings(now, is_told)
     }
 
@@ -192,10 +196,12 @@ impl Hazards {
         self.on_any_state(request).next().is_some()
     }
 
+    /// Those that count towards failing the request.
     fn incidents(&self, now: Moment, suspect: Suspect) -> impl Iterator<Item = Incident> {
         self.on_any_state(suspect.request)
             .filter(move |(it, heard)| now - *heard < INCIDENT_KEPT && it.holds_against(suspect))
             .map(|(incident, _)| *incident)
+            .filter(|incident| incident.harm.is_proof())
     }
 
     fn on_any_state(&self, request: Seal) -> impl Iterator<Item = &(Incident, Moment)> {
@@ -258,14 +264,22 @@ impl Hazards {
     }
 
     /// Workers repeat these in their pongs, so unlike a score they outlast a change of leader.
-    pub fn note_incident(&mut self, now: Moment, incident: Incident) {
-        let record = self.record(incident.request);
+    pub fn note_incident(&mut self, pool: &Pool, incident: Incident) {
+        let (record, now) = (self.record(incident.request), pool.now());
+        let is_news = record.incidents.iter().all(|(known, _)| *known != incident);
         record.incidents.retain(|(known, _)| *known != incident);
         if record.incidents.len() == INCIDENTS_KEPT {
             record.incidents.pop_front();
         }
         record.incidents.push_back((incident, now));
         record.not_before = record.not_before.max(now);
+
+        let machines: BTreeSet<_> = record.incidents.iter().map(|(it, _)| it.machine).collect();
+        let has_hung_a_crew = !incident.harm.is_proof() && machines.len() >= pool.copies();
+        if is_news && has_hung_a_crew && !record.is_withheld(now) {
+            record.score = SCORE_LIMIT;
+            self.charge(pool, &[incident.request], LOST_LATER);
+        }
     }
 
     /// This request has just stopped this worker. It must not go on doing so for free where too few

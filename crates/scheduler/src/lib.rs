@@ -292,7 +292,7 @@ impl Scheduler {
                 if let Some(incident) = pong.incident.filter(|_| pong.is_intact())
                     && !cx.hazards.is_pardoned(incident.request, (from, pong.incarnation))
                 {
-                    cx.hazards.note_incident(cx.pool.now(), incident);
+                    cx.hazards.note_incident(&cx.pool, incident);
                     if pong.draining {
                         cx.hazards.charge_repeat(&cx.pool, from, incident.request);
                     }
@@ -304,7 +304,7 @@ impl Scheduler {
                 let crew = self.crews.get(&attempt.number).map(|it| it.id());
                 let recorder = self.recorders.get(&attempt.number).map(|it| it.id());
                 if crew.or(recorder) == Some(attempt) {
-                    cx.hazards.note_incident(cx.pool.now(), incident);
+                    cx.hazards.note_incident(&cx.pool, incident);
                     cx.hazards.charge_repeat(&cx.pool, from, incident.request);
                 }
                 return;

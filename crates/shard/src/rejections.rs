@@ -10,6 +10,7 @@ use twinrun_proto::outcome::{Crew, Ending, Outcome};
 use twinrun_proto::proof::End;
 use twinrun_proto::request::Subject;
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::version::Version;
 use twinrun_proto::{codec, limits};
 
 use crate::admitted::Admitted;
@@ -56,6 +57,9 @@ impl<'e> Turns<'_, 'e> {
         let admitted = self.admit(self.borrow(&candidate.subject), candidate.retried)?;
         let state = Some(self.cx.tables.state(admitted.subject.entity)?.seal);
         let suspect = Suspect { request: admitted.subject.seal, state };
+        if self.cx.entry.version >= Version::WITHHELD_HANGS {
+            ensure(incidents.iter().all(|it| it.harm.is_proof()), "a hang proves nothing")?;
+        }
         let message = Incident::verdict(incidents, suspect, self.cx.entry.shape.copies.into());
         let message = message.ok_or(Halt::Void("too few machines name the request"))?;
         self.reject(&admitted, End::Failed { message })?;
@@ -121,7 +125,6 @@ mod tests {
     use twinrun_proto::evidence::Testimony;
     use twinrun_proto::incident::Harm;
     use twinrun_proto::outcome::{Execution, Refusal};
-    use twinrun_proto::version::Version;
     use twinrun_proto::{MachineId, Seal};
 
     use super::*;
@@ -171,7 +174,8 @@ mod tests {
 
     #[test]
     fn a_request_fails_only_when_a_crews_worth_of_machines_name_it() {
-        let named = |key, machine| Incident::new(subject(key).seal, Harm::Hung, MachineId(machine));
+        let named =
+            |key, machine| Incident::new(subject(key).seal, Harm::Crashed, MachineId(machine));
         let mut damaged = named("k", 2);
         damaged.machine.0 += 1;
         for (third, fails) in [
@@ -190,8 +194,19 @@ mod tests {
     fn a_request_fails_only_for_what_it_did_on_the_present_state() {
         for (state, fails) in [(Seal(7), false), (Seal(0), true)] {
             let suspect = Suspect { request: subject("k").seal, state: Some(state) };
-            let named = |machine| Incident::new(suspect, Harm::Hung, MachineId(machine));
+            let named = |machine| Incident::new(suspect, Harm::Crashed, MachineId(machine));
             let (mut rig, incidents) = (Rig::new(), [1, 2, 3].map(named).into());
+            rig.apply(vec![Item::Fatal { candidate: candidate(&subject("k")), incidents }]);
+            assert_eq!(is_rejected(&mut rig), fails);
+        }
+    }
+
+    #[test]
+    fn a_hang_fails_a_request_only_in_the_log_of_an_earlier_release() {
+        for (version, fails) in [(Version::RELEASE_0_4, true), (Version::WITHHELD_HANGS, false)] {
+            let named = |machine| Incident::new(subject("k").seal, Harm::Hung, MachineId(machine));
+            let (mut rig, incidents) = (Rig::new(), [1, 2, 3].map(named).into());
+            rig.version = version;
             rig.apply(vec![Item::Fatal { candidate: candidate(&subject("k")), incidents }]);
             assert_eq!(is_rejected(&mut rig), fails);
         }

@@ -19,3 +19,14 @@ Blaming whichever blocked first was rejected: a holder may work under its lock w
 
 **Tests.** `a_request_that_may_wait_for_anothers_lock_is_not_blamed` in `crates/sdk/src/worker/watchdog.rs`, and its converse beside it.
 Two expected failures there show the waiter that spins, and the deadlock on a busy lock.
+
+## The rule that ended it
+
+Each excuse above was a guess about who holds a lock, and each left a kind of wait that it could not see. Now no hang fails a request. A crew's worth of reports withholds it, with growing pauses, and replicas
+refuse to log a failure that rests on one. A handler that passes 60 s after using `cx.thread` counts as hung for the same reason, which replaces the watch on crowded threads. The watchdog no longer asks the kernel about locks.
+
+Letting the lost probes withhold it, as for a silent death, would have needed no new code. It was rejected, as it costs two more workers for each hang.
+
+The cost is that a request which really hangs never gets a final answer, and restarts a worker at each try: after 5, 20, 80 and 320 s, and then every 10 minutes. Its caller or an operator ends it.
+
+The tests of the excuses went with them. `a_sound_request_that_a_whole_crew_names_for_a_hang_is_withheld_and_then_commits` takes the worst that they allowed, in which every worker names the waiter.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use twinrun_proto::fault::Faults;
-use twinrun_proto::incident::{Harm, Incident};
+use twinrun_proto::incident::Incident;
 use twinrun_proto::limits::{ATTEMPT_TIME, BUSY_TIME, CLOCK_SKEW};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::FromWorker;
@@ -65,10 +65,6 @@ impl Executor {
         match notice {
             Notice::Events(run, events) => self.resume(now, run, |copy| copy.follow(events)),
             Notice::Finished(task, observed) => self.finish(now, task, observed),
-            Notice::CrowdedOut(task) => {
-                let run = self.waits.run_of(task).and_then(|run| self.waiting.get_mut(&run));
-                run.into_iter().for_each(|(copy, _)| copy.was_crowded_out = true);
-            }
             Notice::Due(task) => self.expire(now, task),
             Notice::Cancel(run) => self.drop_run(run),
         }
@@ -78,9 +74,7 @@ impl Executor {
     pub fn run_of(&self, notice: &Notice) -> Option<RunId> {
         match notice {
             Notice::Events(run, _) | Notice::Cancel(run) => Some(*run),
-            Notice::Finished(task, _) | Notice::CrowdedOut(task) | Notice::Due(task) => {
-                self.waits.run_of(*task)
-            }
+            Notice::Finished(task, _) | Notice::Due(task) => self.waits.run_of(*task),
         }
     }
 
@@ -176,10 +170,10 @@ impl Executor {
     }
 
     fn report_overdue(&mut self, now: Now, run: RunId) {
-        if let Some(suspect) =
+        if let Some((suspect, harm)) =
             self.waiting.get(&run).and_then(|(copy, _)| copy.witnessed_wait(now.wall))
         {
-            let incident = Incident::new(suspect, Harm::OutOfTime, self.identity.member.machine);
+            let incident = Incident::new(suspect, harm, self.identity.member.machine);
             self.send(run, FromWorker::Overdue { attempt: run.attempt, incident });
         }
     }

@@ -71,11 +71,6 @@ impl Engine {
         self.settle(now);
     }
 
-    /// See [`Notice::CrowdedOut`].
-    pub fn note_crowded_out(&mut self, now: Now, task: TaskId) {
-        self.executor.handle(now, Notice::CrowdedOut(task));
-    }
-
     pub fn wake(&mut self, now: Now) {
         while let Some(notice) = self.executor.due(now) {
             self.executor.handle(now, notice);

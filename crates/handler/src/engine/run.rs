@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use twinrun_proto::cursor::Put;
 use twinrun_proto::effect::Salt;
-use twinrun_proto::incident::Suspect;
+use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::limits::{ATTEMPT_TIME, BATCH_BYTES};
 use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
 use twinrun_proto::request::Record;
@@ -30,8 +30,6 @@ pub(super) struct RunCopy {
     lead_stops_at: Option<u32>,
     /// Events for a step that this copy has not reached, as its own threads are slower.
     early_events: Vec<Events>,
-    /// Some of its time went on waiting for threads that other requests held.
-    pub was_crowded_out: bool,
     /// When the present step is out of time.
     pub deadline: Moment,
 }
@@ -68,16 +66,17 @@ impl RunCopy {
             reported_bytes: 0,
             lead_stops_at: None,
             early_events: Vec::new(),
-            was_crowded_out: false,
             deadline: now.moment + ATTEMPT_TIME,
         })
     }
 
     /// The request that this copy waits on, if it can tell for itself that the handler is slow. A
     /// follower cannot if it waits only for the lead's word, as the lead's machine may be what is slow.
-    pub fn witnessed_wait(&self, now: Timestamp) -> Option<Suspect> {
+    pub fn witnessed_wait(&self, now: Timestamp) -> Option<(Suspect, Harm)> {
         let is_witness = self.role != Role::Follower || self.player.would_wait_as_lead(now);
-        (is_witness && !self.was_crowded_out).then(|| self.player.suspect())
+        // Work on a thread may have spent the time behind that of other requests, or on their locks.
+        let harm = if self.player.has_used_a_thread() { Harm::Hung } else { Harm::OutOfTime };
+        is_witness.then(|| (self.player.suspect(), harm))
     }
 
     /// It has computed for this long, and now waits.

@@ -37,8 +37,6 @@ pub enum Command {
 pub enum Notice {
     Events(RunId, Events),
     Finished(TaskId, Observed),
-    /// This work has had to wait for a thread, behind that of other requests.
-    CrowdedOut(TaskId),
     /// From [`Executor::due`](super::Executor::due).
     Due(TaskId),
     Cancel(RunId),

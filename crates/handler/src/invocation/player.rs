@@ -197,6 +197,10 @@ impl Player {
             && self.added.iter().all(|event| event.observed == Observed::Done)
     }
 
+    pub fn has_used_a_thread(&self) -> bool {
+        self.invocation.reads.borrow().has_used_a_thread
+    }
+
     pub fn tape_len(&self) -> usize {
         self.step().tape.events.len() + self.added.len()
     }

@@ -141,6 +141,7 @@ pub(super) struct Reads {
     /// Lookups and sleeps, which only the lead starts.
     pub unstarted: Vec<u32>,
     pub unstarted_threads: Vec<u32>,
+    pub has_used_a_thread: bool,
     effects: VecDeque<u32>,
     /// The tasks of calls that the handler no longer waits for.
     pub abandoned: Vec<TaskId>,
@@ -161,6 +162,7 @@ impl Reads {
             open,
             unstarted,
             unstarted_threads,
+            has_used_a_thread,
             effects,
             abandoned,
             answers,
@@ -179,7 +181,7 @@ impl Reads {
         abandoned.clear();
         answers.clear();
         failed.clear();
-        *waking = None;
+        (*waking, *has_used_a_thread) = (None, false);
     }
 
     /// The earliest inline effect that has no answer.
@@ -256,7 +258,10 @@ impl Invocation {
             reads.is_used = true;
             match question {
                 Question::Lookup { .. } | Question::Sleep { .. } => reads.unstarted.push(call),
-                Question::Thread { .. } => reads.unstarted_threads.push(call),
+                Question::Thread { .. } => {
+                    reads.unstarted_threads.push(call);
+                    reads.has_used_a_thread = true;
+                }
                 Question::Effect { .. } => reads.effects.push_back(call),
             }
             let prompted_by = reads.waking;

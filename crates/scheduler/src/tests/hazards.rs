@@ -69,12 +69,13 @@ fn a_deadly_request_stays_withheld_under_the_next_leaders() {
 }
 
 #[test]
-fn a_request_that_hung_a_crew_under_another_leader_is_not_run_again() {
+fn a_request_that_crashed_a_crew_under_another_leader_is_not_run_again() {
     for (named_by, end) in [(2, End::Committed), (3, End::Failed)] {
         let mut rig = Rig::new(3, 15);
         let (now, step) = (rig.now(), step("a", "add", "1", 0));
-        (0..named_by)
-            .for_each(|at| rig.hosts[at].engine.report_incident(step.request.seal(), Harm::Hung));
+        (0..named_by).for_each(|at| {
+            rig.hosts[at].engine.report_incident(step.request.seal(), Harm::Crashed)
+        });
         rig.run_for(ms(10_000));
         rig.leader.invoke(&mut rig.scheduler, now, step);
         rig.settle();
@@ -83,16 +84,34 @@ fn a_request_that_hung_a_crew_under_another_leader_is_not_run_again() {
 }
 
 #[test]
-fn a_request_that_hung_a_crew_on_another_state_is_run_again() {
+fn a_request_that_crashed_a_crew_on_another_state_is_run_again() {
     for (state, end) in [(Seal(7), End::Committed), (Seal::default(), End::Failed)] {
         let (mut rig, step) = (Rig::new(3, 15), step("a", "add", "1", 0));
         let suspect = Suspect { request: step.request.seal(), state: Some(state) };
-        rig.hosts[..3].iter_mut().for_each(|it| it.engine.report_incident(suspect, Harm::Hung));
+        rig.hosts[..3].iter_mut().for_each(|it| it.engine.report_incident(suspect, Harm::Crashed));
         rig.run_for(ms(10_000));
         let now = rig.now();
         rig.leader.invoke(&mut rig.scheduler, now, step);
         rig.settle();
         assert_eq!(rig.leader.invocations[0].end, Some(end));
+    }
+}
+
+#[test]
+fn a_sound_request_that_a_whole_crew_names_for_a_hang_is_withheld_and_then_commits() {
+    let (mut rig, request) = (Rig::new(3, 3), step("a", "add", "1", 0).request.seal());
+    rig.hosts.iter_mut().for_each(|host| host.engine.report_incident(request, Harm::Hung));
+    let is_withheld = (0..100).any(|_| {
+        rig.run_for(ms(100));
+        rig.scheduler.changed_withheld().is_some()
+    });
+    assert!(is_withheld);
+    for end in [End::Withheld, End::Committed] {
+        let now = rig.now();
+        let id = rig.leader.invoke(&mut rig.scheduler, now, step("a", "add", "1", 0));
+        rig.settle();
+        assert_eq!(rig.leader.invocations[id].end, Some(end));
+        rig.run_for(ms(10_000));
     }
 }
 
@@ -150,7 +169,7 @@ fn a_pardoned_request_runs_until_new_processes_name_it() {
     for (is_named_anew, end) in [(false, End::Committed), (true, End::Failed)] {
         for host in &mut rig.hosts[..3] {
             host.restart();
-            host.engine.report_incident(request, Harm::Hung);
+            host.engine.report_incident(request, Harm::Crashed);
         }
         rig.run_for(ms(10_000));
         rig.scheduler.pardon(request, twinrun_proto::Timestamp(1));

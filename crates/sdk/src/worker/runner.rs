@@ -5,7 +5,6 @@
 //! finished reports however long they compute.
 
 use std::cell::{Cell, RefCell};
-use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,8 +32,6 @@ use crate::service::Call;
 const TICK: Duration = Duration::from_millis(1);
 /// Ticks go on for this long after the last work, so that steady work never has to start them.
 const WATCH_AFTER_WORK: Duration = Duration::from_millis(20);
-/// A request is not blamed for running long if its work has waited this long behind that of others.
-const CROWDED_OUT_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Runner {
     shared: Arc<Shared>,
@@ -182,15 +179,9 @@ impl Runner {
             Output::Thread { task, work, suspect } => {
                 let pulse = self.shared.setting.watchdog.watch(limits::ATTEMPT_TIME);
                 pulse.work_for(suspect);
-                let (runner, queued) = (self.clone(), pulse.clone());
                 let working = self.work.run(move || pulse.during(work));
                 self.start_task(task, async move {
-                    let mut working = pin!(working);
-                    while timeout(CROWDED_OUT_AFTER, &mut working).await.is_err() {
-                        if queued.is_crowded_out() {
-                            runner.notify(task, Notice::CrowdedOut(task));
-                        }
-                    }
+                    _ = working.await;
                     Observed::Done
                 });
             }

@@ -23,25 +23,6 @@ pub fn bytes_touched(thread: i32) -> Option<usize> {
     (stat(thread)?.minflt * procfs::page_size()).try_into().ok()
 }
 
-/// `None` unless a thread waits for a lock, a channel or the like. Then a number that stays the same
-/// for as long as that one wait lasts.
-#[cfg(target_os = "linux")]
-pub fn lock_wait(thread: i32) -> Option<u64> {
-    let read = |file| std::fs::read_to_string(format!("/proc/self/task/{thread}/{file}")).ok();
-    let status = read("status")?;
-    let field = |name| status.lines().find_map(|line| Some(line.strip_prefix(name)?.trim()));
-    let is_asleep = field("State:")?.starts_with('S');
-    // Not every kernel tells which call it sleeps in.
-    let call = read("syscall").and_then(|it| it.split(' ').next()?.parse().ok());
-    let sleeps = field("voluntary_ctxt_switches:")?.parse().ok()?;
-    (is_asleep && call.is_none_or(|call: libc::c_long| call == libc::SYS_futex)).then_some(sleeps)
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn lock_wait(_: i32) -> Option<u64> {
-    None
-}
-
 #[cfg(target_os = "linux")]
 fn stat(thread: i32) -> Option<procfs::process::Stat> {
     procfs::FromRead::from_file(format!("/proc/self/task/{thread}/stat")).ok()

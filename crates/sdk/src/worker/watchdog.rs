@@ -5,7 +5,7 @@
 //! A thread that wants a core is charged only what it got, so neither does one that is overloaded.
 
 use std::sync::atomic::{
-    AtomicBool, AtomicI32, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst,
+    AtomicBool, AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst,
 };
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -20,8 +20,6 @@ use super::{crashes, last_resort, thread_time};
 use crate::allocator::Allocated;
 
 const TICK: Duration = Duration::from_millis(100);
-/// A shorter wait for a lock is no excuse for running long.
-const LONG_WAIT_TICKS: u32 = 10;
 
 #[derive(Clone)]
 pub struct Watchdog(Arc<Shared>);
@@ -50,10 +48,6 @@ struct Watched {
     used: Option<Duration>,
     /// What its thread had touched at the first tick that saw the latest sign of life.
     touched_before: Option<usize>,
-    /// How many ticks have seen its code running since the latest sign of life.
-    running_ticks: u32,
-    /// Its thread's [wait](thread_time::lock_wait) at the last tick, and how many ticks have seen it.
-    lock_wait: Option<(u64, u32)>,
     /// The last tick was the one that found it hung.
     has_just_stopped: bool,
 }
@@ -73,8 +67,6 @@ pub struct Pulse {
     parked: AtomicBool,
     /// The watchdog has found that it will not go on.
     hung: AtomicBool,
-    /// For how many ticks it has waited for a lock that another request may hold.
-    held_up_ticks: AtomicU32,
     /// Counts nothing unless the program uses the SDK's allocator.
     allocated: Allocated,
     watchdog: Watchdog,
@@ -111,7 +103,7 @@ impl Watchdog {
 
     /// Watches until the pulse is dropped.
     pub fn watch(&self, patience: Duration) -> Arc<Pulse> {
-        let (beats, thread, progress, request, crashed, parked, hung, held_up_ticks, allocated) =
+        let (beats, thread, progress, request, crashed, parked, hung, allocated) =
             Default::default();
         let pulse = Arc::new(Pulse {
             beats,
@@ -121,7 +113,6 @@ impl Watchdog {
             crashed,
             parked,
             hung,
-            held_up_ticks,
             allocated,
             watchdog: self.clone(),
         });
@@ -168,11 +159,7 @@ impl Watchdog {
     fn name_culprit(&self, alarm: Alarm) {
         let culprit = if alarm == Alarm::Hung {
             // Any later hang may be a sound handler's wait for a lock that the first thread keeps.
-            match self.stopped_request() {
-                _ if self.0.has_lost_a_thread.load(SeqCst) => None,
-                None => self.longest_held_up().map(|request| (request.unproven(), Harm::Hung)),
-                stopped => stopped.inspect(|_| self.0.has_lost_a_thread.store(true, SeqCst)),
-            }
+            self.stopped_request().filter(|_| !self.0.has_lost_a_thread.swap(true, SeqCst))
         } else {
             // Handlers that wait hold memory too, so being at work when the limit is passed proves nothing.
             let (watched, most) = (self.0.watched.lock(), self.0.memory_limit / 2);
@@ -183,24 +170,15 @@ impl Watchdog {
         *latest = culprit.or(*latest);
     }
 
-    /// A crash comes before a hang, which it may have caused. A deadlock looks the same as a wait for
-    /// the deadlocked thread, so neither counts.
+    /// A crash comes before a hang, which it may have caused.
     fn stopped_request(&self) -> Option<(Suspect, Harm)> {
         let watched = self.0.watched.lock();
         let blamed = watched.iter().filter(|it| it.has_just_stopped).filter_map(|it| {
             let pulse = it.pulse.upgrade()?;
             let harm = if pulse.crashed.load(SeqCst) { Harm::Crashed } else { Harm::Hung };
-            let is_excused = harm == Harm::Hung && pulse.held_up_ticks.load(SeqCst) > 0;
-            pulse.request().filter(|_| !is_excused).map(|request| (request, harm))
+            pulse.request().map(|request| (request, harm))
         });
         blamed.min_by_key(|(_, harm)| *harm != Harm::Crashed)
-    }
-
-    /// The likeliest cause of a deadlock. Unless the keepers hold one request back, they retry it
-    /// together with its victims for ever.
-    fn longest_held_up(&self) -> Option<Suspect> {
-        let waits = self.pulses().into_iter().map(|it| (it.held_up_ticks.load(SeqCst), it));
-        waits.filter(|(ticks, _)| *ticks > 0).max_by_key(|(ticks, _)| *ticks)?.1.request()
     }
 
     fn inspect(&self, used_if_runnable: fn(i32) -> Option<Duration>) -> Option<Alarm> {
@@ -213,7 +191,6 @@ impl Watchdog {
         watched.retain_mut(|it| {
             it.pulse.upgrade().map(|pulse| it.tick(&pulse, used_if_runnable)).is_some()
         });
-        watched.iter().for_each(|it| it.note_if_held_up(watched));
         let hung = watched.iter().any(|it| it.has_just_stopped);
         let limit = self.0.memory_limit;
         match used {
@@ -266,33 +243,12 @@ impl Watched {
         request.filter(|_| taken > bytes && beats % 2 == 1 && pulse.read() == beats)
     }
 
-    /// Only code that was already running when this wait began can hold the lock.
-    fn note_if_held_up(&self, all: &[Self]) {
-        let Some(pulse) = self.pulse.upgrade() else { return };
-        let request_of = |pulse: &Pulse| pulse.request().map(|it| it.request);
-        let held_up = self.lock_wait.map(|(_, ticks)| ticks).filter(|waited| {
-            // One tick is allowed for, as the threads are looked at one after another.
-            let earlier = all.iter().filter(|it| it.running_ticks >= (waited - 1).max(1));
-            let mut others = earlier.filter_map(|it| it.pulse.upgrade());
-            others.any(|other| request_of(&other) != request_of(&pulse))
-        });
-        pulse.held_up_ticks.store(held_up.unwrap_or(0), SeqCst);
-    }
-
     fn tick(&mut self, pulse: &Pulse, used_if_runnable: fn(i32) -> Option<Duration>) {
         let beats = pulse.read();
         let still = beats == self.beats_seen && !beats.is_multiple_of(2);
         self.beats_seen = beats;
         if !still {
             self.touched_before = pulse.is_running().then(|| pulse.touched()).flatten();
-            (self.running_ticks, self.lock_wait) = (0, None);
-        }
-        if !beats.is_multiple_of(2) {
-            self.running_ticks += 1;
-            self.lock_wait = thread_time::lock_wait(pulse.thread.load(Relaxed)).map(|wait| {
-                let same = self.lock_wait.filter(|(earlier, _)| *earlier == wait);
-                (wait, same.map_or(1, |(_, ticks)| ticks + 1))
-            });
         }
         let used = still.then(|| used_if_runnable(pulse.thread.load(Relaxed))).flatten();
         let charge = match (std::mem::replace(&mut self.used, used), used) {
@@ -339,17 +295,6 @@ impl Pulse {
     /// Says which request the work on this thread belongs to.
     pub fn work_for(&self, request: Suspect) {
         let _ = self.request.set(request);
-    }
-
-    /// For work on a thread: whether it has yet to begin, while another request's is under way. Or it
-    /// has long waited for a lock that another request may hold.
-    pub fn is_crowded_out(&self) -> bool {
-        let is_anothers = |other: &Arc<Pulse>| {
-            other.is_running()
-                && other.request.get().is_some_and(|it| Some(it) != self.request.get())
-        };
-        self.read() == 0 && self.watchdog.pulses().iter().any(is_anothers)
-            || self.held_up_ticks.load(SeqCst) >= LONG_WAIT_TICKS
     }
 
     fn touched(&self) -> Option<usize> {
@@ -490,128 +435,6 @@ mod tests {
             });
             assert_eq!(watchdog.culprit(), Some((Seal(2).into(), Harm::Crashed)));
         }
-    }
-
-    /// Lets a few ticks see this thread's wait for a lock, once that has begun.
-    #[cfg(target_os = "linux")]
-    fn watch_it_wait(watchdog: &Watchdog, pulse: &Pulse) {
-        let wait = || thread_time::lock_wait(pulse.thread.load(Relaxed));
-        loop {
-            let before = wait().filter(|_| pulse.is_running());
-            std::thread::sleep(TICK);
-            if before.is_some() && before == wait() {
-                return tick(watchdog, 4);
-            }
-        }
-    }
-
-    fn tick(watchdog: &Watchdog, count: usize) {
-        let alarms = (0..count).filter_map(|_| watchdog.inspect(|_| None));
-        alarms.for_each(|alarm| watchdog.name_culprit(alarm));
-    }
-
-    /// Request 1 begins and waits for a lock, and request 2 begins before or after that wait does.
-    /// Gives the request that is named, and whether request 1 has an excuse for running long.
-    #[cfg(target_os = "linux")]
-    fn blame_for_a_wait(other_begins_first: bool, other_spins: bool) -> (Suspect, bool) {
-        let (watchdog, lock) = (Watchdog::new(usize::MAX / 2), std::sync::Mutex::new(()));
-        let [waiter, other] = [(1, 20), (2, 40)].map(|(request, ticks)| {
-            let pulse = watchdog.watch(ticks * TICK);
-            pulse.work_for(Seal(request).into());
-            pulse
-        });
-        std::thread::scope(|scope| {
-            let (_held, wait) = (lock.lock(), || waiter.during(|| drop(lock.lock())));
-            let begin_waiting = || {
-                scope.spawn(wait);
-                watch_it_wait(&watchdog, &waiter);
-            };
-            if !other_begins_first {
-                begin_waiting();
-            }
-            other.during(|| {
-                if other_begins_first {
-                    begin_waiting();
-                }
-                tick(&watchdog, if other_spins { 50 } else { 25 });
-                (watchdog.culprit().unwrap().0, waiter.is_crowded_out())
-            })
-        })
-    }
-
-    #[cfg(target_os = "linux")]
-    #[test]
-    fn a_request_that_may_wait_for_anothers_lock_is_not_blamed() {
-        assert_eq!(blame_for_a_wait(true, false), (Suspect::from(Seal(1)).unproven(), true));
-        assert_eq!(blame_for_a_wait(true, true), (Seal(2).into(), true));
-    }
-
-    #[cfg(target_os = "linux")]
-    #[test]
-    fn a_request_that_waited_before_any_other_began_is_blamed() {
-        assert_eq!(blame_for_a_wait(false, false), (Seal(1).into(), false));
-        assert_eq!(blame_for_a_wait(false, true), (Seal(1).into(), false));
-    }
-
-    #[test]
-    #[should_panic = "the waiter is blamed"]
-    fn known_issue_a_request_that_spins_for_anothers_lock_is_not_blamed() {
-        let watchdog = Watchdog::new(usize::MAX / 2);
-        let [waiter, holder] = [1, 2].map(|request| {
-            let pulse = watchdog.watch(20 * TICK);
-            pulse.work_for(Seal(request).into());
-            pulse
-        });
-        waiter.during(|| {
-            tick(&watchdog, 3);
-            holder.during(|| tick(&watchdog, 25));
-        });
-        assert_ne!(watchdog.culprit().unwrap().0, Seal(1).into(), "the waiter is blamed");
-    }
-
-    /// The two threads never end.
-    #[cfg(target_os = "linux")]
-    #[test]
-    #[should_panic = "the deadlock is not blamed"]
-    fn known_issue_a_request_that_deadlocks_on_a_busy_lock_is_blamed() {
-        static LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
-        let watchdog = Watchdog::new(usize::MAX / 2);
-        let start = |request, work: fn()| {
-            let pulse = watchdog.watch(20 * TICK);
-            pulse.work_for(Seal(request).into());
-            let own = pulse.clone();
-            std::thread::spawn(move || own.during(work));
-            pulse
-        };
-        static IS_DEADLOCKED: AtomicBool = AtomicBool::new(false);
-        let sound = start(1, || {
-            while !IS_DEADLOCKED.load(SeqCst) {
-                std::thread::sleep(TICK / 10);
-            }
-            drop(LOCK.lock());
-        });
-        while !sound.is_running() {
-            std::thread::yield_now();
-        }
-        let faulty = start(2, || drop((LOCK.lock(), LOCK.lock())));
-        watch_it_wait(&watchdog, &faulty);
-        IS_DEADLOCKED.store(true, SeqCst);
-        watch_it_wait(&watchdog, &sound);
-        tick(&watchdog, 25);
-        assert_eq!(watchdog.culprit().unwrap().0, Seal(2).into(), "the deadlock is not blamed");
-    }
-
-    #[test]
-    fn work_is_crowded_out_only_by_that_of_another_request() {
-        let watchdog = Watchdog::new(usize::MAX / 2);
-        let [queued, own, other] = [1, 1, 2].map(|request| {
-            let pulse = watchdog.watch(TICK);
-            pulse.work_for(Seal(request).into());
-            pulse
-        });
-        own.during(|| assert!(!queued.is_crowded_out()));
-        other.during(|| assert!(queued.is_crowded_out()));
-        other.during(|| queued.during(|| assert!(!queued.is_crowded_out())));
     }
 
     #[cfg(target_os = "linux")]

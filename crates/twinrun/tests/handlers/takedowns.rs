@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use twinrun_client::{Client, Ended, Invocation};
+use twinrun_client::{Client, Ended, Invocation, Patience};
 use twinrun_local::Signal;
 use twinrun_mocks::bank::{Action, LogPage};
 use twinrun_proto::{Entity, Timestamp};
 
-use crate::lab::{Lab, committed};
+use crate::lab::{Lab, committed, specimen};
 
 const PAYERS: usize = 40;
 
@@ -120,11 +120,13 @@ async fn a_worker_that_stops_before_its_claim_is_proven_leaves_no_payout_in_doub
 }
 
 #[tokio::test]
-async fn a_handler_that_hangs_fails_and_leaves_no_payout_in_doubt() {
+async fn a_handler_that_hangs_is_withheld_and_leaves_no_payout_in_doubt() {
     let lab = Lab::start(12, &[]).await;
     pay_through(&lab, async {
-        let ended = lab.invoke::<()>("stuck", "hang", 1, ()).await;
-        assert!(matches!(ended, Ended::Failed { .. }), "{ended:?}");
+        let client = lab.client.with_patience(Patience::yielding(Duration::from_secs(60)));
+        let hang = Invocation::new(specimen("stuck"), "hang", "1", &()).unwrap();
+        let error = client.invoke::<()>(hang).await.unwrap_err();
+        assert!(error.to_string().contains("held back"), "{error}");
     })
     .await;
     assert_eq!(committed::<Timestamp>(lab.invoke("stuck", "note", 2, "free").await).version, 1);

@@ -55,12 +55,15 @@ pub async fn harmful(bench: &Bench, load: Load, handler: &str) -> anyhow::Result
         script.note(format!("`{handler}` is invoked"));
         let (began, ending) = (Instant::now(), invoke(&script, handler, 0).await);
         script.note("it ends".into());
-        let (failed, text) = match ending {
-            Ok(Ended::Failed { message, .. }) => (true, format!("{message:?}")),
+        let is_final = has_final_answer(handler);
+        let (is_stopped, text) = match ending {
+            Ok(Ended::Failed { message, .. }) => (is_final, format!("{message:?}")),
+            Err(error) => (!is_final && error.to_string().contains("held back"), error.to_string()),
             other => (false, format!("{other:?}")),
         };
         let measured = format!("{text} after {:.1?}", began.elapsed());
-        Ok(Requirement::new("it ends as handler_failed", measured, failed))
+        let required = if is_final { "it ends as handler_failed" } else { "it is withheld" };
+        Ok(Requirement::new(required, measured, is_stopped))
     };
     let (measured, failed) = script.play(faults).await?;
     let tally = &measured.tally;
@@ -78,10 +81,16 @@ pub async fn harmful(bench: &Bench, load: Load, handler: &str) -> anyhow::Result
     Ok(script.finish(measured, requirements))
 }
 
+/// A request that hangs is only withheld, so a caller that insists would hang more workers.
+fn has_final_answer(handler: &str) -> bool {
+    handler != "hang"
+}
+
 async fn invoke(script: &Script<'_>, handler: &str, number: u32) -> anyhow::Result<Ended<Value>> {
     let entity = Entity::new("specimen", &format!("{handler}-{number}"))?;
     let key = rand::random::<u64>().to_string();
-    let client = script.bench.client.with_patience(Patience::insisting(Duration::from_secs(120)));
+    let patience = Patience { wait: Duration::from_secs(120), insists: has_final_answer(handler) };
+    let client = script.bench.client.with_patience(patience);
     Ok(client.invoke(Invocation::new(entity, handler, &key, &())?).await?)
 }
 
