@@ -350,7 +350,7 @@ fn a_send_that_has_had_an_inline_effect_stays_parked() {
     let app = App::new().public("go", send).internal("ring", ring_and_decline);
     let mut kit = TestKit::new(app.outcome("heard", heard).repair("repaired", repaired));
     kit.service("bell", |_: Json<u64>| Reply::Now(Json(true)));
-    go(&mut kit).unwrap();
+    assert!(matches!(go(&mut kit), Err(Rejection::Pending { .. })));
     (0..3).for_each(|_| kit.advance(MINUTE));
     assert_eq!((kit.calls_to("bell"), counted(&kit, "repaired"), kit.parked().len()), (1, 1, 1));
 }

@@ -82,7 +82,8 @@ fn a_refund_bounces_from_a_closed_card() {
     assert_eq!(books(&kit), (70, 30));
 
     kit.invoke("card/c", "close", json!({})).unwrap();
-    kit.invoke("merchant/shop", "refund", &refund).unwrap();
+    let answer = kit.invoke("merchant/shop", "refund", &refund);
+    assert!(matches!(answer, Err(Rejection::Bounced { .. })), "{answer:?}");
     assert_eq!((books(&kit), kit.state::<Merchant>("shop").bounced_refunds), ((70, 30), 1));
     assert_eq!(hold(&mut kit, 1), declined("card_closed"));
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use twinrun_ledger::{Account, Amount, app, app_with_cost};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
-use twinrun_sdk::testing::{Fault, FaultKind, Rejection, Reply, TestKit, Value, json};
+use twinrun_sdk::testing::{BouncedSend, Fault, FaultKind, Rejection, Reply, TestKit, Value, json};
 use twinrun_sdk::{MINUTE, SECOND};
 
 const ALICE: &str = "account/alice";
@@ -41,6 +41,13 @@ fn balances<const N: usize>(kit: &TestKit, keys: [&str; N]) -> [u64; N] {
 
 fn declined(reason: &str) -> Result<Value, Rejection> {
     Err(Rejection::Declined(reason.into()))
+}
+
+/// The answer to a transfer of 30 whose credit Bob's account declines.
+fn bounced(reason: &str) -> Result<Value, Rejection> {
+    let (to, handler) = ("account/bob".parse().unwrap(), "credit".into());
+    let sends = vec![BouncedSend { index: 0, to, handler, reason: reason.into() }];
+    Err(Rejection::Bounced { result: json!({"balance": 70}), sends })
 }
 
 /// A body with which this handler moves 30.
@@ -107,7 +114,7 @@ fn a_split_debits_the_sum_and_credits_each_leg() {
 fn a_credit_that_would_overflow_is_refunded() {
     let mut kit = funded(3);
     kit.invoke("account/bob", "deposit", json!({"amount": Amount::MAX})).unwrap();
-    assert_eq!(kit.invoke(ALICE, "transfer", thirty("transfer")), Ok(json!({"balance": 70})));
+    assert_eq!(kit.invoke(ALICE, "transfer", thirty("transfer")), bounced("overflow"));
     assert_eq!(balances(&kit, ["alice", "bob"]), [100, Amount::MAX]);
     assert!(kit.parked().is_empty());
 }
@@ -288,7 +295,7 @@ fn a_closed_account_declines_credits_and_debits() {
         let answer = kit.invoke("account/bob", handler, thirty(handler));
         assert_eq!(answer, declined("account_closed"), "{handler}");
     }
-    kit.invoke(ALICE, "transfer", thirty("transfer")).unwrap();
+    assert_eq!(kit.invoke(ALICE, "transfer", thirty("transfer")), bounced("account_closed"));
     assert_eq!((balances(&kit, ["alice", "bob"]), kit.parked().len()), ([100, 0], 0));
 }
 

@@ -52,10 +52,11 @@ impl TestKit {
         match (ended, purpose) {
             (Ok(Done::Committed(_)), Purpose::Outcome(key)) => self.resolve(key),
             (Ok(Done::Ruled(ruling)), Purpose::Outcome(key)) => self.rule(key, ruling),
-            (Ok(_), _) => {}
+            (Ok(_), _) => self.direct_sends.note_committed(position),
             (Err(Rejection::Declined(reason)), Purpose::Bouncing) => {
                 let (sender, handler) = self.bounces.remove(&position).expect("it named one");
                 let bounce = Bounce { to, handler: request.handler, body: request.body, reason };
+                self.direct_sends.note_bounced(position, &bounce);
                 let bounce = self.send(sender, handler, codec::encode(&bounce), Purpose::Bounce);
                 self.schedule(self.now(), Due::Send(bounce));
             }
@@ -172,10 +173,14 @@ impl TestKit {
             let events: Vec<Value> = serde_json::from_slice(&events).expect("events are JSON");
             self.events.entry(entity.clone()).or_default().extend(events);
         }
+        let has_caller = matches!(request.subject.origin, Origin::Client { .. });
         for send in sends {
             let purpose = if send.bounce.is_some() { Purpose::Bouncing } else { Purpose::Plain };
             let request = self.send(send.to, send.handler, send.body, purpose);
             self.bounces.extend(send.bounce.map(|name| (self.serial, (entity.clone(), name))));
+            if has_caller && send.delay.is_none() {
+                self.direct_sends.add(self.serial);
+            }
             self.schedule(at + send.delay.unwrap_or_default(), Due::Send(request));
         }
         for effect in effects {

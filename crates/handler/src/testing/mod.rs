@@ -5,6 +5,7 @@
 
 mod confined;
 mod crew;
+mod direct_sends;
 mod effects;
 mod fakes;
 mod invoke;
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use confined::ConfinedCrew;
+use direct_sends::DirectSends;
 pub use effects::EffectInDoubt;
 use fakes::Fakes;
 pub use fakes::Reply;
@@ -32,7 +34,7 @@ use crate::{App, Wire};
 /// Midnight UTC on 1 January 2030.
 const START: Timestamp = Timestamp(1_893_456_000_000_000);
 
-/// Why an invocation did not commit. The variants match the HTTP API's codes.
+/// Why an invocation is no success. The variants match the HTTP API's codes.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
     #[error("declined: {0}")]
@@ -46,6 +48,21 @@ pub enum Rejection {
     /// Injected faults spoiled every attempt.
     #[error("diverged")]
     Diverged,
+    /// It committed, and these of its undelayed sends went to their bounce handlers.
+    #[error("committed, and a send bounced")]
+    Bounced { result: Value, sends: Vec<BouncedSend> },
+    /// It committed, and one of its undelayed sends is [parked](TestKit::parked).
+    #[error("committed, and a send is pending")]
+    Pending { result: Value },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BouncedSend {
+    /// Its place among the handler's undelayed sends, from 0.
+    pub index: usize,
+    pub to: Entity,
+    pub handler: String,
+    pub reason: String,
 }
 
 /// A send, bounce or outcome that did not commit. It is offered again whenever time advances,
@@ -73,6 +90,7 @@ pub struct TestKit {
     parked: Vec<Parked>,
     /// The sender and bounce handler of each send that named one, by its position.
     bounces: BTreeMap<u64, (Entity, Name)>,
+    direct_sends: DirectSends,
     effects: BTreeMap<EffectKey, effects::Tracked>,
     serial: u64,
     divergences: usize,
@@ -103,6 +121,7 @@ impl TestKit {
             agenda: BTreeMap::new(),
             parked: Vec::new(),
             bounces: BTreeMap::new(),
+            direct_sends: DirectSends::default(),
             effects: BTreeMap::new(),
             serial: 0,
             divergences: 0,
@@ -123,7 +142,8 @@ impl TestKit {
     }
 
     /// Invokes a public handler on an entity such as `account/alice`, under a new idempotency key.
-    /// Then runs all that follows from it without delay: sends, effects and their outcomes.
+    /// Then runs all that follows from it without delay: sends, effects and their outcomes. As in a
+    /// cluster, it succeeds only if the undelayed sends have committed too.
     pub fn invoke(
         &mut self,
         entity: &str,
@@ -135,7 +155,8 @@ impl TestKit {
         let body = encode(&input).expect("the input has a JSON form");
         let result = self.run(&Request::new(entity, origin, handler.into(), body));
         self.run_until(self.now());
-        result.map(|result| serde_json::from_slice(&result).expect("a result is JSON"))
+        let result = serde_json::from_slice(&result?).expect("a result is JSON");
+        std::mem::take(&mut self.direct_sends).answer(result)
     }
 
     /// The committed state of an entity, or the default if it was never written.
