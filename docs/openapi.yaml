@@ -623,7 +623,7 @@ components:
     cursor: {name: cursor, in: query, description: The `next` of the page before, schema: *text}
     since: {name: since, in: query, description: 'Without a cursor, start at this RFC 3339 time, or `now`', schema: *text}
     entityType: {name: type, in: query, description: Only the entities of this type, schema: {$ref: '#/components/schemas/Identifier'}}
-    revision: {name: revision, in: query, description: 'Refuse the change if its subject has changed after this revision. Required, except to pause, to quarantine, or to withdraw a declaration', schema: {type: integer, minimum: 0}}
+    revision: {name: revision, in: query, required: true, description: 'Refuse the change if its subject has changed after this revision', schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
   responses:
     Problem:

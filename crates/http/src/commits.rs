@@ -11,7 +11,6 @@ use twinrun_client::admin::{
 use twinrun_client::{Client, Error, Patience};
 use twinrun_proto::{Entity, Timestamp};
 
-use crate::hang_up::HangUp;
 use crate::operator::DEFAULT_PAGE;
 use crate::relay::write_twice;
 use crate::request::Request;
@@ -66,7 +65,7 @@ pub(crate) async fn changes(
     client: &Client,
     is_posted: bool,
     request: Request<'_>,
-    hung_up: impl Future<Output = HangUp>,
+    hung_up: impl Future<Output = ()>,
 ) -> Result<Response, Problem> {
     let cursor = feed_start(&request, is_posted)?;
     let wait = request.preferred_wait().unwrap_or_default();

@@ -11,14 +11,6 @@ use std::task::{Context, Poll};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-/// Why a request should wait no longer.
-#[derive(PartialEq, Eq)]
-pub(crate) enum HangUp {
-    ByCaller,
-    /// The server stops, and the caller still waits for its answer.
-    ByServer,
-}
-
 /// A stream that hyper and a request share. They are on one task, so the lock is never contended.
 pub(crate) struct Watched<S>(Mutex<Shared<S>>);
 
@@ -40,7 +32,7 @@ impl<S: AsyncRead + Unpin> Watched<S> {
     }
 
     /// Resolves once the caller has closed its side, or the server stops. Await it only after the request's body is read.
-    pub async fn hung_up(&self) -> HangUp {
+    pub async fn hung_up(&self) {
         poll_fn(|cx| {
             let (mut shared, mut byte) = (self.0.lock(), [0]);
             let mut buffer = ReadBuf::new(&mut byte);
@@ -49,10 +41,10 @@ impl<S: AsyncRead + Unpin> Watched<S> {
             {
                 shared.early = read.ok().and(buffer.filled().first().copied());
                 if shared.early.is_none() {
-                    return Poll::Ready(HangUp::ByCaller);
+                    return Poll::Ready(());
                 }
             }
-            if shared.is_closing { Poll::Ready(HangUp::ByServer) } else { Poll::Pending }
+            if shared.is_closing { Poll::Ready(()) } else { Poll::Pending }
         })
         .await
     }

@@ -32,7 +32,6 @@ use twinrun_proto::NodeId;
 
 pub use crate::budget::{Budgets, Caller, Eviction};
 pub use crate::connection::{IDLE_TIME, serve_until};
-use crate::hang_up::HangUp;
 pub use crate::metrics::{Vitals, invocation_answers};
 pub use crate::problem::{Code, Problem};
 use crate::request::Request;
@@ -69,7 +68,7 @@ impl Api {
         &self,
         caller: &Caller,
         request: hyper::Request<Incoming>,
-        hung_up: impl Future<Output = HangUp>,
+        hung_up: impl Future<Output = ()>,
     ) -> Response {
         let (head, mut body) = request.into_parts();
         let mut is_body_read = body.is_end_stream();
@@ -139,7 +138,7 @@ impl Api {
         &self,
         route: Route,
         request: Request<'_>,
-        hung_up: impl Future<Output = HangUp>,
+        hung_up: impl Future<Output = ()>,
     ) -> Result<Response, Problem> {
         let client = &self.client;
         match route {
@@ -159,7 +158,7 @@ impl Api {
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
             Route::OpenApi => Box::pin(openapi::serve(client)).await,
             Route::Operator(command) => {
-                Box::pin(operator::run(client, &self.host, command, request, hung_up)).await
+                Box::pin(operator::run(client, &self.host, command, request)).await
             }
         }
     }

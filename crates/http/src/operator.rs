@@ -1,6 +1,5 @@
 //! An operator's requests. The client's `admin` module does the work.
 
-use futures_util::FutureExt;
 use hyper::StatusCode;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
@@ -14,7 +13,6 @@ use twinrun_handler::http::HttpRequest;
 use twinrun_proto::admin::EffectState;
 use twinrun_proto::order::Revision;
 
-use crate::hang_up::HangUp;
 use crate::request::Request;
 use crate::response::{self, Response};
 use crate::route::Command;
@@ -55,11 +53,10 @@ pub(crate) async fn run(
     host: &Host,
     command: Command,
     request: Request<'_>,
-    hung_up: impl Future<Output = HangUp>,
 ) -> Result<Response, Problem> {
     let mut admin = client.with_patience(Patience::insisting(request.wait())).admin();
     if command.is_order() {
-        let revision = issued_at(&admin, &command, &request, hung_up).await?;
+        let revision = issued_at(&admin, &request).await?;
         admin = admin.as_of(revision);
     }
     let answer = match command {
@@ -162,49 +159,19 @@ pub(crate) async fn run(
     Ok(response::json(StatusCode::OK, &answer))
 }
 
-/// The revision at which the operator wanted this change. A request may have waited for any time at a
-/// keeper that was paused, so the one that this keeper reads counts only if the caller still waits
-/// afterwards. A proxy may hide that it does not, so that is enough only for a precaution.
-async fn issued_at(
-    admin: &Admin,
-    command: &Command,
-    request: &Request<'_>,
-    hung_up: impl Future<Output = HangUp>,
-) -> Result<Revision, Problem> {
-    let given = request.query("revision")?;
-    if given.is_none() && !is_precaution(command, request)? {
+/// The revision at which the operator wanted this change. Nothing else dates a request, which may have
+/// waited for any time at a proxy or at a keeper that was paused.
+async fn issued_at(admin: &Admin, request: &Request<'_>) -> Result<Revision, Problem> {
+    let Some(revision) = request.query("revision")? else {
         return Err(Problem::bad_request(
             "nothing was changed: add `?revision=N` with the number from GET /v1/revision, so that \
              a late copy of this request cannot undo a later change",
         ));
+    };
+    if admin.current_policies().await?.revision < revision {
+        return Err(Problem::bad_request("the cluster has not reached this `revision`"));
     }
-    let latest = admin.current_policies().await?.revision;
-    match given {
-        Some(revision) if revision <= latest => Ok(revision),
-        Some(_) => Err(Problem::bad_request("the cluster has not reached this `revision`")),
-        None if hung_up.now_or_never() != Some(HangUp::ByCaller) => Ok(latest),
-        None => Err(Problem::bad_request(
-            "nothing was changed, as the caller has closed its side: keep it open, or give a `revision`",
-        )),
-    }
-}
-
-/// Whether the change can only hold work back, whatever it finds when it arrives.
-fn is_precaution(command: &Command, request: &Request) -> Result<bool, Problem> {
-    Ok(match command {
-        Command::PauseHandler(_, is_paused) => *is_paused,
-        Command::Quarantine(_) => true,
-        Command::SetService(_) => matches!(
-            request.json()?,
-            ServiceBody {
-                paused: None | Some(true),
-                deduplicates_for_s: None | Some(None),
-                max_per_s: None,
-                max_in_flight: None,
-            }
-        ),
-        _ => false,
-    })
+    Ok(revision)
 }
 
 fn listed(name: &str, listing: Listing<impl Serialize>) -> Response {

@@ -28,6 +28,9 @@ connection, the keeper cannot tell it from a new request. That was first left op
 It is now required, since a safe default is worth that break. A pause, a quarantine and the withdrawal of a declaration still need none: they are what an operator posts
 in a hurry, and a late one only holds work back. A limit needs one, as the keeper cannot know whether it will be the lower one when it arrives.
 
+The exception is gone too. A late pause undid a confirmed resumption, which is a wrong answer however mild, and the exception needed a list of precautions and a watch on the caller's socket.
+An operator in a hurry uses the command line, which reads the revision itself.
+
 ## Rejected
 
 | Option | Why not |

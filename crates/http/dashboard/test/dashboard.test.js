@@ -95,7 +95,7 @@ scenario('the headline follows what callers get, at whichever keeper they ask', 
     return page.locator('#findings p:first-child.stopped', { hasText: /Payments are not going through.*401.*token/ }).count();
   });
 
-  await cluster.call('handlers/account/withdraw/pause', {});
+  await cluster.order('handlers/account/withdraw/pause', {});
   await page.reload();
   await cluster.underLoad('a', 'withdraw', DEPOSIT, async () => {
     await headline(/Payments are not going through.*503.*account\/withdraw is paused/);
@@ -176,7 +176,7 @@ scenario('support can look up an entity, its history and an idempotency key', as
 
 scenario('a dead service explains the 503s and the stuck payouts', async () => {
   await cluster.invoke('payer', 'deposit', { amount: 1_000_000 });
-  await cluster.call('services/bank', { paused: true });
+  await cluster.order('services/bank', { paused: true });
   await cluster.invoke('payer', 'payout', PAYOUT, 'held');
   await lookUp('account/payer', 'held');
   await shows('#found tr', /bank[0-9a-f]{36}pending/);

@@ -78,7 +78,7 @@ fn a_keeper_that_stops_answers_a_call_that_waits() {
     let mut rig = Rig::start(|_| {});
     rig.keepers.truncate(1);
     rig.fund("alice", 1);
-    rig.post("/v1/services/bank", json!({"paused": true})).ok();
+    rig.order("/v1/services/bank", json!({"paused": true})).ok();
     let body = r#"{"amount":1,"destination":"iban"}"#;
     let mut waiting = begin(&rig, &rig.token(), "/v1/entities/account/alice/payout_now", body);
     waiting.write_all(body.as_bytes()).unwrap();

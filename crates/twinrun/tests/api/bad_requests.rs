@@ -86,7 +86,7 @@ fn a_bad_request_of_an_operator_names_its_cause() {
     ] {
         rig.get(path).problem(400, "bad_request", cause);
     }
-    rig.post("/v1/services/bank", json!({"paused": null})).problem(400, "bad_request", "null");
+    rig.order("/v1/services/bank", json!({"paused": null})).problem(400, "bad_request", "null");
     let settle = |key: &str, body| rig.post(&format!("/v1/effects/{key}/settle"), body);
     settle(&"0".repeat(36), json!({"performed": true})).problem(404, "not_found", "effect");
     settle(&"f".repeat(36), json!({"performed": true})).problem(404, "not_found", "effect");

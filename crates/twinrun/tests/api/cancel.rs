@@ -35,7 +35,7 @@ fn a_key_is_cancelled_for_good_or_else_its_outcome_is_given() {
     assert!(run(&rig, 10, "cancel account/alice paid").contains("not cancelled: it committed"));
     assert_eq!(rig.balance("alice"), 9);
 
-    rig.post("/v1/services/bank", json!({"paused": true})).ok();
+    rig.order("/v1/services/bank", json!({"paused": true})).ok();
     eventually("a payout waits for the bank", || {
         let account = rand::random::<u64>().to_string();
         rig.fund(&account, 1);

@@ -239,7 +239,7 @@ fn commits_that_land_during_a_request_stay_out_of_a_later_period() {
 #[test]
 fn lists_and_lookups_lack_no_effect_while_shards_split() {
     let (rig, is_done) = (Rig::start(|options| options.shards = Some(1)), AtomicBool::new(false));
-    rig.post("/v1/services/bank", json!({"paused": true})).ok();
+    rig.order("/v1/services/bank", json!({"paused": true})).ok();
     for n in 0..48 {
         rig.fund(&n.to_string(), 1);
         let payout = json!({"amount": 1, "destination": "iban"});

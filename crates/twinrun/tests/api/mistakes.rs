@@ -19,7 +19,7 @@ fn a_pause_of_a_name_that_no_worker_has_is_kept_and_is_no_success() {
         ("handlers/account/withdrawal/pause", json!({})),
         ("handlers/acount/withdraw/pause", json!({})),
     ] {
-        let pause = || Some(rig.post(&format!("/v1/{path}"), body.clone()));
+        let pause = || Some(rig.order(&format!("/v1/{path}"), body.clone()));
         let answer = eventually("a worker answers", || pause().filter(|it| it.status != 200));
         answer.problem(409, "unknown_name", "is kept");
     }
@@ -43,7 +43,7 @@ fn a_pause_of_all_services_is_no_success_while_one_runs_by_its_own_policy() {
     let rig = Rig::start(|_| {});
     run(&rig, 0, "service limit bank --in-flight 5");
     assert!(run(&rig, 1, "service pause *").contains("bank"));
-    rig.post("/v1/services/*", json!({"paused": true})).problem(409, "conflict", "bank");
+    rig.order("/v1/services/*", json!({"paused": true})).problem(409, "conflict", "bank");
     assert_eq!(rig.get("/v1/services").ok()["services"]["*"]["paused"], true);
     for order in ["pause bank", "pause *", "resume bank", "resume *"] {
         run(&rig, 0, &format!("service {order}"));

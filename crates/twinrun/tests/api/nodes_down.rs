@@ -82,7 +82,7 @@ fn a_keeper_that_is_cut_off_lists_no_policy_that_has_changed() {
         ("handlers/account/deposit/pause", json!({})),
         ("machines/worker-1/quarantine", json!({"note": "hot"})),
     ] {
-        let order = || rig.post(&format!("/v1/{path}"), body.clone());
+        let order = || rig.order(&format!("/v1/{path}"), body.clone());
         eventually("the change is confirmed", || (order().status == 200).then_some(()));
     }
 

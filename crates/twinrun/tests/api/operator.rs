@@ -41,7 +41,7 @@ fn an_unknown_payout_stays_debited_until_it_is_settled_once() {
 fn a_paused_service_holds_its_effects_and_cursors_list_each_once() {
     let rig = Rig::start(|_| {});
     rig.order("/v1/services/bank", json!({"deduplicates_for_s": 60})).ok();
-    let policy = rig.post("/v1/services/bank", json!({"paused": true})).ok();
+    let policy = rig.order("/v1/services/bank", json!({"paused": true})).ok();
     assert_eq!(policy, json!({"paused": true, "deduplicates_for_s": 60}));
     let is_known = || metric(&rig, "twinrun_service_paused{service=\"bank\"}") == 3.0;
     eventually("every keeper knows", || is_known().then_some(()));
@@ -94,7 +94,7 @@ fn a_quarantined_machine_gets_no_work_until_it_is_released() {
         let count = |state| metric(&rig, &format!("twinrun_workers{{state=\"{state}\"}}"));
         (count("up") + count("slow") == 3.0 * 6.0).then_some(())
     });
-    let machine = rig.post("/v1/machines/worker-1/quarantine", json!({"note": "bad fan"})).ok();
+    let machine = rig.order("/v1/machines/worker-1/quarantine", json!({"note": "bad fan"})).ok();
     assert_eq!((&machine["trust"], &machine["note"]), (&json!("quarantined"), &json!("bad fan")));
     eventually("every keeper knows", || {
         (metric(&rig, "twinrun_workers{state=\"quarantined\"}") == 3.0).then_some(())

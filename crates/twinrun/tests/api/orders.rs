@@ -18,7 +18,7 @@ fn concurrent_edits_of_different_settings_all_hold() {
             scope.spawn(|| rig.order("/v1/services/bank", json!({"paused": paused})).ok());
             scope.spawn(|| rig.order("/v1/services/bank", json!({"max_per_s": round})).ok());
         });
-        let policy = rig.post("/v1/services/bank", json!({})).ok();
+        let policy = rig.order("/v1/services/bank", json!({})).ok();
         assert_eq!((&policy["paused"], &policy["max_per_s"]), (&json!(paused), &json!(round)));
     }
 }
@@ -37,9 +37,10 @@ fn a_change_is_refused_if_its_subject_has_changed_since_its_revision() {
     assert_eq!(as_of(revision, json!({"max_per_s": 5})).ok()["paused"], true);
 }
 
-/// Leaves an order with no revision at a frozen keeper, which wakes after the opposite is confirmed.
+/// Leaves an order at a frozen keeper, which wakes after the opposite is confirmed.
 fn abandon_an_order(pauses: bool, hangs_up: bool) {
     let mut rig = Rig::start(|_| {});
+    let revision = rig.get("/v1/revision").ok()["revision"].take();
     let frozen = rig.keepers.pop().unwrap();
     let url = rig.cluster.manifest().node(&frozen).unwrap().http.clone().unwrap();
     rig.cluster.signal(&frozen, Signal::STOP).unwrap();
@@ -49,20 +50,19 @@ fn abandon_an_order(pauses: bool, hangs_up: bool) {
         "host: a\r\nprefer: wait=60\r\nauthorization: Bearer {token}\r\ncontent-length: {}",
         body.len()
     );
-    write!(abandoned, "POST /v1/services/bank HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+    let path = format!("/v1/services/bank?revision={revision}");
+    write!(abandoned, "POST {path} HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
     if hangs_up {
         abandoned.shutdown(Shutdown::Write).unwrap();
     }
 
     eventually("the opposite is confirmed", || {
-        let revision = Some(rig.get("/v1/revision")).filter(|it| it.status == 200)?.ok();
-        let path = format!("/v1/services/bank?revision={}", revision["revision"]);
-        (rig.post(&path, json!({"paused": !pauses})).status == 200).then_some(())
+        (rig.order("/v1/services/bank", json!({"paused": !pauses})).status == 200).then_some(())
     });
     rig.cluster.signal(&frozen, Signal::CONT).unwrap();
     abandoned.read_exact(&mut [0]).unwrap();
     assert_eq!(
-        rig.post("/v1/services/bank", json!({})).ok()["paused"],
+        rig.order("/v1/services/bank", json!({})).ok()["paused"],
         !pauses,
         "the later order was undone"
     );
@@ -74,30 +74,26 @@ fn a_resumption_that_was_given_up_at_a_frozen_keeper_undoes_no_pause() {
 }
 
 #[test]
-fn only_a_change_that_holds_work_back_needs_no_revision() {
+fn every_change_needs_a_revision() {
     let rig = Rig::start(|_| {});
     let build = rig.await_list("/v1/builds", "builds", 1)[0]["id"].as_str().unwrap().to_owned();
     let [activate, trial, rollback] =
         ["activate", "try", "rollback"].map(|action| format!("builds/{build}/{action}"));
-    for (path, body, is_taken) in [
-        ("services/bank", json!({"paused": true, "deduplicates_for_s": null}), true),
-        ("handlers/account/deposit/pause", json!({}), true),
-        ("machines/worker-1/quarantine", json!({"note": ""}), true),
-        ("services/bank", json!({"paused": false}), false),
-        ("services/bank", json!({"deduplicates_for_s": 60}), false),
-        ("services/bank", json!({"paused": true, "max_per_s": null}), false),
-        ("services/bank", json!({"max_in_flight": 9}), false),
-        ("handlers/account/deposit/resume", json!({}), false),
-        ("machines/worker-1/release", json!({}), false),
-        (&activate, json!({}), false),
-        (&trial, json!({"percent": 5}), false),
-        (&rollback, json!({}), false),
+    for (path, body) in [
+        ("services/bank", json!({"paused": true, "deduplicates_for_s": null})),
+        ("handlers/account/deposit/pause", json!({})),
+        ("machines/worker-1/quarantine", json!({"note": ""})),
+        ("services/bank", json!({"paused": false})),
+        ("services/bank", json!({"deduplicates_for_s": 60})),
+        ("services/bank", json!({"paused": true, "max_per_s": null})),
+        ("services/bank", json!({"max_in_flight": 9})),
+        ("handlers/account/deposit/resume", json!({})),
+        ("machines/worker-1/release", json!({})),
+        (&activate, json!({})),
+        (&trial, json!({"percent": 5})),
+        (&rollback, json!({})),
     ] {
-        let answer = rig.post(&format!("/v1/{path}"), body);
-        match is_taken {
-            true => _ = answer.ok(),
-            false => _ = answer.problem(400, "bad_request", "?revision=N"),
-        }
+        rig.post(&format!("/v1/{path}"), body).problem(400, "bad_request", "?revision=N");
     }
 }
 
@@ -111,9 +107,7 @@ fn a_pause_that_was_given_up_at_a_frozen_keeper_undoes_no_resumption() {
     abandon_an_order(true, true);
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "the later order was undone")]
 fn a_pause_that_was_given_up_behind_a_proxy_undoes_no_resumption() {
     abandon_an_order(true, false);
 }
@@ -138,7 +132,8 @@ fn a_stopping_keeper_does_not_take_a_waiting_caller_for_one_that_gave_up() {
         "host: a\r\nexpect: 100-continue\r\nauthorization: Bearer {token}\r\ncontent-length: {}",
         body.len()
     );
-    write!(caller, "POST /v1/services/bank HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+    let path = format!("/v1/services/bank?revision={}", rig.get("/v1/revision").ok()["revision"]);
+    write!(caller, "POST {path} HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
     caller.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
     rig.cluster.signal(keeper, Signal::TERM).unwrap();
     eventually("the keeper closes its port", || connect().err());

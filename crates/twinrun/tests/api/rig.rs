@@ -116,7 +116,11 @@ impl Rig {
 
     /// Posts an operator's change as of the present revision.
     pub fn order(&self, path: &str, body: Value) -> Answer {
-        let revision = &self.get("/v1/revision").ok()["revision"];
+        let read = self.get("/v1/revision");
+        if read.status != 200 {
+            return read;
+        }
+        let revision = &read.ok()["revision"];
         self.post(&format!("{path}?revision={revision}"), body)
     }
 

@@ -9,7 +9,7 @@ use crate::rig::{Rig, eventually};
 fn a_paused_handlers_sends_are_bounced_discarded_or_let_go() {
     let rig = Rig::start(|_| {});
     rig.fund("alice", 1000);
-    rig.post("/v1/handlers/account/deposit/pause", json!({})).ok();
+    rig.order("/v1/handlers/account/deposit/pause", json!({})).ok();
     assert_eq!(
         json(&rig, 0, "handler pause account/credit")["paused"],
         json!(["account/credit", "account/deposit"])
@@ -65,7 +65,7 @@ fn a_paused_handlers_sends_are_bounced_discarded_or_let_go() {
 fn neither_a_pending_nor_a_bounced_send_looks_like_success() {
     let rig = Rig::start(|_| {});
     rig.fund("alice", 10);
-    rig.post("/v1/handlers/account/credit/pause", json!({})).ok();
+    rig.order("/v1/handlers/account/credit/pause", json!({})).ok();
     eventually("every keeper knows", || {
         let probe = rig.invocation("account/bob/credit", "probe");
         (probe.send("{}").status == 503).then_some(())
