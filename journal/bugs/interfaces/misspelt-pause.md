@@ -18,3 +18,7 @@ Models that tested the fix found them on real processes.
 - Over HTTP the answer was 404, which means that nothing ran. It is now 409 `unknown_name`. Plain `conflict` was rejected, as a script could not tell it from a change that was overtaken and not made. The command still exits 4.
 
 Tests: `a_limit_or_a_declaration_for_a_name_that_no_worker_has_is_no_success` and `a_name_and_a_type_are_checked_while_only_the_last_worker_answers`.
+
+## Silence is no confirmation
+
+A misspelt name still passed while no worker answered. Success now needs a worker that lists the name. With none, the change is kept as before, and the command says that it could not check.

@@ -41,7 +41,7 @@ impl Admin {
         Err(Error::Unavailable(format!("no worker of the build {build} answers")))
     }
 
-    /// Fails if workers answer and none of them lists the name. It follows the change, which must work
+    /// Succeeds only if a worker lists the name. It follows the change, which must work
     /// while no worker answers, and for a build that is yet to be deployed.
     pub(super) async fn check_changed_name(
         &self,
@@ -49,25 +49,36 @@ impl Admin {
         names: fn(&Catalog) -> &[Name],
     ) -> Result<(), Error> {
         let mut is_known = None;
-        let search = async {
+        let search = async |is_known: &mut Option<bool>| {
             let Ok(relay) = self.prompt_keeper().await else { return };
             let view = self.client.view();
             let workers = view.with_role(Role::Worker);
             let mut answers = stagger(workers.map(|(worker, _)| self.ask_worker(relay, worker)));
-            while is_known != Some(true)
+            while *is_known != Some(true)
                 && let Some(answer) = answers.next().await
             {
                 let lists = |catalog| names(&catalog).iter().any(|it| **it == *name);
-                is_known = answer.map(lists).or(is_known);
+                *is_known = answer.map(lists).or(*is_known);
             }
         };
-        _ = tokio::time::timeout(RELAY_TIME, search).await;
-        if is_known != Some(false) {
-            return Ok(());
+        // Workers that are only slow get further rounds. The change itself may have used half the wait.
+        let rounds = self.client.patience().wait.div_duration_f32(2 * RELAY_TIME) as u32;
+        let mut pace = tokio::time::interval(RELAY_TIME);
+        for _ in 0..rounds.max(1) {
+            pace.tick().await;
+            _ = tokio::time::timeout(RELAY_TIME, search(&mut is_known)).await;
+            if is_known.is_some() {
+                break;
+            }
         }
+        let finding = match is_known {
+            Some(true) => return Ok(()),
+            Some(false) => "no worker that answered has",
+            None => "no worker answered, so none is known to have",
+        };
         Err(Error::NotFound(format!(
-            "no worker that answered has a {what} named {name:?}. The change is kept, but it has \
-             no effect until one does. If the name is misspelt, undo it and give the right one"
+            "{finding} a {what} named {name:?}. The change is kept, and holds for any worker that \
+             has one. If the name is misspelt, undo it and give the right one"
         )))
     }
 

@@ -34,8 +34,10 @@ fn a_pause_of_a_name_that_no_worker_has_is_kept_and_is_no_success() {
     for worker in nodes.as_array().unwrap().iter().filter(|it| it["role"] == "worker") {
         rig.cluster.kill(worker["name"].as_str().unwrap()).unwrap();
     }
-    run(&rig, 0, "handler pause account/withdraw");
-    run(&rig, 0, "service pause unheard_of");
+    for unchecked in ["handler pause account/withdraw", "service pause unheard_of"] {
+        assert!(run(&rig, 4, &format!("{unchecked} --wait 5")).contains("no worker answered"));
+    }
+    assert!(run(&rig, 0, "handler list").contains("account/withdraw"));
 }
 
 #[test]
