@@ -15,3 +15,10 @@ the adoption is not counted, like any shard that has none for so long. `the_requ
 
 Tests, in `testing/sim/tests/cases/effects.rs`: `payouts_to_a_limited_bank_go_round_a_broken_link`, `requests_that_a_service_holds_past_their_timeout_count_against_its_limit` and
 `a_split_does_not_pass_the_limit_on_requests_in_flight`.
+
+## Silence is no answer
+
+The coordinator took 5 s of silence to mean that a shard's requests had ended. It did so because a new leader with nothing in flight says nothing, and its predecessor's count would have stood for ever.
+Now the coordinator polls a shard that is silent while it has a count, or that it has never heard from, and only the answer changes the count.
+
+The cost is that a shard which stays down keeps its share, and after a change of the directory's leader holds up that service's effects in every shard. A limit that a service has asked for is worth that, and an operator can lift it.

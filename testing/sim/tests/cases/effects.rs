@@ -370,9 +370,7 @@ fn requests_that_a_service_holds_past_their_timeout_count_against_its_limit() ->
     })
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "the limit is passed")]
 fn the_requests_of_a_shard_that_has_no_leader_count_against_the_limit() {
     let (mut cluster, payer) = with_payer(3);
     declare(&mut cluster, ServicePolicy { max_in_flight: Some(2), ..Default::default() });

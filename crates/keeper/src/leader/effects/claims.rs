@@ -179,6 +179,10 @@ impl Claims {
         self.forgettable.entry(token.worker).or_default().push(token);
     }
 
+    pub fn handle_poll(&mut self, now: Moment, service: &Name) {
+        self.queue(now, service).note_polled();
+    }
+
     pub fn handle_grant(&mut self, grant: &Grant) {
         if let Some(queue) =
             self.queues.get_mut(&grant.service).filter(|_| grant.number.0 == self.term)

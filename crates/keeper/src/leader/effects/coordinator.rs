@@ -3,6 +3,9 @@
 //!
 //! None of it is logged. A new coordinator learns it all from the shards within a second. While
 //! there is none, effects on services with a limit wait, and all others go on.
+//!
+//! A shard's requests stay open at their service while the shard has no leader. So its last count
+//! stands until it gives another, and one that has given none may be using the whole limit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +15,7 @@ use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{Moment, Name, NodeId, Sealed, ShardId};
 
 use super::senders::Senders;
-use super::timing::{COORDINATOR_WARMUP, IN_FLIGHT_LAPSES, WAITING_LAPSES};
+use super::timing::{COORDINATOR_WARMUP, PERMIT_RETRY, WAITING_LAPSES};
 
 /// The share of a second's permits that can be saved up.
 const BURST: f64 = 0.05;
@@ -22,6 +25,8 @@ const BURST: f64 = 0.05;
 pub enum Message {
     Demand(Sealed<Demand>),
     Grant(Sealed<Grant>),
+    /// Asks a shard for a demand on this service, even if it wants no permit.
+    Poll(Name),
     /// Attempts on one service, in order, each with its sender and whether it succeeded.
     Results(Name, Vec<(NodeId, bool)>),
 }
@@ -56,12 +61,16 @@ struct Limit {
     tokens: f64,
     refilled: Moment,
     shards: BTreeMap<ShardId, Share>,
+    poll_at: Moment,
 }
 
 #[derive(Default)]
 struct Share {
     number: (u64, u64),
-    heard: Moment,
+    /// `None` until its first demand.
+    heard: Option<Moment>,
+    /// How many polls it has not answered.
+    polls: u32,
     /// As last reported, plus what was granted since.
     in_flight: u32,
     is_waiting: bool,
@@ -73,16 +82,47 @@ impl Coordinator {
         Self { took_office: now, limits: BTreeMap::new(), senders: BTreeMap::new() }
     }
 
+    /// The shards to ask what they have in flight, each with its number of unanswered polls. Call this
+    /// before each grant, as that waits for the word of all these `shards`.
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        service: &Name,
+        shards: impl Iterator<Item = ShardId>,
+    ) -> Vec<(ShardId, u32)> {
+        let limit = self.limits.entry(service.clone()).or_default();
+        let mut known = std::mem::take(&mut limit.shards);
+        limit.shards = shards.map(|it| (it, known.remove(&it).unwrap_or_default())).collect();
+        if now < limit.poll_at {
+            return Vec::new();
+        }
+        limit.poll_at = now + PERMIT_RETRY;
+        let silent = limit.shards.iter_mut().filter(|(_, share)| {
+            share.heard.is_none_or(|heard| share.in_flight > 0 && now - heard > 2 * PERMIT_RETRY)
+        });
+        let count = |(shard, share): (&ShardId, &mut Share)| {
+            share.polls += 1;
+            (*shard, share.polls - 1)
+        };
+        silent.map(count).collect()
+    }
+
     /// Gives nothing for a demand that a later one has overtaken.
     pub fn grant(&mut self, now: Moment, policy: ServicePolicy, demand: Demand) -> Option<Grant> {
         let Demand { service, shard, number, wanted, in_flight } = demand;
         let limit = self.limits.entry(service.clone()).or_default();
-        limit.shards.retain(|_, share| now - share.heard < IN_FLIGHT_LAPSES);
         let share = limit.shards.entry(shard).or_default();
         if number <= share.number {
             return None;
         }
-        *share = Share { number, heard: now, in_flight, is_waiting: wanted > 0, ..*share };
+        *share = Share {
+            number,
+            heard: Some(now),
+            polls: 0,
+            in_flight,
+            is_waiting: wanted > 0,
+            ..*share
+        };
         let is_warm = now - self.took_office >= COORDINATOR_WARMUP;
         let permits = if is_warm { limit.take(now, policy, shard, wanted) } else { 0 };
         Some(Grant { service, number, permits })
@@ -103,14 +143,16 @@ impl Coordinator {
 
 impl Limit {
     fn take(&mut self, now: Moment, policy: ServicePolicy, shard: ShardId, wanted: u32) -> u32 {
-        let in_flight: u32 = self.shards.values().map(|share| share.in_flight).sum();
+        let counts = self.shards.values().map(|share| share.heard.map(|_| share.in_flight));
+        let in_flight = counts.sum::<Option<u32>>().unwrap_or(u32::MAX);
         let room = policy.max_in_flight.map_or(u32::MAX, |most| most.saturating_sub(in_flight));
         let available = policy.max_per_s.map_or(room, |rate| room.min(self.refill(now, rate)));
 
         // Equal parts for the shards that wait, and the rest to those that have waited longest.
         let own = (self.shards[&shard].last_served, shard);
-        let waiting =
-            self.shards.iter().filter(|(_, it)| it.is_waiting && now - it.heard < WAITING_LAPSES);
+        let waiting = self.shards.iter().filter(|(_, it)| {
+            it.is_waiting && it.heard.is_some_and(|heard| now - heard < WAITING_LAPSES)
+        });
         let count = waiting.clone().count().max(1) as u32;
         let rank = waiting.filter(|(id, it)| (it.last_served, **id) < own).count() as u32;
         let permits = wanted.min(available / count + u32::from(rank < available % count));

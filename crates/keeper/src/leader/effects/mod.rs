@@ -194,10 +194,21 @@ impl Effects {
             Message::Demand(demand) => {
                 let Some(demand) = demand.open() else { return };
                 let (shard, policy) = (demand.shard, env.view.policy(&demand.service));
+                if policy.max_in_flight.is_some() {
+                    let slots = &env.view.slots;
+                    let shards = slots.shards().filter(|it| slots.range_of(*it).is_some());
+                    for (silent, polls) in
+                        self.coordinator.poll(env.now.moment, &demand.service, shards)
+                    {
+                        let poll = Message::Poll(demand.service.clone());
+                        out.send_to_leader(silent, polls, Peer::Effects(silent, poll));
+                    }
+                }
                 if let Some(grant) = self.coordinator.grant(env.now.moment, policy, demand) {
                     out.send(from, Peer::Effects(shard, Message::Grant(Sealed::new(grant))));
                 }
             }
+            Message::Poll(service) => self.claims.handle_poll(env.now.moment, &service),
             Message::Results(service, results) => {
                 let bad =
                     self.coordinator.compare_senders(env.now.moment, service.clone(), &results);

@@ -43,6 +43,8 @@ struct Permits {
     asked_at: Option<Moment>,
     /// What the coordinator believes to be in flight.
     counted: usize,
+    /// The coordinator has asked for a demand.
+    is_polled: bool,
 }
 
 /// What to tell the coordinator.
@@ -115,8 +117,12 @@ impl Queue {
         permits.unanswered = if permits.awaited.is_some() { permits.unanswered + 1 } else { 0 };
         permits.demands += 1;
         (permits.awaited, permits.asked_at) = (Some(permits.demands), Some(now));
-        permits.counted = open;
+        (permits.counted, permits.is_polled) = (open, false);
         Some(Ask { number: permits.demands, wanted, unanswered: permits.unanswered })
+    }
+
+    pub fn note_polled(&mut self) {
+        self.permits.is_polled = true;
     }
 
     pub fn handle_grant(&mut self, grant: &Grant) {
@@ -179,7 +185,9 @@ impl Queue {
         match () {
             () if !is_limited(policy) => Moment::NEVER,
             () if self.permits.awaited.is_some() => after(PERMIT_RETRY),
-            () if self.permits.counted != self.open() => after(PERMIT_PAUSE),
+            () if self.permits.is_polled || self.permits.counted != self.open() => {
+                after(PERMIT_PAUSE)
+            }
             () => after(PERMIT_PAUSE).max(self.ready_at(policy)).min(reminder),
         }
     }

@@ -48,7 +48,7 @@ pub const PERMIT_RETRY: Duration = ms(500);
 pub const COORDINATOR_WARMUP: Duration = ms(1100);
 /// A shard that has not asked for this long no longer has a share of the permits kept for it.
 pub const WAITING_LAPSES: Duration = ms(100);
-/// The requests in flight of a shard that has been silent for this long are taken to have ended.
+/// A split's parent counts the requests in flight that it has given away for this much longer.
 pub const IN_FLIGHT_LAPSES: Duration = ms(5000);
 /// How often a shard tells the coordinator how its senders have fared.
 pub const RESULTS_EVERY: Duration = ms(100);
