@@ -14,7 +14,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use twinrun_proto::effect::{
-    Claim, ClaimReport, EffectKey, Fate, Setback, Token, Unsent, claim_lifetime,
+    Claim, ClaimReport, EffectKey, Fate, SLOWEST_INQUIRY, Setback, Token, Unsent, claim_lifetime,
 };
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::limits::CLOCK_SKEW;
@@ -93,6 +93,8 @@ struct Open<L> {
     record: Record,
     /// Another attempt has ended its effect, so no answer can matter.
     is_forgotten: bool,
+    /// When [`Claims::unasked`] first saw it after the latest inquiry.
+    unasked_since: Option<Moment>,
     listener: Option<Waker>,
 }
 
@@ -137,8 +139,9 @@ impl<L: Clone> Claims<L> {
         *open += 1;
         let report = ClaimReport::new(token, key, Fate::InFlight);
         let record = Record::new(report, Some(claim.statement.entity.clone()));
+        let (is_forgotten, unasked_since, listener) = Default::default();
         self.open
-            .insert(token, Open { link, service, record, is_forgotten: false, listener: None });
+            .insert(token, Open { link, service, record, is_forgotten, unasked_since, listener });
         Claimed::Send(Permit { claim, received: now })
     }
 
@@ -224,6 +227,19 @@ impl<L: Clone> Claims<L> {
         due.take(PUSH_MAX).collect()
     }
 
+    /// Some overdue claims that no leader asks about any more. The word to hang up may have been lost
+    /// with a leader, so the worker looks each effect up, and forgets the claim if it has ended.
+    pub fn unasked(&mut self, now: Moment) -> Vec<(Token, EffectKey)> {
+        let listening = self.open.values_mut().filter(|it| it.record.is_late && !it.is_forgotten);
+        let due = listening.filter_map(|open| {
+            open.unasked_since.get_or_insert(now);
+            open.unasked_since
+                .take_if(|since| now - *since >= SLOWEST_INQUIRY + ACKNOWLEDGEMENT)?;
+            Some((open.record.report.token, open.record.report.key))
+        });
+        due.take(PUSH_MAX).collect()
+    }
+
     /// The effects whose answers only this process is known to have.
     pub fn unlogged_answers(&self) -> impl Iterator<Item = EffectKey> {
         let reports = self.ended.records.values().map(|record| &record.report);
@@ -253,7 +269,7 @@ impl<L: Clone> Claims<L> {
             return ClaimReport::new(token, key, Fate::SenderLost);
         }
         if let Some(open) = self.open.get_mut(&token) {
-            open.link = link;
+            (open.link, open.unasked_since) = (link, None);
             return open.record.report.clone();
         }
         let handed_back = self.handed_back.get(&(token.shard, token.term));

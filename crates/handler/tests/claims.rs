@@ -138,6 +138,20 @@ fn a_late_answer_is_taken_to_the_leader_sooner_than_a_timely_one() {
 }
 
 #[test]
+fn a_worker_keeps_asking_after_a_stalled_attempt_that_no_leader_asks_about() {
+    let (mut claims, _) = table();
+    let minutes = |count: u64| NOW.moment + Duration::from_secs(60 * count);
+    (0..3).for_each(|number| drop(permit(claims.claim(NOW.moment, "", proven(token(number))))));
+    (0..2).for_each(|number| drop(claims.overdue(token(number))));
+    for minute in [0, 2] {
+        assert_eq!(claims.unasked(minutes(minute)), []);
+        claims.inquire("", token(0), key(0));
+        assert_eq!(claims.unasked(minutes(minute + 1)), [(token(1), key(1))]);
+        claims.inquire("", token(0), key(0));
+    }
+}
+
+#[test]
 fn a_damaged_answer_shows_and_can_be_asked_for_again() {
     let (mut claims, faults) = table();
     faults.inject(Fault { count: Some(1), ..Fault::always(FaultKind::FlipOutcome) });

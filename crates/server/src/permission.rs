@@ -23,12 +23,12 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
                 AdminAsk::Shard(_, ShardAsk::Report(it)) if it.token.worker == worker.id()));
             let is_for_own_claims = matches!(ask, Ask::Admin(admin, _) if matches!(**admin,
                 AdminAsk::Shard(_, ShardAsk::Claims(of, _)) if of == worker.id()));
-            // By these it finds the shard to which a split has moved a claim.
-            let is_for_slots = matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Slots)));
+            // By these it finds the shard to which a split has moved a claim, and whether its effect has ended.
+            let is_tracing_a_claim = matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Slots | ShardAsk::Effect(_))));
             require(
                 is_own_report
                     || is_for_own_claims
-                    || is_for_slots
+                    || is_tracing_a_claim
                     || matches!(ask, Ask::Subscribe | Ask::Introduce(_)),
                 || "a worker may only join, and report on its own claims".into(),
             )

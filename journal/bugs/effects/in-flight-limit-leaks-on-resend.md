@@ -16,3 +16,7 @@ Counting the claim for as long as its worker listens was rejected. A few stalls 
 **Tests.** `a_stalled_attempt_is_forgotten_only_once_a_resend_has_ended_its_effect` in `crates/shard/src/effects/tests/mod.rs`, and `a_worker_hangs_up_on_a_stalled_attempt_whose_answer_nobody_needs` in `crates/twinrun/tests/worker/main.rs`.
 They replace an expected failure which required the rejected cure.
 What is left has an expected failure in `crates/keeper/src/leader/effects/tests.rs`.
+
+**What was left.** No leader can repeat the message, as the row is gone. The worker is the only one that remembers, so it asks: a leader inquires about every open claim, and when that stops for an overdue one, the worker looks
+the effect up and hangs up if it has ended. Asking for its open claims was rejected, as a leader drops those of a worker that was down, whose late answers still matter. The request can still outlast its count by the 10 s or so in which the worker waits to be asked.
+`a_worker_keeps_asking_after_a_stalled_attempt_that_no_leader_asks_about` replaces the expected failure, which required a cure in the leader.

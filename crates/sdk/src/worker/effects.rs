@@ -181,8 +181,10 @@ impl EffectSender {
     async fn push_reports(self: Arc<Self>) {
         loop {
             sleep(PUSH_EVERY).await;
-            let reports = self.claims.lock().unacknowledged(self.node.clock().now().moment);
-            if reports.is_empty() {
+            let now = self.node.clock().now().moment;
+            let reports = self.claims.lock().unacknowledged(now);
+            let unasked = self.claims.lock().unasked(now);
+            if reports.is_empty() && unasked.is_empty() {
                 continue;
             }
             let Ok(client) = Client::discover(self.node.dialer(), &self.node.contacts()).await
@@ -196,7 +198,18 @@ impl EffectSender {
                     self.claims.lock().forget(&[token]);
                 }
             };
-            join_all(reports.into_iter().map(push)).await;
+            let hang_up_if_ended = async |(token, key)| {
+                if matches!(
+                    client.admin().effect(key).await,
+                    Err(twinrun_client::Error::NotFound(_))
+                ) {
+                    self.claims.lock().forget(&[token]);
+                }
+            };
+            tokio::join!(
+                join_all(reports.into_iter().map(push)),
+                join_all(unasked.into_iter().map(hang_up_if_ended))
+            );
         }
     }
 

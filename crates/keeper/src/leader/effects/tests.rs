@@ -320,27 +320,6 @@ fn a_leader_that_resigns_frees_its_backlog_a_few_at_a_time() {
 }
 
 #[test]
-#[should_panic = "it stays open and uncounted"]
-fn known_issue_a_stalled_attempt_whose_hang_up_is_lost_is_counted_or_hung_up_on_again() {
-    let view = View::founding(Shape { copies: 2, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
-    let token =
-        Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
-    let stalled = OpenClaim { token, granted: Timestamp(0), progress: EffectStage::Overdue };
-    let row = EffectRow { claims: vec![stalled], ..row(Stage::Open) };
-    let mut claims = claims_of(row.clone());
-    claims.review(at(0), row.key, None);
-    claims.note_reported(token);
-    let mut tells_worker = |ms| {
-        let actions = claims.poll(at(ms), &view, &mut OneWorker { is_gone: false });
-        actions.iter().any(|it| matches!(it, Action::Worker(..)))
-    };
-    assert!(tells_worker(0));
-    let is_repeated = tells_worker(60_000);
-    let is_counted = claims.status(at(60_000).moment, &view)[0].in_flight == 1;
-    assert!(is_repeated || is_counted, "it stays open and uncounted");
-}
-
-#[test]
 fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
     use WaitReason::{Backoff, Limit, NoWorker, Paused};
 
