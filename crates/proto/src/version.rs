@@ -58,6 +58,8 @@ impl Version {
     /// A timer counts from a time that its crew has witnessed.
     pub const WITNESSED_TIMERS: Self = Self::RELEASE_0_4;
 
+    /// A withdrawn inline effect's pause holds for its repeat.
+    pub const KEPT_BACKOFFS: Self = Self::RELEASE_0_5;
     /// No request fails for a hang.
     pub const WITHHELD_HANGS: Self = Self::RELEASE_0_5;
 }

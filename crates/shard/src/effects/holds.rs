@@ -104,6 +104,7 @@ impl Effects<'_, '_> {
         let why = if row.detail.is_empty() { "it is paused or at its limit" } else { &row.detail };
         let reason = format!("an effect could not be sent to {}: {why}", row.effect.service);
         self.cx.output.note(Note::Notable(row.key, "an inline effect is withdrawn"));
+        self.keep_backoff(row)?;
         Ok(Some(Withdrawn { subject: suspended.request.subject, reason }))
     }
 

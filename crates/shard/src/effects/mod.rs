@@ -14,6 +14,7 @@
 //! The table of what each event does in each stage is in `docs/guide/services.md`, and `tests/stages.rs`
 //! checks every cell.
 
+mod backoffs;
 mod checks;
 mod holds;
 mod inherited;
@@ -76,6 +77,9 @@ impl Effects<'_, '_> {
         let mut row = EffectRow::new(key, issuer, effect, stage, self.cx.entry.at);
         row.origin.build = Some(build).filter(|_| !self.replays_earlier_release());
         self.stop_if_key_is_in_doubt(by, &mut row)?;
+        if row.stage == Stage::Inline {
+            self.resume_backoff(&mut row)?;
+        }
         let mut slot = self.cx.tables.open(&key)?;
         slot.row.get_or_insert(EffectRow {
             cause: by.cause(self.cx.entry.version).map(|it| it.text(by.subject.entity.name)),

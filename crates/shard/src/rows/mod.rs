@@ -93,6 +93,7 @@ book! {
         b'c' UncancelledKey<'_> => Uncancelled: entity,
         b'e' EffectKey => EffectRow: entity,
         b'h' HoldKey<'_> => Hold: entity,
+        b'r' BackoffsKey<'_> => Backoffs: entity,
         b't' TimerKey => Timer: from,
     }
 }
@@ -186,6 +187,17 @@ pub struct Suspended {
     pub effects: Vec<(u16, EffectKey)>,
     /// An entry from before protocol 6 can issue no ordinal below this.
     pub next_ordinal: u32,
+}
+
+#[derive(Serialize)]
+pub struct BackoffsKey<'a>(pub &'a Entity);
+
+/// The pauses that services have asked of this entity's withdrawn inline effects. A repeat of the
+/// invocation issues the same key again, and waits out the rest.
+#[derive(Serialize, Deserialize)]
+pub struct Backoffs {
+    pub entity: Entity,
+    pub not_before: Vec<(EffectKey, twinrun_proto::Timestamp)>,
 }
 
 #[derive(Serialize)]

@@ -503,3 +503,19 @@ fn an_effect_that_its_sender_cannot_read_stays_pending_and_is_offered_ever_less_
         assert_eq!(row.not_before - row.witnessed, Duration::from_millis(pause_ms));
     }
 }
+
+#[test]
+fn the_repeat_of_a_withdrawn_inline_effect_waits_out_its_pause() {
+    let pause = Duration::from_secs(600);
+    let events = [Claimed(0), answered(0), Ruled(Ruling::TryLater(pause))];
+    let mut case = Case::play_at(Version::KEPT_BACKOFFS, true, &events);
+    let until = case.rig.now + pause;
+    for _ in 0..2 {
+        [Waited(31), TimedOut].into_iter().for_each(|event| case.apply(event));
+        assert!(case.row().is_none(), "it is withdrawn");
+        let (request, arena) = (request(&account("ann"), "k"), &Bump::new());
+        let admitted = case.admit(request.subject.clone(), arena);
+        case.suspend(&admitted, request);
+        assert_eq!(case.row().unwrap().not_before, until);
+    }
+}
