@@ -12,6 +12,7 @@
 //! A [`Backup`] exists only once all those checks have passed, whether it was just taken or opened.
 
 mod cut;
+mod damage;
 mod export;
 mod manifest;
 mod restore;
@@ -22,7 +23,7 @@ mod window;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use rayon::prelude::*;
 use serde::Serialize;
 use twinrun_client::admin::rfc3339;
@@ -68,7 +69,8 @@ impl Backup {
             anyhow::Ok(survey)
         };
         let surveys = manifest.shards().collect::<Vec<_>>().into_par_iter().map(|shard| {
-            survey(shard).with_context(|| format!("shard {shard} of the backup is damaged"))
+            let damaged = || format!("shard {shard} of the backup is damaged");
+            survey(shard).map_err(|error| damage::as_damage(error, damaged))
         });
         let cut = Cut::check(surveys.collect::<Result<_, _>>()?)?;
         Ok(Self { dir: dir.into(), manifest, cut })

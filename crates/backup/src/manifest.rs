@@ -73,10 +73,13 @@ impl Manifest {
             format: u32,
         }
         let (path, shown) = (dir.join(FILE), dir.display());
-        ensure!(dir.is_dir(), "there is no backup at {shown}: it is not a folder");
-        ensure!(path.try_exists()?, "{shown} has no {FILE}: it is incomplete, or not a backup");
+        ensure!(twinrun_files::is_dir(dir)?, "there is no backup at {shown}: it is not a folder");
+        ensure!(
+            twinrun_files::exists(&path)?,
+            "{shown} has no {FILE}: it is incomplete, or not a backup"
+        );
         let damaged = || format!("{} is damaged", path.display());
-        let text = files::read(&path).with_context(damaged)?;
+        let text = files::read(&path).map_err(|error| crate::damage::as_damage(error, damaged))?;
         let Version { format } = serde_json::from_str(&text).with_context(damaged)?;
         ensure!(
             format <= FORMAT,

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use rayon::prelude::*;
 use twinrun_keeper::image::restored_log;
 use twinrun_net::Identity;
@@ -107,8 +107,7 @@ impl Backup {
 
 fn check_empty(data_dir: &Path) -> anyhow::Result<()> {
     let shown = data_dir.display();
-    let mut entries = data_dir.read_dir().with_context(|| format!("cannot read {shown}"))?;
-    let is_empty = entries.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found"));
+    let is_empty = twinrun_files::list(data_dir)?.iter().all(|it| it.ends_with("lost+found"));
     ensure!(is_empty, "{shown} is not empty, and a restore overwrites nothing");
     Ok(())
 }

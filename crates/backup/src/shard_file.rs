@@ -24,9 +24,7 @@ impl Writer {
     pub fn create(dir: &Path, shard: ShardId, head: &Head) -> std::io::Result<Self> {
         let path = path_of(dir, shard);
         // Not truncated: the last write of an abandoned cut may still be on its way into it.
-        if path.try_exists()? {
-            std::fs::remove_file(&path)?;
-        }
+        twinrun_files::if_present(&path, std::fs::remove_file)?;
         let file = BufWriter::new(File::create_new(path)?);
         let mut writer = Self { file, chain: Seal::default(), unsynced: 0 };
         writer.append(&head.encode())?;
@@ -66,7 +64,9 @@ impl Reader {
     /// Checks the head's proof.
     pub fn open(dir: &Path, shard: ShardId) -> anyhow::Result<Self> {
         let path = path_of(dir, shard);
-        let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let file = twinrun_files::if_present(&path, File::open)?;
+        let file =
+            file.with_context(|| format!("cannot read {}: it is missing", path.display()))?;
         let mut frames =
             Frames { path, file: BufReader::new(file), chain: Seal::default(), content: vec![] };
         let head = Head::decode(shard, frames.next()?)?;

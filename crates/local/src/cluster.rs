@@ -57,9 +57,7 @@ impl Cluster {
         let mut cluster =
             Self { dir, manifest, running, published: false, needs_founding, _ports: ports, lock };
         // Whoever waits for this file must not find the last start's.
-        if cluster.manifest_file().exists() {
-            fs::remove_file(cluster.manifest_file())?;
-        }
+        twinrun_files::if_present(&cluster.manifest_file(), fs::remove_file)?;
         if let Some(argv) = mocks {
             let log = log_file(&cluster.dir, MOCKS);
             let child = process::spawn(&argv, &log, Kind::Mocks)?;

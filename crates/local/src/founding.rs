@@ -2,19 +2,19 @@
 
 use std::path::Path;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use twinrun_client::{Access, ConnectError, FoundError};
+use twinrun_files::{is_dir, list};
 use twinrun_proto::timeline::NotFounded;
 
 use crate::Manifest;
 
 /// Whether any keeper has ever stored anything in `dir`, also one that this start leaves out.
 pub(crate) fn has_keeper_data(dir: &Path) -> io::Result<bool> {
-    for entry in fs::read_dir(dir)? {
-        let entry = entry?;
-        let is_keepers = entry.file_name().to_string_lossy().starts_with("keeper-");
-        if is_keepers && fs::read_dir(entry.path()).is_ok_and(|mut files| files.next().is_some()) {
+    for path in list(dir)? {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if name.starts_with("keeper-") && is_dir(&path)? && !list(&path)?.is_empty() {
             return Ok(true);
         }
     }

@@ -77,7 +77,11 @@ impl Options {
         let nodes = self.keepers.saturating_add(self.workers);
         ensure!(nodes <= MAX_NODES, "a local cluster has {MAX_NODES} nodes at most");
         for program in self.app.iter().chain([&self.program]) {
-            ensure!(program.is_file(), "there is no program at {}", program.display());
+            ensure!(
+                twinrun_files::is_file(program)?,
+                "there is no program at {}",
+                program.display()
+            );
         }
         Ok(())
     }
@@ -126,7 +130,7 @@ impl Plan {
 fn configure(folder: &Folder, options: &Options, addresses: &[String]) -> anyhow::Result<()> {
     let keeper = |(n, address)| Founder { name: keeper_name(n).into(), address, zone: None };
     let keepers = addresses.iter().cloned().enumerate().map(keeper);
-    let resumed = folder.exists().then(|| folder.config()).transpose()?;
+    let resumed = folder.exists()?.then(|| folder.config()).transpose()?;
     let copies = options.copies.or(resumed.as_ref().map(|it| it.copies)).unwrap_or(DEFAULT_COPIES);
     ensure!(
         options.workers >= copies.into(),

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use twinrun_files::exists;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::view::Role;
 
@@ -56,8 +57,8 @@ impl Folder {
         self.0.join("ca.next.key")
     }
 
-    pub fn exists(&self) -> bool {
-        self.config_file().exists()
+    pub fn exists(&self) -> twinrun_files::Result<bool> {
+        exists(&self.config_file())
     }
 
     /// Makes an authority, a token for each scope, and the configuration.
@@ -67,7 +68,7 @@ impl Folder {
         shards: Option<u16>,
         founders: Vec<Founder>,
     ) -> anyhow::Result<()> {
-        ensure!(!self.exists(), "{} already holds a cluster", self.0.display());
+        ensure!(!self.exists()?, "{} already holds a cluster", self.0.display());
         let scopes = [Scope::Metrics, Scope::Read, Scope::Invoke, Scope::Feed, Scope::Admin];
         let tokens = scopes.map(|it| (it, Token::generate()));
         let grants = tokens.iter().map(|(scope, it)| Grant { scope: *scope, sha256: it.digest() });
@@ -96,7 +97,7 @@ impl Folder {
     }
 
     pub fn config(&self) -> anyhow::Result<Config> {
-        ensure!(self.exists(), "{} holds no cluster; run `twinrun init`", self.0.display());
+        ensure!(self.exists()?, "{} holds no cluster; run `twinrun init`", self.0.display());
         let path = self.config_file();
         Config::parse(&files::read(&path)?).with_context(|| path.display().to_string())
     }
@@ -119,7 +120,7 @@ impl Folder {
         check_identifier("token name", name)?;
         self.config()?;
         let path = self.token_file(name);
-        ensure!(!path.exists(), "{} exists; choose another name", path.display());
+        ensure!(!exists(&path)?, "{} exists; choose another name", path.display());
         let token = Token::generate();
         let entry = Grant { scope, sha256: token.digest() }.render();
         let text = format!("{}\n# {name}{entry}", files::read(&self.config_file())?);
@@ -153,7 +154,7 @@ impl Folder {
         self.config()?;
         let is_serial = hex::decode(name_or_serial).is_ok_and(|it| it.len() == size_of::<u64>());
         ensure!(
-            is_serial || self.credentials_file(name_or_serial).try_exists()?,
+            is_serial || exists(&self.credentials_file(name_or_serial))?,
             "{name_or_serial} is neither a serial number nor a node with credentials in {}; if its \
              file was moved away, add its name to `revoked` in {} by hand",
             self.0.join("nodes").display(),
@@ -169,7 +170,7 @@ impl Folder {
     pub fn add_authority(&self) -> anyhow::Result<()> {
         let current = self.authority()?;
         ensure!(
-            !self.next_key_file().exists(),
+            !exists(&self.next_key_file())?,
             "a new authority is already waiting for its switch"
         );
         let next = current.successor()?;
@@ -182,14 +183,14 @@ impl Folder {
 
     /// The second step: the new authority signs from now on.
     pub fn switch_authority(&self) -> anyhow::Result<()> {
-        ensure!(self.next_key_file().exists(), "there is no new authority; add one first");
+        ensure!(exists(&self.next_key_file())?, "there is no new authority; add one first");
         files::replace(&self.key_file(), files::read(&self.next_key_file())?)?;
         Ok(fs::remove_file(self.next_key_file())?)
     }
 
     /// The last step: only the authority that signs is trusted.
     pub fn retire_authority(&self) -> anyhow::Result<()> {
-        ensure!(!self.next_key_file().exists(), "switch to the new authority first");
+        ensure!(!exists(&self.next_key_file())?, "switch to the new authority first");
         files::replace(&self.authority_file(), self.authority()?.own_certificate())
     }
 

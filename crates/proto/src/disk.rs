@@ -2,7 +2,7 @@
 //!
 //! A shard's durable state is its last checkpoint plus its log. The log is the only thing that a
 //! reply waits for. No method here may wait for a sync: the caller is the thread that serves
-//! requests. A failed sync stops the process.
+//! requests. A failed read or sync stops the process.
 
 use std::any::Any;
 use std::borrow::Cow;
@@ -16,7 +16,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ShardId;
 
-/// Stored bytes failed their checksum or could not be read. The keeper repairs from its peers.
+/// Stored bytes failed their checksum, or are known to be gone. The keeper repairs from its peers.
+/// An error from the system is never this, as the data behind it may be whole.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("stored data is damaged: {0}")]
 pub struct Damaged(pub String);

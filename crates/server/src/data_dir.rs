@@ -9,15 +9,16 @@ mod lock;
 mod unowned;
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use anyhow::ensure;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use twinrun_files::{AccessError, exists};
 use twinrun_net::config::Config;
 use twinrun_net::provision::private_folder;
 use twinrun_net::{Identity, Retries, files};
@@ -95,19 +96,19 @@ impl DataDir {
     pub fn past(&self, node: &Identity, config: &Config) -> anyhow::Result<Past> {
         let path = self.0.display();
         ensure!(
-            !self.0.join(RESTORING).try_exists()?,
+            !exists(&self.0.join(RESTORING))?,
             "a restore into {path} has not finished; if it was stopped, empty the folder and \
              restore again"
         );
-        let owner = self.load::<Owner>(OWNER, FORMAT);
+        let owner = self.load::<Owner>(OWNER, FORMAT)?;
         let names = owner.as_ref().map(|owner| (owner.cluster.clone(), owner.node.clone()));
-        let names = names.or_else(|| self.owner_in_format_1());
+        let names = if names.is_some() { names } else { self.owner_in_format_1()? };
         if let Some((cluster, name)) = &names {
             ensure!(*cluster == node.cluster, "{path} holds the data of another cluster");
             ensure!(*name == node.name, "{path} holds the data of {name}");
         }
 
-        let views = owner.map(|owner| owner.view).into_iter().chain(self.load(VIEW, FORMAT));
+        let views = owner.map(|owner| owner.view).into_iter().chain(self.load(VIEW, FORMAT)?);
         let (views, mut histories): (Vec<View>, _) = (views.collect(), self.marked_histories()?);
         histories.extend(views.iter().map(|view| view.history));
         histories.remove(&TimelineId::default());
@@ -118,8 +119,8 @@ impl DataDir {
         Ok(match (view, history) {
             (Some(view), _) => Past::of(view),
             (None, Some(history)) => Past::Viewless(history),
-            (None, None) if names.is_some() || self.0.join("stores").try_exists()? => {
-                Past::of(self.view_in_format_1(&node.cluster, config))
+            (None, None) if names.is_some() || exists(&self.0.join("stores"))? => {
+                Past::of(self.view_in_format_1(&node.cluster, config)?)
             }
             (None, None) => Past::Nothing,
         })
@@ -138,23 +139,17 @@ impl DataDir {
     }
 
     /// Whether [`DataDir::enter`] has nothing to repair.
-    pub(crate) fn is_bound(&self) -> bool {
-        self.load::<Owner>(OWNER, FORMAT).is_some_and(|owner| {
-            self.marked_histories().is_ok_and(|marked| marked.contains(&owner.view.history))
-        })
+    pub(crate) fn is_bound(&self) -> Result<bool, AccessError> {
+        let marked = self.marked_histories()?;
+        Ok(self.load::<Owner>(OWNER, FORMAT)?.is_some_and(|it| marked.contains(&it.view.history)))
     }
 
-    fn marked_histories(&self) -> io::Result<BTreeSet<TimelineId>> {
-        let history = |entry: io::Result<fs::DirEntry>| {
-            let name = entry.ok()?.file_name();
-            u64::from_str_radix(name.to_str()?.strip_prefix(HISTORY_PREFIX)?, 16)
-                .ok()
-                .map(TimelineId)
+    fn marked_histories(&self) -> Result<BTreeSet<TimelineId>, AccessError> {
+        let history = |path: PathBuf| {
+            let number = path.file_name()?.to_str()?.strip_prefix(HISTORY_PREFIX)?;
+            u64::from_str_radix(number, 16).ok().map(TimelineId)
         };
-        match fs::read_dir(&self.0) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
-            entries => Ok(entries?.filter_map(history).collect()),
-        }
+        Ok(twinrun_files::list(&self.0)?.into_iter().filter_map(history).collect())
     }
 
     pub fn begin_restore(&self) -> anyhow::Result<()> {
@@ -175,25 +170,26 @@ impl DataDir {
     }
 
     /// Also those of lanes that the keeper had when it ran on more cores.
-    pub fn divergences(&self, lane: u16, lanes: u16) -> Vec<Divergence> {
+    pub fn divergences(&self, lane: u16, lanes: u16) -> Result<Vec<Divergence>, AccessError> {
         let files = (lane..MOST_LANES_EVER).step_by(lanes.into()).map(divergences_file);
-        let mut reports: Vec<_> = files
-            .filter_map(|file| {
-                self.load(&file, FORMAT).or_else(|| self.divergences_in_format_1(&file))
-            })
-            .flatten()
-            .collect();
+        let mut reports = Vec::new();
+        for file in files {
+            reports.extend(match self.load(&file, FORMAT)? {
+                Some(saved) => saved,
+                None => self.divergences_in_format_1(&file)?,
+            });
+        }
         reports.sort_by_key(|report| (report.at, report.id.to_string()));
         reports.dedup_by_key(|report| report.id);
-        reports
+        Ok(reports)
     }
 
     pub async fn keep_divergences(self, lane: u16, reports: watch::Receiver<Vec<Arc<Divergence>>>) {
         self.keep(divergences_file(lane), reports, DIVERGENCES_PAUSE, drop).await;
     }
 
-    pub fn withheld(&self, lane: u16) -> Withheld {
-        self.load(&withheld_file(lane), FORMAT).unwrap_or_default()
+    pub fn withheld(&self, lane: u16) -> Result<Withheld, AccessError> {
+        Ok(self.load(&withheld_file(lane), FORMAT)?.unwrap_or_default())
     }
 
     pub async fn keep_withheld(self, lane: u16, withheld: watch::Receiver<Withheld>) {
@@ -237,16 +233,13 @@ impl DataDir {
     }
 
     /// `None` if the file is missing, damaged, or in another format.
-    fn load<T: DeserializeOwned>(&self, name: &str, format: u32) -> Option<T> {
+    fn load<T: DeserializeOwned>(&self, name: &str, format: u32) -> Result<Option<T>, AccessError> {
         let path = self.0.join(name);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
-            read => read.unwrap_or_default(),
-        };
+        let Some(bytes) = twinrun_files::read(&path)? else { return Ok(None) };
         let value = match codec::decode::<(u32, Seal, &[u8])>(&bytes) {
             Ok((found, seal, content)) if seal == Seal::of(&content) => {
                 if found != format {
-                    return None;
+                    return Ok(None);
                 }
                 codec::decode(content).ok()
             }
@@ -256,7 +249,7 @@ impl DataDir {
             twinrun_storage::note_damage();
             tracing::error!(?path, "carrying on without a file that is damaged");
         }
-        value
+        Ok(value)
     }
 }
 

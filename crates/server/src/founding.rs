@@ -277,7 +277,7 @@ impl Newcomer {
         let _lock = (*self.past == Past::Nothing).then(|| self.data_dir.lock()).transpose()?;
         self.check_still_empty()?;
         // A restart writes nothing here, as its disk may be full.
-        if !matches!(*self.past, Past::Member(_)) || !self.data_dir.is_bound() {
+        if !matches!(*self.past, Past::Member(_)) || !self.data_dir.is_bound()? {
             self.data_dir.enter(&self.node.identity(), &view)?;
         }
         tracing::info!(timeline = %view.history, "this keeper belongs to a cluster");

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use twinrun_files::{AccessError, if_present};
 use walkdir::WalkDir;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,9 +24,12 @@ pub const OLDEST_FORMAT: u32 = 2;
 pub struct Directory {
     path: PathBuf,
     lock: File,
+    /// As it was found. `None` if its file was absent or damaged.
+    format: Option<u32>,
 }
 
 impl Directory {
+    /// Changes nothing in a directory that exists.
     pub fn lock(path: &Path) -> Result<Self> {
         let failed = |cause| Error::Io { path: path.to_owned(), cause };
         volume::create_folder(path).map_err(failed)?;
@@ -35,16 +39,22 @@ impl Directory {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(path.to_owned())),
             Err(TryLockError::Error(cause)) => return Err(failed(cause)),
         }
-        let directory = Self { path: path.to_owned(), lock };
-        match directory.read_format() {
+        let mut directory = Self { path: path.to_owned(), lock, format: None };
+        directory.format = directory.read_format().map_err(failed)?;
+        match directory.format {
             Some(found) if !(OLDEST_FORMAT..=FORMAT).contains(&found) => {
-                return Err(Error::UnknownFormat { path: path.to_owned(), found });
+                Err(Error::UnknownFormat { path: path.to_owned(), found })
             }
-            Some(FORMAT) => {}
-            found => directory.write_format(found).map_err(failed)?,
+            _ => Ok(directory),
         }
-        directory.lay_out().map_err(failed)?;
-        Ok(directory)
+    }
+
+    /// Gives the directory this build's format and layout. It must precede every other write.
+    pub fn prepare(&self) -> io::Result<()> {
+        if self.format != Some(FORMAT) {
+            self.write_format(self.format)?;
+        }
+        self.lay_out()
     }
 
     pub fn log(&self) -> PathBuf {
@@ -59,19 +69,19 @@ impl Directory {
         self.path.join("format")
     }
 
-    fn read_format(&self) -> Option<u32> {
+    fn read_format(&self) -> io::Result<Option<u32>> {
         let mut line = Vec::new();
-        volume::read_durable(&File::open(self.format_file()).ok()?, &mut line).ok()?;
-        let line = String::from_utf8(line).ok()?;
-        let version = line.split(' ').nth(1)?.parse().ok()?;
-        (line == format_line(version)).then_some(version)
+        if_present(&self.format_file(), |it| volume::read_durable(&File::open(it)?, &mut line))?;
+        let line = String::from_utf8_lossy(&line);
+        let version = line.split(' ').nth(1).and_then(|word| word.parse().ok());
+        Ok(version.filter(|version| line == format_line(*version)))
     }
 
     /// Overwrites in place, which needs no room on a full disk.
     fn write_format(&self, found: Option<u32>) -> io::Result<()> {
         if let Some(from) = found {
             tracing::info!(from, to = FORMAT, "raising the data directory's format");
-        } else if self.log().exists() {
+        } else if twinrun_files::exists(&self.log())? {
             damage::report!(path = ?self.format_file(), "rewriting a damaged format file");
         } else if let Ok(parent) = File::open(self.path.join("..")) {
             // This makes the directory's own name durable. If the parent is closed to us, then
@@ -80,7 +90,7 @@ impl Directory {
         }
         let line = format_line(FORMAT);
         let path = self.format_file();
-        let file = volume::open(&path).or_else(|_| volume::create(&path))?;
+        let file = if_present(&path, volume::open)?.map_or_else(|| volume::create(&path), Ok)?;
         file.write_all_at(line.as_bytes(), 0)?;
         file.set_len(line.len() as u64)?;
         sync_all(&file);
@@ -98,7 +108,7 @@ impl Directory {
 /// Closes a file, or a folder and all in it, to other users. The data directory's own mode is left
 /// to the operator, as it may be a mount point that somebody else owns.
 fn make_private(path: &Path) -> io::Result<()> {
-    // What cannot be listed is damage, which is not a reason to stop.
+    // The keeper has read its own files by now. What cannot be listed is another's, such as `lost+found`.
     for entry in WalkDir::new(path).follow_links(true).into_iter().flatten() {
         if let Some(mode) = entry.metadata().ok().map(|it| it.mode()).filter(|it| it & 0o077 != 0) {
             fs::set_permissions(entry.path(), Permissions::from_mode(mode & 0o700)).map_err(
@@ -122,8 +132,8 @@ impl Drop for Directory {
 }
 
 /// Whether release 0.1 was the last to open this directory.
-pub fn has_first_format(path: &Path) -> bool {
-    fs::read_to_string(path.join("format")).is_ok_and(|line| line == format_line(OLDEST_FORMAT))
+pub fn has_first_format(path: &Path) -> Result<bool, AccessError> {
+    Ok(twinrun_files::read(&path.join("format"))? == Some(format_line(OLDEST_FORMAT).into()))
 }
 
 /// The checksum tells a newer version from a flipped bit, which must not stop the keeper.
@@ -134,8 +144,7 @@ pub fn format_line(version: u32) -> String {
 /// The files in `dir` that are named by a hexadecimal number and `extension`, in numeric order.
 pub fn numbered_files(dir: &Path, extension: &str) -> io::Result<Vec<u64>> {
     let mut numbers = Vec::new();
-    for entry in fs::read_dir(dir)? {
-        let path = entry?.path();
+    for path in twinrun_files::list(dir)? {
         let number = path.file_stem().and_then(|stem| u64::from_str_radix(stem.to_str()?, 16).ok());
         numbers.extend(number.filter(|&number| path == numbered_file(dir, number, extension)));
     }

@@ -6,6 +6,9 @@
 //! Every byte on disk is under a checksum. Damage is logged and never served: the log is cut back
 //! to the state it had before the damage, and a store comes up empty. To the keeper both look like
 //! an old disk, which it repairs from its peers.
+//!
+//! An error from the system is never damage, as the data behind it may be whole and the last copy. At
+//! the start, it fails [`Storage::open`] before any file has changed. Later, a failed read ends the process.
 
 mod damage;
 mod directory;
@@ -32,8 +35,8 @@ use crate::directory::Directory;
 pub use crate::directory::has_first_format;
 use crate::lane::Lane;
 use crate::log::Log;
-use crate::store::Stores;
 pub use crate::store::vain_reads;
+use crate::store::{Checkpoints, Stores};
 use crate::volume::Volume;
 
 /// Why a data directory could not be opened. Damaged content is never a reason.
@@ -111,8 +114,8 @@ impl Drop for Shared {
 impl Storage {
     /// Locks `dir`, creating it if needed, and loads the log and every shard's last checkpoint.
     ///
-    /// Every stored file stays open, so that a process short of descriptors never takes a failed
-    /// `open` for damage. The caller should raise the customary limit of 1,024.
+    /// Every stored file stays open, so that a process short of descriptors can still read. The caller
+    /// should raise the customary limit of 1,024.
     pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
         Self::open_sized(dir.as_ref(), options, Sizes::production())
     }
@@ -122,8 +125,12 @@ impl Storage {
         let load = || {
             let volume = Arc::new(Volume::new(dir)?);
             let cache_bytes = options.index_cache_bytes.unwrap_or_else(|| memory::limit() / 8);
-            let log = Log::open(directory.log(), &volume, options, sizes)?;
-            let stores = Stores::open(directory.stores(), &volume, sizes.spill_bytes, cache_bytes)?;
+            let segments = log::read_segments(&directory.log())?;
+            let checkpoints = Checkpoints::read(directory.stores(), &volume, cache_bytes)?;
+            // Only now that all has been read may anything change.
+            directory.prepare()?;
+            let log = Log::open(directory.log(), segments, &volume, options, sizes)?;
+            let stores = Stores::open(checkpoints, &volume, sizes.spill_bytes)?;
             Ok((volume, log, stores))
         };
         let (volume, log, stores) =

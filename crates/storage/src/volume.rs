@@ -1,4 +1,4 @@
-//! The file system under the data directory: its free room, and what a failed write or sync means.
+//! The file system under the data directory: its free room, and what a failed read, write or sync means.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
+use rustix::io::Errno;
+use twinrun_files::{AccessError, access, if_present};
 
 /// Room that is kept for the work in flight and for the checkpoints that let the log shrink.
 const RESERVE_BYTES_MAX: u64 = 1 << 30;
@@ -202,6 +204,11 @@ pub fn sync_all(file: &File) {
     abort_on_failure(file.sync_all());
 }
 
+/// Makes the names in a folder durable, if there is such a folder.
+pub fn sync_folder(path: &Path) -> Result<(), AccessError> {
+    if_present(path, File::open).map(|folder| folder.iter().for_each(sync_all))
+}
+
 /// After a failed sync the kernel never writes that data, and reports success the next time. The
 /// next process must not trust it either: see [`read_durable`].
 pub fn abort_on_failure(sync: io::Result<()>) {
@@ -225,17 +232,44 @@ pub fn read_durable(mut file: &File, buffer: &mut Vec<u8>) -> io::Result<()> {
     file.read_to_end(buffer).map(drop)
 }
 
-/// Reads a synced part of a file from the device and by its path, as a restart would. `None` means
-/// that the file is gone, short or unreadable. An error, such as too many open files, shows no damage.
-pub fn reread(path: &Path, part: Range<u64>) -> io::Result<Option<Vec<u8>>> {
-    let file = match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        file => file?,
-    };
-    let length = part.end - part.start;
-    fadvise(&file, part.start, length.try_into().ok(), Advice::DontNeed)?;
-    let mut bytes = vec![0; length as usize];
-    Ok(file.read_exact_at(&mut bytes, part.start).ok().map(|()| bytes))
+/// Reads a part of an open file. `None` means that the file is too short.
+///
+/// A failed read ends the process, so that no caller can take it for damage and discard the data. A
+/// volume that is detached for a moment fails every read, and may do so on all keepers at once.
+pub fn read_part(file: &File, path: &Path, part: Range<u64>) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; (part.end - part.start) as usize];
+    match file.read_exact_at(&mut bytes, part.start) {
+        Ok(()) => Some(bytes),
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
+        Err(cause) => exit_on(&AccessError { path: path.to_owned(), cause }),
+    }
+}
+
+fn exit_on(error: &AccessError) -> ! {
+    tracing::error!(%error, "a read failed; stopping");
+    eprintln!("twinrun: a read failed, so this keeper stops: {error}");
+    std::process::exit(1);
+}
+
+/// Reads a synced file from the device and by its path, as a restart would. `part` is given the
+/// file's length, and chooses what to read. `None` means that the file is absent or too short.
+///
+/// It fails if there is no descriptor or memory to spare, which callers can bring about by opening
+/// connections. Any other error would stop a restart too, and ends the process now.
+pub fn reread(
+    path: &Path,
+    part: impl FnOnce(u64) -> Range<u64>,
+) -> Result<Option<Vec<u8>>, AccessError> {
+    let read = if_present(path, |path| {
+        let file = File::open(path)?;
+        let part = part(file.metadata()?.len());
+        fadvise(&file, part.start, (part.end - part.start).try_into().ok(), Advice::DontNeed)?;
+        Ok(read_part(&file, path, part))
+    });
+    read.map(Option::flatten).map_err(|error| match Errno::from_io_error(&error.cause) {
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => error,
+        _ => exit_on(&error),
+    })
 }
 
 /// Deletes a file that nothing refers to. One that stays is found again at the next start.
@@ -248,12 +282,14 @@ pub fn delete(path: &Path) {
 }
 
 pub fn create(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)
+    let mut options = File::options();
+    options.read(true).write(true).create(true).truncate(true).mode(0o600);
+    Ok(access(path, |path| options.open(path))?)
 }
 
 /// Creates a folder, and its parents, unless they exist.
 pub fn create_folder(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
+    Ok(access(path, |path| DirBuilder::new().recursive(true).mode(0o700).create(path))?)
 }
 
 pub fn open(path: &Path) -> io::Result<File> {

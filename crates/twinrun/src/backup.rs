@@ -142,7 +142,7 @@ impl NewKeeper {
 }
 
 fn configure_local_cluster(dir: &Path, copies: u8) -> anyhow::Result<Vec<Keeper>> {
-    let is_new = !dir.try_exists()? || dir.read_dir()?.next().is_none();
+    let is_new = twinrun_files::list(dir)?.is_empty();
     ensure!(is_new, "{} is not empty, and a restore overwrites nothing", dir.display());
     let (folder, manifest) = Cluster::configure(&Options {
         copies: Some(copies),

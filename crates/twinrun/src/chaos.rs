@@ -42,8 +42,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster.workers.is_none_or(|workers| workers >= FEWEST_WORKERS),
         "--workers must be at least {FEWEST_WORKERS}"
     );
+    let has_cluster = cluster.dir.as_ref().map(|dir| twinrun_files::exists(&dir.join("config")));
     ensure!(
-        cluster.dir.as_ref().is_none_or(|dir| !dir.join("config").exists()),
+        has_cluster.transpose()? != Some(true),
         "--dir already holds a cluster, and this command destroys disks; name a new folder"
     );
     if faults.is_empty() {

@@ -1,5 +1,6 @@
 //! Reads the files of Twinrun 0.1, which knew of no history.
 
+use twinrun_files::Result;
 use twinrun_net::config::Config;
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::timeline::Beginning;
@@ -12,21 +13,26 @@ const FORMAT: u32 = 1;
 
 impl DataDir {
     /// The cluster and the node.
-    pub(super) fn owner_in_format_1(&self) -> Option<(Name, Name)> {
-        self.load::<(Name, Name, Seal)>(OWNER, FORMAT).map(|(cluster, node, _)| (cluster, node))
+    pub(super) fn owner_in_format_1(&self) -> Result<Option<(Name, Name)>> {
+        let owner = self.load::<(Name, Name, Seal)>(OWNER, FORMAT)?;
+        Ok(owner.map(|(cluster, node, _)| (cluster, node)))
     }
 
-    pub(super) fn divergences_in_format_1(&self, file: &str) -> Option<Vec<Divergence>> {
+    pub(super) fn divergences_in_format_1(&self, file: &str) -> Result<Vec<Divergence>> {
         let reports = self.load::<Vec<twinrun_released::divergence::Divergence>>(file, FORMAT)?;
-        Some(reports.into_iter().map(twinrun_shard::migration::divergence::report).collect())
+        Ok(reports
+            .into_iter()
+            .flatten()
+            .map(twinrun_shard::migration::divergence::report)
+            .collect())
     }
 
-    pub(super) fn view_in_format_1(&self, cluster: &str, config: &Config) -> View {
-        let saved = self.load::<twinrun_released::view::View>(VIEW, FORMAT);
+    pub(super) fn view_in_format_1(&self, cluster: &str, config: &Config) -> Result<View> {
+        let saved = self.load::<twinrun_released::view::View>(VIEW, FORMAT)?;
         let view =
             saved.map_or_else(|| config.founding_view(), twinrun_shard::migration::view::view);
         let history = history_of(cluster, &view).unwrap_or_default();
-        View { history, beginning: Beginning::Migration, ..view }
+        Ok(View { history, beginning: Beginning::Migration, ..view })
     }
 }
 

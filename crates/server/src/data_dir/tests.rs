@@ -94,3 +94,23 @@ fn clusters_that_have_had_many_builds_keep_apart_at_the_upgrade() {
 fn keepers_that_remember_different_builds_get_one_timeline() {
     assert_eq!(timeline_at_the_upgrade(1..=17), timeline_at_the_upgrade(2..=18), "two timelines");
 }
+
+#[test]
+fn a_file_that_cannot_be_read_is_neither_damaged_nor_absent() {
+    let ours = keeper("a", "keeper-0");
+    for name in [OWNER, VIEW, RESTORING, "stores", &withheld_file(0), &divergences_file(0)] {
+        // One link leads nowhere, and the other to itself.
+        for target in ["unmounted", name] {
+            let folder = tempfile::tempdir().unwrap();
+            let (dir, path) = (DataDir::at(folder.path()), folder.path().join(name));
+            std::os::unix::fs::symlink(target, &path).unwrap();
+            let start = || {
+                dir.set_unowned_shards_aside()?;
+                anyhow::Ok((dir.past(&ours, &config())?, dir.withheld(0)?, dir.divergences(0, 1)?))
+            };
+            let error = start().map(drop).expect_err(name);
+            assert_eq!(error.downcast::<AccessError>().unwrap().path, path);
+            assert_eq!(twinrun_files::list(folder.path()).unwrap(), [path]);
+        }
+    }
+}

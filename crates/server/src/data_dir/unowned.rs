@@ -4,6 +4,7 @@ use std::fs;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
+use twinrun_files::exists;
 
 use super::{DataDir, OWNER, RESTORING, VIEW};
 
@@ -21,7 +22,10 @@ impl DataDir {
         let aside = self.0.join(format!("unowned-{}", UNIX_EPOCH.elapsed()?.as_millis()));
         fs::create_dir(&aside).with_context(|| format!("cannot make {}", aside.display()))?;
         // The stores go last, so that the next start finishes what a crash has interrupted.
-        for name in ["log", "stores"].into_iter().filter(|name| self.0.join(name).exists()) {
+        for name in ["log", "stores"] {
+            if !exists(&self.0.join(name))? {
+                continue;
+            }
             fs::rename(self.0.join(name), aside.join(name))
                 .with_context(|| format!("cannot move {name} to {}", aside.display()))?;
             fs::File::open(&aside)?.sync_all()?;
@@ -34,12 +38,12 @@ impl DataDir {
 
     fn has_unowned_shards(&self) -> anyhow::Result<bool> {
         for name in [OWNER, VIEW, RESTORING] {
-            if self.0.join(name).try_exists()? {
+            if exists(&self.0.join(name))? {
                 return Ok(false);
             }
         }
-        Ok(self.0.join("stores").try_exists()?
+        Ok(exists(&self.0.join("stores"))?
             && self.marked_histories()?.is_empty()
-            && !twinrun_storage::has_first_format(&self.0))
+            && !twinrun_storage::has_first_format(&self.0)?)
     }
 }

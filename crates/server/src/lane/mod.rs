@@ -93,18 +93,20 @@ impl Lanes {
             lineages: watch::Sender::default(),
             is_draining: AtomicBool::new(false),
         });
+        // No lane starts unless the files of all can be read.
+        let read =
+            |lane| Ok((lane, data_dir.divergences(lane, count as u16)?, data_dir.withheld(lane)?));
+        let lanes = shared.inboxes.router.lanes().map(read).collect::<io::Result<Vec<_>>>()?;
         let inboxes = shared.inboxes.clone();
         let note_saved = move |view| inboxes.tell_all(&Input::ViewSaved(view));
         tokio::spawn(data_dir.clone().keep_view(shared.view.subscribe(), note_saved));
-        for number in shared.inboxes.router.lanes() {
+        for (number, saved, was_withheld) in lanes {
             let inboxes = shared.inboxes.clone();
             let disk = Box::new(storage.lane(move || inboxes.of(number).wake()));
             let (shared, view) = (shared.clone(), view.clone());
             let (divergences, to_save) = watch::channel(Vec::new());
-            let saved = data_dir.divergences(number, count as u16);
             tokio::spawn(data_dir.clone().keep_divergences(number, to_save));
             let (withheld, to_save) = watch::channel(Default::default());
-            let was_withheld = data_dir.withheld(number);
             tokio::spawn(data_dir.clone().keep_withheld(number, to_save));
             std::thread::Builder::new().name(format!("lane-{number}")).spawn(move || {
                 let mut driver = Driver::new(&shared, number, view, disk, divergences, withheld);

@@ -23,6 +23,8 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Ballot, Damaged, LogEntry, LogWrite, Tombstone};
 
 use self::index::Index;
+use self::recovery::Found;
+pub use self::recovery::read_segments;
 use self::scrub::Scrub;
 use self::supply::Supply;
 use self::writer::{Job, Writer};
@@ -67,13 +69,14 @@ impl SyncProgress {
 impl Log {
     pub fn open(
         dir: PathBuf,
+        segments: Vec<(u64, Found)>,
         volume: &Arc<Volume>,
         options: Options,
         Sizes { segment_bytes, scrub_interval, .. }: Sizes,
     ) -> io::Result<Self> {
-        let recovered = recovery::recover(&dir)?;
+        let recovered = recovery::recover(&dir, segments)?;
         let index = Arc::new(Mutex::new(recovered.index));
-        let mut supply = Supply::new(dir.clone(), volume, segment_bytes)?;
+        let mut supply = Supply::new(dir, volume, segment_bytes)?;
         supply.take_back(recovered.retired);
         let writer = Writer::new(
             index.clone(),
@@ -85,7 +88,7 @@ impl Log {
         );
         let writer = Worker::spawn("log-writer", |jobs| writer.run(jobs))?;
         let scrub =
-            Scrub { dir, index: index.clone(), writer: writer.sender(), interval: scrub_interval };
+            Scrub { index: index.clone(), writer: writer.sender(), interval: scrub_interval };
         Ok(Self { index, _scrub: Worker::spawn("log-scrub", |closed| scrub.run(closed))?, writer })
     }
 

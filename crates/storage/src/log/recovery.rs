@@ -5,17 +5,19 @@
 //! therefore part of a state that the log once had, as if the disk were an old one.
 
 use std::cell::RefCell;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+
+use twinrun_files::access;
 
 use super::index::Index;
 use super::segment::{self, Contents, EXTENSION, End, Record, Segment};
 use crate::damage;
 use crate::directory::{delete_numbered_files, numbered_file, numbered_files};
 use crate::threads::map_parallel;
-use crate::volume::{self, sync_all};
+use crate::volume;
 
 const SET_ASIDE: &str = "damaged";
 const READERS: usize = 8;
@@ -26,36 +28,61 @@ pub struct Recovered {
     pub retired: Vec<Arc<Segment>>,
 }
 
-pub fn recover(dir: &Path) -> io::Result<Recovered> {
+/// What a segment's file held, once all of it had been read.
+pub enum Found {
+    Started(Segment, Contents),
+    Unstarted,
+    DamagedHeader,
+}
+
+/// Reads every segment, in the order of their numbers, and changes nothing.
+pub fn read_segments(dir: &Path) -> io::Result<Vec<(u64, Found)>> {
     let numbers = numbered_files(dir, EXTENSION)?;
     let newest = numbers.last().copied();
+    let read = |number, bytes: &mut Vec<u8>| {
+        let path = numbered_file(dir, number, EXTENSION);
+        let file = access(&path, volume::open)?;
+        access(&path, |_| volume::read_durable(&file, bytes))?;
+        io::Result::Ok(match segment::parse(bytes, number) {
+            Some(it) => Found::Started(Segment { number, salt: it.end.salt, file, path }, it),
+            None if Some(number) == newest && segment::is_unstarted(bytes, number) => {
+                Found::Unstarted
+            }
+            None => Found::DamagedHeader,
+        })
+    };
     let found = map_parallel(numbers, READERS, |number| {
         thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::default());
-        (number, BUFFER.with_borrow_mut(|buffer| segment::read(dir, number, buffer)))
+        Ok((number, BUFFER.with_borrow_mut(|buffer| read(number, buffer))?))
     });
-    let readable = found.iter().filter_map(|(_, read)| read.as_ref().ok());
-    let floor = readable.filter_map(|(_, contents)| floor_in(contents)).max().unwrap_or(1);
+    found.into_iter().collect()
+}
+
+pub fn recover(dir: &Path, found: Vec<(u64, Found)>) -> io::Result<Recovered> {
+    let floor = found.iter().filter_map(|(_, found)| floor_in(found)).max().unwrap_or(1);
 
     let mut chain: Vec<(Segment, Contents)> = Vec::new();
     let mut retired = Vec::new();
     let mut cut_off = Vec::new();
     for (number, read) in found {
         match read {
-            Ok((segment, _)) if number < floor => retired.push(Arc::new(segment)),
-            Err(_) if number < floor => volume::delete(&numbered_file(dir, number, EXTENSION)),
-            Err(_) if Some(number) == newest && segment::is_unstarted(dir, number) => {
+            Found::Started(segment, _) if number < floor => retired.push(Arc::new(segment)),
+            _ if number < floor => volume::delete(&numbered_file(dir, number, EXTENSION)),
+            Found::Unstarted => {
                 tracing::warn!(
                     ?dir,
                     "log segment {number:x} is empty, as after a kill when it began"
                 );
                 volume::delete(&numbered_file(dir, number, EXTENSION));
             }
-            Ok(next) if chain.last().is_none_or(|(_, last)| continues(last, &next.1)) => {
-                chain.push(next);
+            Found::Started(segment, next)
+                if chain.last().is_none_or(|(_, last)| continues(last, &next)) =>
+            {
+                chain.push((segment, next));
             }
-            Ok(_) => cut_off.push(number),
-            Err(error) => {
-                damage::report!(?dir, %error, "cannot read log segment {number:x}");
+            Found::Started(..) => cut_off.push(number),
+            Found::DamagedHeader => {
+                damage::report!(?dir, "the header of log segment {number:x} is damaged");
                 cut_off.push(number);
             }
         }
@@ -64,14 +91,15 @@ pub fn recover(dir: &Path) -> io::Result<Recovered> {
     set_aside(dir, &cut_off)?;
 
     // A process that was killed may not have synced the name of its last segment.
-    sync_all(&File::open(dir)?);
+    volume::sync_folder(dir)?;
 
     let no_segment = End { number: floor - 1, ..End::default() };
     let end = chain.last().map_or(no_segment, |(_, contents)| contents.end);
     Ok(Recovered { index: replay(chain), end, retired })
 }
 
-fn floor_in(contents: &Contents) -> Option<u64> {
+fn floor_in(found: &Found) -> Option<u64> {
+    let Found::Started(_, contents) = found else { return None };
     contents.records.iter().rev().find_map(|placed| match placed.record {
         Record::Floor { segment } => Some(segment),
         _ => None,

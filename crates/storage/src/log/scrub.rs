@@ -4,7 +4,6 @@
 //! nobody looked until then, damage could gather on all of a shard's keepers.
 
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
@@ -12,16 +11,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::index::Index;
-use super::segment::{self, EXTENSION, Segment};
+use super::segment::{self, Segment};
 use super::writer::Job;
-use crate::directory::numbered_file;
 use crate::{damage, threads, volume};
 
 /// The pause between two segments, which leaves the disk to the writer.
 const PACE: Duration = Duration::from_millis(100);
 
 pub struct Scrub {
-    pub dir: PathBuf,
     pub index: Arc<Mutex<Index>>,
     pub writer: Sender<Job>,
     pub interval: Duration,
@@ -46,12 +43,12 @@ impl Scrub {
     fn check(&self, number: u64) {
         let durable = || self.index.lock().durable_part(number);
         let Some((segment, end)) = durable() else { return };
-        match is_whole(&self.dir, &segment, end) {
+        match is_whole(&segment, end) {
             Ok(true) => {}
             // A segment that has left the log meanwhile may have been renamed.
             Ok(false) if durable().is_none() => {}
             Ok(false) => {
-                damage::report!(dir = ?self.dir, "log segment {number:x} is damaged, and is replaced");
+                damage::report!(path = ?segment.path, "log segment {number:x} is damaged, and is replaced");
                 _ = self.writer.send(Job::Vacate(number));
             }
             Err(error) => tracing::warn!(%error, "cannot scrub log segment {number:x}"),
@@ -59,8 +56,8 @@ impl Scrub {
     }
 }
 
-fn is_whole(dir: &Path, segment: &Segment, end: u64) -> io::Result<bool> {
-    let bytes = volume::reread(&numbered_file(dir, segment.number, EXTENSION), 0..end)?;
+fn is_whole(segment: &Segment, end: u64) -> io::Result<bool> {
+    let bytes = volume::reread(&segment.path, |_| 0..end)?;
     let contents = bytes.and_then(|bytes| segment::parse(&bytes, segment.number));
     Ok(contents.is_some_and(|it| (it.end.salt, it.end.offset) == (segment.salt, end)))
 }

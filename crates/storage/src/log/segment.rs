@@ -1,16 +1,14 @@
 //! A segment file: a header, then one frame for each record.
 
 use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Ballot, Damaged, LogEntry, Tombstone};
 
-use crate::directory::{FORMAT, OLDEST_FORMAT, numbered_file};
+use crate::directory::{FORMAT, OLDEST_FORMAT};
 use crate::frame::{self, FramePosition};
 use crate::volume;
 
@@ -85,6 +83,7 @@ pub struct Segment {
     pub number: u64,
     pub salt: u64,
     pub file: File,
+    pub path: PathBuf,
 }
 
 impl Segment {
@@ -107,22 +106,11 @@ pub struct Contents {
     pub has_debris: bool,
 }
 
-pub fn read(dir: &Path, number: u64, buffer: &mut Vec<u8>) -> io::Result<(Segment, Contents)> {
-    let file = volume::open(&numbered_file(dir, number, EXTENSION))?;
-    volume::read_durable(&file, buffer)?;
-    let contents =
-        parse(buffer, number).ok_or_else(|| io::Error::other("its header is damaged"))?;
-    Ok((Segment { number, salt: contents.end.salt, file }, contents))
-}
-
 /// Whether the file is still a blank, or still an earlier segment. It gets its name before its header,
 /// so a kill can leave that.
-pub fn is_unstarted(dir: &Path, number: u64) -> bool {
-    std::fs::read(numbered_file(dir, number, EXTENSION)).is_ok_and(|bytes| {
-        let has_header_of =
-            |salt| frame::parse(&bytes, FramePosition { salt, offset: 0 }).is_some();
-        bytes.iter().all(|it| *it == 0) || (1..number).rev().any(has_header_of)
-    })
+pub fn is_unstarted(bytes: &[u8], number: u64) -> bool {
+    let has_header_of = |salt| frame::parse(bytes, FramePosition { salt, offset: 0 }).is_some();
+    bytes.iter().all(|it| *it == 0) || (1..number).rev().any(has_header_of)
 }
 
 pub fn parse(bytes: &[u8], number: u64) -> Option<Contents> {
@@ -163,17 +151,18 @@ pub struct Located {
 
 impl Located {
     pub fn read(&self) -> Result<LogEntry, Damaged> {
-        let damaged = |cause: &dyn std::fmt::Display| {
+        let damaged = |cause: &str| {
             crate::note_damage();
             let Self { shard, index, segment, .. } = self;
             let segment = segment.number;
             Damaged(format!("entry {index} of shard {shard}, in log segment {segment:x}: {cause}"))
         };
-        let mut buffer = vec![0; self.bytes as usize];
-        self.segment.file.read_exact_at(&mut buffer, self.offset).map_err(|e| damaged(&e))?;
-        let buffer = Bytes::from(buffer);
+        let Segment { file, path, .. } = &*self.segment;
+        let buffer =
+            volume::read_part(file, path, self.offset..self.offset + u64::from(self.bytes));
+        let buffer = Bytes::from(buffer.ok_or_else(|| damaged("the file ends early"))?);
         let body = frame::parse(&buffer, self.segment.place(self.offset))
-            .ok_or_else(|| damaged(&"its checksum fails"))?;
+            .ok_or_else(|| damaged("its checksum fails"))?;
         match postcard::take_from_bytes(body) {
             Ok((
                 Record::Entry { shard, index, term } | Record::Moved { shard, index, term },
@@ -181,7 +170,7 @@ impl Located {
             )) if (shard, index) == (self.shard, self.index) => {
                 Ok(LogEntry { index, term, data: buffer.slice_ref(data) })
             }
-            _ => Err(damaged(&"another record is in its place")),
+            _ => Err(damaged("another record is in its place")),
         }
     }
 }

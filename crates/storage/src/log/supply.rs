@@ -62,19 +62,14 @@ impl Supply {
     pub fn take_back(&mut self, retired: Vec<Arc<Segment>>) {
         for segment in std::mem::take(&mut self.in_use).into_iter().chain(retired) {
             match Arc::try_unwrap(segment) {
-                Ok(Segment { number, file, .. }) => {
-                    let path = numbered_file(&self.dir, number, EXTENSION);
-                    self.spares.keep(path, file, Some(KEEP_FOR));
-                }
+                Ok(Segment { path, file, .. }) => self.spares.keep(path, file, Some(KEEP_FOR)),
                 Err(segment) => self.in_use.push(segment),
             }
         }
     }
 
     pub fn delete(&self, retired: Vec<Arc<Segment>>) {
-        retired
-            .iter()
-            .for_each(|it| volume::delete(&numbered_file(&self.dir, it.number, EXTENSION)));
+        retired.iter().for_each(|it| volume::delete(&it.path));
     }
 
     pub fn awaits_readers(&self) -> bool {
@@ -83,7 +78,11 @@ impl Supply {
 
     /// A file named for segment `number`. The name is durable after [`Supply::sync_names`].
     pub fn take(&self, number: u64) -> io::Result<File> {
-        self.spares.take(&numbered_file(&self.dir, number, EXTENSION), u64::MAX)
+        self.spares.take(&self.path_of(number), u64::MAX)
+    }
+
+    pub fn path_of(&self, number: u64) -> PathBuf {
+        numbered_file(&self.dir, number, EXTENSION)
     }
 
     /// Sees to it that the next segments will have files to overwrite.

@@ -200,7 +200,8 @@ impl Writer {
         let number = self.end.number + 1;
         let file = self.volume.retry("start a log segment", || self.supply.take(number))?;
         self.file_bytes = self.volume.retry("start a log segment", || file.metadata())?.len();
-        let segment = Arc::new(Segment { number, salt: rand::random(), file });
+        let path = self.supply.path_of(number);
+        let segment = Arc::new(Segment { number, salt: rand::random(), file, path });
         segment.append_header(&mut self.batch.buffer, self.end);
         self.end = End { number, salt: segment.salt, offset: 0 };
 

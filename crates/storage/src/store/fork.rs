@@ -56,7 +56,7 @@ pub fn load_fork(
     let (volume, cache) = (shared.volume.clone(), stores.cache.clone());
     let loaded = Background::start(shared, shard, move |_| {
         dir.prepare(&volume).map_err(|_| Damaged("the storage is closed".into()))?;
-        dir.load_linked(hasher, &tables, &recycler, &cache)
+        dir.load_linked(hasher, &tables, &volume, &recycler, &cache)
     });
     Box::new(Loading { loaded, shared: shared.clone(), wake })
 }

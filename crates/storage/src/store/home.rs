@@ -100,14 +100,18 @@ impl Home {
         self.dir.join(MANIFEST)
     }
 
-    /// Reads the manifest and deletes the runs that no checkpoint came to include.
-    pub fn recover(stores: &Path, shard: ShardId, recycler: &Arc<Recycler>) -> io::Result<Self> {
-        let mut home = Self::new(stores, shard);
+    /// Reads the manifest and opens its runs. Also returns the runs that no checkpoint came to include.
+    pub fn read(
+        stores: &Path,
+        shard: ShardId,
+        recycler: &Arc<Recycler>,
+    ) -> io::Result<(Self, Vec<PathBuf>)> {
+        let (mut home, mut unused) = (Self::new(stores, shard), Vec::new());
         // A process that was killed may not have synced the rename of its last manifest.
-        sync_all(&File::open(&home.dir)?);
-        let read = fs::read(home.manifest_file());
-        let is_missing = read.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
-        home.manifest = read.ok().and_then(|bytes| Manifest::parse(&bytes, shard));
+        volume::sync_folder(&home.dir)?;
+        let bytes = twinrun_files::read(&home.manifest_file())?;
+        let is_missing = bytes.is_none();
+        home.manifest = bytes.and_then(|bytes| Manifest::parse(&bytes, shard));
         let ids = numbered_files(&home.dir, run::EXTENSION)?;
         // A store has none until its first checkpoint, although it may already have spilled runs.
         if home.manifest.is_none() && !is_missing {
@@ -119,17 +123,14 @@ impl Home {
                 Some(manifest) => manifest.runs.iter().flatten().any(|run| run.id == id),
                 None => !is_missing,
             };
-            if !is_needed {
-                volume::delete(&numbered_file(&home.dir, id, run::EXTENSION));
-                continue;
-            }
-            let salt = home.manifest.as_ref().map_or(id, |it| it.salt_of(id));
-            match RunFile::open_saved(&home.dir, id, salt, recycler) {
-                Ok(file) => home.files.push(Arc::new(file)),
-                Err(error) => damage::report!(dir = ?home.dir, %error, "cannot open run {id:x}"),
+            if is_needed {
+                let salt = home.manifest.as_ref().map_or(id, |it| it.salt_of(id));
+                home.files.push(Arc::new(RunFile::open_saved(&home.dir, id, salt, recycler)?));
+            } else {
+                unused.push(numbered_file(&home.dir, id, run::EXTENSION));
             }
         }
-        Ok(home)
+        Ok((home, unused))
     }
 
     /// Those of the checkpoint's runs that the cache must find room for.
@@ -153,6 +154,7 @@ impl Home {
         &self,
         hasher: Hasher,
         theirs: &PerTable<Vec<Layer>>,
+        volume: &Volume,
         recycler: &Arc<Recycler>,
         cache: &IndexCache,
     ) -> Result<Loaded, Damaged> {
@@ -162,7 +164,7 @@ impl Home {
             for source in Layer::sources(theirs) {
                 match source {
                     Source::Run(run) => {
-                        let file = Arc::new(run.file.link_into(&self.dir, recycler)?);
+                        let file = Arc::new(run.file.link_into(&self.dir, volume, recycler)?);
                         runs.push((RunInfo { id: file.id, ..run.info.clone() }, file));
                     }
                     Source::Frozen(changes) => frozen.push(Layer::Frozen(changes)),
@@ -194,14 +196,14 @@ impl Home {
     pub fn damaged_file(&self) -> io::Result<Option<PathBuf>> {
         let Some(manifest) = &self.manifest else { return Ok(None) };
         let path = self.manifest_file();
-        let bytes = volume::reread(&path, 0..fs::metadata(&path).map_or(0, |it| it.len()))?;
+        let bytes = volume::reread(&path, |length| 0..length)?;
         if bytes.and_then(|bytes| Manifest::parse(&bytes, self.shard)).is_none() {
             return Ok(Some(path));
         }
         for RunInfo { id, footer, .. } in manifest.runs.iter().flatten() {
             let path = numbered_file(&self.dir, *id, run::EXTENSION);
             let place = FramePosition { salt: manifest.salt_of(*id), offset: footer.start };
-            if volume::reread(&path, footer.clone())?
+            if volume::reread(&path, |_| footer.clone())?
                 .is_none_or(|it| frame::parse(&it, place).is_none())
             {
                 return Ok(Some(path));
@@ -213,7 +215,7 @@ impl Home {
     /// Creates the folder if this is the shard's first file.
     pub fn prepare(&self, volume: &Volume) -> Result<&Path, Closed> {
         volume.retry("create a shard's folder", || {
-            if !self.dir.is_dir() {
+            if !twinrun_files::exists(&self.dir)? {
                 let parent = File::open(self.dir.parent().expect("a folder is inside `stores`"))?;
                 volume::create_folder(&self.dir)?;
                 sync_all(&parent);
@@ -234,7 +236,7 @@ impl Home {
 
         let draft = self.prepare(volume)?.join("manifest.new");
         volume.retry("write a checkpoint", || {
-            let dir = File::open(&self.dir)?;
+            let dir = twinrun_files::access(&self.dir, File::open)?;
             let file = volume::create(&draft)?;
             volume.write(&file, &bytes, 0)?;
             sync_all(&file);
@@ -252,8 +254,8 @@ impl Home {
     /// Deletes the checkpoint. The empty folder stays, for a store that may still be writing.
     pub fn clear(&mut self, volume: &Volume) -> Result<(), Closed> {
         volume.retry("delete a checkpoint", || {
-            if self.manifest_file().try_exists()? {
-                let dir = File::open(&self.dir)?;
+            if twinrun_files::exists(&self.manifest_file())? {
+                let dir = twinrun_files::access(&self.dir, File::open)?;
                 fs::remove_file(self.manifest_file())?;
                 sync_all(&dir);
             }

@@ -32,7 +32,6 @@ mod tables;
 mod tournament;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -50,9 +49,8 @@ use self::merger::Mergers;
 use self::recycler::Recycler;
 use self::saver::{Job, Saver};
 pub use self::shard_store::ShardStore;
-use crate::damage;
 use crate::threads::{Starter, Worker, give_way, map_parallel};
-use crate::volume::{Volume, sync_all};
+use crate::volume::{self, Volume};
 
 const LOADERS: usize = 16;
 /// One is enough but for copying snapshots in, where it sorts and syncs by turns.
@@ -71,28 +69,43 @@ pub struct Stores {
     pub cache: Arc<IndexCache>,
 }
 
-impl Stores {
-    pub fn open(
-        dir: PathBuf,
-        volume: &Arc<Volume>,
-        spill_bytes: usize,
-        cache_bytes: u64,
-    ) -> io::Result<Self> {
-        sync_all(&File::open(&dir)?);
+/// Every shard's last checkpoint, loaded without a change to any file.
+pub struct Checkpoints {
+    dir: PathBuf,
+    known: BTreeMap<ShardId, Option<Loaded>>,
+    homes: BTreeMap<ShardId, Home>,
+    unused_runs: Vec<PathBuf>,
+    recycler: Arc<Recycler>,
+    cache: Arc<IndexCache>,
+}
+
+impl Checkpoints {
+    pub fn read(dir: PathBuf, volume: &Arc<Volume>, cache_bytes: u64) -> io::Result<Self> {
+        volume::sync_folder(&dir)?;
         let recycler = Arc::new(Recycler::open(&dir, volume)?);
-        let homes = map_parallel(shards_in(&dir)?, LOADERS, |shard| {
-            let home = Home::recover(&dir, shard, &recycler).unwrap_or_else(|error| {
-                damage::report!(shard = shard.0, %error, "cannot read the store; it starts empty");
-                Home::new(&dir, shard)
-            });
-            (shard, home)
+        let read = map_parallel(shards_in(&dir)?, LOADERS, |shard| {
+            Home::read(&dir, shard, &recycler).map(|(home, unused)| ((shard, home), unused))
         });
+        let (homes, unused): (Vec<_>, Vec<_>) = read.into_iter().collect::<io::Result<_>>()?;
         let stored: Vec<_> = homes.iter().flat_map(|(_, home)| home.footprints()).collect();
         let cache = Arc::new(IndexCache::new(cache_bytes, &stored));
         let recovered = map_parallel(homes, LOADERS, |(shard, home)| {
             ((shard, Some(home.load(&cache))), (shard, home))
         });
-        let (known, mut homes): (_, BTreeMap<_, _>) = recovered.into_iter().unzip();
+        let (known, homes) = recovered.into_iter().unzip();
+        Ok(Self { dir, known, homes, unused_runs: unused.concat(), recycler, cache })
+    }
+}
+
+impl Stores {
+    pub fn open(
+        checkpoints: Checkpoints,
+        volume: &Arc<Volume>,
+        spill_bytes: usize,
+    ) -> io::Result<Self> {
+        let Checkpoints { dir, known, mut homes, unused_runs, recycler, cache } = checkpoints;
+        recycler.delete_leftovers()?;
+        unused_runs.iter().for_each(|run| volume::delete(run));
         let mergers = Arc::new(Mergers::spawn(&dir, volume, &recycler, &cache)?);
         let spawn_saver = |number| {
             let homes = homes.extract_if(.., |shard, _| saver_of(*shard) == number).collect();
@@ -145,8 +158,7 @@ fn saver_of(shard: ShardId) -> usize {
 
 fn shards_in(dir: &Path) -> io::Result<Vec<ShardId>> {
     let mut shards = Vec::new();
-    for entry in fs::read_dir(dir)? {
-        let path = entry?.path();
+    for path in twinrun_files::list(dir)? {
         let shard = path.file_name().and_then(|name| name.to_str()?.parse().ok()).map(ShardId);
         shards.extend(shard.filter(|&shard| path == home::folder(dir, shard)));
     }

@@ -23,8 +23,12 @@ pub struct Recycler {
 
 impl Recycler {
     pub fn open(dir: &Path, volume: &Arc<Volume>) -> io::Result<Self> {
-        delete_numbered_files(dir, EXTENSION)?;
         Ok(Self { dir: dir.to_owned(), spares: Spares::spawn("store-sweeper", volume)? })
+    }
+
+    /// Deletes the spares of an earlier process. Call it before any file is kept.
+    pub fn delete_leftovers(&self) -> io::Result<()> {
+        delete_numbered_files(&self.dir, EXTENSION)
     }
 
     /// A file at `path` for about `bytes`. It may hold anything, and be up to half as long again.
@@ -39,7 +43,7 @@ impl Recycler {
             return volume::delete(path);
         }
         // A shard that has moved away will write no more.
-        let is_in_use = path.with_file_name(home::MANIFEST).exists();
+        let is_in_use = twinrun_files::exists(&path.with_file_name(home::MANIFEST)).unwrap_or(true);
         let time = if is_in_use { KEEP_FOR } else { Duration::ZERO };
         let spare = numbered_file(&self.dir, id, EXTENSION);
         match file.try_clone().and_then(|file| fs::rename(path, &spare).map(|()| file)) {

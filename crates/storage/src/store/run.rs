@@ -12,7 +12,6 @@ use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,7 +27,7 @@ use super::recycler::Recycler;
 use super::row;
 use crate::directory::numbered_file;
 use crate::frame::{self, FramePosition};
-use crate::volume;
+use crate::volume::{self, Volume};
 
 pub const EXTENSION: &str = "run";
 
@@ -60,23 +59,32 @@ impl RunFile {
         recycler: &Arc<Recycler>,
     ) -> io::Result<Self> {
         let path = numbered_file(dir, id, EXTENSION);
-        let file = volume::open(&path)?;
+        let file = twinrun_files::access(&path, volume::open)?;
         Ok(Self { id, salt, file, path, is_saved: true.into(), recycler: recycler.clone() })
     }
 
     /// The same file in another shard's folder. It gets a new name, because an earlier fork may have
     /// a link there that it is about to delete.
-    pub fn link_into(&self, dir: &Path, recycler: &Arc<Recycler>) -> Result<Self, Damaged> {
+    pub fn link_into(
+        &self,
+        dir: &Path,
+        volume: &Volume,
+        recycler: &Arc<Recycler>,
+    ) -> Result<Self, Damaged> {
         let id = rand::random();
         let path = numbered_file(dir, id, EXTENSION);
         // Some file systems have no hard links.
         let copy = |_| fs::copy(&self.path, &path).and_then(|_| File::open(&path)?.sync_all());
-        let linked = fs::hard_link(&self.path, &path).or_else(copy);
-        let opened = linked.and_then(|()| Self::open_saved(dir, id, self.salt, recycler));
-        opened.inspect(|file| file.set_saved(false)).map_err(|error| {
-            volume::delete(&path);
-            Damaged(format!("cannot link {:?} into {dir:?}: {error}", self.path))
-        })
+        let link = || {
+            if !twinrun_files::exists(&self.path)? {
+                return Ok(None);
+            }
+            fs::hard_link(&self.path, &path).or_else(copy)?;
+            Self::open_saved(dir, id, self.salt, recycler).map(Some)
+        };
+        let linked = volume.retry("link a run", || link().inspect_err(|_| volume::delete(&path)));
+        let linked = linked.map_err(|_| Damaged("the storage is closed".into()))?;
+        linked.inspect(|file| file.set_saved(false)).ok_or_else(|| self.damaged("it is missing"))
     }
 
     pub fn set_saved(&self, is_saved: bool) {
@@ -93,9 +101,8 @@ impl RunFile {
     }
 
     fn read(&self, range: Range<u64>) -> Result<Bytes, Damaged> {
-        let mut buffer = vec![0; (range.end - range.start) as usize];
-        self.file.read_exact_at(&mut buffer, range.start).map_err(|error| self.damaged(error))?;
-        Ok(buffer.into())
+        let bytes = volume::read_part(&self.file, &self.path, range);
+        bytes.map(Bytes::from).ok_or_else(|| self.damaged("the file ends early"))
     }
 
     /// The body of the frame that starts `bytes`, which were read at `offset`.

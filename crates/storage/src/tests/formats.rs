@@ -27,7 +27,7 @@ fn a_directory_of_format_2_opens_whole_and_grows() {
         head = "newest format";
         eventually(|| {
             save(&mut *opened.store, head);
-            keys.end < 6000 || !old_runs.iter().any(|run| run.exists())
+            keys.end < 6000 || !old_runs.iter().any(|run| twinrun_files::exists(run).unwrap())
         });
     }
     assert_eq!(fs::read_to_string(dir.path().join("format")).unwrap(), format_line(FORMAT));

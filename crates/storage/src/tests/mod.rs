@@ -1,5 +1,6 @@
 //! Tests of the whole crate through its public traits, with tiny segments, pages and runs.
 
+mod access;
 mod damage;
 mod forks;
 mod formats;
@@ -118,9 +119,23 @@ fn copy_of(original: &Path) -> tempfile::TempDir {
 fn files(dir: &Path, part: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     let mut found: Vec<_> = paths
-        .flat_map(|path| if path.is_dir() { files(&path, part) } else { vec![path] })
+        .flat_map(|path| {
+            if twinrun_files::is_dir(&path).unwrap() { files(&path, part) } else { vec![path] }
+        })
         .collect();
     found.retain(|path| path.to_str().unwrap().contains(part));
     found.sort();
     found
+}
+
+/// Capabilities belong to a thread. Without its own, root is bound by modes like any owner.
+fn without_privileges<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let unprivileged = || {
+        let none = rustix::thread::CapabilitySet::empty();
+        let sets =
+            rustix::thread::CapabilitySets { effective: none, permitted: none, inheritable: none };
+        rustix::thread::set_capabilities(None, sets).unwrap();
+        work()
+    };
+    thread::scope(|scope| scope.spawn(unprivileged).join().unwrap())
 }

@@ -46,15 +46,7 @@ fn a_directory_opens_under_a_parent_that_cannot_be_listed() {
     fs::create_dir(&dir).unwrap();
     let set_mode = |mode| fs::set_permissions(&parent, Permissions::from_mode(mode)).unwrap();
     set_mode(0o111);
-    // Capabilities belong to a thread. Without its own, root is bound by modes like any owner.
-    let opened = thread::spawn(move || {
-        let none = rustix::thread::CapabilitySet::empty();
-        let sets =
-            rustix::thread::CapabilitySets { effective: none, permitted: none, inheritable: none };
-        rustix::thread::set_capabilities(None, sets).unwrap();
-        Storage::open(dir, Options::default()).map(drop)
-    });
-    let opened = opened.join().unwrap();
+    let opened = without_privileges(|| Storage::open(dir, Options::default()).map(drop));
     set_mode(0o700);
     opened.unwrap();
 }

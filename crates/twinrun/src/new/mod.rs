@@ -39,7 +39,7 @@ pub fn run(Args { path, name, sdk_path }: Args) -> anyhow::Result<()> {
     let name = name.or_else(|| Some(folder.file_name()?.to_str()?.into())).unwrap_or_default();
     check_name(&name)?;
     let sdk = sdk_path.map_or_else(|| Ok(SdkSource::of_this_program()), SdkSource::in_folder)?;
-    let is_empty = fs::read_dir(&folder).map_or(!folder.exists(), |mut it| it.next().is_none());
+    let is_empty = !twinrun_files::is_file(&folder)? && twinrun_files::list(&folder)?.is_empty();
     ensure!(is_empty, "{} exists and is not an empty folder", path.display());
 
     let write = || {

@@ -14,7 +14,8 @@ pub enum SdkSource {
 
 impl SdkSource {
     pub fn in_folder(folder: PathBuf) -> anyhow::Result<Self> {
-        ensure!(folder.join("Cargo.toml").is_file(), "{} has no Cargo.toml", folder.display());
+        let is_crate = twinrun_files::is_file(&folder.join("Cargo.toml"))?;
+        ensure!(is_crate, "{} has no Cargo.toml", folder.display());
         Ok(Self::Folder(folder.canonicalize()?))
     }
 

@@ -56,8 +56,9 @@ impl Target {
         let seeds = Some(self.seeds.clone()).filter(|seeds| !seeds.is_empty());
         let seeds = seeds.or(variable("TWINRUN_SEEDS").map(listed));
 
-        let in_folder = |path: &PathBuf| path.is_dir().then(|| path.join("cluster.json"));
-        let file = cluster.as_ref().map(|path| in_folder(path).unwrap_or(path.clone()));
+        // A path that cannot be examined is read as a file, which reports the cause.
+        let is_folder = |path: &PathBuf| twinrun_files::is_dir(path).unwrap_or(false);
+        let file = cluster.map(|it| if is_folder(&it) { it.join("cluster.json") } else { it });
         let file = file.map(Access::read).transpose()?;
         let file = file.as_ref();
 

@@ -39,7 +39,8 @@ struct Shard {
     tombstone: Tombstone,
 }
 
-/// Harm to one shard of a disk at rest.
+/// Harm to one shard of a disk at rest. "Unreadable" means that a checksum fails. A read that the
+/// system fails is not damage: it ends the keeper and leaves its disk alone, as a kill does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Damage {
     /// The end of the log is gone, although it was synced.
