@@ -39,10 +39,16 @@ pub(crate) fn unready(manifest: &Manifest, running: &[&Member]) -> Vec<String> {
     if !keepers.is_empty() {
         return keepers;
     }
-    let status = running.iter().find_map(|node| get(node, "/v1/cluster"));
-    let status = status.and_then(|text| serde_json::from_str::<Status>(&text).ok());
-    let listed = status.map(|status| status.nodes).unwrap_or_default();
+    // A keeper acts on its own view, so a worker serves every caller only once each keeper lists it.
+    let list_of = |keeper: &&Member| {
+        let status = get(keeper, "/v1/cluster").and_then(|text| serde_json::from_str(&text).ok());
+        status.map(|Status { nodes }| nodes).unwrap_or_default()
+    };
+    let lists: Vec<_> = running.iter().filter(|node| node.http.is_some()).map(list_of).collect();
     // A quarantine lasts through a restart, so there is no point in waiting for its end.
     let settled = |node: &NodeStatus| matches!(node.state, Health::Up | Health::Quarantined);
-    names(&|node| !listed.iter().any(|it| it.name == node.name && settled(it)))
+    names(&|node| {
+        let entries = lists.iter().flatten().filter(|it| it.name == node.name);
+        entries.clone().count() < lists.len() || !entries.into_iter().any(settled)
+    })
 }

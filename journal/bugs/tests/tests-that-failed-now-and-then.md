@@ -40,3 +40,8 @@ up to 285. A stall of the shared disk would explain it, but that was not shown. 
 
 A model that read the last three changes found their assertions on safety the same. It judged the burst's test looser in time, the old machine's able to pass with no deposit during its pauses, and the moving keeper's narrower,
 as it no longer covers a view that is saved late.
+
+## A fault missed one worker
+
+`damage_around_an_effect_is_caught` failed once beside eight builds. Its fault was on five workers of six, and the sixth sent the effect. A local cluster counted as ready once its first keeper listed every worker,
+and the order had gone to another keeper. That its view was behind is known by reading only. A cluster is now ready once every keeper lists every node.
