@@ -7,18 +7,19 @@ mod ids;
 mod key;
 mod sends;
 mod split;
+mod timers;
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::effect::EffectKey;
-use twinrun_proto::outcome::{Crew, Outgoing};
+use twinrun_proto::outcome::Crew;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::request::{Purpose, Request, Subject};
 use twinrun_proto::slots::Slot;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal};
+use twinrun_proto::{BuildId, Entity, InvocationId, Seal};
 
 pub use self::effects::{
     BY_HANDLER, EffectRow, EffectStage, Kind, OpenClaim, Origin, Received, Stage,
@@ -33,6 +34,7 @@ pub use self::split::{
     Attempt, CancellationKey, Inheritance, InheritanceKey, Layout, LayoutKey, Phase, Splitting,
     SplittingKey,
 };
+pub use self::timers::{Timer, TimerBase, TimerBaseKey, TimerKey};
 
 /// Each kind of row must say what a split does with it.
 macro_rules! book {
@@ -90,6 +92,7 @@ book! {
         b'Q' QueuedKey => Queued: send.to,
         b'N' InLineKey<'_> => InLine: to,
         b'W' OutstandingKey => Outstanding: send.from,
+        b'b' TimerBaseKey<'_> => TimerBase: entity,
         b'c' UncancelledKey<'_> => Uncancelled: entity,
         b'e' EffectKey => EffectRow: entity,
         b'h' HoldKey<'_> => Hold: entity,
@@ -133,25 +136,6 @@ pub struct ViewKey;
 
 #[derive(Serialize)]
 pub struct PoliciesKey;
-
-/// Sorts by due time.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct TimerKey {
-    #[serde(with = "postcard::fixint::be")]
-    pub due: u64,
-    /// The log index and the count within that entry, which make the key unique.
-    pub set: (u64, u32),
-}
-
-/// A delayed send. It gets its position only when it fires, so that it leaves no gap until then.
-#[derive(Serialize, Deserialize)]
-pub struct Timer {
-    pub key: TimerKey,
-    pub from: Entity,
-    pub send: Outgoing,
-    /// The idempotency key of the client's invocation that led to it.
-    pub cause: Option<Name>,
-}
 
 #[derive(Serialize)]
 pub struct HoldKey<'a>(pub &'a Entity);

@@ -16,7 +16,7 @@ use super::outbox::{Outbox, first_position};
 use crate::context::{Context, Halt, ensure};
 use crate::in_place::OutgoingRef;
 use crate::output::Note;
-use crate::rows::{Timer, TimerKey, decode};
+use crate::rows::{Timer, TimerBase, TimerBaseKey, TimerKey, decode};
 
 /// Numbers the timers that one entry sets.
 #[derive(Default)]
@@ -33,7 +33,7 @@ impl Timers {
         send: &OutgoingRef,
         (clock, delay): (Timestamp, Duration),
     ) -> Result<(), Damaged> {
-        let due = clock + age_of(clock, cx) + delay;
+        let due = advance_base(cx, &from, clock, age_of(clock, cx))? + delay;
         let send = Outgoing { delay: None, ..decode(send.encoded)? };
         let cause = cause.map(|it| it.text(from.as_str()));
         // A split brings timers that another shard's entries have set.
@@ -48,6 +48,26 @@ impl Timers {
         cx.output.note(Note::TimerSet(due));
         Ok(())
     }
+}
+
+/// Gives the time from which the entity's timers count, which never runs backwards.
+///
+/// The entity's `clock` only rises, but its `age` is judged by the leader, and the next leader's clock
+/// may be behind this one's. So a base is stored for as long as it is ahead of the entity's clock.
+fn advance_base(
+    cx: &mut Context,
+    entity: &Entity,
+    clock: Timestamp,
+    age: Duration,
+) -> Result<Timestamp, Damaged> {
+    if cx.entry.version < Version::RISING_TIMER_BASES {
+        return Ok(clock + age);
+    }
+    let mut slot = cx.tables.open(&TimerBaseKey(entity))?;
+    let at = (clock + age).max(slot.row.map_or(clock, |last| last.at));
+    slot.row = (at > clock).then(|| TimerBase { entity: entity.clone(), at });
+    cx.tables.save(&slot);
+    Ok(at)
 }
 
 /// How much a timer is put off because its handler's clock was old by the time of the commit. That
@@ -143,12 +163,12 @@ mod tests {
 
     /// The first leader's clock is 4 s ahead of the entity's, and the next leader's is not.
     #[test]
-    #[should_panic(expected = "the later timer is due first")]
-    fn known_issue_timers_with_equal_delays_keep_their_order_under_two_leaders() {
+    fn timers_with_equal_delays_keep_their_order_under_two_leaders() {
         let (mut rig, ann, seconds) = (Rig::new(), account("ann"), Duration::from_secs);
         let start = rig.now;
-        rig.version = Version::WITNESSED_TIMERS;
-        for (body, clock, leaders_clock) in [("1", 0, 4), ("2", 1, 1)] {
+        rig.version = Version::RISING_TIMER_BASES;
+        for (body, clock, leaders_clock, bases) in [("1", 0, 4, 1), ("2", 1, 1, 1), ("3", 2, 2, 0)]
+        {
             let (to, handler, delay) = (ann.clone(), "note".into(), Some(seconds(8)));
             let timer = Outgoing { to, handler, body: body.into(), delay, bounce: None };
             rig.now = start + seconds(clock);
@@ -156,10 +176,11 @@ mod tests {
             let turn = rig.turn(&request(&ann, body).subject, commit);
             rig.now = start + seconds(leaders_clock);
             assert_eq!(rig.apply(vec![turn]).voided, 0);
+            assert_eq!(rig.state.tables.all::<TimerBaseKey>().unwrap().count(), bases);
             rig.term += 1;
         }
         let due = rig.state.tables.all::<TimerKey>().unwrap().map(|timer| timer.send.body);
-        assert_eq!(due.collect::<Vec<_>>(), ["1", "2"], "the later timer is due first");
+        assert_eq!(due.collect::<Vec<_>>(), ["1", "2", "3"], "a later timer is due first");
     }
 
     #[test]

@@ -1,0 +1,34 @@
+//! The rows of delayed sends.
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::outcome::Outgoing;
+use twinrun_proto::{Entity, Name, Timestamp};
+
+/// Sorts by due time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TimerKey {
+    #[serde(with = "postcard::fixint::be")]
+    pub due: u64,
+    /// The log index and the count within that entry, which make the key unique.
+    pub set: (u64, u32),
+}
+
+/// A delayed send. It gets its position only when it fires, so that it leaves no gap until then.
+#[derive(Serialize, Deserialize)]
+pub struct Timer {
+    pub key: TimerKey,
+    pub from: Entity,
+    pub send: Outgoing,
+    /// The idempotency key of the client's invocation that led to it.
+    pub cause: Option<Name>,
+}
+
+#[derive(Serialize)]
+pub struct TimerBaseKey<'a>(pub &'a Entity);
+
+/// The time from which an entity's last timer counted, if that was ahead of the entity's clock.
+#[derive(Serialize, Deserialize)]
+pub struct TimerBase {
+    pub entity: Entity,
+    pub at: Timestamp,
+}
