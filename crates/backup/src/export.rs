@@ -136,7 +136,7 @@ impl Backup {
 fn send_line(send: PendingSend, declined: bool, parked: Option<String>) -> anyhow::Result<Line> {
     let PendingSend { from, to, handler, body, purpose, .. } = send;
     let (kind, input, effect) = match purpose {
-        Purpose::Plain | Purpose::Bouncing => ("send", Some(body), None),
+        Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) => ("send", Some(body), None),
         Purpose::Bounce => ("bounce", Some(codec::decode::<Bounce>(&body)?.body), None),
         Purpose::Outcome(key) => ("outcome", None, Some(key.to_string())),
         Purpose::Repair(key) => ("repair", None, Some(key.to_string())),

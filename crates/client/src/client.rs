@@ -19,7 +19,8 @@ use crate::admin::Admin;
 use crate::calls::Destination;
 use crate::driver::{Driver, Running};
 use crate::{
-    Answer, Cancel, Ended, Error, Invocation, Outcome, Patience, Question, State, Topic, Vouched,
+    Answer, Cancel, Ended, Error, Invocation, Outcome, Patience, Query, Question, State, Topic,
+    Vouched,
 };
 
 /// How long a finished invocation waits to learn the name of a worker that has just joined.
@@ -65,6 +66,18 @@ impl Client {
     pub async fn invoke_raw(&self, invocation: Invocation) -> Result<Outcome, Error> {
         match self.ask(invocation.into()).await? {
             Answer::Concluded(outcome) => Ok(outcome),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Runs a read-only handler on a state that has every commit which was acknowledged before this
+    /// call. [`Ended::Committed`] means that it answered, and has the version that it saw.
+    ///
+    /// No ending is kept, so a repeat runs the handler again.
+    pub async fn query<R: DeserializeOwned>(&self, query: Query) -> Result<Ended<R>, Error> {
+        let shard = self.shard_of(query.entity());
+        match self.ask(query.into()).await? {
+            Answer::Concluded(outcome) => self.decode(shard, outcome).await,
             other => Err(unexpected(&other)),
         }
     }
@@ -122,6 +135,7 @@ impl Client {
     pub async fn vouch(&self, topic: Topic, question: Question) -> Result<Vouched, Error> {
         let entity = match &question {
             Question::Invoke(request) => request.entity(),
+            Question::Query(query) => query.entity(),
             Question::Read(entity) => entity,
             Question::Recall { entity, key } | Question::Cancel { entity, key } => {
                 check_key("idempotency key", key).map(|()| entity)?
@@ -218,7 +232,7 @@ impl Client {
         Ok(term >= TERMS_PER_RECOVERY)
     }
 
-    fn shard_of(&self, entity: &Entity) -> ShardId {
+    pub(crate) fn shard_of(&self, entity: &Entity) -> ShardId {
         self.driver().inspect(|calls| calls.view().shard_of(entity))
     }
 
@@ -246,7 +260,7 @@ impl Client {
         &self.running.0
     }
 
-    async fn decode<R: DeserializeOwned>(
+    pub(crate) async fn decode<R: DeserializeOwned>(
         &self,
         shard: ShardId,
         outcome: Outcome,

@@ -57,6 +57,20 @@ pub struct Committed<R> {
     pub bounced: Vec<BouncedSend>,
 }
 
+/// What a query gave, and the version of the state that it saw.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Queried<R> {
+    pub result: R,
+    /// 0 for an entity that was never written.
+    pub version: u64,
+}
+
+impl<R> From<Committed<R>> for Queried<R> {
+    fn from(Committed { result, version, .. }: Committed<R>) -> Self {
+        Self { result, version }
+    }
+}
+
 impl Committed<Bytes> {
     /// Reads the result's JSON as an `R`.
     pub fn decode<R: DeserializeOwned>(self) -> Result<Committed<R>, Error> {

@@ -63,7 +63,7 @@ impl From<Invocation> for Question {
     }
 }
 
-fn check_size(body: &[u8]) -> Result<(), Error> {
+pub(crate) fn check_size(body: &[u8]) -> Result<(), Error> {
     if body.len() <= limits::BODY_BYTES {
         return Ok(());
     }

@@ -16,7 +16,7 @@ use twinrun_proto::catalog::{Catalog, Signature};
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::outcome::{Ending, Refusal};
-use twinrun_proto::request::{Purpose, Record, Request};
+use twinrun_proto::request::{Purpose, Record, Request, Subject};
 use twinrun_proto::{BuildId, Name};
 
 use crate::context::Context;
@@ -73,6 +73,7 @@ pub(crate) enum Invoker {
     Bounce,
     Outcome,
     Repair,
+    Query,
 }
 
 impl App {
@@ -109,6 +110,19 @@ impl App {
         let entry = entity_type.and_then(|it| it.handlers.get_mut(name));
         entry.expect("it was just registered").describe = Some(Schemas::describe::<I, H::Output>);
         app
+    }
+
+    /// Adds a read-only handler, which callers with the `read` scope may run. It needs no idempotency
+    /// key and raises no version, and its copies must agree like any others.
+    ///
+    /// It fails if it borrows its state mutably, or sends, emits or has an effect.
+    #[must_use]
+    pub fn query<S: State, I: DeserializeOwned + 'static>(
+        self,
+        name: &'static str,
+        handler: impl Handler<S, I>,
+    ) -> Self {
+        self.register(name, Invoker::Query, false, handler::query_input, handler)
     }
 
     /// Adds a handler that only sends and timers may invoke.
@@ -260,10 +274,15 @@ impl App {
             return Err(refuse(Refusal::UnknownType, cause).into());
         };
         let purpose = request.subject.purpose();
-        let Some(entry) = entity_type.handlers.get(name).filter(|entry| entry.accepts(purpose))
+        let Some(entry) =
+            entity_type.handlers.get(name).filter(|entry| entry.accepts(&request.subject))
         else {
-            let sort = if purpose.is_none() { "public" } else { "suitable" };
-            let cause = format_args!("{kind} has no {sort} handler {name:?}");
+            let sort = match purpose {
+                None if request.subject.is_query() => "query",
+                None => "public handler",
+                Some(_) => "suitable handler",
+            };
+            let cause = format_args!("{kind} has no {sort} {name:?}");
             return Err(refuse(Refusal::UnknownHandler, cause).into());
         };
         if purpose.is_none() && request.body.len() > BODY_BYTES {
@@ -290,6 +309,7 @@ impl App {
                 Invoker::Bounce => "bounce",
                 Invoker::Outcome => "outcome",
                 Invoker::Repair => "repair",
+                Invoker::Query => "query",
             };
             format!("{} is not registered: add it with App::{method}", type_name::<H>())
         })
@@ -297,10 +317,13 @@ impl App {
 }
 
 impl Entry {
-    fn accepts(&self, purpose: Option<Purpose>) -> bool {
-        match purpose {
+    fn accepts(&self, subject: &Subject) -> bool {
+        match subject.purpose() {
+            None if subject.is_query() => self.invoker == Invoker::Query,
             None => self.public,
-            Some(Purpose::Plain | Purpose::Bouncing) => self.invoker == Invoker::Send,
+            Some(Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_)) => {
+                self.invoker == Invoker::Send
+            }
             Some(Purpose::Bounce) => self.invoker == Invoker::Bounce,
             Some(Purpose::Outcome(_)) => self.invoker == Invoker::Outcome,
             Some(Purpose::Repair(_)) => self.invoker == Invoker::Repair,

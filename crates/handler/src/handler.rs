@@ -59,6 +59,10 @@ pub(crate) fn json_input<I: Serialize + DeserializeOwned>(
     }
 }
 
+pub(crate) fn query_input<I: DeserializeOwned>(invocation: &Invocation) -> Result<I, Box<Ending>> {
+    crate::key::from_client(|| client_input(&invocation.step.request.body))
+}
+
 fn client_input<I: DeserializeOwned>(body: &[u8]) -> Result<I, Box<Ending>> {
     if body.starts_with(b"[") && is_struct::<I>() {
         return Err(malformed("expected an object, not an array"));

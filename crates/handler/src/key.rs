@@ -36,7 +36,7 @@ pub(crate) fn from_client<T>(decode: impl FnOnce() -> T) -> T {
 pub(crate) fn check_creation(request: &Request) -> Result<(), Box<Ending>> {
     match (check_new_key("entity key", request.subject.entity.key()), request.subject.purpose()) {
         (Err(bad), None) => Err(refuse(Refusal::BadRequest, bad).into()),
-        (Err(bad), Some(Purpose::Plain | Purpose::Bouncing)) => {
+        (Err(bad), Some(Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_))) => {
             Err(Ending::Decline { reason: bad.to_string() }.into())
         }
         _ => Ok(()),

@@ -33,6 +33,7 @@ pub mod author {
     pub use bytes::Bytes;
     pub use futures_util::future::{join, join_all};
     pub use twinrun_proto::effect::{EffectId, EffectKey, Setback};
+    pub use twinrun_proto::timer::TimerId;
     pub use twinrun_proto::{Entity, Timestamp, limits};
 
     pub use crate::app::App;

@@ -116,6 +116,8 @@ impl<S> Deref for StateGuard<'_, S> {
 
 impl<S> DerefMut for StateGuard<'_, S> {
     fn deref_mut(&mut self) -> &mut S {
+        // Dropping the change in silence would let the author believe that it was made.
+        self.invocation.refuse_in_query("change its state");
         &mut self.state
     }
 }

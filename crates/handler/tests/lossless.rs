@@ -76,7 +76,7 @@ fn writer<T: Data>(value: T) -> App {
         match &*way {
             "state" => *cx.state().await = holder,
             "send" => drop(cx.send("b", receive::<T>, holder)),
-            "timer" => cx.send_after(DAY, receive::<T>, holder),
+            "timer" => _ = cx.send_after(DAY, receive::<T>, holder),
             "bounce" => drop(cx.send("b", decline::<T>, holder).after(DAY).bounce(bounced::<T>)),
             _ => cx.effect(holder, settled::<T>),
         }

@@ -56,6 +56,16 @@ impl JsonSchema for crate::effect::EffectId {
     }
 }
 
+impl JsonSchema for crate::timer::TimerId {
+    fn schema_name() -> Cow<'static, str> {
+        "TimerId".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({"description": "A timer's ID", "type": "string"})
+    }
+}
+
 impl JsonSchema for Entity {
     fn schema_name() -> Cow<'static, str> {
         "Entity".into()

@@ -31,7 +31,7 @@ struct Parts {
     kind: Seal,
     subject_bytes: u32,
     body_bytes: u32,
-    is_repair: bool,
+    sort: Sort,
     is_intact: bool,
     bytes: SmallVec<[u8; INLINE_BYTES]>,
 }
@@ -40,19 +40,38 @@ struct Parts {
 struct Source {
     id: InvocationId,
     send: Option<SendId>,
-    is_repair: bool,
+    sort: Sort,
+}
+
+/// The invocations that a leader treats apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Sort {
+    Usual,
+    Repair,
+    Timer,
+    Query,
 }
 
 impl Source {
+    fn of_query(entity: &str, nonce: Seal) -> Self {
+        Self { id: InvocationId::of_query(entity, nonce), send: None, sort: Sort::Query }
+    }
+
     #[inline]
     fn of_call(entity: &str, key: &str) -> Self {
-        Self { id: InvocationId::of_name(entity, key), send: None, is_repair: false }
+        Self { id: InvocationId::of_name(entity, key), send: None, sort: Sort::Usual }
     }
 
     #[inline]
     fn of_send(send: SendId, purpose: Purpose) -> Self {
-        let is_repair = matches!(purpose, Purpose::Repair(_));
-        Self { id: send.invocation(), send: Some(send), is_repair }
+        let sort = match purpose {
+            Purpose::Repair(_) => Sort::Repair,
+            Purpose::Timer(_) => Sort::Timer,
+            Purpose::Plain | Purpose::Bouncing | Purpose::Bounce | Purpose::Outcome(_) => {
+                Sort::Usual
+            }
+        };
+        Self { id: send.invocation(), send: Some(send), sort }
     }
 }
 
@@ -118,9 +137,14 @@ impl EncodedRequest {
             (Source::of_call(entity, key), CLIENT.len() + encoded_length(key.len()))
         } else {
             let origin = rest.decode()?;
-            let Origin::Send { from, to, epoch, position, purpose } = origin else { return None };
-            let send = StreamId { from, to, epoch }.at(position);
-            (Source::of_send(send, purpose), codec::with_encoded(&origin, <[u8]>::len))
+            let source = match origin {
+                Origin::Send { from, to, epoch, position, purpose } => {
+                    Source::of_send(StreamId { from, to, epoch }.at(position), purpose)
+                }
+                Origin::Query { nonce } => Source::of_query(entity, nonce),
+                Origin::Client { .. } => return None,
+            };
+            (source, codec::with_encoded(&origin, <[u8]>::len))
         };
         let (entity_and_origin, seal) = (rest.since(start), Seal(rest.word()?));
         let (subject_bytes, after_subject) = (rest.since(start).len(), rest);
@@ -143,7 +167,7 @@ impl EncodedRequest {
         bytes: SmallVec<[u8; INLINE_BYTES]>,
         subject_bytes: usize,
         entity: Entity,
-        Source { id, send, is_repair }: Source,
+        Source { id, send, sort }: Source,
         (handler, body): (&str, &[u8]),
         is_intact: bool,
     ) -> Self {
@@ -157,7 +181,7 @@ impl EncodedRequest {
             kind: Self::kind_of(&entity, handler),
             subject_bytes: subject_bytes as u32,
             body_bytes: body.len() as u32,
-            is_repair,
+            sort,
             is_intact,
             entity,
             bytes,
@@ -261,7 +285,17 @@ impl EncodedRequest {
 
     #[inline]
     pub fn is_repair(&self) -> bool {
-        self.0.is_repair
+        self.0.sort == Sort::Repair
+    }
+
+    #[inline]
+    pub fn is_timer(&self) -> bool {
+        self.0.sort == Sort::Timer
+    }
+
+    #[inline]
+    pub fn is_query(&self) -> bool {
+        self.0.sort == Sort::Query
     }
 }
 

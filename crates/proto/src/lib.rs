@@ -49,6 +49,7 @@ pub mod stream;
 pub mod tape;
 pub mod time;
 pub mod timeline;
+pub mod timer;
 pub mod version;
 pub mod view;
 pub mod word;

@@ -163,6 +163,11 @@ impl InvocationId {
         Self(crate::seal::unique(&(0u8, entity, idempotency_key)))
     }
 
+    /// It names the query only while that runs, and is never used up.
+    pub fn of_query(entity: &str, nonce: crate::Seal) -> Self {
+        Self(crate::seal::unique(&(b'q', entity, nonce)))
+    }
+
     /// The ID of a send of release 0.1, from which later sends' IDs are derived.
     pub fn of_send(from: ShardId, to: ShardId, position: u64) -> Self {
         let mut id = [0; 16];

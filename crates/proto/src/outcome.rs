@@ -64,6 +64,10 @@ pub enum Ending {
     BadInput {
         what: String,
     },
+    /// A query's result, as canonical JSON. Nothing is written.
+    Answer {
+        result: Bytes,
+    },
 }
 
 /// Starts the message of an [`Ending::Fail`] that a forbidden system call caused. The runtime writes

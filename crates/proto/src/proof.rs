@@ -152,6 +152,7 @@ pub struct Conclusion {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum End {
+    /// For a query, this means that it has answered from the state of this version.
     Committed {
         /// Canonical JSON.
         result: Bytes,

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::effect::EffectKey;
 use crate::stream::{Epoch, SendId, StreamId};
+use crate::timer::TimerId;
 use crate::{Entity, InvocationId, Name, Seal, ShardId, Timestamp};
 
 /// One invocation of a handler.
@@ -33,6 +34,9 @@ pub enum Origin {
     Client { key: Name },
     /// The parts of a [`SendId`], and what the send is for.
     Send { from: ShardId, to: ShardId, epoch: Epoch, position: u64, purpose: Purpose },
+    /// Only handlers registered as queries accept these. The nonce shows the caller that the answer
+    /// was made after it asked.
+    Query { nonce: Seal },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +52,8 @@ pub enum Purpose {
     Outcome(EffectKey),
     /// Asks an entity to make up for an orphaned effect. The body is as for `Outcome`.
     Repair(EffectKey),
+    /// An entity's own timer has fired. It is as `Plain`, but the entity can still cancel it.
+    Timer(TimerId),
 }
 
 /// Ends an idempotency key for good, unless its invocation has already logged a step.
@@ -106,6 +112,7 @@ impl Subject {
             &Origin::Send { from, to, epoch, position, .. } => {
                 StreamId { from, to, epoch }.at(position).invocation()
             }
+            Origin::Query { nonce } => InvocationId::of_query(self.entity.as_str(), *nonce),
         }
     }
 
@@ -117,13 +124,18 @@ impl Subject {
     pub fn idempotency_key(&self) -> Option<&Name> {
         match &self.origin {
             Origin::Client { key } => Some(key),
-            Origin::Send { .. } => None,
+            Origin::Send { .. } | Origin::Query { .. } => None,
         }
+    }
+
+    #[inline]
+    pub fn is_query(&self) -> bool {
+        matches!(self.origin, Origin::Query { .. })
     }
 
     pub fn purpose(&self) -> Option<Purpose> {
         match self.origin {
-            Origin::Client { .. } => None,
+            Origin::Client { .. } | Origin::Query { .. } => None,
             Origin::Send { purpose, .. } => Some(purpose),
         }
     }

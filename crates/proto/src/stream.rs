@@ -115,7 +115,8 @@ impl PendingSend {
 
     /// Its canonical JSON, unless it is a bounce, an outcome or a repair.
     pub fn input(&self) -> Option<&[u8]> {
-        matches!(self.purpose, Purpose::Plain | Purpose::Bouncing).then_some(&self.body)
+        matches!(self.purpose, Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_))
+            .then_some(&self.body)
     }
 
     /// The seal of the request that it becomes.

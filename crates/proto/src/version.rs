@@ -62,6 +62,8 @@ impl Version {
     pub const KEPT_BACKOFFS: Self = Self::RELEASE_0_5;
     /// No request fails for a hang.
     pub const WITHHELD_HANGS: Self = Self::RELEASE_0_5;
+    /// An entity's own timer has an ID, and a row by which the entity can cancel it.
+    pub const CANCELLABLE_TIMERS: Self = Self::RELEASE_0_5;
     /// A timer counts from no earlier time than its entity's last timer did.
     pub const RISING_TIMER_BASES: Self = Self::RELEASE_0_5;
 }

@@ -16,5 +16,9 @@ pub use worker::{Worker, WorkerArgs, build_of};
 struct ManualPage;
 
 #[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/recipes.md")]
+struct Recipes;
+
+#[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/handlers.md")]
 struct HandlersPage;

@@ -55,6 +55,7 @@ fn scope_needed(ask: &Ask) -> Scope {
     match ask {
         Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe | Ask::Introduce(_) => Scope::Read,
         Ask::Doubt(_) | Ask::WatchRun => Scope::Read,
+        Ask::Invoke(request) if request.is_query() => Scope::Read,
         Ask::Invoke(_) | Ask::Cancel(_) => Scope::Invoke,
         Ask::Distrust(_) => Scope::Admin,
         Ask::Admin(admin, _) => match **admin {

@@ -9,9 +9,10 @@ use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Ruling};
-use twinrun_proto::outcome::{Ending, Execution, Member, Outcome};
+use twinrun_proto::outcome::{Ending, Execution, Member, Outcome, Outgoing};
 use twinrun_proto::proof::{Concluded, Conclusion, End};
 use twinrun_proto::request::Purpose;
+use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Entity, Seal, ShardId, codec};
@@ -23,7 +24,8 @@ use crate::entry::Attestors;
 use crate::history;
 use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
 use crate::output::{AnyStatement, Offspring, SendNote};
-use crate::sends::{Inbox, Outbox, Timers, refusal};
+use crate::rows::decode;
+use crate::sends::{Inbox, Outbox, Timers, refusal, timers};
 use crate::tables::State;
 
 /// Ends invocations. A send's leaves the inbox, and any of them may post sends.
@@ -65,9 +67,14 @@ impl<'e> Turns<'_, 'e> {
             self.effects().end_called_off(admitted)?;
             return Ok(self.end_send(admitted)?);
         }
+        if let Some(received) = &admitted.send
+            && self.cx.tables.is_cancelled_timer(received.send.to, received.send.purpose)?
+        {
+            return Ok(self.end_send(admitted)?);
+        }
         match &mut CommitRef::of(turn.outcome, self.arena) {
             Some(commit) => self.commit(logs, admitted, state, commit, attestors),
-            None => self.end_without_commit(admitted, attestors, turn),
+            None => self.end_without_commit(admitted, state.version, attestors, turn),
         }
     }
 
@@ -92,7 +99,10 @@ impl<'e> Turns<'_, 'e> {
 
     /// Ends an invocation that wrote nothing.
     pub fn reject(&mut self, admitted: &Admitted, end: End) -> Result<(), Damaged> {
-        self.cx.output.tally.count(&end);
+        // A query that declines has turned no payment down.
+        if !(admitted.subject.is_query() && matches!(end, End::Declined { .. })) {
+            self.cx.output.tally.count(&end);
+        }
         let orphans = self.effects().orphan_inline_effects(admitted)?;
         if let (Some(Purpose::Repair(key)), End::Declined { .. }) =
             (admitted.subject.purpose(), &end)
@@ -105,7 +115,7 @@ impl<'e> Turns<'_, 'e> {
             Some(send) if !is_final && !send.bounces_on(&end) => {
                 self.inbox.park(self.cx, send.id, refusal(&end).unwrap_or_default())
             }
-            _ => self.conclude_rejected(admitted, end, orphans),
+            _ => self.conclude_unwritten(admitted, end, orphans),
         }
     }
 
@@ -119,6 +129,7 @@ impl<'e> Turns<'_, 'e> {
         Attestors { build, crew, .. }: &Attestors,
     ) -> Result<(), Halt> {
         let (subject, version) = (admitted.subject, commit.record.version);
+        ensure(!subject.is_query(), "a query that writes")?;
         ensure(commit.record.is_intact(subject.entity.seal), "the new record fails its seal")?;
         ensure(version == state.version + 1, "a version out of turn")?;
         let cause = admitted.cause(self.cx.entry.version);
@@ -154,7 +165,16 @@ impl<'e> Turns<'_, 'e> {
         let (from, is_direct, mut undelayed) =
             (by.subject.entity.name, by.send.is_none(), Undelayed::new());
         let mut made = Offspring::default();
-        for send in commit.sends {
+        for (place, send) in commit.sends.iter().enumerate() {
+            if send.delay.is_some() {
+                let send: Outgoing = decode(send.encoded)?;
+                if let Some(cancelled) = send.cancelled_timer() {
+                    timers::end(self.cx, &by.entity(), cancelled)?;
+                    continue;
+                }
+                let id = TimerId::new(by.subject.seal, place);
+                timers.set(self.cx, by.entity(), cause, (id, send), commit.record.at)?;
+            }
             let is_soon = send.delay.is_none_or(|delay| delay.as_secs() == 0);
             made.soon += usize::from(is_soon);
             made.later += usize::from(!is_soon);
@@ -162,8 +182,7 @@ impl<'e> Turns<'_, 'e> {
                 send.handler == commit.handler && Entity::kind_of(send.to) == Entity::kind_of(from);
             made.passed_on += usize::from(send.delay.is_none() && !is_to_itself);
             made.bytes += send.encoded.len();
-            if let Some(delay) = send.delay {
-                timers.set(self.cx, by.entity(), cause, send, (commit.record.at, delay))?;
+            if send.delay.is_some() {
                 continue;
             }
             let relayed = cause.filter(|_| !is_direct).map(|it| it.text(from));
@@ -182,6 +201,7 @@ impl<'e> Turns<'_, 'e> {
     fn end_without_commit(
         &mut self,
         admitted: &Admitted,
+        version: u64,
         attestors: &Attestors,
         turn: &TurnRef,
     ) -> Result<(), Halt> {
@@ -190,6 +210,22 @@ impl<'e> Turns<'_, 'e> {
         match outcome.ending {
             Ending::Decline { reason } => Ok(self.reject(admitted, End::Declined { reason })?),
             Ending::Fail { message } => Ok(self.reject(admitted, End::Failed { message })?),
+            Ending::Refuse { why, message }
+                if self.cx.entry.version >= Version::LOGGED_REFUSALS
+                    && admitted.send.is_none()
+                    && admitted.suspended().is_none() =>
+            {
+                let id = admitted.subject.id.id;
+                self.cx.output.declare(AnyStatement::Refused { id, why, message });
+                Ok(())
+            }
+            Ending::Answer { result } if admitted.subject.is_query() => {
+                let copies = attestors.crew.iter().map(|member| member.node).collect();
+                let end = End::Committed { result, version, copies, sends: SmallVec::new() };
+                Ok(self.conclude_unwritten(admitted, end, Vec::new())?)
+            }
+            // A void item deposes its leader, so every ending that a query's caller can cause is above.
+            _ if admitted.subject.is_query() => Err(Halt::Void("a query with an effect")),
             Ending::Rule(ruling) => self.rule(admitted, ruling),
             Ending::Suspend { call, asked, ruling: Some(ruling), .. } => {
                 self.effects().keep_waiting(admitted, (call, asked), ruling)
@@ -199,15 +235,6 @@ impl<'e> Turns<'_, 'e> {
                     turn.request().ok_or(Halt::Void("a suspension without its request"))?;
                 let build = attestors.build;
                 self.effects().suspend(admitted, request, build, *tape, *effect, (call, asked))
-            }
-            Ending::Refuse { why, message }
-                if self.cx.entry.version >= Version::LOGGED_REFUSALS
-                    && admitted.send.is_none()
-                    && admitted.suspended().is_none() =>
-            {
-                let id = admitted.subject.id.id;
-                self.cx.output.declare(AnyStatement::Refused { id, why, message });
-                Ok(())
             }
             _ => Err(Halt::Void("an ending that is never logged")),
         }
@@ -225,11 +252,14 @@ impl<'e> Turns<'_, 'e> {
     #[inline]
     fn end_send(&mut self, admitted: &Admitted) -> Result<(), Damaged> {
         self.clear_strikes(admitted)?;
+        if let Some(Purpose::Timer(id)) = admitted.subject.purpose() {
+            timers::end(self.cx, &admitted.entity(), id)?;
+        }
         admitted.send.as_ref().map_or(Ok(()), |send| self.inbox.end_committed(self.cx, send))
     }
 
-    /// Uses up the invocation's ID or position.
-    fn conclude_rejected(
+    /// Uses up the ID or position of an invocation that wrote nothing. A query has neither.
+    fn conclude_unwritten(
         &mut self,
         admitted: &Admitted,
         end: End,
@@ -242,7 +272,9 @@ impl<'e> Turns<'_, 'e> {
             return self.inbox.end_rejected(self.cx, self.outbox, send, &conclusion);
         }
         let (id, sends) = (admitted.subject.id.id, Sends::Committed);
-        self.cx.tables.insert_conclusion(&admitted.entity(), id, &conclusion);
+        if !admitted.subject.is_query() {
+            self.cx.tables.insert_conclusion(&admitted.entity(), id, &conclusion);
+        }
         self.cx.output.declare(AnyStatement::Concluded(Concluded { id, conclusion, sends }));
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use twinrun_sdk::{Context, DAY, Key, Result, State, Timestamp};
+use twinrun_sdk::{Context, DAY, Key, Result, State, TimerId, Timestamp};
 
 use crate::merchant::collect;
 use crate::{Money, Refusal, add, subtract};
@@ -27,6 +27,9 @@ pub struct Card {
     held_that_day: u64,
     /// A number is never used twice, so an old timer cannot end a new hold.
     holds_made: u64,
+    /// The timer that ends each hold. An earlier build kept none.
+    #[serde(default, skip_serializing_if = "HashMap::is_empty")]
+    timers: HashMap<u64, TimerId>,
 }
 
 impl State for Card {
@@ -71,6 +74,14 @@ impl Card {
         Ok(self.holds_made)
     }
 
+    /// Ends a hold, and cancels its timer.
+    fn release(&mut self, cx: &Context<Self>, hold: u64) -> Result<Hold, Refusal> {
+        if let Some(timer) = self.timers.remove(&hold) {
+            cx.cancel(timer);
+        }
+        self.holds.remove(&hold).ok_or(Refusal::NoSuchHold)
+    }
+
     fn funds(&self) -> Funds {
         Funds { available: self.available() }
     }
@@ -91,6 +102,12 @@ pub(crate) struct Held {
 pub(crate) struct Capture {
     hold: u64,
     amount: NonZeroU64,
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Void {
+    hold: u64,
 }
 
 #[derive(Serialize, Deserialize, JsonSchema)]
@@ -118,14 +135,14 @@ pub(crate) async fn set_limit(cx: Context<Card>, limit: Limit) -> Result<()> {
 pub(crate) async fn hold(cx: Context<Card>, request: Hold) -> Result<Held> {
     let mut card = cx.state().await;
     let hold = card.reserve(request, cx.now())?;
-    cx.send_after(HOLD_TIME, expire, hold);
+    card.timers.insert(hold, cx.send_after(HOLD_TIME, expire, hold));
     Ok(Held { hold })
 }
 
 /// Pays the merchant up to what it holds, and releases the rest.
 pub(crate) async fn capture(cx: Context<Card>, Capture { hold, amount }: Capture) -> Result<Funds> {
     let mut card = cx.state().await;
-    let hold = card.holds.remove(&hold).ok_or(Refusal::NoSuchHold)?;
+    let hold = card.release(&cx, hold)?;
     if amount > hold.amount {
         return Err(Refusal::MoreThanHeld.into());
     }
@@ -134,9 +151,22 @@ pub(crate) async fn capture(cx: Context<Card>, Capture { hold, amount }: Capture
     Ok(card.funds())
 }
 
-/// Commits even if the hold was captured, because a timer that declines is parked.
+pub(crate) async fn void(cx: Context<Card>, Void { hold }: Void) -> Result<Funds> {
+    let mut card = cx.state().await;
+    card.release(&cx, hold)?;
+    Ok(card.funds())
+}
+
+/// A query, so that callers need not add up the holds themselves.
+pub(crate) async fn funds(cx: Context<Card>, (): ()) -> Result<Funds> {
+    Ok(cx.state().await.funds())
+}
+
+/// Commits even if the hold has ended, because a timer that declines is parked.
 pub(crate) async fn expire(cx: Context<Card>, hold: u64) -> Result<()> {
-    cx.state().await.holds.remove(&hold);
+    let mut card = cx.state().await;
+    card.holds.remove(&hold);
+    card.timers.remove(&hold);
     Ok(())
 }
 

@@ -52,6 +52,20 @@ fn a_hold_is_captured_once_and_the_rest_is_released() {
 }
 
 #[test]
+fn a_hold_that_is_voided_or_captured_leaves_no_timer() {
+    let mut kit = loaded();
+    for amount in [10, 20, 30] {
+        hold(&mut kit, amount).unwrap();
+    }
+    assert_eq!(kit.invoke("card/c", "void", json!({"hold": 1})), Ok(json!({"available": 50})));
+    assert_eq!(kit.invoke("card/c", "void", json!({"hold": 1})), declined("no_such_hold"));
+    capture(&mut kit, 2, 20).unwrap();
+    assert_eq!(kit.timers::<Card>("c"), 1);
+    kit.advance(HOLD_TIME);
+    assert_eq!(kit.query("card/c", "funds", ()), Ok(json!({"available": 80})));
+}
+
+#[test]
 fn a_hold_expires_after_seven_days() {
     let mut kit = loaded();
     hold(&mut kit, 60).unwrap();

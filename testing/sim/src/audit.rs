@@ -54,11 +54,12 @@ impl Cluster {
         self.await_calls();
         self.open_doors();
         self.end_pauses();
-        let steps: [Step; 5] = [
+        let steps: [Step; 6] = [
             Self::recover,
             Self::finish_splits,
             Self::conclude_invocations,
             Self::conclude_errands,
+            Self::check_diaries,
             Self::close_books,
         ];
         steps.into_iter().try_for_each(|step| self.persist(deadline, step))?;

@@ -7,7 +7,7 @@
 //! | `world`, `network`, `disk`, `outside` | time, links, disks and services |
 //! | `hosts`, `cluster` | processes around the production cores, and the loop that runs them |
 //! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
-//! | `workload`, `errands`, `operator` | what clients and an operator ask |
+//! | `workload`, `errands`, `diaries`, `operator` | what clients and an operator ask |
 //! | `audit` | everything must finish, and the record must pass every check |
 //! | `excuses`, `runbook`, `lost_commits` | what the audit lets pass, and after which fault |
 //! | [`fuzz`] | what the fuzz targets run |
@@ -19,6 +19,7 @@ mod bank_faults;
 mod brakes;
 mod clocks;
 mod cluster;
+mod diaries;
 mod disk;
 mod errands;
 mod excuses;

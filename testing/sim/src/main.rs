@@ -31,6 +31,9 @@ struct Arguments {
     /// Strike only with these, in place of each seed's own choice.
     #[arg(long, value_delimiter = ',', value_parser = trouble, conflicts_with = "fuzz")]
     troubles: Vec<Trouble>,
+    /// Add queries and cancelled timers to the workload.
+    #[arg(long)]
+    diaries: bool,
     /// Print how often each logged path was reached.
     #[arg(long)]
     marks: bool,
@@ -137,6 +140,9 @@ fn write_corpus(folder: &Path) -> std::io::Result<()> {
 
 fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Failure>) {
     let mut plan = if arguments.fuzz { Plan::fuzzing(seed) } else { Plan::random(seed) };
+    if arguments.diaries {
+        plan = plan.with_diaries();
+    }
     if !arguments.troubles.is_empty() {
         plan.troubles.clone_from(&arguments.troubles);
         plan.shares_machine = plan.troubles.contains(&Trouble::MachineClock);

@@ -37,6 +37,8 @@ pub struct Plan {
     pub bank_deduplicates: bool,
     /// Before its troubles, a shard loses commits and an operator recovers it.
     pub loses_commits: bool,
+    /// Clients also run queries, and set and cancel timers.
+    pub has_diaries: bool,
     pub tuning: Tuning,
     /// A message's way from one machine to another.
     pub latency: Duration,
@@ -76,6 +78,7 @@ impl Plan {
             accounts: 4,
             bank_deduplicates: false,
             loses_commits: false,
+            has_diaries: false,
             tuning: Tuning::default(),
             latency: Duration::from_micros(500),
             is_steady: false,
@@ -131,6 +134,12 @@ impl Plan {
         let mut plan = Self::random(seed);
         plan.troubles.extend(std::iter::repeat_n(Trouble::Garbling, plan.troubles.len()));
         plan
+    }
+
+    /// Adds the diaries to the workload. Their checks allow for no lost commit.
+    #[must_use]
+    pub fn with_diaries(self) -> Self {
+        Self { has_diaries: true, loses_commits: false, ..self }
     }
 
     pub(crate) fn machine_of_keeper(&self, keeper: &str) -> Name {

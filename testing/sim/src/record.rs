@@ -12,6 +12,7 @@ use twinrun_proto::proof::End;
 use twinrun_proto::{Moment, Name};
 
 use crate::Failure;
+use crate::diaries::DiaryCall;
 use crate::errands::Errand;
 use crate::hosts::{Finished, Purpose};
 use crate::world::EPOCH;
@@ -20,6 +21,7 @@ use crate::world::EPOCH;
 pub(crate) struct Record {
     pub history: History,
     pub errands: Vec<Errand>,
+    pub diaries: Vec<DiaryCall>,
     pub awaited: Vec<Option<Result<Answer, Error>>>,
     pub open_calls: usize,
     /// How many idempotency keys have been given out.
@@ -78,10 +80,14 @@ impl Record {
                     self.fail("Repeats", detail);
                 }
             }
+            (Purpose::Diary(nth), Ok(Answer::Concluded(outcome))) => {
+                self.diaries[nth].end = Some((Moment(sent), now, outcome.conclusion.end));
+            }
             (Purpose::Awaited(nth), result) => self.awaited[nth] = Some(result),
             (
                 Purpose::Read(_)
                 | Purpose::Errand(_)
+                | Purpose::Diary(_)
                 | Purpose::Unheeded
                 | Purpose::Report(..)
                 | Purpose::Order(_),

@@ -129,6 +129,9 @@ impl Cluster {
 
     /// Has `count` random calls start at random times between these two from now.
     pub fn load(&mut self, count: usize, from: Duration, to: Duration) {
+        if self.plan.has_diaries {
+            self.write_diaries(count, from, to);
+        }
         for _ in 0..count {
             let after = from + (to - from).mul_f32(self.world.dice.random());
             let kind = pick(&mut self.world.dice, &self.plan.kinds);

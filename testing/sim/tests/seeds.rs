@@ -12,6 +12,15 @@ fn every_promise_holds() {
 }
 
 #[test]
+fn queries_are_linearizable_and_cancelled_timers_never_commit() {
+    for seed in 0..30 {
+        if let (_, Err(failure)) = run(Plan::random(seed).with_diaries()) {
+            panic!("seed {seed} with --diaries fails {failure}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     for seed in 0..15 {
         let elsewhere = std::thread::spawn(move || run(Plan::random(seed)));

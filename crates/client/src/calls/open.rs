@@ -88,6 +88,10 @@ impl<T> Open<T> {
         let leader = |entity| Destination::Leader(view.shard_of(entity));
         let (destination, ask) = match question {
             Question::Invoke(request) => (leader(request.entity()), Ask::Invoke(request)),
+            Question::Query(query) => {
+                let request = query.into_request(nonce());
+                (Destination::Leader(view.shard_of(request.entity())), Ask::Invoke(request))
+            }
             Question::Read(entity) => (leader(&entity), Ask::Read { entity, nonce: nonce() }),
             Question::Recall { entity, key } => {
                 (leader(&entity), Ask::Recall { entity, key, nonce: nonce() })
@@ -258,7 +262,8 @@ impl<T> Open<T> {
             let why = "the invocation has committed, but the receivers of its sends have not answered: ask again with the same key";
             return Err(Error::Unavailable(why.into()));
         }
-        let message = match self.call.ask {
+        let message = match &self.call.ask {
+            Ask::Invoke(request) if request.is_query() => self.obstacle.to_string(),
             Ask::Invoke(_) | Ask::Cancel(_) => {
                 format!("the outcome is not known yet: {}", self.obstacle)
             }

@@ -12,6 +12,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
 use super::Vouched;
+use crate::Query;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Destination {
@@ -24,6 +25,8 @@ pub enum Destination {
 pub enum Question {
     /// Answered with [`Answer::Concluded`].
     Invoke(EncodedRequest),
+    /// Answered with [`Answer::Concluded`].
+    Query(Query),
     /// Answered with [`Answer::State`].
     Read(Entity),
     /// Answered with [`Answer::Concluded`] or [`Answer::Unused`].
@@ -34,6 +37,12 @@ pub enum Question {
     View(Destination),
     /// Answered with [`Answer::Admin`].
     Admin(Destination, Box<AdminAsk>),
+}
+
+impl From<Query> for Question {
+    fn from(query: Query) -> Self {
+        Self::Query(query)
+    }
 }
 
 /// Whatever concerns an entity comes with a proof, which has been checked.

@@ -1,5 +1,6 @@
 //! The runtime calls: all that a handler may do besides computing.
 
+mod query;
 mod random;
 mod sends;
 mod services;
@@ -147,6 +148,9 @@ impl<S: State> Context<S> {
         invocation.tasks.drop_all();
         match result {
             Ok(_) if !invocation.turn.is_granted() => Err(Ending::NeedsPrelude.into()),
+            Ok(result) if invocation.step.request.subject.is_query() => {
+                Err(self.answer(result).into())
+            }
             Ok(result) => {
                 invocation.with_scratch(|scratch| {
                     invocation.encode("the result", &result, BODY_BYTES, scratch);

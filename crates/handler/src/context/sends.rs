@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::outcome::Outgoing;
+use twinrun_proto::timer::TimerId;
 use twinrun_proto::{Entity, Seal};
 
 use super::Context;
@@ -43,14 +44,29 @@ impl<S: State> Context<S> {
         Sent { invocation, index: sends.len() - 1, types: PhantomData }
     }
 
-    /// Sets a durable timer: invokes `handler` on this entity once `delay` has passed.
+    /// Sets a durable timer: invokes `handler` on this entity once `delay` has passed. Keep its ID in
+    /// the state in order to [cancel](Self::cancel) it.
     pub fn send_after<I: Serialize + DeserializeOwned + PartialEq>(
         &self,
         delay: Duration,
         handler: impl Handler<S, I>,
         input: I,
-    ) {
-        self.send(self.key(), handler, input).after(delay);
+    ) -> TimerId {
+        let sent = self.send(self.key(), handler, input).after(delay);
+        TimerId::new(self.invocation.step.request.subject.seal, sent.index)
+    }
+
+    /// Cancels a timer of this entity if this handler commits. The timer's handler then never
+    /// commits, even if it is already due. It does nothing if that has committed, or if the timer
+    /// is another entity's.
+    pub fn cancel(&self, timer: TimerId) {
+        let invocation = &*self.invocation;
+        let cancellation = timer.cancellation(self.entity().clone());
+        invocation.hold(cancellation.to.as_str().len() + cancellation.body.len());
+        invocation.call(Call::Cancel, Seal::of(&timer), || timer.to_string());
+        let mut writes = invocation.writes.borrow_mut();
+        writes.sends.push(cancellation);
+        writes.cancels_timer = true;
     }
 }
 

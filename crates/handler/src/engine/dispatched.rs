@@ -122,7 +122,7 @@ struct StepRef<'a> {
 
 enum OriginRef<'a> {
     Client { key: &'a str },
-    Send(Origin),
+    Other(Origin),
 }
 
 impl<'a> StepRef<'a> {
@@ -142,7 +142,7 @@ impl<'a> StepRef<'a> {
     fn decode(&self, within: &Bytes) -> Option<StepSpec> {
         let origin = match &self.origin {
             OriginRef::Client { key } => Origin::Client { key: (*key).into() },
-            OriginRef::Send(origin) => origin.clone(),
+            OriginRef::Other(origin) => origin.clone(),
         };
         let request = Request {
             subject: Subject {
@@ -169,17 +169,18 @@ impl<'a> StepRef<'a> {
 
 #[inline(always)]
 fn read_origin<'a>(from: &mut Cursor<'a>) -> Option<OriginRef<'a>> {
-    let is_send = from.flag()?;
-    if !is_send {
-        return Some(OriginRef::Client { key: from.text()? });
-    }
-    Some(OriginRef::Send(Origin::Send {
-        from: from.shard()?,
-        to: from.shard()?,
-        epoch: Epoch(from.word()?),
-        position: from.varint()?,
-        purpose: from.decode::<Purpose>()?,
-    }))
+    Some(match from.varint()? {
+        0 => OriginRef::Client { key: from.text()? },
+        1 => OriginRef::Other(Origin::Send {
+            from: from.shard()?,
+            to: from.shard()?,
+            epoch: Epoch(from.word()?),
+            position: from.varint()?,
+            purpose: from.decode::<Purpose>()?,
+        }),
+        2 => OriginRef::Other(Origin::Query { nonce: Seal(from.word()?) }),
+        _ => return None,
+    })
 }
 
 /// Passes over a [`Tape`](twinrun_proto::tape::Tape), and gives its encoding.

@@ -8,9 +8,9 @@ use twinrun_proto::effect::Salt;
 use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::limits::{ATTEMPT_TIME, BATCH_BYTES};
 use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
-use twinrun_proto::request::Record;
+use twinrun_proto::request::{Purpose, Record};
 use twinrun_proto::tape::Observed;
-use twinrun_proto::worker::{Events, FromWorker, Replayed, Report};
+use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Step};
 use twinrun_proto::{Moment, Now, Seal, Timestamp, codec, encoded_record};
 
 use super::dispatched::DispatchedSteps;
@@ -26,6 +26,9 @@ pub(super) struct RunCopy {
     later_steps: Option<DispatchedSteps>,
     ran: Ran,
     reported_bytes: usize,
+    /// A step has cancelled a timer. Replicas leave out a cancelled timer, which would void the steps
+    /// after it, so the run stops before its next timer.
+    has_cancelled: bool,
     /// The step at which the lead's run stops, once its events have shown that.
     lead_stops_at: Option<u32>,
     /// Events for a step that this copy has not reached, as its own threads are slower.
@@ -64,6 +67,7 @@ impl RunCopy {
             later_steps,
             ran: Ran::default(),
             reported_bytes: 0,
+            has_cancelled: false,
             lead_stops_at: None,
             early_events: Vec::new(),
             deadline: now.moment + ATTEMPT_TIME,
@@ -139,9 +143,11 @@ impl RunCopy {
                 && !is_suspended
                 && !keeps_place
                 && self.reported_bytes <= BATCH_BYTES;
+            self.has_cancelled |= self.player.cancels_timer();
             let later = self.later_steps.as_mut().filter(|it| goes_on && !it.is_empty());
-            let Some(step) =
-                later.filter(|it| it.is_fresh(window.read_clock())).and_then(DispatchedSteps::take)
+            let next =
+                later.filter(|it| it.is_fresh(window.read_clock())).and_then(DispatchedSteps::take);
+            let Some(step) = next.filter(|(step, _)| !(self.has_cancelled && is_timer(step)))
             else {
                 let is_whole = self.later_steps.as_ref().is_none_or(DispatchedSteps::is_empty);
                 let ran = self.conclude(is_whole && !is_suspended, added.len());
@@ -211,4 +217,8 @@ impl RunCopy {
         Execution::of_seals(attempt, identity.build, subject, input, outcome)
             .attestation(identity.member)
     }
+}
+
+fn is_timer(step: &Step) -> bool {
+    matches!(step.request.subject.purpose(), Some(Purpose::Timer(_)))
 }

@@ -20,6 +20,7 @@ pub(crate) enum Call {
     Thread,
     Spawn,
     Settle,
+    Cancel,
 }
 
 impl Call {
@@ -36,6 +37,7 @@ impl Call {
             Self::Thread => "thread",
             Self::Spawn => "spawn",
             Self::Settle => "settle",
+            Self::Cancel => "cancel",
         }
     }
 }

@@ -150,6 +150,10 @@ impl Player {
         Ref::map(self.invocation.writes.borrow(), |writes| &*writes.outcome)
     }
 
+    pub fn cancels_timer(&self) -> bool {
+        self.invocation.writes.borrow().cancels_timer
+    }
+
     pub fn step(&self) -> &Step {
         &self.invocation.step
     }
@@ -585,6 +589,7 @@ fn off_tape(call: u32, made: Option<&OpenRead>) -> Ending {
 fn describe(ending: &Ending) -> String {
     match ending {
         Ending::Commit(_) => "commit".into(),
+        Ending::Answer { result } => format!("answer {}", super::text(result)),
         Ending::Decline { reason } => format!("decline: {reason}"),
         Ending::Fail { message } => format!("fail: {message}"),
         Ending::Suspend { call, .. } => format!("suspend on #{call}"),

@@ -23,6 +23,7 @@ pub(crate) struct Writes {
     pub after_effect: bool,
     /// Whether one of those was not refused.
     pub may_have_paid: bool,
+    pub cancels_timer: bool,
     /// A JSON array that lacks its closing bracket, or nothing.
     events: Vec<u8>,
     pub ordinals: u16,
@@ -50,6 +51,7 @@ impl Writes {
             findings,
             after_effect,
             may_have_paid,
+            cancels_timer,
             events,
             ordinals,
             held,
@@ -58,7 +60,7 @@ impl Writes {
             outcome,
         } = self;
         let Findings { unknown, refused, settled } = findings;
-        (*after_effect, *may_have_paid) = (false, false);
+        (*after_effect, *may_have_paid, *cancels_timer) = (false, false, false);
         (*ordinals, *held, *held_bytes) = (0, 0, 0);
         empty(sends);
         empty(effects);
@@ -81,6 +83,15 @@ impl Writes {
 }
 
 impl Invocation {
+    /// Fails the invocation if it is a query, which may not do this.
+    #[inline]
+    pub fn refuse_in_query(&self, action: &str) {
+        // A destructor that unwinds during an unwinding would abort the worker.
+        if self.step.request.subject.is_query() && !std::thread::panicking() {
+            self.halt(fail(format_args!("a query only reads, and may not {action}")));
+        }
+    }
+
     /// The number from which an effect's ID is made. An inline effect uses one up even if it is never
     /// polled, and so never counts against another limit.
     pub fn take_ordinal(&self) -> u16 {
@@ -94,6 +105,7 @@ impl Invocation {
 
     /// Counts one more send or effect against the limits.
     pub fn hold(&self, bytes: usize) {
+        self.refuse_in_query("send, set or cancel a timer, or have an effect");
         let mut writes = self.writes.borrow_mut();
         writes.held += 1;
         writes.held_bytes += bytes;
@@ -108,6 +120,7 @@ impl Invocation {
     /// An event is not a numbered call: nothing comes back from it, and the copies compare it as
     /// part of the commit.
     pub fn emit(&self, event: &(impl Serialize + ?Sized)) {
+        self.refuse_in_query("emit an event");
         let bytes = self.with_scratch(|scratch| {
             let encoded = self.encode("an event", event, usize::MAX, scratch);
             self.calls.note(|| format!("emit {}", text(encoded)));

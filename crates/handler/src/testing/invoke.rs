@@ -10,6 +10,7 @@ use twinrun_proto::outcome::{Commit, Ending};
 use twinrun_proto::request::{Bounce, Origin, Purpose, Request};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::{Event, Tape};
+use twinrun_proto::timer::TimerId;
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Entity, Name, ShardId, codec};
 
@@ -94,6 +95,7 @@ impl TestKit {
     ) -> Result<Done, Rejection> {
         let rejection = match self.attempt_until_agreed(request, inline) {
             Ok(Ending::Commit(commit)) => return Ok(self.commit(request, commit, inline)),
+            Ok(Ending::Answer { result }) => return Ok(Done::Committed(result)),
             Ok(Ending::Rule(ruling)) => return Ok(Done::Ruled(ruling)),
             Ok(Ending::Decline { reason }) => Rejection::Declined(reason),
             Ok(Ending::Refuse { message, .. }) => Rejection::Refused(message),
@@ -165,6 +167,14 @@ impl TestKit {
         }
     }
 
+    fn cancel_timer(&mut self, entity: &Entity, timer: TimerId) {
+        let is_it = |Request { subject, .. }: &Request| {
+            subject.entity == *entity && subject.purpose() == Some(Purpose::Timer(timer))
+        };
+        self.agenda.retain(|_, due| !matches!(due, Due::Send(request) if is_it(request)));
+        self.parked.retain(|parked| !parked.request.as_ref().is_some_and(is_it));
+    }
+
     fn commit(&mut self, request: &Request, commit: Commit, inline: &[EffectKey]) -> Done {
         let Commit { record, events, result, sends, effects, findings, .. } = commit;
         let (entity, at) = (&request.subject.entity, record.at);
@@ -174,8 +184,18 @@ impl TestKit {
             self.events.entry(entity.clone()).or_default().extend(events);
         }
         let has_caller = matches!(request.subject.origin, Origin::Client { .. });
-        for send in sends {
-            let purpose = if send.bounce.is_some() { Purpose::Bouncing } else { Purpose::Plain };
+        for (place, send) in sends.into_iter().enumerate() {
+            if let Some(timer) = send.cancelled_timer() {
+                self.cancel_timer(entity, timer);
+                continue;
+            }
+            let purpose = match send.bounce {
+                Some(_) => Purpose::Bouncing,
+                None if send.is_timer_of(entity) => {
+                    Purpose::Timer(TimerId::new(request.subject.seal, place))
+                }
+                None => Purpose::Plain,
+            };
             let request = self.send(send.to, send.handler, send.body, purpose);
             self.bounces.extend(send.bounce.map(|name| (self.serial, (entity.clone(), name))));
             if has_caller && send.delay.is_none() {

@@ -25,8 +25,8 @@ pub use serde_json::{Value, json};
 use twinrun_proto::effect::EffectKey;
 pub use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::json::encode;
-use twinrun_proto::request::{Origin, Record, Request};
-use twinrun_proto::{Entity, Name, Timestamp};
+use twinrun_proto::request::{Origin, Purpose, Record, Request};
+use twinrun_proto::{Entity, Name, Seal, Timestamp};
 
 use crate::state::{self, State};
 use crate::{App, Wire};
@@ -150,8 +150,29 @@ impl TestKit {
         handler: &str,
         input: impl Serialize,
     ) -> Result<Value, Rejection> {
-        let entity = entity.parse().expect("an entity is written as type/key");
         let origin = Origin::Client { key: format!("test-{}", self.next_serial()).into() };
+        self.ask(origin, entity, handler, input)
+    }
+
+    /// Runs a [query](App::query) on an entity such as `account/alice`.
+    pub fn query(
+        &mut self,
+        entity: &str,
+        name: &str,
+        input: impl Serialize,
+    ) -> Result<Value, Rejection> {
+        let origin = Origin::Query { nonce: Seal(self.serial) };
+        self.ask(origin, entity, name, input)
+    }
+
+    fn ask(
+        &mut self,
+        origin: Origin,
+        entity: &str,
+        handler: &str,
+        input: impl Serialize,
+    ) -> Result<Value, Rejection> {
+        let entity = entity.parse().expect("an entity is written as type/key");
         let body = encode(&input).expect("the input has a JSON form");
         let result = self.run(&Request::new(entity, origin, handler.into(), body));
         self.run_until(self.now());
@@ -169,6 +190,16 @@ impl TestKit {
     /// The events that an entity's commits have emitted, oldest first.
     pub fn events<S: State>(&self, key: &str) -> &[Value] {
         self.events.get(&entity_of::<S>(key)).map_or(&[], Vec::as_slice)
+    }
+
+    /// How many of the timers that an entity has set for itself have neither fired nor been cancelled.
+    pub fn timers<S: State>(&self, key: &str) -> usize {
+        let entity = entity_of::<S>(key);
+        let is_its_timer = |due: &&Due| {
+            matches!(due, Due::Send(Request { subject, .. })
+                if subject.entity == entity && matches!(subject.purpose(), Some(Purpose::Timer(_))))
+        };
+        self.agenda.values().filter(is_its_timer).count()
     }
 
     /// Stores state as a build with this schema would have, to test a migration.

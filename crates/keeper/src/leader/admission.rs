@@ -233,8 +233,10 @@ fn check(request: &EncodedRequest) -> Result<(), Box<Reply>> {
     if !request.is_intact() {
         return Err(Box::new(Reply::Garbled));
     }
-    let key = request.idempotency_key().ok_or_else(|| bad("a client cannot send".into()))?;
-    names::check_key("idempotency key", key)
+    if request.send_id().is_some() {
+        return Err(bad("a client cannot send".into()));
+    }
+    (request.idempotency_key().map_or(Ok(()), |key| names::check_key("idempotency key", key)))
         .and_then(|()| names::check_identifier("handler", request.handler()))
         .map_err(|error| bad(error.to_string()))?;
     if request.trace().is_some_and(|trace| trace.len() > limits::TRACE_BYTES) {

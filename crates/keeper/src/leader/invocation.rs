@@ -51,6 +51,8 @@ pub struct Rare {
     /// How many clients were waiting when its refusal was logged. Another leader may have run it
     /// before a later one asked.
     pub refused_askers: Option<usize>,
+    /// It is a timer that was cancelled after it had fired. Replicas will leave out what its crew does.
+    pub is_cancelled: bool,
 }
 
 /// What a queue needs to know of where a send comes from.
@@ -149,9 +151,12 @@ impl Invocation {
     }
 
     /// A retry needs a crew chosen for it, and only a first probe is shared. A repair may be called
-    /// off, which would void any steps after it.
+    /// off, and a timer cancelled, which would void any steps after it.
     pub fn runs_alone(&self) -> bool {
-        self.has_diverged() || self.past().casualties > 1 || self.request.is_repair()
+        self.has_diverged()
+            || self.past().casualties > 1
+            || self.request.is_repair()
+            || self.rare.as_ref().is_some_and(|rare| rare.is_cancelled)
     }
 
     /// Whether it counts against the limits on open calls.

@@ -23,6 +23,7 @@ pub struct SubjectRef<'a> {
 pub enum OriginRef<'a> {
     Client(&'a str),
     Send(SendId, Purpose),
+    Query(Seal),
 }
 
 impl<'a> SubjectRef<'a> {
@@ -33,11 +34,13 @@ impl<'a> SubjectRef<'a> {
         let origin = match rest.varint()? {
             0 => OriginRef::Client(rest.text()?),
             1 => OriginRef::Send(send_id(rest)?, purpose(rest)?),
+            2 => OriginRef::Query(Seal(rest.word()?)),
             _ => return None,
         };
         let id = match origin {
             OriginRef::Client(key) => InvocationId::of_name(entity.name, key),
             OriginRef::Send(id, _) => id.invocation(),
+            OriginRef::Query(nonce) => InvocationId::of_query(entity.name, nonce),
         };
         let (seal, id) = (Seal(rest.word()?), IdRef::new(id, hasher));
         Some(Self { encoded: rest.since(start), entity, origin, seal, id })
@@ -53,6 +56,7 @@ impl<'a> SubjectRef<'a> {
         let origin = match self.origin {
             OriginRef::Client(key) => Origin::Client { key: key.into() },
             OriginRef::Send(id, purpose) => id.origin(purpose),
+            OriginRef::Query(nonce) => Origin::Query { nonce },
         };
         Subject { entity: self.entity.to_entity(), origin, seal: self.seal }
     }
@@ -73,6 +77,11 @@ impl<'a> SubjectRef<'a> {
     #[inline]
     pub fn idempotency_key(&self) -> Option<&'a str> {
         if let OriginRef::Client(key) = self.origin { Some(key) } else { None }
+    }
+
+    #[inline]
+    pub fn is_query(&self) -> bool {
+        matches!(self.origin, OriginRef::Query(_))
     }
 
     #[inline]

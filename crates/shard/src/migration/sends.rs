@@ -113,7 +113,7 @@ fn pending_send(parcel: released::rows::Parcel) -> Result<PendingSend, Damaged> 
 pub fn timer(released::rows::Timer { key, from, send }: released::rows::Timer) -> Timer {
     let released::outcome::Outgoing { to, handler, body, delay, bounce } = send;
     let key = TimerKey { due: key.due, set: key.set };
-    Timer { key, from, send: Outgoing { to, handler, body, delay, bounce }, cause: None }
+    Timer { key, from, send: Outgoing { to, handler, body, delay, bounce }, cause: None, id: None }
 }
 
 /// The request is sealed anew, so its old seal is checked first.

@@ -34,7 +34,7 @@ pub use self::split::{
     Attempt, CancellationKey, Inheritance, InheritanceKey, Layout, LayoutKey, Phase, Splitting,
     SplittingKey,
 };
-pub use self::timers::{Timer, TimerBase, TimerBaseKey, TimerKey};
+pub use self::timers::{LiveTimer, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey};
 
 /// Each kind of row must say what a split does with it.
 macro_rules! book {
@@ -97,6 +97,7 @@ book! {
         b'e' EffectKey => EffectRow: entity,
         b'h' HoldKey<'_> => Hold: entity,
         b'r' BackoffsKey<'_> => Backoffs: entity,
+        b'l' LiveTimerKey<'_> => LiveTimer: entity,
         b't' TimerKey => Timer: from,
     }
 }

@@ -156,7 +156,7 @@ mod tests {
             let (to, handler, body) = (from.clone(), "note".into(), "1".into());
             let send = Outgoing { to, handler, body, delay: None, bounce: None };
             let key = TimerKey { due, set: (number, 0) };
-            let row = encode(&Timer { key, from, send, cause: None });
+            let row = encode(&Timer { key, from, send, cause: None, id: None });
             self.rig.state.tables.store.put(TimerKey::TABLE, &key.raw(), Some(&row));
             self.order.note_set(Timestamp(due));
         }

@@ -132,7 +132,7 @@ impl<'e> Inbox<'e> {
         if let Some(received) = self.queue.find(cx, id)? {
             // This try has had its outcome, and each later one has its own count of divergences.
             cx.tables.remove(&StrikesKey(id.invocation()))?;
-            self.set_aside(cx, &received, Parked { reason, retry: Retry::Automatic });
+            self.retry_later(cx, &received, reason)?;
         }
         Ok(())
     }
@@ -144,7 +144,7 @@ impl<'e> Inbox<'e> {
             return self.park(cx, id, reason);
         }
         if let Some(received) = self.queue.find(cx, id)? {
-            self.set_aside(cx, &received, Parked { reason, retry: Retry::Automatic });
+            self.retry_later(cx, &received, reason)?;
         }
         Ok(())
     }
@@ -291,6 +291,21 @@ impl<'e> Inbox<'e> {
         self.queue.remove(cx, received);
         cx.output.note(SendNote::Ended(received.id));
         self.report(received, Some(reason));
+    }
+
+    /// A cancelled timer ends instead, as no build may ever be able to run it.
+    fn retry_later(
+        &mut self,
+        cx: &mut Context,
+        received: &Received,
+        reason: String,
+    ) -> Result<(), Damaged> {
+        if cx.tables.is_cancelled_timer(received.send.to, received.send.purpose)? {
+            cx.tables.clear_strikes(received.id.invocation())?;
+            return self.end_committed(cx, received);
+        }
+        self.set_aside(cx, received, Parked { reason, retry: Retry::Automatic });
+        Ok(())
     }
 
     fn set_aside(&mut self, cx: &mut Context, received: &Received, parked: Parked) {

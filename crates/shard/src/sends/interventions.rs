@@ -1,15 +1,16 @@
 //! An operator bounces, discards or retries a send, and the shard keeps a record of it.
 
-use twinrun_proto::Seal;
 use twinrun_proto::admin::{AdminAnswer, Intervention, InterventionRecord, SendAction};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::request::Purpose;
 use twinrun_proto::version::Version;
+use twinrun_proto::{Entity, Seal};
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::queue::Received;
+use super::timers;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::in_place::SendRef;
@@ -82,6 +83,7 @@ fn carry_out(
             inbox.end_undelivered(cx, received, reason.into());
             match received.send.purpose {
                 Purpose::Outcome(key) => Effects { cx, outbox }.outcome_discarded(key),
+                Purpose::Timer(id) => timers::end(cx, &Entity::decoded(received.send.to), id),
                 _ => Ok(()),
             }
         }

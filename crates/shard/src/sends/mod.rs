@@ -16,7 +16,7 @@ mod order;
 mod outbox;
 mod progress;
 mod queue;
-mod timers;
+pub(crate) mod timers;
 
 pub use self::firing_order::{FiringOrder, NextTimers};
 pub(crate) use self::inbox::{Cursors, Inbox};

@@ -77,7 +77,8 @@ fn leave_line(cx: &mut Context, id: SendId, last: &InLineKey) -> Result<(), Dama
 /// Order is promised for what handlers send. A repair, for one, passes all else.
 #[inline]
 pub(super) fn has_order(id: SendId, send: &SendRef) -> bool {
-    matches!(send.purpose, Purpose::Plain | Purpose::Bouncing) && id.stream.epoch != Epoch::RELEASED
+    matches!(send.purpose, Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_))
+        && id.stream.epoch != Epoch::RELEASED
 }
 
 /// A new shard queues sends before it has inherited the lines that they would join.

@@ -9,14 +9,15 @@ use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::PendingSend;
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Timestamp};
 
 use super::outbox::{Outbox, first_position};
 use crate::context::{Context, Halt, ensure};
-use crate::in_place::OutgoingRef;
 use crate::output::Note;
-use crate::rows::{Timer, TimerBase, TimerBaseKey, TimerKey, decode};
+use crate::rows::{LiveTimer, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey};
+use crate::tables::Tables;
 
 /// Numbers the timers that one entry sets.
 #[derive(Default)]
@@ -30,11 +31,12 @@ impl Timers {
         cx: &mut Context,
         from: Entity,
         cause: Option<Cause>,
-        send: &OutgoingRef,
-        (clock, delay): (Timestamp, Duration),
+        (id, mut send): (TimerId, Outgoing),
+        clock: Timestamp,
     ) -> Result<(), Damaged> {
+        let has_id = cx.entry.version >= Version::CANCELLABLE_TIMERS && send.is_timer_of(&from);
+        let (id, delay) = (has_id.then_some(id), send.delay.take().unwrap_or_default());
         let due = advance_base(cx, &from, clock, age_of(clock, cx))? + delay;
-        let send = Outgoing { delay: None, ..decode(send.encoded)? };
         let cause = cause.map(|it| it.text(from.as_str()));
         // A split brings timers that another shard's entries have set.
         let entry = first_position(cx.entry.shard, cx.entry.shape.shards) + cx.entry.index;
@@ -44,9 +46,29 @@ impl Timers {
         };
         let key = TimerKey { due: due.0, set };
         self.set += 1;
-        cx.tables.insert(&key, &Timer { key, from, send, cause });
+        if let Some(id) = id {
+            let slot = cx.tables.open(&LiveTimerKey(&from, id))?;
+            cx.tables.replace(&slot, Some(&LiveTimer { entity: from.clone(), key }));
+        }
+        cx.tables.insert(&key, &Timer { key, from, send, cause, id });
         cx.output.note(Note::TimerSet(due));
         Ok(())
+    }
+}
+
+/// Forgets one of the entity's timers, whether or not it has fired.
+pub fn end(cx: &mut Context, entity: &Entity, id: TimerId) -> Result<(), Damaged> {
+    let slot = cx.tables.open(&LiveTimerKey(entity, id))?;
+    cx.tables.delete(&slot);
+    slot.row.map_or(Ok(()), |timer| cx.tables.remove(&timer.key))
+}
+
+impl Tables {
+    /// Whether a send to this entity is a timer that was cancelled after it had fired.
+    #[inline]
+    pub fn is_cancelled_timer(&mut self, to: &str, purpose: Purpose) -> Result<bool, Damaged> {
+        let Purpose::Timer(id) = purpose else { return Ok(false) };
+        Ok(self.size_of(&LiveTimerKey(&Entity::decoded(to), id))? == 0)
     }
 }
 
@@ -102,10 +124,14 @@ pub fn fire(
     ensure(timers.iter().all(|timer| timer.due <= now.0), "a timer that is not due")?;
     for key in timers {
         let mut slot = cx.tables.open(key)?;
-        if let Some(Timer { from, send, cause, .. }) = slot.row.take() {
+        if let Some(Timer { from, send, cause, id, .. }) = slot.row.take() {
             cx.tables.delete(&slot);
             let Outgoing { to, handler, body, bounce, delay: _ } = send;
-            let purpose = if bounce.is_some() { Purpose::Bouncing } else { Purpose::Plain };
+            let purpose = match id {
+                Some(id) => Purpose::Timer(id),
+                None if bounce.is_some() => Purpose::Bouncing,
+                None => Purpose::Plain,
+            };
             let is_direct = false;
             outbox.post(
                 cx,

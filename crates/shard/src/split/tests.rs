@@ -8,6 +8,7 @@ use twinrun_proto::outcome::{Ending, Outgoing};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::slots::{Cancellation, SlotMap, Split};
 use twinrun_proto::stream::{Batch, Epoch, StreamId, TrackedSend};
+use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Entity, Sealed};
@@ -202,6 +203,20 @@ fn each_row_ends_with_one_owner_whenever_it_was_written() {
         shards.rig(PARENT).record(&moves).is_none() && !shards.has_id(PARENT, &moves, "before")
     );
     assert!(shards.has_id(PARENT, &stays, "before") && shards.timers(PARENT) == 2);
+}
+
+#[test]
+fn a_timer_that_has_moved_is_cancelled_in_its_new_shard() {
+    let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
+    shards.rigs.iter_mut().for_each(|rig| rig.version = Version::CANCELLABLE_TIMERS);
+    let timer = send(&moves, 0, Some(Duration::from_secs(1)));
+    assert!(shards.commit(PARENT, &moves, "set", vec![timer; 2]));
+    shards.begin();
+    assert!(shards.list(|_| false));
+    shards.finish();
+    let first = TimerId::new(request(&moves, "set").subject.seal, 0);
+    assert!(shards.commit(CHILD, &moves, "cancel", vec![first.cancellation(moves.clone())]));
+    assert_eq!([shards.timers(PARENT), shards.timers(CHILD)], [0, 1]);
 }
 
 #[test]

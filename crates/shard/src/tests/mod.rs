@@ -1,6 +1,8 @@
 //! Whole entries, applied to a replica in memory. Effects, history and the directory have their own.
 
 mod items;
+mod queries;
 mod released_logs;
 mod sends;
 mod storing;
+mod timers;

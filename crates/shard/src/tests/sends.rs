@@ -20,7 +20,7 @@ use crate::rows::{BatchKey, InLineKey, LossesKey, OutstandingKey, QueuedKey, Sid
 use crate::sends::{Receiving, Sending, recall_bytes};
 use crate::{Answer, AnyStatement, Applied, ShardState};
 
-fn prove<S: Statement>(statement: S) -> Proven<S> {
+pub(super) fn prove<S: Statement>(statement: S) -> Proven<S> {
     let place = Place { shard: SHARD, term: 1, index: 1 };
     Proven { proof: Proof::of(place, [1, 2].map(NodeId), statement.seal()), statement }
 }
@@ -36,18 +36,18 @@ fn pay(rig: &mut Rig, key: &str) -> (Batch, Subject) {
     (batch, send.into_request(id).subject)
 }
 
-fn batch_in(statements: Vec<AnyStatement>) -> Batch {
+pub(super) fn batch_in(statements: Vec<AnyStatement>) -> Batch {
     statements
         .into_iter()
         .find_map(|it| if let AnyStatement::Batch(batch) = it { Some(batch) } else { None })
         .unwrap()
 }
 
-fn accept(batch: Proven<Batch>) -> Item {
+pub(super) fn accept(batch: Proven<Batch>) -> Item {
     Item::Receiving(Receiving::Accept(batch))
 }
 
-fn credit(rig: &mut Rig, subject: &Subject) -> Item {
+pub(super) fn credit(rig: &mut Rig, subject: &Subject) -> Item {
     let commit = Ending::Commit(rig.commit(&subject.entity));
     rig.turn(subject, commit)
 }

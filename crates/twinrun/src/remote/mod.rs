@@ -15,6 +15,7 @@ mod invoke;
 mod machine;
 mod node;
 mod output;
+mod query;
 mod recover;
 mod sends;
 mod service;
@@ -42,6 +43,8 @@ pub enum Command {
     Cancel(Remote<cancel::Args>),
     /// Read an entity's state, or the outcome of an invocation
     Get(Remote<get::Args>),
+    /// Run a read-only handler on an entity
+    Query(Remote<query::Args>),
     /// Write an entity's commits as JSON Lines
     History(Remote<history::Args>),
     /// Write the change feed as JSON Lines
@@ -96,6 +99,7 @@ pub fn run(command: Command) -> ! {
         Command::Invoke(remote) => remote.run_about(|args| Some(&args.entity), invoke::run),
         Command::Cancel(remote) => remote.run_about(|args| Some(&args.entity), cancel::run),
         Command::Get(remote) => remote.run_about(|args| Some(&args.entity), get::run),
+        Command::Query(remote) => remote.run_about(|args| Some(&args.entity), query::run),
         Command::History(remote) => remote.run_about(|args| Some(&args.entity), history::run),
         Command::Changes(Remote { args, output, target }) => {
             finish(changes::run(args, &target), output)

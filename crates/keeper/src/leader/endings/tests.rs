@@ -154,6 +154,7 @@ fn number_of(Subject { origin, .. }: &Subject) -> String {
     match origin {
         Origin::Client { key } => key.to_string(),
         Origin::Send { position, .. } => position.to_string(),
+        Origin::Query { nonce } => nonce.0.to_string(),
     }
 }
 

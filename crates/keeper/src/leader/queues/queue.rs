@@ -276,6 +276,10 @@ impl Queue {
             if is_blocked || open.get(slot).is_away || open.holds_back(slot) {
                 blocked.insert(sender.entity);
                 passed.push((sender, WaitingSend::Open(slot)));
+            } else if open.get(slot).request.is_timer() && !self.running.is_empty() {
+                // A run that is not logged yet may cancel it, so it waits until there is none.
+                passed.push((sender, WaitingSend::Open(slot)));
+                steps.is_closed = true;
             } else if steps.add(slot, open.get(slot)) {
                 steps.sends[class as usize] += 1;
             } else {

@@ -313,6 +313,46 @@ struct Opening<'a> {
 }
 
 impl Opening<'_> {
+    fn open_send(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged> {
+        let slot = match send {
+            WaitingSend::Open(slot) => return Ok(Some(slot)),
+            WaitingSend::Fresh(slot) => slot,
+            // It was suspended when this leader took office, or it was queued for a retry twice.
+            WaitingSend::Stored(id) if self.open.contains(id.invocation()) => return Ok(None),
+            WaitingSend::Stored(id) => match self.tables.get(&QueuedKey(id))? {
+                None
+                | Some(Queued {
+                    parked: Some(Parked { retry: Retry::Never | Retry::OnRequest, .. }),
+                    ..
+                }) => {
+                    return Ok(None);
+                }
+                Some(Queued { send, parked, .. }) => {
+                    let send =
+                        Invocation::of_send(ArrivingSend::new(id, &send), self.env.now.moment);
+                    if parked.is_some()
+                        && let Some(retry) =
+                            self.tables.get(&InterventionKey::new(id, SendAction::Retry))?
+                    {
+                        self.scheduler.pardon(send.request.seal(), retry.at);
+                    }
+                    if parked.is_some()
+                        && let Some(strikes) = self.tables.get(&StrikesKey(id.invocation()))?
+                    {
+                        self.open.strikes.insert(strikes.id, strikes.crews);
+                    }
+                    self.open.keep(send)
+                }
+            },
+        };
+        self.open.enter(slot);
+        let invocation = &self.open[slot];
+        if !invocation.is_guess && self.preludes.is_expected(|| invocation.request.kind()) {
+            self.preludes.start(slot, self.open, self.view, self.scheduler);
+        }
+        Ok(Some(slot))
+    }
+
     /// While an entity has orphans, only repairs run. They are put at the front of its queue.
     fn take_repair(&mut self, queue: &mut Queue) -> Result<Option<Slot>, Damaged> {
         let mut at = 0;
@@ -354,41 +394,13 @@ impl Opener for Opening<'_> {
     }
 
     fn open(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged> {
-        let slot = match send {
-            WaitingSend::Open(slot) => return Ok(Some(slot)),
-            WaitingSend::Fresh(slot) => slot,
-            // It was suspended when this leader took office, or it was queued for a retry twice.
-            WaitingSend::Stored(id) if self.open.contains(id.invocation()) => return Ok(None),
-            WaitingSend::Stored(id) => match self.tables.get(&QueuedKey(id))? {
-                None
-                | Some(Queued {
-                    parked: Some(Parked { retry: Retry::Never | Retry::OnRequest, .. }),
-                    ..
-                }) => {
-                    return Ok(None);
-                }
-                Some(Queued { send, parked, .. }) => {
-                    let send =
-                        Invocation::of_send(ArrivingSend::new(id, &send), self.env.now.moment);
-                    if parked.is_some()
-                        && let Some(retry) =
-                            self.tables.get(&InterventionKey::new(id, SendAction::Retry))?
-                    {
-                        self.scheduler.pardon(send.request.seal(), retry.at);
-                    }
-                    if parked.is_some()
-                        && let Some(strikes) = self.tables.get(&StrikesKey(id.invocation()))?
-                    {
-                        self.open.strikes.insert(strikes.id, strikes.crews);
-                    }
-                    self.open.keep(send)
-                }
-            },
-        };
-        self.open.enter(slot);
-        let invocation = &self.open[slot];
-        if !invocation.is_guess && self.preludes.is_expected(|| invocation.request.kind()) {
-            self.preludes.start(slot, self.open, self.view, self.scheduler);
+        let Some(slot) = self.open_send(send)? else { return Ok(None) };
+        let request = &self.open[slot].request;
+        if request.is_timer()
+            && let Some(purpose) = request.decode().subject.purpose()
+            && self.tables.is_cancelled_timer(request.entity().as_str(), purpose)?
+        {
+            self.open[slot].rare().is_cancelled = true;
         }
         Ok(Some(slot))
     }

@@ -1,0 +1,104 @@
+//! An entity's own timers, which it may cancel before or after they fire.
+
+use std::time::Duration;
+
+use twinrun_proto::outcome::{Commit, Ending, Outgoing};
+use twinrun_proto::request::Subject;
+use twinrun_proto::stream::Epoch;
+use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::timer::TimerId;
+use twinrun_proto::version::Version;
+
+use super::sends::{accept, batch_in, credit, prove};
+use crate::entry::Item;
+use crate::rig::{Rig, account, request};
+use crate::rows::{LiveTimerKey, QueuedKey, TimerKey};
+use crate::sends::{Receiving, Sending};
+
+/// Ann sets two timers under this version, and the cluster is then upgraded.
+fn start(version: Version) -> (Rig, [TimerId; 2]) {
+    let mut rig = Rig::new();
+    rig.version = version;
+    rig.apply(vec![Item::Sending(Sending::Epoch(Epoch(1)))]);
+    let (handler, body, delay) = ("ring".into(), "1".into(), Some(Duration::ZERO));
+    let timer = Outgoing { to: account("ann"), handler, body, delay, bounce: None };
+    let seal = commit(&mut rig, "ann", "set", vec![timer; 2]).seal;
+    rig.version = Version::CANCELLABLE_TIMERS;
+    (rig, [0, 1].map(|place| TimerId::new(seal, place)))
+}
+
+fn commit(rig: &mut Rig, name: &str, key: &str, sends: Vec<Outgoing>) -> Subject {
+    let subject = request(&account(name), key).subject;
+    let commit = Ending::Commit(Commit { sends, ..rig.commit(&subject.entity) });
+    let turn = rig.turn(&subject, commit);
+    assert_eq!(rig.apply(vec![turn]).voided, 0);
+    subject
+}
+
+fn cancel(rig: &mut Rig, name: &str, timer: TimerId) {
+    commit(rig, name, &timer.to_string(), vec![timer.cancellation(account(name))]);
+}
+
+/// Fires all timers, and queues their sends.
+fn fire(rig: &mut Rig) -> Vec<Subject> {
+    let timers = rig.state.tables.all::<TimerKey>().unwrap().map(|timer| timer.key).collect();
+    let fire = Item::Fire { timers, time: WitnessedTime::agreed(rig.now) };
+    let batch = batch_in(rig.apply(vec![fire]).statements);
+    rig.apply(vec![accept(prove(batch.clone()))]);
+    batch.sends().flatten().map(|(id, send)| send.into_request(id).subject).collect()
+}
+
+/// Gives how many items were void, and by how much Ann's version rose.
+fn ring(rig: &mut Rig, timer: &Subject) -> (u64, u64) {
+    let (before, turn) = (rig.record(&timer.entity).unwrap().version, credit(rig, timer));
+    (rig.apply(vec![turn]).voided, rig.record(&timer.entity).unwrap().version - before)
+}
+
+/// How many timers wait, how many can be cancelled, and how many are queued.
+fn rows(rig: &mut Rig) -> [usize; 3] {
+    let tables = &mut rig.state.tables;
+    [
+        tables.all::<TimerKey>().unwrap().count(),
+        tables.all::<LiveTimerKey>().unwrap().count(),
+        tables.all::<QueuedKey>().unwrap().count(),
+    ]
+}
+
+#[test]
+fn a_timer_leaves_the_store_in_the_commit_of_its_own_entity_that_cancels_it() {
+    let (mut rig, [first, second]) = start(Version::CANCELLABLE_TIMERS);
+    for (name, timer, left) in [("bob", first, 2), ("ann", first, 1), ("ann", second, 0)] {
+        cancel(&mut rig, name, timer);
+        assert_eq!(rows(&mut rig), [left, left, 0]);
+    }
+}
+
+#[test]
+fn a_timer_that_is_cancelled_after_it_has_fired_does_not_commit() {
+    let (mut rig, [first, _]) = start(Version::CANCELLABLE_TIMERS);
+    let fired = fire(&mut rig);
+    cancel(&mut rig, "ann", first);
+    assert_eq!([ring(&mut rig, &fired[0]), ring(&mut rig, &fired[1])], [(0, 0), (0, 1)]);
+    assert_eq!(rows(&mut rig), [0; 3]);
+}
+
+#[test]
+fn a_cancelled_timer_that_no_build_can_run_ends_and_is_not_parked() {
+    let (mut rig, [first, _]) = start(Version::CANCELLABLE_TIMERS);
+    let fired = fire(&mut rig);
+    cancel(&mut rig, "ann", first);
+    let park =
+        |it: &Subject| Receiving::Park { send: it.send_id().unwrap(), reason: String::new() };
+    rig.apply(fired.iter().map(park).map(Item::Receiving).collect());
+    assert_eq!(rows(&mut rig), [0, 1, 1]);
+}
+
+#[test]
+fn timers_of_any_release_commit_only_in_the_order_in_which_they_fired() {
+    for version in [Version::RELEASE_0_3, Version::RELEASE_0_4, Version::CANCELLABLE_TIMERS] {
+        let (mut rig, _) = start(version);
+        let fired = fire(&mut rig);
+        let rung = [1, 0, 1].map(|nth| ring(&mut rig, &fired[nth]));
+        assert_eq!((rung, rows(&mut rig)), ([(1, 0), (0, 1), (0, 1)], [0; 3]), "{version}");
+    }
+}
