@@ -610,7 +610,7 @@ paths:
       responses:
         '200':
           description: Ready
-          content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ready]}}}}}
+          content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ready]}, disk: {type: string, description: Present if its volume has no serial number}}}}}
         default: *problem
 
 components:
@@ -733,6 +733,7 @@ components:
               build: *text
               counters: {type: object, description: "A keeper's own, since its process started", additionalProperties: *count}
               answers: {type: object, description: How often that process has answered an invocation with each HTTP status, additionalProperties: *count}
+              disk: {type: string, description: "Why a keeper has not opened its disk, or that its volume has no serial number"}
         last_error:
           description: The latest invocation that failed, was put off or was refused
           type: [object, 'null']

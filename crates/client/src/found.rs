@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use twinrun_net::{Dialer, Retries};
 use twinrun_proto::TimelineId;
-use twinrun_proto::timeline::NotFounded;
+use twinrun_proto::timeline::{NotFounded, StandingAsk};
 
 use crate::survey::{self, Survey, Witness};
 use crate::{Access, ConnectError};
@@ -53,7 +53,7 @@ impl Access {
             }
         }
         let address = &survey.witnesses.first().ok_or_else(|| survey.complaint(None))?.address;
-        let answer = survey::found(dialer, address).await;
+        let answer = survey::order(dialer, address, StandingAsk::Found).await;
         let standing =
             answer.map_err(|why| ConnectError::after(&[(address.clone(), why)], vec![]))?;
         let damaged = || ConnectError::Unreachable(format!("{address}: its answer was damaged"));

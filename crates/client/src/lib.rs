@@ -23,6 +23,7 @@ pub mod admin;
 pub mod calls;
 mod client;
 mod connect;
+mod disks;
 mod driver;
 mod ended;
 mod error;

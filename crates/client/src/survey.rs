@@ -7,16 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tokio::time::timeout;
-use twinrun_net::{DialError, Dialer, Purpose};
+use tokio::time::{Instant, timeout};
+use twinrun_net::{DialError, Dialer, Purpose, Retries};
 use twinrun_proto::timeline::{Affiliation, NotFounded, StandingAsk, StandingReply};
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{NodeId, TimelineId};
 
 use crate::ConnectError;
 
-/// A keeper that founds the cluster asks all the others first, and one of them may be silent.
-const FOUNDING_TIME: Duration = Duration::from_secs(15);
+/// A keeper asks all the others before it obeys an order, and one of them may be silent.
+const ORDER_TIME: Duration = Duration::from_secs(15);
 pub(crate) const ANSWER_TIME: Duration = Duration::from_secs(3);
 
 /// What one keeper said.
@@ -58,6 +58,23 @@ impl Survey {
             }
         }
         survey
+    }
+
+    /// Asks all the addresses again and again, until a survey `is_enough` or `patience` has run out.
+    pub(crate) async fn repeat_until(
+        dialer: &Dialer,
+        addresses: &[String],
+        patience: Duration,
+        is_enough: impl Fn(&Self) -> bool,
+    ) -> Self {
+        let (began, mut retries) = (Instant::now(), Retries::default());
+        loop {
+            let survey = Self::take(dialer, addresses, Duration::ZERO, |_| false).await;
+            if is_enough(&survey) || began.elapsed() >= patience {
+                return survey;
+            }
+            retries.wait().await;
+        }
     }
 
     /// The keeper whose view to work from. It has the dialer's history, if that has one.
@@ -107,6 +124,9 @@ impl Survey {
     pub fn complaint(&self, bound: Option<TimelineId>) -> ConnectError {
         let describe = |witness: &Witness| {
             let address = &witness.address;
+            if let Affiliation::Arriving(arriving) = &witness.standing {
+                return format!("{address}: {}", arriving.waits_for);
+            }
             match (witness.standing.history(), bound) {
                 (None, _) => format!("{address}: it waits for `twinrun found`, or for its peers"),
                 (Some(theirs), None) => format!("{address}: it has timeline {theirs}"),
@@ -132,16 +152,29 @@ impl Witness {
     }
 }
 
-/// Has the keeper at `address` found its cluster. Any founder will do.
-pub async fn found(
+/// Gives the keeper at `address` an operator's order.
+pub async fn order(
     dialer: &Dialer,
     address: &str,
+    order: StandingAsk,
 ) -> Result<Result<Affiliation, NotFounded>, DialError> {
-    Ok(ask(dialer, address, StandingAsk::Found, FOUNDING_TIME).await?.1)
+    Ok(ask(dialer, (address, None), order, ORDER_TIME).await?.1)
 }
 
-async fn tell(dialer: &Dialer, address: &str) -> Result<Witness, DialError> {
-    let (keeper, standing) = ask(dialer, address, StandingAsk::Tell, ANSWER_TIME).await?;
+/// The answer of the process that the keeper at `relay` reaches under the dialer's name, if any.
+pub async fn find_namesake(dialer: &Dialer, relay: &str) -> Option<Affiliation> {
+    ask(dialer, (relay, None), StandingAsk::FindNamesake, ANSWER_TIME).await.ok()?.1.ok()
+}
+
+/// Dials a keeper as its peers do, which for a founder is at the address in the configuration.
+pub async fn find_keeper(dialer: &Dialer, view: &View, keeper: NodeId) -> Option<Affiliation> {
+    let target = (&*view.nodes.get(&keeper)?.address, Some(keeper));
+    ask(dialer, target, StandingAsk::Tell, ANSWER_TIME).await.ok()?.1.ok()
+}
+
+/// What the keeper at `address` says of itself.
+pub async fn tell(dialer: &Dialer, address: &str) -> Result<Witness, DialError> {
+    let (keeper, standing) = ask(dialer, (address, None), StandingAsk::Tell, ANSWER_TIME).await?;
     let standing = standing.map_err(|why| match why {
         NotFounded::MayNotRead => DialError::Rejected(why.to_string()),
         _ => DialError::Lost(why.to_string()),
@@ -151,11 +184,11 @@ async fn tell(dialer: &Dialer, address: &str) -> Result<Witness, DialError> {
 
 async fn ask(
     dialer: &Dialer,
-    address: &str,
+    (address, expected): (&str, Option<NodeId>),
     ask: StandingAsk,
     patience: Duration,
 ) -> Result<(NodeId, Result<Affiliation, NotFounded>), DialError> {
-    let connection = dialer.dial(address, None, Purpose::Affiliation).await?;
+    let connection = dialer.dial(address, expected, Purpose::Affiliation).await?;
     let keeper = connection.peer.id().expect("only nodes accept links");
     let (sender, mut receiver) = connection.split::<_, StandingReply>();
     sender.send(&ask);
@@ -177,7 +210,12 @@ mod tests {
             let founders = vec![Node::named("keeper", Role::Keeper)];
             let view = View::founding(Shape { copies: 3, shards: 1 }, founders);
             let view = Arc::new(View { history: TimelineId(history), ..view });
-            let standing = Affiliation::Member { view, is_serving, machine: "machine".into() };
+            let standing = Affiliation::Member {
+                view,
+                is_serving,
+                is_on_probation: false,
+                machine: "machine".into(),
+            };
             Witness { keeper: NodeId(number), address: String::new(), standing }
         };
         Survey { witnesses: (1..).zip(keepers).map(witness).collect(), failures: Vec::new() }

@@ -10,7 +10,8 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::hang_up::Watched;
-use crate::{Api, Caller};
+use crate::response::Response;
+use crate::{Api, Caller, Code, Problem, binding};
 
 /// A connection that brings no whole request head for this long is closed. It is longer than the
 /// idle time of common pools and load balancers, so that they close first.
@@ -56,7 +57,24 @@ pub async fn serve_until<'a>(
     if let Err(error) = served {
         tracing::debug!(%error, "an HTTP connection ended badly");
     }
-    // Closing a socket with unread input resets it, which can destroy the answer on its way to
-    // a client that is still sending (RFC 9112, section 9.6).
-    _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut &io, &mut tokio::io::sink())).await;
+    linger(&io).await;
+}
+
+/// For a keeper that serves nothing yet: answers one request with 503, and closes the connection.
+pub async fn refuse(mut io: impl AsyncRead + AsyncWrite + Unpin, reason: &str) {
+    let service = service_fn(|request: hyper::Request<_>| {
+        let mut response = Response::from(Problem::new(Code::Unavailable, reason));
+        binding::bind_answer(&request.into_parts().0, &mut response);
+        std::future::ready(Ok::<_, Infallible>(response))
+    });
+    let mut server = http1::Builder::new();
+    server.keep_alive(false).max_buf_size(HEAD_BYTES);
+    _ = server.serve_connection(TokioIo::new(&mut io), service).await;
+    linger(io).await;
+}
+
+/// Closing a socket with unread input resets it, which can destroy the answer on its way to a client
+/// that is still sending (RFC 9112, section 9.6).
+async fn linger(mut io: impl AsyncRead + Unpin) {
+    _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut io, &mut tokio::io::sink())).await;
 }

@@ -31,7 +31,7 @@ use twinrun_net::Scope;
 use twinrun_proto::NodeId;
 
 pub use crate::budget::{Budgets, Caller, Eviction};
-pub use crate::connection::{IDLE_TIME, serve_until};
+pub use crate::connection::{IDLE_TIME, refuse, serve_until};
 pub use crate::metrics::{Vitals, invocation_answers};
 pub use crate::problem::{Code, Problem};
 use crate::request::Request;
@@ -44,6 +44,8 @@ pub use cancel::CancelAnswer;
 pub struct Host {
     pub keeper: NodeId,
     pub allows_faults: bool,
+    /// What an operator should know about its disk, which does not keep it from serving.
+    pub disk_caveat: Option<&'static str>,
     /// Its running time must reveal nothing about the valid tokens.
     pub scope_of: Box<ScopeOf>,
     pub is_ready: Box<dyn Fn() -> bool + Send + Sync>,
@@ -168,6 +170,10 @@ impl Api {
             let why = "this keeper is recovering, stopping, or has a shard with no leader";
             return Err(Problem::new(Code::Unavailable, why));
         }
-        Ok(response::json(StatusCode::OK, &json!({"status": "ready"})))
+        let mut health = json!({"status": "ready"});
+        if let Some(caveat) = self.host.disk_caveat {
+            health["disk"] = caveat.into();
+        }
+        Ok(response::json(StatusCode::OK, &health))
     }
 }

@@ -7,8 +7,10 @@
 //! | `leader` | What only the leader does: queues, replies, sends, timers and claims. |
 //! | `env`, `out` | What those parts read, and where they put what they want sent. |
 //! | `directory` | Where shards and leaders should be. |
+//! | [`arrival`] | Whether a keeper whose disk may be a copy can start. |
 //! | [`image`] | What a copy of a store means, for backups. |
 
+pub mod arrival;
 mod config;
 mod directory;
 mod env;

@@ -82,6 +82,11 @@ impl Cluster {
         &self.manifest
     }
 
+    /// Holds the configuration, the credentials and the tokens.
+    pub fn config_folder(&self) -> Folder {
+        config_folder(&self.dir)
+    }
+
     /// The path of `cluster.json`.
     pub fn manifest_file(&self) -> PathBuf {
         self.dir.join("cluster.json")

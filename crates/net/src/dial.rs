@@ -108,6 +108,9 @@ impl Dialer {
             Caller::Client(config, token) => (config.clone(), Some(token.clone()), None),
             Caller::Node(node) => (node.access().credentials.client.clone(), None, Some(node)),
         };
+        if purpose == Purpose::Work && node.is_some_and(Node::shuns_workers) {
+            return Err(DialError::Rejected("a keeper on a copied disk uses no worker".into()));
+        }
         let access = node.map(Node::access);
         let access = access.as_deref();
         let address = access.and_then(|access| access.address_of(expected?)).unwrap_or(address);

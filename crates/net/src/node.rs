@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
@@ -83,6 +84,8 @@ struct Shared {
     allow_faults: bool,
     catalog: OnceLock<Catalog>,
     http_answers: OnceLock<fn() -> BTreeMap<u16, u64>>,
+    disk_caveat: OnceLock<&'static str>,
+    shuns_workers: AtomicBool,
     faults: Faults,
     clock: Clock,
     access: watch::Receiver<Arc<Access>>,
@@ -162,6 +165,8 @@ impl Node {
             allow_faults: args.allow_faults,
             catalog: OnceLock::new(),
             http_answers: OnceLock::new(),
+            disk_caveat: OnceLock::new(),
+            shuns_workers: AtomicBool::new(false),
             clock: Clock::new(faults.clone()),
             faults,
             access,
@@ -265,6 +270,20 @@ impl Node {
     /// A keeper sets this to what counts its HTTP port's answers to invocations, by status.
     pub fn http_answers(&self) -> &OnceLock<fn() -> BTreeMap<u16, u64>> {
         &self.0.http_answers
+    }
+
+    /// A keeper sets this if an operator should know something about its disk.
+    pub fn disk_caveat(&self) -> &OnceLock<&'static str> {
+        &self.0.disk_caveat
+    }
+
+    /// From now on this keeper makes no link for work, so it runs no handler and sends no effect.
+    pub fn shun_workers(&self) {
+        self.0.shuns_workers.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn shuns_workers(&self) -> bool {
+        self.0.shuns_workers.load(Ordering::Relaxed)
     }
 
     pub fn allows_faults(&self) -> bool {

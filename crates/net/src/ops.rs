@@ -43,6 +43,9 @@ fn answer(node: &Node, ask: NodeAsk) -> AdminAnswer {
             Some(count) => AdminAnswer::HttpAnswers(count()),
             None => refuse("serves no HTTP"),
         },
+        NodeAsk::DiskCaveat => {
+            AdminAnswer::DiskCaveat(node.disk_caveat().get().map(ToString::to_string))
+        }
         _ if !node.allows_faults() => refuse("was started without --allow-faults"),
         NodeAsk::Inject(fault) => {
             inject(node, fault).map_or_else(AdminAnswer::Refused, |()| AdminAnswer::Done)

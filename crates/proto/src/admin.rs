@@ -115,6 +115,8 @@ pub enum NodeAsk {
     Catalog,
     /// For a keeper.
     HttpAnswers,
+    /// What an operator should know about a keeper's disk.
+    DiskCaveat,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,6 +164,7 @@ pub enum AdminAnswer {
     Claims(crate::Sealed<Vec<(crate::effect::Token, EffectKey)>>),
     /// The keepers that have answered a [`LaneAsk::Ping`].
     Reached(Vec<NodeId>),
+    DiskCaveat(Option<String>),
 }
 
 /// A page may be short, or even empty, and still have a next.

@@ -86,20 +86,52 @@ pub enum StandingAsk {
     Tell,
     /// Found the cluster, which needs an admin token.
     Found,
+    /// From a keeper: pass on the answer of whichever process you reach under my name.
+    FindNamesake,
+    /// The disk that yours was copied from will never run again. This needs an admin token.
+    DiskMoved,
+    /// Your disk is a copy: open it only to be backed up. This needs an admin token.
+    DiskCopied,
 }
 
-/// The error says why a cluster was not founded.
+/// The error says why the keeper did not do as it was asked.
 pub type StandingReply = Sealed<Result<Affiliation, NotFounded>>;
 
 /// Whether a keeper belongs to a history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Affiliation {
     /// It has none yet. `founding` is the seal of what its configuration would found.
-    Waiting { holds: Beginning, restore: Option<RestoreId>, founding: Seal, machine: Name },
+    Waiting {
+        holds: Beginning,
+        restore: Option<RestoreId>,
+        founding: Seal,
+        machine: Name,
+    },
     /// `is_serving` says that its replicas have leaders, which a stray keeper's never do.
-    Member { view: Arc<View>, is_serving: bool, machine: Name },
+    /// `is_on_probation` says that its disk was admitted away from home, and has yet to vote.
+    Member {
+        view: Arc<View>,
+        is_serving: bool,
+        is_on_probation: bool,
+        machine: Name,
+    },
     /// It has a history, and waits for a peer to replace its damaged view.
     Viewless(TimelineId),
+    Arriving(Arriving),
+}
+
+/// A keeper that has started in a new place, and has opened no replica. It shows no view, so nobody
+/// can join a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arriving {
+    pub history: TimelineId,
+    /// The cluster that wrote its disk.
+    pub cluster: Name,
+    pub machine: Name,
+    /// Its disk may be a copy. Otherwise only its machine is new.
+    pub is_away: bool,
+    /// The cause and the remedy, in words.
+    pub waits_for: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -109,7 +141,7 @@ pub enum NotFounded {
     /// Asking again may succeed.
     #[error("every founder must be running: {0}")]
     Unreachable(String),
-    #[error("founding a cluster needs the admin scope")]
+    #[error("this needs the admin scope")]
     Forbidden,
     #[error("{0}")]
     Refused(String),
@@ -122,7 +154,16 @@ impl Affiliation {
         match self {
             Self::Waiting { .. } => None,
             Self::Member { view, .. } => Some(view.history),
-            Self::Viewless(history) => Some(*history),
+            Self::Viewless(history) | Self::Arriving(Arriving { history, .. }) => Some(*history),
+        }
+    }
+
+    /// The machine on which the keeper votes, or is about to. A copy says nothing of its original's.
+    pub fn voting_machine(&self) -> Option<&Name> {
+        match self {
+            Self::Member { machine, .. }
+            | Self::Arriving(Arriving { machine, is_away: false, .. }) => Some(machine),
+            _ => None,
         }
     }
 }

@@ -11,6 +11,10 @@ pub struct Args {
     /// Where this keeper's shards are stored. If it is lost or old, they are copied from the peers.
     #[arg(long, value_name = "DIR", env = "TWINRUN_DATA_DIR")]
     pub data_dir: PathBuf,
+    /// A file that differs between machines, and that no copy of a disk takes along. It tells the
+    /// data directory from its copies where the volume has no serial number of its own
+    #[arg(long, value_name = "FILE", env = "TWINRUN_MACHINE_ID_FILE")]
+    pub machine_id_file: Option<PathBuf>,
     #[command(flatten)]
     pub node: NodeArgs,
     /// Where to serve the HTTP API. Any address but a loopback one serves HTTPS only.

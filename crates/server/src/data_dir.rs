@@ -5,6 +5,7 @@
 //! written three times: in `owner`, in `view`, and as the name of an empty file.
 
 mod format_1;
+mod home;
 mod lock;
 mod unowned;
 
@@ -28,6 +29,7 @@ use twinrun_proto::timeline::Beginning;
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, Seal, TimelineId, codec};
 
+pub(crate) use self::home::{HomeRecord, machine_seal};
 pub(crate) use self::lock::Folder;
 
 const FORMAT: u32 = 2;

@@ -18,7 +18,9 @@ use twinrun_client::survey::{self, Survey, Witness};
 use twinrun_net::config::{Config, FOUNDING};
 use twinrun_net::{Connection, Listener, Node, Peer, Retries, Scope};
 use twinrun_proto::effect::Salt;
-use twinrun_proto::timeline::{Affiliation, Beginning, NotFounded, RestoreId, StandingAsk};
+use twinrun_proto::timeline::{
+    Affiliation, Arriving, Beginning, NotFounded, RestoreId, StandingAsk,
+};
 use twinrun_proto::version::Version;
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{NodeId, Sealed, TimelineId};
@@ -46,7 +48,8 @@ impl Newcomer {
         Self { node, config: config.into(), data_dir, past: past.into(), view: Arc::default() }
     }
 
-    /// Returns once the keeper has a history on its disk. Fails if its data is of another.
+    /// Returns once the keeper has a history on its disk. Fails if its data is of another. The
+    /// caller binds the node to that history.
     pub async fn enter_cluster(&self, listener: &mut Listener) -> anyhow::Result<Arc<View>> {
         let answer_all = async {
             loop {
@@ -54,15 +57,13 @@ impl Newcomer {
                 tokio::spawn(self.clone().answer(listener.accept().await));
             }
         };
-        let view = match &*self.past {
+        match &*self.past {
             Past::Member(view) => self.enter(view.clone()),
             _ => tokio::select! {
                 view = self.await_history() => view,
                 never = answer_all => never,
             },
-        }?;
-        self.node.bind(view.history);
-        Ok(view)
+        }
     }
 
     async fn await_history(&self) -> anyhow::Result<Arc<View>> {
@@ -93,6 +94,7 @@ impl Newcomer {
         answer(link, async |ask| match ask {
             StandingAsk::Tell => self.standing().map_err(refused),
             StandingAsk::Found => self.found().await,
+            _ => Err(refused("it has yet to join a cluster")),
         })
         .await;
     }
@@ -102,7 +104,9 @@ impl Newcomer {
         let view = self.view.try_lock().ok().and_then(|view| view.clone());
         let machine = self.node.machine().clone();
         Ok(match (view, self.past.history()) {
-            (Some(view), _) => Affiliation::Member { view, is_serving: false, machine },
+            (Some(view), _) => {
+                Affiliation::Member { view, is_serving: false, is_on_probation: true, machine }
+            }
             (None, Some(history)) => Affiliation::Viewless(history),
             (None, None) => {
                 self.check_still_empty()?;
@@ -212,7 +216,8 @@ impl Newcomer {
     async fn found(&self) -> Result<Affiliation, NotFounded> {
         let first = &self.config.founders[0];
         if first.name != *self.node.name() {
-            let asked = survey::found(&self.node.dialer(), &first.address).await;
+            let asked =
+                survey::order(&self.node.dialer(), &first.address, StandingAsk::Found).await;
             return asked
                 .map_err(|why| NotFounded::Unreachable(format!("{}: {why}", first.name)))?;
         }
@@ -237,7 +242,12 @@ impl Newcomer {
         let founded = self.enter(with_new_history(founded)).map_err(refused)?;
         *view = Some(founded.clone());
         let machine = self.node.machine().clone();
-        Ok(Affiliation::Member { view: founded, is_serving: false, machine })
+        Ok(Affiliation::Member {
+            view: founded,
+            is_serving: false,
+            is_on_probation: false,
+            machine,
+        })
     }
 
     /// No keeper in reach has a history, and every founder waits with the same configuration.
@@ -293,26 +303,45 @@ impl Newcomer {
     }
 }
 
-/// Answers for a keeper that has its history.
-pub async fn answer_as_member(link: Connection, node: Node, standing: Affiliation) {
-    let history = standing.history().unwrap_or_default();
+/// Answers for a keeper that has opened its replicas. `as_copy` is set if it did so as a copy.
+pub async fn answer_as_member(
+    link: Connection,
+    node: Node,
+    (standing, view): (Affiliation, Arc<View>),
+    as_copy: Option<Arriving>,
+) {
+    let asker = link.peer.id().filter(|_| link.peer.role() == Some(Role::Keeper));
     answer(link, async |ask| match ask {
         StandingAsk::Tell => Ok(standing),
-        StandingAsk::Found => Err(already_founded(&node, history)),
+        StandingAsk::Found => Err(already_founded(&node, view.history)),
+        StandingAsk::FindNamesake => {
+            let asker = asker.ok_or_else(|| refused("only a keeper may ask that"))?;
+            let found = survey::find_keeper(&node.dialer(), &view, asker).await;
+            found.ok_or_else(|| refused("no such keeper answers"))
+        }
+        StandingAsk::DiskMoved if as_copy.is_some() => Err(refused("it was opened as a copy")),
+        StandingAsk::DiskMoved => Ok(standing),
+        StandingAsk::DiskCopied => {
+            as_copy.map(Affiliation::Arriving).ok_or_else(|| refused("it runs on its own disk"))
+        }
     })
     .await;
 }
 
-async fn answer(
+/// Takes one question from the link, and checks that its asker may put it.
+pub async fn answer(
     link: Connection,
     reply: impl AsyncFnOnce(StandingAsk) -> Result<Affiliation, NotFounded>,
 ) {
-    let may_found =
-        link.peer == Peer::Client(Scope::Admin) || link.peer.role() == Some(Role::Keeper);
+    let is_admin = link.peer == Peer::Client(Scope::Admin);
+    let may_found = is_admin || link.peer.role() == Some(Role::Keeper);
     let may_read = !matches!(link.peer, Peer::Client(scope) if !scope.includes(Scope::Read));
     let (sender, mut receiver) = link.split();
     match timeout(ASK_TIME, receiver.recv()).await {
         Ok(Ok(StandingAsk::Found)) if !may_found => {
+            sender.send(&Sealed::new(Err(NotFounded::Forbidden)));
+        }
+        Ok(Ok(StandingAsk::DiskMoved | StandingAsk::DiskCopied)) if !is_admin => {
             sender.send(&Sealed::new(Err(NotFounded::Forbidden)));
         }
         // A standing holds the whole view.
@@ -378,7 +407,7 @@ fn restores(survey: &Survey) -> BTreeMap<NodeId, RestoreId> {
     survey.witnesses.iter().filter_map(restore).collect()
 }
 
-fn refused(error: anyhow::Error) -> NotFounded {
+pub fn refused(error: impl std::fmt::Display) -> NotFounded {
     NotFounded::Refused(format!("{error:#}"))
 }
 
@@ -386,6 +415,6 @@ fn with_new_history(view: View) -> View {
     View { history: TimelineId(rand::random_range(1..=u64::MAX)), ..view }
 }
 
-fn already_founded(node: &Node, history: TimelineId) -> NotFounded {
+pub fn already_founded(node: &Node, history: TimelineId) -> NotFounded {
     NotFounded::Already { keeper: node.name().to_string(), history }
 }

@@ -16,6 +16,7 @@ mod data_dir;
 mod dialling;
 mod disk_faults;
 mod founding;
+mod gate;
 mod http;
 mod lane;
 mod listing;
@@ -24,6 +25,7 @@ mod permission;
 mod process;
 mod stalls;
 mod threads;
+mod whereabouts;
 
 pub use args::Args;
 pub use data_dir::DataDir;

@@ -78,15 +78,6 @@ pub async fn keep_listed(node: Node, lanes: Lanes) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The same as [`check_machine`], but it asks nobody unless the view lists such a peer.
-pub async fn check_listed_machine(node: &Node, view: &View) -> anyhow::Result<()> {
-    let mut beside = view.nodes.values().filter(|it| it.machine == *node.machine());
-    match beside.any(|it| view.share_a_shard(node.id(), it.id())) {
-        true => check_machine(node, view).await,
-        false => Ok(()),
-    }
-}
-
 /// Fails if this keeper has come to the machine of another with which it shares a shard, as their two
 /// replicas would confirm writes that no other machine holds. The peers themselves are asked,
 /// because they may have left the machines that the view lists.

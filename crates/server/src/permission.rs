@@ -64,7 +64,7 @@ fn scope_needed(ask: &Ask) -> Scope {
             }
             AdminAsk::Lane(LaneAsk::Status | LaneAsk::Ping)
             | AdminAsk::Directory(Change::Nothing)
-            | AdminAsk::Node(_, NodeAsk::Catalog | NodeAsk::HttpAnswers)
+            | AdminAsk::Node(_, NodeAsk::Catalog | NodeAsk::HttpAnswers | NodeAsk::DiskCaveat)
             | AdminAsk::Shard(
                 _,
                 ShardAsk::Effects { .. }

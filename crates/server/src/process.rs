@@ -9,6 +9,7 @@ use anyhow::Context;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use twinrun_net::{Listener, Node, Purpose, shutdown_signal};
+use twinrun_proto::timeline::Arriving;
 use twinrun_proto::view::{Role, View};
 use twinrun_storage::Storage;
 
@@ -16,8 +17,10 @@ use crate::data_dir::{DataDir, Folder, Past};
 use crate::dialling::dial_peers;
 use crate::disk_faults::storage_options;
 use crate::founding::{Newcomer, answer_as_member, identify_restore};
+use crate::gate::{self, Passage};
 use crate::lane::Lanes;
-use crate::listing::{check_listed_machine, keep_listed};
+use crate::listing::keep_listed;
+use crate::whereabouts::Whereabouts;
 use crate::{Args, http, threads};
 
 /// How long a keeper that was told to stop waits for its peers to take over.
@@ -36,14 +39,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let data_dir = DataDir::at(&args.data_dir);
     let folder = data_dir.present_folder();
     data_dir.set_unowned_shards_aside()?;
-    let mut past = data_dir.past(&node.identity(), &config)?;
+    let mut whereabouts = Whereabouts::find(&args, &data_dir, &node)?;
+    let mut past = data_dir.past(&whereabouts.owner, &config)?;
+    if past.history().is_none() {
+        whereabouts.disregard_home();
+    }
     if let Past::Member(view) = &past {
         node.adopt_version(view.protocol)?;
     }
     // The ports stay closed while this loads, which tells the peers not to wait for us. A folder
-    // that holds nothing is left untouched until the keeper has a history.
-    let storage = (past != Past::Nothing).then(|| open_storage(&args, &node)).transpose()?;
-    let holds_data = storage.is_some();
+    // that holds nothing is left untouched until the keeper has a history, and one that may be a
+    // copy until it is admitted.
+    let (holds_data, is_away) = (past != Past::Nothing, whereabouts.away.is_some());
+    let storage = (holds_data && !is_away).then(|| open_storage(&args, &node)).transpose()?;
+    let lock = is_away.then(|| data_dir.lock()).transpose()?;
     if holds_data {
         folder.check_in_place()?;
     }
@@ -62,9 +71,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         // An empty keeper may have made its folder, or been given an empty volume, while it waited.
         let folder = if holds_data { folder } else { data_dir.present_folder() };
+        if !is_away {
+            whereabouts.try_to_settle();
+        }
+        let passage = tokio::select! {
+            passage = gate::pass((&args, &node), &whereabouts, &view, &mut listener) => passage?,
+            error = folder.replaced() => return Err(error),
+            () = &mut told_to_stop => return Ok(()),
+        };
+        node.bind(view.history);
+        drop(lock);
         // The lanes use it to the end, and nothing that was acknowledged waits in it.
         let storage = ManuallyDrop::new(storage.map_or_else(|| open_storage(&args, &node), Ok)?);
-        serve(&args, node, &storage, (view, data_dir, folder), listener, told_to_stop).await
+        let (disk, place) = ((view, data_dir, folder), (whereabouts, passage));
+        serve(&args, node, &storage, disk, place, listener, told_to_stop).await
     });
     std::mem::forget(runtime);
     served
@@ -81,15 +101,25 @@ async fn serve(
     node: Node,
     storage: &Storage,
     (view, data_dir, folder): (Arc<View>, DataDir, Folder),
+    (whereabouts, passage): (Whereabouts, Passage),
     listener: Listener,
     told_to_stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    // A supervisor starts a misplaced keeper again and again, and it must not vote each time.
-    check_listed_machine(&node, &view).await?;
+    if let Some(caveat) = whereabouts.caveat()? {
+        _ = node.disk_caveat().set(caveat);
+    }
     let http_listener = twinrun_net::bind(args.http)?;
-    let lanes = Lanes::start(&node, storage, &data_dir, view)?;
+    let lanes = Lanes::start(&node, storage, &data_dir, view, whereabouts.probation.clone())?;
+    let as_copy = match passage {
+        Passage::Copy(answer) => Some(answer),
+        Passage::Member => {
+            let lanes = lanes.clone();
+            tokio::spawn(whereabouts.keep_recorded(move || lanes.are_all_ready()));
+            None
+        }
+    };
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
-    tokio::spawn(deal_links(listener, node.clone(), lanes.clone()));
+    tokio::spawn(deal_links(listener, node.clone(), lanes.clone(), as_copy));
     tokio::spawn(dial_peers(node.clone(), lanes.clone()));
     let listing = tokio::spawn(keep_listed(node.clone(), lanes.clone()));
 
@@ -121,11 +151,12 @@ async fn follow_version(node: &Node, mut views: watch::Receiver<Arc<View>>) -> a
     }
 }
 
-async fn deal_links(mut listener: Listener, node: Node, lanes: Lanes) {
+async fn deal_links(mut listener: Listener, node: Node, lanes: Lanes, as_copy: Option<Arriving>) {
     loop {
         match listener.accept().await {
             link if link.purpose == Purpose::Affiliation => {
-                tokio::spawn(answer_as_member(link, node.clone(), lanes.standing()));
+                let standing = (lanes.standing(), lanes.view());
+                tokio::spawn(answer_as_member(link, node.clone(), standing, as_copy.clone()));
             }
             link => lanes.adopt(link),
         }

@@ -9,6 +9,7 @@ use twinrun_backup::{Backup, Keeper, Source, Summary};
 use twinrun_local::{Cluster, Options};
 use twinrun_net::config::Config;
 use twinrun_net::{cluster_named_in, files};
+use twinrun_proto::Name;
 
 use crate::remote::{Output, Target, fields, remark};
 
@@ -62,13 +63,13 @@ pub struct ExportArgs {
 }
 
 #[derive(clap::Args)]
-struct Live {
+pub struct Live {
     /// How fast to copy from the cluster, in megabytes a second
     #[arg(long, value_name = "MB", default_value_t = 100)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=100_000))]
     rate: u64,
     #[command(flatten)]
-    target: Target,
+    pub target: Target,
 }
 
 pub fn backup(BackupArgs { backup, verify, output, live }: BackupArgs) -> anyhow::Result<()> {
@@ -117,11 +118,16 @@ pub fn export(ExportArgs { backup, live }: ExportArgs) -> anyhow::Result<()> {
 impl Live {
     #[tokio::main(flavor = "current_thread")]
     async fn take(&self, dir: &Path) -> anyhow::Result<Backup> {
+        self.take_of(cluster_named_in(&self.target.access()?.ca)?, dir).await
+    }
+
+    /// A restore refuses the credentials of `cluster`, which wrote the data.
+    pub async fn take_of(&self, cluster: Name, dir: &Path) -> anyhow::Result<Backup> {
         // Every shard's file is open until the copy ends. If the limit stays, it may still be enough.
         _ = twinrun_net::allow_many_sockets();
         let source = Source {
             client: self.target.connect(None).await?,
-            cluster: cluster_named_in(&self.target.access()?.ca)?,
+            cluster,
             bytes_per_second: NonZeroU64::new(self.rate * 1_000_000)
                 .expect("clap checks the range"),
         };
@@ -155,7 +161,7 @@ fn configure_local_cluster(dir: &Path, copies: u8) -> anyhow::Result<Vec<Keeper>
     keepers.map(NewKeeper::load).collect()
 }
 
-fn show(output: Output, summary: &Summary) -> anyhow::Result<()> {
+pub fn show(output: Output, summary: &Summary) -> anyhow::Result<()> {
     output.show(summary, || {
         fields([
             ("cluster", summary.cluster.to_string()),

@@ -4,9 +4,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tokio::signal::unix::{SignalKind, signal};
+use twinrun_client::survey::{Survey, Witness};
 use twinrun_local::{Cluster, Options};
-use twinrun_net::shutdown_signal;
+use twinrun_net::{Dialer, shutdown_signal};
 use twinrun_proto::names::check_identifier;
+use twinrun_proto::timeline::Affiliation;
 
 const POLL: Duration = Duration::from_millis(25);
 const PROGRESS: Duration = Duration::from_secs(2);
@@ -97,7 +99,7 @@ async fn watch(cluster: &mut Cluster) -> anyhow::Result<()> {
 }
 
 async fn await_readiness(cluster: &mut Cluster) -> anyhow::Result<()> {
-    let mut reported = Instant::now();
+    let (mut reported, mut has_advised) = (Instant::now(), false);
     loop {
         let unready = cluster.waiting_for()?;
         if unready.is_empty() {
@@ -105,10 +107,35 @@ async fn await_readiness(cluster: &mut Cluster) -> anyhow::Result<()> {
         }
         if reported.elapsed() > PROGRESS {
             eprintln!("waiting for {}", unready.join(", "));
+            has_advised = has_advised || advise_on_copies(cluster).await?;
             reported = Instant::now();
         }
         tokio::time::sleep(POLL).await;
     }
+}
+
+/// Returns whether any keeper waits on a copied disk. No `cluster.json` exists yet, so the command
+/// that ends the wait is spelt out.
+async fn advise_on_copies(cluster: &Cluster) -> anyhow::Result<bool> {
+    let manifest = cluster.manifest();
+    let dialer = Dialer::client(&manifest.ca, manifest.token.expose())?;
+    let is_away = |it: &Witness| matches!(&it.standing, Affiliation::Arriving(it) if it.is_away);
+    let finds_copy = |survey: &Survey| survey.witnesses.iter().any(is_away);
+    if !finds_copy(&Survey::take(&dialer, &manifest.seeds, Duration::ZERO, finds_copy).await) {
+        return Ok(false);
+    }
+    let keepers: Vec<_> = manifest.keepers().map(|keeper| keeper.name.as_str()).collect();
+    let config = cluster.config_folder();
+    eprintln!(
+        "This folder has been copied, or moved from another file system. To run a second cluster, \
+         use `twinrun backup` and `twinrun restore`. If the original will never run again, leave \
+         this running, and run:\n  twinrun disk moved {} --seed {} --ca {:?} --token-file {:?}",
+        keepers.join(" "),
+        manifest.seeds.join(","),
+        config.authority_file(),
+        config.token_file("admin"),
+    );
+    Ok(true)
 }
 
 fn announce(cluster: &Cluster) {

@@ -6,6 +6,7 @@ mod chaos;
 mod completions;
 mod demo;
 mod dev;
+mod disk;
 mod init;
 mod keeper;
 mod mocks;
@@ -56,6 +57,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Fill a new cluster's data directories from a backup
     Restore(backup::RestoreArgs),
+    /// Say whether the disks on which keepers wait were moved or copied
+    Disk(disk::Args),
     /// Write the state, sends, timers and effects of one cut as JSON Lines
     Export(backup::ExportArgs),
     /// Print a completion script for a shell
@@ -86,6 +89,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Remote(command) => remote::run(command),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
+        Command::Disk(args) => disk::run(args),
         Command::Export(args) => backup::export(args),
         Command::Completions(args) => completions::run(args),
     }

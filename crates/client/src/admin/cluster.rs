@@ -3,21 +3,28 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{join_all, join3};
 use serde::Serialize;
+use tokio::time::{sleep, timeout};
 use twinrun_proto::activity::{HOT_WINDOW, LATENCY_BOUNDS_US, LastError, Latency};
 use twinrun_proto::admin::{
     AdminAnswer, AdminAsk, Counters, Health, LaneStatus, NodeAsk, ReplicaRole,
 };
+use twinrun_proto::timeline::Affiliation;
 use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
 use super::{Admin, QueueReport, ask, natural, rfc3339, sum_queues};
 use crate::calls::Destination;
-use crate::{Error, Question};
+use crate::{Error, Question, survey};
 
 const HOT_ENTITIES: usize = 10;
+/// A survey costs a connection, so it is kept for keepers that have not answered by then.
+const SURVEY_AFTER: Duration = Duration::from_millis(100);
+/// As long as a paused keeper's status is awaited.
+const SURVEY_UNTIL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Cluster {
@@ -52,6 +59,9 @@ pub struct NodeReport {
     /// How often that process has answered an invocation with each HTTP status.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub answers: Option<BTreeMap<u16, u64>>,
+    /// Why a keeper has not opened its disk, or what else an operator should know about that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk: Option<String>,
 }
 
 /// The latest invocation that failed, was put off or was refused.
@@ -125,13 +135,17 @@ impl Admin {
         let keepers = || view.with_role(Role::Keeper).map(|(keeper, _)| keeper);
         let lanes = keepers().map(|keeper| async move { (keeper, self.lanes_of(keeper).await) });
         let answers = keepers().map(|keeper| self.http_answers_of(keeper));
-        let (statuses, answers) = join(join_all(lanes), join_all(answers)).await;
+        let disks = keepers().map(|keeper| self.disk_note_of(&view, keeper));
+        let (statuses, answers, disks) =
+            join3(join_all(lanes), join_all(answers), join_all(disks)).await;
+        let mut disks: BTreeMap<_, _> = keepers().zip(disks).collect();
         let (now_known, statuses) = (self.client.view(), statuses.into_iter().collect());
         let opinions = self.opinions_of_workers(&now_known, &statuses).await;
         let mut cluster = Cluster::new(&now_known, &statuses, opinions);
         let mut answers: BTreeMap<_, _> = keepers().zip(answers).collect();
         for node in &mut cluster.nodes {
             node.answers = answers.remove(&NodeId::of(&node.name)).flatten();
+            node.disk = disks.remove(&NodeId::of(&node.name)).flatten();
         }
         // A keeper with one busy lane gives no status in time, but its process may still answer.
         let heard = cluster.nodes.iter().filter(|it| it.counters.is_some() || it.answers.is_some());
@@ -168,6 +182,21 @@ impl Admin {
         match ask(&self.hasty, Destination::Keeper(keeper), question).await {
             Ok(AdminAnswer::HttpAnswers(counts)) => Some(counts),
             _ => None,
+        }
+    }
+
+    /// A keeper that waits to be admitted takes no client's link, and can only be surveyed.
+    async fn disk_note_of(&self, view: &View, keeper: NodeId) -> Option<String> {
+        let question = AdminAsk::Node(keeper, NodeAsk::DiskCaveat);
+        let caveat = ask(&self.hasty, Destination::Keeper(keeper), question);
+        let survey = timeout(SURVEY_UNTIL, async {
+            sleep(SURVEY_AFTER).await;
+            survey::find_keeper(self.client.dialer(), view, keeper).await
+        });
+        tokio::select! {
+            Ok(AdminAnswer::DiskCaveat(caveat)) = caveat => caveat,
+            Ok(Some(Affiliation::Arriving(it))) = survey => Some(it.waits_for),
+            else => None,
         }
     }
 
@@ -300,6 +329,7 @@ fn nodes(view: &View, statuses: &Statuses, mut opinions: Opinions) -> Vec<NodeRe
         build: node.build.map(|build| build.to_string()),
         counters: statuses.get(id).filter(|it| !it.is_empty()).map(|it| sum_counters(it.iter())),
         answers: None,
+        disk: None,
     };
     let mut nodes: Vec<_> = view.nodes.iter().map(report).collect();
     nodes.sort_by_key(|node| (node.role == Role::Worker, natural(&node.name)));

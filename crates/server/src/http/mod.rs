@@ -1,5 +1,6 @@
 //! The HTTP port: its threads and its TLS. `twinrun_http` answers the requests.
 
+mod refusal;
 mod socket;
 mod threads;
 
@@ -17,6 +18,7 @@ use twinrun_client::Client;
 use twinrun_http::{Api, Budgets, Caller, Host, IDLE_TIME, Vitals, serve_until};
 use twinrun_net::{Node, accept_tcp};
 
+pub(crate) use self::refusal::refuse_all;
 use self::socket::Socket;
 pub(crate) use self::threads::THREAD_NAME;
 use self::threads::{THREADS_MIN, Threads};
@@ -137,6 +139,7 @@ fn make_api(keeper: &Keeper) -> Api {
     let host = Host {
         keeper: node.id(),
         allows_faults: node.allows_faults(),
+        disk_caveat: node.disk_caveat().get().copied(),
         scope_of: Box::new(move |token| tokens.scope_of(token)),
         is_ready: Box::new(move || lanes.are_ready()),
         vitals: Box::new(move || keeper.vitals()),

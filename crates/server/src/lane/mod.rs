@@ -52,6 +52,8 @@ struct Shared {
     /// Those of any lane's run of the cluster.
     lineages: watch::Sender<BTreeSet<Seal>>,
     is_draining: AtomicBool,
+    /// Set until a disk that was admitted away from home has recorded its new one.
+    probation: Arc<AtomicBool>,
 }
 
 impl Shared {
@@ -74,6 +76,7 @@ impl Lanes {
         storage: &Storage,
         data_dir: &DataDir,
         view: Arc<View>,
+        probation: Arc<AtomicBool>,
     ) -> io::Result<Self> {
         // Most lanes only follow, and need a third of a core. With many, leaders need not share one,
         // and the kernel evens out the load.
@@ -92,6 +95,7 @@ impl Lanes {
             shown_view: watch::Sender::new(view.unranked().into()),
             lineages: watch::Sender::default(),
             is_draining: AtomicBool::new(false),
+            probation,
         });
         // No lane starts unless the files of all can be read.
         let read =
@@ -158,7 +162,11 @@ impl Lanes {
 
     /// Until the view has this keeper's address, no Rust client could reach it.
     pub fn are_ready(&self) -> bool {
-        self.are_listed() && self.are_all_ready()
+        self.are_listed() && self.are_all_ready() && !self.are_on_probation()
+    }
+
+    fn are_on_probation(&self) -> bool {
+        self.0.probation.load(Ordering::Relaxed)
     }
 
     pub fn are_listed(&self) -> bool {
@@ -183,6 +191,7 @@ impl Lanes {
             false => Affiliation::Member {
                 view,
                 is_serving: self.are_ready() && self.holds_shards(),
+                is_on_probation: self.are_on_probation(),
                 machine: self.0.node.machine().clone(),
             },
         }

@@ -14,18 +14,21 @@ keep it out of scripts that run at boot. Keepers that are restored or upgraded d
 pub struct Args {}
 
 pub async fn run(target: &Target, output: Output) -> anyhow::Result<()> {
-    let history = match target.access()?.found(target.patience()).await {
-        Ok(history) => history.to_string(),
-        Err(FoundError::Connect(error)) => return Err(error.into()),
-        Err(FoundError::NotFounded(why)) => {
-            let code = match why {
-                NotFounded::Already { .. } | NotFounded::Refused(_) => Code::Conflict,
-                NotFounded::Unreachable(_) => Code::Unavailable,
-                NotFounded::Forbidden | NotFounded::MayNotRead => Code::Forbidden,
-            };
-            return Err(Problem::new(code, why).into());
-        }
-    };
+    let history = target.access()?.found(target.patience()).await.map_err(as_problem)?.to_string();
     output
         .show(&json!({"history": history}), || format!("founded a cluster with timeline {history}"))
+}
+
+/// Gives a keeper's refusal the form that decides the exit status.
+pub fn as_problem(error: FoundError) -> anyhow::Error {
+    let why = match error {
+        FoundError::Connect(error) => return error.into(),
+        FoundError::NotFounded(why) => why,
+    };
+    let code = match why {
+        NotFounded::Already { .. } | NotFounded::Refused(_) => Code::Conflict,
+        NotFounded::Unreachable(_) => Code::Unavailable,
+        NotFounded::Forbidden | NotFounded::MayNotRead => Code::Forbidden,
+    };
+    Problem::new(code, why).into()
 }

@@ -30,6 +30,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use twinrun_client::{Client, Entity, Error};
 
+pub use self::found::as_problem;
 pub use self::output::{Output, fields, remark};
 pub use self::target::Target;
 
@@ -154,7 +155,7 @@ impl<A: clap::Args> Remote<A> {
 }
 
 /// Runs a command, and gives its exit status.
-fn finish(command: impl Future<Output = anyhow::Result<()>>, output: Output) -> i32 {
+pub fn finish(command: impl Future<Output = anyhow::Result<()>>, output: Output) -> i32 {
     let result = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
         Ok(runtime) => runtime.block_on(command),
         Err(error) => Err(error.into()),

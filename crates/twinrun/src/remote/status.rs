@@ -30,6 +30,8 @@ fn describe(cluster: &Cluster) -> String {
     if !cluster.recovering.is_empty() {
         parts.push(recover::describe(&cluster.recovering));
     }
+    let disk = |node: &NodeReport| Some(format!("{}: {}", node.name, node.disk.as_ref()?));
+    parts.extend(cluster.nodes.iter().filter_map(disk));
     parts.extend(cluster.warnings.iter().map(|warning| format!("warning: {warning}")));
     parts.join("\n\n")
 }

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,15 +12,12 @@ use twinrun_proto::NodeId;
 use twinrun_proto::view::View;
 
 use crate::support::{
-    Http, TWINRUN, Traffic, eventually, free_address, run_with, small_cluster, twinrun,
+    Http, TWINRUN, Traffic, copy_unnoticed, eventually, free_address, run_with, small_cluster,
+    twinrun,
 };
 
-const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
+pub const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
 const ACCOUNTS: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
-
-fn copy_folder(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
-}
 
 pub fn deposit_everywhere(http: &Http, key: &str, balance: u64) {
     for account in ACCOUNTS {
@@ -30,7 +26,7 @@ pub fn deposit_everywhere(http: &Http, key: &str, balance: u64) {
     }
 }
 
-fn restart_keepers(cluster: &mut Cluster) {
+pub fn restart_keepers(cluster: &mut Cluster) {
     KEEPERS.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
     KEEPERS.iter().for_each(|keeper| cluster.restart(keeper).unwrap());
 }
@@ -47,7 +43,7 @@ fn a_keeper_on_a_disk_from_a_rehearsal_is_refused_and_changes_nothing() {
 
     // The copies run in the place of the originals, so that they need no other addresses.
     KEEPERS.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
-    KEEPERS.iter().for_each(|keeper| copy_folder(&disk(keeper), &shelf("production", keeper)));
+    KEEPERS.iter().for_each(|keeper| copy_unnoticed(&disk(keeper), &shelf("production", keeper)));
     for round in 0..5 {
         restart_keepers(&mut cluster);
         cluster.wait_until_ready().unwrap();
@@ -123,7 +119,7 @@ fn a_keeper_that_dials_a_running_rehearsal_does_not_pass_on_its_answers() {
         file
     };
     for keeper in KEEPERS {
-        copy_folder(
+        copy_unnoticed(
             node(keeper).data_dir.as_ref().unwrap(),
             Path::new(&path(&format!("copy-{keeper}"))),
         );
@@ -171,38 +167,6 @@ fn a_keeper_that_dials_a_running_rehearsal_does_not_pass_on_its_answers() {
         }
     }
     drop((misrouted, rehearsal));
-}
-
-/// A known issue: the README lists it.
-#[test]
-#[should_panic(expected = "production lacks a confirmed deposit")]
-fn what_a_rehearsal_confirms_to_a_caller_of_production_is_in_production() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut cluster = small_cluster(dir.path());
-    let manifest = cluster.manifest().clone();
-    let http = Http::of(&manifest, "keeper-0");
-    let disk = |keeper: &str| manifest.node(keeper).unwrap().data_dir.clone().unwrap();
-    let shelf = |keeper: &str| dir.path().join(format!("production-{keeper}"));
-    eventually("production serves", || http.deposit("alice", "before").0 == 200);
-
-    // The copies answer at production's URL, as they would behind a load balancer that lists them.
-    KEEPERS.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
-    KEEPERS.iter().for_each(|keeper| copy_folder(&disk(keeper), &shelf(keeper)));
-    restart_keepers(&mut cluster);
-    eventually("the rehearsal confirms it", || http.deposit("alice", "misrouted").0 == 200);
-
-    for keeper in KEEPERS {
-        cluster.kill(keeper).unwrap();
-        fs::remove_dir_all(disk(keeper)).unwrap();
-        fs::rename(shelf(keeper), disk(keeper)).unwrap();
-    }
-    restart_keepers(&mut cluster);
-    let mut balance = None;
-    eventually("production serves again", || {
-        balance = http.balance("alice").as_u64();
-        balance.is_some()
-    });
-    assert_eq!(balance, Some(2), "production lacks a confirmed deposit");
 }
 
 /// The view that keeper-0 gives a newcomer.

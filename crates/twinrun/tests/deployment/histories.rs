@@ -83,10 +83,6 @@ fn a_keeper_that_moves_to_the_machine_of_a_peer_stops() {
     cluster.set_machine("keeper-1", "host-7").unwrap();
     cluster.restart("keeper-1").unwrap();
     cluster.wait_until_ready().unwrap();
-    // A view is saved in the background, and the known issue below is what happens without it.
-    let saved = data_dir(&cluster, "keeper-2").join("view");
-    let lists_the_peer = || String::from_utf8_lossy(&fs::read(&saved).unwrap()).contains("host-7");
-    eventually("the saved view has the peer's machine", lists_the_peer);
 
     cluster.terminate("keeper-2").unwrap();
     cluster.set_machine("keeper-2", "host-7").unwrap();
@@ -102,9 +98,8 @@ fn a_keeper_that_moves_to_the_machine_of_a_peer_stops() {
     cluster.wait_until_ready().unwrap();
 }
 
-/// A known issue: the README lists it. A keeper drains only if its replicas have been running.
+/// A keeper drains only if its replicas have been running.
 #[test]
-#[should_panic(expected = "it served first")]
 fn a_keeper_that_moves_to_the_machine_of_a_peer_which_is_starting_never_serves() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = small_cluster(dir.path());

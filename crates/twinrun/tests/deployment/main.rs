@@ -5,6 +5,7 @@ mod copies;
 mod credentials;
 mod dev;
 mod histories;
+mod homes;
 mod init;
 mod joining;
 mod membership;

@@ -1,5 +1,5 @@
 use std::ffi::OsStr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -14,6 +14,20 @@ pub const TWINRUN: &str = env!("CARGO_BIN_EXE_twinrun");
 pub fn small_cluster(dir: &Path) -> Cluster {
     let small = Options { workers: 7, shards: Some(4), ..Options::new(TWINRUN, dir) };
     Cluster::start(small).unwrap()
+}
+
+pub fn data_dir(cluster: &Cluster, keeper: &str) -> PathBuf {
+    cluster.manifest().node(keeper).unwrap().data_dir.clone().unwrap()
+}
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// Copies a data directory so that its keeper cannot tell, as on a volume with no serial number.
+pub fn copy_unnoticed(from: &Path, to: &Path) {
+    copy_folder(from, to);
+    std::fs::remove_file(to.join("home")).unwrap();
 }
 
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {

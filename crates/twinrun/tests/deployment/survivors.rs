@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{scope, sleep};
 use std::time::Duration;
@@ -13,23 +12,31 @@ use twinrun_client::admin::Recovering;
 use twinrun_client::{Client, Error};
 use twinrun_local::{Cluster, Options, Signal};
 
-use crate::support::{Http, TWINRUN, Traffic, eventually, small_cluster, twinrun};
+use crate::support::{
+    Http, TWINRUN, Traffic, copy_folder, copy_unnoticed, data_dir, eventually, small_cluster,
+    twinrun,
+};
 
 /// Enough to reach every shard.
 const ACCOUNTS: usize = 40;
 
-fn data_dir(cluster: &Cluster, keeper: &str) -> PathBuf {
-    cluster.manifest().node(keeper).unwrap().data_dir.clone().unwrap()
-}
-
 /// Copies the disk of a keeper, which is stopped meanwhile.
-fn copy_disk(cluster: &mut Cluster, keeper: &str) -> PathBuf {
+fn copy_disk(cluster: &mut Cluster, keeper: &str, copier: fn(&Path, &Path)) -> PathBuf {
     let (dir, copy) = (data_dir(cluster, keeper), data_dir(cluster, keeper).with_extension("copy"));
     cluster.kill(keeper).unwrap();
-    assert!(Command::new("cp").arg("-a").args([&dir, &copy]).status().unwrap().success());
+    copier(&dir, &copy);
     cluster.restart(keeper).unwrap();
     cluster.wait_until_ready().unwrap();
     copy
+}
+
+/// Replaces a data directory's contents. The folder stays, so its keeper is still at home.
+fn roll_back(disk: &Path, older: &Path) {
+    for entry in fs::read_dir(disk).unwrap() {
+        let path = entry.unwrap().path();
+        fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
+    }
+    copy_folder(&older.join("."), disk);
 }
 
 /// Makes each account's deposit number `round`, and checks that none before it was lost.
@@ -71,7 +78,7 @@ fn each_survivor_restarts(keepers: usize, dir: &Path) {
     let mut round = 1;
     deposit_everywhere(&Http::of(cluster.manifest(), "keeper-0"), round);
     let old_disks: Vec<_> =
-        survivors.iter().map(|keeper| copy_disk(&mut cluster, keeper)).collect();
+        survivors.iter().map(|keeper| copy_disk(&mut cluster, keeper, copy_folder)).collect();
     cluster.kill("keeper-0").unwrap();
     sleep(Duration::from_secs(3));
 
@@ -84,8 +91,7 @@ fn each_survivor_restarts(keepers: usize, dir: &Path) {
                 _ => cluster.kill(keeper).unwrap(),
             }
             if way == "on an old disk" {
-                fs::remove_dir_all(data_dir(&cluster, keeper)).unwrap();
-                fs::rename(&old_disks[nth], data_dir(&cluster, keeper)).unwrap();
+                roll_back(&data_dir(&cluster, keeper), &old_disks[nth]);
             }
             let named_before = times_named_as_old(&cluster, keeper);
             cluster.restart(keeper).unwrap();
@@ -170,7 +176,7 @@ fn a_replaced_keepers_old_machine_boots_again_and_changes_nothing() {
 fn a_keepers_clone_boots_beside_it_and_changes_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = small_cluster(dir.path());
-    let clone = copy_disk(&mut cluster, "keeper-0");
+    let clone = copy_disk(&mut cluster, "keeper-0", copy_unnoticed);
     no_version_is_used_twice(&cluster, &clone);
 }
 
@@ -319,8 +325,7 @@ fn recover_fails_while_a_keeper_on_a_disk_from_another_run_keeps_shards_stopped(
     };
     keepers.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
     for disk in &disks {
-        let copy = disk.with_extension("copy");
-        assert!(Command::new("cp").arg("-a").args([disk, &copy]).status().unwrap().success());
+        copy_unnoticed(disk, &disk.with_extension("copy"));
     }
     run_and_stop(&mut cluster, &["rehearsed"]);
     for disk in &disks {

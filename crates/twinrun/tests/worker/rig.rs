@@ -60,6 +60,7 @@ async fn tell_standing(keeper: Node, other_links: mpsc::UnboundedSender<Connecti
     let view = view_of(&keeper);
     keeper.bind(view.history);
     let standing = Affiliation::Member {
+        is_on_probation: false,
         view: view.into(),
         is_serving: true,
         machine: keeper.machine().clone(),

@@ -108,8 +108,10 @@ fn backup_of(dir: &Path) -> PathBuf {
     dir.with_extension("older")
 }
 
+/// The copy has no record of its home, so a keeper starts on it unchecked, as on a volume that has
+/// been rolled back or that has no serial number.
 pub(super) fn copy_tree(from: &Path, to: &Path) -> anyhow::Result<()> {
-    for entry in WalkDir::new(from) {
+    for entry in WalkDir::new(from).into_iter().filter_entry(|it| it.path() != from.join("home")) {
         let entry = entry?;
         let copy = to.join(entry.path().strip_prefix(from)?);
         if entry.file_type().is_dir() {

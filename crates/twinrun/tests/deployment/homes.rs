@@ -1,0 +1,215 @@
+//! Keepers whose data directories are not where they were written.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use twinrun_local::{Cluster, Options};
+
+use crate::copies::{KEEPERS, deposit_everywhere, restart_keepers};
+use crate::support::{
+    Http, TWINRUN, Traffic, copy_folder, data_dir, eventually, small_cluster, twinrun,
+};
+
+/// Puts a copy in the place of a keeper's data directory, and returns where the original now is.
+fn swap_for_copy(cluster: &mut Cluster, keeper: &str) -> PathBuf {
+    cluster.kill(keeper).unwrap();
+    let disk = data_dir(cluster, keeper);
+    let original = disk.with_extension("original");
+    fs::rename(&disk, &original).unwrap();
+    copy_folder(&original, &disk);
+    original
+}
+
+fn await_refusal(http: &Http, why: &str) {
+    eventually(why, || {
+        let (status, body) = http.get("/healthz");
+        status == 503 && body.to_string().contains(why)
+    });
+}
+
+fn assert_none_starts(cluster: &Cluster, why: &str) {
+    for http in KEEPERS.map(|keeper| Http::of(cluster.manifest(), keeper)) {
+        await_refusal(&http, why);
+        let (status, body) = http.deposit("a", "misrouted");
+        assert!(status == 503 && body.to_string().contains(why), "{body}");
+    }
+}
+
+#[test]
+fn copies_of_every_disk_answer_nobody_until_an_operator_says_that_they_have_moved() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let http = Http::of(cluster.manifest(), "keeper-0");
+    let run = |args: &[&str]| twinrun(dir.path(), &[args, &["--cluster", "."]].concat());
+    deposit_everywhere(&http, "before", 1);
+    KEEPERS.iter().for_each(|keeper| _ = swap_for_copy(&mut cluster, keeper));
+    restart_keepers(&mut cluster);
+    assert_none_starts(&cluster, "another folder");
+    assert!(run(&["status"]).unwrap_err().contains("twinrun disk moved keeper-1"));
+
+    let as_reader = ["disk", "moved", "keeper-0", "--token-file", "config/tokens/read.token"];
+    assert!(run(&as_reader).unwrap_err().contains("admin scope"));
+    let misspelt = run(&["disk", "moved", "keeper-0", "keeper-9", "--wait", "0"]);
+    assert!(misspelt.unwrap_err().contains("no seed answers as keeper-"));
+    assert!(run(&["disk", "copied", "saved"]).unwrap_err().contains("twinrun init"));
+    assert_none_starts(&cluster, "another folder");
+
+    // The third is then the only disk that is away.
+    run(&["disk", "moved", "keeper-0", "keeper-1"]).unwrap();
+    cluster.wait_until_ready().unwrap();
+    restart_keepers(&mut cluster);
+    cluster.wait_until_ready().unwrap();
+    deposit_everywhere(&http, "after", 2);
+}
+
+#[test]
+fn disks_that_are_moved_one_at_a_time_need_no_operator() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let http = Http::of(cluster.manifest(), "keeper-0");
+    deposit_everywhere(&http, "before", 1);
+    let traffic = Traffic::start(&http);
+    for keeper in &KEEPERS[1..] {
+        swap_for_copy(&mut cluster, keeper);
+        cluster.restart(keeper).unwrap();
+        cluster.wait_until_ready().unwrap();
+    }
+    traffic.assert_undisturbed();
+
+    // After a full stop, no shard can elect a leader without the moved disk's vote.
+    KEEPERS.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    swap_for_copy(&mut cluster, "keeper-0");
+    restart_keepers(&mut cluster);
+    cluster.wait_until_ready().unwrap();
+    deposit_everywhere(&http, "after", 2);
+}
+
+#[test]
+fn a_copy_waits_for_a_silent_peer_and_for_as_long_as_its_original_runs() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let run = |args: &[&str]| twinrun(dir.path(), &[args, &["--cluster", "."]].concat());
+    cluster.kill("keeper-2").unwrap();
+    let (original, copy) = (swap_for_copy(&mut cluster, "keeper-1"), dir.path().join("copy"));
+    cluster.restart("keeper-1").unwrap();
+    eventually("status says what it waits for", || {
+        run(&["status"]).is_ok_and(|it| it.contains("it waits for keeper-2 to answer"))
+    });
+    cluster.restart("keeper-2").unwrap();
+    cluster.wait_until_ready().unwrap();
+
+    copy_folder(&original, &copy);
+    let twin = cluster.start_twin("keeper-1", &copy).unwrap();
+    let http = Http::of(cluster.manifest(), "keeper-1");
+    await_refusal(&http.at(&twin.http), "the original keeper-1 has answered");
+    deposit_everywhere(&http, "beside", 1);
+}
+
+#[test]
+fn copies_become_a_cluster_of_their_own_with_its_services_paused() {
+    let dir = tempfile::tempdir().unwrap();
+    let [production, drill, restored] = ["one", "two", "three"].map(|it| dir.path().join(it));
+    let mut original = small_cluster(&production);
+    let http = Http::of(original.manifest(), "keeper-0");
+    deposit_everywhere(&http, "before", 1);
+    KEEPERS.iter().for_each(|keeper| original.kill(keeper).unwrap());
+    fs::create_dir(&drill).unwrap();
+    KEEPERS.iter().for_each(|keeper| copy_folder(&production.join(keeper), &drill.join(keeper)));
+    restart_keepers(&mut original);
+
+    let copies = Cluster::launch(Options { workers: 3, ..Options::new(TWINRUN, &drill) }).unwrap();
+    let seeds = copies.manifest().seeds.join(",");
+    let run = |args: &[&str]| {
+        let access = ["--ca", "config/ca.pem", "--token-file", "config/tokens/admin.token"];
+        twinrun(&drill, &[args, &access, &["--seed", &seeds]].concat())
+    };
+    assert_none_starts(&copies, "twinrun disk copied");
+    assert!(run(&["disk", "moved", "keeper-0"]).unwrap_err().contains("another cluster"));
+    run(&["disk", "copied", "first", "--wait", "120"]).unwrap();
+    let deposit = ["invoke", "account/a", "deposit", r#"{"amount":1}"#, "--wait", "1", "--json"];
+    let refusal = run(&deposit).unwrap_err();
+    assert!(!refusal.contains("Usage"), "{refusal}");
+    run(&["disk", "copied", "saved", "--wait", "120"]).unwrap();
+    drop(copies);
+
+    twinrun(&drill, &["restore", "saved", "--dir", restored.to_str().unwrap()]).unwrap();
+    let rehearsal = Options { workers: 6, ..Options::new(TWINRUN, &restored) };
+    let rehearsal = Cluster::start(rehearsal).unwrap();
+    deposit_everywhere(&Http::of(rehearsal.manifest(), "keeper-0"), "rehearsed", 2);
+    assert!(twinrun(&restored, &["service", "--cluster", ".", "list"]).unwrap().contains("paused"));
+    original.wait_until_ready().unwrap();
+    deposit_everywhere(&http, "after", 2);
+
+    let _stray = original.start_twin("keeper-0", &drill.join("keeper-0")).unwrap();
+    let log = original.manifest().node("keeper-0").unwrap().log.with_extension("twin.log");
+    eventually("it is refused", || fs::read_to_string(&log).unwrap().contains("must never join"));
+}
+
+/// This is all that differs on a copy of a volume that has no serial number.
+#[test]
+fn no_keeper_starts_if_each_machine_id_file_has_changed() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = dir.path().join("machine");
+    fs::write(&file, "one").unwrap();
+    let keeper_args = vec!["--machine-id-file".into(), file.to_str().unwrap().into()];
+    let options = Options { workers: 3, keeper_args, ..Options::new(TWINRUN, dir.path()) };
+    let mut cluster = Cluster::start(options).unwrap();
+    assert!(Http::of(cluster.manifest(), "keeper-0").get("/healthz").1["disk"].is_null());
+    fs::write(&file, "another").unwrap();
+    restart_keepers(&mut cluster);
+    assert_none_starts(&cluster, "--machine-id-file has changed");
+}
+
+/// A file system image on a loop device, until this is dropped.
+struct Mounted(PathBuf);
+
+fn shell(dir: &Path, script: &str) {
+    assert!(Command::new("sh").current_dir(dir).args(["-ec", script]).status().unwrap().success());
+}
+
+impl Mounted {
+    fn new(dir: &Path, source: &str, at: &str) -> Self {
+        shell(dir, &format!("mkdir -p {at}; mount {source} {at}"));
+        Self(dir.join(at))
+    }
+}
+
+impl Drop for Mounted {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+#[test]
+#[ignore = "it needs root, to mount file systems"]
+fn a_volume_starts_on_another_device_and_its_copy_does_not() {
+    let dir = tempfile::tempdir().unwrap();
+    let mount = |image: &str, at| Mounted::new(dir.path(), &format!("-o loop {image}"), at);
+    shell(dir.path(), "truncate -s 4G original; mkfs.ext4 -q original");
+    let volume = mount("original", "data");
+    let mut cluster = small_cluster(&volume.0);
+    let http = Http::of(cluster.manifest(), "keeper-0");
+    deposit_everywhere(&http, "before", 1);
+    assert!(http.get("/healthz").1["disk"].is_null());
+    let options = Options { workers: 7, ..Options::new(TWINRUN, &volume.0) };
+    drop((cluster, volume));
+
+    shell(dir.path(), "cp --sparse=always original snapshot; mv original moved");
+    let volume = mount("snapshot", "data");
+    cluster = Cluster::launch(options.clone()).unwrap();
+    assert_none_starts(&cluster, "serial number");
+    drop((cluster, volume));
+
+    // The snapshot takes the device that the original had.
+    let _mounts = [mount("snapshot", "elsewhere"), mount("moved", "data")];
+    cluster = Cluster::start(options).unwrap();
+    deposit_everywhere(&Http::of(cluster.manifest(), "keeper-0"), "after", 2);
+    drop(cluster);
+
+    let nameless = Mounted::new(dir.path(), "-t tmpfs none", "memory");
+    let cluster = small_cluster(&nameless.0);
+    let health = Http::of(cluster.manifest(), "keeper-0").get("/healthz").1.to_string();
+    let status = twinrun(&nameless.0, &["status", "--cluster", "."]).unwrap();
+    assert!([health, status].iter().all(|it| it.contains("no serial number")));
+}
