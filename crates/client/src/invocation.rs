@@ -16,14 +16,14 @@ pub struct Invocation(EncodedRequest);
 impl Invocation {
     /// `key` is the idempotency key, which names this invocation among all those of `entity`.
     ///
-    /// A `HashSet` with several members is refused, as an equal one would make another request.
+    /// A `HashSet` is refused, as an equal one would make another request.
     pub fn new(
         entity: Entity,
         handler: &str,
         key: &str,
         input: &(impl Serialize + ?Sized),
     ) -> Result<Self, Error> {
-        Self::from_canonical_json(entity, handler, key, json::encode_refusing_hash_order(input)?)
+        Self::from_canonical_json(entity, handler, key, json::encode(input)?)
     }
 
     /// Texts that differ only in white space or in the order of their keys are the same request.

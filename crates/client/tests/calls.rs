@@ -365,6 +365,7 @@ fn an_input_in_the_order_of_its_hashes_is_refused() {
     let (tags, map) = (HashSet::from([1, 2]), HashMap::from([(1, 1), (2, 2)]));
     for refused in [
         request([Some(&tags)]),
+        request(HashSet::<u8>::new()),
         request((&tags, Vec::from_iter(&tags))),
         request(HashSet::<_, BuildHasherDefault<DefaultHasher>>::from_iter([1, 2])),
         request(Values(map.clone())),
@@ -372,8 +373,8 @@ fn an_input_in_the_order_of_its_hashes_is_refused() {
         let error = refused.unwrap_err();
         assert!(matches!(error, Error::Refused { .. }) && error.to_string().contains("BTreeSet"));
     }
-    let sent = (HashSet::<u8>::new(), HashSet::from([1]), BTreeSet::from([2, 1]), map);
-    let text = br#"[[], [1], [1, 2], {"1": 1, "2": 2}]"#;
+    let sent = (BTreeSet::from([2, 1]), map);
+    let text = br#"[[1, 2], {"1": 1, "2": 2}]"#;
     assert_eq!(request(sent).unwrap(), Invocation::from_json(alice(), "tag", "key", text).unwrap());
 }
 

@@ -2,7 +2,6 @@
 
 use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -23,10 +22,11 @@ use crate::context::Context;
 use crate::error::refuse;
 use crate::handler::{self, Bounced, Decode, Handler};
 use crate::invocation::{Ended, Invocation};
+use crate::lossless::{Upgrade, Upgrades};
 use crate::outside::{Effect, Outcome};
 use crate::schemas::{Describe, Schemas};
 use crate::state::State;
-use crate::wire::Reader;
+use crate::wire::{self, BadWire, Wire, WireType};
 
 /// Every handler that a worker serves. Clones share one registry.
 ///
@@ -43,10 +43,18 @@ struct Registry {
     types: HashMap<&'static str, EntityType>,
     /// Lets a handler name another by its function, so that the compiler checks the input.
     names: HashMap<(TypeId, Invoker), Name>,
-    /// For each service, the types in which this build's effects read its answers.
-    effects: HashMap<&'static str, Vec<Reader>>,
-    /// For each service, the type in which this build writes its answers.
-    answers: HashMap<String, Reader>,
+    upgrades: Upgrades,
+    effects: Vec<EffectType>,
+    /// The type in which each of this worker's services writes its answers.
+    answers: HashMap<String, &'static WireType>,
+}
+
+#[derive(Clone)]
+struct EffectType {
+    name: &'static str,
+    service: &'static str,
+    request: &'static WireType,
+    answer: &'static WireType,
 }
 
 #[derive(Clone)]
@@ -148,13 +156,17 @@ impl App {
     /// Adds a handler that hears, once, whether an effect was performed.
     #[must_use]
     pub fn outcome<S: State, E: Effect>(
-        mut self,
+        self,
         name: &'static str,
         handler: impl Handler<S, Outcome<E>>,
     ) -> Self {
-        let effects = Arc::make_mut(&mut self.0).effects.entry(E::SERVICE).or_default();
-        effects.push(Reader::of::<E::Answer>());
-        self.register(name, Invoker::Outcome, false, handler::outcome_input, handler)
+        self.with_effect::<E>().register(
+            name,
+            Invoker::Outcome,
+            false,
+            handler::outcome_input,
+            handler,
+        )
     }
 
     /// Adds a handler that makes up for an inline effect whose invocation never committed.
@@ -164,40 +176,93 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, Outcome<E>>,
     ) -> Self {
-        self.register(name, Invoker::Repair, false, handler::repair_input, handler)
+        self.with_effect::<E>().register(
+            name,
+            Invoker::Repair,
+            false,
+            handler::repair_input,
+            handler,
+        )
     }
 
-    /// Declares the type in which a service of this build gives its answers.
+    /// Adds the hook that rewrites stored JSON which a `T` cannot read whole. It runs only on such
+    /// text, and a `T` must read all that it returns. Every copy runs it, so it must be deterministic.
+    ///
+    /// `T` is the whole of what is stored: a state, the input of a send or a timer, an effect, or
+    /// the `T` of a service's [`Json<T>`](crate::Json).
+    ///
+    /// # Panics
+    /// If `T` already has one.
+    #[must_use]
+    pub fn upgrade<T: Serialize + DeserializeOwned + 'static>(mut self, upgrade: Upgrade) -> Self {
+        Arc::make_mut(&mut self.0).upgrades.insert::<T>(upgrade);
+        self
+    }
+
+    #[inline]
+    pub(crate) fn upgrades(&self) -> &Upgrades {
+        &self.0.upgrades
+    }
+
+    fn with_effect<E: Effect>(mut self) -> Self {
+        let (request, answer) = (WireType::of::<E::Request>(), WireType::of::<E::Answer>());
+        let effect = EffectType { name: type_name::<E>(), service: E::SERVICE, request, answer };
+        Arc::make_mut(&mut self.0).effects.push(effect);
+        self
+    }
+
+    /// Fails unless each effect on this service has these types. An effect with types of its own
+    /// could read an answer otherwise than the service meant it.
     #[doc(hidden)]
-    pub fn expect_answers(&mut self, service: &str, reader: Reader) {
-        Arc::make_mut(&mut self.0).answers.insert(service.into(), reader);
+    pub fn check_service<Request: Wire, Answer: Wire>(&self, service: &str) -> Result<(), BadWire> {
+        for effect in self.0.effects.iter().filter(|it| it.service == service) {
+            for (role, its, own) in [
+                ("Request", effect.request, WireType::of::<Request>()),
+                ("Answer", effect.answer, WireType::of::<Answer>()),
+            ] {
+                if its.id != own.id {
+                    let (effect, its, own) = (effect.name, (its.name)(), (own.name)());
+                    return Err(BadWire::new(format_args!(
+                        "its `{role}` is {own}, but that of the effect {effect} is {its}; \
+                         give both the same type"
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
-    /// Fails if a stored answer has a part that this build's service could not have written. The type
-    /// of its `lookup`, or else of each effect, may leave out what it does not need, but must read the
-    /// rest as it would from this build's service.
-    pub(crate) fn check_answer(
+    /// Declares the type in which a service of this worker gives its answers, unless it has one.
+    #[doc(hidden)]
+    pub fn expect_answers<Answer: Wire>(&mut self, service: &str) {
+        Arc::make_mut(&mut self.0)
+            .answers
+            .entry(service.into())
+            .or_insert(WireType::of::<Answer>());
+    }
+
+    /// A stored request as this build reads it, unless it cannot read all of it.
+    #[doc(hidden)]
+    pub fn readable_request<Request: Wire>(&self, stored: &Bytes) -> Result<Bytes, BadWire> {
+        Ok(wire::upgraded::<Request>(stored, self.upgrades())?.unwrap_or_else(|| stored.clone()))
+    }
+
+    /// Checks a stored answer that a lookup reads as `reader`. Gives the bytes to read in its place, if a
+    /// hook had to rewrite it.
+    ///
+    /// A lookup may have another type than its service, and read only a part. It is then given only
+    /// what this build's service could have written.
+    pub(crate) fn upgraded_lookup(
         &self,
         service: &str,
-        answer: &Bytes,
-        lookup: Option<&Reader>,
-    ) -> Result<(), String> {
-        let Some(own) = self.0.answers.get(service) else { return Ok(()) };
-        let unreadable =
-            |why: &dyn Display| format!("this build cannot read all of {service}'s answer: {why}");
-        (own.check)(answer).map_err(|why| unreadable(&why))?;
-        let Some(respelt) = own.respell(answer) else { return Ok(()) };
-        let readers = match lookup {
-            Some(lookup) => std::slice::from_ref(lookup),
-            None => self.0.effects.get(service).map_or(&[][..], Vec::as_slice),
+        reader: &WireType,
+        stored: &Bytes,
+    ) -> Result<Option<Bytes>, String> {
+        let upgraded = match self.0.answers.get(service).filter(|writer| writer.id != reader.id) {
+            Some(writer) => (writer.check_own)(stored).map(|()| None),
+            None => (reader.upgraded)(stored, self.upgrades()),
         };
-        match readers.iter().find(|it| (it.misreads)(answer, &respelt)) {
-            Some(reader) => Err(unreadable(&format_args!(
-                "the `Answer` {} lacks an alias or a default that the service's has",
-                reader.name
-            ))),
-            None => Ok(()),
-        }
+        upgraded.map_err(|why| why.in_answer_of(service))
     }
 
     fn register<S: State, I: 'static, H: Handler<S, I>>(

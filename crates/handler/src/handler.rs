@@ -10,8 +10,8 @@ use twinrun_proto::{Entity, codec};
 use crate::context::Context;
 use crate::error::{Result, refuse};
 use crate::invocation::Invocation;
-use crate::lossless;
 use crate::outside::{Effect, Finding, Outcome, rule};
+use crate::{lossless, wire};
 
 /// An `async fn(Context<S>, I) -> Result<O>`.
 #[diagnostic::on_unimplemented(
@@ -48,19 +48,26 @@ pub struct Bounced<I> {
 /// Decodes a request's body, or says how the invocation ends without the user's code.
 pub(crate) type Decode<I> = fn(&Invocation) -> Result<I, Box<Ending>>;
 
-pub(crate) fn json_input<I: Serialize + DeserializeOwned>(
+pub(crate) fn json_input<I: Serialize + DeserializeOwned + 'static>(
     invocation: &Invocation,
 ) -> Result<I, Box<Ending>> {
     let request = &invocation.step.request;
     match request.subject.purpose() {
         None => crate::key::from_client(|| client_input(&request.body)),
-        // Another build may have made this send. It is parked until a build can read all of it.
-        Some(_) => lossless::read(&request.body).map_err(malformed),
+        Some(_) => stored(invocation, &request.body),
     }
 }
 
 pub(crate) fn query_input<I: DeserializeOwned>(invocation: &Invocation) -> Result<I, Box<Ending>> {
     crate::key::from_client(|| client_input(&invocation.step.request.body))
+}
+
+/// Another build may have written this text. Its send is parked until a build can read all of it.
+fn stored<T: Serialize + DeserializeOwned + 'static>(
+    invocation: &Invocation,
+    text: &[u8],
+) -> Result<T, Box<Ending>> {
+    invocation.app().upgrades().read::<T, T>(text, lossless::read).map_err(malformed)
 }
 
 fn client_input<I: DeserializeOwned>(body: &[u8]) -> Result<I, Box<Ending>> {
@@ -104,11 +111,11 @@ fn is_struct<I: DeserializeOwned>() -> bool {
     is_struct
 }
 
-pub(crate) fn bounce_input<I: Serialize + DeserializeOwned>(
+pub(crate) fn bounce_input<I: Serialize + DeserializeOwned + 'static>(
     invocation: &Invocation,
 ) -> Result<Bounced<I>, Box<Ending>> {
     let Bounce { to, body, reason, .. } = binary(invocation)?;
-    Ok(Bounced { to, input: lossless::read(&body).map_err(malformed)?, reason })
+    Ok(Bounced { to, input: stored(invocation, &body)?, reason })
 }
 
 /// The user's code runs only on news that decides the effect. Any other ends in a ruling.
@@ -134,12 +141,15 @@ pub(crate) fn repair_input<E: Effect>(invocation: &Invocation) -> Result<Outcome
 
 /// Another build may have stored the answer. It is parked, unjudged, until a build can read all of it.
 fn notice<E: Effect>(invocation: &Invocation) -> Result<Notice, Box<Ending>> {
-    let notice: Notice = binary(invocation)?;
+    let mut notice: Notice = binary(invocation)?;
     if let News::Answered(answer)
     | News::AnsweredAmongOthers(answer)
-    | News::AnsweredAfterSettlement { answer, .. } = &notice.news
+    | News::AnsweredAfterSettlement { answer, .. } = &mut notice.news
     {
-        invocation.check_answer(E::SERVICE, answer, None).map_err(malformed)?;
+        let upgraded = wire::upgraded::<E::Answer>(answer, invocation.app().upgrades());
+        if let Some(upgraded) = upgraded.map_err(|why| malformed(why.in_answer_of(E::SERVICE)))? {
+            *answer = upgraded;
+        }
     }
     Ok(notice)
 }
@@ -159,7 +169,7 @@ fn outcome<E: Effect>(
         News::Unknown | News::AnsweredAfterSettlement { .. } => (Finding::Unknown, None),
     };
     invocation.writes.borrow_mut().note_finding(Findings::NOTIFIED, finding);
-    Ok(Outcome::new(lossless::read(memo).map_err(malformed)?, finding, answer))
+    Ok(Outcome::new(stored(invocation, memo)?, finding, answer))
 }
 
 fn binary<T: DeserializeOwned>(invocation: &Invocation) -> Result<T, Box<Ending>> {

@@ -49,4 +49,3 @@ pub mod author {
 
 pub use author::*;
 pub use engine::Engine;
-pub use wire::Reader;

@@ -12,7 +12,7 @@ use twinrun_proto::limits::STATE_BYTES;
 
 use crate::error::{Error, Result, panic_text};
 use crate::invocation::Invocation;
-use crate::lossless;
+use crate::lossless::{self, Upgrades};
 
 /// The state of one type of entity. It is stored as JSON, and starts as its `Default`.
 ///
@@ -25,11 +25,11 @@ pub trait State: Serialize + DeserializeOwned + PartialEq + Default + 'static {
     /// later schema than its own: it asks to be tried again.
     const SCHEMA: u32 = 1;
 
-    /// Reads state that was written under the earlier schema `from`. Only an implementation of this,
-    /// or of [`Self::migrate_text`], may drop stored data.
+    /// Reads state that was written under the earlier schema `from`. Nothing checks what an
+    /// implementation of this, or of [`Self::migrate_text`], keeps of the stored data.
     ///
     /// Without one, the state is decoded as the current shape, which suits new fields that have
-    /// defaults. It is refused if that would drop any of it.
+    /// defaults. If that would drop any of it, it needs an [upgrade](crate::App::upgrade).
     fn migrate(from: u32, stored: serde_json::Value) -> Result<Self> {
         let _ = from;
         WITHOUT_MIGRATION.set(Some(TypeId::of::<Self>()));
@@ -46,7 +46,10 @@ pub trait State: Serialize + DeserializeOwned + PartialEq + Default + 'static {
         // A migration may well panic on a float where it expects an integer.
         let migrated = catch_unwind(AssertUnwindSafe(|| Self::migrate(from, value)));
         if WITHOUT_MIGRATION.get() == Some(TypeId::of::<Self>()) {
-            return read(stored.as_bytes());
+            return lossless::read_state(stored.as_bytes()).map_err(|loss| {
+                NEEDS_UPGRADE.set(Some(TypeId::of::<Self>()));
+                Error::retry(loss)
+            });
         }
         if let Some(rounded) = rounded {
             let advice = "so State::migrate would get it rounded: implement State::migrate_text";
@@ -60,11 +63,17 @@ thread_local! {
     /// The type whose default `migrate` ran last. Rust has no other way to tell whether a trait's
     /// method was overridden.
     static WITHOUT_MIGRATION: Cell<Option<TypeId>> = const { Cell::new(None) };
+    /// The type whose default `migrate_text`, which cannot reach the hooks, has just refused a text.
+    static NEEDS_UPGRADE: Cell<Option<TypeId>> = const { Cell::new(None) };
 }
 
-pub(crate) fn decode<S: State>(schema: u32, stored: &[u8]) -> Result<S> {
-    let migrate = || S::migrate_text(schema, str::from_utf8(stored)?);
-    let decoded = catch_unwind(|| if schema == S::SCHEMA { read(stored) } else { migrate() })
+pub(crate) fn decode<S: State>(schema: u32, stored: &[u8], upgrades: &Upgrades) -> Result<S> {
+    let read = || upgrades.read::<S, S>(stored, lossless::read_state).map_err(Error::retry);
+    let migrate = || {
+        let migrated = S::migrate_text(schema, str::from_utf8(stored)?);
+        if NEEDS_UPGRADE.take() == Some(TypeId::of::<S>()) { read() } else { migrated }
+    };
+    let decoded = catch_unwind(|| if schema == S::SCHEMA { read() } else { migrate() })
         .unwrap_or_else(|panic| {
             Err(Error::retry(format_args!("it panicked: {}", panic_text(&*panic))))
         });
@@ -77,9 +86,13 @@ pub(crate) fn decode<S: State>(schema: u32, stored: &[u8]) -> Result<S> {
 
 /// Fails if this build could not store the state again even as it reads it, which is no handler's fault.
 #[cold]
-pub(crate) fn check_storable<S: State>(schema: u32, stored: &[u8]) -> Result<()> {
-    let state: S = decode(schema, stored)?;
-    let why = match json::encode(&json::ReadBack(&state)) {
+pub(crate) fn check_storable<S: State>(
+    schema: u32,
+    stored: &[u8],
+    upgrades: &Upgrades,
+) -> Result<()> {
+    let state: S = decode(schema, stored, upgrades)?;
+    let why = match json::encode(&state) {
         Err(why) => why.to_string(),
         Ok(text) if text.len() > STATE_BYTES => format!("it would have {} bytes", text.len()),
         Ok(text) => match lossless::check_stored(&state, &text) {
@@ -91,13 +104,6 @@ pub(crate) fn check_storable<S: State>(schema: u32, stored: &[u8]) -> Result<()>
         "this build cannot store the {} state that it read: {why}",
         S::TYPE
     )))
-}
-
-fn read<S: State>(stored: &[u8]) -> Result<S> {
-    lossless::read_state(stored).map_err(|loss| {
-        let advice = "to change the stored shape, raise State::SCHEMA and implement State::migrate";
-        Error::retry(format_args!("{loss}; {advice}"))
-    })
 }
 
 /// Sole access to the entity's state. Changes are held until the handler commits.

@@ -1,5 +1,8 @@
 //! How requests to services, and their answers, become the bytes on a tape.
 
+use std::any::{TypeId, type_name};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -7,10 +10,11 @@ use twinrun_proto::effect::Setback;
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::{Timestamp, json};
 
-use crate::lossless;
+use crate::lossless::{self, Upgrades};
 
-/// A request to a service, or its raw answer. Equal values must give equal bytes.
-pub trait Wire: Sized {
+/// A request to a service, or its raw answer. Equal values must give equal bytes, and the bytes must
+/// give an equal value back, even in a type that is only ever an answer.
+pub trait Wire: PartialEq + Sized + 'static {
     /// The limit on its bytes.
     #[doc(hidden)]
     const MAX_BYTES: usize = BODY_BYTES;
@@ -23,15 +27,31 @@ pub trait Wire: Sized {
     /// Fails if this type would lose any part of these bytes, which another build may have written.
     /// The effect or the outcome then waits for a build that can read them, so this must accept all
     /// that [`Self::to_bytes`] gives.
-    fn check_stored(_bytes: &Bytes) -> Result<(), BadWire> {
-        Ok(())
+    ///
+    /// By default the value that is read must give the very same bytes again. Bytes that
+    /// [`Self::from_bytes`] refuses pass, as nothing is concluded from them.
+    fn check_stored(bytes: &Bytes) -> Result<(), BadWire> {
+        Self::from_bytes(bytes).map_or(Ok(()), |value| check_round_trip(&value, bytes))
     }
 
-    /// Whether it reads another value from `stored` than from `respelt`, or cannot show that it does not.
+    /// Like [`Self::to_bytes`], but fails if they would read back as another value. A `to_bytes` that
+    /// is only a stub could otherwise turn the receipt of a payment into a refusal.
     #[doc(hidden)]
-    fn misreads(stored: &Bytes, respelt: &Bytes) -> bool {
-        let is_alike = |meant| rewrite::<Self>(stored) == Some(meant);
-        Self::from_bytes(respelt).is_ok_and(|meant| !meant.to_bytes().is_ok_and(is_alike))
+    fn to_checked_bytes(&self) -> Result<Bytes, BadWire> {
+        let bytes = self.to_bytes()?;
+        if Self::from_bytes(&bytes).is_ok_and(|read_back| read_back != *self) {
+            let name = type_name::<Self>();
+            return Err(BadWire(format!(
+                "{name} reads back as another value; its Wire::to_bytes must write all of it"
+            )));
+        }
+        Ok(bytes)
+    }
+
+    /// Checks stored bytes. Gives those to read in their place, if a hook had to rewrite them.
+    #[doc(hidden)]
+    fn upgraded(bytes: &Bytes, _: &Upgrades) -> Result<Option<Bytes>, BadWire> {
+        Self::check_stored(bytes).map(|()| None)
     }
 
     /// How the bytes read in the report of a divergence.
@@ -46,30 +66,65 @@ pub trait Wire: Sized {
     }
 }
 
-/// How some [`Wire`] type reads stored bytes.
-#[doc(hidden)]
+/// The methods of a [`Wire`] type of Twinrun's own, which every build writes and reads whole.
+macro_rules! needs_no_checks {
+    () => {
+        fn check_stored(_: &Bytes) -> Result<(), BadWire> {
+            Ok(())
+        }
+
+        fn to_checked_bytes(&self) -> Result<Bytes, BadWire> {
+            self.to_bytes()
+        }
+    };
+}
+pub(crate) use needs_no_checks;
+
+fn check_round_trip<W: Wire>(value: &W, stored: &Bytes) -> Result<(), BadWire> {
+    if value.to_bytes()? == *stored {
+        return Ok(());
+    }
+    let name = type_name::<W>();
+    Err(BadWire(format!("{name} would not write the stored bytes again; see Wire::check_stored")))
+}
+
+/// Checks bytes that another build may have stored. Gives those to read in their place, if a hook had
+/// to rewrite them.
+pub(crate) fn upgraded<W: Wire>(
+    bytes: &Bytes,
+    upgrades: &Upgrades,
+) -> Result<Option<Bytes>, BadWire> {
+    without_panic::<W, _>(|| W::upgraded(bytes, upgrades))
+}
+
+fn without_panic<W, R>(check: impl FnOnce() -> Result<R, BadWire>) -> Result<R, BadWire> {
+    catch_unwind(AssertUnwindSafe(check))
+        .unwrap_or_else(|_| Err(BadWire(format!("{} panicked", type_name::<W>()))))
+}
+
+/// Stands for a [`Wire`] type.
 #[derive(Clone, Copy)]
-pub struct Reader {
-    pub(crate) name: &'static str,
-    pub(crate) check: fn(&Bytes) -> Result<(), BadWire>,
-    pub(crate) misreads: fn(&Bytes, &Bytes) -> bool,
-    rewrite: fn(&Bytes) -> Option<Bytes>,
+pub(crate) struct WireType {
+    pub id: TypeId,
+    pub name: fn() -> &'static str,
+    pub upgraded: fn(&Bytes, &Upgrades) -> Result<Option<Bytes>, BadWire>,
+    /// Fails unless this type could have written these very bytes.
+    pub check_own: fn(&Bytes) -> Result<(), BadWire>,
 }
 
-impl Reader {
-    pub fn of<W: Wire>() -> Self {
-        let name = std::any::type_name::<W>();
-        Self { name, check: W::check_stored, misreads: W::misreads, rewrite: rewrite::<W> }
+impl WireType {
+    pub fn of<W: Wire>() -> &'static Self {
+        fn check_own<W: Wire>(bytes: &Bytes) -> Result<(), BadWire> {
+            without_panic::<W, _>(|| match W::from_bytes(bytes) {
+                Ok(value) => check_round_trip(&value, bytes),
+                Err(_) => W::check_stored(bytes),
+            })
+        }
+        &const {
+            let (id, name) = (TypeId::of::<W>(), type_name::<W>);
+            Self { id, name, upgraded: upgraded::<W>, check_own: check_own::<W> }
+        }
     }
-
-    /// What it would have written for the value in `stored`, if that is another text.
-    pub(crate) fn respell(&self, stored: &Bytes) -> Option<Bytes> {
-        (self.rewrite)(stored).filter(|it| !lossless::is_same_but_for_order(it, stored))
-    }
-}
-
-fn rewrite<W: Wire>(bytes: &Bytes) -> Option<Bytes> {
-    W::from_bytes(bytes).ok()?.to_bytes().ok()
 }
 
 /// A request or an answer that cannot be encoded, or cannot be believed.
@@ -81,9 +136,15 @@ impl BadWire {
     pub fn new(cause: impl ToString) -> Self {
         Self(cause.to_string())
     }
+
+    pub(crate) fn in_answer_of(&self, service: &str) -> String {
+        format!("this build cannot read all of {service}'s answer: {self}")
+    }
 }
 
 impl Wire for Bytes {
+    needs_no_checks!();
+
     fn to_bytes(&self) -> Result<Bytes, BadWire> {
         Ok(self.clone())
     }
@@ -97,11 +158,11 @@ impl Wire for Bytes {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Json<T>(pub T);
 
-impl<T: Serialize + DeserializeOwned + PartialEq> Wire for Json<T> {
+impl<T: Serialize + DeserializeOwned + PartialEq + 'static> Wire for Json<T> {
     fn to_bytes(&self) -> Result<Bytes, BadWire> {
         let encoded = json::encode(&self.0).map_err(BadWire::new)?;
         // The worker that calls the service decodes it again.
-        lossless::check(&self.0, &encoded)
+        lossless::check_stored(&self.0, &encoded)
             .map_err(|loss| BadWire(format!("the JSON would not read back whole: {loss}")))?;
         Ok(encoded)
     }
@@ -111,14 +172,17 @@ impl<T: Serialize + DeserializeOwned + PartialEq> Wire for Json<T> {
     }
 
     fn check_stored(bytes: &Bytes) -> Result<(), BadWire> {
-        lossless::check_readable::<T>(bytes).map_err(BadWire::new)
+        lossless::read::<T>(bytes).map(drop).map_err(BadWire::new)
     }
 
-    /// A type that only reads answers may leave a part out of its text, or out of its `PartialEq`.
-    fn misreads(stored: &Bytes, respelt: &Bytes) -> bool {
-        let Ok(Self(meant)) = Self::from_bytes(respelt) else { return false };
-        let Ok(Self(read)) = Self::from_bytes(stored) else { return true };
-        let (Ok(a), Ok(b)) = (json::encode(&read), json::encode(&meant)) else { return true };
-        read != meant || !lossless::is_same_but_for_order(&a, &b)
+    fn to_checked_bytes(&self) -> Result<Bytes, BadWire> {
+        self.to_bytes()
+    }
+
+    fn upgraded(bytes: &Bytes, upgrades: &Upgrades) -> Result<Option<Bytes>, BadWire> {
+        let read = |text: &[u8]| {
+            lossless::read::<T>(text).map(|_| (text != bytes).then(|| Bytes::copy_from_slice(text)))
+        };
+        upgrades.read::<T, _>(bytes, read).map_err(BadWire::new)
     }
 }

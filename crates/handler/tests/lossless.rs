@@ -1,4 +1,4 @@
-//! What a handler stores reads back whole, and what is stored is dropped only by a migration.
+//! What a handler stores reads back whole, and what is stored is dropped only by a hook or a migration.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet};
@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use twinrun_handler::http::HttpRequest;
 use twinrun_handler::testing::{Rejection, Reply, TestKit, Value, json};
 use twinrun_handler::{
     App, Bounced, Bytes, Context, DAY, Effect, Error, Finding, Outcome, Result, State,
@@ -66,6 +67,8 @@ async fn bounced<T: Data>(_: Context<Holder<T>>, _: Bounced<Holder<T>>) -> Resul
 async fn settled<T: Data>(_: Context<Holder<T>>, _: Outcome<Holder<T>>) -> Result<()> {
     Ok(())
 }
+
+const ANOTHER: &str = "is stored, and this build would write another value there";
 
 const WAYS: [&str; 4] = ["state", "send", "timer", "effect"];
 
@@ -313,10 +316,14 @@ fn attributes_that_lose_nothing_are_accepted() {
 
 /// What a handler sees of this stored text. It must be the same with and without a raised schema.
 fn read<T: Data>(stored: &str) -> Result<String, Rejection> {
+    read_under::<T>(stored, App::new())
+}
+
+fn read_under<T: Data>(stored: &str, hooks: App) -> Result<String, Rejection> {
     async fn show<S: State>(cx: Context<S>, _: ()) -> Result<String> {
         Ok(serde_json::to_string(&*cx.state().await)?)
     }
-    let mut kit = TestKit::new(App::new().public("show", show::<Holder<T, 2>>));
+    let mut kit = TestKit::new(hooks.public("show", show::<Holder<T, 2>>));
     let stored = RawValue::from_string(format!(r#"{{"held":{stored}}}"#)).unwrap();
     let [migrated, same] = [1, 2].map(|schema| {
         kit.store::<Holder<T>>("a", schema, &stored);
@@ -371,14 +378,13 @@ fn stored_data_is_not_dropped_without_a_migration() {
         "[1].note",
     );
     unreadable::<Vec<Status>>(r#"["Active","Frozen"]"#, "`held[1]` is stored");
-    unreadable::<BTreeSet<u8>>("[5,5]", "`held` would shrink from 2 to 1");
-    unreadable::<f64>("9007199254740993", "`held` would change from 9007199254740993");
-    unreadable::<f32>("0.1234567890123", "`held` would change from");
+    unreadable::<BTreeSet<u8>>("[5,5]", "`held` is stored with 2 elements, and would have 1");
+    unreadable::<f64>("9007199254740993", ANOTHER);
+    unreadable::<f32>("0.1234567890123", ANOTHER);
 }
 
 data! {
     /// `charge` has become `fee`, and only one variant has the alias.
-    #[serde(tag = "kind")]
     enum Line {
         #[default] None,
         Credit { #[serde(default, alias = "charge")] fee: u64 },
@@ -390,10 +396,10 @@ data! {
 
 #[test]
 fn one_place_that_is_kept_does_not_excuse_another_that_looks_like_it() {
-    let (credit, debit) = (r#"{"charge":30,"kind":"Credit"}"#, r#"{"charge":250,"kind":"Debit"}"#);
+    let (credit, debit) = (r#"{"Credit":{"charge":30}}"#, r#"{"Debit":{"charge":250}}"#);
     for credits in [1, 5000] {
         let stored = format!("[{}{debit}]", format!("{credit},").repeat(credits));
-        unreadable::<Vec<Line>>(&stored, &format!("`held[{credits}].charge` is stored"));
+        unreadable::<Vec<Line>>(&stored, &format!("`held[{credits}].Debit.charge` is stored"));
     }
     let stored = r#"[{"balance":5},{"balance":9007199254740993}]"#;
     data!(
@@ -402,7 +408,7 @@ fn one_place_that_is_kept_does_not_excuse_another_that_looks_like_it() {
             funds: f64,
         }
     );
-    unreadable::<Vec<Rounded>>(stored, "`held[1].balance` would change");
+    unreadable::<Vec<Rounded>>(stored, "`held[1].balance` is stored");
 }
 
 #[test]
@@ -420,7 +426,6 @@ fn a_value_that_is_validated_is_not_taken_for_kept() {
         #[serde(from = "Stored")]
         struct Converted {}
         struct Unwritten { #[serde(default, skip_serializing)] status: Status }
-        struct Sparse { #[serde(default, skip_serializing_if = "is_open")] status: Status }
         struct Lenient { #[serde(deserialize_with = "if_it_fits")] limit: Option<u32> }
         #[derive(Eq, PartialOrd, Ord)]
         enum Kind { #[default] Card7, #[serde(alias = "sepa")] Sepa, #[serde(other)] Unknown }
@@ -437,9 +442,6 @@ fn a_value_that_is_validated_is_not_taken_for_kept() {
             Self {}
         }
     }
-    fn is_open(status: &Status) -> bool {
-        *status == Status::Open
-    }
     unreadable::<Whole>(r#""17.30""#, "`held` is stored");
     unreadable::<BTreeMap<Whole, u8>>(r#"{"17.30":1}"#, "`held.17.30` is stored");
     unreadable::<Converted>(r#"{"status":"Frozen"}"#, "`held.status` is stored");
@@ -447,7 +449,6 @@ fn a_value_that_is_validated_is_not_taken_for_kept() {
     unreadable::<Lenient>(r#"{"limit":5000000000}"#, "`held.limit` is stored");
     unreadable::<Kind>(r#""Card""#, "`held` is stored");
     unreadable::<BTreeMap<Kind, u8>>(r#"{"Card":1}"#, "`held.Card` is stored");
-    assert_eq!(read::<Sparse>(r#"{"status":"Open"}"#).unwrap(), "{}");
     assert_eq!(read::<Kind>(r#""sepa""#).unwrap(), r#""Sepa""#);
 }
 
@@ -507,8 +508,6 @@ fn a_number_that_is_stored_as_text_is_neither_rounded_nor_respelt() {
         unreadable::<Account>(account, "`held` is stored");
         unreadable::<Whole>(account, "`held` is stored");
     }
-    assert_eq!(read::<Vec<Cents>>(r#"["12","12.5"]"#).unwrap(), r#"["12.00","12.50"]"#);
-    assert_eq!(read::<Whole>(r#""112""#).unwrap(), "112");
 }
 
 #[test]
@@ -545,18 +544,8 @@ fn what_commits_can_be_read_by_the_same_build() {
     }
     let mut thinned: Pockets = (0..200).map(|id| ((id, 1), 5)).collect();
     thinned.retain(|(id, _), _| *id < 20);
-    accepted(Wallet(thinned));
-    refused(Uncompared(Bag(vec![1, 2])), "would change its order");
-}
-
-#[test]
-fn an_alias_needs_no_migration_in_an_enum_that_takes_any_text() {
-    data! {
-        #[derive(Eq, PartialOrd, Ord)]
-        enum Rail { #[default] #[serde(alias = "sepa_credit")] Sepa, #[serde(untagged)] Other(String) }
-    }
-    assert_eq!(read::<Vec<Rail>>(r#"["sepa_credit","ach"]"#).unwrap(), r#"["Sepa","ach"]"#);
-    assert_eq!(read::<BTreeMap<Rail, u8>>(r#"{"sepa_credit":1}"#).unwrap(), r#"{"Sepa":1}"#);
+    refused(Wallet(thinned), "has no fixed order");
+    refused(Uncompared(Bag(vec![1, 2])), ANOTHER);
 }
 
 #[test]
@@ -565,21 +554,13 @@ fn a_new_field_with_the_same_value_does_not_excuse_one_that_is_discarded() {
         struct Stored { #[serde(default)] limit: u64, #[serde(default = "hundred")] score: u64 }
         #[serde(from = "Stored")]
         struct Discards { score: u64 }
-        #[serde(from = "Stored")]
-        struct Moves { score: u64 }
     }
     impl From<Stored> for Discards {
         fn from(Stored { score, .. }: Stored) -> Self {
             Self { score }
         }
     }
-    impl From<Stored> for Moves {
-        fn from(Stored { limit, score }: Stored) -> Self {
-            Self { score: if limit > 0 { limit } else { score } }
-        }
-    }
     unreadable::<Discards>(r#"{"limit":100}"#, "`held.limit` is stored");
-    assert_eq!(read::<Moves>(r#"{"limit":100}"#).unwrap(), r#"{"score":100}"#);
 }
 
 #[test]
@@ -626,36 +607,27 @@ fn a_stored_list_keeps_its_order() {
             Pay,
         }
     );
-    let cause = "is stored, and this build would change its order";
+    let cause = ANOTHER;
     unreadable::<BTreeSet<u8>>("[3,1,2]", cause);
     unreadable::<BTreeSet<Step>>(r#"["Pay","Hold"]"#, cause);
     unreadable::<Uncompared<BinaryHeap<u8>>>("[1,2,3]", cause);
-    unreadable::<(FixedHashSet, BTreeSet<u8>)>("[[7,8],[2,1]]", cause);
+    unreadable::<(Vec<u8>, BTreeSet<u8>)>("[[7,8],[2,1]]", cause);
     waits_for_a_fit_build(vec![2u8, 1], BTreeSet::<u8>::new(), Vec::<u8>::new(), cause);
 }
 
+/// Release 0.4 sorted a hash set by its elements' text, and earlier ones did not sort it.
 #[test]
-fn a_hash_set_is_read_back_whatever_order_it_had() {
-    let mut thinned: FixedHashSet = (0..1000).collect();
-    thinned.retain(|id| *id < 20);
-    accepted(thinned);
-    accepted((0..20).collect::<HashSet<u8>>());
-}
-
-#[test]
-fn a_stored_list_keeps_its_order_when_a_hash_set_reads_it() {
-    let cause = "would change its order";
-    unreadable::<FixedHashSet>("[9,8,7,6,5,4,3,2,1]", cause);
-    unreadable::<HashSet<u8>>("[2,1]", cause);
-
-    type Ids = Holder<FixedHashSet>;
-    let add = async |cx: Context<Ids>, id: u64| Ok(cx.state().await.held.insert(id));
-    let mut kit = kit(App::new().public("add", add));
-    kit.store::<Ids>("a", 1, json!({"held": [1, 2, 3, 4, 5, 6, 7, 8]}));
-    kit.invoke("holder/a", "add", 9).unwrap();
-    let show = async |cx: Context<Holder<Vec<u64>>>, ()| Ok(cx.state().await.held.clone());
-    kit.deploy(App::new().public("show", show));
-    assert_eq!(kit.invoke("holder/a", "show", ()).unwrap(), json!([1, 2, 3, 4, 5, 6, 7, 8, 9]));
+fn what_a_hash_set_has_stored_is_read_by_a_sorted_set_through_a_hook() {
+    fn sort(stored: &str) -> Result<String> {
+        let mut state: Value = serde_json::from_str(stored)?;
+        state["held"] = json!(BTreeSet::<u8>::deserialize(&state["held"])?);
+        Ok(state.to_string())
+    }
+    unreadable::<HashSet<u8>>("[10,9]", "use a BTreeSet");
+    unreadable::<FixedHashSet>("[10,9]", "use a BTreeSet");
+    unreadable::<BTreeSet<u8>>("[10,9]", "App::upgrade::<lossless::Holder<");
+    let hooks = App::new().upgrade::<Holder<BTreeSet<u8>, 2>>(sort);
+    assert_eq!(read_under::<BTreeSet<u8>>("[10,9]", hooks).unwrap(), "[9,10]");
 }
 
 #[test]
@@ -713,8 +685,6 @@ fn a_variant_with_content_is_neither_merged_nor_swallowed_nor_moved() {
         enum Means { #[default] None, #[serde(alias = "b")] B(u8), #[serde(alias = "c")] C { x: u8 } }
         #[serde(deny_unknown_fields)]
         struct Strict { #[serde(default, alias = "balance")] funds: u64 }
-        #[serde(untagged)]
-        enum Either { #[default] None, Means(Means), Strict(Strict), Loose(Aliased) }
     }
     impl From<Stored> for Side {
         fn from(stored: Stored) -> Self {
@@ -726,18 +696,15 @@ fn a_variant_with_content_is_neither_merged_nor_swallowed_nor_moved() {
     }
     unreadable::<Side>(r#"{"Debit":{"amount":4}}"#, "`held.Debit` is stored");
     unreadable::<Buffered>(r#"{"kind":"One","side":{"Debit":{"amount":4}}}"#, "Debit` is stored");
-    unreadable::<Status>(r#"{"Frozen":null}"#, "`held.Frozen` is stored");
+    unreadable::<Status>(r#"{"Frozen":null}"#, "`held` is stored");
     unreadable::<BTreeSet<Means>>(r#"[{"c":{"x":1}},{"b":1}]"#, "`held[0].c` is stored");
 
     let (aliases, names) = (r#"[{"b":1},{"c":{"x":1}}]"#, r#"[{"B":1},{"C":{"x":1}}]"#);
     assert_eq!(read::<BTreeSet<Means>>(aliases).unwrap(), names);
-    assert_eq!(read::<Vec<Either>>(aliases).unwrap(), names);
     assert_eq!(read::<Status>(r#"{"held":null}"#).unwrap(), r#"{"Held":null}"#);
-    assert_eq!(read::<Status>(r#"{"Open":null}"#).unwrap(), r#""Open""#);
     for funds in [0, 5] {
         let (old, new) = (format!(r#"{{"balance":{funds}}}"#), format!(r#"{{"funds":{funds}}}"#));
         assert_eq!(read::<Strict>(&old).unwrap(), new);
-        assert_eq!(read::<Either>(&old).unwrap(), new);
     }
 }
 
@@ -784,12 +751,9 @@ fn unreadable_anywhere<T: Data>(stored: &str) {
 }
 
 #[track_caller]
-fn readable_anywhere<T: Data>(stored: &str, new: &str) {
+fn readable_unless_buffered<T: Data>(stored: &str, new: &str) {
     assert_eq!(read::<T>(stored).unwrap(), new);
-    let tagged = read::<InTagged<T>>(&format!(r#"{{"it":{stored},"kind":"Some"}}"#));
-    assert_eq!(tagged.unwrap(), format!(r#"{{"kind":"Some","it":{new}}}"#));
-    let untagged = read::<InUntagged<T>>(&format!(r#"{{"it":{stored}}}"#));
-    assert_eq!(untagged.unwrap(), format!(r#"{{"it":{new}}}"#));
+    unreadable::<InTagged<T>>(&format!(r#"{{"it":{stored},"kind":"Some"}}"#), "is stored");
 }
 
 /// A list of aliased debits, and then a debit that is merged.
@@ -808,8 +772,7 @@ fn a_merge_is_not_hidden_by_an_alias_in_the_same_list() {
 }
 
 #[test]
-#[should_panic = "the merge passed"]
-fn known_issue_behind_a_buffer_a_merge_is_not_hidden_by_thousands_of_aliases() {
+fn behind_a_buffer_a_merge_is_not_hidden_by_thousands_of_aliases() {
     type Lists = InUntagged<(Vec<AliasedSide>, Vec<MergedSide>)>;
     let stored = format!(r#"{{"it":{}}}"#, debits_before_a_merge(5000));
     assert!(read::<Lists>(&stored).is_err(), "the merge passed");
@@ -849,8 +812,8 @@ fn an_alias_needs_no_migration_however_many_variants_come_before_it() {
             #[default] #[serde(other)] Unknown,
         }
     }
-    readable_anywhere::<Late>(r#""open""#, r#""Open""#);
-    readable_anywhere::<Late>(r#"{"held":{"by":1}}"#, r#"{"Held":{"by":1}}"#);
+    readable_unless_buffered::<Late>(r#""open""#, r#""Open""#);
+    readable_unless_buffered::<Late>(r#"{"held":{"by":1}}"#, r#"{"Held":{"by":1}}"#);
 }
 
 /// Reads the first and the last of 300 variants as one, as a derived enum with a conversion would.
@@ -870,51 +833,33 @@ impl<'de> Deserialize<'de> for Vast {
 }
 
 #[test]
-#[should_panic = "the merge passed"]
-fn known_issue_behind_a_buffer_a_merge_is_not_hidden_by_hundreds_of_variants() {
+fn behind_a_buffer_a_merge_is_not_hidden_by_hundreds_of_variants() {
     let stored = r#"{"it":"Frozen","kind":"Some"}"#;
     assert!(read::<InTagged<Vast>>(stored).is_err(), "the merge passed");
 }
 
 #[test]
-#[should_panic = "`held.status` is stored"]
-fn known_issue_the_only_variant_without_content_may_be_left_out_as_its_default() {
+fn a_harmless_change_that_serde_does_not_show_waits_for_a_hook() {
     data! {
         enum Status { #[default] Open, Frozen { by: u8 } }
         struct Sparse { #[serde(default, skip_serializing_if = "is_open")] status: Status }
+        #[serde(tag = "kind")]
+        enum Means { #[default] #[serde(alias = "card")] Card }
     }
     fn is_open(status: &Status) -> bool {
         *status == Status::Open
     }
-    read::<Sparse>(r#"{"status":"Open"}"#).unwrap();
-}
-
-#[test]
-#[should_panic = "`held.status` is stored"]
-fn known_issue_a_conversion_may_move_the_only_variant_without_content() {
-    data! {
-        enum Status { #[default] Open, Frozen { by: u8 } }
-        struct Stored { status: Option<Status>, standing: Option<Status> }
-        #[serde(from = "Stored")]
-        struct Moved { standing: Option<Status> }
+    #[track_caller]
+    fn waits<T: Data>(stored: &str, path: &str, new: &str) {
+        unreadable::<T>(stored, path);
+        let vouch = |it: &str| Ok(serde_json::to_string(&serde_json::from_str::<Holder<T>>(it)?)?);
+        assert_eq!(
+            read_under::<T>(stored, App::new().upgrade::<Holder<T, 2>>(vouch)).unwrap(),
+            new
+        );
     }
-    impl From<Stored> for Moved {
-        fn from(Stored { status, standing }: Stored) -> Self {
-            Self { standing: status.or(standing) }
-        }
-    }
-    assert!(read::<Moved>(r#"{"status":{"Frozen":{"by":1}}}"#).is_ok(), "nor one with content");
-    read::<Moved>(r#"{"status":"Open"}"#).unwrap();
-}
-
-#[test]
-#[should_panic = "`held.it.kind` is stored"]
-fn known_issue_behind_a_buffer_an_adjacent_tag_with_a_fallback_may_have_an_alias() {
-    data! {
-        #[serde(tag = "kind", content = "of")]
-        enum Means { #[serde(alias = "card")] Card(u8), #[default] #[serde(other)] Unknown }
-    }
-    read::<InTagged<Means>>(r#"{"it":{"kind":"card","of":1},"kind":"Some"}"#).unwrap();
+    waits::<Sparse>(r#"{"status":"Open"}"#, "`held.status`", "{}");
+    waits::<Means>(r#"{"kind":"card"}"#, "`held.kind`", r#"{"kind":"Card"}"#);
 }
 
 #[test]
@@ -935,7 +880,6 @@ fn a_text_is_not_respelt_by_a_type_that_also_takes_a_number() {
         }
     }
     unreadable::<Branch>(r#""007""#, "`held` is stored");
-    assert_eq!(read::<Branch>(r#""7""#).unwrap(), "7");
 }
 
 #[test]
@@ -975,60 +919,19 @@ fn a_code_of_limited_length_keeps_its_zeros() {
 }
 
 #[test]
-fn an_alias_may_be_a_number() {
-    data! {
-        #[serde(tag = "version")]
-        enum Doc {
-            #[default] #[serde(alias = "0")] Empty,
-            #[serde(alias = "1")] V1 { amount: u8 },
-            #[serde(rename = "2", alias = "V2")] V2 { cents: u8 },
-        }
-    }
-    readable_anywhere::<Doc>(r#"{"version":"0"}"#, r#"{"version":"Empty"}"#);
-    readable_anywhere::<Doc>(r#"{"amount":5,"version":"1"}"#, r#"{"version":"V1","amount":5}"#);
-    readable_anywhere::<Doc>(r#"{"cents":5,"version":"V2"}"#, r#"{"version":"2","cents":5}"#);
-}
-
-#[test]
 fn the_alias_of_a_key_may_be_a_number() {
     data! {
         #[derive(Eq, PartialOrd, Ord)]
         enum Rate { #[default] #[serde(alias = "0")] Exempt, #[serde(alias = "19")] Standard }
     }
-    readable_anywhere::<BTreeMap<Rate, u8>>(r#"{"0":4,"19":5}"#, r#"{"Exempt":4,"Standard":5}"#);
+    readable_unless_buffered::<BTreeMap<Rate, u8>>(
+        r#"{"0":4,"19":5}"#,
+        r#"{"Exempt":4,"Standard":5}"#,
+    );
 }
 
 #[test]
-fn a_large_value_behind_a_buffer_may_have_an_alias_or_leave_out_a_default() {
-    data! {
-        enum Status { #[default] Closed, #[serde(alias = "Open")] Active(String) }
-        struct Sparse { #[serde(default, skip_serializing_if = "is_basic")] tier: Tier, notes: String }
-        enum Tier { #[default] Basic, Gold }
-    }
-    fn is_basic(tier: &Tier) -> bool {
-        *tier == Tier::Basic
-    }
-    let notes = "n".repeat(600_000);
-    assert_loads::<InUntagged<Status>>(json!({"it": {"Open": notes}}));
-    assert_loads::<InUntagged<Sparse>>(json!({"it": {"notes": notes, "tier": "Basic"}}));
-}
-
-#[test]
-fn each_node_of_a_tree_behind_a_buffer_may_have_an_alias() {
-    data! {
-        enum Rule {
-            #[default] Never,
-            #[serde(alias = "and")] And { left: Box<Rule>, right: Box<Rule> },
-            #[serde(alias = "limit")] Limit(u8),
-        }
-    }
-    let tree = (0..7).fold(json!({"limit": 5}), |it, _| json!({"and": {"left": it, "right": it}}));
-    read::<InUntagged<Rule>>(&json!({"it": tree}).to_string()).unwrap();
-}
-
-#[test]
-#[should_panic = "the merge passed"]
-fn known_issue_a_conversion_does_not_merge_the_variants_of_an_untagged_enum() {
+fn a_conversion_does_not_merge_the_variants_of_an_untagged_enum() {
     data! {
         #[serde(untagged)]
         enum Stored { #[default] None, Credit { credit: u8 }, Debit { debit: u8 } }
@@ -1047,8 +950,7 @@ fn known_issue_a_conversion_does_not_merge_the_variants_of_an_untagged_enum() {
 }
 
 #[test]
-#[should_panic = "the merge passed"]
-fn known_issue_a_conversion_does_not_merge_a_variant_with_none() {
+fn a_conversion_does_not_merge_a_variant_with_none() {
     data! {
         enum Why { #[default] Fraud, Court }
         #[serde(from = "Option<Why>")]
@@ -1078,40 +980,21 @@ fn ordinary_changes_to_an_enum_need_no_migration() {
         enum Tagged { #[default] Added, #[serde(alias = "named")] Named { amount: u8, note: Option<u8> } }
         #[serde(tag = "kind", content = "of")]
         enum Adjacent { #[default] Added, #[serde(alias = "one")] One(u8) }
-        struct Sparse {
-            #[serde(default, skip_serializing_if = "is_unit")] first: Plain,
-            #[serde(default = "none", skip_serializing_if = "is_none")] second: Plain,
-            added: Option<u8>,
-        }
-    }
-    fn is_unit(it: &Plain) -> bool {
-        *it == Plain::Unit
-    }
-    fn none() -> Plain {
-        Plain::One(None)
-    }
-    fn is_none(it: &Plain) -> bool {
-        *it == none()
     }
     for (stored, new) in [
         (r#""unit""#, r#""Unit""#),
-        (r#"{"unit":null}"#, r#""Unit""#),
         (r#"{"one":null}"#, r#"{"One":null}"#),
         (r#"{"one":1}"#, r#"{"One":1}"#),
         (r#"{"pair":[1,2]}"#, r#"{"Pair":[1,2]}"#),
         (r#"{"empty":{}}"#, r#"{"Empty":{}}"#),
-        (r#"{"Named":{"amount":1}}"#, r#"{"Named":{"amount":1,"note":null}}"#),
         (r#"{"named":{"sum":1}}"#, r#"{"Named":{"amount":1,"note":null}}"#),
         (r#"{"nested":["unit",{"nested":[]}]}"#, r#"{"Nested":["Unit",{"Nested":[]}]}"#),
     ] {
-        readable_anywhere::<Plain>(stored, new);
+        readable_unless_buffered::<Plain>(stored, new);
     }
-    let named = r#"{"kind":"Named","amount":1,"note":null}"#;
-    readable_anywhere::<Tagged>(r#"{"amount":1,"kind":"named"}"#, named);
-    readable_anywhere::<Adjacent>(r#"{"kind":"one","of":1}"#, r#"{"kind":"One","of":1}"#);
-    for stored in [r#"{"first":"Unit","second":{"One":null}}"#, r#"{"second":{"one":null}}"#] {
-        readable_anywhere::<Sparse>(stored, r#"{"added":null}"#);
-    }
+    let grown = read::<Tagged>(r#"{"amount":1,"kind":"Named"}"#).unwrap();
+    assert_eq!(grown, r#"{"kind":"Named","amount":1,"note":null}"#);
+    readable_unless_buffered::<Adjacent>(r#"{"kind":"one","of":1}"#, r#"{"kind":"One","of":1}"#);
 }
 
 #[test]
@@ -1125,7 +1008,6 @@ fn an_alias_needs_no_migration_in_thousands_of_small_maps() {
     type Days = Vec<BTreeMap<String, Wide>>;
     let days = Value::from_iter((0..12_000).map(|day| json!({day.to_string(): {"Fee": 5}})));
     assert!(read::<Days>(&days.to_string()).unwrap() == days.to_string().replace("Fee", "A"));
-    read::<InTagged<Days>>(&json!({"it": days, "kind": "Some"}).to_string()).unwrap();
 }
 
 #[test]
@@ -1152,46 +1034,7 @@ fn an_alias_needs_no_migration_in_tens_of_thousands_of_entries() {
 }
 
 #[test]
-fn a_lone_null_under_an_alias_is_not_taken_for_a_merged_variant() {
-    data! {
-        #[serde(deny_unknown_fields)]
-        struct Caps { #[serde(alias = "max")] daily: Option<u64>, monthly: Option<u64> }
-        #[serde(untagged)]
-        enum Cap { #[default] None, Caps(Caps) }
-    }
-    assert_eq!(read::<Cap>(r#"{"max":null}"#).unwrap(), r#"{"daily":null,"monthly":null}"#);
-}
-
-#[test]
-fn the_variants_of_an_enum_are_not_all_tried_for_each_member_of_a_long_list_or_map() {
-    static DECODED: AtomicUsize = AtomicUsize::new(0);
-    data! {
-        #[serde(from = "u8")]
-        struct Sum(u8);
-        enum Narrow { #[default] None, #[serde(alias = "Fee")] A(Sum) }
-        enum Wide { #[default] None, #[serde(alias = "Fee")] A(Sum), B(Sum), C(Sum), D(Sum), E(Sum) }
-    }
-    impl From<u8> for Sum {
-        fn from(sum: u8) -> Self {
-            DECODED.fetch_add(1, Ordering::Relaxed);
-            Self(sum)
-        }
-    }
-    fn decodings<T: Data>(stored: Value) -> usize {
-        read::<T>(&stored.to_string()).unwrap();
-        DECODED.swap(0, Ordering::Relaxed)
-    }
-    let list = || json!(vec![json!({"Fee": 5}); 500]);
-    let map = || Value::from_iter((0..500).map(|key| (key.to_string(), json!({"Fee": 5}))));
-    assert!(decodings::<Vec<Wide>>(list()) < decodings::<Vec<Narrow>>(list()) + 500);
-    assert!(
-        decodings::<BTreeMap<String, Wide>>(map())
-            < decodings::<BTreeMap<String, Narrow>>(map()) + 500
-    );
-}
-
-#[test]
-fn a_set_of_variants_may_be_left_out_as_its_default() {
+fn a_list_is_not_left_out_as_a_default_set() {
     data! {
         #[derive(Eq, PartialOrd, Ord)]
         enum Right { #[default] Read, Write, Admin }
@@ -1203,8 +1046,7 @@ fn a_set_of_variants_may_be_left_out_as_its_default() {
     fn is_all(rights: &BTreeSet<Right>) -> bool {
         *rights == all()
     }
-    assert_eq!(read::<User>(r#"{"rights":["Read","Write","Admin"]}"#).unwrap(), "{}");
-    unreadable::<User>(r#"{"rights":["Write","Read","Admin"]}"#, "would change its order");
+    unreadable::<User>(r#"{"rights":["Write","Read","Admin"]}"#, "is stored");
 }
 
 #[test]
@@ -1217,7 +1059,6 @@ fn a_value_that_a_conversion_moves_keeps_its_sign_its_order_and_its_repeats() {
         #[serde(from = "Any")]
         struct Tab { cents: u64, payees: BTreeSet<u64> }
         struct Pair { a: u8, b: BTreeSet<u8> }
-        struct Listed { a: u8, b: Vec<u8> }
     }
     impl From<Any> for Tab {
         fn from(any: Any) -> Self {
@@ -1232,11 +1073,8 @@ fn a_value_that_a_conversion_moves_keeps_its_sign_its_order_and_its_repeats() {
         }
     }
     unreadable::<Tab>(r#"{"balance":-250,"queue":[1]}"#, "`held.balance` is stored");
-    unreadable::<Tab>(r#"{"balance":250,"queue":[10,9]}"#, "would change its order");
-    unreadable::<Pair>("[1,[1,1]]", "`held[1]` is stored");
-    let moved = read::<Tab>(r#"{"balance":250,"queue":[9,10]}"#).unwrap();
-    assert_eq!(moved, r#"{"cents":250,"payees":[9,10]}"#);
-    assert_eq!(read::<Listed>("[1,[2,1,1]]").unwrap(), r#"{"a":1,"b":[2,1,1]}"#);
+    unreadable::<Tab>(r#"{"balance":250,"queue":[10,9]}"#, "is stored");
+    unreadable::<Pair>("[1,[1,1]]", "`held` is stored");
 }
 
 #[test]
@@ -1284,27 +1122,24 @@ fn a_conversion_does_not_merge_variants_whose_contents_differ() {
     unreadable_anywhere::<Tagged>(r#"{"debit":4,"kind":"Debit"}"#);
     unreadable_anywhere::<Moved>(r#"{"side":{"Debit":{"debit":4}}}"#);
     unreadable_anywhere::<Moved>(r#"{"side":"Waived"}"#);
-    let credit = r#"{"side":{"Credit":{"amount":4}}}"#;
-    readable_anywhere::<Moved>(credit, &credit.replace("side", "entry"));
 }
 
 #[test]
-fn every_copy_names_the_same_loss_in_a_hash_set() {
+fn every_copy_names_the_same_loss_in_a_hash_map() {
     data!(
-        #[derive(Eq, Hash)]
         struct Rule {
             id: u64,
             cap: Option<Option<u64>>,
         }
     );
     for lossy in [1, 19] {
-        let put = move |cx: Context<Holder<HashSet<Option<Rule>>>>, ()| async move {
-            let rule = |id| Some(Rule { id, cap: Some((id >= lossy).then_some(5)) });
+        let put = move |cx: Context<Holder<HashMap<u64, Rule>>>, ()| async move {
+            let rule = |id| (id, Rule { id, cap: Some((id >= lossy).then_some(5)) });
             cx.state().await.held.extend((0..20).map(rule));
             Ok(())
         };
         let answer = kit(App::new().public("put", put)).invoke("holder/a", "put", ());
-        let cause = "`held[..].cap` is Some(..), and reads back as None";
+        let cause = "`held.0.cap` is Some(..), and reads back as None";
         assert!(
             matches!(&answer, Err(Rejection::Failed(why)) if why.contains(cause)),
             "{answer:?}"
@@ -1353,15 +1188,11 @@ fn an_alias_of_a_variant_needs_no_migration_unless_it_moves_an_element() {
     data! {
         #[derive(Eq, PartialOrd, Ord)]
         enum Step { #[default] #[serde(alias = "hold")] Hold, #[serde(alias = "pay")] Pay }
-        #[serde(tag = "kind")]
-        enum Tagged { #[default] None, #[serde(alias = "one")] One { step: Step }, Two { step: Step } }
         enum Means { #[default] None, #[serde(alias = "card")] Card(u8) }
         struct Flat { #[serde(flatten)] means: Means }
         #[derive(Eq, PartialOrd, Ord)]
         enum Coin { #[default] #[serde(alias = "euro")] Eur, #[serde(alias = "dollar")] Usd }
     }
-    let tagged = read::<Tagged>(r#"{"kind":"one","step":"pay"}"#).unwrap();
-    assert_eq!(tagged, r#"{"kind":"One","step":"Pay"}"#);
     let purse = read::<BTreeMap<Coin, u8>>(r#"{"dollar":5,"euro":5}"#).unwrap();
     assert_eq!(purse, r#"{"Eur":5,"Usd":5}"#);
     // Here serde leaves no way to tell an alias from a conversion.
@@ -1376,7 +1207,7 @@ fn a_key_of_a_map_is_neither_replaced_nor_merged() {
     unreadable::<Purse<u64>>(r#"{"Eur":5,"Hrk":900}"#, "`held.Hrk` is stored");
     unreadable::<Purse<u64>>(
         r#"{"Eur":5,"Euro":5}"#,
-        "`held.Euro` is stored, and this build would merge",
+        "`held.Euro` is stored, and this build would drop",
     );
     unreadable::<Purse<Currency>>(r#"{"Eur":"Other","Euro":"Eur"}"#, "is stored");
     assert_eq!(read::<Purse<u64>>(r#"{"Euro":5}"#).unwrap(), r#"{"Eur":5}"#);
@@ -1396,39 +1227,6 @@ fn an_alias_needs_no_migration_however_the_state_is_nested() {
         Diary { months: (1..=12).map(|month| (month.to_string(), days())).collect(), notes };
     let stored = serde_json::to_string(&diary).unwrap();
     assert!(read::<Diary<Aliased>>(&stored).unwrap() == stored.replace("balance", "funds"));
-}
-
-#[test]
-fn the_check_of_a_long_map_gives_up_long_before_a_worker_is_taken_for_hung() {
-    static DECODED: AtomicUsize = AtomicUsize::new(0);
-    data! {
-        /// Reads `1.5` and writes `1.50`.
-        #[derive(Eq, PartialOrd, Ord)]
-        #[serde(try_from = "String")]
-        struct Price(String);
-    }
-    impl TryFrom<String> for Price {
-        type Error = &'static str;
-
-        fn try_from(text: String) -> Result<Self, Self::Error> {
-            DECODED.fetch_add(1, Ordering::Relaxed);
-            let (whole, cents) = text.split_once('.').ok_or("no price")?;
-            let is_price = whole.parse::<u32>().is_ok() && cents.parse::<u8>().is_ok();
-            is_price.then(|| Self(format!("{whole}.{cents:0<2}"))).ok_or("no price")
-        }
-    }
-    type Book = Holder<BTreeMap<Price, u8>>;
-    let count = async |cx: Context<Book>, ()| Ok(cx.state().await.held.len());
-    let mut kit = TestKit::with(App::new().public("count", count), 2, 0);
-    let held: BTreeMap<_, _> = (0..3000).map(|whole| (format!("{whole}.5"), 1)).collect();
-    kit.store::<Book>("a", 1, json!({"held": held}));
-    let answer = kit.invoke("holder/a", "count", ());
-    assert!(
-        matches!(&answer, Err(Rejection::Unavailable(why)) if why.contains("too many changes")),
-        "{answer:?}"
-    );
-    let by_each_copy = DECODED.load(Ordering::Relaxed) / 2;
-    assert!(by_each_copy < 2_000_000, "{by_each_copy} keys were decoded");
 }
 
 #[test]
@@ -1554,19 +1352,19 @@ fn pending_work_waits_for_a_build_that_reads_all_of_it() {
     let cause = "held.balance";
     waits_for_a_fit_build(old.clone(), lossy.clone(), whole.clone(), cause);
     waits_for_a_fit_build(old.clone(), Flat { inner: lossy.clone() }, whole.clone(), cause);
-    waits_for_a_fit_build(old, Untagged::Some(lossy), Untagged::Some(whole), cause);
-    let debit = json!({"kind": "Debit", "charge": 250});
-    waits_for_a_fit_build(debit, Line::None, Value::Null, "held.charge");
+    waits_for_a_fit_build(old, Untagged::Some(lossy), whole, cause);
+    let debit = json!({"Debit": {"charge": 250}});
+    waits_for_a_fit_build(debit, Line::None, Value::Null, "held.Debit.charge");
     waits_for_a_fit_build(json!("Hrk"), Currency::Eur, String::new(), "`held` is stored");
 }
 
 #[test]
 fn a_decimal_is_not_rounded_to_the_nearest_float() {
     for exact in ["1234567.123456789012345678", "0.10000000000000000001", "1e-400"] {
-        unreadable::<f64>(exact, &format!("`held` would change from {exact}"));
+        unreadable::<f64>(exact, ANOTHER);
     }
-    unreadable::<f64>("9007199254740993.0", "`held` would change from");
-    unreadable::<f64>("9223372036854775808", "`held` would change from");
+    unreadable::<f64>("9007199254740993.0", ANOTHER);
+    unreadable::<f64>("9223372036854775808", ANOTHER);
     let respelt = read::<Vec<f64>>("[1.50,15E-1,0.0015e+3,-0,1200,-0.0250]");
     assert_eq!(respelt.unwrap(), "[1.5,1.5,1.5,-0.0,1200.0,-0.025]");
 }
@@ -1594,26 +1392,6 @@ fn an_explicit_migration_never_gets_a_rounded_decimal() {
     assert_eq!(migrated("12.50").unwrap(), "12.5");
     let Err(Rejection::Unavailable(why)) = migrated("1234567.123456789012345678") else { panic!() };
     assert!(why.contains("`held` has more digits") && why.contains("migrate_text"), "{why}");
-}
-
-#[test]
-fn the_elements_of_a_hash_set_may_gain_a_field() {
-    data! {
-        #[derive(Eq, Hash)]
-        struct Old { id: u32, #[serde(skip_serializing_if = "Option::is_none")] memo: Option<u8> }
-        #[derive(Eq, Hash)]
-        struct New {
-            #[serde(default)] active: bool,
-            id: u32,
-            #[serde(skip_serializing_if = "Option::is_none")] memo: Option<u8>,
-            #[serde(default)] tries: u8,
-        }
-    }
-    let with_memos = |id| [None, Some(1), Some(10)].map(|memo| Old { id, memo });
-    let old: HashSet<_> = (0..120).flat_map(with_memos).collect();
-    let stored = twinrun_proto::json::encode(&old).unwrap();
-    type Fixed = BuildHasherDefault<DefaultHasher>;
-    read::<HashSet<New, Fixed>>(str::from_utf8(&stored).unwrap()).unwrap();
 }
 
 #[test]
@@ -1654,21 +1432,8 @@ fn a_hash_set_that_cannot_be_sorted_is_refused_every_time() {
     accepted(flat::<Vec<u8>>());
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "where it cannot be sorted")]
-fn a_hash_set_in_a_flattened_enum_can_be_stored() {
-    data! {
-        enum Holders { #[default] Nobody, Joint { owners: HashSet<u8> } }
-        struct Flat { #[serde(flatten)] holders: Holders }
-    }
-    accepted(Flat { holders: Holders::Joint { owners: [1, 2].into() } });
-}
-
-/// A known issue: the README lists it.
-#[test]
-#[should_panic(expected = "would change its order")]
-fn a_hash_set_that_is_collected_into_a_list_can_be_stored() {
+fn a_hash_set_that_is_collected_into_a_list_is_refused() {
     fn as_list<S: serde::Serializer>(ids: &FixedHashSet, to: S) -> Result<S::Ok, S::Error> {
         Vec::from_iter(ids).serialize(to)
     }
@@ -1677,7 +1442,7 @@ fn a_hash_set_that_is_collected_into_a_list_can_be_stored() {
     );
     let mut thinned: FixedHashSet = (0..1000).collect();
     thinned.retain(|id| *id < 20);
-    accepted(Ids(thinned));
+    refused(Ids(thinned), ANOTHER);
 }
 
 static DECODED: AtomicUsize = AtomicUsize::new(0);
@@ -1732,37 +1497,88 @@ fn a_sorted_set_in_a_flattened_enum_is_checked_as_cheaply_as_a_list() {
     assert!(with_set <= 2 * with_list, "decoded {} times as often", with_set / with_list);
 }
 
+/// Two payees often have one order on every copy, so no divergence would show that sorting the set
+/// had parted them from their amounts.
 #[test]
-fn a_set_with_a_fixed_hasher_stays_paired_with_a_list_in_a_result() {
-    let columns = async |_: Context<Holder<u8>>, ()| {
-        let ids: FixedHashSet = (0..20).collect();
-        Ok((Vec::from_iter(ids.clone()), ids))
-    };
-    let sent =
-        kit(App::new().public("columns", columns)).invoke("holder/a", "columns", ()).unwrap();
-    assert_eq!(sent[0], sent[1]);
-    let pairs: HashSet<_> = (0..20).map(|it| ('a', char::from(b'a' + it))).collect();
-    let encoded = twinrun_proto::json::encode(&pairs).unwrap();
-    assert_eq!(encoded, serde_json::to_vec(&BTreeSet::from_iter(pairs)).unwrap());
+fn a_hash_set_of_any_size_is_refused_in_all_that_a_handler_writes() {
+    let cause = "has no fixed order; use a BTreeSet";
+    for size in [0, 1, 2] {
+        let payees = HashSet::<u64>::from_iter(0..size);
+        refused((payees.clone(), Vec::from_iter(payees.clone())), cause);
+        refused(FixedHashSet::from_iter(0..size), cause);
+        let write = move |cx: Context<Holder<u8>>, way: String| async move {
+            match &*way {
+                "result" => return Ok(Some(payees)),
+                "event" => cx.emit(&payees),
+                "thread" => drop(cx.thread(move || payees).await),
+                _ => drop(HttpRequest::post("/").json(&payees)),
+            }
+            Ok(None)
+        };
+        let mut kit = kit(App::new().public("write", write));
+        for way in ["result", "event", "thread", "request"] {
+            let answer = kit.invoke("holder/a", "write", way);
+            let is_refused = matches!(&answer, Err(Rejection::Failed(why)) if why.contains(cause));
+            assert!(is_refused, "as {way}: {answer:?}");
+        }
+    }
 }
 
 #[test]
-fn a_result_may_have_both_a_set_with_a_fixed_hasher_and_one_with_random_keys() {
-    let both = async |_: Context<Holder<u8>>, ()| {
-        let ids: FixedHashSet = (0..20).collect();
-        Ok((HashSet::<u8>::from_iter(10..30), Vec::from_iter(ids.clone()), ids))
-    };
-    let sent = kit(App::new().public("both", both)).invoke("holder/a", "both", ()).unwrap();
-    assert_eq!(sent[0], json!(Vec::from_iter(10..30)));
-    assert_eq!(sent[1], sent[2]);
+fn a_field_is_not_added_beside_a_flattened_map_that_may_hold_its_old_name() {
+    data! {
+        struct CatchAll { #[serde(default)] funds: u64, #[serde(flatten)] rest: BTreeMap<String, Value> }
+        struct Flat { #[serde(default)] funds: u64, #[serde(flatten)] rest: Original }
+    }
+    unreadable::<CatchAll>(r#"{"balance":5000}"#, "`held.funds` is not stored");
+    assert_eq!(read::<CatchAll>("{}").unwrap(), r#"{"funds":0}"#);
+    assert_eq!(read::<Flat>(r#"{"balance":5}"#).unwrap(), r#"{"funds":0,"balance":5}"#);
 }
 
-/// A known issue: the README lists it. Small sets often have one order on every copy.
 #[test]
-#[should_panic(expected = "left == right")]
-fn a_set_with_random_keys_stays_paired_with_a_list_in_a_result() {
-    let mut sets = std::iter::repeat_with(|| HashSet::from([1, 2]));
-    let ids = sets.find(|it| it.iter().eq(&[2, 1])).unwrap();
-    let encoded = twinrun_proto::json::encode(&(&ids, Vec::from_iter(&ids))).unwrap();
-    assert_eq!(encoded, "[[2,1],[2,1]]");
+fn an_empty_value_may_go_only_if_the_serializer_skips_it_and_it_reads_back() {
+    data! {
+        struct Unwritten { #[serde(default, skip_serializing)] fee: u64 }
+        struct Limit { #[serde(default = "hundred", skip_serializing_if = "is_zero")] limit: u64 }
+        struct Unread { #[serde(skip_deserializing, skip_serializing_if = "is_zero")] fee: u64 }
+    }
+    unreadable::<Unwritten>(r#"{"fee":0}"#, "`held.fee` is stored");
+    unreadable::<Limit>(r#"{"limit":0}"#, "reads back as 100");
+    unreadable::<Unread>(r#"{"fee":5}"#, "`held.fee` is stored");
+}
+
+#[test]
+fn a_hook_runs_only_on_what_the_rule_refuses_and_its_output_must_pass_the_rule() {
+    let read = |stored, hook| {
+        read_under::<Renamed>(stored, App::new().upgrade::<Holder<Renamed, 2>>(hook))
+    };
+    let refusal = |hook| read(r#"{"balance":5}"#, hook).unwrap_err().to_string();
+    assert_eq!(read(r#"{"balance":5}"#, rename_balance).unwrap(), r#"{"funds":5}"#);
+    assert_eq!(read(r#"{"funds":5}"#, |_| panic!("it ran")).unwrap(), r#"{"funds":5}"#);
+    for (refusal, cause) in [
+        (refusal(|it| Ok(it.replace("balance", "cash"))), "`held.cash` is stored"),
+        (refusal(|_| Ok("{".into())), "failed: EOF"),
+        (refusal(|_| Err(Error::decline("too old"))), "failed: too old"),
+        (refusal(|_| panic!("too odd")), "panicked: too odd"),
+    ] {
+        assert!(refusal.starts_with("unavailable") && refusal.contains(cause), "{refusal}");
+    }
+}
+
+fn rename_balance(stored: &str) -> Result<String> {
+    Ok(stored.replace(r#""balance":"#, r#" "funds" : "#))
+}
+
+#[test]
+fn one_hook_lets_parked_timers_bounces_and_outcomes_run() {
+    for way in ["timer", "effect", "bounce"] {
+        let mut kit = kit(writer(Original { balance: 5000 }));
+        kit.invoke("holder/a", "write", way).unwrap();
+        kit.deploy(writer(Renamed::default()));
+        kit.advance(DAY);
+        assert_eq!(kit.parked().len(), 1);
+        kit.deploy(writer(Renamed::default()).upgrade::<Holder<Renamed>>(rename_balance));
+        kit.advance(DAY);
+        assert!(kit.parked().is_empty(), "{:?}", kit.parked());
+    }
 }

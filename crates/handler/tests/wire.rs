@@ -1,13 +1,11 @@
 //! What one build stored of a service's request or answer, as another build reads it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::marker::PhantomData;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use twinrun_handler::Reader;
 use twinrun_handler::author::testing::{Rejection, Reply, TestKit, Value, json};
 use twinrun_handler::author::*;
 
@@ -169,49 +167,13 @@ fn an_answer_is_parked_if_any_type_of_the_effect_reads_it_otherwise_than_its_ser
             self.payment_id.is_some()
         }
     }
-    for unaliased in
-        [build::<WithTheRest>(), build::<Value>(), build::<OneWay>(), build::<Uncompared>()]
-    {
+    for unaliased in [build::<WithTheRest>(), build::<OneWay>(), build::<Uncompared>()] {
         let mut kit = paid_by_the_first_build();
         kit.deploy(unaliased);
         kit.service("bank", |_: Json<()>| Reply::<Json<Aliased>>::Never);
         kit.advance(MINUTE);
         assert_eq!((heard(&kit), kit.parked().len()), (vec![], 1));
     }
-}
-
-#[test]
-fn the_order_of_a_hash_map_makes_no_two_answers_differ() {
-    #[derive(PartialEq, Serialize, Deserialize)]
-    struct Fees {
-        #[serde(serialize_with = "as_list")]
-        fees: HashMap<u64, u64>,
-    }
-    fn as_list<S: serde::Serializer>(fees: &HashMap<u64, u64>, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_seq(fees.iter())
-    }
-    let fees = BTreeMap::from_iter((0..50).zip(0..50));
-    let [stored, respelt] = [json!({"fees": fees}), json!({"fees": fees, "note": null})];
-    let [stored, respelt] = [stored, respelt].map(|it| Bytes::from(it.to_string()));
-    assert!(!Json::<Fees>::misreads(&stored, &respelt));
-}
-
-#[test]
-fn a_service_may_rename_and_add_fields_of_its_answer_that_the_effect_does_not_read() {
-    #[derive(PartialEq, Serialize, Deserialize)]
-    struct Grown {
-        payment: u64,
-        #[serde(alias = "fee")]
-        charge: u64,
-        note: Option<String>,
-    }
-    let mut kit = TestKit::new(build::<First>());
-    kit.service("bank", |_: Json<()>| Reply::After(SECOND, Json(json!({"payment": 7, "fee": 1}))));
-    kit.invoke("wallet/w", "pay", ()).unwrap();
-    kit.deploy(build::<First>());
-    kit.service("bank", |_: Json<()>| Reply::<Json<Grown>>::Never);
-    kit.advance(MINUTE);
-    assert_eq!(heard(&kit), ["Performed"]);
 }
 
 #[test]
@@ -226,9 +188,7 @@ fn an_answer_after_a_settlement_is_parked_too_and_then_shows_the_conflict() {
 
 /// The fake stands for a worker of the first build, beside handlers of one that has renamed a field.
 fn answered_by_another_build() -> TestKit {
-    let mut app = build::<Renamed>();
-    app.expect_answers("bank", Reader::of::<Json<Renamed>>());
-    let mut kit = TestKit::new(app);
+    let mut kit = TestKit::new(build::<Renamed>());
     kit.service("bank", |_: Json<()>| Reply::Now(Json(First { payment: Some(7) })));
     kit
 }
@@ -243,53 +203,58 @@ fn an_inline_effect_and_its_repair_wait_for_a_build_that_can_read_the_answer() {
     assert_eq!(heard(&kit), ["Performed"]);
 }
 
+/// A lookup reads as `R` what the first build's service answered. This build's service writes an `S`.
+fn ask<R: Receipt, S: Receipt>(mut app: App) -> Result<Value, Rejection> {
+    app.expect_answers::<Json<S>>("bank");
+    let ask = async |cx: Context<Heard>, ()| Ok(cx.lookup(Pay::<R>(PhantomData)).await?);
+    let mut kit = TestKit::new(app.public("ask", ask));
+    kit.service("bank", |_: Json<()>| Reply::Now(Json(First { payment: Some(7) })));
+    kit.invoke("wallet/w", "ask", ())
+}
+
 #[test]
 fn a_call_is_put_off_if_it_cannot_read_an_answer_of_its_prelude() {
-    let ended = answered_by_another_build().invoke("wallet/w", "ask", ());
-    let names_the_field = |why: &str| why.contains("`payment` is stored");
-    assert!(
-        matches!(&ended, Err(Rejection::Unavailable(why)) if names_the_field(why)),
-        "{ended:?}"
-    );
+    let Err(Rejection::Unavailable(why)) = ask::<Renamed, Renamed>(App::new()) else { panic!() };
+    assert!(why.contains("`payment` is stored"), "{why}");
+    assert_eq!(ask::<Renamed, Renamed>(App::new().upgrade::<Renamed>(rename)), Ok(json!(true)));
+}
+
+fn rename(stored: &str) -> Result<String> {
+    Ok(stored.replace("payment", "payment_id"))
+}
+
+#[test]
+fn a_hook_lets_an_inline_effect_read_its_answer() {
+    let mut kit = answered_by_another_build();
+    kit.deploy(build::<Renamed>().upgrade::<Renamed>(rename));
+    kit.invoke("wallet/w", "pay_now", ()).unwrap();
+    assert_eq!(heard(&kit), ["Performed"]);
 }
 
 #[test]
 fn a_call_is_put_off_if_only_the_service_has_an_alias_for_a_field_that_its_lookup_reads() {
-    fn ask<R: Receipt>() -> Result<Value, Rejection> {
-        let ask = async |cx: Context<Heard>, ()| Ok(cx.lookup(Pay::<R>(PhantomData)).await?);
-        let mut app = App::new().public("ask", ask);
-        app.expect_answers("bank", Reader::of::<Json<Aliased>>());
-        let mut kit = TestKit::new(app);
-        kit.service("bank", |_: Json<()>| Reply::Now(Json(First { payment: Some(7) })));
-        kit.invoke("wallet/w", "ask", ())
+    for ended in [ask::<Renamed, Aliased>(App::new()), ask::<Value, Aliased>(App::new())] {
+        assert!(matches!(ended, Err(Rejection::Unavailable(_))), "{ended:?}");
     }
-    let ended = ask::<Renamed>();
-    assert!(
-        matches!(&ended, Err(Rejection::Unavailable(why)) if why.contains("lacks an alias")),
-        "{ended:?}"
-    );
-    assert_eq!(ask::<Aliased>(), Ok(json!(true)));
+    assert_eq!(ask::<Aliased, Aliased>(App::new()), Ok(json!(true)));
 }
 
 #[test]
-fn a_handler_may_read_only_a_part_of_what_its_own_service_answers() {
+fn a_lookup_may_read_only_a_part_of_what_its_own_service_answers() {
     #[derive(PartialEq, Serialize, Deserialize)]
     struct Full {
         payment: u64,
         fee: u64,
     }
-    fn assert_performed<A: Wire + 'static>(answer: fn() -> A) {
+    fn assert_read<A: Wire + 'static>(answer: fn() -> A) {
         let mut kit = TestKit::new(App::new());
         kit.deploy(build::<First>());
         kit.service("bank", move |_: Json<()>| Reply::Now(answer()));
-        kit.invoke("wallet/w", "pay", ()).unwrap();
-        kit.invoke("wallet/w", "pay_now", ()).unwrap();
-        assert_eq!(heard(&kit), ["Performed"; 2]);
         assert_eq!(kit.invoke("wallet/w", "ask", ()), Ok(json!(true)));
     }
-    assert_performed(|| Bytes::from(r#"{ "payment": 7, "fee": 1 }"#));
-    assert_performed(|| Json::<Value>(json!({"payment": 7, "fee": 1})));
-    assert_performed(|| Json(Full { payment: 7, fee: 1 }));
+    assert_read(|| Bytes::from(r#"{ "payment": 7, "fee": 1 }"#));
+    assert_read(|| Json::<Value>(json!({"payment": 7, "fee": 1})));
+    assert_read(|| Json(Full { payment: 7, fee: 1 }));
 }
 
 #[test]
@@ -302,8 +267,6 @@ fn a_build_reads_whatever_it_writes() {
         note: Option<String>,
         floats: (f32, f64, f64),
         wide: u128,
-        set: HashSet<u64>,
-        fixed: HashSet<u64, BuildHasherDefault<DefaultHasher>>,
         #[serde(serialize_with = "backwards")]
         backwards: Vec<BTreeSet<u64>>,
         #[serde(flatten)]
@@ -312,23 +275,19 @@ fn a_build_reads_whatever_it_writes() {
     }
     #[derive(PartialEq, Serialize, Deserialize)]
     enum Buffered {
-        Tags { tags: HashSet<u64> },
+        Tags { tags: BTreeSet<u64> },
     }
     fn backwards<S: serde::Serializer>(sets: &[BTreeSet<u64>], to: S) -> Result<S::Ok, S::Error> {
         to.collect_seq(sets.iter().map(|set| Vec::from_iter(set.iter().rev())))
     }
 
-    let mut odd = Odd {
+    let odd = Odd {
         floats: (0.1, -0.0, 1e300),
         wide: u128::MAX,
-        set: (0..50).collect(),
         backwards: vec![(0..3).collect()],
         buffered: Some(Buffered::Tags { tags: (0..50).collect() }),
         ..Odd::default()
     };
-    // A table of another size holds them in another order than the one that is read back.
-    odd.fixed.reserve(1000);
-    odd.fixed.extend(0..50);
     assert_eq!(Json::<Odd>::check_stored(&Json(odd).to_bytes().unwrap()), Ok(()));
 }
 
@@ -338,14 +297,12 @@ fn a_set_may_not_drop_the_repeats_of_a_stored_list() {
 }
 
 #[test]
-#[should_panic = "the order is lost"]
-fn known_issue_a_set_may_not_change_the_order_of_a_stored_list() {
+fn a_set_may_not_change_the_order_of_a_stored_list() {
     assert!(Json::<BTreeSet<u64>>::check_stored(&"[7,5]".into()).is_err(), "the order is lost");
 }
 
 #[test]
-#[should_panic = "the answer was misread"]
-fn known_issue_a_worker_without_the_service_parks_an_answer_that_it_cannot_read() {
+fn a_worker_without_the_service_parks_an_answer_that_it_cannot_read() {
     let mut kit = TestKit::new(build::<Renamed>());
     kit.service("bank", |_: Json<()>| Reply::Now(Json(First { payment: Some(7) })));
     kit.invoke("wallet/w", "pay", ()).unwrap();
@@ -353,11 +310,75 @@ fn known_issue_a_worker_without_the_service_parks_an_answer_that_it_cannot_read(
 }
 
 #[test]
-#[should_panic = "the outcome is held up"]
-fn known_issue_an_open_effect_ends_after_a_build_drops_an_unused_field_of_its_answer() {
+fn an_open_effect_ends_once_a_hook_drops_an_unused_field_of_its_answer() {
     let mut kit = TestKit::new(build::<First>());
     kit.service("bank", |_: Json<()>| Reply::After(SECOND, Json(json!({"payment": 7, "fee": 1}))));
     kit.invoke("wallet/w", "pay", ()).unwrap();
     deploy::<First>(&mut kit);
-    assert_eq!(heard(&kit), ["Performed"], "the outcome is held up");
+    let [parked] = kit.parked() else { panic!("the outcome was not parked") };
+    assert!(parked.why.to_string().contains("App::upgrade::<wire::First>"), "{parked:?}");
+    kit.deploy(build::<First>().upgrade::<First>(|stored| Ok(stored.replace(r#""fee":1,"#, ""))));
+    kit.advance(MINUTE);
+    assert_eq!(heard(&kit), ["Performed"]);
+}
+
+#[test]
+fn a_hash_set_is_refused_in_a_request_or_an_answer() {
+    let refusal = Json(HashSet::<u8>::new()).to_bytes().unwrap_err();
+    assert!(refusal.to_string().contains("use a BTreeSet"), "{refusal}");
+}
+
+/// Its author has thought that an answer is only ever read.
+#[derive(PartialEq)]
+struct Stub {
+    is_paid: bool,
+}
+
+impl Wire for Stub {
+    fn to_bytes(&self) -> Result<Bytes, BadWire> {
+        Ok(Bytes::new())
+    }
+
+    fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {
+        Ok(Self { is_paid: bytes.starts_with(b"payment_id=") })
+    }
+}
+
+#[test]
+fn an_answer_is_not_judged_by_a_type_that_would_not_write_it_again() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Payout;
+    impl Effect for Payout {
+        const SERVICE: &'static str = "bank";
+        type Request = Bytes;
+        type Answer = Stub;
+
+        fn request(&self) -> Bytes {
+            Bytes::new()
+        }
+
+        fn judge(answer: &Stub) -> Finding {
+            if answer.is_paid { Finding::Performed } else { Finding::Refused }
+        }
+    }
+    async fn ended(_: Context<Heard>, _: Outcome<Payout>) -> Result<()> {
+        Ok(())
+    }
+    let pay = async |cx: Context<Heard>, ()| {
+        cx.effect(Payout, ended);
+        Ok(())
+    };
+    let mut kit = TestKit::new(App::new().public("pay", pay).outcome("ended", ended));
+    kit.service("bank", |_: Bytes| Reply::Now(Bytes::from("payment=7")));
+    kit.invoke("wallet/w", "pay", ()).unwrap();
+    let [parked] = kit.parked() else { panic!("the answer was judged") };
+    assert!(parked.why.to_string().contains("would not write the stored bytes"), "{parked:?}");
+}
+
+#[test]
+#[should_panic = "its Wire::to_bytes must write all of it"]
+fn a_fake_service_cannot_give_an_answer_that_reads_back_as_another() {
+    let mut kit = TestKit::new(build::<First>());
+    kit.service("bank", |_: Json<()>| Reply::Now(Stub { is_paid: true }));
+    _ = kit.invoke("wallet/w", "pay", ());
 }

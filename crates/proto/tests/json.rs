@@ -1,6 +1,6 @@
 //! Canonical JSON, checked against `serde_json`'s tree, whose maps are sorted.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use proptest::prelude::*;
 use serde::Serialize;
@@ -202,7 +202,7 @@ fn every_shape_of_serde_is_written_as_serde_json_writes_it() {
 }
 
 #[test]
-fn columns_that_are_made_from_one_hash_map_or_set_stay_side_by_side() {
+fn a_list_in_the_order_of_hashes_is_refused_at_any_size() {
     type Fixed = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
     struct Column<F>(F);
     impl<F: Fn() -> I, I: IntoIterator<Item: Serialize>> Serialize for Column<F> {
@@ -210,23 +210,19 @@ fn columns_that_are_made_from_one_hash_map_or_set_stay_side_by_side() {
             to.collect_seq(self.0())
         }
     }
-    let owed: HashMap<u32, u32, Fixed> = (0..20).map(|payee| (payee, 100 - payee)).collect();
-    let payees: std::collections::HashSet<u32, Fixed> = (0..20).collect();
-    let random: std::collections::HashSet<u32> = (0..20).collect();
-    let amounts = Column(|| random.iter().map(|payee| owed[payee]));
-    let amounts_first = encode(&(&amounts, &random)).unwrap();
-    assert_eq!(amounts_first, serde_json::to_vec(&(&amounts, &random)).unwrap());
-    for text in [
-        encode(&(&random, &amounts)),
-        encode(&(Column(|| owed.keys()), Column(|| owed.values()))),
-        encode(&(
-            Column(|| owed.iter().map(|it| *it.0 % 20)),
-            Column(|| owed.iter().map(|it| *it.1 % 200)),
-        )),
-        encode(&(&payees, Column(|| payees.iter().map(|payee| owed[payee])))),
-    ] {
-        let (payees, amounts): (Vec<u32>, Vec<u32>) =
-            serde_json::from_slice(&text.unwrap()).unwrap();
-        assert!(payees.iter().zip(&amounts).all(|(payee, amount)| owed[payee] == *amount));
+    for size in [0, 1, 20] {
+        let owed: HashMap<u32, u32, Fixed> = (0..size).map(|payee| (payee, 100 - payee)).collect();
+        let fixed: HashSet<u32, Fixed> = (0..size).collect();
+        let random: HashSet<u32> = (0..size).collect();
+        for refused in [
+            encode(&(&random, Vec::from_iter(&random))),
+            encode(&[Some(&fixed)]),
+            encode(&Column(|| owed.keys())),
+            encode(&Column(|| random.iter().map(|payee| owed[payee]))),
+        ] {
+            assert!(
+                refused.unwrap_err().to_string().contains("has no fixed order; use a BTreeSet")
+            );
+        }
     }
 }

@@ -115,16 +115,12 @@ impl<S: State> Context<S> {
         };
         invocation.call(Call::State, Seal::of_bytes(stored), || text(stored));
         let schema = record.map_or(S::SCHEMA, |record| record.schema);
-        state::decode(schema, stored).unwrap_or_else(|e| invocation.halt(e.into_ending(false)))
+        state::decode(schema, stored, invocation.app().upgrades())
+            .unwrap_or_else(|e| invocation.halt(e.into_ending(false)))
     }
 
     fn encode_state<'a>(&self, state: &S, out: &'a mut Vec<u8>) -> &'a [u8] {
-        let encoded = self.invocation.encode(
-            "the state",
-            &twinrun_proto::json::ReadBack(state),
-            STATE_BYTES,
-            out,
-        );
+        let encoded = self.invocation.encode("the state", state, STATE_BYTES, out);
         self.invocation.require_lossless("the state", lossless::check_stored(state, encoded));
         encoded
     }
@@ -135,7 +131,11 @@ impl<S: State> Context<S> {
         let encoding = AssertUnwindSafe(|| _ = self.encode_state(state, out));
         let Err(unwinding) = catch_unwind(encoding) else { return };
         if let Some(record) = &self.invocation.record
-            && let Err(unfit) = state::check_storable::<S>(record.schema, &record.value)
+            && let Err(unfit) = state::check_storable::<S>(
+                record.schema,
+                &record.value,
+                self.invocation.app().upgrades(),
+            )
         {
             self.invocation.halt_instead(unfit.into_ending(false));
         }

@@ -16,7 +16,7 @@ use crate::handler::Handler;
 use crate::invocation::{Call, Invocation, Question, Rules, ShowWire, finding_of};
 use crate::outside::{Effect, Lookup, Outcome, rule};
 use crate::state::State;
-use crate::wire::{Reader, Wire};
+use crate::wire::{Wire, WireType};
 
 impl<S: State> Context<S> {
     /// Asks a service. One copy performs the lookup, and every copy gets that answer.
@@ -31,7 +31,7 @@ impl<S: State> Context<S> {
                 request: encode_request(&invocation, L::SERVICE, &lookup.request()),
                 timeout: L::TIMEOUT,
                 answer_limit: L::Answer::MAX_BYTES,
-                reader: Reader::of::<L::Answer>(),
+                reader: WireType::of::<L::Answer>(),
                 show: ShowWire::of::<L::Request, L::Answer>(),
             };
             let interpret = |observed| match observed {
@@ -106,6 +106,7 @@ impl<S: State> Context<S> {
             let question = Question::Effect {
                 effect: Box::new(prepare(&invocation, &effect, ordinal, on_outcome, on_orphan)),
                 rule: rule::<E>,
+                reader: WireType::of::<E::Answer>(),
                 show: ShowWire::of::<E::Request, E::Answer>(),
             };
             invocation.turn.ask();
@@ -118,7 +119,7 @@ impl<S: State> Context<S> {
 
 fn encode_request(invocation: &Invocation, service: &str, request: &impl Wire) -> Bytes {
     invocation.require(check_identifier("name of a service", service));
-    let bytes = invocation.require(request.to_bytes());
+    let bytes = invocation.require(request.to_checked_bytes());
     invocation.limit("a request to a service", bytes.len(), BODY_BYTES);
     match invocation.chance(FaultKind::FlipCall) {
         Some(damage) => damage.bytes(&bytes),

@@ -17,7 +17,7 @@ use twinrun_proto::effect::Setback;
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::{Name, Timestamp, codec, json};
 
-use crate::wire::{BadWire, Wire};
+use crate::wire::{BadWire, Wire, needs_no_checks};
 
 /// The limit on an answer's status line and headers.
 pub const HEAD_BYTES: usize = 64 << 10;
@@ -177,6 +177,8 @@ fn write_body(f: &mut fmt::Formatter<'_>, body: &[u8]) -> fmt::Result {
 }
 
 impl Wire for HttpRequest {
+    needs_no_checks!();
+
     fn to_bytes(&self) -> Result<Bytes, BadWire> {
         Ok(codec::encode(self))
     }
@@ -195,6 +197,8 @@ impl Wire for HttpRequest {
 impl Wire for HttpResponse {
     /// The limit on an answer is one on its body, so the status and the headers come on top.
     const MAX_BYTES: usize = BODY_BYTES + HEAD_BYTES;
+
+    needs_no_checks!();
 
     fn to_bytes(&self) -> Result<Bytes, BadWire> {
         Ok(packed::encode(self))

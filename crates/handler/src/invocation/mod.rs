@@ -43,7 +43,6 @@ use twinrun_proto::{Entity, Name, Seal, Timestamp, json};
 use crate::app::{App, Invoker};
 use crate::error::fail;
 use crate::lossless::{self, Loss};
-use crate::wire::Reader;
 
 /// What all the invocations of one engine share.
 pub(crate) struct Host {
@@ -247,7 +246,7 @@ impl Invocation {
         value: &T,
     ) -> Bytes {
         self.with_scratch(|scratch| {
-            let encoded = self.encode(what, &json::ReadBack(value), BODY_BYTES, scratch);
+            let encoded = self.encode(what, value, BODY_BYTES, scratch);
             self.require_lossless(what, lossless::check_stored(value, encoded));
             Bytes::copy_from_slice(encoded)
         })
@@ -267,13 +266,9 @@ impl Invocation {
         self.require(self.host.app.name_of::<H>(invoker))
     }
 
-    pub fn check_answer(
-        &self,
-        service: &str,
-        answer: &Bytes,
-        lookup: Option<&Reader>,
-    ) -> Result<(), String> {
-        self.host.app.check_answer(service, answer, lookup)
+    #[inline]
+    pub fn app(&self) -> &App {
+        &self.host.app
     }
 
     /// Offers a chance to the injected faults of this kind.

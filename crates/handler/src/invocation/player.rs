@@ -441,26 +441,38 @@ impl Player {
     }
 
     /// An answer that came with the dispatch may be another build's. If this one cannot read all of
-    /// it, it is neither judged nor shown to the handler.
-    fn put_off(&self, event: &Event, read: &OpenRead) -> Option<Ending> {
+    /// it, it is neither judged nor shown to the handler. If a hook has rewritten it, this gives the
+    /// event to play in its place. The tape keeps the original.
+    fn upgraded(&self, event: &Event, read: &OpenRead) -> Result<Option<Event>, Box<Ending>> {
         let (Observed::Answer(answer)
         | Observed::Attempt { answer, .. }
         | Observed::Inconclusive(answer)) = &event.observed
         else {
-            return None;
+            return Ok(None);
         };
-        let (service, lookup) = match &read.question {
-            _ if self.taken >= self.step().tape.events.len() => return None,
-            Question::Lookup { service, reader, .. } => (*service, Some(reader)),
-            Question::Effect { effect, .. } => (&*effect.service, None),
-            Question::Sleep { .. } | Question::Thread { .. } => return None,
+        let app = self.invocation.app();
+        let upgraded = match &read.question {
+            _ if self.taken >= self.step().tape.events.len() => Ok(None),
+            Question::Lookup { service, reader, .. } => {
+                app.upgraded_lookup(service, reader, answer)
+            }
+            Question::Effect { effect, reader, .. } => (reader.upgraded)(answer, app.upgrades())
+                .map_err(|why| why.in_answer_of(&effect.service)),
+            Question::Sleep { .. } | Question::Thread { .. } => Ok(None),
         };
-        let why = self.invocation.check_answer(service, answer, lookup).err()?;
         // Both endings put a resumed invocation off, but `Retry` would also start a second try.
-        Some(match self.step().resumed {
+        let upgraded = upgraded.map_err(|why| match self.step().resumed {
             true => refuse(Refusal::BadRequest, why),
             false => Ending::Retry { message: message(why) },
-        })
+        })?;
+        Ok(upgraded.map(|answer| {
+            let observed = match event.observed {
+                Observed::Attempt { is_sole, .. } => Observed::Attempt { answer, is_sole },
+                Observed::Inconclusive(_) => Observed::Inconclusive(answer),
+                _ => Observed::Answer(answer),
+            };
+            Event { observed, ..*event }
+        }))
     }
 
     /// An inline effect's answer that decides nothing is kept from the handler. The invocation
@@ -489,26 +501,31 @@ impl Player {
             Some(index) if self.added[index].is_intact() => &self.added[index],
             Some(_) => return AfterStandstill::Ended(Ending::BadInput { what: "an event".into() }),
         };
-        match invocation.reads.borrow().open.get(&event.call) {
+        let upgraded = match invocation.reads.borrow().open.get(&event.call) {
             Some(read) if read.asked == event.asked => {
                 if matches!(read.question, Question::Thread { finished: false, .. }) {
                     return AfterStandstill::Waiting;
                 }
-                if let Some(ending) =
-                    self.put_off(event, read).or_else(|| self.keep_waiting(event, read))
-                {
+                let upgraded = match self.upgraded(event, read) {
+                    Ok(upgraded) => upgraded,
+                    Err(ending) => return AfterStandstill::Ended(*ending),
+                };
+                if let Some(ending) = self.keep_waiting(upgraded.as_ref().unwrap_or(event), read) {
                     return AfterStandstill::Ended(ending);
                 }
+                upgraded
             }
             other => return AfterStandstill::Ended(off_tape(event.call, other)),
-        }
+        };
+        let event_bytes = event.size();
+        let event = upgraded.as_ref().unwrap_or(event);
         // A replay has all its events at hand, and its stretches of computing must not add up to a hang.
         self.tick();
         self.taken += 1;
         if self.second_try.as_ref().is_some_and(|it| it.ends_trial(self.taken)) {
             return AfterStandstill::Ended(Ending::Retry { message: "a trial has ended".into() });
         }
-        self.taken_bytes += event.size();
+        self.taken_bytes += event_bytes;
         invocation.answer(event);
         // Once an effect has happened, its answer must be able to reach the handler.
         if !(invocation.step.resumed && self.taken == dispatched.len()) {

@@ -14,7 +14,7 @@ use super::second_try::LEFT_OPEN;
 use super::{Call, Invocation};
 use crate::engine::TaskId;
 use crate::outside::Finding;
-use crate::wire::{Reader, Wire};
+use crate::wire::{Wire, WireType};
 
 /// What an answer that was received at some time proves.
 type Rule = fn(&Bytes, Timestamp) -> Ruling;
@@ -25,12 +25,13 @@ pub(crate) enum Question {
         request: Bytes,
         timeout: Duration,
         answer_limit: usize,
-        reader: Reader,
+        reader: &'static WireType,
         show: ShowWire,
     },
     Effect {
         effect: Box<Effect>,
         rule: Rule,
+        reader: &'static WireType,
         show: ShowWire,
     },
     Sleep {

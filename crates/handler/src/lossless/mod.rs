@@ -5,31 +5,31 @@
 //!
 //! | Check | On every invocation | Only if that finds something |
 //! | --- | --- | --- |
-//! | [`check`] | decodes the text, and compares the two values with `==` and by their [`fingerprint`]s, with the [`variants`] of any untagged enums | builds their [`tree`]s, to name the field |
-//! | [`read`], and [`check_stored`] too | encodes the value again, and compares the bytes | asks [`dropped`] whether data went missing |
+//! | [`check_stored`] | decodes the text, and compares the two values with `==` and by their [`fingerprint`]s, with the [`variants`] of any untagged enums | builds their [`tree`]s, to name the field |
+//! | [`read`], and [`check_stored`] too | encodes the value again, and compares the bytes | applies the rule of [`containment`], and then any of the [`upgrades`] |
 
-mod dropped;
+mod containment;
 mod fingerprint;
-mod influence;
 mod model;
-mod numbered;
+mod names;
 mod parts;
-mod place;
 mod tree;
 mod unsorted;
 mod unwritten;
+mod upgrades;
 mod variants;
 mod watch;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::value::RawValue;
-use twinrun_proto::json::{self, ReadBack};
+use twinrun_proto::json::{self, BadJson};
 
 use self::fingerprint::Fingerprint;
 use self::model::summarize;
 pub(crate) use self::parts::rounded_by_value;
 use self::tree::Tree;
+pub(crate) use self::upgrades::Upgrade;
+pub use self::upgrades::Upgrades;
 use self::variants::{AllTagged, Variants};
 use self::watch::Notes;
 
@@ -53,6 +53,12 @@ impl From<serde_json::Error> for Loss {
     }
 }
 
+impl From<BadJson> for Loss {
+    fn from(error: BadJson) -> Self {
+        Self(error.to_string())
+    }
+}
+
 /// Checks that [`read`] will accept this text, and give this value back.
 pub(crate) fn check_stored<T: Serialize + DeserializeOwned + PartialEq>(
     value: &T,
@@ -60,14 +66,6 @@ pub(crate) fn check_stored<T: Serialize + DeserializeOwned + PartialEq>(
 ) -> Result<(), Loss> {
     // An equal value may have its elements in another order, which `read` takes for a loss.
     rewrite_checking(&checked_copy(value, text)?, text).map(drop)
-}
-
-/// Checks that decoding this text gives this value back.
-pub(crate) fn check<T: Serialize + DeserializeOwned + PartialEq>(
-    value: &T,
-    text: &[u8],
-) -> Result<(), Loss> {
-    checked_copy(value, text).map(drop)
 }
 
 /// Decodes a value from its encoding, unless that gives another.
@@ -107,23 +105,6 @@ pub(crate) fn read<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<T, 
     read_checking(stored, |_, _| Ok(()))
 }
 
-/// Checks that a `T` has all of some text, which passed only [`check`] when it was written. That lets
-/// a set read back in another order, so this must too, or a build could refuse its own text.
-pub(crate) fn check_readable<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<(), Loss> {
-    let value: T = json::decode(stored).map_err(|_| locate::<T>(stored))?;
-    let rewritten = json::encode(&value).map_err(|why| Loss(why.to_string()))?;
-    if is_same_but_for_order(&rewritten, stored) {
-        return Ok(());
-    }
-    read::<T>(stored).map(drop)
-}
-
-/// Whether two texts differ at most in the order of their arrays' elements.
-pub(crate) fn is_same_but_for_order(a: &[u8], b: &[u8]) -> bool {
-    let sorted = |text| parts::with_sorted_arrays(serde_json::from_slice::<&RawValue>(text)?.get());
-    a == b || matches!((sorted(a), sorted(b)), (Ok(a), Ok(b)) if a == b)
-}
-
 /// Like [`read`], for a value that will be stored again. A build that could not do that refuses it
 /// here, where a corrected build can still take over.
 pub(crate) fn read_state<T: Serialize + DeserializeOwned + PartialEq>(
@@ -148,19 +129,15 @@ fn rewrite_checking<T: Serialize + DeserializeOwned>(
     value: &T,
     stored: &[u8],
 ) -> Result<Option<Vec<u8>>, Loss> {
-    let encoded = json::with_encoded_noting_buffers(&ReadBack(value), |text, has_buffered_list| {
+    let encoded = json::with_encoded_noting_buffers(value, |text, has_buffered_list| {
         ((text != stored).then(|| text.to_vec()), has_buffered_list)
     });
-    let (rewritten, has_buffered_list) = encoded.map_err(|why| Loss(why.to_string()))?;
+    let (rewritten, has_buffered_list) = encoded?;
     if has_buffered_list {
         unsorted::check(value, stored)?;
     }
     let Some(rewritten) = rewritten else { return Ok(None) };
-    dropped::check(stored, &rewritten, &|altered| {
-        let value = numbered::decode::<T>(altered).map_err(|why| why.to_string())?;
-        json::with_encoded(&ReadBack(&value), |text| String::from_utf8_lossy(text).into())
-            .map_err(|why| why.to_string())
-    })?;
+    containment::check(value, stored, &rewritten)?;
     Ok(Some(rewritten))
 }
 

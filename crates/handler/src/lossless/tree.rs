@@ -63,7 +63,7 @@ impl Summary for Tree {
     fn add(&mut self, place: Place<Self>, part: Self) {
         let (step, place) = match place {
             Place::Inside => (String::new(), Place::Inside),
-            // A hash set's order differs between copies, and nothing here tells it from a list.
+            // A set or a heap may read back in another order, and nothing here tells it from a list.
             Place::Element => ("[..]".into(), Place::Element),
             Place::Position => (format!("[{}]", self.parts.len()), Place::Position),
             Place::Field(name) => (format!(".{name}"), Place::Field(name)),

@@ -1,11 +1,11 @@
-//! Finds a hash set that was not sorted, because serde had copied it into a buffer.
+//! Finds a hash set that the encoder could not refuse, because serde had copied it into a buffer.
 //!
 //! Each decoding gives such a set new random keys, and so perhaps another order. Copies that happened
 //! to agree once would commit a state on which they diverge ever after.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::json::{self, ReadBack};
+use twinrun_proto::json;
 
 use super::Loss;
 
@@ -18,8 +18,8 @@ const GROWTH: usize = 3;
 /// `value` was decoded from `text`, and has a list that came out of a buffer.
 #[cold]
 pub(super) fn check<T: Serialize + DeserializeOwned>(value: &T, text: &[u8]) -> Result<(), Loss> {
-    let rewrite = |text: &[u8]| json::encode(&ReadBack(&json::decode::<T>(text).ok()?)).ok();
-    let has_no_set = json::encode_with_buffered_repeats(&ReadBack(value), GROWTH * text.len())
+    let rewrite = |text: &[u8]| json::encode(&json::decode::<T>(text).ok()?).ok();
+    let has_no_set = json::encode_with_buffered_repeats(value, GROWTH * text.len())
         .is_ok_and(|repeats| rewrite(&repeats).is_some_and(|it| it == repeats));
     if has_no_set {
         return Ok(());
@@ -28,9 +28,5 @@ pub(super) fn check<T: Serialize + DeserializeOwned>(value: &T, text: &[u8]) -> 
     if (1..DECODINGS).all(|_| rewrite(text) == first) {
         return Ok(());
     }
-    let advice = "where it cannot be sorted; use a BTreeSet";
-    Err(Loss::at(
-        "",
-        format_args!("has a hash set in a variant of a flattened or nested enum, {advice}"),
-    ))
+    Err(Loss::at("", "has a hash set in a variant of a flattened or nested enum; use a BTreeSet"))
 }

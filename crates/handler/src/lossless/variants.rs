@@ -51,9 +51,9 @@ impl Buffered {
         }
         // SAFETY: `of` calls each only with the address of a value of the type beside it. The IDs
         // leave out lifetimes, on which no discriminant depends.
-        self.0.push((typeid::of::<T>(), |at| number(unsafe { &*at.cast::<T>() })));
+        self.0.push((typeid::of::<T>(), |at| variant_number(unsafe { &*at.cast::<T>() })));
         // Collections hand their elements to a serializer by reference.
-        self.0.push((typeid::of::<&T>(), |at| number(unsafe { *at.cast::<&T>() })));
+        self.0.push((typeid::of::<&T>(), |at| variant_number(unsafe { *at.cast::<&T>() })));
     }
 
     fn find<T: ?Sized>(&self) -> Option<VariantAt> {
@@ -70,6 +70,6 @@ impl Variants for &Buffered {
 }
 
 /// The same for all values of a type that is no enum.
-fn number<T>(value: &T) -> u64 {
+pub(super) fn variant_number<T>(value: &T) -> u64 {
     FixedState::default().hash_one(discriminant(value))
 }

@@ -1,11 +1,9 @@
 //! Stands between a deserializer and a type, and takes notes on the structs that the type asks for,
-//! and on the values that serde buffers.
+//! on the values that serde buffers, and if asked on the names of fields and variants.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::fmt;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::marker::PhantomData;
-use std::mem::discriminant;
 
 use serde::de::value::StrDeserializer;
 use serde::de::{
@@ -15,8 +13,8 @@ use serde::de::{
 use smallvec::SmallVec;
 use twinrun_proto::json;
 
-use super::numbered::Numbered;
-use super::variants::Buffered;
+use super::names::Names;
+use super::variants::{Buffered, variant_number};
 
 type Name = &'static str;
 
@@ -49,26 +47,29 @@ pub(super) struct Notes {
     buffered: RefCell<Option<Buffered>>,
     /// Serde has filled a buffer, and has not yet returned the value that it makes of it.
     has_buffer: Cell<bool>,
-    /// Whether a text may stand for a [`Numbered`] variant.
-    has_numbered: bool,
+    /// `None` unless they are wanted.
+    names: Option<RefCell<Names>>,
 }
 
 impl Notes {
-    pub fn with_numbered_variant() -> Self {
-        Self { has_numbered: true, ..Self::default() }
-    }
-
-    #[inline]
-    fn watch<D>(&self, inner: D) -> Watch<'_, D> {
-        Watch { inner, notes: self, within: "" }
-    }
-
     pub fn decode<T: DeserializeOwned>(&self, text: &[u8]) -> serde_json::Result<T> {
         json::decode_with(text, |text| {
             // Checking the UTF-8 once costs less than checking it for each key.
-            let text = str::from_utf8(text).map_err(serde_json::Error::custom)?;
-            self.watch(PhantomData::<T>).deserialize(&mut serde_json::Deserializer::from_str(text))
+            self.decode_in_place(str::from_utf8(text).map_err(serde_json::Error::custom)?)
         })
+    }
+
+    #[inline]
+    fn decode_in_place<T: DeserializeOwned>(&self, text: &str) -> serde_json::Result<T> {
+        let seed = Watch { inner: PhantomData::<T>, notes: self, within: "", declared: &[] };
+        seed.deserialize(&mut serde_json::Deserializer::from_str(text))
+    }
+
+    /// The strings of this text that a `T` takes for names of its fields and variants.
+    pub fn names_in<T: DeserializeOwned>(text: &str) -> serde_json::Result<Names> {
+        let notes = Self { names: Some(RefCell::default()), ..Self::default() };
+        notes.decode_in_place::<T>(text)?;
+        Ok(notes.names.unwrap_or_default().into_inner())
     }
 
     #[inline]
@@ -125,8 +126,7 @@ impl<'de> MapAccess<'de> for Question<'_> {
         seed: K,
     ) -> Result<Option<K::Value>, Self::Error> {
         let field = seed.deserialize(StrDeserializer::new(self.0))?;
-        let hasher = BuildHasherDefault::<DefaultHasher>::new();
-        self.1.answer.set(Some(hasher.hash_one(discriminant(&field))));
+        self.1.answer.set(Some(variant_number(&field)));
         Err(Error::custom("only a question"))
     }
 
@@ -141,12 +141,14 @@ pub(super) struct Watch<'a, X> {
     notes: &'a Notes,
     /// The name of the innermost struct or enum, or nothing at the top.
     within: Name,
+    /// The names and aliases of the fields or variants that a string here may stand for.
+    declared: &'static [Name],
 }
 
 impl<'a, X> Watch<'a, X> {
     #[inline]
     fn wrap<Y>(&self, inner: Y) -> Watch<'a, Y> {
-        Watch { inner, notes: self.notes, within: self.within }
+        Watch { inner, notes: self.notes, within: self.within, declared: self.declared }
     }
 }
 
@@ -155,7 +157,7 @@ macro_rules! nested {
     ($($method:ident($($argument:ident: $type:ty),*))*) => {$(
         #[inline]
         fn $method<V: Visitor<'de>>(self, $($argument: $type,)* visitor: V) -> Result<V::Value, X::Error> {
-            let visitor = self.wrap(visitor);
+            let visitor = Watch { declared: &[], ..self.wrap(visitor) };
             self.inner.$method($($argument,)* visitor)
         }
     )*};
@@ -169,21 +171,27 @@ impl<'de, X: Deserializer<'de>> Deserializer<'de> for Watch<'_, X> {
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
         deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
-        deserialize_identifier() deserialize_option() deserialize_unit() deserialize_seq()
+        deserialize_option() deserialize_unit() deserialize_seq()
         deserialize_ignored_any()
         deserialize_map() deserialize_tuple(length: usize) deserialize_unit_struct(name: Name)
         deserialize_newtype_struct(name: Name) deserialize_tuple_struct(name: Name, length: usize)
+    }
+
+    #[inline]
+    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, X::Error> {
+        let visitor = self.wrap(visitor);
+        self.inner.deserialize_identifier(visitor)
     }
 
     /// Serde's own visitors come here only to fill a buffer, for a `flatten` field or an enum that
     /// has no external tag. What is then decoded from that buffer cannot be watched.
     #[inline]
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, X::Error> {
-        if std::any::type_name::<V>().starts_with("serde::") && !self.notes.has_numbered {
+        if std::any::type_name::<V>().starts_with("serde::") {
             self.notes.has_buffer.set(true);
             return self.inner.deserialize_any(visitor);
         }
-        let visitor = self.wrap(visitor);
+        let visitor = Watch { declared: &[], ..self.wrap(visitor) };
         self.inner.deserialize_any(visitor)
     }
 
@@ -197,7 +205,7 @@ impl<'de, X: Deserializer<'de>> Deserializer<'de> for Watch<'_, X> {
         if let Some(question) = self.notes.meet::<V>(name, fields) {
             return question.ask(visitor);
         }
-        let visitor = Watch { within: name, ..self.wrap(visitor) };
+        let visitor = Watch { within: name, declared: fields, ..self.wrap(visitor) };
         self.inner.deserialize_struct(name, fields, visitor)
     }
 
@@ -208,7 +216,7 @@ impl<'de, X: Deserializer<'de>> Deserializer<'de> for Watch<'_, X> {
         variants: &'static [Name],
         visitor: V,
     ) -> Result<V::Value, X::Error> {
-        let visitor = Watch { within: name, ..self.wrap(visitor) };
+        let visitor = Watch { within: name, declared: variants, ..self.wrap(visitor) };
         self.inner.deserialize_enum(name, variants, visitor)
     }
 }
@@ -243,17 +251,17 @@ impl<'de, X: Visitor<'de>> Visitor<'de> for Watch<'_, X> {
     scalars! {
         visit_bool(value: bool) visit_i64(value: i64) visit_i128(value: i128) visit_u64(value: u64)
         visit_u128(value: u128) visit_f64(value: f64)
-        visit_borrowed_str(value: &'de str) visit_string(value: String) visit_bytes(value: &[u8])
+        visit_str(value: &str) visit_string(value: String) visit_bytes(value: &[u8])
         visit_borrowed_bytes(value: &'de [u8]) visit_none() visit_unit()
     }
 
-    /// The stand-in for a numbered variant has an escape, so it is never borrowed.
     #[inline]
-    fn visit_str<E: Error>(self, text: &str) -> Result<X::Value, E> {
-        match self.notes.has_numbered.then(|| Numbered::parse(text)).flatten() {
-            Some(variant) => variant.visit(self.inner),
-            None => self.inner.visit_str(text),
+    fn visit_borrowed_str<E: Error>(self, text: &'de str) -> Result<X::Value, E> {
+        let value = self.inner.visit_borrowed_str(text)?;
+        if let Some(names) = &self.notes.names {
+            names.borrow_mut().note(text, self.declared, &value);
         }
+        Ok(value)
     }
 
     containers! {
@@ -315,8 +323,10 @@ impl<'a, 'de, X: EnumAccess<'de>> EnumAccess<'de> for Watch<'a, X> {
         seed: V,
     ) -> Result<(V::Value, Self::Variant), X::Error> {
         let seed = self.wrap(seed);
-        let Self { inner, notes, within } = self;
-        inner.variant_seed(seed).map(|(variant, inner)| (variant, Watch { inner, notes, within }))
+        let Self { inner, notes, within, declared } = self;
+        inner
+            .variant_seed(seed)
+            .map(|(variant, inner)| (variant, Watch { inner, notes, within, declared }))
     }
 }
 
@@ -345,7 +355,7 @@ impl<'de, X: VariantAccess<'de>> VariantAccess<'de> for Watch<'_, X> {
         if let Some(question) = self.notes.meet::<V>(self.within, fields) {
             return question.ask(visitor);
         }
-        let visitor = self.wrap(visitor);
+        let visitor = Watch { declared: fields, ..self.wrap(visitor) };
         self.inner.struct_variant(fields, visitor)
     }
 }

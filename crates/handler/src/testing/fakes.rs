@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::wire::Reader;
 use crate::{App, Wire};
 
 /// What a fake service does with a request.
@@ -20,9 +19,11 @@ pub enum Reply<A> {
 /// Gives the answer with its delay, unless there is none.
 type Fake = Box<dyn FnMut(&Bytes) -> Option<(Duration, Bytes)>>;
 
+type ExpectAnswers = fn(&mut App, &str);
+
 #[derive(Default)]
 pub(super) struct Fakes {
-    fakes: BTreeMap<String, (Fake, Reader)>,
+    fakes: BTreeMap<String, (Fake, ExpectAnswers)>,
     calls: BTreeMap<String, usize>,
 }
 
@@ -39,13 +40,13 @@ impl Fakes {
                 Reply::After(delay, answer) => (delay, answer),
                 Reply::Never => return None,
             };
-            Some((delay, answer.to_bytes().expect("the fake's answer can be encoded")))
+            Some((delay, answer.to_checked_bytes().expect("the fake's answer can be encoded")))
         };
-        self.fakes.insert(name.into(), (Box::new(raw), Reader::of::<A>()));
+        self.fakes.insert(name.into(), (Box::new(raw), App::expect_answers::<A>));
     }
 
     pub fn declare_answers(&self, app: &mut App) {
-        self.fakes.iter().for_each(|(name, (_, reader))| app.expect_answers(name, *reader));
+        self.fakes.iter().for_each(|(name, (_, expect_answers))| expect_answers(app, name));
     }
 
     pub fn call(&mut self, service: &str, request: &Bytes) -> Option<(Duration, Bytes)> {

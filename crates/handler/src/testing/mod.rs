@@ -80,8 +80,7 @@ pub struct Parked {
 pub struct TestKit {
     crew: ConfinedCrew,
     fakes: Fakes,
-    /// The build that has replaced the first. Only then can an answer be another build's.
-    deployed: Option<App>,
+    app: App,
     rng: ChaCha8Rng,
     records: BTreeMap<Entity, Record>,
     events: BTreeMap<Entity, Vec<Value>>,
@@ -112,9 +111,9 @@ impl TestKit {
     pub fn with(app: App, copies: usize, seed: u64) -> Self {
         assert!(copies >= 2, "one copy has nothing to be compared with");
         Self {
-            crew: ConfinedCrew::new(app, copies, seed, START),
+            crew: ConfinedCrew::new(app.clone(), copies, seed, START),
             fakes: Fakes::default(),
-            deployed: None,
+            app,
             rng: ChaCha8Rng::seed_from_u64(seed),
             records: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -135,9 +134,7 @@ impl TestKit {
         fake: impl FnMut(Q) -> Reply<A> + 'static,
     ) -> &mut Self {
         self.fakes.insert(name, fake);
-        if let Some(app) = self.deployed.take() {
-            self.deploy(app);
-        }
+        self.deploy(self.app.clone());
         self
     }
 
@@ -183,7 +180,8 @@ impl TestKit {
     /// The committed state of an entity, or the default if it was never written.
     pub fn state<S: State>(&self, key: &str) -> S {
         self.records.get(&entity_of::<S>(key)).map_or_else(S::default, |record| {
-            state::decode(record.schema, &record.value).expect("the state is readable")
+            state::decode(record.schema, &record.value, self.app.upgrades())
+                .expect("the state is readable")
         })
     }
 
@@ -211,12 +209,11 @@ impl TestKit {
         self.records.insert(entity, record);
     }
 
-    /// Replaces the handlers. State, timers and effects stay. From now on the latest fakes stand for
-    /// this build's services, so an earlier answer is parked if its fake's type cannot read all of it.
+    /// Replaces the handlers. State, timers and effects stay.
     pub fn deploy(&mut self, mut app: App) {
+        self.app = app.clone();
         self.fakes.declare_answers(&mut app);
-        self.crew.deploy(app.clone());
-        self.deployed = Some(app);
+        self.crew.deploy(app);
     }
 
     pub fn now(&self) -> Timestamp {

@@ -15,7 +15,7 @@ use serde::de::IgnoredAny;
 
 pub use self::decode::{decode, decode_with};
 use self::rewrite::Order;
-use self::write::{Lists, READ_BACK, Sorting, Writer};
+use self::write::{BufferedLists, Writer};
 use crate::limits::{NESTING, STATE_BYTES};
 
 #[derive(Debug, thiserror::Error)]
@@ -32,30 +32,14 @@ impl BadJson {
     }
 }
 
-/// Marks a whole value whose text will be decoded again, and compared with it. The lists that it makes
-/// from the iterators of hash sets and hash maps are then sorted too.
-pub struct ReadBack<'a, T>(pub &'a T);
-
-impl<T: Serialize> Serialize for ReadBack<'_, T> {
-    #[inline]
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_newtype_struct(READ_BACK, self.0)
-    }
-}
-
-/// Encodes a value so that equal values give equal bytes, whatever the order of their maps and hash sets.
+/// Encodes a value so that equal values give equal bytes, whatever the order of their maps.
+///
+/// Refuses a hash set of any size. Its order differs between processes, and sorting it would part it
+/// from any list that was filled by looping over it.
 ///
 /// Refuses NaN and the infinities, which JSON would turn into a `null` that does not read back.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
     with_encoded(value, Bytes::copy_from_slice)
-}
-
-/// Like [`encode`], but refuses a list in the order of its hashes, where that would sort it. A caller
-/// may have filled another list by looping over the same set, and sorting would part the two.
-pub fn encode_refusing_hash_order<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BadJson> {
-    let mut lists = Lists { sorting: Sorting::Nothing, refuses_unsorted: true, ..Lists::default() };
-    let mut text = Vec::new();
-    write(value, &mut text, 0, &mut lists).map(|()| text.into())
 }
 
 /// Like [`encode`], but only lends the text, which saves an allocation.
@@ -74,8 +58,8 @@ pub fn with_encoded_noting_buffers<T: Serialize + ?Sized, R>(
 ) -> Result<R, BadJson> {
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let mut text = SCRATCH.take();
-    let mut lists = Lists::default();
-    let lent = write(value, &mut text, 0, &mut lists).map(|()| read(&text, lists.has_buffered));
+    let mut lists = BufferedLists::default();
+    let lent = write(value, &mut text, &mut lists).map(|()| read(&text, lists.has_buffered));
     if text.capacity() <= 2 * STATE_BYTES {
         text.clear();
         SCRATCH.set(text);
@@ -86,7 +70,7 @@ pub fn with_encoded_noting_buffers<T: Serialize + ?Sized, R>(
 /// Like [`encode`], but appends the text to `out`. After an error, `out` may hold a part of it.
 #[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), BadJson> {
-    write(value, out, 0, &mut Lists::default())
+    write(value, out, &mut BufferedLists::default())
 }
 
 /// Repeats an element in each list that came out of serde's buffer. No set reads that back whole.
@@ -96,28 +80,34 @@ pub fn encode_with_buffered_repeats<T: Serialize + ?Sized>(
     room: usize,
 ) -> Result<Vec<u8>, BadJson> {
     let (mut text, mut lists) =
-        (Vec::new(), Lists { room_for_repeats: Some(room), ..Lists::default() });
-    write(value, &mut text, 0, &mut lists).map(|()| text)
+        (Vec::new(), BufferedLists { room_for_repeats: Some(room), ..BufferedLists::default() });
+    write(value, &mut text, &mut lists).map(|()| text)
 }
 
-/// `depth` arrays and objects lie round the value.
+/// The key that [`outline`] adds to an object which holds entries of a map.
+pub const HAS_MAP_ENTRIES: &str = "$twinrun::has_map_entries";
+
+/// A value's JSON with two things added that only its serializer sees. Each field that
+/// `skip_serializing_if` left out is there as `null`, and each object that holds entries of a map has
+/// the key [`HAS_MAP_ENTRIES`]. The text is not canonical.
+pub fn outline<T: Serialize + ?Sized>(value: &T) -> Result<String, BadJson> {
+    let mut text = Vec::new();
+    let mut writer = Writer::new(&mut text, BufferedLists::default());
+    writer.is_outline = true;
+    value.serialize(&mut writer).map_err(BadJson::new)?;
+    String::from_utf8(text).map_err(BadJson::new)
+}
+
 #[inline]
 fn write<T: Serialize + ?Sized>(
     value: &T,
     out: &mut Vec<u8>,
-    depth: usize,
-    lists: &mut Lists,
+    lists: &mut BufferedLists,
 ) -> Result<(), BadJson> {
     let start = out.len();
-    let mut writer = Writer::new(out, depth, *lists);
+    let mut writer = Writer::new(out, *lists);
     value.serialize(&mut writer).map_err(BadJson::new)?;
     *lists = writer.lists;
-    // A list in the order of its hashes may belong with the set that it was made from.
-    if lists.has_sorted && lists.has_unsorted {
-        (lists.sorting, lists.has_sorted) = (Sorting::Nothing, false);
-        out.truncate(start);
-        return write(value, out, depth, lists);
-    }
     if writer.needs_rewrite {
         let sorted = rewrite::rewrite(&out[start..], Order::Sorted)?;
         out.truncate(start);

@@ -10,50 +10,24 @@ use serde::Serialize;
 use serde::ser::{self, Error as _, Serializer};
 use serde_json::{Error, Result};
 
-use super::BadJson;
 use super::rewrite::RESERVED_KEY;
+use super::{BadJson, HAS_MAP_ENTRIES};
 use crate::limits::NESTING;
 
 /// Starts the names of the structs that stand for raw text, such as a `RawValue`.
 const RAW: &str = "$serde_json::private::";
 
-/// The name under which a [`ReadBack`](super::ReadBack) passes its value.
-pub(super) const READ_BACK: &str = "$twinrun::ReadBack";
-
-const NO_FIXED_ORDER: &str = "a hash set, or a list that is made from a hash map, has no fixed order, \
-    so a repeat of this call would be another request; use a BTreeSet, a BTreeMap or a sorted Vec";
-
 type Name = &'static str;
 
-/// How the lists of one value are written, and which kinds it has had.
+/// Concerns the lists that come out of serde's buffer, as in a variant of a flattened enum. A hash set
+/// arrives as such a list, and so cannot be recognised by its type.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Lists {
-    pub sorting: Sorting,
-    pub has_sorted: bool,
-    /// Whether one was left in the order of an iterator over a hash set or a hash map.
-    pub has_unsorted: bool,
-    /// Whether writing fails at a list that would be left in the order of its hashes.
-    pub refuses_unsorted: bool,
-    /// Whether one of two elements or more came out of serde's buffer, as in a variant of a flattened
-    /// enum. A hash set arrives as such a list, and so cannot be sorted.
+pub(super) struct BufferedLists {
+    /// Whether the value has had one of two elements or more.
     pub has_buffered: bool,
     /// If given, the second element of each buffered list is written twice. Nested lists would double
     /// at each level, so writing fails once the repeats have taken this many bytes.
     pub room_for_repeats: Option<usize>,
-}
-
-/// Which lists are sorted, of those that have the order of their hashes.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Sorting {
-    Nothing,
-    /// Whole sets and maps with random keys. Copies would disagree on a list that was paired with one.
-    #[default]
-    Collections,
-    /// Those with a fixed hasher too, which may be paired with a list, but not with one that has random keys.
-    FixedCollections,
-    /// Their iterators too. Two of those may be columns that belong together, such as a map's keys
-    /// and its values, so this is safe only for a value that is read back and compared.
-    Iterators,
 }
 
 pub(super) struct Writer<'a> {
@@ -61,27 +35,15 @@ pub(super) struct Writer<'a> {
     depth: usize,
     /// A key was reserved or not above the one before it, or the value brought text of its own.
     pub needs_rewrite: bool,
-    pub lists: Lists,
+    pub lists: BufferedLists,
+    /// Whether it writes an [outline](super::outline).
+    pub is_outline: bool,
 }
 
 impl<'a> Writer<'a> {
     #[inline]
-    pub fn new(out: &'a mut Vec<u8>, depth: usize, lists: Lists) -> Self {
-        Self { out, depth, needs_rewrite: false, lists }
-    }
-
-    /// A hash set's own order differs between processes, and may change each time it is read.
-    fn hash_set(&mut self, items: impl IntoIterator<Item: Serialize>) -> Result<()> {
-        self.enter("[")?;
-        let mut elements = Vec::new();
-        for item in items {
-            let mut text = Vec::new();
-            super::write(&item, &mut text, self.depth, &mut self.lists).map_err(Error::custom)?;
-            elements.push(text);
-        }
-        elements.sort_by(|a, b| a.iter().map(rank).cmp(b.iter().map(rank)));
-        self.out.extend(elements.join(&b','));
-        self.leave("]")
+    pub fn new(out: &'a mut Vec<u8>, lists: BufferedLists) -> Self {
+        Self { out, depth: 0, needs_rewrite: false, lists, is_outline: false }
     }
 
     #[cold]
@@ -149,18 +111,9 @@ impl<'a> Writer<'a> {
     }
 }
 
-/// A byte's place in the order of a hash set's elements.
-///
-/// An object's `}` becomes a `,` when its type gains a last field. With the two next to each other,
-/// the elements keep their order: `{"id":1}` is before `{"id":10}`, with that field and without.
-fn rank(byte: &u8) -> (u8, bool) {
-    if *byte == b'}' { (b',', true) } else { (*byte, false) }
-}
-
-/// The least sorting that covers this type, if it is a hash set or a hash map, or yields one item for
-/// each of theirs.
+/// Whether this type is a hash set or a hash map, or yields one item for each of theirs.
 #[inline]
-fn sorting_for(type_name: &str) -> Option<Sorting> {
+fn has_hash_order(type_name: &str) -> bool {
     const ONE_FOR_ONE: [&str; 3] = ["::Map", "::Copied", "::Cloned"];
     const HASHED: [&str; 4] =
         ["std::collections::hash::", "hashbrown::set::", "hashbrown::map::", "ahash::hash_"];
@@ -169,27 +122,15 @@ fn sorting_for(type_name: &str) -> Option<Sorting> {
     };
     let mut outermost_first = type_name.split('<').map(|it| it.trim_start_matches('&'));
     let source = outermost_first.find(|it| !is_adapter(it)).unwrap_or_default();
-    let outermost = type_name.split('<').next().unwrap_or_default();
-    HASHED.iter().any(|module| source.starts_with(module)).then(|| {
-        let mut kinds = [("HashSet", 1), ("HashMap", 2)].into_iter();
-        let Some((_, before_hasher)) = kinds.find(|(kind, _)| outermost.ends_with(kind)) else {
-            return Sorting::Iterators;
-        };
-        match type_argument(type_name, before_hasher) {
-            Some(hasher) if !hasher.ends_with("::RandomState") => Sorting::FixedCollections,
-            _ => Sorting::Collections,
-        }
-    })
+    HASHED.iter().any(|module| source.starts_with(module))
 }
 
-/// A type's name leaves out the arguments that have their default.
-fn type_argument(type_name: &str, nth: usize) -> Option<&str> {
-    let mut depth = 0;
-    let ends_argument = |it| {
-        depth += i32::from(matches!(it, '<' | '(')) - i32::from(matches!(it, '>' | ')'));
-        it == ',' && depth == 0
-    };
-    type_name.split_once('<')?.1.strip_suffix('>')?.split(ends_argument).nth(nth)
+#[cold]
+fn no_fixed_order(type_name: &str) -> Error {
+    let name = type_name.trim_start_matches('&');
+    Error::custom(format_args!(
+        "{name:.200} has no fixed order; use a BTreeSet, a BTreeMap or a sorted Vec"
+    ))
 }
 
 /// Whether it needs no escape. With no early exit, many bytes are checked at a time.
@@ -274,10 +215,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     }
 
     #[inline]
-    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Result<()> {
-        if name == READ_BACK {
-            self.lists.sorting = Sorting::Iterators;
-        }
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, value: &T) -> Result<()> {
         value.serialize(self)
     }
 
@@ -298,15 +236,8 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     #[inline]
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<()> {
         let mut items = items.into_iter();
-        if let Some(needed) = sorting_for(type_name::<I>()) {
-            if needed <= self.lists.sorting {
-                // Noted afterwards, or an element would be written again in place of the whole value.
-                return self.hash_set(items).map(|()| self.lists.has_sorted = true);
-            }
-            if self.lists.refuses_unsorted && items.size_hint().1.is_none_or(|most| most > 1) {
-                return Err(Error::custom(NO_FIXED_ORDER));
-            }
-            self.lists.has_unsorted |= needed == Sorting::Iterators;
+        if has_hash_order(type_name::<I>()) {
+            return Err(no_fixed_order(type_name::<I>()));
         } else if type_name::<I::Item>().starts_with("&serde::") {
             return self.buffered_list(items);
         }
@@ -346,7 +277,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     #[inline]
     fn serialize_map(self, _: Option<usize>) -> Result<Map<'w, 'a>> {
         self.enter("{")?;
-        Ok(Map { writer: self, latest_key: None })
+        Ok(Map { writer: self, latest_key: None, has_entries: false })
     }
 
     #[inline(always)]
@@ -408,6 +339,9 @@ pub(super) struct Map<'w, 'a> {
     writer: &'w mut Writer<'a>,
     /// Where it stands in the output, without its quotes.
     latest_key: Option<Range<usize>>,
+    /// Noted only for an outline. A struct with a flattened field is written as a map too, but the
+    /// names of its own fields are of the type `str`, which a map's keys cannot be.
+    has_entries: bool,
 }
 
 impl ser::SerializeMap for Map<'_, '_> {
@@ -417,6 +351,7 @@ impl ser::SerializeMap for Map<'_, '_> {
     /// `serde_json` writes a key only after a brace of its own. That takes the place of this map's
     /// brace before the first key, and becomes the comma before any other.
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
+        self.has_entries |= self.writer.is_outline && type_name::<T>() != "str";
         let out = &mut *self.writer.out;
         let brace = out.len() - usize::from(self.latest_key.is_none());
         out.truncate(brace);
@@ -435,7 +370,10 @@ impl ser::SerializeMap for Map<'_, '_> {
         value.serialize(&mut *self.writer)
     }
 
-    fn end(self) -> Result<()> {
+    fn end(mut self) -> Result<()> {
+        if self.has_entries {
+            self.serialize_entry(HAS_MAP_ENTRIES, &())?;
+        }
         self.writer.leave("}")
     }
 }
@@ -480,6 +418,11 @@ macro_rules! structs {
             #[inline(always)]
             fn serialize_field<T: Serialize + ?Sized>(&mut self, name: Name, value: &T) -> Result<()> {
                 self.field(name, value)
+            }
+
+            #[inline(always)]
+            fn skip_field(&mut self, name: Name) -> Result<()> {
+                if self.writer.is_outline { self.field(name, &()) } else { Ok(()) }
             }
 
             #[inline(always)]

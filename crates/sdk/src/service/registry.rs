@@ -1,48 +1,61 @@
 //! A worker's services by name, with their requests and answers as bytes.
 
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use twinrun_handler::{BadWire, Wire};
-use twinrun_proto::effect::Claim;
-use twinrun_proto::{BuildId, Name, limits};
+use twinrun_handler::{App, BadWire, Wire};
+use twinrun_proto::{Name, limits};
 
 use super::{Call, Failure, Service};
 
 #[derive(Clone, Default)]
 pub(crate) struct Services {
+    app: App,
     by_name: BTreeMap<Name, Arc<dyn Erased>>,
 }
 
 trait Erased: Send + Sync {
-    fn check_stored(&self, request: &Bytes) -> Result<(), BadWire>;
+    fn readable_request(&self, app: &App, stored: &Bytes) -> Result<Bytes, BadWire>;
     fn call<'a>(&'a self, request: &'a Bytes, call: &'a Call) -> Answering<'a>;
 }
 
 type Answering<'a> = LocalBoxFuture<'a, Result<Bytes, Failure>>;
 
 impl<S: Service> Erased for S {
-    fn check_stored(&self, request: &Bytes) -> Result<(), BadWire> {
-        S::Request::check_stored(request)
+    fn readable_request(&self, app: &App, stored: &Bytes) -> Result<Bytes, BadWire> {
+        app.readable_request::<S::Request>(stored)
     }
 
     fn call<'a>(&'a self, request: &'a Bytes, call: &'a Call) -> Answering<'a> {
         Box::pin(async move {
             let request = S::Request::from_bytes(request).map_err(Failure::unsendable)?;
             let answer = Service::call(self, request, call).await?;
-            let answer = answer.to_bytes().map_err(Failure::unreadable)?;
+            let answer = answer.to_checked_bytes().map_err(Failure::unreadable)?;
             if answer.len() > S::Answer::MAX_BYTES { Err(Failure::too_large()) } else { Ok(answer) }
         })
     }
 }
 
 impl Services {
-    pub fn insert(&mut self, name: Name, service: impl Service) {
+    pub fn new(app: App) -> Self {
+        Self { app, by_name: BTreeMap::new() }
+    }
+
+    /// Fails if an effect on this service has other types than the service.
+    pub fn insert<S: Service>(&mut self, name: Name, service: S) -> Result<(), BadWire> {
+        self.app.check_service::<S::Request, S::Answer>(&name)?;
+        self.app.expect_answers::<S::Answer>(&name);
         self.by_name.insert(name, Arc::new(service));
+        Ok(())
+    }
+
+    /// The handlers, which now know the types of these services' answers.
+    pub fn app(&self) -> App {
+        self.app.clone()
     }
 
     pub fn names(&self) -> Vec<Name> {
@@ -53,15 +66,11 @@ impl Services {
         self.by_name.contains_key(name)
     }
 
-    /// Fails if a request that another build may have made would not reach its service whole. A service
-    /// reads those of its `own` build as it likes.
-    pub fn check_claim(&self, claim: &Claim, own: BuildId) -> Result<(), String> {
-        let Claim { service: name, request, build, .. } = claim;
-        let Some(service) = self.by_name.get(name).filter(|_| *build != Some(own)) else {
-            return Ok(());
-        };
-        catch_unwind(AssertUnwindSafe(|| service.check_stored(request)))
-            .unwrap_or_else(|_| Err(BadWire::new("its type panicked")))
+    /// The request to send for one that another build may have stored. Fails if that would not reach
+    /// its service whole.
+    pub fn readable_request(&self, name: &str, stored: &Bytes) -> Result<Bytes, String> {
+        let Some(service) = self.by_name.get(name) else { return Ok(stored.clone()) };
+        (service.readable_request(&self.app, stored))
             .map_err(|why| cut(format!("it waits for a build that can read its request: {why}")))
     }
 
@@ -89,8 +98,7 @@ fn cut(mut message: String) -> String {
 mod tests {
     use serde::{Deserialize, Serialize};
     use twinrun_handler::http::HttpResponse;
-    use twinrun_proto::effect::{EffectKey, Token};
-    use twinrun_proto::{Incarnation, InvocationId, NodeId, ShardId};
+    use twinrun_handler::{Context, Effect, Finding, Outcome, State};
 
     use super::*;
     use crate::Json;
@@ -139,44 +147,53 @@ mod tests {
         }
     }
 
-    const OWN: BuildId = BuildId(1);
-
-    /// Another build's request.
-    fn check(request: &'static str) -> Result<(), String> {
-        check_made_by(Some(BuildId(2)), request)
+    fn request_under(app: App, stored: &'static str) -> Result<Bytes, String> {
+        let mut services = Services::new(app);
+        services.insert("bank".into(), Bank).unwrap();
+        services.readable_request("bank", &stored.into())
     }
 
-    fn check_made_by(build: Option<BuildId>, request: &'static str) -> Result<(), String> {
-        let mut services = Services::default();
-        services.insert("bank".into(), Bank);
-        let (shard, worker, incarnation) = (ShardId(0), NodeId(9), Incarnation(1));
-        let claim = Claim {
-            token: Token { worker, incarnation, shard, term: 1, number: 0 },
-            key: EffectKey::new(shard, InvocationId([1; 16]), 0),
-            service: "bank".into(),
-            request: request.into(),
-            timeout: Default::default(),
-            granted: Default::default(),
-            entity: "wallet/ann".parse().unwrap(),
-            build,
-            trace: None,
-        };
-        services.check_claim(&claim, OWN)
+    fn check(stored: &'static str) -> Result<(), String> {
+        request_under(App::new(), stored).map(|request| assert_eq!(request, stored))
     }
 
     #[test]
-    fn a_service_may_ignore_a_part_of_a_request_only_if_its_own_build_made_that() {
-        let request = r#"{"cents":5,"memo":"rent"}"#;
-        assert_eq!(check_made_by(Some(OWN), request), Ok(()));
-        assert!(check_made_by(Some(BuildId(2)), request).is_err());
-        assert!(check_made_by(None, request).is_err());
+    fn a_request_is_sent_as_its_hook_rewrites_it() {
+        let app = App::new().upgrade::<Amount>(|stored| Ok(stored.replace("amount", "cents")));
+        assert_eq!(request_under(app, r#"{"amount":5}"#).unwrap(), r#"{"cents":5}"#);
     }
 
-    /// The README lists this. The key cannot be told from one that only the other build's service reads.
     #[test]
-    #[should_panic = "it waits for a build"]
-    fn known_issue_a_request_whose_key_both_builds_ignore_is_sent_after_a_deployment() {
-        check(r#"{"cents":5,"memo":"rent"}"#).unwrap();
+    fn a_service_and_its_effects_share_their_types() {
+        #[derive(Default, PartialEq, Serialize, Deserialize)]
+        struct Wallet;
+        impl State for Wallet {
+            const TYPE: &'static str = "wallet";
+        }
+        #[derive(PartialEq, Serialize, Deserialize)]
+        struct Pay<Q, A>(std::marker::PhantomData<(Q, A)>);
+        impl<Q: Wire, A: Wire> Effect for Pay<Q, A> {
+            const SERVICE: &'static str = "bank";
+            type Request = Q;
+            type Answer = A;
+
+            fn request(&self) -> Q {
+                unreachable!("no handler runs")
+            }
+
+            fn judge(_: &A) -> Finding {
+                Finding::Unknown
+            }
+        }
+        fn serve<Q: Wire, A: Wire>(name: &str) -> Result<(), String> {
+            let paid = async |_: Context<Wallet>, _: Outcome<Pay<Q, A>>| Ok(());
+            let mut services = Services::new(App::new().outcome("paid", paid));
+            services.insert(name.into(), Bank).map_err(|why| why.to_string())
+        }
+        assert_eq!(serve::<Json<Amount>, Bytes>("bank"), Ok(()));
+        assert_eq!(serve::<Bytes, Bytes>("another"), Ok(()));
+        assert!(serve::<Bytes, Bytes>("bank").unwrap_err().contains("its `Request` is"));
+        assert!(serve::<Json<Amount>, Json<u8>>("bank").unwrap_err().contains("its `Answer` is"));
     }
 
     #[test]
@@ -189,16 +206,47 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_answer_that_would_read_back_as_another_leaves_its_effect_unknown() {
+        #[derive(PartialEq)]
+        struct IsPaid(bool);
+        impl Wire for IsPaid {
+            fn to_bytes(&self) -> Result<Bytes, BadWire> {
+                Ok(Bytes::new())
+            }
+
+            fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {
+                Ok(Self(bytes == "paid"))
+            }
+        }
+        struct Pays;
+        impl Service for Pays {
+            type Request = Bytes;
+            type Answer = IsPaid;
+
+            async fn call(&self, _: Bytes, _: &Call) -> Result<IsPaid, Failure> {
+                Ok(IsPaid(true))
+            }
+        }
+        let mut services = Services::default();
+        services.insert("bank".into(), Pays).unwrap();
+        let answer = services.call("bank", &Bytes::new(), &Call::lookup()).await;
+        assert!(
+            matches!(&answer, Err(Failure::Unknown(why)) if why.contains("to_bytes")),
+            "{answer:?}"
+        );
+    }
+
+    #[tokio::test]
     async fn headers_do_not_count_against_the_limit_on_an_answer() {
         let mut services = Services::default();
-        services.insert("bank".into(), Verbose);
+        services.insert("bank".into(), Verbose).unwrap();
         services.call("bank", &Bytes::new(), &Call::lookup()).await.unwrap();
     }
 
     #[tokio::test]
     async fn a_service_cannot_break_the_worker_or_its_limits() {
         let mut services = Services::default();
-        services.insert("unruly".into(), Unruly);
+        services.insert("unruly".into(), Unruly).unwrap();
         let ask = async |request: &'static str| {
             services.call("unruly", &request.into(), &Call::lookup()).await.unwrap_err()
         };

@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use twinrun_client::{Client, Error};
 use twinrun_handler::claims::{Claimed, Claims, LISTEN_TIME, Permit};
 use twinrun_net::{DialError, Node, Purpose, Sender};
+use twinrun_proto::ShardId;
 use twinrun_proto::effect::{ClaimReport, Fate, Unsent};
 use twinrun_proto::worker::{FromWorker, ToWorker};
-use twinrun_proto::{BuildId, ShardId};
 
 use super::threads::spawn_thread;
 use crate::service::{Call, ClaimCheck, Failure, Services};
@@ -42,16 +42,15 @@ pub struct Effects {
 struct EffectSender {
     node: Node,
     claims: Arc<Mutex<Claims<Link>>>,
-    build: BuildId,
     services: Services,
 }
 
 impl Effects {
-    pub fn start(node: &Node, build: BuildId, services: Services) -> anyhow::Result<Self> {
+    pub fn start(node: &Node, services: Services) -> anyhow::Result<Self> {
         let claims = Claims::new(node.id(), node.incarnation(), node.faults().clone());
         let claims = Arc::new(Mutex::new(claims));
         let sender =
-            Arc::new(EffectSender { node: node.clone(), claims: claims.clone(), build, services });
+            Arc::new(EffectSender { node: node.clone(), claims: claims.clone(), services });
         let (permits, mut granted) = mpsc::unbounded_channel();
         spawn_thread("effects", async move || {
             tokio::task::spawn_local(sender.clone().push_reports());
@@ -145,16 +144,17 @@ impl EffectSender {
             let why = format!("this worker has no service named {}", claim.service);
             return Fate::Unsent(Unsent::Unreachable(why));
         }
-        if let Err(why) = self.services.check_claim(&claim, self.build) {
-            return Fate::Unsent(Unsent::Unreadable(why));
-        }
+        let request = match self.services.readable_request(&claim.service, &claim.request) {
+            Ok(request) => request,
+            Err(why) => return Fate::Unsent(Unsent::Unreadable(why)),
+        };
         let (deadline, node) = (Instant::now() + claim.timeout.min(YEAR), self.node.clone());
         let call = Call {
             traceparent: claim.trace,
             claim: Some(ClaimCheck(Arc::new(move || expiry.has_passed(node.clock().now())))),
             ..Call::effect(claim.key, deadline.into())
         };
-        let mut calling = pin!(self.services.call(&claim.service, &claim.request, &call));
+        let mut calling = pin!(self.services.call(&claim.service, &request, &call));
         let mut result = timeout_at(deadline, &mut calling).await;
         if result.is_err() {
             self.update(|claims| claims.overdue(claim.token));

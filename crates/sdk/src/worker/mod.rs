@@ -38,7 +38,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use twinrun_handler::{App, Reader};
+use twinrun_handler::App;
 use twinrun_proto::Name;
 use twinrun_proto::names::check_identifier;
 
@@ -84,25 +84,19 @@ impl Worker {
     }
 
     /// Adds a service that reaches the outside by its own means.
-    pub fn service<S: Service>(mut self, name: &str, service: S) -> Self {
-        self.app.expect_answers(name, Reader::of::<S::Answer>());
-        self.install(name, |services, name, _| {
-            services.insert(name, service);
-            Ok(())
-        })
+    pub fn service<S: Service>(self, name: &str, service: S) -> Self {
+        self.install(name, |services, name, _| Ok(services.insert(name, service)?))
     }
 
     /// Builds a service on the HTTP one that the flags configure under this name.
     pub fn service_over_http<S: Service>(
-        mut self,
+        self,
         name: &str,
         wrap: impl FnOnce(Http) -> anyhow::Result<S> + 'static,
     ) -> Self {
-        self.app.expect_answers(name, Reader::of::<S::Answer>());
         self.install(name, |services, name, http| {
             let Some(http) = http else { bail!("it has no URL; pass --service {name}=URL") };
-            services.insert(name, wrap(http)?);
-            Ok(())
+            Ok(services.insert(name, wrap(http)?)?)
         })
     }
 
@@ -130,14 +124,17 @@ impl Worker {
         twinrun_net::logging::init();
         let mut configured =
             services_file::configure_or_resume(args.services_file.as_deref(), &args.services)?;
-        let mut services = Services::default();
+        let mut services = Services::new(self.app);
+        let cannot_set_up = |name: &Name| format!("cannot set up the service {name:?}");
         for (name, install) in self.own_services {
             check_identifier("service name", &name)?;
             install(&mut services, name.clone(), configured.remove(&name))
-                .with_context(|| format!("cannot set up the service {name:?}"))?;
+                .with_context(|| cannot_set_up(&name))?;
         }
-        configured.into_iter().for_each(|(name, http)| services.insert(name, http));
-        process::run(self.app, services, args)
+        for (name, http) in configured {
+            services.insert(name.clone(), http).with_context(|| cannot_set_up(&name))?;
+        }
+        process::run(services.app(), services, args)
     }
 
     /// Runs a saved divergence again with no outside calls, and prints what it did.

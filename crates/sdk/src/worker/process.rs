@@ -67,7 +67,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
 
         node.catalog().get_or_init(|| app.catalog(program.build, services.names()));
         let listener = node.listen().await?;
-        let effects = Effects::start(&node, program.build, services.clone())?;
+        let effects = Effects::start(&node, services.clone())?;
         let watchdog = Watchdog::new((args.memory_limit_mib as usize) << 20);
         let setting = Setting {
             app,

@@ -1,0 +1,38 @@
+# One rule for stored data
+
+## The problem
+
+Release 0.4 decided whether a new build lost stored data by a search: it altered each value that was not found again, and looked whether that changed what the build would write.
+That took 1,006 lines and several budgets. Four merges of variants still passed it, and three harmless changes were refused, each with a test that was expected to fail.
+Every patch had drawn new cases, because the search guessed what a type's author meant.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Keep patching the search | No budget covers an enum of any size, and untagged variants have no name to try. |
+| Compare schemas | It misses every custom conversion, and needs a schema of each old build. Not built. |
+| Bare containment: every stored value is written again at its path | It refuses all four merges. It also refuses every alias, which the manual had promised. |
+| Containment, with what serde itself shows, and a hook for the rest | Chosen. |
+
+An alias is seen while decoding. A derived decoder turns each name into a private enum, so two declared names with one value of that enum are the same field. The stored and the rewritten text are
+each decoded once more, whatever their size. A skipped field is seen while encoding, as the serializer reports it.
+
+Serde shows neither behind its buffer, so an alias in an internally tagged enum now needs the hook. That is the main cost. Offering the decoder both names and looking for "duplicate field" would
+see most of those, but it is a trial for each place, and so the start of another search. It was not built.
+
+Of four changes that keep the text and change its meaning, one has a simple rule. A field that is renamed beside a flattened map leaves its old key to the map, so an object that holds a map's entries may gain no key.
+The other three give the same text under both builds, or one that only gains a key, so no comparison of texts can find them.
+
+## Services
+
+A service and its effects now have the same types, so the type that reads an answer checks it, on any worker.
+
+The first plan checked a `Wire` type only by a round trip of its bytes. That does not stop a stub `to_bytes`: it writes nothing for a receipt, nothing reads back as "not paid", and that writes nothing again.
+So `Wire` requires `PartialEq`, and the sender checks that the answer reads back equal. If not, the effect is unknown.
+
+Lookups are not registered, so no check at the start can find their types. Failing them at the call would have broken programs that read a part of an answer. Such a lookup gets only bytes that this worker's service would write.
+
+## Hash sets
+
+Sorting a set hid the divergence of a list that was filled from it. The encoder now refuses a set of any size, so that the first test shows it, and not the first customer with two payees.
