@@ -54,3 +54,5 @@ A value with both kinds of set was written with neither sorted, and diverged. A 
 
 That test first passed without its fix, which showed another bug. If the iterator came before the set, the set's first element used up the decision to write the value again, and the set was sorted alone. The set is now
 noted only once its elements are written. `columns_that_are_made_from_one_hash_map_or_set_stay_side_by_side` has that order too.
+
+The case in a handler was closed in 0.5, which [refuses hash sets](../../design/containment.md#hash-sets).

@@ -31,3 +31,5 @@ Rejected: making the request again from the effect's value, and sending it if th
 
 `a_service_may_ignore_a_part_of_a_request_only_if_its_own_build_made_that` and the `known_issue_` test in `crates/sdk/src/service/registry.rs`, and
 `a_claim_names_the_build_that_issued_its_effect_unless_an_earlier_release_logged_that` in `crates/shard/src/effects/tests/mod.rs`.
+
+The wait was closed in 0.5: [a service and its effects share their types](../../design/containment.md#services).

@@ -18,3 +18,5 @@ A result has no `Deserialize` to try, so there the copies diverge, and nothing i
 
 **Open.** Such a set is refused although it is sound. So is one that a `Serialize` collects into a `Vec`, whenever it reads back in another order: that list cannot be told from one whose order matters.
 `a_hash_set_in_a_flattened_enum_can_be_stored` and `a_hash_set_that_is_collected_into_a_list_can_be_stored` are expected to fail.
+
+Closed in 0.5 by [the rule of containment](../../design/containment.md).

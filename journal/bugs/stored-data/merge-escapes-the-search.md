@@ -32,3 +32,5 @@ Three sound builds still get 503, as they did before, and each has an expected f
 - A default that is left out is told from a discarded field by trying another variant, and none decodes if all the others have content.
 - A conversion that moves such a variant to another field is refused for the same reason.
 - Behind a buffer, an enum with `tag`, `content` and a fallback refuses a number beyond its end just as a validated text does, so its alias is taken for an edit.
+
+Closed in 0.5 by [the rule of containment](../../design/containment.md).
