@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use twinrun_proto::Name;
 use twinrun_proto::names::{BadName, check_key, check_new_key};
 use twinrun_proto::outcome::{Ending, Refusal};
-use twinrun_proto::request::{Purpose, Request};
+use twinrun_proto::request::Request;
 
 use crate::error::refuse;
 
@@ -36,7 +36,7 @@ pub(crate) fn from_client<T>(decode: impl FnOnce() -> T) -> T {
 pub(crate) fn check_creation(request: &Request) -> Result<(), Box<Ending>> {
     match (check_new_key("entity key", request.subject.entity.key()), request.subject.purpose()) {
         (Err(bad), None) => Err(refuse(Refusal::BadRequest, bad).into()),
-        (Err(bad), Some(Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_))) => {
+        (Err(bad), Some(purpose)) if purpose.is_from_handler() => {
             Err(Ending::Decline { reason: bad.to_string() }.into())
         }
         _ => Ok(()),

@@ -56,6 +56,46 @@ pub enum Purpose {
     Timer(TimerId),
 }
 
+/// Each of these names every variant, so that a new kind of send must decide on each property.
+impl Purpose {
+    /// Whether replicas hold it to the order of the sends between its two entities.
+    #[inline]
+    pub fn is_ordered(self) -> bool {
+        match self {
+            Self::Plain | Self::Bouncing | Self::Timer(_) => true,
+            Self::Bounce | Self::Outcome(_) | Self::Repair(_) => false,
+        }
+    }
+
+    /// Whether a handler chose its receiver and its input. The runtime makes the other kinds.
+    pub fn is_from_handler(self) -> bool {
+        match self {
+            Self::Plain | Self::Bouncing | Self::Timer(_) => true,
+            Self::Bounce | Self::Outcome(_) | Self::Repair(_) => false,
+        }
+    }
+
+    /// The effect that it tells of.
+    #[inline]
+    pub fn effect(self) -> Option<EffectKey> {
+        match self {
+            Self::Outcome(key) | Self::Repair(key) => Some(key),
+            Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Bounce => None,
+        }
+    }
+
+    /// Whether it passes all other work, and runs while an orphaned effect holds its entity.
+    #[inline]
+    pub fn is_repair(self) -> bool {
+        match self {
+            Self::Repair(_) => true,
+            Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Bounce | Self::Outcome(_) => {
+                false
+            }
+        }
+    }
+}
+
 /// Ends an idempotency key for good, unless its invocation has already logged a step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cancellation {

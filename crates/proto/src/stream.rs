@@ -115,8 +115,7 @@ impl PendingSend {
 
     /// Its canonical JSON, unless it is a bounce, an outcome or a repair.
     pub fn input(&self) -> Option<&[u8]> {
-        matches!(self.purpose, Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_))
-            .then_some(&self.body)
+        self.purpose.is_from_handler().then_some(&self.body)
     }
 
     /// The seal of the request that it becomes.

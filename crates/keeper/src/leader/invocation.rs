@@ -78,7 +78,7 @@ impl Sender {
     pub fn new(entity: &str, is_direct: bool, purpose: Purpose) -> Self {
         let entity = Seal::of_bytes(entity.as_bytes()).0 as u32;
         let class = if is_direct { Class::Direct } else { Class::Background };
-        Self { entity, class, is_repair: matches!(purpose, Purpose::Repair(_)) }
+        Self { entity, class, is_repair: purpose.is_repair() }
     }
 }
 

@@ -169,8 +169,8 @@ impl Effects<'_, '_> {
         build: BuildId,
         effects_and_findings: Option<Box<(Vec<Effect>, Findings)>>,
     ) -> Result<(), Damaged> {
-        let was_told = by.hold.is_some()
-            || matches!(by.subject.purpose(), Some(Purpose::Outcome(_) | Purpose::Repair(_)));
+        let was_told =
+            by.hold.is_some() || by.subject.purpose().and_then(Purpose::effect).is_some();
         if effects_and_findings.is_none() && !was_told {
             return Ok(());
         }

@@ -155,7 +155,7 @@ impl Hold {
     pub fn admits(&self, subject: &Subject) -> bool {
         match &self.suspended {
             Some(suspended) => suspended.request.subject == *subject && suspended.awaits.is_none(),
-            None => matches!(subject.purpose(), Some(Purpose::Repair(_))),
+            None => subject.purpose().is_some_and(Purpose::is_repair),
         }
     }
 }

@@ -9,7 +9,6 @@
 
 use twinrun_proto::Entity;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{Epoch, SendId};
 use twinrun_proto::version::Version;
 
@@ -74,11 +73,10 @@ fn leave_line(cx: &mut Context, id: SendId, last: &InLineKey) -> Result<(), Dama
     Ok(())
 }
 
-/// Order is promised for what handlers send. A repair, for one, passes all else.
+/// Release 0.1 ran its sends in any order.
 #[inline]
 pub(super) fn has_order(id: SendId, send: &SendRef) -> bool {
-    matches!(send.purpose, Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_))
-        && id.stream.epoch != Epoch::RELEASED
+    send.purpose.is_ordered() && id.stream.epoch != Epoch::RELEASED
 }
 
 /// A new shard queues sends before it has inherited the lines that they would join.

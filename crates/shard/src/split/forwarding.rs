@@ -9,7 +9,6 @@
 
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
-use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId, TrackedSend};
 use twinrun_proto::version::Version;
 
@@ -34,7 +33,7 @@ pub fn forward(
         return outbox.post(cx, &PendingSend { is_direct: false, ..send }).map(drop);
     }
     // It tells of a row that this shard has given away. The owner tells its entity from its own.
-    if matches!(send.purpose, Purpose::Outcome(_) | Purpose::Repair(_)) {
+    if send.purpose.effect().is_some() {
         return Ok(());
     }
     let parked = (cx.entry.term >= TERMS_PER_RECOVERY)
