@@ -33,6 +33,7 @@ pub mod effect;
 pub mod encoded_record;
 pub mod encoded_request;
 pub mod evidence;
+mod extras;
 pub mod fault;
 pub mod incident;
 pub mod json;
@@ -56,6 +57,7 @@ pub mod word;
 pub mod worker;
 
 pub use backoff::Backoff;
+pub use extras::Extras;
 pub use names::{BuildId, Entity, Incarnation, InvocationId, MachineId, Name, NodeId, ShardId};
 pub use seal::{Seal, Sealed};
 pub use time::{Moment, Now, Timestamp};
