@@ -16,7 +16,7 @@ use twinrun_shard::migration;
 
 const FILE: &str = "manifest.json";
 /// The version of the manifest and of the shards' files. The rows have their own, in each head.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {

@@ -1,7 +1,8 @@
-//! Handlers that make many sends, or one that takes down its workers.
+//! Handlers that make many sends, one that takes down its workers, or one that pays and fails.
 
 use serde::{Deserialize, Serialize};
-use twinrun_sdk::{App, Context, Key, Result};
+use twinrun_ledger::BankPayout;
+use twinrun_sdk::{App, Context, Key, Outcome, Result};
 
 use crate::Specimen;
 
@@ -16,6 +17,29 @@ pub fn add_to(app: App) -> App {
         .internal("take", take)
         .public("send_abort", send_abort)
         .internal("sent_abort", sent_abort)
+        .public("send_payment", send_payment)
+        .internal("pay_and_panic", pay_and_panic)
+        .repair("payment_orphaned", payment_orphaned)
+}
+
+/// The send cannot bounce by itself, as its receiver pays before it fails.
+async fn send_payment(cx: Context<Specimen>, to: Key) -> Result<()> {
+    cx.send(&to, pay_and_panic, ()).bounce(crate::sound::refused);
+    Ok(())
+}
+
+async fn pay_and_panic(cx: Context<Specimen>, (): ()) -> Result<()> {
+    let (account, reference) = (cx.key().into(), String::new());
+    let amount = 1.try_into().expect("one is a valid amount");
+    let payout = BankPayout { account, reference, amount, destination: "x".into() };
+    let _state = cx.state().await;
+    let _outcome = cx.effect_now(payout, crate::sound::wired, payment_orphaned).await;
+    panic!("it fails after it has paid")
+}
+
+async fn payment_orphaned(cx: Context<Specimen>, _: Outcome<BankPayout>) -> Result<()> {
+    cx.state().await.count("orphaned");
+    Ok(())
 }
 
 async fn send_abort(cx: Context<Specimen>, bounces: bool) -> Result<()> {

@@ -14,7 +14,7 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::proof::{Agreement, Place, Proof};
 use twinrun_proto::timeline::Beginning;
 use twinrun_proto::view::Shape;
-use twinrun_proto::{NodeId, Seal, ShardId, codec};
+use twinrun_proto::{NodeId, Seal, ShardId};
 
 use crate::rig::MemoryStore;
 use crate::{Head, ShardState};
@@ -39,12 +39,19 @@ struct Logged<'a> {
 }
 
 /// Describes the first entry that does not give the digest that it gave then.
-fn replay(Log { shard, shape, salt, head, rows, entries }: Log) -> Result<(), String> {
+fn replay(
+    Log { shard, shape, salt, head, rows, entries }: Log,
+    is_restored: bool,
+) -> Result<(), String> {
     let mut store = MemoryStore::default();
     rows.iter().for_each(|(table, key, value)| store.put(Table::ALL[*table], key, Some(value)));
     let head = Head::decode(shard, head).unwrap();
-    let mut state = ShardState::new(shard, shape, Box::new(store), head, Faults::new(0))
-        .begun_from(Beginning::Founding(Salt::new(salt)));
+    let beginning = match is_restored {
+        true => Beginning::SaltedBackup(Seal::default(), Salt::new(salt)),
+        false => Beginning::Founding(Salt::new(salt)),
+    };
+    let mut state =
+        ShardState::new(shard, shape, Box::new(store), head, Faults::new(0)).begun_from(beginning);
     for Logged { term, seal, data, digest } in entries {
         let index = state.applied() + 1;
         let applied = state.apply((LogId { term, index }, seal), data, true);
@@ -65,7 +72,9 @@ fn assert_replays(release: &str) {
     for file in tar::Archive::new(GzDecoder::new(file)).entries().unwrap() {
         let (mut file, mut bytes) = (file.unwrap(), Vec::new());
         file.read_to_end(&mut bytes).unwrap();
-        let failure = replay(codec::decode(&bytes).unwrap()).err();
+        // From release 0.4 on, a last byte says whether the cluster began with a restore.
+        let (log, rest) = postcard::take_from_bytes(&bytes).unwrap();
+        let failure = replay(log, rest == [1]).err();
         failures
             .extend(failure.map(|why| format!("{}: {why:.400}", file.path().unwrap().display())));
         count += 1;
@@ -81,4 +90,9 @@ fn the_logs_of_release_0_2_give_the_digests_that_they_gave_then() {
 #[test]
 fn the_logs_of_release_0_3_give_the_digests_that_they_gave_then() {
     assert_replays("0.3");
+}
+
+#[test]
+fn the_logs_of_release_0_4_give_the_digests_that_they_gave_then() {
+    assert_replays("0.4");
 }

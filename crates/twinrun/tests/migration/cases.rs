@@ -84,6 +84,11 @@ pub fn a_backup_restores_with_its_money_and_its_answers(fixture: &Fixture) {
             |it: &Value| it["state"]["balance"].as_u64().or(it["input"]["amount"].as_u64());
         export.iter().filter(of_load).filter_map(amount).sum()
     };
+    // The backups of earlier releases do not record paused handlers.
+    if fixture.has_marks() {
+        fixture.resume_handlers(&site);
+    }
+    fixture.assert_bounce_needs_mark(&site);
     eventually("all sends arrive", || site.export().all("send").is_empty());
     assert_eq!(money(&lines(&site.run("export"))), money(&fixture.lines("backup.jsonl")));
     let answers = fixture.lines("answers.jsonl");

@@ -42,6 +42,40 @@ impl Fixture {
         self.release != "0.1"
     }
 
+    /// From release 0.4 on, a send is parked with a mark, others wait in line, and a key is cancelled.
+    pub fn has_marks(&self) -> bool {
+        !["0.1", "0.2", "0.3"].contains(&self.release)
+    }
+
+    pub fn resume_handlers(&self, site: &Site) {
+        let handlers = [("specimen/wire", self.has_history()), ("specimen/take", self.has_marks())];
+        for (handler, _) in handlers.into_iter().filter(|(_, was_paused)| *was_paused) {
+            assert!(site.run("handler").contains(handler), "{handler} is still paused");
+            site.run(&format!("handler resume {handler}"));
+        }
+    }
+
+    /// The send that may have paid is refunded only with the mark that the release gave it.
+    pub fn assert_bounce_needs_mark(&self, site: &Site) {
+        if !self.has_marks() {
+            return;
+        }
+        let listed = lines(&site.run("sends --json")).remove(0);
+        let send =
+            listed["sends"].as_array().unwrap().iter().find(|it| it["to"] == "specimen/paid");
+        let text = |field: &str| send.unwrap()[field].as_str().unwrap();
+        let mark = text("reason").rsplit(' ').next().unwrap();
+        let bounce =
+            |note: &str| site.try_run(&[&"sends", &"bounce", &text("id"), &"--note", &note]);
+        assert!(bounce("no mark").unwrap_err().contains("may have paid"));
+        bounce(mark).unwrap();
+        eventually("its sender is told", || {
+            call(site, "specimen/payer", None).1["state"]["tally"]
+                .as_object()
+                .is_some_and(|it| !it.is_empty())
+        });
+    }
+
     pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
         self.dir.path().join(name)
     }
@@ -73,9 +107,8 @@ impl Fixture {
     pub fn assert_whole(&self, site: &Site) {
         assert_eq!(site.payouts(), 0, "the bank is still paused");
         site.run("service resume bank");
+        self.resume_handlers(site);
         if self.has_history() {
-            assert!(site.run("handler").contains("specimen/wire"), "the handler is still paused");
-            site.run("handler resume specimen/wire");
             // The command follows `next`, which a page has if the shards were slow to answer.
             let now = lines(&site.run("sends handled --json")).remove(0);
             let then = &self.lines("handled.json")[0];
@@ -123,6 +156,11 @@ impl Fixture {
             let settle: Vec<_> = settle.iter().map(|word| word as _).collect();
             eventually("no worker can still send it", || site.try_run(&settle).is_ok());
             eventually("the payout is refunded", || site.balance(account) == 100);
+        }
+        self.assert_bounce_needs_mark(site);
+        if self.has_marks() {
+            let deposit = Some(("cancelled", &json!({"amount": 1})));
+            assert_eq!(call(site, "account/plain/deposit", deposit).1["code"], "cancelled");
         }
         if self.has_history() {
             history::assert_whole(self, site);

@@ -18,10 +18,8 @@ pub fn assert_whole(fixture: &Fixture, site: &Site) {
         assert!(versions.eq(1..=entity["version"].as_u64().unwrap()), "{entity} has gaps");
     }
     for (entity, commits) in by_entity(&then) {
-        let page = get(site, &format!("entities/{entity}/history?limit=1000"));
-        let history: Vec<_> = page["commits"].as_array().unwrap().iter().rev().cloned().collect();
         assert_same(&feed[entity][..commits.len()], &commits);
-        assert_same(&feed[entity], &history);
+        assert_same(&feed[entity], &whole_history(site, entity));
     }
 
     // A consumer that stopped at any of the release's cursors gets each later commit once.
@@ -51,6 +49,18 @@ pub fn assert_restored(fixture: &Fixture, site: &Site) {
     let (status, answer) =
         ask(site, &format!("changes?cursor={}", cursors.last().unwrap().1), None);
     assert_eq!((status, answer["code"].as_str()), (410, Some("cursor_expired")));
+}
+
+/// Oldest first.
+fn whole_history(site: &Site, entity: &str) -> Vec<Value> {
+    let (mut commits, mut query) = (Vec::new(), Some(String::new()));
+    while let Some(cursor) = query {
+        let page = get(site, &format!("entities/{entity}/history?limit=1000{cursor}"));
+        commits.extend_from_slice(page["commits"].as_array().unwrap());
+        query = page["next"].as_str().map(|next| format!("&cursor={next}"));
+    }
+    commits.reverse();
+    commits
 }
 
 /// Each with the number of the line that has it.

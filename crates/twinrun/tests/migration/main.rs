@@ -28,6 +28,11 @@ macro_rules! for_each_release {
             fn release_0_3() {
                 $case(&Fixture::unpack("0.3"));
             }
+
+            #[test]
+            fn release_0_4() {
+                $case(&Fixture::unpack("0.4"));
+            }
         }
     )*};
 }
