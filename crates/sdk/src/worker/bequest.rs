@@ -2,32 +2,37 @@
 //!
 //! A running worker puts up with a file that has a mistake, and nobody expects a handler's crash to
 //! change that. The texts hold secrets, and a restart may be unable to allocate. So they are written
-//! ahead, to a file that is only in memory and that stays open through the restart. Each line is one
-//! file's text, and a later line replaces an earlier one. Only Linux has such files.
+//! ahead, into pipes that stay open through the restart. A file in memory would be subject to the
+//! limit on file size.
 
-#![allow(unsafe_code, reason = "the file comes down to this process as a bare descriptor")]
+#![allow(unsafe_code, reason = "the pipes come down to this process as bare descriptors")]
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::fd::{FromRawFd, RawFd};
+use std::ffi::{CStr, CString};
+use std::io::{self, ErrorKind, PipeReader, Read, Write};
+use std::os::fd::{AsRawFd, FromRawFd, RawFd};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{LazyLock, Mutex, PoisonError};
 
-use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::process::{Resource, getrlimit};
+use rustix::io::{FdFlags, fcntl_setfd, ioctl_fionbio};
 use twinrun_net::FilesInForce;
 
-const NAME: &str = "twinrun-files-in-force";
+/// Lists the pipes in order, each as its descriptor and inode. A child process inherits the variable
+/// without the pipes, and the inode keeps it from reading something else under the same number.
+pub(super) const PIPES: &str = "TWINRUN_FILES_IN_FORCE";
 
-static BEQUEST: OnceLock<Bequest> = OnceLock::new();
+type Texts = BTreeMap<String, String>;
+
+static INHERITED: LazyLock<Texts> = LazyLock::new(take_inherited);
+static IN_FORCE: Mutex<Texts> = Mutex::new(Texts::new());
+/// Nothing allocates or waits while holding this, so a restart can always take it.
+static READY: Mutex<Option<Bequest>> = Mutex::new(None);
 
 struct Bequest {
-    inherited: BTreeMap<String, String>,
-    file: Option<File>,
-    /// A text was not written, so the others may grant what has since been withdrawn.
-    is_incomplete: AtomicBool,
+    pipes: Vec<PipeReader>,
+    /// [`PIPES`] and its value.
+    variable: CString,
 }
 
 /// One file may serve both the node and a service, which take it up at different times.
@@ -37,12 +42,16 @@ pub enum FilesOf {
     Services,
 }
 
-/// Call it just before the restart. It takes no lock and allocates nothing.
-pub fn leave() {
-    let bequest = BEQUEST.get().filter(|it| !it.is_incomplete.load(SeqCst));
-    if let Some(file) = bequest.and_then(|it| it.file.as_ref()) {
-        _ = fcntl_setfd(file, FdFlags::empty());
+/// Runs `restart` with the environment variable that the next process needs. No new text comes into
+/// force meanwhile. It allocates nothing.
+pub fn leave<T>(restart: impl FnOnce(Option<&CStr>) -> T) -> T {
+    let ready = READY.lock().unwrap_or_else(PoisonError::into_inner);
+    // Only on Linux can the next process find the pipes, and hide them from its children.
+    let ready = ready.as_ref().filter(|_| cfg!(target_os = "linux"));
+    for pipe in ready.iter().flat_map(|it| &it.pipes) {
+        _ = fcntl_setfd(pipe, FdFlags::empty());
     }
+    restart(ready.map(|it| &*it.variable))
 }
 
 impl FilesOf {
@@ -53,34 +62,36 @@ impl FilesOf {
 
 impl FilesInForce for FilesOf {
     fn inherited(&self, path: &Path) -> Option<String> {
-        Bequest::get().inherited.get(&self.key(path)).cloned()
+        INHERITED.get(&self.key(path)).cloned()
     }
 
     fn note(&self, path: &Path, text: &str) {
-        let Bequest { file, is_incomplete, .. } = Bequest::get();
-        let line = format!("{}\n", serde_json::json!([self.key(path), text]));
-        let file = file.as_ref().filter(|file| has_room(file, line.len()));
-        if file.is_none_or(|mut file| file.write_all(line.as_bytes()).is_err()) {
-            is_incomplete.store(true, SeqCst);
-        }
+        let mut texts = IN_FORCE.lock().unwrap_or_else(PoisonError::into_inner);
+        texts.insert(self.key(path), text.into());
+        // The earlier texts go even if this fails, as they may grant what has since been withdrawn.
+        let mut bequest = Bequest::of(&texts)
+            .inspect_err(|error| tracing::warn!(%error, "a restart will read the files anew"))
+            .ok();
+        std::mem::swap(&mut bequest, &mut READY.lock().unwrap_or_else(PoisonError::into_inner));
     }
 }
 
 impl Bequest {
-    fn get() -> &'static Self {
-        BEQUEST.get_or_init(|| {
-            let lines = take_inherited().unwrap_or_default();
-            // The restart may have cut the last line short.
-            let inherited = lines.lines().filter_map(|it| serde_json::from_str(it).ok()).collect();
-            Self { inherited, file: file_in_memory(), is_incomplete: AtomicBool::new(false) }
-        })
+    fn of(texts: &Texts) -> io::Result<Self> {
+        let json = serde_json::to_vec(texts)?;
+        let (mut rest, mut pipes, mut variable) = (&json[..], Vec::new(), format!("{PIPES}="));
+        while !rest.is_empty() {
+            let (reader, mut writer) = io::pipe()?;
+            // The write then takes as much as the pipe holds, usually 64 KiB.
+            ioctl_fionbio(&writer, true)?;
+            rest = &rest[writer.write(rest)?..];
+            // A process that is forked at this moment keeps the writing end open.
+            ioctl_fionbio(&reader, true)?;
+            variable += &format!("{}:{} ", reader.as_raw_fd(), rustix::fs::fstat(&reader)?.st_ino);
+            pipes.push(reader);
+        }
+        Ok(Self { pipes, variable: CString::new(variable)? })
     }
-}
-
-/// The limit on a file's size holds in memory too, and a write past it ends the process.
-fn has_room(file: &File, bytes: usize) -> bool {
-    let fits = |limit| file.metadata().is_ok_and(|it| it.len() + bytes as u64 <= limit);
-    getrlimit(Resource::Fsize).current.is_none_or(fits)
 }
 
 /// The loader calls this before `main`, which may start other programs before it starts the worker.
@@ -89,37 +100,33 @@ fn has_room(file: &File, bytes: usize) -> bool {
 #[unsafe(link_section = ".init_array")]
 static BEFORE_MAIN: extern "C" fn() = {
     extern "C" fn hide_from_children() {
-        if std::env::var_os(super::program::CULPRIT).is_some()
-            && let Some(descriptor) = find_inherited()
-        {
+        for descriptor in find_inherited() {
             // SAFETY: it was open a moment ago, and nothing closes it before `main`.
-            let file = unsafe { std::os::fd::BorrowedFd::borrow_raw(descriptor) };
-            _ = fcntl_setfd(file, FdFlags::CLOEXEC);
+            let pipe = unsafe { std::os::fd::BorrowedFd::borrow_raw(descriptor) };
+            _ = fcntl_setfd(pipe, FdFlags::CLOEXEC);
         }
     }
     hide_from_children
 };
 
-fn find_inherited() -> Option<RawFd> {
-    let name = format!("/memfd:{NAME} (deleted)");
-    let mut open = fs::read_dir("/proc/self/fd").ok()?.flatten();
-    let found = open.find(|it| it.path().read_link().is_ok_and(|it| it.as_os_str() == &*name))?;
-    found.file_name().to_str()?.parse().ok()
+fn find_inherited() -> Vec<RawFd> {
+    let find = |listed: &str| {
+        let (descriptor, inode) = listed.split_once(':')?;
+        let open = std::fs::metadata(format!("/proc/self/fd/{descriptor}")).ok()?;
+        let is_ours = open.file_type().is_fifo() && inode.parse() == Ok(open.ino());
+        descriptor.parse().ok().filter(|_| is_ours)
+    };
+    std::env::var(PIPES).unwrap_or_default().split(' ').filter_map(find).collect()
 }
 
-fn take_inherited() -> Option<String> {
-    let descriptor = find_inherited()?;
-    // SAFETY: only `leave` lets a file of that name reach a new program, and this runs once in each.
-    let _closed_on_return = unsafe { File::from_raw_fd(descriptor) };
-    Some(String::from_utf8_lossy(&fs::read(format!("/proc/self/fd/{descriptor}")).ok()?).into())
-}
-
-#[cfg(target_os = "linux")]
-fn file_in_memory() -> Option<File> {
-    rustix::fs::memfd_create(NAME, rustix::fs::MemfdFlags::CLOEXEC).ok().map(File::from)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn file_in_memory() -> Option<File> {
-    None
+fn take_inherited() -> Texts {
+    let mut json = Vec::new();
+    for descriptor in find_inherited() {
+        // SAFETY: only `leave` lets these pipes reach a new program, and this runs once in each.
+        let read = unsafe { PipeReader::from_raw_fd(descriptor) }.read_to_end(&mut json);
+        if let Some(error) = read.err().filter(|it| it.kind() != ErrorKind::WouldBlock) {
+            tracing::warn!(%error, "cannot read the files that were in force before the restart");
+        }
+    }
+    serde_json::from_slice(&json).unwrap_or_default()
 }

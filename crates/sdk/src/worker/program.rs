@@ -13,8 +13,10 @@ use anyhow::Context;
 use twinrun_proto::BuildId;
 use twinrun_proto::incident::{Harm, Suspect};
 
+use super::bequest::{self, PIPES};
+
 /// Carries a request's name across a restart, which may come too soon for any keeper to hear it.
-pub(super) const CULPRIT: &str = "TWINRUN_RESTARTED_BY";
+const CULPRIT: &str = "TWINRUN_RESTARTED_BY";
 /// Room for that variable, with its name.
 const CULPRIT_BYTES: usize = 128;
 
@@ -77,16 +79,16 @@ unsafe impl Send for Restart {}
 impl Restart {
     pub fn prepare() -> io::Result<Self> {
         let text = |text: &OsStr| CString::new(text.as_bytes());
-        let variables = std::env::vars_os().filter(|(name, _)| name != CULPRIT);
+        let variables = std::env::vars_os().filter(|(name, _)| name != CULPRIT && name != PIPES);
         let variables = variables.map(|(name, value)| text(&[name, value].join("=".as_ref())));
         let variables: Vec<_> = variables.collect::<Result<_, _>>()?;
         let arguments: Vec<_> =
             std::env::args_os().map(|it| text(&it)).collect::<Result<_, _>>()?;
-        let pointers = Vec::with_capacity(arguments.len() + variables.len() + 3);
+        let pointers = Vec::with_capacity(arguments.len() + variables.len() + 4);
         Ok(Self { path: text(running_file()?.as_os_str())?, arguments, variables, pointers })
     }
 
-    /// Takes no lock and allocates nothing. Returns only if it fails.
+    /// Takes no lock that a stuck thread could hold, and allocates nothing. Returns only if it fails.
     pub fn execute(&mut self, culprit: Option<(Suspect, Harm)>) -> io::Error {
         let mut variable = [0; CULPRIT_BYTES];
         let mut room = &mut variable[..CULPRIT_BYTES - 1];
@@ -98,11 +100,13 @@ impl Restart {
         pointers.clear();
         pointers.extend(arguments.iter().map(|it| it.as_ptr()).chain([ptr::null()]));
         pointers.extend(variables.iter().map(|it| it.as_ptr()));
-        pointers.extend([variable.as_ptr().cast(), ptr::null()]);
-        let (arguments, variables) = pointers.split_at(arguments.len() + 1);
-        super::bequest::leave();
-        // SAFETY: both lists end with a null pointer, and each of their texts with a zero.
-        unsafe { libc::execve(path.as_ptr(), arguments.as_ptr(), variables.as_ptr()) };
-        io::Error::last_os_error()
+        pointers.push(variable.as_ptr().cast());
+        bequest::leave(|pipes| {
+            pointers.extend(pipes.map(|it| it.as_ptr()).into_iter().chain([ptr::null()]));
+            let (arguments, variables) = pointers.split_at(arguments.len() + 1);
+            // SAFETY: both lists end with a null pointer, and each of their texts with a zero.
+            unsafe { libc::execve(path.as_ptr(), arguments.as_ptr(), variables.as_ptr()) };
+            io::Error::last_os_error()
+        })
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::fstat;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use twinrun_net::provision::Folder;
 use twinrun_net::{Node, NodeArgs, Purpose};
@@ -143,8 +143,7 @@ async fn a_worker_starts_under_a_limit_on_file_size_that_leaves_no_room_for_its_
 }
 
 #[tokio::test]
-#[should_panic = "the worker has exited"]
-async fn known_issue_a_worker_under_a_limit_on_file_size_restarts_beside_a_faulty_file() {
+async fn a_worker_under_a_limit_on_file_size_restarts_beside_a_faulty_file() {
     let (mut rig, services) = rig_with_a_limit_on_file_size().await;
     crash(&mut rig).await;
     fs::write(&services, "a mistake").unwrap();
@@ -155,22 +154,23 @@ async fn known_issue_a_worker_under_a_limit_on_file_size_restarts_beside_a_fault
 #[test]
 fn a_child_that_main_starts_after_a_restart_does_not_inherit_the_texts() {
     const RESTARTED: &str = "TWINRUN_RESTARTED_BY";
-    const FILE: &str = "twinrun-files-in-force";
     let output_of = |command: &mut Command| {
         let output = command.output().unwrap();
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap()
     };
     if std::env::var_os(RESTARTED).is_some() {
-        assert!(fs::read_link("/proc/self/fd/0").unwrap().to_str().unwrap().contains(FILE));
+        let pipe = fs::read_link("/proc/self/fd/0").unwrap().display().to_string();
+        assert!(pipe.starts_with("pipe:"));
         let mut child = Command::new("ls");
         let inherited = output_of(child.args(["-l", "/proc/self/fd/"]).stdin(Stdio::inherit()));
-        assert!(inherited.contains("pipe:") && !inherited.contains(FILE), "{inherited}");
+        assert!(inherited.contains("pipe:") && !inherited.contains(&pipe), "{inherited}");
         return;
     }
     let mut app = Command::new(std::env::current_exe().unwrap());
     app.arg("a_child_that_main_starts_after_a_restart").env(RESTARTED, "null");
-    app.stdin(memfd_create(FILE, MemfdFlags::CLOEXEC).unwrap());
+    let (pipe, _) = std::io::pipe().unwrap();
+    app.env("TWINRUN_FILES_IN_FORCE", format!("0:{}", fstat(&pipe).unwrap().st_ino)).stdin(pipe);
     assert!(output_of(&mut app).contains(" 1 passed"));
 }
 
