@@ -13,7 +13,7 @@ use twinrun_proto::proof::End;
 use twinrun_proto::request::Record;
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::view::View;
-use twinrun_proto::{Entity, NodeId, Sealed, ShardId};
+use twinrun_proto::{Entity, NodeId, Seal, Sealed, ShardId};
 
 use crate::admin::Admin;
 use crate::calls::Destination;
@@ -207,14 +207,18 @@ impl Client {
         self.driver().inspect(|calls| calls.view().clone())
     }
 
-    /// The map of the [`view`](Self::view), as it was when that came.
-    pub(crate) fn sealed_slots(&self) -> Sealed<SlotMap> {
-        self.driver().inspect(|calls| calls.sealed_slots().clone())
+    /// The newest map that came under a keeper's seal. A new client may have to ask for one.
+    pub(crate) async fn sealed_slots(&self) -> Result<Sealed<SlotMap>, Error> {
+        let held = || self.driver().inspect(|calls| calls.sealed_slots());
+        if held().is_none() {
+            self.ask(Question::View(Destination::Leader(ShardId(0)))).await?;
+        }
+        held().ok_or_else(|| Error::Unavailable("no keeper has shown this cluster's view".into()))
     }
 
     /// For a keeper's own client, whose first view may name only keepers that have since left.
-    pub fn adopt_view(&self, view: &Arc<View>) {
-        self.driver().step(|calls, now| calls.adopt(now, view));
+    pub fn adopt_view(&self, view: &Arc<View>, seal: Seal) {
+        self.driver().step(|calls, now| _ = calls.adopt(now, view, seal));
     }
 
     /// The keeper that was last heard to lead `shard`.

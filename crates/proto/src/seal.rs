@@ -91,6 +91,14 @@ impl<T: Serialize> Sealed<T> {
         Self(value, seal)
     }
 
+    /// Takes the seal from the original. If that is then found intact, so is a copy that opens.
+    pub fn copy_of(value: &T) -> Self
+    where
+        T: Clone,
+    {
+        Self(value.clone(), Seal::of(value))
+    }
+
     /// `None` if it was damaged on its way.
     pub fn open(self) -> Option<T> {
         (Seal::of(&self.0) == self.1).then_some(self.0)

@@ -45,7 +45,10 @@ That left what a page selects, and its cursor. A flipped bit in a period, in the
 
 **Cost.** Each page of history is decoded once more, each answer to the feed is hashed once more, and each request is parsed twice. If a client's map of the slots is damaged, its feed gives 503 until the next view. That was not timed.
 
-**What it does not cover.** Damage to a view before the keeper's client has sealed its map, which it does as soon as it gets the view. An expected failure in `crates/client/src/calls/routes.rs` shows it.
+**What it does not cover.** Damage to a view before the keeper's client has sealed its map, which it does as soon as it gets the view. An expected failure in `crates/client/src/calls/routes.rs` showed it.
+
+**Closed in release 0.5.** The client seals the map first, and then checks the view against the seal that its keeper made. A lane hands its own client that seal too. Changing the order was not enough, as a client's first view
+comes with no seal. So the feed never uses that one.
 
 **Tests.** `damage_to_the_commits_of_a_page_shows` and `damage_to_the_selection_or_the_cursor_of_a_page_shows` in `crates/client/src/admin`, and those in `feed/twins.rs` there.
 

@@ -16,7 +16,6 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use twinrun_proto::bundle::{Bundle, ClientStatement};
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, ToClient};
-use twinrun_proto::proof::Statement;
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
@@ -94,7 +93,7 @@ impl<T> Calls<T> {
         self.routes.view()
     }
 
-    pub(crate) fn sealed_slots(&self) -> &Sealed<SlotMap> {
+    pub(crate) fn sealed_slots(&self) -> Option<Sealed<SlotMap>> {
         self.routes.sealed_slots()
     }
 
@@ -249,11 +248,10 @@ impl<T> Calls<T> {
     }
 
     fn handle_reply(&mut self, now: Moment, link: NodeId, number: u64, reply: Reply, seal: Seal) {
-        if let Reply::View(view, seal) = &reply {
-            if view.seal() != *seal {
-                return;
-            }
-            self.adopt(now, view);
+        if let Reply::View(view, seal) = &reply
+            && !self.adopt(now, view, *seal)
+        {
+            return;
         }
         // An outcome counts whichever keeper brings it, and so must what qualifies it.
         match (&reply, self.open.get_mut(&number)) {
@@ -406,12 +404,17 @@ impl<T> Calls<T> {
         }
     }
 
-    pub(crate) fn adopt(&mut self, now: Moment, view: &Arc<View>) {
+    /// Returns whether the view matches its seal.
+    pub(crate) fn adopt(&mut self, now: Moment, view: &Arc<View>, seal: Seal) -> bool {
         let shards = self.view().slots.count();
-        self.routes.adopt(view);
-        if self.view().slots.count() == shards {
-            return;
+        let is_intact = self.routes.adopt(view, seal);
+        if self.view().slots.count() != shards {
+            self.follow_split(now);
         }
+        is_intact
+    }
+
+    fn follow_split(&mut self, now: Moment) {
         let mut moved = BTreeSet::new();
         for (number, open) in &mut self.open {
             let destination = open.destination_in(self.routes.view());

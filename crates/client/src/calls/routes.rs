@@ -4,16 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use twinrun_proto::client::Leadership;
+use twinrun_proto::proof::Statement;
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::view::{Role, View};
-use twinrun_proto::{NodeId, Sealed, ShardId};
+use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 
 use super::Destination;
 
 pub(super) struct Routes {
     view: Arc<View>,
-    /// The view's. No shard would notice if the feed went by a damaged map, and left a shard out.
-    slots: Sealed<SlotMap>,
+    /// The version and map of the newest view that came with its keeper's seal, as the first does not.
+    /// No shard would notice if the feed went by a damaged map, and left a shard out.
+    slots: Option<(u64, Sealed<SlotMap>)>,
     leaders: BTreeMap<ShardId, Leadership>,
     /// The last leadership of each shard that its own keeper denied.
     denied: BTreeMap<ShardId, Leadership>,
@@ -24,21 +26,33 @@ pub(super) struct Routes {
 impl Routes {
     pub fn new(view: Arc<View>) -> Self {
         let (leaders, denied, links) = Default::default();
-        Self { slots: Sealed::new(view.slots.clone()), view, leaders, denied, links }
+        Self { slots: None, view, leaders, denied, links }
     }
 
     pub fn view(&self) -> &Arc<View> {
         &self.view
     }
 
-    pub fn sealed_slots(&self) -> &Sealed<SlotMap> {
-        &self.slots
+    pub fn sealed_slots(&self) -> Option<Sealed<SlotMap>> {
+        self.slots.as_ref().map(|(_, slots)| slots.clone())
     }
 
-    pub fn adopt(&mut self, view: &Arc<View>) {
-        if view.version > self.view.version && view.is_of_the_cluster_of(&self.view) {
-            (self.slots, self.view) = (Sealed::new(view.slots.clone()), view.clone());
+    /// Takes the view if it is newer. Returns whether it matches `seal`, which its keeper made.
+    pub fn adopt(&mut self, view: &Arc<View>, seal: Seal) -> bool {
+        // The map is sealed before the view is checked, so that damage at any moment breaks a seal.
+        let slots = Sealed::copy_of(&view.slots);
+        if view.seal() != seal {
+            return false;
         }
+        if view.is_of_the_cluster_of(&self.view) {
+            if self.slots.as_ref().is_none_or(|(version, _)| view.version > *version) {
+                self.slots = Some((view.version, slots));
+            }
+            if view.version > self.view.version {
+                self.view = view.clone();
+            }
+        }
+        true
     }
 
     /// Whether a split may have moved an entity from one of these shards to the other.
@@ -118,26 +132,24 @@ mod tests {
 
     use super::*;
 
-    /// The view's own seal is checked just before this, and its map is then sealed as it lies.
+    fn view(version: u64) -> Arc<View> {
+        let keepers = ["a", "b", "c"].map(|name| Node::named(name, Role::Keeper)).into();
+        Arc::new(View { version, ..View::founding(Shape { copies: 3, shards: 2 }, keepers) })
+    }
+
+    fn damaged(view: &View) -> Arc<View> {
+        Arc::new(View { slots: SlotMap::unsplit(1), ..view.clone() })
+    }
+
     #[test]
-    #[should_panic(expected = "the damaged map has a valid seal")]
-    fn known_issue_damage_to_a_view_that_has_just_been_checked_shows() {
-        let keeper = |name: &str| Node {
-            name: name.into(),
-            machine: name.into(),
-            role: Role::Keeper,
-            address: "".into(),
-            zone: None,
-            build: None,
-            versions: Default::default(),
-        };
-        let keepers = ["a", "b", "c"].map(keeper).into();
-        let mut view = View::founding(Shape { copies: 3, shards: 2 }, keepers);
-        let mut routes = Routes::new(Arc::new(view.clone()));
-        let damaged = SlotMap::unsplit(1);
-        (view.version, view.slots) = (view.version + 1, damaged.clone());
-        routes.adopt(&Arc::new(view));
-        let opened = routes.sealed_slots().clone().open();
-        assert!(opened != Some(damaged), "the damaged map has a valid seal");
+    fn a_map_that_was_damaged_before_the_client_sealed_it_is_not_taken() {
+        let (first, next) = (view(1), view(2));
+        let mut routes = Routes::new(damaged(&first));
+        let opened = |routes: &Routes| routes.sealed_slots().and_then(Sealed::open);
+        assert_eq!(opened(&routes), None);
+        assert!(routes.adopt(&first, first.seal()));
+        assert!(!routes.adopt(&damaged(&next), next.seal()));
+        assert_eq!(opened(&routes), Some(first.slots.clone()));
+        assert!(routes.adopt(&next, next.seal()) && routes.view().version == 2);
     }
 }

@@ -53,6 +53,11 @@ impl Views {
 }
 
 impl Lane {
+    /// The seal that came with the lane's view.
+    pub fn view_seal(&self) -> Seal {
+        self.env.view_seal
+    }
+
     /// The shell saves the view of the lane with the highest rank, and then tells every lane.
     pub fn view_rank(&self) -> ViewRank {
         let (version, is_trusted) = (self.env.view.version, self.env.view_trust.is_trusted());

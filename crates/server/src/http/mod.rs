@@ -126,12 +126,12 @@ async fn deal(
 fn make_api(keeper: &Keeper) -> Api {
     let Keeper { node, lanes, .. } = keeper;
     let mut views = lanes.watch_shown_view();
-    let client = Client::of_keeper(views.borrow().clone(), node.dialer(), lanes.watch_lineages());
+    let client = Client::of_keeper(views.borrow().0.clone(), node.dialer(), lanes.watch_lineages());
     let follower = client.clone();
     tokio::spawn(async move {
         loop {
-            let view = views.borrow_and_update().clone();
-            follower.adopt_view(&view);
+            let (view, seal) = views.borrow_and_update().clone();
+            follower.adopt_view(&view, seal);
             let Ok(()) = views.changed().await else { return };
         }
     });

@@ -152,7 +152,7 @@ impl<'a> Driver<'a> {
     fn publish_view(&mut self) {
         let rank = self.lane.view_rank();
         if std::mem::replace(&mut self.view_rank, rank) != rank {
-            self.shared.offer_view(self.lane.view(), rank);
+            self.shared.offer_view(self.lane.view(), self.lane.view_seal(), rank);
         }
     }
 

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use twinrun_keeper::{Input, Router, ViewRank};
 use twinrun_net::{Connection, Node};
 use twinrun_proto::Seal;
+use twinrun_proto::proof::Statement;
 use twinrun_proto::timeline::Affiliation;
 use twinrun_proto::view::{Change, View};
 use twinrun_storage::Storage;
@@ -48,7 +49,7 @@ struct Shared {
     view: watch::Sender<Arc<View>>,
     view_rank: Mutex<ViewRank>,
     /// The same as clients may see it. One that kept the version of a wrong view would take no other.
-    shown_view: watch::Sender<Arc<View>>,
+    shown_view: watch::Sender<(Arc<View>, Seal)>,
     /// Those of any lane's run of the cluster.
     lineages: watch::Sender<BTreeSet<Seal>>,
     is_draining: AtomicBool,
@@ -57,13 +58,13 @@ struct Shared {
 }
 
 impl Shared {
-    fn offer_view(&self, view: &Arc<View>, rank: ViewRank) {
+    fn offer_view(&self, view: &Arc<View>, seal: Seal, rank: ViewRank) {
         let mut highest = self.view_rank.lock();
         if rank <= *highest {
             return;
         }
         *highest = rank;
-        self.shown_view.send_replace(view.clone());
+        self.shown_view.send_replace((view.clone(), seal));
         if self.view.send_if_modified(|held| **view != *std::mem::replace(held, view.clone())) {
             self.network.close_outdated();
         }
@@ -92,7 +93,7 @@ impl Lanes {
             conditions: watch::Sender::new(vec![Condition::Recovering; count]),
             view: newest,
             view_rank: Mutex::default(),
-            shown_view: watch::Sender::new(view.unranked().into()),
+            shown_view: watch::Sender::new((view.unranked().into(), view.unranked().seal())),
             lineages: watch::Sender::default(),
             is_draining: AtomicBool::new(false),
             probation,
@@ -136,7 +137,7 @@ impl Lanes {
     }
 
     /// It has version 0 for as long as only this keeper's disk speaks for it.
-    pub fn watch_shown_view(&self) -> watch::Receiver<Arc<View>> {
+    pub fn watch_shown_view(&self) -> watch::Receiver<(Arc<View>, Seal)> {
         self.0.shown_view.subscribe()
     }
 
@@ -185,7 +186,7 @@ impl Lanes {
 
     /// Nobody is given a view from a disk that has been shown to be of another run of the cluster.
     pub fn standing(&self) -> Affiliation {
-        let view = self.0.shown_view.borrow().clone();
+        let view = self.0.shown_view.borrow().0.clone();
         match self.0.forked.is_outvoted(self.0.node.clock().now().moment) {
             true => Affiliation::Viewless(view.history),
             false => Affiliation::Member {

@@ -81,8 +81,9 @@ impl Admin {
 impl<'a> Reading<'a> {
     async fn begin(admin: &'a Admin, cursor: FeedCursor, limit: u32) -> Result<Self, Error> {
         let (mut twins, view) = (Twins::new(cursor, limit), admin.client.view());
-        let timeline = twins
-            .step_by(&admin.client.sealed_slots(), |it, slots| Ok(it.begin(view.history, slots)))?;
+        let timeline = twins.step_by(&admin.client.sealed_slots().await?, |it, slots| {
+            Ok(it.begin(view.history, slots))
+        })?;
         let nothing = FeedAsk { from: FeedPosition::START, filter: Default::default(), limit: 0 };
         let serves = async {
             opened(admin.ask_feed(ShardId(0), nothing.clone()).await?, |it| it.asked == nothing)
@@ -145,7 +146,7 @@ impl<'a> Reading<'a> {
         for (&parent, &kept) in &twins.first().parents {
             admin.view_with_splits(parent, Some(kept)).await?;
         }
-        twins.step_by(&admin.client.sealed_slots(), FeedPage::add_children)
+        twins.step_by(&admin.client.sealed_slots().await?, FeedPage::add_children)
     }
 }
 
