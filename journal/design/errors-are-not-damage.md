@@ -17,9 +17,11 @@ link in the path leads nowhere. Anything else stops the program, with the path a
 | `format` | any error | damage | overwrote it, even if it was a newer build's |
 | `owner`, `view` and the other small files | any error | damage | skipped the check of whose disk this is |
 | An entry or a block, while running | any error | damage | rebuilt the store, or dropped the entry and all before it |
+| Linking a run into a split's child | any error, such as a full disk | damage | failed the fork. It now waits, like any write |
 | Both scrubs | a failed read or `stat` | damage | vacated the segment, or rebuilt the store |
 | `twinrun init` | any error, or a dangling link | no cluster, or no waiting authority | wrote a new authority over the old one |
 | `twinrun dev` | a keeper's folder that it could not list | an empty one | tried to found the cluster again |
+| A volume's serial number in sysfs | a failed open | none | could record a home without it |
 | A backup | any error | damage | told the operator so, who might discard it |
 
 I found these by reading. Only the first had been seen to lose data.

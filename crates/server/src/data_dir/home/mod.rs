@@ -44,7 +44,7 @@ impl DataDir {
         let folder = fs::metadata(&self.0).with_context(cannot)?;
         let file_system = statfs(&self.0).with_context(cannot)?.f_type;
         let inode = (!UNSTABLE_INODES.contains(&file_system)).then(|| folder.ino());
-        Ok(Home { inode, born: birth_time(&folder), serials: serials::under(&folder), machine })
+        Ok(Home { inode, born: birth_time(&folder), serials: serials::under(&folder)?, machine })
     }
 
     /// The cluster whose credentials the folder was written under.
