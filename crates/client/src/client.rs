@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
-use twinrun_net::Dialer;
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::names::check_key;
 use twinrun_proto::proof::End;
@@ -33,17 +32,11 @@ const NAMING: Patience = Patience::yielding(Duration::from_millis(200));
 pub struct Client {
     running: Arc<Running>,
     patience: Patience,
-    /// The addresses at which it looked for the cluster, if it did.
-    seeds: Arc<[String]>,
 }
 
 impl Client {
     pub(crate) fn new(running: Running) -> Self {
-        Self { running: Arc::new(running), patience: Patience::default(), seeds: Arc::default() }
-    }
-
-    pub(crate) fn found_at(self, seeds: &[String]) -> Self {
-        Self { seeds: seeds.into(), ..self }
+        Self { running: Arc::new(running), patience: Patience::default() }
     }
 
     /// A clone whose calls try for this long. By default they insist for 10 seconds.
@@ -250,14 +243,6 @@ impl Client {
 
     pub(crate) fn patience(&self) -> Patience {
         self.patience
-    }
-
-    pub(crate) fn seeds(&self) -> &[String] {
-        &self.seeds
-    }
-
-    pub(crate) fn dialer(&self) -> &Dialer {
-        &self.driver().dialer
     }
 
     fn driver(&self) -> &Driver {

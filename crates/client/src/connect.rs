@@ -72,7 +72,7 @@ impl Access {
         })
     }
 
-    pub(crate) fn dialer(&self) -> Result<Dialer, ConnectError> {
+    pub fn dialer(&self) -> Result<Dialer, ConnectError> {
         Dialer::client(&self.ca, self.token.expose())
             .map_err(|error| ConnectError::Settings(format!("{error:#}")))
     }
@@ -95,13 +95,13 @@ impl Client {
         let dialer = access.dialer()?;
         let (view, seed) = find_view(&dialer, &access.seeds, Duration::ZERO).await?;
         let shard = view.shard_of(entity);
-        Ok(Self::new(Running::start(view, dialer, seed, Some(shard), None)).found_at(&access.seeds))
+        Ok(Self::new(Running::start(view, dialer, seed, Some(shard), None)))
     }
 
     /// Like [`Client::connect`], for a node that dials with its own certificate.
     pub async fn discover(dialer: Dialer, seeds: &[String]) -> Result<Self, ConnectError> {
         let (view, seed) = find_view(&dialer, seeds, Duration::ZERO).await?;
-        Ok(Self::new(Running::start(view, dialer, seed, None, None)).found_at(seeds))
+        Ok(Self::new(Running::start(view, dialer, seed, None, None)))
     }
 
     /// For a caller that has a view, however old. It does not wait for the network.

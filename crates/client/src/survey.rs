@@ -146,7 +146,7 @@ impl Witness {
     }
 
     /// `None` also if nothing could be routed by it.
-    pub(crate) fn view(&self) -> Option<&Arc<View>> {
+    pub fn view(&self) -> Option<&Arc<View>> {
         let Affiliation::Member { view, .. } = &self.standing else { return None };
         view.with_role(Role::Keeper).next().is_some().then_some(view)
     }

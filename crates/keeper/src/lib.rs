@@ -22,6 +22,7 @@ mod lane;
 mod leader;
 mod out;
 mod peer;
+pub mod recovery;
 mod replica;
 mod routing;
 mod view_trust;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex};
 
 use serde::Deserialize;
-use twinrun_proto::admin::{AdminAsk, LaneAsk};
+use twinrun_proto::admin::{AdminAsk, LaneAsk, RecoveryOrder};
 use twinrun_proto::client::Ask;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, NodeId, ShardId, codec};
@@ -75,7 +75,7 @@ impl Router {
             Ask::Admin(ask, _) => match &**ask {
                 AdminAsk::Shard(shard, _)
                 | AdminAsk::Backup(_, shard, _)
-                | AdminAsk::Lane(LaneAsk::ForceRecovery(shard, _)) => Some(*shard),
+                | AdminAsk::Lane(LaneAsk::Recover(RecoveryOrder { shard, .. })) => Some(*shard),
                 AdminAsk::Directory(_) => Some(ShardId::DIRECTORY),
                 AdminAsk::Lane(_) | AdminAsk::Node(..) => return 0..1,
             },

@@ -11,6 +11,7 @@ use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::{Node, REPLICAS, Role, View};
 use twinrun_proto::{Name, Seal};
 
+use crate::identity::role_name;
 use crate::{Identity, Scope, Token, TokenDigest};
 
 pub const KEEPER_PORT: u16 = 7400;
@@ -35,6 +36,17 @@ pub struct Config {
     pub tokens: Vec<Grant>,
     /// Node names, and serial numbers of certificates.
     pub revoked: Vec<String>,
+    /// The [register](crate::register).
+    pub certificates: Vec<Issued>,
+}
+
+/// A certificate that the cluster's authority has issued.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Issued {
+    pub name: Name,
+    pub role: Role,
+    pub serial: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,6 +87,8 @@ struct Written {
     founders: Spanned<Vec<WrittenFounder>>,
     #[serde(default)]
     tokens: Vec<Grant>,
+    #[serde(default)]
+    certificates: Vec<Issued>,
 }
 
 #[derive(Deserialize)]
@@ -107,6 +121,7 @@ impl Config {
             seeds: written.seeds.into_iter().map(Spanned::into_inner).collect(),
             tokens: written.tokens,
             revoked: written.revoked,
+            certificates: written.certificates,
         })
     }
 
@@ -135,7 +150,22 @@ impl Config {
     }
 
     pub fn revokes(&self, node: &Identity) -> bool {
-        self.revoked.iter().any(|it| *it == node.name || it.eq_ignore_ascii_case(&node.serial))
+        self.revokes_either(&node.name, &node.serial)
+    }
+
+    pub fn lists_serial(&self, serial: &str) -> bool {
+        self.certificates.iter().any(|it| it.serial.eq_ignore_ascii_case(serial))
+    }
+
+    /// The keepers that have a certificate which is not revoked, and so may hold data.
+    pub fn registered_keepers(&self) -> BTreeSet<Name> {
+        let keepers = self.certificates.iter().filter(|it| it.role == Role::Keeper);
+        let valid = keepers.filter(|it| !self.revokes_either(&it.name, &it.serial));
+        valid.map(|it| it.name.clone()).collect()
+    }
+
+    fn revokes_either(&self, name: &str, serial: &str) -> bool {
+        self.revoked.iter().any(|it| it == name || it.eq_ignore_ascii_case(serial))
     }
 
     /// Covers what decides the first placement, on which all keepers must agree.
@@ -169,7 +199,22 @@ impl Config {
         text += "# Clients' tokens, by digest. The scopes are read, invoke and admin, and each\n";
         text +=
             "# includes the ones before it. `twinrun init token` adds one. Delete one to end it.";
-        text + &self.tokens.iter().map(Grant::render).collect::<String>()
+        text.extend(self.tokens.iter().map(Grant::render));
+        text.extend(self.certificates.iter().map(Issued::render));
+        text
+    }
+}
+
+impl Issued {
+    pub fn to(node: &Identity) -> Self {
+        Self { name: node.name.clone(), role: node.role, serial: node.serial.clone() }
+    }
+
+    /// An entry to append to the file.
+    pub fn render(&self) -> String {
+        let [name, role, serial] =
+            [&*self.name, role_name(self.role), &self.serial].map(toml::Value::from);
+        format!("\n[[certificates]]\nname = {name}\nrole = {role}\nserial = {serial}\n")
     }
 }
 

@@ -27,6 +27,7 @@ mod pacer;
 mod poller;
 pub mod provision;
 mod reading;
+pub mod register;
 mod reload;
 mod retries;
 mod sending;

@@ -4,11 +4,11 @@
 //! | --- | --- | --- |
 //! | `ca.key` | the authority's key | nobody |
 //! | `ca.pem` | the trusted authorities | clients |
-//! | `twinrun.toml` | the configuration | every node |
+//! | `twinrun.toml` | the configuration, with the register of certificates | every node |
 //! | `nodes/NAME.pem` | one node's credentials | that node |
 //! | `tokens/NAME.token` | one token | its clients |
 
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -19,9 +19,9 @@ use twinrun_files::exists;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::view::Role;
 
-use crate::config::{Config, Founder, Grant};
+use crate::config::{Config, Founder, Grant, Issued};
 use crate::identity::hosts_of;
-use crate::{Authority, Identity, Scope, Token, files};
+use crate::{Authority, Identity, Scope, Token, files, register};
 
 /// How long a node's certificate lasts, unless the operator says otherwise.
 pub const CERTIFICATE_DAYS: u32 = 730;
@@ -79,6 +79,7 @@ impl Folder {
             seeds: vec![],
             tokens: grants.collect(),
             revoked: vec![],
+            certificates: vec![],
         };
         let text = config.render();
         Config::parse(&text).map_err(|mistake| anyhow!(mistake.fix))?;
@@ -111,14 +112,25 @@ impl Folder {
         days: u32,
     ) -> anyhow::Result<Identity> {
         let credentials = self.authority()?.issue(role, name, hosts, days)?;
+        let node = Identity::of(&CertificateDer::from_pem_slice(credentials.as_bytes())?)?;
+        let _lock = self.lock()?;
+        // The register comes first, so that no certificate is in use, or is replaced, without an entry.
+        register::fill(&self.config_file())?;
+        register::append(&self.config_file(), &[Issued::to(&node)])?;
         files::replace(&self.credentials_file(name), &credentials)?;
-        Identity::of(&CertificateDer::from_pem_slice(credentials.as_bytes())?)
+        Ok(node)
+    }
+
+    /// Records the credentials that an earlier release has issued, and returns them.
+    pub fn fill_register(&self) -> anyhow::Result<Vec<Issued>> {
+        let _lock = self.lock()?;
+        register::fill(&self.config_file())
     }
 
     /// Writes a new token, and appends its digest to the configuration.
     pub fn add_token(&self, name: &str, scope: Scope) -> anyhow::Result<()> {
         check_identifier("token name", name)?;
-        self.config()?;
+        let _lock = self.lock()?;
         let path = self.token_file(name);
         ensure!(!exists(&path)?, "{} exists; choose another name", path.display());
         let token = Token::generate();
@@ -132,13 +144,7 @@ impl Folder {
     pub fn renew(&self, days: u32) -> anyhow::Result<Vec<Identity>> {
         let config = self.config()?;
         let mut renewed = Vec::new();
-        for file in fs::read_dir(self.0.join("nodes"))? {
-            let path = file?.path();
-            if path.extension().is_none_or(|extension| extension != "pem") {
-                continue;
-            }
-            let old = CertificateDer::from_pem_slice(files::read(&path)?.as_bytes());
-            let old = old.ok().with_context(|| format!("{} has no certificate", path.display()))?;
+        for old in register::certificates_beside(&self.config_file())? {
             let node = Identity::of(&old)?;
             if !config.revokes(&node) {
                 renewed.push(self.issue(node.role, &node.name, &hosts_of(&old)?, days)?);
@@ -149,15 +155,18 @@ impl Folder {
     }
 
     /// Lists a node's name or a certificate's serial number as revoked, and keeps all comments.
-    pub fn revoke(&self, name_or_serial: &str) -> anyhow::Result<()> {
+    /// Unless `is_forced`, it must be in the register, as a mistyped one would shut nobody out.
+    pub fn revoke(&self, name_or_serial: &str, is_forced: bool) -> anyhow::Result<()> {
         check_identifier("node name or serial number", name_or_serial)?;
-        self.config()?;
-        let is_serial = hex::decode(name_or_serial).is_ok_and(|it| it.len() == size_of::<u64>());
+        let _lock = self.lock()?;
+        let lists_it = |config: Config| {
+            config.lists_serial(name_or_serial)
+                || config.certificates.iter().any(|it| it.name == name_or_serial)
+        };
         ensure!(
-            is_serial || exists(&self.credentials_file(name_or_serial))?,
-            "{name_or_serial} is neither a serial number nor a node with credentials in {}; if its \
-             file was moved away, add its name to `revoked` in {} by hand",
-            self.0.join("nodes").display(),
+            is_forced || lists_it(self.config()?) || lists_it(register::read(&self.config_file())?),
+            "{name_or_serial} is neither a serial number nor a node that {} \
+             lists; if a release before 0.5 issued it, and it is not mistyped, add --force",
             self.config_file().display()
         );
         let mut document: toml_edit::DocumentMut = files::read(&self.config_file())?.parse()?;
@@ -192,6 +201,13 @@ impl Folder {
     pub fn retire_authority(&self) -> anyhow::Result<()> {
         ensure!(!exists(&self.next_key_file())?, "switch to the new authority first");
         files::replace(&self.authority_file(), self.authority()?.own_certificate())
+    }
+
+    /// Two commands that changed the configuration at once would lose one of the changes.
+    fn lock(&self) -> anyhow::Result<File> {
+        self.config()?;
+        let locked = File::open(&self.0).and_then(|folder| folder.lock().map(|()| folder));
+        locked.with_context(|| format!("cannot lock {}", self.0.display()))
     }
 
     fn authority(&self) -> anyhow::Result<Authority> {

@@ -42,6 +42,7 @@ impl Cluster {
         };
         let token = Token::generate();
         let config = Config {
+            certificates: vec![],
             copies: 3,
             shards: Some(12),
             founders: (1..=3).map(founder).collect(),

@@ -5,13 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
 use crate::catalog::Catalog;
+use crate::disk::LogId;
 use crate::divergence::{Divergence, DivergenceId};
 use crate::effect::{ClaimReport, EffectKey, Settlement};
 use crate::fault::{Fault, FiredFault};
 use crate::order::{Policies, Revision};
 use crate::slots::SlotRange;
 use crate::stream::{PendingSend, SendId};
-use crate::view::Change;
+use crate::view::{Change, View};
 use crate::{Entity, Name, NodeId, ShardId, Timestamp, commits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,15 +96,28 @@ pub enum ShardAsk {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LaneAsk {
     Status,
-    /// Lets a recovering replica carry on with the peers that answer, at the risk of losing commits.
-    /// It does without none of the keepers that are named, which have answered the operator.
-    ForceRecovery(ShardId, Vec<NodeId>),
+    /// For the replica that is to be the source of a forced recovery.
+    Recover(RecoveryOrder),
     /// The reports that this lane keeps, newest first and without their replays.
     Divergences,
     /// One report with its replay, or `NotFound`.
     Divergence(DivergenceId),
     /// Pings every keeper, and gives those that have lately answered an earlier ping.
     Ping,
+    /// Gives what a forced recovery is planned from.
+    RollCall,
+    /// The newest view that such a roll call has found.
+    TakeView(crate::Sealed<std::sync::Arc<View>>),
+}
+
+/// An operator's leave for one replica to be elected without the keepers that are gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryOrder {
+    pub shard: ShardId,
+    /// The end of the log that the operator has chosen. The order is void for any other log.
+    pub source: LogId,
+    /// The keepers that must vote, however long they are silent.
+    pub voters: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +179,8 @@ pub enum AdminAnswer {
     /// The keepers that have answered a [`LaneAsk::Ping`].
     Reached(Vec<NodeId>),
     DiskCaveat(Option<String>),
+    /// A lane's encoded answer to a [`LaneAsk::RollCall`].
+    Presence(Bytes),
 }
 
 /// A page may be short, or even empty, and still have a next.
@@ -359,8 +375,6 @@ pub struct ShardStatus {
     pub agreed: u64,
     /// Invocations that are queued or running here.
     pub open: u64,
-    /// Its disk has been replaced or is from another run, so a forced recovery does not wait for it.
-    pub counts_for_nothing: bool,
     /// By the last membership in its log.
     pub voters: Vec<NodeId>,
 }

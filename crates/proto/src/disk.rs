@@ -96,6 +96,9 @@ pub struct Opened {
 pub trait Disk: Send {
     fn open(&mut self, shard: ShardId) -> Opened;
 
+    /// Whether it has a replica of the shard that has not been removed.
+    fn holds(&self, shard: ShardId) -> bool;
+
     /// An empty store. When its first checkpoint is saved, it atomically takes the place of the
     /// shard's store on disk, and no checkpoint begun earlier can undo that. Dropped before that,
     /// it leaves nothing behind. It is filled with a whole snapshot before that checkpoint, so it

@@ -16,7 +16,9 @@ use crate::consensus::TERMS_PER_RECOVERY;
 /// Each takes a restart of most of a shard's keepers at once, so this covers a cluster's life.
 const GENERATIONS_KEPT: usize = 1024;
 /// The first byte of a stored head that has a lineage in front of it.
-const HEAD_MARKER: u8 = 0x81;
+const HEAD_MARKER: u8 = 0x82;
+/// The same in releases 0.3 and 0.4, whose lineages list no recoveries.
+const EARLIER_HEAD_MARKER: u8 = 0x81;
 
 /// The entry that begins a term with no voters, as the winner of a unanimous election does.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,6 +44,14 @@ impl Generation {
     }
 }
 
+/// A forced election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Recovery {
+    term: u64,
+    /// The end of the log that it went on from.
+    source: LogId,
+}
+
 /// Where one log comes from, and how far it has got.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lineage {
@@ -50,13 +60,17 @@ pub struct Lineage {
     known_after: u64,
     last_term: u64,
     committed: u64,
+    last_index: u64,
+    /// In order. None is ever forgotten, as a disk that one did without may return at any time.
+    forced: Vec<Recovery>,
 }
 
 impl Lineage {
     /// Of a store that ends with this entry, and does not say what came before.
     pub fn unknown(last: LogId) -> Self {
         let LogId { term, index } = last;
-        Self { generations: Vec::new(), known_after: index, last_term: term, committed: index }
+        let (known_after, committed, last_index) = (index, index, index);
+        Self { known_after, last_term: term, committed, last_index, ..Self::default() }
     }
 
     /// What to store with a checkpoint that is otherwise described by `head`.
@@ -66,16 +80,32 @@ impl Lineage {
 
     /// The reverse. A restored store has no lineage, and neither has one of an earlier release.
     pub fn unwrap(stored: &[u8]) -> Result<(Option<Self>, &[u8]), Damaged> {
-        let [HEAD_MARKER, rest @ ..] = stored else { return Ok((None, stored)) };
-        let (lineage, head) = codec::decode(rest).map_err(|it| Damaged(it.to_string()))?;
-        Ok((Some(lineage), head))
+        let decoded = match stored {
+            [HEAD_MARKER, rest @ ..] => codec::decode(rest),
+            [EARLIER_HEAD_MARKER, rest @ ..] => {
+                codec::decode(rest).map(|(generations, known_after, term, index, head)| {
+                    (
+                        Self { generations, known_after, ..Self::unknown(LogId { term, index }) },
+                        head,
+                    )
+                })
+            }
+            _ => return Ok((None, stored)),
+        };
+        decoded.map(|(lineage, head)| (Some(lineage), head)).map_err(|it| Damaged(it.to_string()))
     }
 
     /// Of the part of the log that ends with this committed entry.
     pub fn through(&self, last: LogId) -> Self {
         let count = self.generations.partition_point(|it| it.begins.index <= last.index);
         let (generations, known_after) = (self.generations[..count].to_vec(), self.known_after);
-        Self { generations, known_after: known_after.min(last.index), ..Self::unknown(last) }
+        let forced = self.forced.iter().copied().filter(|it| it.term <= last.term).collect();
+        Self {
+            generations,
+            forced,
+            known_after: known_after.min(last.index),
+            ..Self::unknown(last)
+        }
     }
 
     /// Reads the generations that the log holds, and keeps those that it has compacted.
@@ -85,6 +115,7 @@ impl Lineage {
             *self = Self::unknown(base);
         }
         self.generations.retain(|it| it.begins.index <= base.index);
+        self.forced.retain(|it| it.term <= base.term);
         let compacted = self.generations.len();
         let has_voters =
             |index| log.membership_at(index).is_some_and(|it| it.voters().next().is_some());
@@ -101,8 +132,12 @@ impl Lineage {
                 let supporters = members.electors().map(|it| it.node).collect();
                 self.generations.push(Generation { begins, seal, supporters, is_established });
             }
+            if begins.term.is_multiple_of(TERMS_PER_RECOVERY) {
+                self.forced.push(Recovery { term: begins.term, source: before });
+            }
             end = before;
         }
+        self.forced.sort_by_key(|it| it.term);
         self.generations[compacted..].reverse();
         if let Some(at_base) = self.generations.iter_mut().find(|it| it.begins.term == base.term) {
             at_base.is_established |= has_voters(end.index);
@@ -117,7 +152,8 @@ impl Lineage {
 
     /// Enough in place of [`Lineage::follow`] while the log's last term and membership are the same.
     pub(crate) fn advance(&mut self, log: &Log) {
-        (self.last_term, self.committed) = (log.last().term, log.committed().index);
+        LogId { term: self.last_term, index: self.last_index } = log.last();
+        self.committed = log.committed().index;
     }
 
     /// Names the last generation. Two logs with the same one have not forked.
@@ -170,15 +206,27 @@ impl Lineage {
         self.last_term / TERMS_PER_RECOVERY
     }
 
-    /// Whether a log with this lineage continues one with that, or an operator has given that one up.
+    /// Whether a log with this lineage continues one with that.
     pub fn supersedes(&self, other: &Self) -> bool {
-        self.recoveries() > other.recoveries()
-            || self.committed >= other.committed && other.leads_to(self)
+        self.committed >= other.committed && other.leads_to(self)
     }
 
-    /// Whether no one run of the group can have written both logs.
-    pub(crate) fn conflicts_with(&self, other: &Self) -> bool {
-        self.generations.iter().any(|it| other.rules_out(it))
+    /// The end of the log.
+    pub fn last(&self) -> LogId {
+        LogId { term: self.last_term, index: self.last_index }
+    }
+
+    /// Whether a forced recovery of this log did without a better one, which ends at `last`. Any entry
+    /// of that one may have been confirmed, as a replica learns of a commit only from a later entry.
+    pub fn gave_up(&self, last: LogId) -> bool {
+        self.forced.iter().any(|it| last > it.source && last.term < it.term)
+    }
+
+    /// Whether no one run of the group can have written both logs, or one was given up for the other.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.gave_up(other.last())
+            || other.gave_up(self.last())
+            || self.generations.iter().any(|it| other.rules_out(it))
             || other.generations.iter().any(|it| self.rules_out(it))
     }
 
@@ -235,7 +283,8 @@ mod tests {
             is_established: seal != 0,
         };
         let generations = generations.iter().map(generation).collect();
-        Lineage { generations, known_after: 0, last_term, committed }
+        let last = LogId { term: last_term, index: committed };
+        Lineage { generations, known_after: 0, ..Lineage::unknown(last) }
     }
 
     #[test]
@@ -279,7 +328,7 @@ mod tests {
     }
 
     #[test]
-    fn a_log_supersedes_only_its_own_past_and_what_a_recovery_gave_up() {
+    fn a_log_supersedes_only_its_own_past() {
         let founding = (1, 1, 7);
         let ours = lineage(&[founding, (4, 50, 8)], 6, 90);
         let recovered = (TERMS_PER_RECOVERY, 9, 9);
@@ -287,7 +336,7 @@ mod tests {
             ("shorter", lineage(&[founding, (4, 50, 8)], 6, 89), false),
             ("continued", lineage(&[founding, (4, 50, 8), (7, 91, 9)], 9, 200), true),
             ("forked", lineage(&[founding, (8, 40, 9)], 8, 500), false),
-            ("recovered", lineage(&[founding, recovered], TERMS_PER_RECOVERY, 20), true),
+            ("recovered", lineage(&[founding, recovered], TERMS_PER_RECOVERY, 200), false),
         ] {
             assert_eq!(theirs.supersedes(&ours), supersedes, "{case}");
         }
@@ -304,6 +353,32 @@ mod tests {
         assert!(!tips.contains(&lineage(&[founded, (4, 50, 9)], 4, 60).tip()));
         assert_eq!(Lineage { known_after: 1, ..ours.clone() }.tips_so_far(), None);
         assert_eq!(Lineage { last_term: TERMS_PER_RECOVERY, ..ours }.tips_so_far(), None);
+    }
+
+    #[test]
+    fn a_recovery_conflicts_with_every_log_that_is_ahead_of_its_source() {
+        let (founding, term) = ((1, 1, 7), TERMS_PER_RECOVERY);
+        let forced = vec![Recovery { term, source: LogId { term: 3, index: 50 } }];
+        let recovered = Lineage { forced, ..lineage(&[founding, (term, 51, 9)], term, 90) };
+        for (case, last_term, last_index, conflicts) in [
+            ("level", 3, 50, false),
+            ("behind", 3, 45, false),
+            ("longer, in a term that the source has left", 2, 70, false),
+            ("one entry more, not known to be committed", 3, 51, true),
+            ("shorter, in a later term", 4, 45, true),
+        ] {
+            let theirs = Lineage { last_index, ..lineage(&[founding], last_term, 40) };
+            let found = [recovered.conflicts_with(&theirs), theirs.conflicts_with(&recovered)];
+            assert_eq!(found, [conflicts; 2], "{case}");
+        }
+    }
+
+    #[test]
+    fn a_head_of_an_earlier_release_is_read() {
+        let stored = lineage(&[(1, 1, 7)], 2, 9);
+        let fields = (&stored.generations, 0_u64, 2_u64, 9_u64);
+        let head = codec::encode(&(EARLIER_HEAD_MARKER, fields, &b"head"[..]));
+        assert_eq!(Lineage::unwrap(&head), Ok((Some(stored), &b"head"[..])));
     }
 
     #[test]

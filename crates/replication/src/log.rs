@@ -292,12 +292,6 @@ impl Log {
         self.learn_membership(snapshot.id.index, snapshot.membership);
     }
 
-    /// Drops everything but the ballot.
-    pub fn discard(&mut self) {
-        self.start_after(LogId::default());
-        self.clear_disk();
-    }
-
     /// Notes the membership that is in force at an entry which this log holds.
     pub fn learn_membership(&mut self, index: u64, membership: Membership) {
         if self.membership_at(index).is_none() {

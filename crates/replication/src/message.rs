@@ -165,7 +165,7 @@ pub struct Candidacy {
     pub epoch: u64,
     /// A pre-vote only asks whether the vote would be given, and changes nothing.
     pub is_pre_vote: bool,
-    /// An operator has accepted the loss of whatever the silent replicas alone hold.
+    /// An operator has accepted the loss of whatever the keepers that are gone alone hold.
     pub is_forced: bool,
 }
 
@@ -191,10 +191,6 @@ pub enum Piggyback {
     },
     /// With the vote of a keeper whose disk has forked, and which votes as an empty disk would.
     Abstention,
-    /// With a forced candidacy: the keepers that the operator's order names as answering.
-    Forced {
-        answering: Vec<NodeId>,
-    },
 }
 
 /// A follower that keeps up gives one at a time.

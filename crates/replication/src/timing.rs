@@ -38,10 +38,8 @@ pub const CALM: Duration = ms(5000);
 pub const ISOLATION: Duration = ms(1000);
 /// A group that has had no leader for this long is reported as waiting. One election is shorter.
 pub const LEADERLESS_GRACE: Duration = ms(1000);
-/// A forced election does without the replicas that have been silent for this long.
-pub const EXCUSE_AFTER: Duration = ms(2000);
 /// An operator's override lapses if it has given no leader by then. Several slow elections are shorter.
-pub const FORCED_FOR: Duration = ms(15_000);
+pub const ORDER_LASTS: Duration = ms(15_000);
 
 /// A leader whose successor has not taken over by then steps down.
 pub const HANDOVER_TIMEOUT: Duration = ms(150);

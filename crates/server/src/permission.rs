@@ -119,6 +119,8 @@ mod tests {
         let entity: Entity = "account/alice".parse().unwrap();
         let deposit = EncodedRequest::of_call(entity.clone(), "k", "deposit", b"{}");
         let pause = Change::SetService("bank".into(), Default::default());
+        let (shard, source, voters) = (ShardId(0), Default::default(), Vec::new());
+        let recovery = twinrun_proto::admin::RecoveryOrder { shard, source, voters };
         for (ask, expected) in [
             (Ask::Subscribe, "friawk"),
             (Ask::Read { entity, nonce: Seal::default() }, "friak"),
@@ -126,7 +128,7 @@ mod tests {
             (Ask::Invoke(deposit), "iak"),
             (Ask::Distrust(ShardId(0)), "ak"),
             (Ask::Doubt(ShardId(0)), "friak"),
-            (admin(AdminAsk::Lane(LaneAsk::ForceRecovery(ShardId(0), Vec::new()))), "ak"),
+            (admin(AdminAsk::Lane(LaneAsk::Recover(recovery))), "ak"),
             (admin(AdminAsk::Node(NodeId(1), NodeAsk::ClearFaults)), "ak"),
             (admin(AdminAsk::Directory(pause)), "ak"),
             (claims_of("w"), "awk"),

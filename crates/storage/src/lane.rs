@@ -34,6 +34,10 @@ impl Disk for Lane {
         Opened { store: Box::new(store), head, ballot, log, tombstone }
     }
 
+    fn holds(&self, shard: ShardId) -> bool {
+        self.shared.log.held(shard).0 != Default::default()
+    }
+
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
         Box::new(ShardStore::stage(self.shared.clone(), Loaded::empty(shard), self.wake.clone()))
     }

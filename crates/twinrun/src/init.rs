@@ -78,9 +78,14 @@ enum Later {
     /// Shut out a node by its name, or one certificate by its serial number
     Revoke {
         name_or_serial: String,
+        /// Take one that twinrun.toml does not list
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         place: NodeSite,
     },
+    /// List in twinrun.toml the credentials in nodes/ that an earlier release has made
+    Register(NodeSite),
     /// Make new credentials for every node
     Renew(Issuing),
     /// Take one step in replacing the certificate authority, and renew every node's credentials
@@ -115,14 +120,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             println!("Copy {} to every keeper.", folder.config_file().display());
             Ok(())
         }
-        Some(Later::Revoke { name_or_serial, place }) => {
+        Some(Later::Revoke { name_or_serial, force, place }) => {
             let folder = place.folder();
-            folder.revoke(&name_or_serial)?;
+            folder.revoke(&name_or_serial, force)?;
             let file = folder.config_file();
             println!(
                 "Copy {} to every keeper, and for a keeper to every worker too.",
                 file.display()
             );
+            Ok(())
+        }
+        Some(Later::Register(place)) => {
+            let folder = place.folder();
+            let count = folder.fill_register()?.len();
+            println!("added {count} certificates to {}", folder.config_file().display());
             Ok(())
         }
         Some(Later::Renew(issuing)) => issuing.renew(),

@@ -13,3 +13,5 @@ A timeout alone was rejected for the first: the keepers may start within it.
 **Cost.** An operator who recovers before starting a second keeper must run the command again.
 
 **Tests.** `testing/sim/tests/cases/forced_elections.rs`, and `recover_tries_every_replica_and_names_those_that_cannot_act`.
+
+**Closed** in 0.5, where [a roll call and a plan](../../design/recovery-roll-call.md) replace this fix and its limits.

@@ -19,3 +19,5 @@ A seed is not counted because its address may not be the view's, so it might nev
 
 **Tests.** `a_recovery_does_not_do_without_a_keeper_that_was_listed_as_answering` in `crates/twinrun/tests/deployment/survivors.rs`, and
 `recover_states_its_risk_and_acts_only_when_that_is_accepted` in `crates/twinrun/tests/api/cli.rs`.
+
+**Closed** in 0.5, where [a roll call and a plan](../../design/recovery-roll-call.md) replace this fix and its limits.

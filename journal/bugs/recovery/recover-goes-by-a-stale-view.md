@@ -19,3 +19,5 @@ A keeper may have heard of the later view, but no message tells a client so. The
 
 **Tests.** `recover_refuses_a_view_from_before_a_move_and_its_advice_loses_nothing` in `crates/twinrun/tests/deployment/stale_views.rs`, and the tests in `crates/client/src/admin/stale_views.rs`.
 `known_issue_recover_finds_a_keeper_that_no_seed_knows_of`, beside the first, is expected to fail.
+
+**Closed** in 0.5, where [a roll call and a plan](../../design/recovery-roll-call.md) replace this fix and its limits.

@@ -16,3 +16,5 @@ The operator must then mend or stop that keeper, and recover again. A keeper tha
 **Tests.** In `testing/sim/tests/cases/forced_elections.rs`: `a_recovery_on_slow_disks_takes_the_only_whole_log`, `a_recovery_takes_the_log_of_a_keeper_that_loses_both_links_just_before` and
 `an_order_that_passes_to_a_better_log_still_waits_for_the_keepers_that_answer`.
 The older test of a broken link now gives an order that names no keeper, as it did before, since an order that names both ends of the link waits for it.
+
+**Closed** in 0.5, where [a roll call and a plan](../../design/recovery-roll-call.md) replace this fix and its limits.

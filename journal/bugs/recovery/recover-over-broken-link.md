@@ -15,3 +15,5 @@ Rust's `Admin::force_recovery` does both too, for each call. The command does th
 
 **Tests.** `a_recovery_over_a_broken_link_takes_the_log_that_one_empty_keeper_hears` in `testing/sim/tests/cases/forced_elections.rs`, and `recover_does_not_do_without_a_keeper_that_only_the_operator_reaches` in
 `crates/twinrun/tests/deployment/survivors.rs`.
+
+**Closed** in 0.5, where [a roll call and a plan](../../design/recovery-roll-call.md) replace this fix and its limits.

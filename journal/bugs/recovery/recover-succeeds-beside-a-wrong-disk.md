@@ -15,3 +15,5 @@ A replica that only lacks a witness does not count. A sound survivor beside two 
 
 **Tests.** `recover_fails_while_a_keeper_on_a_disk_from_another_run_keeps_shards_stopped` in `crates/twinrun/tests/deployment/survivors.rs`.
 For the stop itself, `a_recovery_does_without_a_disk_that_an_earlier_one_gave_up` in `testing/sim/tests/cases/forced_elections.rs` is expected to fail.
+
+**Closed** in 0.5, where [a roll call and a plan](../../design/recovery-roll-call.md) replace this fix and its limits.

@@ -20,3 +20,5 @@ Seed 90067903 of `fc8228c0` is the same stop. No account had moved, so it showed
 
 **Tests.** `a_recovery_from_a_disk_that_missed_the_whole_of_a_split_serves_every_slot` in `testing/sim/tests/cases/known_issues.rs` is expected to fail.
 The audit does not excuse such a seed. Its failure ends with "has lost commits of its split".
+
+**In 0.5** `recover` [refuses](../../design/recovery-roll-call.md) such a plan before it changes anything. The test is now `a_recovery_from_a_disk_that_missed_the_whole_of_a_split_is_refused`.

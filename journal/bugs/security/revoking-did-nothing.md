@@ -14,3 +14,5 @@ Having keepers tell workers the list was rejected. A worker that starts knows no
 **Cost.** An upgrade step: copy `twinrun.toml` to each worker.
 
 **Tests.** `a_worker_does_not_start_without_the_list_of_revoked_nodes` in `crates/net/tests/links.rs`, and `tokens_are_replaced_and_a_worker_revoked_under_load`.
+
+**Closed** in 0.5: `revoke` checks serial numbers against [a register](../../design/recovery-roll-call.md), and that test passes.

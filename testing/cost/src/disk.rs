@@ -32,6 +32,10 @@ impl<D: Disk> Disk for TickingDisk<D> {
         self.0.open(shard)
     }
 
+    fn holds(&self, shard: ShardId) -> bool {
+        self.0.holds(shard)
+    }
+
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
         self.0.stage(shard)
     }

@@ -38,6 +38,7 @@ mod outside;
 mod past_commits;
 mod plan;
 mod record;
+mod recoveries;
 mod rehearsals;
 mod restores;
 mod runbook;

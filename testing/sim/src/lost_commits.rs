@@ -11,8 +11,6 @@ use std::time::Duration;
 use rand::Rng;
 use tracing::info;
 use twinrun_check::{Answer as Noted, Call, Operation};
-use twinrun_client::Question;
-use twinrun_client::calls::{Destination, Patience};
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::view::{REPLICAS, View};
 use twinrun_proto::{Name, ShardId};
@@ -73,10 +71,11 @@ impl Cluster {
         self.run_for(SECOND);
         let deadline = self.world.now + 120 * SECOND;
         while !self.run_until(SECOND, |it| it.keepers().into_iter().all(|host| it.is_ready(host))) {
+            let planned = self.recover_all();
             if self.world.now > deadline {
-                return Err(unfinished(&exposure.shards, "a forced recovery does not end"));
+                let shards = &exposure.shards;
+                return Err(unfinished((shards, planned), "a forced recovery does not end"));
             }
-            self.force_recovery();
         }
         self.plan.kinds = kinds;
         self.await_calls();
@@ -123,15 +122,6 @@ impl Cluster {
         let last = |keeper| self.image(keeper).last_entry(shard);
         let shared = last(lost[0]).min(last(lost[1]));
         lost.into_iter().all(holds) && !others.any(|it| shared.is_some() && last(it) >= shared)
-    }
-
-    fn force_recovery(&mut self) {
-        let view = self.newest_view();
-        let asks = view.placement.iter().flat_map(|(shard, placement)| {
-            let ask = || self.order_to_recover(*shard);
-            placement.replicas.map(|keeper| Question::Admin(Destination::Keeper(keeper), ask()))
-        });
-        self.ask(Patience::insisting(SECOND), asks.collect::<Vec<_>>());
     }
 
     /// The audit finds any other loss, as the record still has it.

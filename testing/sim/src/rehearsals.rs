@@ -87,8 +87,8 @@ impl Cluster {
                 self.restart(lost);
             }
             self.run_for(3 * SECOND);
-            let (survivor, view) = (self.world.network.hosts[&holders[0]], self.newest_view());
-            view.placement.keys().for_each(|shard| self.force_replica(survivor, *shard));
+            // A rehearsal that cannot be recovered leaves disks to try as well.
+            _ = self.recover_all();
         }
         self.run_until(10 * SECOND, Self::has_formed);
         if let Some(keeper) = loses {

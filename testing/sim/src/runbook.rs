@@ -104,7 +104,8 @@ impl Cluster {
         for ShardStatus { shard, .. } in stopped {
             if disk.end(shard).1.is_none() && self.may_be_sound_and_empty(keeper, shard) {
                 tracing::info!("an operator recovers a shard that has no witness");
-                self.keepers().into_iter().for_each(|keeper| self.force_replica(keeper, shard));
+                // If that is refused, the audit reports the stop.
+                _ = self.recover_shards(&[shard]);
             }
         }
     }

@@ -325,28 +325,6 @@ impl Cluster {
         self.ask(Patience::insisting(wait), [question])[0].is_ok()
     }
 
-    /// What `twinrun recover --accept-data-loss` asks of one replica.
-    pub fn force_replica(&mut self, keeper: Host, shard: ShardId) {
-        let ask = self.order_to_recover(shard);
-        let keeper = Destination::Keeper(self.world.process(keeper).id);
-        self.ask(PATIENT, [Question::Admin(keeper, ask)]);
-    }
-
-    /// The same, if no keeper has answered the command's check in time.
-    pub fn force_replica_naming_none(&mut self, keeper: Host, shard: ShardId) {
-        let ask = Box::new(AdminAsk::Lane(LaneAsk::ForceRecovery(shard, Vec::new())));
-        let keeper = Destination::Keeper(self.world.process(keeper).id);
-        self.ask(PATIENT, [Question::Admin(keeper, ask)]);
-    }
-
-    /// It names the keepers that the command would find answering for the shard.
-    pub(crate) fn order_to_recover(&self, shard: ShardId) -> Box<AdminAsk> {
-        let holders = self.keepers.iter().filter(|it| it.lanes().any(|lane| lane.counts_in(shard)));
-        let processes = holders.map(|keeper| self.world.process(keeper.host));
-        let answering = processes.filter(|it| it.status == Status::Running).map(|it| it.id);
-        Box::new(AdminAsk::Lane(LaneAsk::ForceRecovery(shard, answering.collect())))
-    }
-
     /// How many accounts of effects the workers have not been told are committed.
     pub fn unforgotten(&self) -> usize {
         self.workers.iter().map(Worker::unforgotten).sum()

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, join3};
@@ -102,18 +101,6 @@ pub struct Recovering {
     pub keeper: String,
     pub shard: ShardId,
     pub waits_for: String,
-    /// The keepers that answered any question of the listing that this is from. A recovery of this
-    /// replica takes none of them for gone.
-    #[serde(skip)]
-    pub heard: Arc<BTreeSet<NodeId>>,
-}
-
-impl Recovering {
-    /// Whether it says that its log conflicts with a peer's, so that one of the two disks is wrong.
-    /// A sound disk beside two empty ones only says that it may be from another run.
-    pub fn is_disputed(&self) -> bool {
-        self.waits_for.ends_with("set the wrong one aside")
-    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -131,7 +118,7 @@ type Opinions = BTreeMap<NodeId, Vec<Health>>;
 impl Admin {
     /// Waits a second for a keeper that is paused, and not at all for one that is dead.
     pub async fn cluster(&self) -> Result<Cluster, Error> {
-        let (prompt, view) = (self.prompt_keeper().await?, self.client.view());
+        let view = self.view().await?;
         let keepers = || view.with_role(Role::Keeper).map(|(keeper, _)| keeper);
         let lanes = keepers().map(|keeper| async move { (keeper, self.lanes_of(keeper).await) });
         let answers = keepers().map(|keeper| self.http_answers_of(keeper));
@@ -147,10 +134,6 @@ impl Admin {
             node.answers = answers.remove(&NodeId::of(&node.name)).flatten();
             node.disk = disks.remove(&NodeId::of(&node.name)).flatten();
         }
-        // A keeper with one busy lane gives no status in time, but its process may still answer.
-        let heard = cluster.nodes.iter().filter(|it| it.counters.is_some() || it.answers.is_some());
-        let heard = Arc::new(heard.map(|it| NodeId::of(&it.name)).chain([prompt]).collect());
-        cluster.recovering.iter_mut().for_each(|replica| replica.heard = Arc::clone(&heard));
         Ok(cluster)
     }
 
@@ -405,8 +388,7 @@ fn recovering(view: &View, statuses: &Statuses) -> Vec<Recovering> {
         for status in lanes.iter().flat_map(|lane| &lane.shards) {
             if let ReplicaRole::Recovering(waits_for) = &status.role {
                 let (keeper, waits_for) = (view.name_of(*keeper), waits_for.clone());
-                let (shard, heard) = (status.shard, Arc::default());
-                found.push(Recovering { keeper, shard, waits_for, heard });
+                found.push(Recovering { keeper, shard: status.shard, waits_for });
             }
         }
     }
@@ -434,7 +416,6 @@ mod tests {
                 leader,
                 agreed,
                 open,
-                counts_for_nothing: false,
                 voters: Vec::new(),
             }
         };

@@ -19,7 +19,6 @@ mod paging;
 mod sends;
 mod services;
 mod shards;
-mod stale_views;
 mod tallies;
 
 use std::sync::Arc;
@@ -43,7 +42,6 @@ pub use self::faults::{FaultList, FaultOrder, FaultReport, Reach};
 pub use self::feed::FeedCursor;
 pub(crate) use self::feed::Watches;
 pub use self::history::{HistoryCursor, Order, Selection};
-pub use self::links::{Answering, HEARD_WITHIN};
 pub use self::machines::{MachineList, MachineReport};
 pub use self::paging::{Cursor, Listing, PAGE_ITEMS};
 pub use self::sends::{SendReport, Signature, TimerReport};
@@ -113,33 +111,6 @@ impl Admin {
             services::check_all_paused(&policies.services)?;
         }
         Ok(policies.services.get(name).copied().unwrap_or_default())
-    }
-
-    /// Lets a recovering replica carry on without the peers that it waits for. Commits that only
-    /// those peers hold are lost. It takes at least 2 s, and gives `Unavailable` and does nothing
-    /// while two keepers of the shard answer and cannot reach each other. It gives `Conflict` and does
-    /// nothing if a keeper that answered the replica's [listing](Self::cluster) now gives no status,
-    /// or if the replica's keeper or this client has a view from before the shard moved to a keeper that
-    /// answers. Only a keeper that is a seed, or is in the view of one that answers, can be found.
-    ///
-    /// `Ok` means that the replica has taken the order, not that the shard has a leader.
-    pub async fn force_recovery(&self, replica: &Recovering) -> Result<(), Error> {
-        let answering = self.check_links_of(std::slice::from_ref(replica)).await?;
-        tokio::time::sleep(HEARD_WITHIN).await;
-        self.force_recovery_unchecked(replica, &answering).await
-    }
-
-    /// For a caller that forces many replicas, once it has called
-    /// [`check_links_of`](Self::check_links_of) and has then waited for [`HEARD_WITHIN`].
-    pub async fn force_recovery_unchecked(
-        &self,
-        replica: &Recovering,
-        answering: &Answering,
-    ) -> Result<(), Error> {
-        let link = NodeId::of(&replica.keeper);
-        let answering = answering.keepers_of(replica.shard);
-        let force = AdminAsk::Lane(LaneAsk::ForceRecovery(replica.shard, answering));
-        ask(&self.client, Destination::Keeper(link), force).await.map(drop)
     }
 
     /// The status of each lane of one keeper, if it answers promptly.

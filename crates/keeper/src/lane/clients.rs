@@ -89,16 +89,7 @@ impl Lane {
             }
             AdminAsk::Backup(cut, shard, ask) => return self.serve_cut(asker, cut, shard, ask),
             AdminAsk::Directory(change) => return self.change_view(asker, change),
-            AdminAsk::Lane(LaneAsk::ForceRecovery(shard, answering)) => match self
-                .replicas
-                .get_mut(&shard)
-            {
-                Some(replica) => match replica.force_recovery(self.env.now.moment, answering) {
-                    Ok(()) => AdminAnswer::Done,
-                    Err(why) => AdminAnswer::Refused(why),
-                },
-                None => AdminAnswer::NotFound(format!("this keeper does not hold shard {shard}")),
-            },
+            AdminAsk::Lane(LaneAsk::Recover(order)) => self.take_recovery_order(order),
             AdminAsk::Lane(ask) => {
                 return self.survey(Gathering::Answers { asker, ask, parts: Vec::new() });
             }
@@ -113,6 +104,8 @@ impl Lane {
         match ask {
             LaneAsk::Status => AdminAnswer::Status(self.status()),
             LaneAsk::Ping => AdminAnswer::Reached(self.ping_keepers()),
+            LaneAsk::RollCall => self.answer_roll_call(),
+            LaneAsk::TakeView(view) => self.take_planned_view(view.clone()),
             _ => self.scheduler.answer(ask).expect("all others are its own"),
         }
     }
@@ -122,7 +115,9 @@ impl Lane {
         let leaders = self.replicas.values_mut().filter_map(Replica::leader);
         let queues = leaders.flat_map(|(leader, _)| leader.service_queues(env)).collect();
         let (now, node) = (env.now.moment, env.config.node);
-        let placed = self.replicas.iter().filter(|(shard, _)| env.view.gives(**shard, node));
+        // A replica that its shard has left may be the reason why the keeper is outvoted.
+        let is_outvoted = env.config.forked.is_outvoted(now);
+        let placed = self.replicas.iter().filter(|it| is_outvoted || env.view.gives(*it.0, node));
         let counted = placed.map(|(_, it)| it).filter(|replica| !replica.is_in_transit(now, node));
         LaneStatus {
             view_version: env.view.version.min(env.saved_view.version),

@@ -83,11 +83,6 @@ impl Lane {
         replicas.values_mut().for_each(|replica| replica.set_abstains(is_outvoted));
     }
 
-    /// Whether this lane has a replica of the shard that a forced recovery must wait for.
-    pub fn counts_in(&self, shard: ShardId) -> bool {
-        self.replicas.get(&shard).is_some_and(|it| !it.counts_for_nothing(self.env.now.moment))
-    }
-
     /// Answers for an outvoted keeper, also in a shard that its forked view does not give it.
     pub(super) fn abstain(&mut self, from: NodeId, shard: ShardId, message: &ReplicaMessage) {
         let (Some(disk), ReplicaMessage::Log(packet)) = (self.fork_watch.stand_in, message) else {
@@ -105,6 +100,7 @@ fn report(shard: ShardId, fork: Fork, name_of: impl Fn(NodeId) -> String) {
         Fork::Outvoted => tracing::error!(
             %shard,
             remedy = "stop this keeper, keep this disk, and start it on its own disk or a new one",
+            cause = "it is a copy that has run on its own, or has commits that a recovery gave up",
             "this keeper's disk is from another run of the cluster, and counts for nothing"
         ),
         Fork::With(peer) => tracing::error!(

@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use twinrun_proto::view::{Role, View};
+use twinrun_proto::view::{Placement, Role, View};
 use twinrun_proto::{Moment, NodeId, Sealed, ShardId};
 
 use super::Lane;
@@ -75,14 +75,27 @@ impl Lane {
         holdings.ask_discharge_at = Some(now);
     }
 
+    /// A replica that its shard has left may not have been discharged before a restart. It may also have
+    /// commits that a recovery gave up, which only an open replica can report.
+    pub(super) fn open_left_replicas(&mut self) {
+        for (&shard, placement) in &self.env.view.clone().placement {
+            if !placement.is_held_by(self.env.config.node) && self.local.disk.holds(shard) {
+                self.open_unplaced(shard, placement);
+            }
+        }
+    }
+
     /// For a view that is not believed. Nothing else is taken from it, and it is not saved.
     pub(super) fn open_directory_as_in(&mut self, view: &View) {
+        if view.gives(ShardId::DIRECTORY, self.env.config.node) {
+            self.open_unplaced(ShardId::DIRECTORY, &view.placement[&ShardId::DIRECTORY]);
+        }
+    }
+
+    /// Opens a replica that this lane's view does not give it, unless it belongs to another lane.
+    fn open_unplaced(&mut self, shard: ShardId, placement: &Placement) {
         let Self { env, local, replicas, .. } = self;
-        let (shard, config) = (ShardId::DIRECTORY, &env.config);
-        let Some(placement) = view.placement.get(&shard).filter(|it| it.is_held_by(config.node))
-        else {
-            return;
-        };
+        let config = &env.config;
         config.router.place([(shard, false)].into_iter());
         if config.router.lane_of(shard) == config.lane {
             replicas

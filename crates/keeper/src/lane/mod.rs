@@ -8,6 +8,7 @@ mod forks;
 mod holdings;
 mod pings;
 mod proving;
+mod recovery;
 mod runs;
 mod survey;
 mod views;
@@ -105,6 +106,7 @@ impl Lane {
             has_been_ready: false,
         };
         lane.follow_placements();
+        lane.open_left_replicas();
         lane
     }
 
@@ -225,6 +227,7 @@ impl Lane {
                 || replica.is_ready(env.now.moment, env.config.node)
         };
         env.view_trust.is_trusted()
+            && !env.config.forked.is_outvoted(env.now.moment)
             && !holdings.lacks_replica()
             && !env.is_disk_full
             && !self.local.is_out_of_order(env)

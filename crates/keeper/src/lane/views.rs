@@ -152,7 +152,7 @@ impl Lane {
     }
 
     /// Returns false if the view is damaged, or if this keeper takes none.
-    fn adopt_view(&mut self, view: Arc<View>, seal: Seal, trust: ViewTrust) -> bool {
+    pub(super) fn adopt_view(&mut self, view: Arc<View>, seal: Seal, trust: ViewTrust) -> bool {
         if !self.may_use(&view, seal) {
             return false;
         }

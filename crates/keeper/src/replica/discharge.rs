@@ -42,6 +42,7 @@ impl Replica {
     pub fn is_discharged_by(&self, discharge: &Discharge, keeper: NodeId) -> bool {
         (discharge.shard, discharge.keeper) == (self.shard, keeper)
             && self.replicator.log().last() <= discharge.proven
+            && !discharge.lineage.gave_up(self.replicator.log().last())
             && discharge.lineage.supersedes(&self.proven().1)
     }
 }

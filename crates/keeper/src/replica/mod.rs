@@ -12,6 +12,7 @@ mod fitness;
 mod import;
 mod local;
 mod messages;
+mod recovery;
 mod status;
 mod timing;
 mod upkeep;
@@ -465,10 +466,6 @@ impl Replica {
                     if let Some(import) = &mut self.import {
                         import.settle_for(self.replicator.log(), min_index);
                     }
-                }
-                Action::DiscardStore => {
-                    tracing::error!(%shard, "a replica drops commits that a forced recovery lost");
-                    self.discard_store();
                 }
                 Action::Recheck => {
                     for peer in self.replicator.peers() {

@@ -70,24 +70,6 @@ impl Replica {
         self.replicator.set_abstains(abstains);
     }
 
-    /// An operator's override. The error says why it can do nothing.
-    pub fn force_recovery(&mut self, now: Moment, answering: Vec<NodeId>) -> Result<(), String> {
-        let shard = self.shard;
-        if self.is_voting(now) {
-            return Err(format!("shard {shard} is not recovering here"));
-        }
-        if self.is_leaderless(now) {
-            if !self.replicator.force_election(now, answering) {
-                return Err(format!(
-                    "no other keeper of shard {shard} answers: start every one that has a disk, or \
-                     else one with an empty disk, and recover again"
-                ));
-            }
-            tracing::warn!(%shard, "an operator forces recovery");
-        }
-        Ok(())
-    }
-
     pub fn status(&self, env: &Env) -> ShardStatus {
         let (now, view) = (env.now.moment, &*env.view);
         let cause = match (env.is_disk_full, env.is_disk_stuck) {
@@ -109,14 +91,8 @@ impl Replica {
             leader: self.replicator.leader().filter(|_| !self.is_leaderless(now)),
             agreed: self.state.head().index(),
             open: self.leader.as_ref().map_or(0, |leader| leader.unanswered() as u64),
-            counts_for_nothing: self.counts_for_nothing(now),
             voters: members.into_iter().flat_map(|it| it.voters()).map(|it| it.node).collect(),
         }
-    }
-
-    /// See [`ShardStatus::counts_for_nothing`].
-    pub fn counts_for_nothing(&self, now: Moment) -> bool {
-        self.replicator.abstains() || self.replicator.standing(now) == VotingStatus::Fenced
     }
 
     pub fn is_leaderless(&self, now: Moment) -> bool {
@@ -127,8 +103,15 @@ impl Replica {
     fn waits_for_fork(&self, now: Moment, view: &View) -> Option<String> {
         let fork = self.fork(now).filter(|_| self.is_leaderless(now));
         Some(match self.replicator.abstains().then_some(Fork::Outvoted).or(fork)? {
+            Fork::Outvoted if self.replicator.was_given_up(now) => {
+                "it has commits that a recovery gave up: keep this disk, which may have their only \
+                 copy, and start the keeper on a new one"
+                    .into()
+            }
+            Fork::Outvoted if self.fork(now).is_none() => {
+                "its disk is outvoted in another shard: set it aside".into()
+            }
             Fork::Outvoted => "its disk is from another run of the cluster: set it aside".into(),
-            // `twinrun recover` knows a conflict by the last five words, which no other cause may end in.
             Fork::With(peer) => format!(
                 "its disk or {}'s is from another run of the cluster: set the wrong one aside",
                 view.name_of(peer)

@@ -11,6 +11,7 @@ mod progress;
 use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
+use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::{Ballot, LogEntry, LogId, Tombstone};
 use twinrun_proto::proof::{Agreement, Place};
 use twinrun_proto::view::{Placement, REPLICAS};
@@ -41,8 +42,6 @@ pub enum Output {
     Cut(u64),
     /// The leader's log starts too late. A snapshot is needed, at this index or later.
     NeedSnapshot(u64),
-    /// A forced recovery has lost entries that this replica's store holds, so the store must go.
-    Diverged,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -215,12 +214,15 @@ impl Consensus {
         self.count_votes();
     }
 
-    /// Starts an election, with a pre-vote. With `excused` it is forced, and does without those.
-    pub fn campaign(&mut self, excused: Option<Vec<NodeId>>) {
+    /// Starts an election, with a pre-vote. It is forced if there is an order for this very log.
+    pub fn campaign(&mut self, order: Option<&RecoveryOrder>) {
         if self.log.membership().is_none() {
             let ask = Body::AskMembership(self.me, self.log.base());
             return self.peers().into_iter().for_each(|peer| self.send(peer, ask.clone()));
         }
+        let excused = order.filter(|it| it.source == self.log.last()).map(|order| {
+            self.peers().into_iter().filter(|peer| !order.voters.contains(peer)).collect()
+        });
         self.stand(true, excused);
     }
 
@@ -385,11 +387,9 @@ impl Consensus {
             return;
         }
         let was_forced = self.term() / TERMS_PER_RECOVERY > committed.term / TERMS_PER_RECOVERY;
-        if hint == committed && base <= hint.index && was_forced {
-            self.stand_aside();
-            self.log.discard();
-            self.outputs.push_back(Output::Diverged);
-        } else if base >= committed.index {
+        // The leader's log reaches back to this commit and lacks it, so this may be its only copy.
+        let was_given_up = hint == committed && base <= hint.index && was_forced;
+        if base >= committed.index && !was_given_up {
             self.outputs.push_back(Output::NeedSnapshot(base));
         }
     }

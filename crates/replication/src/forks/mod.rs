@@ -66,8 +66,6 @@ pub struct Forks {
     /// As the leader showed it with its latest append, unless it had this replica's tip. What that
     /// node shows in other packets will not do: it may have restarted on a disk from a rehearsal.
     leaders: Option<Box<Lineage>>,
-    /// Two peers have shown that an operator gave up this log's commits, in this many recoveries.
-    superseded_by: u64,
     /// The election that was last found to be real. The log may take long to reach it.
     believed: Option<Generation>,
 }
@@ -76,16 +74,8 @@ impl Forks {
     /// `stored` is the lineage of the checkpoint that the log continues.
     pub fn new(mut stored: Lineage, log: &Log) -> Self {
         stored.follow(log);
-        let (peers, witnesses, leaders, superseded_by, believed) = Default::default();
-        Self {
-            ours: stored,
-            read_at: shape(log),
-            peers,
-            witnesses,
-            leaders,
-            superseded_by,
-            believed,
-        }
+        let (peers, witnesses, leaders, believed) = Default::default();
+        Self { ours: stored, read_at: shape(log), peers, witnesses, leaders, believed }
     }
 
     /// It must follow each change to the log, before that change is compacted.
@@ -107,6 +97,10 @@ impl Forks {
         for peer in self.peers.values_mut() {
             (peer.conflict_at, peer.collided_in) = (None, None);
         }
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.ours
     }
 
     pub fn lineage_through(&self, last: LogId) -> Lineage {
@@ -177,15 +171,11 @@ impl Forks {
             peer.collided_in = setting.filter(|_| collides);
         }
         let is_conflict = collides || same_past == Some(false) || self.ours.conflicts_with(&theirs);
-        let (recoveries, election_term) = (theirs.recoveries(), theirs.election_term());
+        let election_term = theirs.election_term();
         (peer.lineage, peer.conflict_at) = (Some(theirs), is_conflict.then_some(now));
 
-        // After a forced recovery, the logs that it did without have to give way. One later recovery
-        // is no evidence of that, as it may have been part of a rehearsal.
-        let is_excused = recoveries < self.ours.recoveries()
-            || self.ours.recoveries() < recoveries && recoveries <= self.superseded_by;
         let is_admitted = !is_answer
-            && (!is_conflict || is_excused)
+            && !is_conflict
             && (election_term <= consensus.term() || withhold_term(consensus, message))
             && self.counts(now, consensus, from, message);
         Ruling { is_admitted, needs_answer: is_conflict && !is_answer, is_conflict }
@@ -215,17 +205,14 @@ impl Forks {
         self.witnesses.discounted_vote(now, peer).is_some()
     }
 
-    /// Gives way to a forced recovery once two peers have shown it.
-    pub fn note_recoveries(&mut self, now: Moment) {
-        let ours = self.ours.recoveries();
-        let later = self.agreeing_rivals(now, |it| it.recoveries() > ours);
-        self.superseded_by = self.superseded_by.max(later.map_or(0, Lineage::recoveries));
+    /// Whether a peer has lately shown a forced recovery that did without entries of this log.
+    pub fn was_given_up(&self, now: Moment) -> bool {
+        self.rivals(now).any(|(_, theirs)| theirs.gave_up(self.ours.last()))
     }
 
     /// A peer that only answers this replica's campaigns may be silent for `backoff` longer than others.
     pub fn fork(&self, now: Moment, consensus: &Consensus, backoff: Duration) -> Option<Fork> {
-        let ours = self.ours.recoveries();
-        if self.agreeing_rivals(now, |it| it.recoveries() <= ours).is_some() {
+        if self.has_agreeing_rivals(now) {
             return Some(Fork::Outvoted);
         }
         let rival = self.rivals(now).next().map(|(node, _)| Fork::With(node));
@@ -294,13 +281,11 @@ impl Forks {
         })
     }
 
-    /// One of two such rivals that do not conflict with each other.
-    fn agreeing_rivals(&self, now: Moment, such: impl Fn(&Lineage) -> bool) -> Option<&Lineage> {
-        let rivals = || self.rivals(now).filter(|(_, lineage)| such(lineage));
-        let has_ally = |(node, lineage): &(NodeId, &Lineage)| {
-            rivals().any(|(other, theirs)| other != *node && !theirs.conflicts_with(lineage))
-        };
-        rivals().find(has_ally).map(|(_, lineage)| lineage)
+    /// Whether two rivals do not conflict with each other.
+    fn has_agreeing_rivals(&self, now: Moment) -> bool {
+        self.rivals(now).any(|(node, lineage)| {
+            self.rivals(now).any(|(other, theirs)| other != node && !theirs.conflicts_with(lineage))
+        })
     }
 }
 

@@ -1,12 +1,13 @@
 //! When a replica stands for election, and in whose turn.
 
 use rand::Rng;
+use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::LogId;
 use twinrun_proto::{Moment, NodeId};
 
 use super::{Host, Replicator};
-use crate::message::{Body, Candidacy, Fitness, Health, Message};
-use crate::timing::{CAMPAIGN_AGAIN, CAUGHT_DELAY, EXCUSE_AFTER, FORCED_FOR, STAGGER, UNFIT_DELAY};
+use crate::message::{Body, Fitness, Health, Message};
+use crate::timing::{CAMPAIGN_AGAIN, CAUGHT_DELAY, ORDER_LASTS, STAGGER, UNFIT_DELAY};
 
 impl Replicator {
     /// Whether the next [`poll`](Self::poll) may start an election.
@@ -16,38 +17,24 @@ impl Replicator {
             && host.now >= self.campaign_at(host.health)
     }
 
-    /// An operator's override: elect a leader among those that answer. Commits that only the silent
-    /// replicas hold are lost. Returns false if no peer answers, as the election needs one.
-    ///
-    /// A peer in `answering` has answered the operator, and must vote however silent it is here. It may
-    /// only be waiting for a slow disk or a broken link, and have the best log.
-    pub fn force_election(&mut self, now: Moment, answering: Vec<NodeId>) -> bool {
-        // An earlier order may still be in force, even if this one is refused.
-        self.answering = answering;
-        if self.is_alone(now) {
-            return false;
-        }
-        // An order that is repeated must not keep putting off this replica's turn. It would seem silent,
-        // and the others would do without it, even if its disk is the only one that has the commits.
-        if self.forced_until.replace(now + FORCED_FOR).is_none() {
+    /// An operator's override: this replica stands for election, and needs only the order's voters.
+    pub fn force_election(&mut self, now: Moment, order: RecoveryOrder) {
+        // An order that is repeated must not keep putting off this replica's turn.
+        if self.order.replace((order, now + ORDER_LASTS)).is_none() {
             self.timer.restart(now);
         }
-        true
     }
 
     pub(super) fn campaign(&mut self, host: &Host) {
         let now = host.now;
-        // An order that waited for a keeper to start could do without the next one to start.
-        if self.forced_until.is_some_and(|until| now > until || self.is_alone(now)) {
+        // The operator has judged the cluster as it was, and a keeper that was gone may be back.
+        if self.order.take_if(|(_, until)| now > *until).is_some() {
             tracing::warn!(shard = %self.log().shard(), "a forced recovery could not act, and lapses");
-            self.forced_until = None;
         }
         // Empty disks that found the shard again would deny all that it has committed.
         let would_found_again = self.placement.has_started && self.log().last().index == 0;
-        if self.forced_until.is_some() && now - self.opened_at > EXCUSE_AFTER {
-            let mut excused = self.silent_peers(now, EXCUSE_AFTER);
-            excused.retain(|peer| !self.answering.contains(peer));
-            self.consensus.campaign(Some(excused));
+        if let Some((order, _)) = &self.order {
+            self.consensus.campaign(Some(order));
         } else if would_found_again {
             // This only shows the peers that it is there.
             let ask = Body::AskMembership(self.consensus.me(), LogId::default());
@@ -85,20 +72,6 @@ impl Replicator {
         let Body::RequestVote(candidacy) = message.body else { return false };
         let is_behind = message.term > self.term && candidacy.last < self.log().last();
         !candidacy.is_pre_vote && (message.term == self.term || is_behind)
-    }
-
-    /// A forced candidate does without the peers that it does not hear. If only a link is broken, this
-    /// replica may hear one of those stand with a better log, which the candidate would then erase.
-    pub(super) fn overlooks_better_log(&self, now: Moment, candidacy: Candidacy) -> bool {
-        let is_better =
-            |&(at, last): &(Moment, LogId)| now - at <= EXCUSE_AFTER && last > candidacy.last;
-        candidacy.is_forced && self.candidates.values().any(is_better)
-    }
-
-    /// Whether every peer has had time to be heard, and none has been.
-    fn is_alone(&self, now: Moment) -> bool {
-        now - self.opened_at > EXCUSE_AFTER
-            && self.silent_peers(now, EXCUSE_AFTER).len() == self.peers().len()
     }
 
     /// The holders that may campaign.

@@ -30,6 +30,16 @@ impl Replicator {
         self.forks.lineage_through(last)
     }
 
+    /// Of the whole log, as of the last poll.
+    pub fn lineage(&self) -> &Lineage {
+        self.forks.lineage()
+    }
+
+    /// See [`Forks::was_given_up`].
+    pub fn was_given_up(&self, now: Moment) -> bool {
+        self.forks.was_given_up(now)
+    }
+
     /// False if a snapshot with this lineage may be from a fork.
     pub fn may_install(&self, snapshot: &Lineage) -> bool {
         self.forks.may_install(snapshot, self.leader().is_some() && !self.is_leader())

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::{Damaged, LogId, LogWrite};
 use twinrun_proto::proof::{Agreement, Proof};
 use twinrun_proto::view::Placement;
@@ -57,8 +58,6 @@ pub enum Action {
     FetchSnapshot {
         min_index: u64,
     },
-    /// The same, but the present store must not be used meanwhile.
-    DiscardStore,
     /// The voters disagree and there is no majority. Every replica should look for damage.
     Recheck,
     /// This node leads in this term, and takes requests.
@@ -95,8 +94,6 @@ pub struct Replicator {
     term: u64,
     /// When each peer was last heard, in any role.
     heard: BTreeMap<NodeId, Moment>,
-    /// When each peer last stood for election, and where its log then ended.
-    candidates: BTreeMap<NodeId, (Moment, LogId)>,
     opened_at: Moment,
     /// When it last led, or heard from a leader.
     led_at: Option<Moment>,
@@ -110,10 +107,8 @@ pub struct Replicator {
     /// When the leader must be answered, and what it was last told.
     ack_at: Moment,
     acked: u64,
-    /// While an operator's override is in force: when it lapses.
-    forced_until: Option<Moment>,
-    /// The keepers that the latest override names as answering. It never does without one of them.
-    answering: Vec<NodeId>,
+    /// An operator's order that is in force, and when it lapses.
+    order: Option<(RecoveryOrder, Moment)>,
     /// A term that begins at or before this index may have been logged without an election.
     doubted: Option<u64>,
     rng: ChaCha8Rng,
@@ -155,7 +150,6 @@ impl Replicator {
             timer,
             leading: None,
             heard: BTreeMap::new(),
-            candidates: BTreeMap::new(),
             opened_at: now,
             led_at: None,
             served_at: None,
@@ -164,8 +158,7 @@ impl Replicator {
             is_newcomer: false,
             ack_at: Moment::NEVER,
             acked: 0,
-            forced_until: None,
-            answering: Vec::new(),
+            order: None,
             doubted: Some(u64::MAX),
             rng,
             actions: VecDeque::new(),
@@ -272,22 +265,9 @@ impl Replicator {
             Body::Abdicate if term == self.term => self.handle_link_lost(now, from),
             Body::Unelected(first) => self.doubt_elections(first.index),
             Body::RequestVote(candidacy) if candidacy.last < self.log().last() => {
-                // The order passes to the better log, and binds it in the same way.
-                if let Piggyback::Forced { answering } = &piggyback
-                    && candidacy.is_pre_vote
-                {
-                    self.forced_until = Some(now + FORCED_FOR);
-                    self.answering.clone_from(answering);
-                }
                 self.timer.note_stale_candidate(now);
             }
             _ => {}
-        }
-        if let Body::RequestVote(candidacy) = message.body {
-            self.candidates.insert(from, (now, candidacy.last));
-            if self.overlooks_better_log(now, candidacy) {
-                return;
-            }
         }
         let is_spoiler = self.spoils_election(&message);
         let is_from_leader = self.consensus.handle(from, message);
@@ -304,7 +284,7 @@ impl Replicator {
                     self.cleared = cleared;
                 }
                 self.timer.note_leader(now);
-                (self.led_at, self.forced_until) = (Some(now), None);
+                (self.led_at, self.order) = (Some(now), None);
                 self.results.repeat_after(repeat_after.unwrap_or(u64::MAX));
                 let ack_at = if is_heartbeat { now } else { now + ACK_EVERY };
                 self.ack_at = self.ack_at.min(ack_at);
@@ -339,7 +319,6 @@ impl Replicator {
         self.follow_consensus(host);
         if let Some(through) = self.doubted.take() {
             self.check_elections(host, through, read);
-            self.forks.note_recoveries(host.now);
         }
         if self.leading.is_some() {
             self.poll_leader(host);
@@ -606,7 +585,7 @@ impl Replicator {
         }
         if leads && self.leading.is_none() {
             self.leading = Some(Leading::new(now, self.log().last().index));
-            self.forced_until = None;
+            self.order = None;
         }
         while let Some(output) = self.consensus.poll_output() {
             match output {
@@ -619,9 +598,6 @@ impl Replicator {
                             let (applied, health) = (self.results.applied, host.health);
                             Piggyback::Follower { verdicts: Verdicts::new(), applied, health }
                         }
-                        (Body::RequestVote(candidacy), _) if candidacy.is_forced => {
-                            Piggyback::Forced { answering: self.answering.clone() }
-                        }
                         _ => Piggyback::None,
                     };
                     self.send(to, message, piggyback);
@@ -632,10 +608,6 @@ impl Replicator {
                 }
                 Output::NeedSnapshot(min_index) => {
                     self.actions.push_back(Action::FetchSnapshot { min_index });
-                }
-                Output::Diverged => {
-                    self.results = Results::new(self.history, 0);
-                    self.actions.push_back(Action::DiscardStore);
                 }
             }
         }

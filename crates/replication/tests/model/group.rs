@@ -8,11 +8,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::{Ballot, LogEntry, LogId, LogWrite, Tombstone};
 use twinrun_proto::proof::Place;
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Incarnation, Moment, NodeId, Seal, ShardId};
-use twinrun_replication::consensus::{Change, Consensus, Output};
+use twinrun_replication::consensus::{Change, Consensus, Output, TERMS_PER_RECOVERY};
 use twinrun_replication::entry::Header;
 use twinrun_replication::forks::{Forks, Ruling};
 use twinrun_replication::membership::DiskId;
@@ -298,6 +299,19 @@ impl Group {
         false
     }
 
+    /// Gives the candidate an operator's order that needs only this voter. Returns whether it won by that.
+    pub fn recover(&mut self, candidate: usize, voter: usize, source: LogId) -> bool {
+        let voters = vec![self.processes[voter].node()];
+        let order = RecoveryOrder { shard: ShardId(0), source, voters };
+        self.processes[candidate].consensus.campaign(Some(&order));
+        let pre_votes = self.processes[candidate].take_messages();
+        let requests = self.exchange(candidate, voter, &pre_votes);
+        self.processes[candidate].sync();
+        self.exchange(candidate, voter, &requests);
+        let consensus = &self.processes[candidate].consensus;
+        consensus.is_leader() && consensus.term().is_multiple_of(TERMS_PER_RECOVERY)
+    }
+
     /// Sends a follower one entry that it lacks. Returns whether that changed anything.
     pub fn replicate(&mut self, leader: usize, follower: usize) -> bool {
         let outcome = |group: &Self| {
@@ -375,12 +389,22 @@ impl Group {
         logs().all(|one| logs().all(|other| agree(&one.disk.entries, &other.disk.entries)))
     }
 
+    pub fn proven_log(&self) -> &[Seal] {
+        &self.proven.0
+    }
+
     pub fn proven_term(&self) -> u64 {
         self.proven.1.term
     }
 
-    /// Hands `to` those of the messages that are for its node, and `from` the answers.
-    fn exchange(&mut self, from: usize, to: usize, messages: &[(NodeId, Message)]) {
+    /// Hands `to` those of the messages that are for its node, and `from` the answers. Returns what
+    /// `from` would send next.
+    fn exchange(
+        &mut self,
+        from: usize,
+        to: usize,
+        messages: &[(NodeId, Message)],
+    ) -> Vec<(NodeId, Message)> {
         let [sender, node] = [from, to].map(|it| self.processes[it].node());
         let mut is_following = false;
         for (_, message) in messages.iter().filter(|(to, _)| *to == node) {
@@ -393,7 +417,7 @@ impl Group {
         for (_, answer) in answers.into_iter().filter(|(to, _)| *to == sender) {
             self.deliver(to, from, answer);
         }
-        self.processes[from].take_messages();
+        self.processes[from].take_messages()
     }
 
     /// Returns whether the receiver takes the sender for its leader.

@@ -12,7 +12,15 @@ fn keeper(cluster: &str, name: &str) -> Identity {
 fn config() -> Config {
     let founder = |name: &str| Founder { name: name.into(), address: String::new(), zone: None };
     let founders = ["keeper-0", "keeper-1", "keeper-2"].map(founder).into();
-    Config { copies: 3, shards: Some(1), founders, seeds: vec![], tokens: vec![], revoked: vec![] }
+    Config {
+        copies: 3,
+        shards: Some(1),
+        founders,
+        seeds: vec![],
+        tokens: vec![],
+        revoked: vec![],
+        certificates: vec![],
+    }
 }
 
 fn view(history: u64) -> View {

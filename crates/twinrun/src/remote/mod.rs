@@ -118,7 +118,9 @@ pub fn run(command: Command) -> ! {
         Command::Build(remote) => remote.run(build::run),
         Command::Upgrade(remote) => remote.run(upgrade::run),
         Command::Fault(remote) => remote.run(fault::run),
-        Command::Recover(remote) => remote.run(recover::run),
+        Command::Recover(Remote { args, output, target }) => {
+            finish(recover::run(args, &target, output), output)
+        }
     })
 }
 

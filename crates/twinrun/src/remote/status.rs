@@ -5,7 +5,6 @@ use twinrun_client::admin::{Cluster, NodeReport, word};
 use twinrun_proto::view::Role;
 
 use super::output::{Output, fields, or_blank, table};
-use super::recover;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -28,7 +27,10 @@ fn describe(cluster: &Cluster) -> String {
     let mut parts = vec![table(headings, cluster.nodes.iter().map(row), ""), fields(counters)];
     parts.extend(super::service::describe_queues(&cluster.effects));
     if !cluster.recovering.is_empty() {
-        parts.push(recover::describe(&cluster.recovering));
+        let waiting = cluster.recovering.iter();
+        let rows =
+            waiting.map(|it| [it.keeper.clone(), it.shard.to_string(), it.waits_for.clone()]);
+        parts.push(table(["RECOVERING", "SHARD", "WAITS FOR"], rows, ""));
     }
     let disk = |node: &NodeReport| Some(format!("{}: {}", node.name, node.disk.as_ref()?));
     parts.extend(cluster.nodes.iter().filter_map(disk));

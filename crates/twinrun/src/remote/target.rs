@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use twinrun_client::{Access, Client, ConnectError, Entity, Patience};
+use twinrun_net::provision::Folder;
 use twinrun_net::{Token, files};
 
 #[derive(clap::Args)]
@@ -24,7 +25,7 @@ pub struct Target {
     /// A file that holds the token, in place of $TWINRUN_TOKEN or the cluster file's
     #[arg(long, global = true, env = "TWINRUN_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// How long to keep trying [default: 10, and a split or drain is awaited to its end]
+    /// How long to keep trying [default: 10, and a split, drain or recovery is awaited to its end]
     #[arg(long, global = true, value_name = "SECONDS", value_parser = seconds)]
     pub(super) wait: Option<Duration>,
     /// The token's file may be a pipe, which gives its text only once.
@@ -48,18 +49,12 @@ impl Target {
     }
 
     pub fn access(&self) -> Result<Access, ConnectError> {
-        // A shell's variables may be another cluster's than the one that the command names.
-        let variable = |name| std::env::var_os(name).filter(|_| self.cluster.is_none());
-        let cluster = self.cluster.clone().or(variable("TWINRUN_CLUSTER").map(PathBuf::from));
-        let ca = self.ca.clone().or(variable("TWINRUN_CA").map(PathBuf::from));
+        let (cluster, ca) = (self.cluster_file(), self.ca_file());
         let listed = |all: OsString| all.to_string_lossy().split(',').map(String::from).collect();
         let seeds = Some(self.seeds.clone()).filter(|seeds| !seeds.is_empty());
-        let seeds = seeds.or(variable("TWINRUN_SEEDS").map(listed));
+        let seeds = seeds.or(self.variable("TWINRUN_SEEDS").map(listed));
 
-        // A path that cannot be examined is read as a file, which reports the cause.
-        let is_folder = |path: &PathBuf| twinrun_files::is_dir(path).unwrap_or(false);
-        let file = cluster.map(|it| if is_folder(&it) { it.join("cluster.json") } else { it });
-        let file = file.map(Access::read).transpose()?;
+        let file = cluster.map(Access::read).transpose()?;
         let file = file.as_ref();
 
         let token = self.read_token()?.or_else(|| std::env::var("TWINRUN_TOKEN").ok());
@@ -69,6 +64,29 @@ impl Target {
             ca: needed(read(&ca)?.or(file.map(|it| it.ca.clone())), "--ca")?,
             token: needed(token.or(file.map(|it| it.token.clone())), "--token-file")?,
         })
+    }
+
+    /// Where `twinrun init`, or else `twinrun dev`, has put the configuration of this cluster.
+    pub fn config_file(&self) -> Option<PathBuf> {
+        let of_dev = || Some(self.cluster_file()?.with_file_name("config"));
+        let folder = self.ca_file().map(|file| file.with_file_name("")).or_else(of_dev)?;
+        Some(Folder::at(folder).config_file())
+    }
+
+    fn cluster_file(&self) -> Option<PathBuf> {
+        let path = self.cluster.clone().or(self.variable("TWINRUN_CLUSTER").map(PathBuf::from))?;
+        // A path that cannot be examined is read as a file, which reports the cause.
+        let is_folder = twinrun_files::is_dir(&path).unwrap_or(false);
+        Some(if is_folder { path.join("cluster.json") } else { path })
+    }
+
+    fn ca_file(&self) -> Option<PathBuf> {
+        self.ca.clone().or(self.variable("TWINRUN_CA").map(PathBuf::from))
+    }
+
+    /// A shell's variables may be another cluster's than the one that the command names.
+    fn variable(&self, name: &str) -> Option<OsString> {
+        std::env::var_os(name).filter(|_| self.cluster.is_none())
     }
 
     fn read_token(&self) -> Result<Option<String>, ConnectError> {

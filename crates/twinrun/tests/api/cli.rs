@@ -133,7 +133,7 @@ fn a_nondeterministic_handler_is_shown_side_by_side_and_saved_for_replay() {
 }
 
 #[test]
-fn recover_tries_every_replica_and_names_those_that_cannot_act() {
+fn recover_names_the_silent_keepers_and_needs_two_that_answer() {
     let mut rig = Rig::start(|_| {});
     let keepers = rig.keepers.clone();
     keepers.iter().for_each(|keeper| rig.cluster.kill(keeper).unwrap());
@@ -143,11 +143,12 @@ fn recover_tries_every_replica_and_names_those_that_cannot_act() {
     eventually("it listens", || std::net::TcpStream::connect(&seed).ok());
     let waiting = || json(&rig, 0, "status")["recovering"].as_array().unwrap().len();
     eventually("every replica waits", || (waiting() == 5).then_some(()));
-    // A replica gives its peers two seconds to be heard.
-    std::thread::sleep(std::time::Duration::from_secs(3));
 
     let said = run(&rig, 1, "recover --accept-data-loss");
-    assert_eq!(said.matches("was not forced").count(), 5, "{said}");
+    assert!(said.contains("no answer from keeper-1, keeper-2"), "{said}");
+    run(&rig, 2, "recover --accept-data-loss --gone keeper-1,keeper-22");
+    let said = run(&rig, 1, "recover --accept-data-loss --gone keeper-1,keeper-2");
+    assert!(said.contains("needs two keepers"), "{said}");
 }
 
 #[test]
@@ -166,12 +167,12 @@ fn recover_states_its_risk_and_acts_only_when_that_is_accepted() {
     let waiting = || json(&rig, 0, "status")["recovering"].as_array().unwrap().len();
     eventually("every replica waits", || (waiting() == 10).then_some(()));
 
-    let warning = run(&rig, 2, "recover");
+    let warning = run(&rig, 2, "recover --gone keeper-2");
     assert!(warning.contains("is lost") && warning.contains("keeper-2"), "{warning}");
-    assert!(warning.contains("do without keeper-2 in 5 shards: it does not answer"), "{warning}");
+    assert_eq!(warning.lines().filter(|it| it.ends_with("  keeper-2")).count(), 5, "{warning}");
     // The status leaves out a keeper that takes over a second to answer.
     eventually("every replica still waits", || (waiting() == 10).then_some(()));
-    run(&rig, 0, "recover --accept-data-loss");
+    run(&rig, 0, "recover --accept-data-loss --gone keeper-2");
     assert_eq!(json(&rig, 0, "get account/alice --wait 60")["state"]["balance"], 5);
 }
 

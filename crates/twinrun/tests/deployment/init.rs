@@ -52,12 +52,35 @@ fn the_printed_commands_name_the_configuration() {
     }
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "it reports success")]
 fn a_serial_number_that_was_never_issued_is_not_revoked() {
     let dir = tempfile::tempdir().unwrap();
     twinrun(dir.path(), &["init", "--dir", "c"]).unwrap();
     let revoked = twinrun(dir.path(), &["init", "revoke", "0123456789abcdef", "--dir", "c"]);
     assert!(revoked.is_err(), "it reports success");
+    twinrun(dir.path(), &["init", "revoke", "0123456789abcdef", "--force", "--dir", "c"]).unwrap();
+}
+
+#[test]
+fn the_register_is_filled_from_an_earlier_releases_folder_and_keeps_replaced_certificates() {
+    let dir = tempfile::tempdir().unwrap();
+    let init = |words: &[&str]| twinrun(dir.path(), &[&["init"], words, &["--dir", "c"]].concat());
+    init(&["--workers", "1"]).unwrap();
+    let folder = twinrun_net::provision::Folder::at(dir.path().join("c"));
+    let mut config = folder.config().unwrap();
+    let first = std::mem::take(&mut config.certificates);
+    for command in ["register", "renew"] {
+        std::fs::write(folder.config_file(), config.render()).unwrap();
+        init(&[command]).unwrap();
+        assert_eq!(folder.config().unwrap().certificates[..4], first);
+    }
+    init(&["revoke", &first[0].serial.to_uppercase()]).unwrap();
+    init(&["revoke", "keeper-1"]).unwrap();
+    std::thread::scope(|scope| {
+        for name in ["x", "y", "z"] {
+            scope.spawn(move || init(&["keeper", name]).unwrap());
+        }
+    });
+    let keepers = Vec::from_iter(folder.config().unwrap().registered_keepers());
+    assert_eq!(keepers, ["keeper-0", "keeper-2", "x", "y", "z"]);
 }

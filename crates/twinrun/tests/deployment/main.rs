@@ -9,7 +9,7 @@ mod homes;
 mod init;
 mod joining;
 mod membership;
+mod recoveries;
 mod restarts;
-mod stale_views;
 mod support;
 mod survivors;

@@ -8,8 +8,6 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use serde_json::Value;
-use twinrun_client::admin::Recovering;
-use twinrun_client::{Client, Error};
 use twinrun_local::{Cluster, Options, Signal};
 
 use crate::support::{
@@ -240,23 +238,8 @@ fn recover_does_not_do_without_a_keeper_that_only_the_operator_reaches() {
     eventually("keeper-0 is cut off", || {
         command("fault inject keeper-0 cut --peers keeper-1,keeper-2").is_ok()
     });
-    eventually("recover is refused", || {
-        command("recover").is_err_and(|why| why.contains("cannot reach each other"))
-    });
-    let refusal = command("recover --accept-data-loss").unwrap_err();
-    assert!(refusal.contains("nothing was done"), "{refusal}");
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    // An order that got past the check would do no harm here, as this replica hears no peer.
-    let (keeper, shard) = ("keeper-0".into(), twinrun_proto::ShardId(0));
-    let alone = Recovering { keeper, shard, waits_for: String::new(), heard: Default::default() };
-    eventually("a Rust caller is refused too", || {
-        runtime.block_on(async {
-            let Ok(client) = Client::from_cluster_file(cluster.manifest_file()).await else {
-                return false;
-            };
-            let forced = client.admin().force_recovery(&alone).await;
-            forced.is_err_and(|why| why.to_string().contains("cannot reach each other"))
-        })
+    eventually("recover says that its order has lapsed", || {
+        command("recover --accept-data-loss").unwrap_err().contains("the order has lapsed")
     });
 
     eventually("the links are mended", || command("fault clear").is_ok());
@@ -267,10 +250,9 @@ fn recover_does_not_do_without_a_keeper_that_only_the_operator_reaches() {
     assert_eq!(http.balance("ann"), 2);
 }
 
-/// The survivor falls silent between the listing and the check, and the two empty keepers could elect
-/// one of themselves.
+/// The two empty keepers could elect one of themselves.
 #[test]
-fn a_recovery_does_not_do_without_a_keeper_that_was_listed_as_answering() {
+fn recover_does_not_do_without_a_paused_keeper_that_has_the_only_disk() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = small_cluster(dir.path());
     let emptied = ["keeper-1", "keeper-2"];
@@ -279,25 +261,16 @@ fn a_recovery_does_not_do_without_a_keeper_that_was_listed_as_answering() {
         fs::remove_dir_all(data_dir(&cluster, keeper)).unwrap();
         cluster.restart(keeper).unwrap();
     }
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let mut listed = None;
-    eventually("the survivor answers, and an empty keeper waits", || {
-        listed = runtime.block_on(async {
-            let admin = Client::from_cluster_file(cluster.manifest_file()).await.ok()?.admin();
-            let status = admin.cluster().await.ok()?;
-            status.nodes.iter().find(|it| &*it.name == "keeper-0" && it.counters.is_some())?;
-            let replica = status.recovering.iter().find(|it| it.keeper == "keeper-1")?.clone();
-            Some((admin, replica, status.recovering))
-        });
-        listed.is_some()
-    });
-    let (admin, replica, waiting) = listed.unwrap();
-    // The command must not advise an operator to stop the survivor.
-    assert!(!waiting.iter().any(Recovering::is_disputed), "{waiting:?}");
-    cluster.kill("keeper-0").unwrap();
+    let recover = |more: &[&str]| {
+        twinrun(dir.path(), &[&["recover", "--cluster", "."], more].concat()).unwrap_err()
+    };
+    eventually("every shard has a plan", || recover(&[]).contains("add --accept-data-loss"));
+    cluster.signal("keeper-0", Signal::STOP).unwrap();
 
-    let refusal = runtime.block_on(admin.force_recovery(&replica)).unwrap_err();
-    assert!(matches!(&refusal, Error::Conflict(why) if why.contains("keeper-0")), "{refusal}");
+    let refusal = recover(&["--accept-data-loss"]);
+    assert!(refusal.contains("no answer from keeper-0"), "{refusal}");
+    let refusal = recover(&["--accept-data-loss", "--gone", "keeper-0"]);
+    assert!(refusal.contains("restore a backup"), "{refusal}");
     for keeper in emptied {
         let log = fs::read_to_string(&cluster.manifest().node(keeper).unwrap().log).unwrap();
         assert!(!log.contains("an operator forces recovery"), "{keeper} got an order");
@@ -309,7 +282,10 @@ fn a_recovery_does_not_do_without_a_keeper_that_was_listed_as_answering() {
 fn recover_fails_while_a_keeper_on_a_disk_from_another_run_keeps_shards_stopped() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = small_cluster(dir.path());
-    let recover = || twinrun(dir.path(), &["recover", "--accept-data-loss", "--cluster", "."]);
+    let recover = |more: &str| {
+        let line = format!("recover --accept-data-loss --cluster . {more}");
+        twinrun(dir.path(), &line.split_whitespace().collect::<Vec<_>>())
+    };
     let keepers = ["keeper-0", "keeper-1", "keeper-2"];
     let disks = keepers.map(|keeper| data_dir(&cluster, keeper));
     let http = Http::of(cluster.manifest(), "keeper-0");
@@ -343,16 +319,8 @@ fn recover_fails_while_a_keeper_on_a_disk_from_another_run_keeps_shards_stopped(
         causes.any(|cause| cause.ends_with("set the wrong one aside"))
     });
 
-    // A busy host can keep a keeper out of the listing. The order then lapses, and changes nothing.
-    eventually("recover says what stops it", || {
-        recover().is_err_and(|why| why.contains("two of their disks conflict"))
-    });
-    cluster.kill("keeper-1").unwrap();
-    eventually("every shard has a leader", || {
-        _ = recover();
-        let (_, status) = http.get("/v1/cluster");
-        status["shards"].as_array().is_some_and(|all| all.iter().all(|it| it["leader"].is_string()))
-    });
+    eventually("recover says what stops it", || recover("").unwrap_err().contains("conflict in"));
+    eventually("it does without the one that is named", || recover("--gone keeper-1").is_ok());
     eventually("the shard serves", || !http.balance("ann").is_null());
     assert_eq!(http.balance("ann"), 2);
 }

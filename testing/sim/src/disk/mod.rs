@@ -283,6 +283,10 @@ impl Disk for LaneDisk {
         Opened { store, head, ballot, log, tombstone }
     }
 
+    fn holds(&self, shard: ShardId) -> bool {
+        self.drive.lock().image.shards.get(&shard).is_some_and(|it| it.ballot != Ballot::default())
+    }
+
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
         Box::new(VirtualStore::new(self.drive.clone(), shard, Rows::default()))
     }

@@ -1,11 +1,13 @@
 //! Which logs an operator's forced recovery does without.
 
+use twinrun_keeper::recovery::Refusal;
 use twinrun_proto::{NodeId, ShardId};
-use twinrun_sim::{Cluster, Failure, Plan};
+use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
-use crate::{SECOND, SEEDS, balance, deposit, slow_disk};
+use crate::{SECOND, SEEDS, balance, count, deposit, slow_disk};
 
 const SHARD: ShardId = ShardId(0);
+const BOTH: [ShardId; 2] = [SHARD, ShardId::DIRECTORY];
 
 /// Ann holds 100.
 fn funded(seed: u64, keepers: usize) -> Cluster {
@@ -35,15 +37,13 @@ fn a_recovery_during_a_move_takes_the_log_of_the_keeper_that_is_leaving() {
         }
         keepers.iter().for_each(|keeper| cluster.restart(*keeper));
         cluster.run_for(3 * SECOND);
-        for shard in [SHARD, ShardId::DIRECTORY] {
-            keepers.iter().rev().for_each(|keeper| cluster.force_replica(*keeper, shard));
-        }
+        cluster.recover_all().unwrap();
         cluster.run_for(10 * SECOND);
         assert_eq!(balance(&mut cluster), Some(100), "seed {seed}");
     }
 }
 
-/// The keeper is alone when the order comes, or soon after. The one with the whole log starts last.
+/// The keeper is alone at the roll call. The one with the whole log starts last.
 #[test]
 fn an_order_that_cannot_act_does_not_wait_for_keepers_to_start() -> Result<(), Failure> {
     (0..2 * SEEDS).try_for_each(|seed| {
@@ -54,7 +54,7 @@ fn an_order_that_cannot_act_does_not_wait_for_keepers_to_start() -> Result<(), F
         [emptied, whole].into_iter().for_each(|keeper| cluster.cut_power(keeper));
         cluster.restart(behind);
         cluster.run_for(SECOND * [1, 5][seed as usize % 2]);
-        cluster.force_replica(behind, SHARD);
+        assert_eq!(cluster.recover_shards(&[SHARD]), Err(Refusal::TooFewKeepers(SHARD)));
         cluster.run_for(5 * SECOND);
         cluster.swap_disk(emptied, cluster.rejoined_disk());
         cluster.restart(emptied);
@@ -65,9 +65,9 @@ fn an_order_that_cannot_act_does_not_wait_for_keepers_to_start() -> Result<(), F
     })
 }
 
-/// The command gives no order over a broken link between keepers that answer it, so this one names none.
+/// The election waits for the keeper that is cut off, as it has answered the roll call.
 #[test]
-fn a_recovery_over_a_broken_link_takes_the_log_that_one_empty_keeper_hears() {
+fn a_recovery_over_a_broken_link_takes_the_only_whole_log() {
     for seed in 0..6 {
         let mut cluster = funded(seed, 3);
         let mut keepers: [_; 3] = cluster.keepers().try_into().unwrap();
@@ -80,12 +80,9 @@ fn a_recovery_over_a_broken_link_takes_the_log_that_one_empty_keeper_hears() {
         cluster.sever([whole, cut_off]);
         emptied.iter().for_each(|keeper| cluster.restart(*keeper));
         cluster.run_for(5 * SECOND);
-        // The order reaches the keepers one after another.
-        cluster.force_replica_naming_none(cut_off, SHARD);
-        cluster.run_for(SECOND);
-        for shard in [SHARD, ShardId::DIRECTORY] {
-            keepers.iter().rev().for_each(|it| cluster.force_replica_naming_none(*it, shard));
-        }
+        cluster.recover_all().unwrap();
+        cluster.run_for(10 * SECOND);
+        cluster.heal();
         cluster.run_for(10 * SECOND);
         assert_eq!(balance(&mut cluster), Some(100), "seed {seed}");
     }
@@ -104,9 +101,7 @@ fn a_recovery_takes_the_log_of_a_keeper_that_loses_both_links_just_before() {
     cluster.run_for(5 * SECOND);
     emptied.iter().for_each(|keeper| cluster.sever([whole, *keeper]));
     cluster.run_for(2 * SECOND);
-    for shard in [SHARD, ShardId::DIRECTORY] {
-        cluster.keepers().into_iter().for_each(|keeper| cluster.force_replica(keeper, shard));
-    }
+    cluster.recover_all().unwrap();
     cluster.run_for(5 * SECOND);
     cluster.heal();
     cluster.run_for(10 * SECOND);
@@ -128,9 +123,7 @@ fn a_recovery_on_slow_disks_takes_the_only_whole_log() {
         emptied.iter().for_each(|keeper| cluster.restart(*keeper));
         cluster.run_for(4 * SECOND);
         let force = |cluster: &mut Cluster| {
-            for shard in [SHARD, ShardId::DIRECTORY] {
-                keepers.iter().for_each(|keeper| cluster.force_replica(*keeper, shard));
-            }
+            cluster.recover_all().unwrap();
             cluster.run_for(17 * SECOND);
         };
         keepers.iter().for_each(|keeper| cluster.inject(*keeper, slow_disk(2500)));
@@ -143,10 +136,9 @@ fn a_recovery_on_slow_disks_takes_the_only_whole_log() {
     }
 }
 
-/// Only the empty keeper gets the order. It passes to the one that is behind, which would win without
-/// the third.
+/// The one that is behind would win without the third, if it could use that one's order.
 #[test]
-fn an_order_that_passes_to_a_better_log_still_waits_for_the_keepers_that_answer() {
+fn an_order_is_void_for_any_log_but_the_one_that_it_names() {
     for seed in 0..3 {
         let mut cluster = funded(seed, 3);
         let mut keepers: [_; 3] = cluster.keepers().try_into().unwrap();
@@ -159,7 +151,10 @@ fn an_order_that_passes_to_a_better_log_still_waits_for_the_keepers_that_answer(
         [behind, emptied].into_iter().for_each(|keeper| cluster.sever([whole, keeper]));
         [behind, emptied].into_iter().for_each(|keeper| cluster.restart(keeper));
         cluster.run_for(5 * SECOND);
-        cluster.force_replica(emptied, SHARD);
+        let mut plan = cluster.plan_recovery(&[SHARD], &[]).unwrap();
+        plan.shards[0].source = NodeId::of(cluster.name(behind));
+        plan.shards[0].order.voters = vec![NodeId::of(cluster.name(emptied))];
+        cluster.order_recovery(&plan);
         cluster.run_for(5 * SECOND);
         cluster.heal();
         cluster.run_for(10 * SECOND);
@@ -169,31 +164,118 @@ fn an_order_that_passes_to_a_better_log_still_waits_for_the_keepers_that_answer(
 
 /// Only one peer contradicts the old disk, so its keeper does not learn that it has been replaced.
 #[test]
-#[should_panic(expected = "the recovery waits for a disk that was given up")]
-fn a_recovery_does_without_a_disk_that_an_earlier_one_gave_up() {
+fn a_recovery_does_without_a_disk_that_an_earlier_one_gave_up_once_it_is_named() {
     let mut cluster = funded(0, 3);
     let keepers @ [survivor, returning, emptied] = cluster.keepers().try_into().unwrap();
     let empty = cluster.rejoined_disk();
-    let recover = |cluster: &mut Cluster| {
+    let start = |cluster: &mut Cluster| {
         keepers.iter().for_each(|keeper| cluster.restart(*keeper));
         cluster.run_for(7 * SECOND);
-        for shard in [SHARD, ShardId::DIRECTORY] {
-            keepers.iter().for_each(|keeper| cluster.force_replica(*keeper, shard));
-        }
-        cluster.run_for(20 * SECOND);
     };
     cluster.cut_power(survivor);
     assert_eq!(deposit(&mut cluster, 50), Some(150));
     [returning, emptied].into_iter().for_each(|keeper| cluster.cut_power(keeper));
     let given_up = cluster.image(returning);
     [returning, emptied].into_iter().for_each(|keeper| cluster.swap_disk(keeper, empty.clone()));
-    recover(&mut cluster);
+    start(&mut cluster);
+    cluster.recover_all().unwrap();
     assert_eq!(deposit(&mut cluster, 1), Some(101));
     cluster.run_for(2 * SECOND);
     keepers.iter().for_each(|keeper| cluster.cut_power(*keeper));
     cluster.swap_disk(returning, given_up);
     cluster.swap_disk(emptied, empty.clone());
-    recover(&mut cluster);
-    let kept = balance(&mut cluster).expect("the recovery waits for a disk that was given up");
-    assert_eq!(kept, 101);
+    start(&mut cluster);
+    let [keeper, other] = [returning, survivor].map(|it| cluster.name(it).clone());
+    assert_eq!(cluster.recover_all(), Err(Refusal::GivenUp { shard: SHARD, keeper, other }));
+    let plan = cluster.plan_recovery(&BOTH, &[returning]).unwrap();
+    cluster.order_recovery(&plan);
+    assert_eq!(balance(&mut cluster), Some(101));
+}
+
+/// The first keeper has the only disk.
+fn with_two_disks_lost() -> (Cluster, [Host; 3]) {
+    let mut cluster = funded(0, 3);
+    let keepers @ [_, emptied @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
+    emptied.iter().for_each(|keeper| cluster.swap_disk(*keeper, cluster.rejoined_disk()));
+    emptied.iter().for_each(|keeper| cluster.restart(*keeper));
+    cluster.run_for(5 * SECOND);
+    (cluster, keepers)
+}
+
+#[test]
+fn a_keeper_is_done_without_only_if_it_is_both_silent_and_named() {
+    let (mut cluster, [whole, ..]) = with_two_disks_lost();
+    let name = cluster.name(whole).clone();
+    assert_eq!(cluster.plan_recovery(&BOTH, &[whole]).unwrap_err(), Refusal::NotGone(name.clone()));
+    cluster.pause(whole);
+    assert_eq!(cluster.recover_all(), Err(Refusal::Silent(vec![name])));
+    assert_eq!(cluster.plan_recovery(&BOTH, &[whole]).unwrap_err(), Refusal::EmptySource(SHARD));
+    cluster.resume(whole);
+    cluster.run_for(3 * SECOND);
+    cluster.recover_all().unwrap();
+    assert_eq!(balance(&mut cluster), Some(100));
+}
+
+/// The returning keeper may not know that its last entries were committed. By then the shard's log may
+/// have been compacted, and with a fourth keeper the shard has moved away.
+#[test]
+fn a_keeper_that_was_wrongly_named_as_gone_keeps_the_commits_that_were_given_up() {
+    for seed in 0..12 {
+        let has_spare = seed % 2 == 1;
+        let mut cluster = funded(seed, 3 + usize::from(has_spare));
+        let mut holders: [_; 3] = cluster.keepers()[..3].try_into().unwrap();
+        holders.rotate_left(seed as usize % 3);
+        let [behind, emptied, gone] = holders;
+        cluster.cut_power(behind);
+        assert_eq!(deposit(&mut cluster, 50), Some(150));
+        cluster.cut_power(gone);
+        let empty = cluster.rejoined_disk();
+        cluster.swap_disk(emptied, empty.clone());
+        [behind, emptied].into_iter().for_each(|keeper| cluster.restart(keeper));
+        cluster.run_for(3 * SECOND);
+        cluster.recover_all().unwrap();
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        (0..seed / 6 * 300).for_each(|_| _ = deposit(&mut cluster, 1));
+        if has_spare {
+            cluster.evacuate(gone, true);
+        }
+        cluster.run_for(10 * SECOND);
+
+        cluster.restart(gone);
+        cluster.run_for(20 * SECOND);
+        assert!(!cluster.is_ready(gone), "seed {seed}");
+        let said = format!("{:?}", cluster.lane_statuses());
+        assert!(said.contains("that a recovery gave up: keep this disk"), "seed {seed}");
+
+        for keeper in cluster.keepers() {
+            cluster.swap_disk(
+                keeper,
+                if keeper == gone { cluster.image(gone) } else { empty.clone() },
+            );
+        }
+        cluster.calm_down();
+        cluster.run_for(5 * SECOND);
+        cluster.recover_all().unwrap();
+        assert_eq!(balance(&mut cluster), Some(150), "seed {seed}");
+    }
+}
+
+/// The fourth keeper's view has the split, so the parent would give up slots whose rows the child has lost.
+#[test]
+fn a_recovery_from_a_disk_that_missed_the_whole_of_a_split_is_refused() {
+    let mut cluster = funded(0, 4);
+    let view = cluster.views().next().unwrap().clone();
+    let names: Vec<_> = view.replicas(ShardId(0)).map(|it| view.name_of(it)).collect();
+    let mut holders = cluster.keepers();
+    holders.retain(|it| names.contains(&cluster.name(*it).to_string()));
+    // All slots but the first move.
+    cluster.split(ShardId(0), 1);
+    assert!(cluster.run_until(9 * SECOND, |it| count(it, "a shard begins to split") > 0));
+    cluster.cut_power(holders[0]);
+    assert!(cluster.run_until(9 * SECOND, |it| it.shard_count() == 2));
+    cluster.run_for(SECOND / 10);
+    holders[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
+    holders.iter().for_each(|keeper| cluster.restart(*keeper));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.recover_all(), Err(Refusal::LostSlots(ShardId(1))));
 }

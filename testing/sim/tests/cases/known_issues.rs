@@ -207,31 +207,6 @@ fn a_keeper_that_missed_an_election_rejoins_a_leader_that_it_reaches() {
     assert_eq!(balance(&mut cluster), Some(1001), "it has not rejoined");
 }
 
-/// The fourth keeper's view has the split, so the parent gives up slots whose rows the child has lost.
-#[test]
-#[should_panic(expected = "nobody serves")]
-fn a_recovery_from_a_disk_that_missed_the_whole_of_a_split_serves_every_slot() {
-    let mut cluster = funded(|plan| plan.keepers = 4);
-    let view = cluster.views().next().unwrap().clone();
-    let names: Vec<_> = view.replicas(ShardId(0)).map(|it| view.name_of(it)).collect();
-    let mut holders = cluster.keepers();
-    holders.retain(|it| names.contains(&cluster.name(*it).to_string()));
-    // All slots but the first move.
-    cluster.split(ShardId(0), 1);
-    assert!(cluster.run_until(9 * SECOND, |it| count(it, "a shard begins to split") > 0));
-    cluster.cut_power(holders[0]);
-    assert!(cluster.run_until(9 * SECOND, |it| it.shard_count() == 2));
-    cluster.run_for(SECOND / 10);
-    holders[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
-    holders.iter().for_each(|keeper| cluster.restart(*keeper));
-    cluster.run_for(2 * SECOND);
-    for shard in [ShardId::DIRECTORY, ShardId(0), ShardId(1)] {
-        holders.iter().for_each(|keeper| cluster.force_replica(*keeper, shard));
-    }
-    assert!(cluster.run_until(30 * SECOND, Cluster::has_formed), "the recovery does not end");
-    assert_eq!(balance(&mut cluster), Some(1000), "nobody serves the slots that moved");
-}
-
 #[test]
 #[should_panic(expected = "nothing can be read")]
 fn a_shard_whose_disks_are_full_serves_reads() {

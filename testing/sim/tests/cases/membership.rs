@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use twinrun_proto::ShardId;
 use twinrun_proto::admin::ReplicaRole;
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
@@ -233,13 +232,14 @@ fn two_lost_disks_stop_a_shard_until_an_operator_accepts_the_loss() {
     cluster.calm_down();
     assert_eq!(balance(&mut cluster), None);
 
-    for shard in [ShardId(0), ShardId::DIRECTORY] {
-        cluster.force_replica(second, shard);
-    }
+    cluster.recover_all().unwrap();
     assert_eq!(deposit(&mut cluster, 1), Some(101));
 
-    // A disk that turns up later holds another history, and must give it up.
+    // A disk that turns up later holds another history, and has to be set aside.
     cluster.swap_disk(first, lost);
+    cluster.restart(first);
+    assert!(!cluster.run_until(20 * SECOND, |cluster| cluster.is_ready(first)));
+    cluster.swap_disk(first, cluster.rejoined_disk());
     cluster.restart(first);
     assert!(cluster.run_until(20 * SECOND, |cluster| cluster.is_ready(first)));
     cluster.kill(laggard);
@@ -258,9 +258,7 @@ fn a_recovery_that_is_ordered_again_and_again_keeps_the_one_disk_left() {
         }
         keepers.iter().for_each(|keeper| cluster.restart(*keeper));
         for _ in 0..4000 / pause {
-            for shard in [ShardId(0), ShardId::DIRECTORY] {
-                keepers.iter().for_each(|keeper| cluster.force_replica(*keeper, shard));
-            }
+            cluster.recover_all().unwrap();
             cluster.run_for(Duration::from_millis(pause));
         }
         assert_eq!(balance(&mut cluster), Some(100), "keeper-{survivor}, every {pause} ms");

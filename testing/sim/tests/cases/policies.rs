@@ -185,7 +185,7 @@ fn a_confirmed_pause_outlives_a_recovery_of_the_directory() -> Result<(), Failur
             cluster.heal();
         }
         cluster.run_for(4 * SECOND);
-        directory.iter().for_each(|keeper| cluster.force_replica(*keeper, ShardId::DIRECTORY));
+        cluster.recover_shards(&[ShardId::DIRECTORY]).unwrap();
         cluster.run_for(4 * SECOND);
         let is_listed = |it: &Cluster| it.views().all(|view| view.policy("bank").paused);
         assert!(is_away || is_listed(&cluster), "the pause is not listed");

@@ -1,9 +1,6 @@
 //! A keeper boots on a disk from a rehearsal, which began with copies of the cluster's disks.
 
-use std::collections::BTreeSet;
-
 use twinrun_check::Operation;
-use twinrun_proto::ShardId;
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan, Rehearsal};
 
 use crate::{SECOND, balance, count, deposit, leader};
@@ -311,18 +308,14 @@ fn two_disks_from_before_a_full_restart_wait_for_a_recovery_that_loses_nothing()
 -> Result<(), Failure> {
     let mut cluster = Cluster::start(Plan::calm(0));
     assert_eq!(deposit(&mut cluster, 100), Some(100));
-    let [current, others @ ..]: [Host; 3] = cluster.keepers().try_into().unwrap();
+    let [_, others @ ..]: [Host; 3] = cluster.keepers().try_into().unwrap();
     let old = others.map(|keeper| (keeper, cluster.image(keeper)));
     go_on(&mut cluster, 1);
     cut_all(&mut cluster);
     old.into_iter().for_each(|(keeper, disk)| cluster.swap_disk(keeper, disk));
     cluster.calm_down();
     assert_eq!(balance(&mut cluster), None);
-    for keeper in cluster.keepers().into_iter().filter(|it| *it != current).chain([current]) {
-        [ShardId(0), ShardId::DIRECTORY]
-            .into_iter()
-            .for_each(|it| cluster.force_replica(keeper, it));
-    }
+    cluster.recover_all().unwrap();
     assert_eq!(balance(&mut cluster), Some(110));
     cluster.audit()
 }
@@ -489,13 +482,7 @@ fn one_of_two_voters_waits_on_a_disk_that_predates_their_election() -> Result<()
                 cluster.restart(dead);
                 replace_disk(&mut cluster, voter, Image::default());
             }
-            _ => {
-                let shards = cluster.views().flat_map(|view| view.placement.keys().copied());
-                let living = cluster.keepers().into_iter().filter(|it| *it != dead);
-                for shard in shards.collect::<BTreeSet<_>>() {
-                    living.clone().for_each(|keeper| cluster.force_replica(keeper, shard));
-                }
-            }
+            _ => cluster.recover_all().unwrap(),
         }
         cluster.run_for(5 * SECOND);
         assert_eq!(balance(&mut cluster), Some(101));

@@ -240,11 +240,11 @@ fn a_rehearsals_keeper_does_not_change_productions_view() {
 #[test]
 fn a_rehearsals_forced_election_deposes_no_leader_in_production() -> Result<(), Failure> {
     let votes = overhear("Replica(", |copies, _| {
-        let [survivor, lost @ ..]: [_; 3] = copies.keepers().try_into().unwrap();
+        let [_, lost @ ..]: [_; 3] = copies.keepers().try_into().unwrap();
         lost.iter().for_each(|keeper| copies.cut_power(*keeper));
         lost.into_iter().for_each(|keeper| replace_disk(copies, keeper, Image::default()));
         copies.run_for(3 * SECOND);
-        (0..6).for_each(|shard| copies.force_replica(survivor, ShardId(shard)));
+        copies.recover_all().unwrap();
         copies.run_for(3 * SECOND);
     });
     let is_forced = |it: &PeerMessage| {

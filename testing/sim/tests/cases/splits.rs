@@ -131,9 +131,7 @@ fn a_parent_that_may_have_lost_its_handover_refuses_to_cancel() -> Result<(), Fa
         keepers.iter().for_each(|keeper| cluster.kill(*keeper));
         keepers[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
         keepers.iter().for_each(|keeper| cluster.restart(*keeper));
-        for shard in [ShardId::DIRECTORY, ShardId(0), ShardId(1)] {
-            keepers.iter().for_each(|keeper| cluster.force_replica(*keeper, shard));
-        }
+        cluster.recover_all().unwrap();
         assert!(cluster.run_until(30 * SECOND, |it| keepers.iter().all(|k| it.is_ready(*k))));
 
         cluster.load(300, Duration::ZERO, SECOND / 2);

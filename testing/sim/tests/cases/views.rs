@@ -126,9 +126,7 @@ fn a_view_from_before_a_recovery_does_not_replace_a_later_one() {
         replace_disk(&mut cluster, lost, Image::default());
         cluster.restart(behind);
         cluster.run_for(4 * SECOND);
-        for shard in [ShardId(0), ShardId::DIRECTORY] {
-            [lost, behind].into_iter().for_each(|keeper| cluster.force_replica(keeper, shard));
-        }
+        cluster.recover_all().unwrap();
         assert_eq!(balance(&mut cluster), Some(100));
         cluster.set_bank_paused(true);
         cluster.run_for(3 * SECOND);
@@ -137,6 +135,9 @@ fn a_view_from_before_a_recovery_does_not_replace_a_later_one() {
 
         cluster.restart(late);
         cluster.run_for(15 * SECOND);
+        assert!(!cluster.is_ready(late), "it has changes that were given up");
+        replace_disk(&mut cluster, late, Image::default());
+        cluster.run_for(5 * SECOND);
         assert_bank_is_paused(&cluster);
         assert!(cluster.has_formed());
         assert_eq!(deposit(&mut cluster, 1), Some(101));
@@ -158,9 +159,7 @@ fn recovered_without_a_split() -> (Cluster, [Host; 3]) {
     cluster.restart(behind);
     [lost, also_lost].into_iter().for_each(|it| replace_disk(&mut cluster, it, Image::default()));
     cluster.run_for(4 * SECOND);
-    for keeper in [behind, lost, also_lost] {
-        cluster.force_replica(keeper, ShardId::DIRECTORY);
-    }
+    cluster.recover_shards(&[ShardId::DIRECTORY]).unwrap();
     cluster.run_for(4 * SECOND);
     assert!(cluster.views().all(|view| view.added.recoveries == 1 && view.slots.count() == 1));
     (cluster, holders)
@@ -210,9 +209,7 @@ fn a_directory_that_loses_commits_has_lost_no_sends() {
             .into_iter()
             .for_each(|it| replace_disk(&mut cluster, it, Image::default()));
         cluster.run_for(4 * SECOND);
-        for keeper in [behind, lost, also_lost] {
-            cluster.force_replica(keeper, ShardId::DIRECTORY);
-        }
+        cluster.recover_shards(&[ShardId::DIRECTORY]).unwrap();
         cluster.run_for(4 * SECOND);
         assert!(cluster.views().all(|view| view.added.recoveries >= recoveries));
     }

@@ -60,55 +60,19 @@ fn founders_that_have_forgotten_a_newcomer(dir: &Path) -> Cluster {
     cluster
 }
 
-/// A dry run makes the same checks, and can do no harm if a busy host keeps a keeper from answering.
-fn await_refusal(cluster: &Cluster, dir: &Path) {
-    let seeds = [EMPTIED[0], EMPTIED[1], REPLACED, NEWCOMER].map(|it| address_of(cluster, it));
-    eventually("recover names the newcomer and the keepers that have forgotten it", || {
-        command(dir, &format!("recover --seed {}", seeds.join(","))).is_err_and(|why| {
-            why.contains("shards have moved to keeper-3")
-                && why.contains("keeper-0, keeper-1, keeper-2. Stop them all")
-                && why.contains(&format!("`--seed {}`", seeds[3]))
-        })
-    });
-}
-
-#[test]
-fn recover_refuses_a_view_from_before_a_move_and_its_advice_loses_nothing() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut cluster = founders_that_have_forgotten_a_newcomer(dir.path());
-    await_refusal(&cluster, dir.path());
-
-    cluster.kill(REPLACED).unwrap();
-    for keeper in EMPTIED {
-        cluster.kill(keeper).unwrap();
-        let mut argv = cluster.manifest().node(keeper).unwrap().argv.clone();
-        argv.extend(["--seed".into(), address_of(&cluster, NEWCOMER)]);
-        cluster.set_command(keeper, &argv);
-    }
-    start_on_empty_disks(&mut cluster);
-    cluster.restart(REPLACED).unwrap();
-    let http = Http::of(cluster.manifest(), NEWCOMER);
-    eventually("the replaced keeper answers", || {
-        http.state_of(REPLACED).as_str().is_some_and(|state| state != "down")
-    });
-    let seed = address_of(&cluster, NEWCOMER);
-    let recover = format!("recover --accept-data-loss --keeper {NEWCOMER} --seed {seed}");
-    eventually("every shard has a leader", || {
-        _ = command(dir.path(), &recover);
-        let (_, status) = http.get("/v1/cluster");
-        status["shards"].as_array().is_some_and(|all| all.iter().all(|it| it["leader"].is_string()))
-    });
-    eventually("the shard serves", || !http.balance("ann").is_null());
-    assert_eq!(http.balance("ann"), 2);
-}
-
 /// The cluster's file has only the founders as seeds.
 #[test]
-#[should_panic(expected = "it would do without the newcomer")]
-fn known_issue_recover_finds_a_keeper_that_no_seed_knows_of() {
+fn recover_misses_a_keeper_that_no_seed_knows_of_and_then_goes_on_from_its_log() {
     let dir = tempfile::tempdir().unwrap();
     let cluster = founders_that_have_forgotten_a_newcomer(dir.path());
-    await_refusal(&cluster, dir.path());
-    let said = command(dir.path(), "recover").unwrap_err();
-    assert!(said.contains("shards have moved to keeper-3"), "it would do without the newcomer");
+    eventually("recover misses the newcomer", || {
+        let refusal = command(dir.path(), "recover --accept-data-loss").unwrap_err();
+        refusal.contains("no answer from keeper-3")
+    });
+    let seeds = [REPLACED, NEWCOMER].map(|keeper| address_of(&cluster, keeper)).join(",");
+    let recover = format!("recover --accept-data-loss --seed {seeds}");
+    eventually("recover succeeds", || command(dir.path(), &recover).is_ok());
+    let http = Http::of(cluster.manifest(), NEWCOMER);
+    eventually("the shard serves", || !http.balance("ann").is_null());
+    assert_eq!(http.balance("ann"), 2);
 }

@@ -1,0 +1,147 @@
+//! Chooses the log from which each stopped shard goes on.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use twinrun_proto::admin::{LaneAsk, RecoveryOrder};
+use twinrun_proto::view::{Role, View};
+use twinrun_proto::{Name, NodeId, Sealed, ShardId};
+
+use super::refusal::Refusal;
+use super::roll::{ReplicaReport, RollCall};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The newest that any keeper has.
+    pub view: Arc<View>,
+    pub shards: Vec<ShardPlan>,
+    /// The keepers that have an older view, and no directory to correct it.
+    behind: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ShardPlan {
+    /// The keeper with the best log, which alone gets the order.
+    pub source: NodeId,
+    pub order: RecoveryOrder,
+}
+
+impl Plan {
+    /// For each shard that `is_wanted` and has no leader.
+    pub fn new(roll: &RollCall, is_wanted: impl Fn(ShardId) -> bool) -> Result<Self, Refusal> {
+        let views = roll.counted().map(|(_, presence)| &presence.view);
+        let view = views.max_by_key(|view| view.version).ok_or(Refusal::NobodyAnswers)?.clone();
+        let is_stopped = |shard| roll.replicas(shard).all(|(_, replica)| !replica.has_leader);
+        let placed = view.placement.keys().copied();
+        let stopped: Vec<_> = placed.filter(|it| is_wanted(*it) && is_stopped(*it)).collect();
+        if !stopped.is_empty() {
+            check_attendance(roll, &view)?;
+        }
+        let shards = stopped.into_iter().map(|shard| plan_shard(roll, &view, shard));
+        let shards = shards.collect::<Result<_, _>>()?;
+        let behind = roll.counted().filter(|(_, it)| it.view.version < view.version);
+        let behind = behind.filter(|_| is_stopped(ShardId::DIRECTORY)).map(|it| it.0).collect();
+        Ok(Self { view, shards, behind })
+    }
+
+    /// What to ask of each keeper, in order.
+    pub fn asks(&self) -> impl Iterator<Item = (NodeId, LaneAsk)> {
+        let view = || LaneAsk::TakeView(Sealed::new(self.view.clone()));
+        let order = |it: &ShardPlan| LaneAsk::Recover(it.order.clone());
+        let views = self.behind.iter().map(move |keeper| (*keeper, view()));
+        views.chain(self.shards.iter().map(move |shard| (shard.source, order(shard))))
+    }
+}
+
+/// Each keeper must either answer or be named as gone. Both is for one that has a wrong disk.
+fn check_attendance(roll: &RollCall, view: &View) -> Result<(), Refusal> {
+    let listed = view.with_role(Role::Keeper).map(|(_, node)| &node.name);
+    let expected: BTreeSet<_> = listed.chain(&roll.registered).collect();
+    for name in &roll.gone {
+        match roll.present.get(&NodeId::of(name)) {
+            None if !expected.contains(name) => return Err(Refusal::UnknownKeeper(name.clone())),
+            None => {}
+            Some(presence) => {
+                let mut replicas = presence.replicas.iter();
+                if replicas.all(|(shard, it)| check_disk(roll, *shard, name, it).is_ok()) {
+                    return Err(Refusal::NotGone(name.clone()));
+                }
+            }
+        }
+    }
+    let is_silent =
+        |name: &&Name| !roll.present.contains_key(&NodeId::of(name)) && !roll.gone.contains(*name);
+    let silent: Vec<_> = expected.into_iter().filter(is_silent).cloned().collect();
+    if silent.is_empty() { Ok(()) } else { Err(Refusal::Silent(silent)) }
+}
+
+/// Fails if this replica and the others of its shard would not hear each other in an election.
+fn check_disk(
+    roll: &RollCall,
+    shard: ShardId,
+    keeper: &Name,
+    replica: &ReplicaReport,
+) -> Result<(), Refusal> {
+    let (ours, mut others) = (&replica.lineage, roll.replicas(shard));
+    if let Some((other, theirs)) = others.find(|(_, it)| it.lineage.conflicts_with(ours)) {
+        let (one, other) = (keeper.clone(), roll.name_of(other));
+        return Err(if theirs.lineage.gave_up(ours.last()) {
+            Refusal::GivenUp { shard, keeper: one, other }
+        } else if ours.gave_up(theirs.lineage.last()) {
+            Refusal::GivenUp { shard, keeper: other, other: one }
+        } else {
+            Refusal::Conflict { shard, one, other }
+        });
+    }
+    let is_fenced = best(roll, shard).is_some_and(|(_, it)| it.membership.is_fenced(replica.disk));
+    match replica.counts_for_nothing || is_fenced {
+        true => Err(Refusal::WrongDisk(keeper.clone())),
+        false => Ok(()),
+    }
+}
+
+fn plan_shard(roll: &RollCall, view: &View, shard: ShardId) -> Result<ShardPlan, Refusal> {
+    for (keeper, replica) in roll.replicas(shard) {
+        check_disk(roll, shard, &roll.name_of(keeper), replica)?;
+    }
+    let (source, replica) = best(roll, shard).ok_or(Refusal::EmptySource(shard))?;
+    // The directory goes on from the keepers' view, and a shard that has no slots has nothing to lose.
+    if replica.lineage.last().index == 0 && view.slots.range_of(shard).is_some() {
+        return Err(Refusal::EmptySource(shard));
+    }
+    if replica.is_replaying {
+        return Err(Refusal::Replaying { shard, keeper: roll.name_of(source) });
+    }
+    let lacks_slots = replica.layout.as_ref().is_some_and(|layout| layout.owned.is_none());
+    if lacks_slots && has_been_given_slots(roll, view, shard) {
+        return Err(Refusal::LostSlots(shard));
+    }
+    let is_peer = |keeper: &NodeId| {
+        let is_elector = replica.membership.electors().any(|elector| elector.node == *keeper);
+        *keeper != source && (is_elector || view.gives(shard, *keeper))
+    };
+    // A holder whose view is old opens its replica once it has been given this one.
+    let holders = roll.counted().filter(|(keeper, presence)| {
+        presence.replicas.contains_key(&shard) || view.gives(shard, *keeper)
+    });
+    let voters: Vec<_> = holders.map(|(keeper, _)| keeper).filter(is_peer).collect();
+    if voters.is_empty() {
+        return Err(Refusal::TooFewKeepers(shard));
+    }
+    Ok(ShardPlan { source, order: RecoveryOrder { shard, source: replica.lineage.last(), voters } })
+}
+
+/// The log that an election would prefer, and of equal ones, one that has its store.
+fn best(roll: &RollCall, shard: ShardId) -> Option<(NodeId, &ReplicaReport)> {
+    roll.replicas(shard).max_by_key(|(_, it)| (it.lineage.last(), it.layout.is_some()))
+}
+
+/// A split's parent gives up its slots before the view shows that.
+fn has_been_given_slots(roll: &RollCall, view: &View, shard: ShardId) -> bool {
+    let has_let_go = |parent| {
+        let layout = best(roll, parent).and_then(|(_, replica)| replica.layout.as_ref());
+        layout.is_some_and(|layout| layout.owned != view.slots.range_of(parent))
+    };
+    view.slots.range_of(shard).is_some()
+        || view.split().is_some_and(|split| split.child == shard && has_let_go(split.parent))
+}

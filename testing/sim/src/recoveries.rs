@@ -1,0 +1,54 @@
+//! The simulated operator's `twinrun recover`.
+
+use std::time::Duration;
+
+use twinrun_client::calls::{Destination, Patience};
+use twinrun_client::{Answer, Question};
+use twinrun_keeper::recovery::{self, Presence, Refusal, RollCall};
+use twinrun_proto::admin::{AdminAsk, LaneAsk};
+use twinrun_proto::{NodeId, ShardId};
+
+use crate::{Cluster, Host};
+
+const ANSWER_WITHIN: Patience = Patience::insisting(Duration::from_secs(1));
+
+impl Cluster {
+    /// Recovers those of these shards that have no leader, and names each keeper that is down as gone.
+    pub fn recover_shards(&mut self, shards: &[ShardId]) -> Result<(), Refusal> {
+        let mut down = self.keepers();
+        down.retain(|keeper| !self.world.process(*keeper).is_alive());
+        let plan = self.plan_recovery(shards, &down)?;
+        self.order_recovery(&plan);
+        Ok(())
+    }
+
+    pub fn recover_all(&mut self) -> Result<(), Refusal> {
+        self.recover_shards(&Vec::from_iter(self.newest_view().placement.keys().copied()))
+    }
+
+    pub fn plan_recovery(
+        &mut self,
+        shards: &[ShardId],
+        gone: &[Host],
+    ) -> Result<recovery::Plan, Refusal> {
+        let names = |hosts: &[Host]| hosts.iter().map(|it| self.name(*it).clone()).collect();
+        let (registered, gone) = (names(&self.keepers()), names(gone));
+        let mut roll = RollCall { registered, gone, ..RollCall::default() };
+        let keepers: Vec<_> = roll.registered.iter().map(|name| NodeId::of(name)).collect();
+        let asks: Vec<_> = keepers.iter().map(|it| question((*it, LaneAsk::RollCall))).collect();
+        for (keeper, answer) in keepers.into_iter().zip(self.ask(ANSWER_WITHIN, asks)) {
+            if let Ok(Answer::Admin(answer)) = answer {
+                roll.present.extend(Presence::from_answer(*answer).map(|it| (keeper, it)));
+            }
+        }
+        recovery::Plan::new(&roll, |shard| shards.contains(&shard))
+    }
+
+    pub fn order_recovery(&mut self, plan: &recovery::Plan) {
+        plan.asks().for_each(|ask| _ = self.ask(ANSWER_WITHIN, [question(ask)]));
+    }
+}
+
+fn question((keeper, ask): (NodeId, LaneAsk)) -> Question {
+    Question::Admin(Destination::Keeper(keeper), Box::new(AdminAsk::Lane(ask)))
+}
