@@ -512,9 +512,11 @@ impl Replica {
             self.import = Some(Import::new(local, log, 0, now + pause.unwrap_or_default()));
         }
         let Some(import) = &mut self.import else { return };
-        // The leader has more to do than the others, and is asked last.
-        let mut sources = self.replicator.peers();
-        sources.sort_by_key(|source| Some(*source) == self.replicator.leader());
+        // The leader has more to do than the others, and is asked last. After a forced recovery it may be
+        // a keeper that the shard had left, and so no peer.
+        let (mut sources, leader) = (self.replicator.peers(), self.replicator.leader());
+        sources.retain(|source| Some(*source) != leader);
+        sources.extend(leader.filter(|_| !self.replicator.is_leader()));
         let Some(Snapshot { head, membership, lineage, term_ends, store }) =
             import.poll(env, local, out, &sources)
         else {
