@@ -55,7 +55,9 @@ impl Follower {
 
     /// The last entry that is both the leader's and on this disk.
     pub fn durable(&self, log: &Log) -> u64 {
-        self.matched.min(log.durable())
+        // A snapshot can reach the disk before the first ballot, which has the disk's ID. If the leader
+        // listed that ID and a power cut then lost it, this disk would count as a replaced one.
+        if log.is_term_durable() { self.matched.min(log.durable()) } else { 0 }
     }
 
     pub fn ack(&self, log: &Log) -> Ack {

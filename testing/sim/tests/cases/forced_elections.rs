@@ -11,7 +11,18 @@ const BOTH: [ShardId; 2] = [SHARD, ShardId::DIRECTORY];
 
 /// Ann holds 100.
 fn funded(seed: u64, keepers: usize) -> Cluster {
+    fund(Plan::calm(seed), keepers)
+}
+
+/// The same, and a replica that is behind needs a snapshot.
+fn funded_with_short_logs(seed: u64, keepers: usize) -> Cluster {
     let mut plan = Plan::calm(seed);
+    plan.save = SECOND / 1000;
+    (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (2000, 0);
+    fund(plan, keepers)
+}
+
+fn fund(mut plan: Plan, keepers: usize) -> Cluster {
     plan.keepers = keepers;
     let mut cluster = Cluster::start(plan);
     assert_eq!(deposit(&mut cluster, 100), Some(100));
@@ -222,7 +233,7 @@ fn a_keeper_is_done_without_only_if_it_is_both_silent_and_named() {
 fn a_keeper_that_was_wrongly_named_as_gone_keeps_the_commits_that_were_given_up() {
     for seed in 0..12 {
         let has_spare = seed % 2 == 1;
-        let mut cluster = funded(seed, 3 + usize::from(has_spare));
+        let mut cluster = funded_with_short_logs(seed, 3 + usize::from(has_spare));
         let mut holders: [_; 3] = cluster.keepers()[..3].try_into().unwrap();
         holders.rotate_left(seed as usize % 3);
         let [behind, emptied, gone] = holders;
@@ -235,7 +246,7 @@ fn a_keeper_that_was_wrongly_named_as_gone_keeps_the_commits_that_were_given_up(
         cluster.run_for(3 * SECOND);
         cluster.recover_all().unwrap();
         assert_eq!(deposit(&mut cluster, 1), Some(101));
-        (0..seed / 6 * 300).for_each(|_| _ = deposit(&mut cluster, 1));
+        (0..seed / 6 * 50).for_each(|_| _ = deposit(&mut cluster, 1));
         if has_spare {
             cluster.evacuate(gone, true);
         }
@@ -278,4 +289,22 @@ fn a_recovery_from_a_disk_that_missed_the_whole_of_a_split_is_refused() {
     holders.iter().for_each(|keeper| cluster.restart(*keeper));
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.recover_all(), Err(Refusal::LostSlots(ShardId(1))));
+}
+
+/// The newcomer's snapshot is on its slow disk long before that disk's ID.
+#[test]
+fn a_power_cut_and_one_lost_disk_in_a_move_need_no_recovery() {
+    let mut cluster = funded_with_short_logs(0, 4);
+    let keepers @ [emptied, leaver, _, newcomer] = cluster.keepers().try_into().unwrap();
+    (0..50).for_each(|_| _ = deposit(&mut cluster, 1));
+    cluster.run_for(10 * SECOND);
+    cluster.inject(newcomer, slow_disk(400));
+    let demotions = count(&cluster, "a voter is demoted");
+    cluster.evacuate(leaver, true);
+    assert!(cluster.run_until(9 * SECOND, |it| count(it, "a voter is demoted") > demotions));
+    cluster.run_for(SECOND / 50);
+    keepers.iter().for_each(|keeper| cluster.cut_power(*keeper));
+    cluster.swap_disk(emptied, cluster.rejoined_disk());
+    cluster.calm_down();
+    assert_eq!(balance(&mut cluster), Some(150));
 }
