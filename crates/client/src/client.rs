@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
+use twinrun_net::Dialer;
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::names::check_key;
 use twinrun_proto::proof::End;
@@ -243,6 +244,10 @@ impl Client {
 
     pub(crate) fn patience(&self) -> Patience {
         self.patience
+    }
+
+    pub(crate) fn dialer(&self) -> &Dialer {
+        &self.driver().dialer
     }
 
     fn driver(&self) -> &Driver {
