@@ -13,6 +13,8 @@ use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk};
 use twinrun_proto::view::{Node, Role, View};
 
+use crate::remote::output::remark;
+
 const ANSWER_WITHIN: Patience = Patience::insisting(Duration::from_secs(5));
 
 pub struct Keepers {
@@ -35,6 +37,12 @@ impl Keepers {
                     unasked.extend(view.with_role(Role::Keeper).map(|it| it.1.address.clone()));
                     let node = Node { address: witness.address, ..Node::named("", Role::Keeper) };
                     nodes.entry(witness.keeper).or_insert(node);
+                } else {
+                    remark(&format!(
+                        "warning: the keeper at {} runs, but has not joined this cluster. See what \
+                         its /healthz says before you name it as gone",
+                        witness.address
+                    ));
                 }
             }
             unasked.sort();
