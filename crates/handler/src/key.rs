@@ -5,10 +5,10 @@ use std::fmt;
 use std::ops::Deref;
 
 use serde::{Deserialize, Deserializer, Serialize};
-use twinrun_proto::Name;
 use twinrun_proto::names::{BadName, check_key, check_new_key};
 use twinrun_proto::outcome::{Ending, Refusal};
 use twinrun_proto::request::Request;
+use twinrun_proto::{Entity, Name};
 
 use crate::error::refuse;
 
@@ -43,6 +43,16 @@ pub(crate) fn check_creation(request: &Request) -> Result<(), Box<Ending>> {
     }
 }
 
+impl Key {
+    pub(crate) fn of(entity: &Entity) -> Self {
+        Self(entity.key().into())
+    }
+
+    pub fn as_str(&self) -> &str {
+        self
+    }
+}
+
 impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let key = Name::deserialize(from)?;
@@ -72,6 +82,36 @@ impl Deref for Key {
 
     fn deref(&self) -> &str {
         &self.0
+    }
+}
+
+impl AsRef<str> for Key {
+    fn as_ref(&self) -> &str {
+        self
+    }
+}
+
+impl PartialEq<str> for Key {
+    fn eq(&self, other: &str) -> bool {
+        self.as_str() == other
+    }
+}
+
+impl From<&Self> for Key {
+    fn from(key: &Self) -> Self {
+        key.clone()
+    }
+}
+
+impl From<&Key> for String {
+    fn from(key: &Key) -> Self {
+        key.as_str().into()
+    }
+}
+
+impl From<&Key> for Name {
+    fn from(key: &Key) -> Self {
+        key.0.clone()
     }
 }
 

@@ -6,7 +6,7 @@ mod sends;
 mod services;
 mod tasks;
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{OnceCell, RefCell, RefMut};
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
@@ -24,6 +24,7 @@ use twinrun_proto::{Entity, Seal, Timestamp};
 
 use crate::error::{Result, fail};
 use crate::invocation::{Call, Ended, Invocation, text};
+use crate::key::Key;
 use crate::lossless;
 use crate::state::{self, State, StateGuard};
 
@@ -39,17 +40,23 @@ pub struct Context<S> {
     invocation: Rc<Invocation>,
     /// Empty until the handler first gets its state.
     state: Rc<RefCell<Option<S>>>,
+    /// Empty until it is asked for, as most handlers never do.
+    key: OnceCell<Key>,
 }
 
 impl<S> Clone for Context<S> {
     fn clone(&self) -> Self {
-        Self { invocation: self.invocation.clone(), state: self.state.clone() }
+        Self {
+            invocation: self.invocation.clone(),
+            state: self.state.clone(),
+            key: OnceCell::new(),
+        }
     }
 }
 
 impl<S: State> Context<S> {
     pub(crate) fn new(invocation: Rc<Invocation>) -> Self {
-        Self { invocation, state: Rc::default() }
+        Self { invocation, state: Rc::default(), key: OnceCell::new() }
     }
 
     pub fn entity(&self) -> &Entity {
@@ -57,8 +64,8 @@ impl<S: State> Context<S> {
     }
 
     /// The entity's key, such as `alice`.
-    pub fn key(&self) -> &str {
-        self.entity().key()
+    pub fn key(&self) -> &Key {
+        self.key.get_or_init(|| Key::of(self.entity()))
     }
 
     /// The caller's idempotency key. Only invocations by clients have one.
