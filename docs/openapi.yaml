@@ -70,6 +70,21 @@ paths:
           description: The state
           content: {application/json: {schema: {$ref: '#/components/schemas/State'}}}
         default: *problem
+  /v1/entities/{type}/{key}/queries/{name}:
+    get:
+      operationId: query
+      summary: Run a read-only handler, linearizably
+      parameters:
+        - $ref: '#/components/parameters/type'
+        - $ref: '#/components/parameters/key'
+        - {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Identifier'}}
+        - {name: input, in: query, description: The handler's input as JSON, schema: {type: string, default: 'null'}}
+        - $ref: '#/components/parameters/prefer'
+      responses:
+        '200':
+          description: What every copy returned
+          content: {application/json: {schema: {$ref: '#/components/schemas/Queried'}}}
+        default: *problem
   /v1/entities/{type}/{key}/invocations/{idempotencyKey}:
     get:
       operationId: recall
@@ -702,6 +717,13 @@ components:
               origin: {type: [string, 'null'], description: The entity on which a client began the invocation that led to it}
               idempotency_key: {type: [string, 'null'], description: Of that invocation}
               events: {type: array, items: {}}
+    Queried:
+      type: object
+      required: [result, version]
+      additionalProperties: false
+      properties:
+        result: {}
+        version: {type: integer, minimum: 0, description: 'Of the state that it saw, or 0 if the entity was never written'}
     State:
       type: object
       required: [version, state]

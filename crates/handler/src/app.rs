@@ -113,11 +113,7 @@ impl App {
     where
         H: Handler<S, I, Output: JsonSchema>,
     {
-        let mut app = self.public(name, handler);
-        let entity_type = Arc::make_mut(&mut app.0).types.get_mut(S::TYPE);
-        let entry = entity_type.and_then(|it| it.handlers.get_mut(name));
-        entry.expect("it was just registered").describe = Some(Schemas::describe::<I, H::Output>);
-        app
+        self.public(name, handler).describe::<S>(name, Schemas::describe::<I, H::Output>)
     }
 
     /// Adds a read-only handler, which callers with the `read` scope may run. It needs no idempotency
@@ -131,6 +127,26 @@ impl App {
         handler: impl Handler<S, I>,
     ) -> Self {
         self.register(name, Invoker::Query, false, handler::query_input, handler)
+    }
+
+    /// Like [`Self::query`], with schemas as for [`Self::public_with_schema`].
+    #[must_use]
+    pub fn query_with_schema<S: State, I: DeserializeOwned + JsonSchema + 'static, H>(
+        self,
+        name: &'static str,
+        handler: H,
+    ) -> Self
+    where
+        H: Handler<S, I, Output: JsonSchema>,
+    {
+        self.query(name, handler).describe::<S>(name, Schemas::describe::<I, H::Output>)
+    }
+
+    fn describe<S: State>(mut self, name: &str, describe: Describe) -> Self {
+        let entity_type = Arc::make_mut(&mut self.0).types.get_mut(S::TYPE);
+        let entry = entity_type.and_then(|it| it.handlers.get_mut(name));
+        entry.expect("it was just registered").describe = Some(describe);
+        self
     }
 
     /// Adds a handler that only sends and timers may invoke.
@@ -304,14 +320,18 @@ impl App {
         // worker of a build must give the same document.
         let mut public = BTreeMap::new();
         for (kind, entity_type) in &self.0.types {
-            let entries = entity_type.handlers.iter().filter(|(_, entry)| entry.public);
-            public.extend(entries.map(|(name, entry)| ((*kind, *name), entry.describe)));
+            let entries = entity_type
+                .handlers
+                .iter()
+                .filter(|(_, it)| it.public || it.invoker == Invoker::Query);
+            public.extend(entries.map(|(name, entry)| ((*kind, *name), entry)));
         }
         let mut schemas = Schemas::new();
-        let handlers = public.into_iter().map(|((kind, name), describe)| Signature {
+        let handlers = public.into_iter().map(|((kind, name), entry)| Signature {
             entity_type: kind.into(),
             handler: name.into(),
-            schemas: describe.map(|describe| describe(&mut schemas)),
+            is_query: entry.invoker == Invoker::Query,
+            schemas: entry.describe.map(|describe| describe(&mut schemas)),
         });
         let entity_types = self.0.types.keys().map(|kind| Name::from(*kind)).collect();
         let handler_names = self.0.types.iter().flat_map(|(kind, entity_type)| {

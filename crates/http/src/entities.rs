@@ -2,7 +2,7 @@
 
 use hyper::StatusCode;
 use serde_json::value::RawValue;
-use twinrun_client::{Client, Committed, Ended, Entity, Error, Patience, Question};
+use twinrun_client::{Client, Committed, Ended, Entity, Error, Patience, Queried, Question};
 
 use crate::relay::{self, Relayed};
 use crate::request::Request;
@@ -24,6 +24,20 @@ pub(crate) async fn invoke(
     let relayed = Relayed::ask(&client, question, &request).await?;
     relayed
         .write(|vouched, view| answer(vouched.ended(view).transpose().ok_or_else(relay::damaged)?))
+}
+
+pub(crate) async fn query(
+    client: &Client,
+    entity: Entity,
+    name: &str,
+    request: Request<'_>,
+) -> Result<Response, Problem> {
+    let question = relay::query(entity, name, &request)?;
+    let client = client.with_patience(Patience::yielding(request.wait()));
+    Relayed::ask(&client, question, &request).await?.write(|vouched, view| {
+        let ended = vouched.ended::<Json>(view)?.ok_or_else(relay::damaged)?;
+        Ok(response::json(StatusCode::OK, &Queried::from(Problem::unless_committed(ended)?)))
+    })
 }
 
 pub(crate) async fn recall(

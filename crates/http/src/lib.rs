@@ -147,6 +147,7 @@ impl Api {
             Route::Invoke(entity, handler) => {
                 entities::invoke(client, entity, &handler, request).await
             }
+            Route::Query(entity, name) => entities::query(client, entity, &name, request).await,
             Route::Read(entity) => entities::read(client, &entity, request).await,
             Route::Cancel(entity, key) => entities::cancel(client, &entity, &key, request).await,
             Route::Recall(entity, key) => entities::recall(client, &entity, &key, request).await,

@@ -1,5 +1,5 @@
 //! `GET /v1/openapi.json`: the manual's OpenAPI document, with an operation for each public handler
-//! of the active build.
+//! and each query of the active build.
 
 use std::sync::LazyLock;
 
@@ -33,24 +33,44 @@ fn add_handlers(document: &mut Value, catalog: &Catalog) -> serde_json::Result<(
         document["components"]["schemas"][name] = serde_json::from_str(schema)?;
     }
     for signature in &catalog.handlers {
-        let path = format!("/v1/entities/{}/{{key}}/{}", signature.entity_type, signature.handler);
-        document["paths"][path] = json!({"post": operation(signature)?});
+        let Signature { entity_type, handler, is_query, .. } = signature;
+        let (method, folder, variable) =
+            if *is_query { ("get", "queries/", "name") } else { ("post", "", "handler") };
+        let any =
+            &DOCUMENT["paths"][format!("/v1/entities/{{type}}/{{key}}/{folder}{{{variable}}}")];
+        let path = format!("/v1/entities/{entity_type}/{{key}}/{folder}{handler}");
+        document["paths"][path] =
+            json!({method: narrow(any[method].clone(), variable, signature)?});
     }
     Ok(())
 }
 
-/// The operation that invokes any handler, narrowed to one.
-fn operation(Signature { entity_type, handler, schemas }: &Signature) -> serde_json::Result<Value> {
-    let mut operation = DOCUMENT["paths"]["/v1/entities/{type}/{key}/{handler}"]["post"].clone();
+/// Narrows the operation that runs any handler or query, which its path's `variable` names, to one.
+fn narrow(
+    mut operation: Value,
+    variable: &str,
+    signature: &Signature,
+) -> serde_json::Result<Value> {
+    let Signature { entity_type, handler, is_query, schemas } = signature;
     operation["operationId"] = format!("{entity_type}.{handler}").into();
     operation["summary"] = format!("Run {handler} on an entity of the type {entity_type}").into();
     operation["tags"] = json!([entity_type]);
     let parameters = operation["parameters"].as_array_mut().expect("the operation has parameters");
-    parameters.retain(|it| it["$ref"] != "#/components/parameters/type" && it["name"] != "handler");
+    parameters.retain(|it| it["$ref"] != "#/components/parameters/type" && it["name"] != variable);
 
     let Some((input, result)) = schemas else { return Ok(operation) };
     let set_body =
         |body: &mut Value, schema| body["content"]["application/json"]["schema"] = schema;
+    if *is_query {
+        let mut parameter = json!({"name": "input", "in": "query", "required": true});
+        set_body(&mut parameter, serde_json::from_str(input)?);
+        parameters.retain(|it| it["name"] != "input");
+        parameters.push(parameter);
+        let mut queried = DOCUMENT["components"]["schemas"]["Queried"].clone();
+        queried["properties"]["result"] = serde_json::from_str(result)?;
+        set_body(&mut operation["responses"]["200"], queried);
+        return Ok(operation);
+    }
     set_body(&mut operation["requestBody"], serde_json::from_str(input)?);
     let mut committed = DOCUMENT["components"]["schemas"]["Committed"].clone();
     committed["properties"]["result"] = serde_json::from_str(result)?;

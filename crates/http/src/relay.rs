@@ -1,7 +1,7 @@
 //! Carries a question about an entity to its shard, and the answer back, so that damage in this
 //! keeper's memory shows. At every moment a digest, a seal or a proof covers each of them.
 
-use twinrun_client::{Answer, Client, Entity, Invocation, Question, Topic, Vouched};
+use twinrun_client::{Answer, Client, Entity, Invocation, Query, Question, Topic, Vouched};
 use twinrun_proto::view::View;
 
 use crate::request::Request;
@@ -20,6 +20,11 @@ pub(crate) fn invocation(
         Some(traceparent) => sealed.traced(traceparent).into(),
         None => sealed.into(),
     })
+}
+
+pub(crate) fn query(entity: Entity, name: &str, request: &Request) -> Result<Question, Problem> {
+    let input = request.query::<String>("input")?;
+    Ok(Query::from_json(entity, name, input.as_deref().unwrap_or("null").as_bytes())?.into())
 }
 
 /// A proven answer that is yet to be written.
@@ -74,6 +79,7 @@ fn confirm(question: &Question, request: &Request) -> Result<Topic, Problem> {
     }
     let again = request.route().ok().and_then(|route| match route {
         Route::Invoke(entity, handler) => invocation(entity, &handler, request).ok(),
+        Route::Query(entity, name) => query(entity, &name, request).ok(),
         Route::Read(entity) => Some(Question::Read(entity)),
         Route::Recall(entity, key) => Some(Question::Recall { entity, key }),
         Route::Cancel(entity, key) => Some(Question::Cancel { entity, key }),
@@ -137,6 +143,26 @@ mod tests {
             let sealed = Invocation::from_json(entity, handler, key, sealed.as_bytes()).unwrap();
             let request = Request::unchecked(&head, body);
             assert_eq!(confirm(&sealed.clone().into(), &request).is_ok(), runs, "{sealed:?}");
+        }
+    }
+
+    #[test]
+    fn a_query_that_is_damaged_before_it_is_sealed_is_not_asked() {
+        let head = hyper::Request::get("/v1/entities/account/ann/queries/covers?input=10")
+            .header("content-digest", content_digest(b""));
+        let (head, ()) = head.body(()).unwrap().into_parts();
+        for (entity, name, input, is_asked) in [
+            ("account/ann", "covers", 10, true),
+            ("account/aon", "covers", 10, false),
+            ("account/ann", "coverr", 10, false),
+            ("account/ann", "covers", 90, false),
+        ] {
+            let query = Query::new(entity.parse().unwrap(), name, &input).unwrap().into();
+            assert_eq!(
+                confirm(&query, &Request::unchecked(&head, "")).is_ok(),
+                is_asked,
+                "{query:?}"
+            );
         }
     }
 

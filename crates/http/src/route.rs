@@ -21,6 +21,7 @@ use crate::{Code, Problem};
 pub(crate) enum Route {
     Invoke(Entity, Name),
     Read(Entity),
+    Query(Entity, Name),
     Recall(Entity, Name),
     Cancel(Entity, Name),
     History(Entity),
@@ -85,6 +86,9 @@ impl Route {
                 Self::Invoke(entity(kind, key)?, name(handler)?)
             }
             ("GET", ["v1", "entities", kind, key]) => Self::Read(entity(kind, key)?),
+            ("GET", ["v1", "entities", kind, key, "queries", query]) => {
+                Self::Query(entity(kind, key)?, name(query)?)
+            }
             ("GET", ["v1", "entities", kind, key, "invocations", id]) => {
                 Self::Recall(entity(kind, key)?, name(id)?)
             }
@@ -107,7 +111,7 @@ impl Route {
     pub fn scope(&self) -> Option<Scope> {
         match self {
             Self::Health | Self::Dashboard(_) => None,
-            Self::Read(_) | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
+            Self::Read(_) | Self::Query(..) | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
             Self::Metrics => Some(Scope::Metrics),
             Self::History(_) => Some(Scope::Read),
             Self::Changes { .. } => Some(Scope::Feed),
@@ -119,6 +123,7 @@ impl Route {
     /// What its query string may hold.
     pub fn parameters(&self) -> &'static [&'static str] {
         match self {
+            Self::Query(..) => &["input"],
             Self::History(_) => &["after", "before", "order", "cursor", "limit"],
             Self::Changes { is_posted: false } => &["since", "type", "cursor", "limit"],
             Self::Changes { is_posted: true } => &["since", "type", "limit"],

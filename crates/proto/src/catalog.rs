@@ -1,4 +1,4 @@
-//! What a build tells callers about its public handlers.
+//! What a build tells callers about its public handlers and its queries.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -27,6 +27,7 @@ pub struct Catalog {
 pub struct Signature {
     pub entity_type: Name,
     pub handler: Name,
+    pub is_query: bool,
     /// Of the input and of the result, if the handler was registered with them.
     pub schemas: Option<(String, String)>,
 }

@@ -22,7 +22,7 @@ pub fn app() -> App {
         .public_with_schema("capture", card::capture)
         .public_with_schema("void", card::void)
         .public_with_schema("close", card::close)
-        .query("funds", card::funds)
+        .query_with_schema("funds", card::funds)
         .internal("expire", card::expire)
         .internal("receive_refund", card::receive_refund)
         .public_with_schema("refund", merchant::refund)

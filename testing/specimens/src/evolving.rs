@@ -33,7 +33,10 @@ pub struct Counted {
 }
 
 pub fn add_to<const SCHEMA: u32>(app: App) -> App {
-    crate::lossy::add_vault(app, SCHEMA).public("add", add::<SCHEMA>).public("give", give::<SCHEMA>)
+    crate::lossy::add_vault(app, SCHEMA)
+        .public("add", add::<SCHEMA>)
+        .public("give", give::<SCHEMA>)
+        .query("count", count::<SCHEMA>)
 }
 
 /// Adds one coin.
@@ -41,6 +44,10 @@ async fn add<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, _: ()) -> Result<Cou
     let mut purse = cx.state().await;
     purse.stored += Purse::<SCHEMA>::COIN;
     Ok(Counted { coins: purse.stored / Purse::<SCHEMA>::COIN, schema: SCHEMA })
+}
+
+async fn count<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, _: ()) -> Result<Counted> {
+    Ok(Counted { coins: cx.state().await.stored / Purse::<SCHEMA>::COIN, schema: SCHEMA })
 }
 
 /// Sends a new coin to a purse, after so many milliseconds.

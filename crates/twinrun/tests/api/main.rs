@@ -14,6 +14,7 @@ mod nodes_down;
 mod openapi;
 mod operator;
 mod orders;
+mod queries;
 mod rig;
 mod rust_client;
 mod schemas;

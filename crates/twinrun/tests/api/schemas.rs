@@ -35,6 +35,13 @@ fn the_served_document_describes_the_active_builds_handlers() {
     let names = operation("account", "deposit")["parameters"].to_string();
     assert!(!names.contains("parameters/type") && !names.contains("\"handler\""), "{names}");
 
+    let covers = &document["paths"]["/v1/entities/account/{key}/queries/covers"]["get"];
+    let input = covers["parameters"].as_array().unwrap().last().unwrap();
+    assert!(fits(input, &json!({"amount": 1})) && !fits(input, &json!({})));
+    let gives =
+        |result| fits(&covers["responses"]["200"], &json!({"result": result, "version": 0}));
+    assert!(gives(json!(true)) && !gives(json!(1)));
+
     assert!(operation("specimen", "note").is_object(), "a handler with no schema is listed");
     assert!(operation("account", "credit").is_null(), "an internal handler is not");
     assert!(document["paths"]["/v1/cluster"].is_object());

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use twinrun_client::admin::Deployment;
-use twinrun_client::{Cancel, Client, Committed, Error, Invocation, Patience};
+use twinrun_client::{Cancel, Client, Committed, Error, Invocation, Patience, Query};
 use twinrun_net::provision::{CERTIFICATE_DAYS, Folder};
 use twinrun_proto::Entity;
 use twinrun_proto::admin::Health;
@@ -165,6 +165,13 @@ async fn try_on_a_share(lab: &Lab, callers: &[Caller], build: &str) {
     eventually("the trial begins", async || migrated() > 0).await;
     all_move_on(callers, false).await;
     assert!(migrated() < CALLERS * 2 / 3, "{} of {CALLERS} are on trial", migrated());
+    for (n, caller) in callers.iter().enumerate() {
+        eventually("a query runs on the same build as its entity's other handlers", async || {
+            let ended = lab.client.query(Query::new(purse(n), "count", &()).unwrap()).await;
+            committed::<Counted>(ended.unwrap()).result.schema == caller.schema.get()
+        })
+        .await;
+    }
 
     operate(lab, "build rollback").await;
     // The repeat of a command whose answer was lost must mean the same build.
