@@ -262,12 +262,9 @@ impl<T> Open<T> {
             let why = "the invocation has committed, but the receivers of its sends have not answered: ask again with the same key";
             return Err(Error::Unavailable(why.into()));
         }
-        let message = match &self.call.ask {
-            Ask::Invoke(request) if request.is_query() => self.obstacle.to_string(),
-            Ask::Invoke(_) | Ask::Cancel(_) => {
-                format!("the outcome is not known yet: {}", self.obstacle)
-            }
-            _ => self.obstacle.to_string(),
+        let message = match may_write(&self.call.ask) {
+            true => format!("the outcome is not known yet: {}", self.obstacle),
+            false => self.obstacle.to_string(),
         };
         self.pending.take().map(Answer::Concluded).ok_or(Error::Unavailable(message))
     }
@@ -298,9 +295,7 @@ impl<T> Open<T> {
     /// A refusal speaks for one send only. Another may lie at a paused keeper, or have run already.
     fn refused(&mut self, refusal: Error) -> Next {
         self.idle_sends += 1;
-        if matches!(self.call.ask, Ask::Invoke(_) | Ask::Cancel(_))
-            && self.idle_sends < self.live_sends
-        {
+        if may_write(&self.call.ask) && self.idle_sends < self.live_sends {
             self.obstacle =
                 format!("an earlier send may have started, though the last got: {refusal}").into();
             return Next::Wait;
@@ -309,7 +304,7 @@ impl<T> Open<T> {
     }
 
     fn overloaded(&mut self) -> Next {
-        if matches!(self.call.ask, Ask::Invoke(_)) && self.live_sends > 1 {
+        if matches!(&self.call.ask, Ask::Invoke(it) if !it.is_query()) && self.live_sends > 1 {
             let doubt = "the cluster is overloaded, and an earlier send may have started";
             return self.fail(Error::Unavailable(doubt.into()));
         }
@@ -325,6 +320,11 @@ impl<T> Open<T> {
         self.obstacle = obstacle.into();
         Next::Retry
     }
+}
+
+/// Whether a send that got no answer may have changed something.
+fn may_write(ask: &Ask) -> bool {
+    matches!(ask, Ask::Cancel(_)) || matches!(ask, Ask::Invoke(request) if !request.is_query())
 }
 
 /// Only its entity's name can be wrong with a read, a recall or a cancellation.
