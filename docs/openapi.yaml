@@ -528,14 +528,14 @@ paths:
       operationId: activateBuild
       summary: Make a build run every entity
       security: *admin
-      parameters: [*id, {$ref: '#/components/parameters/revision'}]
+      parameters: [*id, {$ref: '#/components/parameters/revision'}, {$ref: '#/components/parameters/force'}]
       responses: *builds
   /v1/builds/{id}/try:
     post:
       operationId: tryBuild
       summary: Make a build run a share of the entities
       security: *admin
-      parameters: [*id, {$ref: '#/components/parameters/revision'}]
+      parameters: [*id, {$ref: '#/components/parameters/revision'}, {$ref: '#/components/parameters/force'}]
       requestBody:
         required: true
         content:
@@ -639,6 +639,7 @@ components:
     since: {name: since, in: query, description: 'Without a cursor, start at this RFC 3339 time, or `now`', schema: *text}
     entityType: {name: type, in: query, description: Only the entities of this type, schema: {$ref: '#/components/schemas/Identifier'}}
     revision: {name: revision, in: query, required: true, description: 'Refuse the change if its subject has changed after this revision', schema: {type: integer, minimum: 0}}
+    force: {name: force, in: query, description: Go ahead even if the build cannot read all of a sample of stored data, schema: {type: boolean, default: false}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
   responses:
     Problem:

@@ -36,3 +36,12 @@ Lookups are not registered, so no check at the start can find their types. Faili
 ## Hash sets
 
 Sorting a set hid the divergence of a list that was filled from it. The encoder now refuses a set of any size, so that the first test shows it, and not the first customer with two payees.
+
+## Checking a build before it runs
+
+A stricter rule refuses more, and the first to learn of it would have been a caller. So a worker of the new build reads a sample first.
+
+- **The change feed** needs no new message, but it has only recent commits, and old shapes lie in idle entities. It was not built.
+- **A random sample** misses a type with ten entities among millions. The leader looks at every row, in bounded steps, and keeps a quota for each type and schema.
+- **The directory cannot run the check,** as it must apply a join in the same way on every replica. The operator's client runs it, and a worker that restarts with a new program runs it before it joins.
+  That lets a worker's certificate ask for stored data, but only while the worker is listed with the active build and no operator has chosen a build.

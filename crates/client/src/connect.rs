@@ -119,12 +119,18 @@ impl Client {
 /// Announces a node to the directory, and returns once that is committed. It opens two links where
 /// a [`Client`] would open one to every keeper, which counts when hundreds of workers start at once.
 ///
-/// A node that has no history takes that of the keepers that it finds.
-pub async fn announce(own: &twinrun_net::Node, node: Node) -> Result<(), ConnectError> {
+/// A node that has no history takes that of the keepers that it finds. `check` is given their
+/// view, and nothing is announced if it fails.
+pub async fn announce<F: Future<Output = Result<(), ConnectError>>>(
+    own: &twinrun_net::Node,
+    node: Node,
+    check: impl FnOnce(Arc<View>) -> F,
+) -> Result<(), ConnectError> {
     let (dialer, mut seeds) = (&own.dialer(), own.contacts());
     seeds.shuffle(&mut rand::rng());
     let (view, seed) = find_view(dialer, &seeds, STAGGER).await?;
     own.bind(view.history);
+    check(view.clone()).await?;
     let mut replicas: Vec<_> = view.replicas(ShardId::DIRECTORY).collect();
     let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| usize::from(it.preferred));
     replicas.rotate_left(preferred.map_or(0, |nth| nth % REPLICAS));

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinrun_handler::author::testing::{Rejection, Reply, TestKit, Value, json};
 use twinrun_handler::author::*;
+use twinrun_proto::sample::{StoredAs, StoredValue};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Heard(Vec<String>);
@@ -381,4 +382,31 @@ fn a_fake_service_cannot_give_an_answer_that_reads_back_as_another() {
     let mut kit = TestKit::new(build::<First>());
     kit.service("bank", |_: Json<()>| Reply::Now(Stub { is_paid: true }));
     _ = kit.invoke("wallet/w", "pay", ());
+}
+
+#[test]
+fn a_build_reads_a_sample_as_its_handlers_would() {
+    let read = |app: &App, entity: &str, stored_as: &StoredAs, text: &'static str| {
+        let (entity, stored_as) = (entity.parse().unwrap(), stored_as.clone());
+        app.read_sample(&[StoredValue { entity, stored_as, bytes: text.into() }])
+    };
+    let app = build::<Renamed>().internal("hear", async |_: Context<Heard>, _: Renamed| Ok(()));
+    let input = |handler: &str| StoredAs::Input { handler: handler.into() };
+    let (old, new) = (r#"{"payment":7}"#, r#"{"payment_id":7}"#);
+    for (stored_as, readable, unreadable) in [
+        (StoredAs::State { schema: 1 }, "[]", "[1]"),
+        (input("hear"), new, old),
+        (input("paid"), "null", old),
+        (StoredAs::Request { service: "bank".into() }, "null", old),
+        (StoredAs::Answer { service: "bank".into() }, new, old),
+    ] {
+        assert_eq!(read(&app, "wallet/w", &stored_as, readable), Ok(()));
+        let why = read(&app, "wallet/w", &stored_as, unreadable).unwrap_err();
+        assert!(why.contains("wallet/w") && why.contains("App::upgrade::<"), "{why}");
+    }
+    let later = StoredAs::State { schema: 2 };
+    assert!(read(&app, "wallet/w", &later, "[]").unwrap_err().contains("has schema 2"));
+    assert_eq!(read(&app, "retired/r", &later, "[]"), Ok(()));
+    assert!(read(&app, "wallet/w", &input("gone"), new).unwrap_err().contains("no such handler"));
+    assert_eq!(read(&app.upgrade::<Renamed>(rename), "wallet/w", &input("hear"), old), Ok(()));
 }

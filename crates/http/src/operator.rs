@@ -147,9 +147,14 @@ pub(crate) async fn run(
         Command::Release(name) => json!(admin.release(&name).await?),
         Command::ClearAlarm => json!(admin.clear_alarm().await?),
         Command::Builds => json!(admin.builds().await?),
-        Command::Activate(build) => json!(admin.deploy(&build, Deployment::Activate).await?),
+        Command::Activate(build) => {
+            let force = request.query("force")?.unwrap_or(false);
+            json!(admin.deploy_or_force(&build, Deployment::Activate, force).await?)
+        }
         Command::Try(build) => {
-            json!(admin.deploy(&build, Deployment::Try(request.json::<Share>()?.percent)).await?)
+            let force = request.query("force")?.unwrap_or(false);
+            let trial = Deployment::Try(request.json::<Share>()?.percent);
+            json!(admin.deploy_or_force(&build, trial, force).await?)
         }
         Command::RollBack(build) => json!(admin.deploy(&build, Deployment::RollBack).await?),
         Command::Faults => json!(admin.faults().await?),

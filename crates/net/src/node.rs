@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -14,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use twinrun_proto::catalog::Catalog;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::names::check_identifier;
+use twinrun_proto::sample::StoredValue;
 use twinrun_proto::version::{Version, Versions};
 use twinrun_proto::view::{self, Role};
 use twinrun_proto::{BuildId, Incarnation, Name, NodeId, TimelineId};
@@ -83,6 +85,7 @@ struct Shared {
     incarnation: Incarnation,
     allow_faults: bool,
     catalog: OnceLock<Catalog>,
+    sample_reader: OnceLock<SampleReader>,
     http_answers: OnceLock<fn() -> BTreeMap<u16, u64>>,
     disk_caveat: OnceLock<&'static str>,
     shuns_workers: AtomicBool,
@@ -90,6 +93,10 @@ struct Shared {
     clock: Clock,
     access: watch::Receiver<Arc<Access>>,
 }
+
+/// Reads stored values as a worker's build would. It fails with the first that the build cannot use.
+pub type SampleReader = Box<dyn Fn(Vec<StoredValue>) -> Reading + Send + Sync>;
+type Reading = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
 
 impl Node {
     pub fn start(args: NodeArgs, role: Role) -> anyhow::Result<Self> {
@@ -164,6 +171,7 @@ impl Node {
             incarnation: Incarnation(rand::random()),
             allow_faults: args.allow_faults,
             catalog: OnceLock::new(),
+            sample_reader: OnceLock::new(),
             http_answers: OnceLock::new(),
             disk_caveat: OnceLock::new(),
             shuns_workers: AtomicBool::new(false),
@@ -265,6 +273,11 @@ impl Node {
     /// A worker sets this before it listens, and keepers fetch it for callers.
     pub fn catalog(&self) -> &OnceLock<Catalog> {
         &self.0.catalog
+    }
+
+    /// A worker sets this before it listens.
+    pub fn sample_reader(&self) -> &OnceLock<SampleReader> {
+        &self.0.sample_reader
     }
 
     /// A keeper sets this to what counts its HTTP port's answers to invocations, by status.

@@ -17,7 +17,7 @@ const FAULTS: usize = 256;
 /// Asks `target` on behalf of an operator. `keeper` is this node.
 pub async fn ask(keeper: &Node, target: &view::Node, ask: NodeAsk) -> anyhow::Result<AdminAnswer> {
     if target.id() == keeper.id() {
-        return Ok(answer(keeper, ask));
+        return Ok(answer(keeper, ask).await);
     }
     let link = keeper.dialer().dial(&target.address, Some(target.id()), Purpose::Ops).await?;
     let (sender, mut receiver) = link.split();
@@ -28,16 +28,26 @@ pub async fn ask(keeper: &Node, target: &view::Node, ask: NodeAsk) -> anyhow::Re
 pub(crate) async fn serve(node: &Node, link: Connection) {
     let (sender, mut receiver) = link.split();
     if let Ok(Ok(ask)) = timeout(ANSWER_TIME, receiver.recv()).await {
-        sender.send(&answer(node, ask));
+        sender.send(&answer(node, ask).await);
     }
 }
 
-fn answer(node: &Node, ask: NodeAsk) -> AdminAnswer {
+async fn answer(node: &Node, ask: NodeAsk) -> AdminAnswer {
     let refuse = |why: &str| AdminAnswer::Refused(format!("{} {why}", node.name()));
     match ask {
         NodeAsk::Catalog => {
             let catalog = node.catalog().get().cloned();
             catalog.map_or_else(|| refuse("runs no handlers"), AdminAnswer::Catalog)
+        }
+        NodeAsk::ReadSample(build, sample) => {
+            // A worker may have restarted with another build since it joined.
+            let runs_it = node.catalog().get().is_some_and(|it| it.build == build);
+            match node.sample_reader().get().filter(|_| runs_it) {
+                Some(read) => {
+                    read(sample).await.map_or_else(AdminAnswer::Refused, |()| AdminAnswer::Done)
+                }
+                None => AdminAnswer::NotFound(format!("{} does not run {build}", node.name())),
+            }
         }
         NodeAsk::HttpAnswers => match node.http_answers().get() {
             Some(count) => AdminAnswer::HttpAnswers(count()),

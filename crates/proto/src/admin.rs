@@ -10,6 +10,7 @@ use crate::divergence::{Divergence, DivergenceId};
 use crate::effect::{ClaimReport, EffectKey, Settlement};
 use crate::fault::{Fault, FiredFault};
 use crate::order::{Policies, Revision};
+use crate::sample::StoredValue;
 use crate::slots::SlotRange;
 use crate::stream::{PendingSend, SendId};
 use crate::view::{Change, View};
@@ -91,6 +92,10 @@ pub enum ShardAsk {
     Slots,
     /// From a worker process that is about to end: which of its claims are open?
     Claims(NodeId, crate::Incarnation),
+    /// A page of a sample of the shard's stored data.
+    Sample {
+        after: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -131,6 +136,8 @@ pub enum NodeAsk {
     HttpAnswers,
     /// What an operator should know about a keeper's disk.
     DiskCaveat,
+    /// For a worker of this build. It is refused if the build cannot read one of the values whole.
+    ReadSample(crate::BuildId, Vec<StoredValue>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -181,6 +188,7 @@ pub enum AdminAnswer {
     DiskCaveat(Option<String>),
     /// A lane's encoded answer to a [`LaneAsk::RollCall`].
     Presence(Bytes),
+    Sample(Page<StoredValue>),
 }
 
 /// A page may be short, or even empty, and still have a next.

@@ -216,6 +216,10 @@ pub trait Store: Send {
     /// Up to `limit` rows of [`Table::Metadata`] whose keys are in `keys`, in key order.
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged>;
 
+    /// Shows `visit` the rows of one small part of [`Table::State`], in any order. Parts count from 0,
+    /// and it returns false if there is no such part.
+    fn visit_state(&mut self, part: usize, visit: &mut VisitRow) -> Result<bool, Damaged>;
+
     /// Starts saving the rows as they are now, together with `head`, atomically. Not called while
     /// [`Store::is_saving`].
     fn checkpoint(&mut self, head: Bytes);
@@ -266,6 +270,9 @@ pub type StoreFork = Arc<dyn Any + Send + Sync>;
 
 /// A function of a row's table, key and value, which any thread may call.
 pub type RowFn<T> = Arc<dyn Fn(Table, &[u8], &[u8]) -> T + Send + Sync>;
+
+/// Is given a row's key and its value.
+pub type VisitRow<'a> = dyn FnMut(&[u8], &[u8]) + 'a;
 
 /// Work that takes longer the larger a store is, and so goes on in the background.
 pub trait Task<T>: Send {

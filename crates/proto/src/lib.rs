@@ -44,6 +44,7 @@ pub mod outcome;
 pub mod positions;
 pub mod proof;
 pub mod request;
+pub mod sample;
 pub mod seal;
 pub mod slots;
 pub mod stream;

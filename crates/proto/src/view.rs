@@ -480,6 +480,12 @@ impl View {
         known.is_some_and(|known| known.address == worker.address && known.build != worker.build)
     }
 
+    /// Whether restarting this worker with another program counts towards activating that program.
+    pub fn deploys_by_restart(&self, worker: NodeId) -> bool {
+        let build = self.nodes.get(&worker).and_then(|known| known.build);
+        !self.builds.pinned && build.is_some() && build == self.builds.active
+    }
+
     pub fn shard_of(&self, entity: &Entity) -> ShardId {
         self.slots.shard_of(entity)
     }

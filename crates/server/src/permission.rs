@@ -4,7 +4,7 @@ use twinrun_net::{Peer, Scope};
 use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk, ShardAsk};
 use twinrun_proto::client::Ask;
 use twinrun_proto::commits::PastAsk;
-use twinrun_proto::view::{Change, Role};
+use twinrun_proto::view::{Change, Role, View};
 
 /// An error tells the caller why not.
 pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
@@ -40,6 +40,13 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
             })
         }
     }
+}
+
+/// Whether this is a worker that checks its new program against stored data before it joins. Only a
+/// worker of the active build may, as any entity's state can be dispatched to that one anyway.
+pub(crate) fn is_check_before_joining(caller: &Peer, ask: &Ask, view: &View) -> bool {
+    matches!(ask, Ask::Admin(admin, _) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Sample { .. })))
+        && matches!(caller, Peer::Node(worker) if view.deploys_by_restart(worker.id()))
 }
 
 /// A complaint has no evidence. From a caller who may not move leaders, it only has one check itself.
@@ -131,6 +138,7 @@ mod tests {
             (admin(AdminAsk::Lane(LaneAsk::Recover(recovery))), "ak"),
             (admin(AdminAsk::Node(NodeId(1), NodeAsk::ClearFaults)), "ak"),
             (admin(AdminAsk::Directory(pause)), "ak"),
+            (admin(AdminAsk::Shard(ShardId(0), ShardAsk::Sample { after: "".into() })), "ak"),
             (claims_of("w"), "awk"),
             (claims_of("other"), "ak"),
             (admin(AdminAsk::Directory(Change::Nothing)), "friak"),

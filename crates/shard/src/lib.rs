@@ -24,6 +24,7 @@ mod rejections;
 #[cfg(test)]
 mod rig;
 pub mod rows;
+pub mod sample;
 pub mod sends;
 pub mod split;
 mod sum;

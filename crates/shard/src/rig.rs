@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, Key, LogId, Row, RowFn, Scan, Store, StoreFork, Table};
+use twinrun_proto::disk::{
+    Damaged, Key, LogId, Row, RowFn, Scan, Store, StoreFork, Table, VisitRow,
+};
 use twinrun_proto::effect::Effect;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{AttemptId, Commit, Crew, Ending, Execution, Member, Outcome};
@@ -187,6 +189,13 @@ impl Store for MemoryStore {
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
         let is_wanted = |row: &Row| row.table == Table::Metadata && keys.contains(&&row.key[..]);
         Ok(self.rows().into_iter().filter(is_wanted).take(limit).collect())
+    }
+
+    fn visit_state(&mut self, part: usize, visit: &mut VisitRow) -> Result<bool, Damaged> {
+        let rows: Vec<_> =
+            self.rows().into_iter().filter(|row| row.table == Table::State).collect();
+        let rows = rows.chunks(100).nth(part);
+        Ok(rows.map(|rows| rows.iter().for_each(|row| visit(&row.key, &row.value))).is_some())
     }
 
     fn checkpoint(&mut self, _head: Bytes) {}

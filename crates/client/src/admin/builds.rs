@@ -1,13 +1,13 @@
 //! Which builds run handlers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use twinrun_proto::admin::Health;
 use twinrun_proto::view::{Change, Role, Trial};
-use twinrun_proto::{BuildId, Timestamp};
+use twinrun_proto::{BuildId, NodeId, Timestamp};
 
 use super::{Admin, rfc3339};
 use crate::Error;
@@ -65,7 +65,20 @@ impl Admin {
     }
 
     /// `build` is a build's ID, or enough of its start to tell it from the others.
+    ///
+    /// A build is tried or activated only if it can read a [sample](Self::sample) of stored data. A
+    /// rollback is not checked, as it may be urgent and is known not to undo a migration.
     pub async fn deploy(&self, build: &str, deployment: Deployment) -> Result<BuildList, Error> {
+        self.deploy_or_force(build, deployment, false).await
+    }
+
+    /// The same, but with `force` the build need not read the sample.
+    pub async fn deploy_or_force(
+        &self,
+        build: &str,
+        deployment: Deployment,
+        force: bool,
+    ) -> Result<BuildList, Error> {
         let view = self.directory_view().await?;
         let is_meant = |id: &&BuildId| !build.is_empty() && id.to_string().starts_with(build);
         let build = match view.builds.registered.keys().filter(is_meant).collect::<Vec<_>>()[..] {
@@ -81,26 +94,34 @@ impl Admin {
             Deployment::Activate | Deployment::Try(_) => Some(build).filter(|_| !is_active),
         };
         if let Some(to_run) = to_run {
-            self.check_crew_is_up(to_run).await?;
+            let workers = self.check_crew_is_up(to_run).await?;
+            let shrinks_trial = matches!((deployment, view.builds.trial),
+                (Deployment::Try(percent), Some(trial)) if trial.build == build && percent <= trial.percent);
+            if !(force || shrinks_trial || deployment == Deployment::RollBack) {
+                self.check_reads_sample(to_run, workers).await?;
+            }
         }
-        self.change(match deployment {
+        // The checks take time, and a rollback that is made meanwhile must overtake this change.
+        let issued_at = self.issued_at.unwrap_or(view.added.revisions.latest);
+        let change = match deployment {
             Deployment::Activate => Change::ActivateBuild(build),
             Deployment::Try(percent) => Change::TryBuild(Trial { build, percent }),
             Deployment::RollBack => Change::RollBack(build),
-        })
-        .await?;
+        };
+        self.clone().as_of(issued_at).change(change).await?;
         self.builds().await
     }
 
-    /// The directory knows who has joined, but only the keepers know who still answers.
-    async fn check_crew_is_up(&self, build: BuildId) -> Result<(), Error> {
+    /// The directory knows who has joined, but only the keepers know who still answers. Gives those.
+    async fn check_crew_is_up(&self, build: BuildId) -> Result<VecDeque<NodeId>, Error> {
         let (id, began) = (Some(build.to_string()), Instant::now());
         loop {
             let cluster = self.cluster().await?;
             let up = cluster.nodes.iter().filter(|it| it.build == id && it.state <= Health::Slow);
+            let workers = up.clone().map(|worker| NodeId::of(&worker.name)).collect();
             let up = up.map(|worker| &worker.machine).collect::<BTreeSet<_>>().len();
             if up >= cluster.copies.into() {
-                return Ok(());
+                return Ok(workers);
             }
             if began.elapsed() > FIRST_PING {
                 return Err(Error::Conflict(format!(

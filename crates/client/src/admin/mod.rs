@@ -16,6 +16,7 @@ mod machines;
 mod nodes;
 mod orders;
 mod paging;
+mod sample;
 mod sends;
 mod services;
 mod shards;

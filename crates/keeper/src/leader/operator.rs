@@ -88,6 +88,9 @@ pub fn handle(
             };
             AdminAnswer::Timers(page::<TimerKey, _, _>(tables, &after, limit, describe)?)
         }
+        ShardAsk::Sample { after } => {
+            AdminAnswer::Sample(twinrun_shard::sample::page(tables, &after)?)
+        }
         ShardAsk::Withhold(key) => {
             proposal.ask(env, (asker, 0), Item::WithholdAt { key, time: env.witnessed }, out);
             return Ok(());

@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, Key, Row, Scan, Store, StoreFork, Table};
+use twinrun_proto::disk::{Damaged, Key, Row, Scan, Store, StoreFork, Table, VisitRow};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::{Node, Role, Shape, View};
@@ -69,6 +69,10 @@ impl Store for Book {
             self.0.range::<[u8], _>((Bound::Included(keys.start), Bound::Excluded(keys.end)));
         let rows = rows.take(limit).map(|(key, value)| (key.clone(), value.clone()));
         Ok(rows.map(|(key, value)| Row { table: Table::Metadata, key, value }).collect())
+    }
+
+    fn visit_state(&mut self, _: usize, _: &mut VisitRow) -> Result<bool, Damaged> {
+        Ok(false)
     }
 
     fn checkpoint(&mut self, _: Bytes) {}

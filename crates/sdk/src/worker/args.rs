@@ -32,4 +32,7 @@ pub struct WorkerArgs {
     #[arg(long, value_name = "MIB", env = "TWINRUN_MEMORY_LIMIT_MIB", default_value_t = 1024)]
     #[arg(value_parser = value_parser!(u32).range(128..))]
     pub(super) memory_limit_mib: u32,
+    /// Join with a new program even if it cannot read all of a sample of stored data.
+    #[arg(long, env = "TWINRUN_FORCE_BUILD")]
+    pub(super) force_build: bool,
 }

@@ -7,6 +7,8 @@ use twinrun_client::survey::Survey;
 use twinrun_net::{Node, Retries};
 use twinrun_proto::view;
 
+use super::sample::TakeoverCheck;
+
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// A keeper of another history may dial without pause.
 const SURVEY_PAUSE: Duration = Duration::from_secs(1);
@@ -14,10 +16,10 @@ const SURVEY_PAUSE: Duration = Duration::from_secs(1);
 const SURVEY_AT_LEAST_EVERY: Duration = Duration::from_secs(30);
 
 /// Tries until the directory has committed the announcement.
-pub async fn join(node: Node, description: view::Node) {
+pub async fn join(node: Node, description: view::Node, check: TakeoverCheck) {
     let mut retries = Retries::up_to(LONGEST_PAUSE);
     let mut last_complaint = String::new();
-    while let Err(error) = announce(&node, description.clone()).await {
+    while let Err(error) = announce(&node, description.clone(), |view| check.run(view)).await {
         let complaint = error.to_string();
         if complaint != last_complaint {
             tracing::warn!(error = complaint, "cannot join the cluster yet; still trying");
@@ -36,7 +38,7 @@ pub async fn join(node: Node, description: view::Node) {
 /// a cluster is founded again with the same credentials, or when the worker met a stray keeper first.
 ///
 /// Meanwhile it joins again whenever the directory has the wrong build for this worker.
-pub async fn await_another_history(node: Node, description: view::Node) {
+pub async fn await_another_history(node: Node, description: view::Node, check: TakeoverCheck) {
     let ours = node.await_history().await;
     loop {
         let _ = tokio::time::timeout(SURVEY_AT_LEAST_EVERY, node.await_stranger()).await;
@@ -51,7 +53,7 @@ pub async fn await_another_history(node: Node, description: view::Node) {
         }
         if survey.best(Some(ours)).is_some_and(|(view, _)| view.has_earlier_build_of(&description))
         {
-            let _ = announce(&node, description.clone()).await;
+            let _ = announce(&node, description.clone(), |view| check.run(view)).await;
         }
         tokio::time::sleep(SURVEY_PAUSE).await;
     }

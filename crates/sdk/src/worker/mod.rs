@@ -24,6 +24,7 @@ mod pool;
 mod process;
 mod program;
 mod runner;
+mod sample;
 mod services_file;
 mod serving;
 mod thread_time;

@@ -19,6 +19,7 @@ use super::effects::Effects;
 use super::join::{await_another_history, join};
 use super::program::Program;
 use super::runner::Runner;
+use super::sample::{TakeoverCheck, install_reader};
 use super::serving::Setting;
 use super::threads::runtime;
 use super::watchdog::{Alarm, Watchdog};
@@ -66,6 +67,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
         let identity = Identity { member, incarnation: node.incarnation(), build: program.build };
 
         node.catalog().get_or_init(|| app.catalog(program.build, services.names()));
+        install_reader(&node, app.clone())?;
         let listener = node.listen().await?;
         let effects = Effects::start(&node, services.clone())?;
         let watchdog = Watchdog::new((args.memory_limit_mib as usize) << 20);
@@ -84,10 +86,13 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
         tracing::info!(name = %node.name(), address = %description.address, build = %program.build, "serving");
 
         let mut process = Process { listener, runner, effects, watchdog: watchdog.clone() };
-        let start_joining = || tokio::spawn(join(node.clone(), description.clone()));
+        let check = TakeoverCheck::new(node.clone(), program.build, args.force_build);
+        let start_joining = || tokio::spawn(join(node.clone(), description.clone(), check.clone()));
         let alarm = tokio::select! {
             () = &mut stop => None,
-            () = await_another_history(node.clone(), description.clone()) => Some(Alarm::AnotherHistory),
+            // It has not joined with this build, so it has no work to finish.
+            refusal = check.refusal() => return Err(refusal),
+            () = await_another_history(node.clone(), description.clone(), check.clone()) => Some(Alarm::AnotherHistory),
             alarm = process.serve(start_joining) => Some(alarm),
         };
         let next = process.drain(alarm).await?;

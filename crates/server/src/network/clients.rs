@@ -77,7 +77,9 @@ impl Client {
             return None;
         }
         permission::weigh_complaint(&self.caller, &mut call.ask);
-        if let Err(message) = permission::check(&self.caller, &call.ask) {
+        if let Err(message) = permission::check(&self.caller, &call.ask)
+            && !permission::is_check_before_joining(&self.caller, &call.ask, &network.view())
+        {
             self.replies.send(&call.answer(Reply::Forbidden { message }));
             return None;
         }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use twinrun_proto::disk::{Hasher, Key};
+use twinrun_proto::disk::{Hasher, Key, VisitRow};
 
 use super::page::Page;
 
@@ -83,6 +83,13 @@ impl RowMap {
     pub fn remove(&mut self, key: Key) {
         let page = self.page(key.hash);
         self.row_bytes -= self.pages[page].remove(key).map_or(0, |bytes| key.bytes.len() + bytes);
+    }
+
+    /// Shows `visit` the rows of one page. Returns false if there is no such page.
+    pub fn visit(&self, number: usize, visit: &mut VisitRow) -> bool {
+        let Some(page) = self.pages.get(number) else { return false };
+        page.iter().for_each(|(key, value)| visit(key, value.bytes()));
+        true
     }
 
     /// Drops the rows of one page that `is_unwanted` picks. Returns false if there is no such page.

@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Hasher, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task};
+use twinrun_proto::disk::{
+    Damaged, Hasher, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
+};
 
 use super::background::add_up;
 use super::changes::Changes;
@@ -113,6 +115,11 @@ impl Store for ShardStore {
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
         self.layers.check()?;
         Ok(self.tables.book(keys, limit))
+    }
+
+    fn visit_state(&mut self, part: usize, visit: &mut VisitRow) -> Result<bool, Damaged> {
+        self.layers.check()?;
+        Ok(self.tables.visit_state(part, visit))
     }
 
     fn checkpoint(&mut self, head: Bytes) {

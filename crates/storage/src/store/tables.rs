@@ -3,7 +3,7 @@
 use std::mem;
 use std::ops::Range;
 
-use twinrun_proto::disk::{Damaged, Hasher, Key, Row, RowFn, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Key, Row, RowFn, Table, VisitRow};
 
 use super::book::Book;
 use super::changes::Changes;
@@ -87,6 +87,10 @@ impl Tables {
 
     pub fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Vec<Row> {
         self.book.list(keys, limit, &mut self.changes[Table::Metadata as usize])
+    }
+
+    pub fn visit_state(&self, part: usize, visit: &mut VisitRow) -> bool {
+        self.state.visit(part, visit)
     }
 
     pub fn shed(&mut self, is_unwanted: RowFn<bool>) {

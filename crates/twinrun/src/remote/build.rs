@@ -19,6 +19,9 @@ enum Action {
     Activate {
         /// A build's ID, or the start of it
         build: String,
+        /// Go ahead even if it cannot read all of a sample of stored data
+        #[arg(long)]
+        force: bool,
     },
     /// Make a build run a share of the entities
     Try {
@@ -27,6 +30,9 @@ enum Action {
         /// Raising it keeps the entities that are already in
         #[arg(long, value_parser = clap::value_parser!(u8).range(1..=100))]
         percent: u8,
+        /// Go ahead even if it cannot read all of a sample of stored data
+        #[arg(long)]
+        force: bool,
     },
     /// End a trial, or return from the active build to the one before
     Rollback {
@@ -40,8 +46,12 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     let admin = client.admin();
     let list = match args.action.unwrap_or(Action::List) {
         Action::List => admin.builds().await?,
-        Action::Activate { build } => admin.deploy(&build, Deployment::Activate).await?,
-        Action::Try { build, percent } => admin.deploy(&build, Deployment::Try(percent)).await?,
+        Action::Activate { build, force } => {
+            admin.deploy_or_force(&build, Deployment::Activate, force).await?
+        }
+        Action::Try { build, percent, force } => {
+            admin.deploy_or_force(&build, Deployment::Try(percent), force).await?
+        }
         Action::Rollback { build: Some(build) } => {
             admin.deploy(&build, Deployment::RollBack).await?
         }

@@ -1,6 +1,7 @@
 //! A build with a new schema is tried, activated and rolled back, under load.
 
 use std::cell::Cell;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -23,7 +24,16 @@ const TWINRUN: &str = env!("CARGO_BIN_EXE_twinrun");
 const CALLERS: usize = 32;
 const WORKERS: usize = 6;
 
-/// Workers that run a copy of the program which is one byte longer, and so another build.
+/// A copy of the program that is one byte longer.
+pub fn another_build(dir: &Path) -> PathBuf {
+    let program = dir.join("next");
+    // A file that this process wrote could be open in another test's fork, and refuse to run.
+    let copy = ["-c", r#"cp "$0" "$1" && echo >> "$1""#, TWINRUN];
+    assert!(Command::new("sh").args(copy).arg(&program).status().unwrap().success());
+    program
+}
+
+/// Workers that run [`another_build`].
 pub struct NewWorkers {
     processes: Vec<Child>,
     _dir: TempDir,
@@ -32,10 +42,7 @@ pub struct NewWorkers {
 impl NewWorkers {
     pub fn start(lab: &Lab) -> Self {
         let dir = TempDir::new().unwrap();
-        let program = dir.path().join("next");
-        // A file that this process wrote could be open in another test's fork, and refuse to run.
-        let copy = ["-c", r#"cp "$0" "$1" && echo >> "$1""#, TWINRUN];
-        assert!(Command::new("sh").args(copy).arg(&program).status().unwrap().success());
+        let program = another_build(dir.path());
         let folder = Folder::at(lab.cluster.manifest_file().with_file_name("config"));
         let bank = format!("bank={}", lab.cluster.manifest().services["bank"]);
         let start = |n| {

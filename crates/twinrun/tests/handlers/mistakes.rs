@@ -5,10 +5,11 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use serde::Serialize;
+use twinrun_client::admin::Deployment;
 use twinrun_client::{Ended, Error, Invocation, Patience};
 use twinrun_specimens::trespassing::Act;
 
-use crate::builds::{NewWorkers, await_new_build, eventually, operate};
+use crate::builds::{NewWorkers, another_build, await_new_build, eventually, operate};
 use crate::lab::{Lab, committed};
 
 #[track_caller]
@@ -72,7 +73,12 @@ async fn a_deployment_neither_erases_a_field_nor_rounds_a_number() {
         committed::<()>(lab.client.invoke(fill).await.unwrap());
     }
     let _new_workers = NewWorkers::start(&lab);
-    operate(&lab, &format!("build activate {}", await_new_build(&lab).await)).await;
+    let build = await_new_build(&lab).await;
+    for deployment in [Deployment::Activate, Deployment::Try(1)] {
+        let refusal = lab.client.admin().deploy(&build, deployment).await.unwrap_err();
+        assert!(matches!(&refusal, Error::Conflict(why) if names_the_vault(why)), "{refusal:?}");
+    }
+    operate(&lab, &format!("build activate {build} --force")).await;
 
     let client = lab.client.clone().with_patience(Patience::yielding(Duration::from_secs(60)));
     let mut tries = 0..;
@@ -90,4 +96,29 @@ async fn a_deployment_neither_erases_a_field_nor_rounds_a_number() {
     );
     let stored = client.get_raw(&"vault/full".parse().unwrap()).await.unwrap().unwrap();
     assert_eq!(stored.version, 1);
+}
+
+fn names_the_vault(refusal: &str) -> bool {
+    ["vault/full", "`balance` is stored", "RenamedVault"].iter().all(|it| refusal.contains(it))
+}
+
+#[tokio::test]
+async fn a_worker_that_restarts_with_a_build_that_cannot_read_the_state_joins_only_if_forced() {
+    let mut lab = Lab::start(3, &[]).await;
+    let fill = invocation("vault/full", "fill", "fill", (5000, 0));
+    committed::<()>(lab.client.invoke(fill).await.unwrap());
+    let worker = lab.cluster.manifest().workers().next().unwrap().clone();
+    lab.cluster.kill(&worker.name).unwrap();
+
+    let dir = tempfile::tempdir().unwrap();
+    let mut restart = tokio::process::Command::new(another_build(dir.path()));
+    restart.args(&worker.argv[1..]).arg("--next-schema").kill_on_drop(true);
+    let ended = tokio::time::timeout(Duration::from_secs(120), restart.output()).await;
+    let ended = ended.expect("the worker has joined").unwrap();
+    assert!(!ended.status.success() && names_the_vault(&String::from_utf8_lossy(&ended.stderr)));
+    let builds = async || lab.client.admin().builds().await.unwrap().builds.len();
+    assert_eq!(builds().await, 1);
+
+    let _forced = restart.arg("--force-build").spawn().unwrap();
+    eventually("the worker joins", async || builds().await == 2).await;
 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use twinrun_proto::disk::{Damaged, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task};
+use twinrun_proto::disk::{
+    Damaged, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
+};
 use twinrun_proto::fault::{Hit, Pattern};
 use twinrun_proto::{Seal, ShardId};
 
@@ -106,6 +108,15 @@ impl Store for VirtualStore {
         let rows = self.rows.0[Table::Metadata as usize].range::<[u8], _>(from);
         let rows = rows.take_while(|(key, _)| **key < keys.end).take(limit);
         rows.map(|held| row(Table::Metadata, held)).collect()
+    }
+
+    fn visit_state(&mut self, part: usize, visit: &mut VisitRow) -> Result<bool, Damaged> {
+        if part == 0 {
+            for (key, value) in &self.rows.0[Table::State as usize] {
+                visit(key, &value.clone()?);
+            }
+        }
+        Ok(part == 0)
     }
 
     fn checkpoint(&mut self, head: Bytes) {

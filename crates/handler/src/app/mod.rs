@@ -1,11 +1,13 @@
 //! The registry of an application's handlers.
 
+mod sample;
+mod services;
+
 use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::future::LocalBoxFuture;
 use schemars::JsonSchema;
@@ -18,6 +20,8 @@ use twinrun_proto::outcome::{Ending, Refusal};
 use twinrun_proto::request::{Purpose, Record, Request, Subject};
 use twinrun_proto::{BuildId, Name};
 
+use self::sample::{CheckInput, check_input};
+use self::services::EffectType;
 use crate::context::Context;
 use crate::error::refuse;
 use crate::handler::{self, Bounced, Decode, Handler};
@@ -25,8 +29,8 @@ use crate::invocation::{Ended, Invocation};
 use crate::lossless::{Upgrade, Upgrades};
 use crate::outside::{Effect, Outcome};
 use crate::schemas::{Describe, Schemas};
-use crate::state::State;
-use crate::wire::{self, BadWire, Wire, WireType};
+use crate::state::{self, State};
+use crate::wire::WireType;
 
 /// Every handler that a worker serves. Clones share one registry.
 ///
@@ -50,17 +54,10 @@ struct Registry {
 }
 
 #[derive(Clone)]
-struct EffectType {
-    name: &'static str,
-    service: &'static str,
-    request: &'static WireType,
-    answer: &'static WireType,
-}
-
-#[derive(Clone)]
 struct EntityType {
     state: TypeId,
     schema: u32,
+    check_state: fn(u32, &[u8], &Upgrades) -> crate::Result<()>,
     handlers: HashMap<&'static str, Entry>,
 }
 
@@ -70,6 +67,8 @@ struct Entry {
     public: bool,
     describe: Option<Describe>,
     start: Arc<Start>,
+    /// `None` if nothing is ever stored for it.
+    check_input: Option<CheckInput>,
 }
 
 type Start = dyn Fn(Rc<Invocation>) -> LocalBoxFuture<'static, Ended> + Send + Sync;
@@ -99,7 +98,7 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, I>,
     ) -> Self {
-        self.register(name, Invoker::Send, true, handler::json_input, handler)
+        self.register(name, Invoker::Send, true, (handler::json_input, check_input::<I>()), handler)
     }
 
     /// Like [`Self::public`], and `GET /v1/openapi.json` also gives callers the schemas of the
@@ -126,7 +125,7 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, I>,
     ) -> Self {
-        self.register(name, Invoker::Query, false, handler::query_input, handler)
+        self.register(name, Invoker::Query, false, (handler::query_input, None), handler)
     }
 
     /// Like [`Self::query`], with schemas as for [`Self::public_with_schema`].
@@ -156,7 +155,13 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, I>,
     ) -> Self {
-        self.register(name, Invoker::Send, false, handler::json_input, handler)
+        self.register(
+            name,
+            Invoker::Send,
+            false,
+            (handler::json_input, check_input::<I>()),
+            handler,
+        )
     }
 
     /// Adds a handler that hears that one of the entity's sends was declined.
@@ -166,7 +171,13 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, Bounced<I>>,
     ) -> Self {
-        self.register(name, Invoker::Bounce, false, handler::bounce_input, handler)
+        self.register(
+            name,
+            Invoker::Bounce,
+            false,
+            (handler::bounce_input, check_input::<I>()),
+            handler,
+        )
     }
 
     /// Adds a handler that hears, once, whether an effect was performed.
@@ -180,7 +191,7 @@ impl App {
             name,
             Invoker::Outcome,
             false,
-            handler::outcome_input,
+            (handler::outcome_input, check_input::<E>()),
             handler,
         )
     }
@@ -196,7 +207,7 @@ impl App {
             name,
             Invoker::Repair,
             false,
-            handler::repair_input,
+            (handler::repair_input, check_input::<E>()),
             handler,
         )
     }
@@ -220,73 +231,12 @@ impl App {
         &self.0.upgrades
     }
 
-    fn with_effect<E: Effect>(mut self) -> Self {
-        let (request, answer) = (WireType::of::<E::Request>(), WireType::of::<E::Answer>());
-        let effect = EffectType { name: type_name::<E>(), service: E::SERVICE, request, answer };
-        Arc::make_mut(&mut self.0).effects.push(effect);
-        self
-    }
-
-    /// Fails unless each effect on this service has these types. An effect with types of its own
-    /// could read an answer otherwise than the service meant it.
-    #[doc(hidden)]
-    pub fn check_service<Request: Wire, Answer: Wire>(&self, service: &str) -> Result<(), BadWire> {
-        for effect in self.0.effects.iter().filter(|it| it.service == service) {
-            for (role, its, own) in [
-                ("Request", effect.request, WireType::of::<Request>()),
-                ("Answer", effect.answer, WireType::of::<Answer>()),
-            ] {
-                if its.id != own.id {
-                    let (effect, its, own) = (effect.name, (its.name)(), (own.name)());
-                    return Err(BadWire::new(format_args!(
-                        "its `{role}` is {own}, but that of the effect {effect} is {its}; \
-                         give both the same type"
-                    )));
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Declares the type in which a service of this worker gives its answers, unless it has one.
-    #[doc(hidden)]
-    pub fn expect_answers<Answer: Wire>(&mut self, service: &str) {
-        Arc::make_mut(&mut self.0)
-            .answers
-            .entry(service.into())
-            .or_insert(WireType::of::<Answer>());
-    }
-
-    /// A stored request as this build reads it, unless it cannot read all of it.
-    #[doc(hidden)]
-    pub fn readable_request<Request: Wire>(&self, stored: &Bytes) -> Result<Bytes, BadWire> {
-        Ok(wire::upgraded::<Request>(stored, self.upgrades())?.unwrap_or_else(|| stored.clone()))
-    }
-
-    /// Checks a stored answer that a lookup reads as `reader`. Gives the bytes to read in its place, if a
-    /// hook had to rewrite it.
-    ///
-    /// A lookup may have another type than its service, and read only a part. It is then given only
-    /// what this build's service could have written.
-    pub(crate) fn upgraded_lookup(
-        &self,
-        service: &str,
-        reader: &WireType,
-        stored: &Bytes,
-    ) -> Result<Option<Bytes>, String> {
-        let upgraded = match self.0.answers.get(service).filter(|writer| writer.id != reader.id) {
-            Some(writer) => (writer.check_own)(stored).map(|()| None),
-            None => (reader.upgraded)(stored, self.upgrades()),
-        };
-        upgraded.map_err(|why| why.in_answer_of(service))
-    }
-
     fn register<S: State, I: 'static, H: Handler<S, I>>(
         mut self,
         name: &'static str,
         invoker: Invoker,
         public: bool,
-        decode: Decode<I>,
+        (decode, check_input): (Decode<I>, Option<CheckInput>),
         handler: H,
     ) -> Self {
         let valid = check_identifier("entity type", S::TYPE).and(check_identifier("handler", name));
@@ -304,11 +254,17 @@ impl App {
 
         let registry = Arc::make_mut(&mut self.0);
         let state = TypeId::of::<S>();
-        let new = || EntityType { state, schema: S::SCHEMA, handlers: HashMap::default() };
+        let new = || EntityType {
+            state,
+            schema: S::SCHEMA,
+            check_state: state::check_storable::<S>,
+            handlers: HashMap::default(),
+        };
         let entity_type = registry.types.entry(S::TYPE).or_insert_with(new);
         assert!(entity_type.state == state, "two state types are both called {}", S::TYPE);
-        let earlier =
-            entity_type.handlers.insert(name, Entry { invoker, public, describe: None, start });
+        let earlier = entity_type
+            .handlers
+            .insert(name, Entry { invoker, public, describe: None, start, check_input });
         assert!(earlier.is_none(), "{}/{name} is registered twice", S::TYPE);
         registry.names.entry((TypeId::of::<H>(), invoker)).or_insert(name.into());
         self
@@ -377,10 +333,8 @@ impl App {
         if record.is_none() {
             crate::key::check_creation(request)?;
         }
-        if let Some(stored) = record.map(|r| r.schema).filter(|s| *s > entity_type.schema) {
-            let known = entity_type.schema;
-            let message = format!("the state has schema {stored}, and this build knows {known}");
-            return Err(Ending::Retry { message }.into());
+        if let Some(record) = record {
+            entity_type.check_schema(record.schema).map_err(|message| Ending::Retry { message })?;
         }
         Ok(&*entry.start)
     }
@@ -398,6 +352,16 @@ impl App {
             };
             format!("{} is not registered: add it with App::{method}", type_name::<H>())
         })
+    }
+}
+
+impl EntityType {
+    #[inline]
+    fn check_schema(&self, stored: u32) -> Result<(), String> {
+        if stored <= self.schema {
+            return Ok(());
+        }
+        Err(format!("the state has schema {stored}, and this build knows {}", self.schema))
     }
 }
 

@@ -1,0 +1,81 @@
+//! The types in which an application talks to each of its services.
+
+use std::any::type_name;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::App;
+use crate::outside::Effect;
+use crate::wire::{self, BadWire, Wire, WireType};
+
+#[derive(Clone)]
+pub(super) struct EffectType {
+    name: &'static str,
+    pub service: &'static str,
+    pub request: &'static WireType,
+    pub answer: &'static WireType,
+}
+
+impl App {
+    pub(super) fn with_effect<E: Effect>(mut self) -> Self {
+        let (request, answer) = (WireType::of::<E::Request>(), WireType::of::<E::Answer>());
+        let effect = EffectType { name: type_name::<E>(), service: E::SERVICE, request, answer };
+        Arc::make_mut(&mut self.0).effects.push(effect);
+        self
+    }
+
+    /// Fails unless each effect on this service has these types. An effect with types of its own
+    /// could read an answer otherwise than the service meant it.
+    #[doc(hidden)]
+    pub fn check_service<Request: Wire, Answer: Wire>(&self, service: &str) -> Result<(), BadWire> {
+        for effect in self.0.effects.iter().filter(|it| it.service == service) {
+            for (role, its, own) in [
+                ("Request", effect.request, WireType::of::<Request>()),
+                ("Answer", effect.answer, WireType::of::<Answer>()),
+            ] {
+                if its.id != own.id {
+                    let (effect, its, own) = (effect.name, (its.name)(), (own.name)());
+                    return Err(BadWire::new(format_args!(
+                        "its `{role}` is {own}, but that of the effect {effect} is {its}; \
+                         give both the same type"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Declares the type in which a service of this worker gives its answers, unless it has one.
+    #[doc(hidden)]
+    pub fn expect_answers<Answer: Wire>(&mut self, service: &str) {
+        Arc::make_mut(&mut self.0)
+            .answers
+            .entry(service.into())
+            .or_insert(WireType::of::<Answer>());
+    }
+
+    /// A stored request as this build reads it, unless it cannot read all of it.
+    #[doc(hidden)]
+    pub fn readable_request<Request: Wire>(&self, stored: &Bytes) -> Result<Bytes, BadWire> {
+        Ok(wire::upgraded::<Request>(stored, self.upgrades())?.unwrap_or_else(|| stored.clone()))
+    }
+
+    /// Checks a stored answer that a lookup reads as `reader`. Gives the bytes to read in its place, if a
+    /// hook had to rewrite it.
+    ///
+    /// A lookup may have another type than its service, and read only a part. It is then given only
+    /// what this build's service could have written.
+    pub(crate) fn upgraded_lookup(
+        &self,
+        service: &str,
+        reader: &WireType,
+        stored: &Bytes,
+    ) -> Result<Option<Bytes>, String> {
+        let upgraded = match self.0.answers.get(service).filter(|writer| writer.id != reader.id) {
+            Some(writer) => (writer.check_own)(stored).map(|()| None),
+            None => (reader.upgraded)(stored, self.upgrades()),
+        };
+        upgraded.map_err(|why| why.in_answer_of(service))
+    }
+}
