@@ -46,7 +46,7 @@ again at its next turn. An exit there would let callers stop every keeper by ope
 
 - Opening is split into reading (`read_segments`, `Checkpoints::read`) and changing, which takes the results of the first. So a start that fails has not even raised the format.
 - Recovery matches on `Found`, which has no case for an error. `read_part` returns bytes or "too short". No `io::Error` reaches the code that makes a `Damaged`.
-- `twinrun-files` decides absence, for all crates. `Path::try_exists` was not enough, as it calls a dangling link absent.
+- `twinrun-files` decides absence, for all crates. `Path::try_exists` was not enough, as it calls a dangling link absent. `clippy.toml` forbids it and its kin.
 - `Disk` has no error but `Damaged`, and the simulator's disk returns that only for a failed checksum. To the simulator, a failed read is a kill.
 
 **Tests.** `crates/storage/src/tests/access.rs` keeps each file and folder in turn from a start, and compares every byte afterwards. It gets a real `EIO` from `/proc/self/mem`.

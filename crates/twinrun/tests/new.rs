@@ -24,7 +24,7 @@ fn it_writes_a_project_and_overwrites_nothing() {
     let manifest: toml::Table = manifest.parse().unwrap();
     assert_eq!(manifest["package"]["name"].as_str(), Some("my-app"));
     let sdk = manifest["dependencies"]["twinrun-sdk"]["path"].as_str().unwrap();
-    assert!(Path::new(sdk).join("src/lib.rs").is_file());
+    assert!(twinrun_files::is_file(&Path::new(sdk).join("src/lib.rs")).unwrap());
 
     std::fs::write(folder.join("src/main.rs"), "mine").unwrap();
     assert!(new(&folder).unwrap().contains("not an empty folder"));

@@ -70,7 +70,7 @@ fn shards_are_set_aside_only_once_no_file_says_whose_they_are() {
         fs::write(folder.path().join(name).join("rows"), name).unwrap();
     }
     let entries = || fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path());
-    for file in entries().filter(|path| path.is_file()).collect::<Vec<_>>() {
+    for file in entries().filter(|path| twinrun_files::is_file(path).unwrap()).collect::<Vec<_>>() {
         dir.set_unowned_shards_aside().unwrap();
         assert_eq!(dir.past(&ours, &config()).unwrap().history(), Some(TimelineId(7)));
         fs::remove_file(file).unwrap();

@@ -125,7 +125,9 @@ fn cuts_add_up_while_keepers_are_killed() {
             let taking = scope.spawn(|| {
                 crate::site::twinrun(&[&"backup", &backup, &"--cluster", &cluster, &"--rate", &"1"])
             });
-            eventually("the copy begins", || backup.join("shard-0.rows").exists());
+            eventually("the copy begins", || {
+                twinrun_files::exists(&backup.join("shard-0.rows")).unwrap()
+            });
             site.cluster.kill(keeper).unwrap();
             taking.join().unwrap().unwrap();
         });

@@ -31,7 +31,7 @@ pub fn assert_refused(backup: &Path, cause: &str) {
         let error = result.unwrap_err();
         assert!(error.contains(cause), "{error} does not name {cause}");
     }
-    assert!(!target.exists());
+    assert!(!twinrun_files::exists(&target).unwrap());
 }
 
 /// Seals the result, so that only a deeper check can object to it.
@@ -167,14 +167,14 @@ fn nothing_is_overwritten_and_only_a_new_cluster_is_filled() {
         let denied = old.try_run(&[&"backup", &at("denied"), &"--token-file", &read_only]);
         denied.unwrap_err().contains("backups and exports need an admin token")
     });
-    assert!(!at("denied").exists());
+    assert!(!twinrun_files::exists(&at("denied")).unwrap());
 
     refusal(twinrun(&[&"restore", &backup, &"--dir", &at("old")]), "not empty");
     refusal(restore_keeper(&backup, &folder, "keeper-0", &at("k")), "that was backed up");
     let (new, _) = Cluster::configure(&options(&at("new"))).unwrap();
     refusal(restore_keeper(&backup, &new, "worker-0", &at("k")), "founders");
     refusal(restore_keeper(&backup, &new, "keeper-0", &backup), "not empty");
-    assert!(!at("k").exists());
+    assert!(!twinrun_files::exists(&at("k")).unwrap());
 
     restore_keeper(&backup, &new, "keeper-0", &at("new/keeper-0")).unwrap();
     twinrun_server::DataDir::at(&at("new/keeper-0")).begin_restore().unwrap();

@@ -16,7 +16,7 @@ fn dev(dir: &Path) -> (Running, Manifest) {
     let mut dev = run(Command::new(TWINRUN).current_dir(dir).args(args));
     eventually("cluster.json is written", || {
         assert_eq!(dev.0.try_wait().unwrap(), None);
-        file.exists()
+        twinrun_files::exists(&file).unwrap()
     });
     assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     (dev, Manifest::read(file).unwrap())
@@ -64,7 +64,7 @@ fn argv_starts_a_keeper_whose_data_is_gone_but_not_on_anothers() {
     let keeper = manifest.node("keeper-2").unwrap();
     let data_dir = keeper.data_dir.as_ref().unwrap();
     signal(keeper.pid, Signal::KILL);
-    eventually("dev reaps it", || !Path::new(&format!("/proc/{}", keeper.pid)).exists());
+    eventually("dev reaps it", || Path::new(&format!("/proc/{}", keeper.pid)).metadata().is_err());
 
     let neighbour = manifest.node("keeper-1").unwrap().data_dir.as_ref().unwrap();
     fs::copy(neighbour.join("owner"), data_dir.join("owner")).unwrap();
