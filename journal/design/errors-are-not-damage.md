@@ -50,3 +50,5 @@ again at its next turn. An exit there would let callers stop every keeper by ope
 - `Disk` has no error but `Damaged`, and the simulator's disk returns that only for a failed checksum. To the simulator, a failed read is a kill.
 
 **Tests.** `crates/storage/src/tests/access.rs` keeps each file and folder in turn from a start, and compares every byte afterwards. It gets a real `EIO` from `/proc/self/mem`.
+On real processes, the run as root now loses nothing: all 18 balances stay at 0. I also started three keepers under limits of 5 to 13 open files, and each start failed with that cause.
+I expected release 0.4 to lose data there, and it did not.

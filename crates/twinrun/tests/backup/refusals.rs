@@ -114,6 +114,20 @@ fn a_flipped_bit_in_any_file_is_refused() {
 }
 
 #[test]
+fn a_backup_that_cannot_be_read_is_not_called_damaged() {
+    let dir = TempDir::new().unwrap();
+    let backup = unpack(dir.path()).join("backup");
+    for name in ["shard-2.rows", "manifest.json"] {
+        // Not even root can read a folder as a file.
+        fs::remove_file(backup.join(name)).unwrap();
+        fs::create_dir(backup.join(name)).unwrap();
+        let error = twinrun(&[&"backup", &"--verify", &backup]).unwrap_err();
+        let names_cause = error.contains(&format!("{name}: Is a directory"));
+        assert!(names_cause && !error.contains("damaged"), "{error}");
+    }
+}
+
+#[test]
 fn rows_that_a_keeper_got_wrong_are_refused() {
     let refused_after = |edit: &dyn Fn(&mut Vec<Row>), cause| {
         let dir = TempDir::new().unwrap();
