@@ -663,7 +663,7 @@ components:
           type: string
           enum: [bounced, cancelled, declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
                  not_found, unknown_type, unknown_handler, unknown_name, method_not_allowed, conflict, too_large,
-                 overloaded, unavailable, cursor_expired]
+                 overloaded, unavailable, cursor_expired, precondition_failed, request_timeout, unsupported_encoding]
         reason: {type: string, description: With declined}
         attempts: {type: integer, description: With diverged and bounced}
         crews: {type: array, items: *names, description: With diverged}
@@ -727,9 +727,12 @@ components:
         version: {type: integer, minimum: 0, description: 'Of the state that it saw, or 0 if the entity was never written'}
     State:
       type: object
-      required: [version, state]
+      required: [version, schema, state]
       additionalProperties: false
-      properties: {version: *version, state: {}}
+      properties:
+        version: *version
+        schema: {type: integer, minimum: 0, description: The schema that the state was written in. A read does not migrate it}
+        state: {}
     Placement:
       type: object
       required: [shard, leader, replicas]

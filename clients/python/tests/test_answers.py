@@ -1,17 +1,18 @@
 """Each kind of answer, from a healthy cluster."""
 
 import asyncio
+import itertools
 import pickle
-from decimal import Decimal
+from typing import Any
 
 import httpx
+import pydantic
 import pytest
 from cluster import TOKEN, URLS, admin
 from proxy import Proxies, direct
 
 import twinrun
 from twinrun import Client, State
-from twinrun._digests import digest
 
 
 def test_a_repeat_gives_the_same_commit_and_large_integers_stay_exact(
@@ -23,7 +24,7 @@ def test_a_repeat_gives_the_same_commit_and_large_integers_stay_exact(
     assert (paid.result, paid.version) == ({"balance": amount}, 1)
     assert client.invoke(account, "deposit", {"amount": amount}, key="k") == paid
     assert client.recall(account, "k") == paid
-    assert client.get(account) == State(1, {"balance": amount})
+    assert client.get(account) == State(1, {"balance": amount}, schema=1)
 
 
 @pytest.mark.parametrize("name", ["a/b?c#d", "100% é+😀", "../x", " %2e%2e "])
@@ -31,7 +32,7 @@ def test_any_key_reaches_the_cluster_as_it_is(client: Client, name: str) -> None
     client.invoke(f"account/payer {name}", "deposit", {"amount": 2}, key="funds")
     paid = client.invoke(f"account/payer {name}", "transfer", {"to": name, "amount": 2}, key=name)
     assert client.recall(f"account/payer {name}", name) == paid
-    assert client.get(f"account/{name}") == State(1, {"balance": 2})
+    assert client.get(f"account/{name}") == State(1, {"balance": 2}, schema=1)
 
 
 @pytest.mark.parametrize(
@@ -59,7 +60,7 @@ def test_a_key_is_cancelled_unless_it_has_run(client: Client, account: str) -> N
         client.invoke(account, "deposit", {"amount": 1}, key="a/b")
     with pytest.raises(twinrun.Cancelled):
         client.recall(account, "a/b")
-    assert client.get(account) == State(1, {"balance": 1})
+    assert client.get(account) == State(1, {"balance": 1}, schema=1)
 
 
 def test_a_bounce_names_the_send_and_keeps_the_commit(client: Client, account: str) -> None:
@@ -67,6 +68,7 @@ def test_a_bounce_names_the_send_and_keeps_the_commit(client: Client, account: s
     client.invoke(account, "deposit", {"amount": 5}, key="funds")
     with pytest.raises(twinrun.Bounced, match="itself committed") as bounced:
         client.invoke(account, "transfer", {"to": "closed", "amount": 5}, key="k")
+    assert isinstance(bounced.value, twinrun.AfterCommit)
     assert bounced.value.committed.result == {"balance": 0}
     assert [(it.to, it.reason) for it in bounced.value.sends] == [
         ("account/closed", "account_closed")
@@ -80,7 +82,7 @@ def test_a_send_that_cannot_commit_is_pending_at_the_timeout(client: Client, acc
         with pytest.raises(twinrun.Pending, match="itself committed") as pending:
             hasty.invoke(account, "transfer", {"to": "stuck", "amount": 5}, key="k")
         assert pending.value.committed.result == {"balance": 0}
-        with pytest.raises(twinrun.Pending):
+        with pytest.raises(twinrun.AfterCommit):
             hasty.recall(account, "k", timeout=2)
 
 
@@ -110,7 +112,7 @@ def test_the_asyncio_client_fails_over_and_gives_the_same_answers(account: str) 
                 paid = await client.invoke(account, "deposit", {"amount": 1}, key=str(attempt))
                 assert await client.recall(account, str(attempt)) == paid
                 assert not await client.cancel(account, str(attempt))
-                assert await client.get(account) == State(attempt + 1, paid.result)
+                assert await client.get(account) == State(attempt + 1, paid.result, schema=1)
 
     asyncio.run(pay())
 
@@ -129,17 +131,27 @@ def test_the_spaces_round_a_key_reach_the_keeper(proxies: Proxies, account: str)
     assert set(seen) == {"1 5", "k  ", "deposit"}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is read as a float first")
-def test_a_long_decimal_in_a_result_keeps_its_digits(proxies: Proxies, account: str) -> None:
-    rate = "1234567890.123456789012"
+def test_a_stored_invocation_is_the_same_request(client: Client, account: str) -> None:
+    class Drawn(pydantic.BaseModel):
+        amount: int = pydantic.Field(default_factory=itertools.count(5).__next__)
 
-    def answer_with_rate(request: httpx.Request) -> httpx.Response:
-        """The ledger has no decimals, so this answers as a keeper would for a handler that has."""
-        body = f'{{"result":{rate},"version":1,"copies":[],"attempts":1}}'.encode()
-        bound = digest(f"{request.headers['twinrun-request-digest']}\n200\n{digest(body)}".encode())
-        headers = {"content-digest": digest(body), "twinrun-answer-digest": bound}
-        return httpx.Response(200, headers=headers, content=body)
+    async def repeat(stored: str) -> twinrun.Committed:
+        async with twinrun.AsyncClient(URLS, TOKEN) as restarted:
+            return await restarted.submit(twinrun.Invocation.from_json(stored))
 
-    with Client(proxies.faulty(*[answer_with_rate] * 99), TOKEN) as client:
-        quoted = client.invoke(account, twinrun.Handler("quote", int, Decimal), 1, key="k")
-    assert quoted.result == Decimal(rate)
+    deposit: twinrun.Handler[Any, Any] = twinrun.Handler("deposit", Drawn, dict[str, int])
+    invocation = client.prepare(account, deposit, {}, key="k")
+    assert client.recall(account, "k") is None
+    paid = client.submit(invocation, deposit)
+    assert paid.result_json == '{"balance":5}'
+    assert asyncio.run(repeat(invocation.to_json())) == paid
+    with pytest.raises(twinrun.KeyReused, match="may have committed"):
+        client.invoke(account, deposit, {}, key="k")
+
+
+def test_a_history_takes_its_times_as_text(client: Client, account: str) -> None:
+    client.invoke(account, "deposit", {"amount": 1}, key="k")
+    assert len([*client.history(account, after="2020-01-01T00:00:00+01:00")]) == 1
+    assert not [*client.history(account, before="2020-01-01T00:00:00Z")]
+    with pytest.raises(twinrun.Refused, match="a time is written as"):
+        next(client.history(account, after="yesterday"))

@@ -141,7 +141,7 @@ def test_p99_stays_under_a_second_while_one_keeper_is_paused(account: str) -> No
             began = time.monotonic()
             client.invoke(f"{account}-{caller}", "deposit", {"amount": 1}, key=str(number))
             times.append(time.monotonic() - began)
-        assert client.get(f"{account}-{caller}") == State(calls, {"balance": calls})
+        assert client.get(f"{account}-{caller}") == State(calls, {"balance": calls}, schema=1)
         return times
 
     try:

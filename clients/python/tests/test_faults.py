@@ -87,7 +87,7 @@ def test_a_fault_on_the_way_changes_nothing(
     with Client(proxies.faulty(fault), TOKEN) as unlucky:
         paid = unlucky.invoke(account, "deposit", {"amount": 7}, key="k")
     assert paid.result == {"balance": 7}
-    assert client.get(account) == State(1, {"balance": 7})
+    assert client.get(account) == State(1, {"balance": 7}, schema=1)
 
 
 def test_the_answer_to_an_earlier_read_is_not_taken(
@@ -103,7 +103,7 @@ def test_the_answer_to_an_earlier_read_is_not_taken(
     with Client(proxies.faulty(*[repeat_first_answer] * 99), TOKEN) as reader:
         for version in (1, 2):
             client.invoke(account, "deposit", {"amount": 1}, key=str(version))
-            assert reader.get(account) == State(version, {"balance": version})
+            assert reader.get(account) == State(version, {"balance": version}, schema=1)
 
 
 @pytest.mark.parametrize("key", ["eu/de/7", "a/invocations/k"])
@@ -163,10 +163,10 @@ def test_ten_thousand_payments_add_up_while_a_keeper_is_killed() -> None:
         list(pool.map(pay, range(payers)))
 
     total = payments * (payments + 1) // 2
-    assert clients[0].get("account/shop") == State(payments, {"balance": total})
+    assert clients[0].get("account/shop") == State(payments, {"balance": total}, schema=1)
     for payer, client in enumerate(clients):
         spent = range(payer + 1, payments + 1, payers)
-        expected = State(1 + len(spent), {"balance": 2**60 - sum(spent)})
+        expected = State(1 + len(spent), {"balance": 2**60 - sum(spent)}, schema=1)
         assert client.get(f"account/payer-{payer}") == expected
     feed = [
         it for page in clients[0].changes() for it in page.commits if it.entity == "account/shop"

@@ -130,8 +130,10 @@ export class Attempt implements Dispatcher.DispatchHandler, Waiter {
         : { why: `its answer (${status}) failed the digest check`, mayHaveRun: true };
     }
     this.keeper.hasAnswered = true;
-    const answer = decode(body.toString()) as Answer;
-    if (status !== 429 && status !== 503) return { answer };
+    const text = body.toString();
+    const answer = decode(text) as Answer;
+    answer.text = text;
+    if (![408, 429, 503].includes(status)) return { answer };
     return { why: answer.detail ?? '', mayHaveRun: status === 503, leastPauseMs: 1000 * (Number(this.#headers['retry-after']) || 0) };
   }
 }

@@ -64,12 +64,25 @@ export class Client {
 
   /** This client, with the handlers' types that openapi-typescript has generated as `paths`. */
   typed<Paths>(): TypedClient<Paths> {
-    return { invoke: (entity, handler, body, options) => this.invoke<never>(entity, handler, body, options) };
+    return {
+      invoke: (entity, handler, body, options) => this.invoke<never>(entity, handler, body, options),
+      prepare: (entity, handler, body, options) => this.prepare(entity, handler, body, options),
+    };
   }
 
   /** Runs a handler, or gives the outcome that the idempotency `key` already has. */
   async invoke<Result = unknown>(entity: string, handler: string, body: unknown, options: InvokeOptions): Promise<Committed<Exact<Result>>> {
-    return operations.committed(await this.#call(operations.invoke(entity, handler, body, options.key), options));
+    return this.submit<Result>(this.prepare(entity, handler, body, options), options);
+  }
+
+  /** Checks and serializes a request, and sends nothing. Store it, and then `submit` it. */
+  prepare(entity: string, handler: string, body: unknown, { key }: Pick<InvokeOptions, 'key'>): operations.Invocation {
+    return operations.prepare(entity, handler, body, key);
+  }
+
+  /** Like `invoke`, for what `prepare` gave. It sends the same bytes each time, from any process. */
+  async submit<Result = unknown>(invocation: operations.Invocation, options: CallOptions = {}): Promise<Committed<Exact<Result>>> {
+    return operations.committed(await this.#call(operations.submit(invocation), options));
   }
 
   /** Gives the outcome of an idempotency key, or `null` if it has not run yet. It starts nothing. */
@@ -86,7 +99,7 @@ export class Client {
   /** Reads an entity's latest state, or `null` if it was never written. */
   async get<Value = unknown>(entity: string, options: CallOptions = {}): Promise<State<Exact<Value>> | null> {
     const answer = await this.#call(operations.get(entity), options);
-    return answer.code === 'not_found' ? null : operations.unlessProblem<State<Exact<Value>>>(answer);
+    return answer.code === 'not_found' ? null : operations.state(answer);
   }
 
   /** Yields an entity's commits, and fetches pages as they are needed. */

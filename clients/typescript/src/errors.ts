@@ -6,6 +6,8 @@ const HAS_COMMITTED = 'The invocation itself committed, so do not retry it under
 
 export class TwinrunError extends Error {
   override name = this.constructor.name;
+  /** Set if the invocation committed, whatever went wrong afterwards. Never retry it under a new key. */
+  declare readonly committed?: Committed;
 }
 
 /** The handler said no, and nothing was written. This is final for the key. */
@@ -18,7 +20,7 @@ export class Declined extends TwinrunError {
 
 /** The invocation committed, but a send of it did not. This is final for the key. */
 export class Bounced extends TwinrunError {
-  constructor(readonly committed: Committed, readonly sends: BouncedSend[]) {
+  constructor(override readonly committed: Committed, readonly sends: BouncedSend[]) {
     const reasons = new Set(sends.map((send) => send.reason));
     super(`a send bounced (${[...reasons].join(', ')}). ${HAS_COMMITTED}`);
   }
@@ -41,7 +43,7 @@ export class HandlerFailed extends TwinrunError {
 /** The idempotency key was cancelled before it had run, and it never will. */
 export class Cancelled extends TwinrunError {}
 
-/** The idempotency key was used for a different request, so this one did not run. */
+/** The idempotency key belongs to a different request, which may have committed. */
 export class KeyReused extends TwinrunError {}
 
 /** The request did not run, and will not until it is corrected. The key is not used up. */
@@ -71,7 +73,7 @@ export class Unavailable extends TwinrunError {}
 
 /** The invocation committed, but a send of it is still on its way, and may yet bounce. */
 export class Pending extends Unavailable {
-  constructor(readonly committed: Committed) {
+  constructor(override readonly committed: Committed) {
     super(`a send is still on its way, and may yet bounce. ${HAS_COMMITTED} Ask again with the same key.`);
   }
 }

@@ -1,14 +1,33 @@
-// JSON in which no integer is rounded, and no value is dropped in silence.
+// JSON in which no number is rounded, and no value is dropped in silence.
 
-import { isInteger, parse, stringify } from 'lossless-json';
+import { compareNumber, isInteger, LosslessNumber, parse, stringify } from 'lossless-json';
 
-/** Every integer that a `number` cannot hold has this many digits. */
-const LONG_NUMBER = /\d{16}/;
+/** Every number that a `number` cannot hold has this many digits, or an exponent of this many. */
+const LONG_NUMBER = /[\d.]{16}|\de[+-]?\d{3}/i;
+/** A string, or a character that gives JSON its structure. */
+const TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}:,]/g;
 
 export function decode(text: string): unknown {
-  if (!LONG_NUMBER.test(text)) return JSON.parse(text);
-  const number = (digits: string) => (isInteger(digits) && !Number.isSafeInteger(Number(digits)) ? BigInt(digits) : Number(digits));
-  return parse(text, null, number);
+  return LONG_NUMBER.test(text) ? parse(text, null, exactNumber) : JSON.parse(text);
+}
+
+function exactNumber(digits: string): number | bigint | LosslessNumber {
+  const rounded = Number(digits);
+  if (isInteger(digits)) return Number.isSafeInteger(rounded) ? rounded : BigInt(digits);
+  return Number.isFinite(rounded) && compareNumber(digits, String(rounded)) === 0 ? rounded : new LosslessNumber(digits);
+}
+
+/** The value of one member of a JSON object, exactly as `text` has it. */
+export function memberText(text: string, name: string): string {
+  let [depth, start, previous] = [0, 0, ''];
+  for (const { 0: token, index } of text.matchAll(TOKEN)) {
+    if (depth === 1 && start > 0 && (token === ',' || token === '}')) return text.slice(start, index).trim();
+    if (depth === 1 && token === ':' && previous === `"${name}"`) start = index + 1;
+    if (token === '{' || token === '[') depth += 1;
+    if (token === '}' || token === ']') depth -= 1;
+    previous = token;
+  }
+  throw new RangeError(`the answer has no ${name}`);
 }
 
 export function encode(value: unknown): string {

@@ -2,8 +2,8 @@
 
 import type { ChangesOptions, HistoryOptions } from './client.js';
 import { Bounced, Cancelled, CursorExpired, Declined, HandlerFailed, KeyReused, Pending, Refused, Rejected, type TwinrunError } from './errors.js';
-import { encode } from './json.js';
-import type { BouncedSend, Commit, Committed } from './results.js';
+import { encode, memberText } from './json.js';
+import type { BouncedSend, Commit, Committed, State } from './results.js';
 
 const PAGE_SIZE = 1000;
 const KEY_BYTES = 256;
@@ -29,9 +29,11 @@ export interface Answer {
   code?: string;
   detail?: string;
   sends?: 'pending' | 'bounced';
+  /** The whole body, undecoded. */
+  text: string;
 }
 
-interface Problem {
+interface Problem extends Answer {
   code: string;
   detail: string;
   reason: string;
@@ -39,7 +41,7 @@ interface Problem {
   effects?: string[];
 }
 
-interface Outcome<Result> extends Omit<Committed<Result>, 'sendsPending'> {
+interface Outcome<Result> extends Answer, Omit<Committed<Result>, 'sendsPending' | 'resultJson'> {
   bounced?: BouncedSend[];
 }
 
@@ -50,13 +52,30 @@ interface Page<Event, Next> {
   missing_through?: number;
 }
 
-export function invoke(entity: string, handler: string, body: unknown, key: string): Operation {
-  const target = `${entityPath(entity)}/${segment('handler', handler)}`;
+/** A serialized request. Store it with `JSON.stringify`: the Python and Rust clients read the same form. */
+export interface Invocation {
+  readonly entity: string;
+  readonly handler: string;
+  /** The idempotency key. */
+  readonly key: string;
+  /** The input, as JSON. */
+  readonly body: string;
+}
+
+export function prepare(entity: string, handler: string, body: unknown, key: string): Invocation {
+  // A name that can never be sent is refused before the caller stores it.
+  handlerPath(entity, handler);
+  return { entity, handler, key: idempotencyKey(key), body: encode(body) };
+}
+
+export function submit({ entity, handler, key, body }: Invocation): Operation {
+  if (typeof body !== 'string') throw new TypeError("an invocation's body is a text of JSON, as `prepare` gives it");
+  const target = handlerPath(entity, handler);
   const padded = idempotencyKey(key);
   const [bare, before] = [withoutSpaces(padded), padded.search(/[^ ]/)];
   const keyPadding = bare === padded ? undefined : `${before} ${padded.length - bare.length - before}`;
   const kind = `${entity.slice(0, entity.indexOf('/'))}/${handler}`;
-  return { kind, method: 'POST', target, key: bare, keyPadding, body: encode(body), isWrite: true };
+  return { kind, method: 'POST', target, key: bare, keyPadding, body, isWrite: true };
 }
 
 export function recall(entity: string, key: string): Operation {
@@ -108,6 +127,8 @@ function idempotencyKey(key: unknown): string {
 
 const withoutSpaces = (key: string) => key.replace(/^ +| +$/g, '');
 
+const handlerPath = (entity: string, handler: string) => `${entityPath(entity)}/${segment('handler', handler)}`;
+
 const invocationPath = (entity: string, key: string) => `${entityPath(entity)}/invocations/${encodeURIComponent(idempotencyKey(key))}`;
 
 function entityPath(entity: string): string {
@@ -124,10 +145,15 @@ export function unlessProblem<Body>(answer: Answer): Body {
 export function committed<Result>(answer: Answer): Committed<Result> {
   const hasBounced = answer.code === 'bounced';
   const { result, version, copies, attempts, bounced = [] } = hasBounced ? (answer as Outcome<Result>) : unlessProblem<Outcome<Result>>(answer);
-  const commit = { result, version, copies, attempts, sendsPending: answer.sends === 'pending' };
+  const commit = { result, version, copies, attempts, sendsPending: answer.sends === 'pending', resultJson: memberText(answer.text, 'result') };
   if (hasBounced) throw new Bounced(commit, bounced);
   if (commit.sendsPending) throw new Pending(commit);
   return commit;
+}
+
+export function state<Value>(answer: Answer): State<Value> {
+  const { version, schema, state } = unlessProblem<State<Value>>(answer);
+  return { version, schema, state };
 }
 
 export function page<Event, Next>(answer: Answer): Omit<Page<Event, Next>, 'commits'> & { commits: Commit<Event>[] } {

@@ -16,6 +16,8 @@ export interface Committed<Result = unknown> {
   attempts: number;
   /** Whether a send is still on its way, as it is in the commit that `Pending` carries. */
   sendsPending: boolean;
+  /** The result, exactly as the copies wrote it. */
+  resultJson: string;
 }
 
 export interface BouncedSend {
@@ -29,6 +31,8 @@ export interface BouncedSend {
 export interface State<Value = unknown> {
   version: number;
   state: Value;
+  /** The schema that `state` was written in. A read does not migrate it. */
+  schema: number;
 }
 
 /** A commit in an entity's history, or in the change feed. */

@@ -1,6 +1,7 @@
 // The types of handlers, taken from the `paths` that openapi-typescript makes of `/v1/openapi.json`.
 
 import type { InvokeOptions } from './client.js';
+import type { Invocation } from './operations.js';
 import type { Committed, Exact } from './results.js';
 
 interface Json<Body> {
@@ -27,4 +28,10 @@ export interface TypedClient<Paths> {
     body: InputOf<At<Paths, TypeOf<Entity>, Handler>>,
     options: InvokeOptions,
   ): Promise<Committed<ResultOf<At<Paths, TypeOf<Entity>, Handler>>>>;
+  prepare<Entity extends `${string}/${string}`, Handler extends Handlers<keyof Paths, TypeOf<Entity>>>(
+    entity: Entity,
+    handler: Handler,
+    body: InputOf<At<Paths, TypeOf<Entity>, Handler>>,
+    options: Pick<InvokeOptions, 'key'>,
+  ): Invocation;
 }

@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { Bounced, Cancelled, Client, Declined, KeyReused, Pending, Refused, Rejected } from 'twinrun';
+import { Bounced, Cancelled, Client, Declined, type Invocation, KeyReused, LosslessNumber, Pending, Refused, Rejected } from 'twinrun';
 
 import { admin, client, newAccount, token, urls } from './cluster.js';
 import { answerWith, type Fault, faulty } from './proxy.js';
@@ -17,7 +17,7 @@ test('a repeat gives the same commit, and large integers stay exact', async () =
   assert.deepEqual([paid.result, paid.version], [{ balance: amount }, 1]);
   assert.deepEqual(await client.invoke(account, 'deposit', { amount }, { key }), paid);
   assert.deepEqual(await client.recall(account, key), paid);
-  assert.deepEqual(await client.get(account), { version: 1, state: { balance: amount } });
+  assert.deepEqual(await client.get(account), { version: 1, schema: 1, state: { balance: amount } });
 });
 
 test('a number that has lost digits is not sent', async () => {
@@ -69,7 +69,7 @@ test('any key reaches the cluster as it is', async () => {
     await client.invoke(`account/payer ${name}`, 'deposit', { amount: 2 }, { key: 'funds' });
     const paid = await client.invoke(`account/payer ${name}`, 'transfer', { to: name, amount: 2 }, { key: name });
     assert.deepEqual(await client.recall(`account/payer ${name}`, name), paid);
-    assert.deepEqual(await client.get(`account/${name}`), { version: 1, state: { balance: 2 } });
+    assert.deepEqual(await client.get(`account/${name}`), { version: 1, schema: 1, state: { balance: 2 } });
   }
 });
 
@@ -143,4 +143,26 @@ test('the spaces round a key reach the keeper', async (t) => {
   assert.deepEqual(await watched.recall(account, 'k  '), paid);
   assert.deepEqual(await watched.invoke(account, 'deposit', { amount: 1 }, { key: 'k' }), paid);
   assert.deepEqual(seen, new Set(['1 5', 'k%20%20', 'deposit']));
+});
+
+test('a stored invocation is the same request, whatever becomes of its input', async () => {
+  const body = { amount: 2n ** 60n };
+  const invocation = client.prepare(newAccount(), 'deposit', body, { key });
+  assert.equal(await client.recall(invocation.entity, key), null);
+  body.amount = 1n;
+  const paid = await client.submit(invocation);
+  assert.equal(paid.resultJson, `{"balance":${2n ** 60n}}`);
+  assert.deepEqual(await new Client(urls, token).submit(JSON.parse(JSON.stringify(invocation)) as Invocation), paid);
+});
+
+test('a result keeps every digit, and its text', async (t) => {
+  const echo: Fault = async (request) => answerWith(`{"x":{"result":"result"},"result":${await request.text()},"version":1}`)(request);
+  const echoing = new Client(await faulty(t, Array<Fault>(99).fill(echo)), token);
+  const long = ['1234567890.123456789012', '0.10000000000000001', '1e400', '-1e-400'];
+  const cases = [...long.map((it) => [it, new LosslessNumber(it)] as const), ['0.30000000000000004', 0.1 + 0.2], ['[1e300,2.0,-0.0]', [1e300, 2, -0]], ['["\\\\","\\"},"]', ['\\', '"},']]] as const;
+  for (const [body, result] of cases) {
+    const done = await echoing.submit({ entity: 'till/a', handler: 'echo', key, body });
+    assert.deepEqual([done.result, done.resultJson], [result, body]);
+  }
+  for (const it of long) assert.equal(echoing.prepare('till/a', 'echo', new LosslessNumber(it), { key }).body, it);
 });

@@ -84,7 +84,7 @@ test('p99 stays under a second while one keeper is paused', async (t) => {
       if (caller === 0 && number === 10) process.kill(pid, 'SIGSTOP');
       times.push(await timed(shared.invoke(account, 'deposit', { amount: 1 }, { key: `${number}` })));
     }
-    assert.deepEqual(await shared.get(account), { version: calls, state: { balance: calls } });
+    assert.deepEqual(await shared.get(account), { version: calls, schema: 1, state: { balance: calls } });
   };
   await Promise.all(Array.from({ length: callers }, pay));
   assert.ok(times.filter((ms) => ms >= 1000).length < times.length / 100);

@@ -47,7 +47,7 @@ async function changesNothing(t: TestContext, fault: Fault): Promise<void> {
   const account = newAccount();
   const paid = await (await faultyClient(t, [fault])).invoke(account, 'deposit', { amount: 7 }, { key: 'k' });
   assert.deepEqual(paid.result, { balance: 7 });
-  assert.deepEqual(await client.get(account), { version: 1, state: { balance: 7 } });
+  assert.deepEqual(await client.get(account), { version: 1, schema: 1, state: { balance: 7 } });
 }
 
 for (const [name, fault] of Object.entries(faults)) test(`${name} changes nothing`, (t) => changesNothing(t, fault));
@@ -78,7 +78,7 @@ test('the answer to an earlier read is not taken', async (t) => {
   const reader = await faultyClient(t, Array<Fault>(99).fill(repeatFirstAnswer));
   for (const version of [1, 2]) {
     await client.invoke(account, 'deposit', { amount: 1 }, { key: `${version}` });
-    assert.deepEqual(await reader.get(account), { version, state: { balance: version } });
+    assert.deepEqual(await reader.get(account), { version, schema: 1, state: { balance: version } });
   }
 });
 
@@ -120,7 +120,7 @@ test('ten thousand payments add up, in the feed too, while a keeper is killed', 
       assert.ok(!paid.sendsPending);
       [version, balance] = [version + 1, BigInt(balance) - BigInt(number + 1)];
     }
-    assert.deepEqual(await shared.get(account), { version, state: { balance } });
+    assert.deepEqual(await shared.get(account), { version, schema: 1, state: { balance } });
   };
   const followShop = async () => {
     let [version, total] = [0, 0];
@@ -134,5 +134,5 @@ test('ten thousand payments add up, in the feed too, while a keeper is killed', 
   };
   const [followed] = await Promise.all([followShop(), ...Array.from({ length: payers }, (_, payer) => pay(payer))]);
   assert.equal(followed, (payments * (payments + 1)) / 2);
-  assert.deepEqual(await shared.get('account/shop'), { version: payments, state: { balance: (payments * (payments + 1)) / 2 } });
+  assert.deepEqual(await shared.get('account/shop'), { version: payments, schema: 1, state: { balance: (payments * (payments + 1)) / 2 } });
 });

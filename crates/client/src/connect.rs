@@ -27,7 +27,7 @@ const STAGGER: Duration = Duration::from_secs(1);
 pub struct Access {
     /// The `host:port` of some keepers. One that answers is enough.
     pub seeds: Vec<String>,
-    /// The certificate of the cluster's authority, in PEM.
+    /// The certificate of the cluster's authority: the path of its `ca.pem`, or that file's text.
     pub ca: String,
     pub token: Token,
 }
@@ -73,7 +73,12 @@ impl Access {
     }
 
     pub fn dialer(&self) -> Result<Dialer, ConnectError> {
-        Dialer::client(&self.ca, self.token.expose())
+        let authority = match self.ca.contains("-----BEGIN") || self.ca.contains('\n') {
+            true => Ok(self.ca.clone()),
+            false => twinrun_net::files::read(Path::new(&self.ca)),
+        };
+        authority
+            .and_then(|pem| Dialer::client(&pem, self.token.expose()))
             .map_err(|error| ConnectError::Settings(format!("{error:#}")))
     }
 }

@@ -74,8 +74,12 @@ impl<R> From<Committed<R>> for Queried<R> {
 impl Committed<Bytes> {
     /// Reads the result's JSON as an `R`.
     pub fn decode<R: DeserializeOwned>(self) -> Result<Committed<R>, Error> {
-        let Self { result, version, copies, attempts, sends, bounced } = self;
-        Ok(Committed { result: decode(&result)?, version, copies, attempts, sends, bounced })
+        let result = match twinrun_proto::json::decode(&self.result) {
+            Ok(result) => result,
+            Err(why) => return Err(Error::shape_of_result(&why, self)),
+        };
+        let Self { result: _, version, copies, attempts, sends, bounced } = self;
+        Ok(Committed { result, version, copies, attempts, sends, bounced })
     }
 
     pub(crate) fn describe_bounces(&self) -> String {
@@ -120,12 +124,17 @@ pub enum Progress {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State<S> {
     pub version: u64,
+    /// The schema that `state` was written in. A read does not migrate it.
+    pub schema: u32,
     pub state: S,
 }
 
 impl<S: DeserializeOwned> State<S> {
     pub(crate) fn decode(record: &Record) -> Result<Self, Error> {
-        Ok(Self { version: record.version, state: decode(&record.value)? })
+        let Record { version, schema, ref value, .. } = *record;
+        let state = twinrun_proto::json::decode(value)
+            .map_err(|why| Error::shape(format_args!("{why}; the state has schema {schema}")))?;
+        Ok(Self { version, schema, state })
     }
 }
 
@@ -178,6 +187,11 @@ impl Outcome {
     }
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
-    twinrun_proto::json::decode(json).map_err(|error| Error::Shape(error.to_string()))
+#[test]
+fn a_result_of_another_type_keeps_its_commit() {
+    let (result, copies, bounced) = (Bytes::from("1.5"), Vec::new(), Vec::new());
+    let commit = Committed { result, version: 7, copies, attempts: 1, sends: None, bounced };
+    let error = commit.clone().decode::<u64>().unwrap_err();
+    assert_eq!(error.committed(), Some(&commit));
+    assert!(error.to_string().contains("itself committed"), "{error}");
 }

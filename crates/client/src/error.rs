@@ -27,14 +27,17 @@ pub enum Error {
     /// This call started nothing. Send it again after a pause.
     #[error("the cluster is overloaded, and this request started nothing")]
     Overloaded,
-    #[error("this idempotency key was already used on this entity for a different request")]
+    #[error(
+        "this idempotency key was already used on this entity for a different request, which may have committed"
+    )]
     KeyReused,
     /// Not run, and the idempotency key is not used up.
     #[error("{message}")]
     Refused { why: Refusal, message: String },
     /// The answer is proven, but it is not of the type that the caller asked for.
-    #[error("the answer does not have the expected shape: {0}")]
-    Shape(String),
+    /// If the answer is an invocation's result, this has its `commit`.
+    #[error("the answer does not have the expected shape: {why}")]
+    Shape { why: String, commit: Option<Box<Committed<Bytes>>> },
     /// The token is wrong, or does not allow this.
     #[error("{0}")]
     Forbidden(String),
@@ -47,6 +50,23 @@ pub enum Error {
 }
 
 impl Error {
+    /// Set if the invocation committed, whatever went wrong afterwards. Never retry it under a new key.
+    pub fn committed(&self) -> Option<&Committed<Bytes>> {
+        match self {
+            Self::Pending(commit) | Self::Bounced(commit) => Some(commit),
+            Self::Shape { commit, .. } => commit.as_deref(),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn shape(why: impl ToString) -> Self {
+        Self::Shape { why: why.to_string(), commit: None }
+    }
+
+    pub(crate) fn shape_of_result(why: &serde_json::Error, commit: Committed<Bytes>) -> Self {
+        Self::Shape { why: format!("{why}; {DO_NOT_REDO}"), commit: Some(commit.into()) }
+    }
+
     pub fn bad_request(message: impl ToString) -> Self {
         Self::Refused { why: Refusal::BadRequest, message: message.to_string() }
     }

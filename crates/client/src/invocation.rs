@@ -1,7 +1,7 @@
 //! A request to run a handler, checked and sealed at the caller.
 
 use bytes::Bytes;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::names::{check_identifier, check_key};
 use twinrun_proto::outcome::Refusal;
@@ -10,8 +10,45 @@ use twinrun_proto::{Entity, json, limits};
 use crate::{Error, Question};
 
 /// A sealed request to run a handler. However often it is sent, it commits at most once.
-#[derive(Clone, Debug, PartialEq, Eq)]
+///
+/// Store it with serde before it is sent, and a repeat after a restart is the same request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "StoredInvocation", try_from = "StoredInvocation")]
 pub struct Invocation(EncodedRequest);
+
+/// The Python and TypeScript clients store the same fields. A `traceparent` is no part of a request's identity.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredInvocation {
+    entity: String,
+    handler: String,
+    key: String,
+    body: String,
+}
+
+impl From<Invocation> for StoredInvocation {
+    fn from(Invocation(request): Invocation) -> Self {
+        Self {
+            entity: request.entity().to_string(),
+            handler: request.handler().into(),
+            key: request.idempotency_key().unwrap_or_default().into(),
+            body: String::from_utf8_lossy(&request.decode().body).into(),
+        }
+    }
+}
+
+impl TryFrom<StoredInvocation> for Invocation {
+    type Error = Error;
+
+    fn try_from(stored: StoredInvocation) -> Result<Self, Error> {
+        Self::from_json(
+            stored.entity.parse()?,
+            &stored.handler,
+            &stored.key,
+            stored.body.as_bytes(),
+        )
+    }
+}
 
 impl Invocation {
     /// `key` is the idempotency key, which names this invocation among all those of `entity`.
@@ -69,4 +106,17 @@ pub(crate) fn check_size(body: &[u8]) -> Result<(), Error> {
     }
     let message = format!("the body is over the limit of {} bytes", limits::BODY_BYTES);
     Err(Error::Refused { why: Refusal::TooLarge, message })
+}
+
+#[test]
+fn a_stored_invocation_is_the_same_request() {
+    let alice = Entity::new("account", "alice").unwrap();
+    let invocation = Invocation::new(alice, "pay", "k ", &(u128::MAX, 0.5)).unwrap();
+    let stored = format!(
+        r#"{{"entity":"account/alice","handler":"pay","key":"k ","body":"[{},0.5]"}}"#,
+        u128::MAX
+    );
+    assert_eq!(serde_json::to_string(&invocation).unwrap(), stored);
+    assert_eq!(serde_json::from_str::<Invocation>(&stored).unwrap(), invocation);
+    assert!(serde_json::from_str::<Invocation>(&stored.replace(']', "")).is_err());
 }

@@ -37,6 +37,9 @@ pub(crate) async fn keep_up(driver: Arc<Driver>, link: NodeId) {
             Err(why) => {
                 let is_refusal = matches!(why, DialError::Rejected(_) | DialError::Untrusted(_));
                 driver.link_lost(link, is_refusal.then(|| format!("{address}: {why}")));
+                if why.is_unknown_token() {
+                    driver.step(|calls, _| calls.handle_token_refused(link));
+                }
             }
         }
         retries.wait().await;

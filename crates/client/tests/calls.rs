@@ -470,17 +470,28 @@ fn known_issue_damage_to_an_operators_list_before_its_keeper_seals_it_shows() {
 
 /// `twinrun changes --follow` tries again after every `Unavailable`.
 #[test]
-#[should_panic(expected = "it is told to try again")]
-fn known_issue_a_reader_whose_token_every_keeper_refuses_is_forbidden() {
+fn a_reader_whose_token_every_keeper_refuses_is_forbidden() {
     let mut rig = Rig::new();
     for keeper in 0..3 {
         rig.calls.handle_link_refused(rig.now, link(keeper), "the token is not valid".into());
+        rig.calls.handle_token_refused(link(keeper));
     }
     let question = Question::View(Destination::Leader(SHARD));
     rig.calls.submit(rig.now, question, Patience::default(), ());
     rig.wait(60 * SECOND);
     let error = rig.result().expect("it has finished").unwrap_err();
     assert!(matches!(error, Error::Forbidden(_)), "it is told to try again: {error:?}");
+}
+
+#[test]
+fn a_call_that_was_sent_before_its_token_was_withdrawn_has_an_unknown_outcome() {
+    let (mut rig, _) = three_calls();
+    for keeper in 0..3 {
+        rig.calls.handle_link_refused(rig.now, link(keeper), "the token is not valid".into());
+        rig.calls.handle_token_refused(link(keeper));
+    }
+    rig.wait(60 * SECOND);
+    assert!(matches!(rig.result(), Some(Err(Error::Unavailable(_)))));
 }
 
 #[test]

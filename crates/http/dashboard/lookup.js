@@ -19,8 +19,8 @@ const json = (value) => code(JSON.stringify(value));
 
 /** @param {string} path */
 async function state(path) {
-  const { version, state } = await call(path);
-  return facts([['Version', String(version)], ['State', json(state)]]);
+  const { version, schema, state } = await call(path);
+  return facts([['Version', String(version)], ['Schema', String(schema)], ['State', json(state)]]);
 }
 
 /** @param {Committed} commit */

@@ -14,6 +14,7 @@ mod hang_up;
 mod metrics;
 mod openapi;
 mod operator;
+mod preconditions;
 mod problem;
 mod relay;
 mod request;
@@ -76,6 +77,7 @@ impl Api {
         let mut is_body_read = body.is_end_stream();
         let mut is_damaged = false;
         let answered = async {
+            request::check_host(&head)?;
             let route = self.route(caller, &head)?;
             let (body, _lease) = match route.scope() {
                 Some(_) => request::read_body(&head, &mut body, caller).await?,
@@ -87,11 +89,12 @@ impl Api {
             request.check_parameters(route.parameters())?;
             // The token may have been withdrawn while the body came, or while the request waited.
             self.route(caller, &head)?;
+            preconditions::check_before_running(&head)?;
             let is_write = !matches!(head.method, Method::GET | Method::HEAD)
                 && !matches!(route, Route::Changes { .. });
             let answer = self.answer(route, request, hung_up).await;
             match self.route(caller, &head) {
-                Ok(_) => answer,
+                Ok(_) => preconditions::apply_to_read(&head, answer?),
                 // A 401 or a 403 would say that nothing ran.
                 Err(_) if is_write => {
                     let why =

@@ -1,6 +1,6 @@
 //! Errors as RFC 9457 problem documents.
 
-use hyper::header::{ALLOW, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
+use hyper::header::{ACCEPT_ENCODING, ALLOW, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
 use hyper::{Method, StatusCode};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -34,6 +34,9 @@ pub enum Code {
     Conflict,
     CursorExpired,
     TooLarge,
+    PreconditionFailed,
+    RequestTimeout,
+    UnsupportedEncoding,
     Overloaded,
     Unavailable,
 }
@@ -49,6 +52,9 @@ impl Code {
             Self::Declined | Self::Conflict | Self::UnknownName => StatusCode::CONFLICT,
             Self::Cancelled | Self::CursorExpired => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
+            Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
+            Self::UnsupportedEncoding => StatusCode::UNSUPPORTED_MEDIA_TYPE,
             Self::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Bounced => StatusCode::FAILED_DEPENDENCY,
             Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
@@ -183,7 +189,7 @@ impl From<Error> for Problem {
                     Err(shape) => shape.into(),
                 };
             }
-            Error::Unavailable(_) | Error::Pending(_) | Error::Shape(_) => Code::Unavailable,
+            Error::Unavailable(_) | Error::Pending(_) | Error::Shape { .. } => Code::Unavailable,
             Error::Overloaded => Code::Overloaded,
             Error::KeyReused => Code::KeyReused,
             Error::Refused { why: Refusal::UnknownType, .. } => Code::UnknownType,
@@ -209,6 +215,7 @@ impl From<Problem> for Response {
                 Some((WWW_AUTHENTICATE, "Bearer realm=\"twinrun\", error=\"invalid_token\""))
             }
             Code::Unauthorized => Some((WWW_AUTHENTICATE, "Bearer realm=\"twinrun\"")),
+            Code::UnsupportedEncoding => Some((ACCEPT_ENCODING, "identity")),
             Code::MethodNotAllowed => problem.extensions["allow"].as_str().map(|it| (ALLOW, it)),
             _ => None,
         };

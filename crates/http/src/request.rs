@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::HeaderMap;
 use hyper::body::{Body, Incoming};
-use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, HeaderName};
+use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, HOST, HeaderName};
 use hyper::http::request::Parts;
+use hyper::http::uri::Authority;
+use hyper::{HeaderMap, Version};
 use serde::de::DeserializeOwned;
 use twinrun_net::budget::Lease;
 use twinrun_proto::digest::check_content_digest;
@@ -51,12 +52,10 @@ pub(crate) async fn read_body(
     body: &mut Incoming,
     caller: &Caller,
 ) -> Result<(Content, Option<Lease>), Problem> {
-    if head.headers.get(CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {
-        return Err(Problem::bad_request("a body with a Content-Encoding is not supported"));
-    }
+    check_coding(head)?;
     let announced = body.size_hint().exact().map_or(Ok(BODY_BYTES), check_length)?;
     let mut lease = caller.reserve(announced).map_err(|NoRoom| Problem::no_room_for_body())?;
-    let late = |_| Problem::bad_request(format!("the body took over {BODY_TIME:?}"));
+    let late = |_| Problem::new(Code::RequestTimeout, format!("the body took over {BODY_TIME:?}"));
     let content = tokio::time::timeout(BODY_TIME, collect(body)).await.map_err(late)??;
     // A body that came in chunks was given room for the largest.
     lease.take_if(|_| content.body.len() <= SMALL_BYTES);
@@ -80,6 +79,29 @@ async fn collect(body: &mut Incoming) -> Result<Content, Problem> {
         whole.extend_from_slice(&piece);
     }
     Ok(Content { body: whole.into_boxed_slice().into(), trailers })
+}
+
+fn check_coding(head: &Parts) -> Result<(), Problem> {
+    let fields = head.headers.get_all(CONTENT_ENCODING).iter();
+    let mut codings =
+        fields.flat_map(|it| it.as_bytes().split(|byte| *byte == b',')).map(<[u8]>::trim_ascii);
+    if codings.all(|coding| coding.is_empty() || coding.eq_ignore_ascii_case(b"identity")) {
+        return Ok(());
+    }
+    Err(Problem::new(Code::UnsupportedEncoding, "a body with a Content-Encoding is not supported"))
+}
+
+/// RFC 9112, section 3.2, requires this, so that a proxy and a server cannot disagree about the host.
+pub(crate) fn check_host(head: &Parts) -> Result<(), Problem> {
+    let mut hosts = head.headers.get_all(HOST).iter().map(|host| host.as_bytes());
+    let is_valid = match (hosts.next(), hosts.next()) {
+        (None, _) => head.version == Version::HTTP_10,
+        (Some(host), None) => {
+            host.is_empty() || (!host.contains(&b'@') && Authority::try_from(host).is_ok())
+        }
+        (Some(_), Some(_)) => false,
+    };
+    is_valid.then_some(()).ok_or_else(|| Problem::bad_request("send exactly one valid Host header"))
 }
 
 fn check_length(bytes: u64) -> Result<usize, Problem> {

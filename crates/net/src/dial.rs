@@ -37,6 +37,12 @@ pub enum DialError {
     Untrusted(String),
 }
 
+impl DialError {
+    pub fn is_unknown_token(&self) -> bool {
+        matches!(self, Self::Rejected(why) if why == hello::UNKNOWN_TOKEN)
+    }
+}
+
 impl From<io::Error> for DialError {
     fn from(error: io::Error) -> Self {
         use rustls::Error::{AlertReceived, InvalidCertificate};

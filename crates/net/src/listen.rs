@@ -127,7 +127,7 @@ fn authenticate(access: &Access, stream: &Stream, hello: &Hello) -> Result<Evide
         return access.admit(&peer).map(|()| evidence);
     }
     let token = hello.token.as_ref().ok_or("a token is needed")?.digest();
-    let scope = access.scope_of(token).ok_or("the token is not one of this cluster's")?;
+    let scope = access.scope_of(token).ok_or(hello::UNKNOWN_TOKEN)?;
     Ok(Evidence::Token(token, scope))
 }
 

@@ -2,6 +2,7 @@
 
 from ._client import AsyncClient, Client
 from ._errors import (
+    AfterCommit,
     Bounced,
     Cancelled,
     CursorExpired,
@@ -18,9 +19,11 @@ from ._errors import (
     UnexpectedResult,
 )
 from ._handler import Handler
+from ._invocation import Invocation
 from ._results import BouncedSend, Changes, Commit, Committed, State
 
 __all__ = [
+    "AfterCommit",
     "AsyncClient",
     "Bounced",
     "BouncedSend",
@@ -34,6 +37,7 @@ __all__ = [
     "Handler",
     "HandlerFailed",
     "HistoryCut",
+    "Invocation",
     "KeyReused",
     "Misconfigured",
     "Pending",

@@ -1,7 +1,6 @@
 """Sends one request to one keeper, and says what came of it."""
 
 import asyncio
-import json
 import math
 import socket
 from collections.abc import Callable
@@ -143,8 +142,8 @@ class Attempt:
             is_keepers = _digests.is_answer_to(as_got, status, response.headers, body)
             return _unbound(self.keeper, response, not (operation.is_read or is_keepers))
         self.keeper.has_answered = True
-        answer: Answer = json.loads(body.decode())
-        if status in (429, 503):
+        answer = Answer(body.decode())
+        if status in (408, 429, 503):
             pause = response.headers.get("retry-after", "")
             return Failure(answer["detail"], status == 503, int(pause) if pause.isdecimal() else 0)
         return answer

@@ -3,7 +3,6 @@
 import asyncio
 import threading
 from collections.abc import AsyncIterator, Iterator, Sequence
-from datetime import datetime
 from os import PathLike
 from typing import Any, Self, overload
 
@@ -11,8 +10,9 @@ from . import _background, _operations
 from ._call import Call
 from ._errors import Unavailable
 from ._handler import Handler, Input
+from ._invocation import Invocation
 from ._keepers import Keepers
-from ._operations import Key, Operation, Order, Since, T
+from ._operations import Key, Operation, Order, T, Time
 from ._results import Changes, Commit, Committed, Result, State
 
 TIMEOUT_S = 30.0
@@ -21,7 +21,7 @@ PAGE_SIZE = 1000
 STALL_S = 5.0
 
 
-class _Settings:
+class _BaseClient:
     def __init__(
         self,
         urls: str | Sequence[str],
@@ -33,11 +33,23 @@ class _Settings:
         """`ca` is the cluster's `ca.pem`. `timeout` is for each call that is given none."""
         self._keepers, self._timeout = Keepers(urls, token, ca), timeout
 
+    @overload
+    def prepare(self, entity: str, handler: str, body: object, *, key: Key) -> Invocation: ...
+    @overload
+    def prepare(
+        self, entity: str, handler: Handler[Input, Any], body: Input | bytes, *, key: Key
+    ) -> Invocation: ...
+    def prepare(
+        self, entity: str, handler: str | Handler[Any, Any], body: object, *, key: Key
+    ) -> Invocation:
+        """Checks and serializes a request, and sends nothing. Store it, and then `submit` it."""
+        return _operations.prepare(entity, handler, body, key)
+
     def _timeout_or_default(self, timeout: float | None) -> float:
         return self._timeout if timeout is None else timeout
 
 
-class Client(_Settings):
+class Client(_BaseClient):
     """A connection to a cluster, which threads may share, and forked processes may inherit.
 
     A call is sent to one keeper after another until it has an answer or `timeout` seconds have
@@ -53,7 +65,7 @@ class Client(_Settings):
         self,
         entity: str,
         handler: Handler[Input, Result],
-        body: Input,
+        body: Input | bytes,
         *,
         key: Key,
         timeout: float | None = None,
@@ -68,7 +80,24 @@ class Client(_Settings):
         timeout: float | None = None,
     ) -> Committed:
         """Runs a handler, or gives the outcome that the idempotency `key` already has."""
-        return self._run(_operations.invoke(entity, handler, body, key), timeout)
+        invocation = _operations.prepare(entity, handler, body, key)
+        return self._run(_operations.submit(invocation, handler), timeout)
+
+    @overload
+    def submit(self, invocation: Invocation, *, timeout: float | None = None) -> Committed: ...
+    @overload
+    def submit(
+        self, invocation: Invocation, handler: Handler[Any, Result], *, timeout: float | None = None
+    ) -> Committed[Result]: ...
+    def submit(
+        self,
+        invocation: Invocation,
+        handler: Handler[Any, Any] | None = None,
+        *,
+        timeout: float | None = None,
+    ) -> Committed:
+        """Like `invoke`, for what `prepare` gave. A `handler` gives the result its type."""
+        return self._run(_operations.submit(invocation, handler), timeout)
 
     def recall(self, entity: str, key: Key, *, timeout: float | None = None) -> Committed | None:
         """Gives the outcome of an idempotency key, or `None` if it has not run yet."""
@@ -86,8 +115,8 @@ class Client(_Settings):
         self,
         entity: str,
         *,
-        after: datetime | None = None,
-        before: datetime | None = None,
+        after: Time = None,
+        before: Time = None,
         order: Order = "newest",
         whole: bool = False,
         page_size: int = PAGE_SIZE,
@@ -110,7 +139,7 @@ class Client(_Settings):
         self,
         cursor: str | None = None,
         *,
-        since: Since = None,
+        since: Time = None,
         entity_type: str | None = None,
         follow: bool = False,
         page_size: int = PAGE_SIZE,
@@ -155,7 +184,7 @@ class Client(_Settings):
         return call.result()
 
 
-class AsyncClient(_Settings):
+class AsyncClient(_BaseClient):
     """`Client` for asyncio. Cancelling a call's task ends the call, but not its invocation."""
 
     @overload
@@ -167,7 +196,7 @@ class AsyncClient(_Settings):
         self,
         entity: str,
         handler: Handler[Input, Result],
-        body: Input,
+        body: Input | bytes,
         *,
         key: Key,
         timeout: float | None = None,
@@ -181,7 +210,25 @@ class AsyncClient(_Settings):
         key: Key,
         timeout: float | None = None,
     ) -> Committed:
-        return await self._run(_operations.invoke(entity, handler, body, key), timeout)
+        invocation = _operations.prepare(entity, handler, body, key)
+        return await self._run(_operations.submit(invocation, handler), timeout)
+
+    @overload
+    async def submit(
+        self, invocation: Invocation, *, timeout: float | None = None
+    ) -> Committed: ...
+    @overload
+    async def submit(
+        self, invocation: Invocation, handler: Handler[Any, Result], *, timeout: float | None = None
+    ) -> Committed[Result]: ...
+    async def submit(
+        self,
+        invocation: Invocation,
+        handler: Handler[Any, Any] | None = None,
+        *,
+        timeout: float | None = None,
+    ) -> Committed:
+        return await self._run(_operations.submit(invocation, handler), timeout)
 
     async def recall(
         self, entity: str, key: Key, *, timeout: float | None = None
@@ -198,8 +245,8 @@ class AsyncClient(_Settings):
         self,
         entity: str,
         *,
-        after: datetime | None = None,
-        before: datetime | None = None,
+        after: Time = None,
+        before: Time = None,
         order: Order = "newest",
         whole: bool = False,
         page_size: int = PAGE_SIZE,
@@ -219,7 +266,7 @@ class AsyncClient(_Settings):
         self,
         cursor: str | None = None,
         *,
-        since: Since = None,
+        since: Time = None,
         entity_type: str | None = None,
         follow: bool = False,
         page_size: int = PAGE_SIZE,

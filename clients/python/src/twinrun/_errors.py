@@ -4,6 +4,8 @@ from dataclasses import dataclass
 
 from ._results import BouncedSend, Committed
 
+HAS_COMMITTED = "The invocation itself committed, so do not retry it under a new key."
+
 
 @dataclass(eq=False)
 class TwinrunError(Exception):
@@ -23,10 +25,16 @@ class Declined(TwinrunError):
 
 
 @dataclass(eq=False)
-class Bounced(TwinrunError):
-    """The invocation committed, but a send of it did not. This is final for the key."""
+class AfterCommit(TwinrunError):
+    """The invocation committed, whatever went wrong afterwards. Never retry it under a new key."""
 
     committed: Committed
+
+
+@dataclass(eq=False)
+class Bounced(AfterCommit):
+    """The invocation committed, but a send of it did not. This is final for the key."""
+
     sends: list[BouncedSend]
 
 
@@ -50,7 +58,7 @@ class Cancelled(TwinrunError):
 
 
 class KeyReused(TwinrunError):
-    """The idempotency key was used for a different request, so this one did not run."""
+    """The idempotency key belongs to a different request, which may have committed."""
 
 
 @dataclass(eq=False)
@@ -77,19 +85,13 @@ class Misconfigured(TwinrunError):
     """No URL leads to a keeper whose certificate is trusted. Correct the URLs or `ca`."""
 
 
-@dataclass(eq=False)
-class UnexpectedResult(TwinrunError):
+class UnexpectedResult(AfterCommit):
     """The invocation committed, but its result does not fit the `Handler`'s type."""
-
-    committed: Committed
 
 
 class Unavailable(TwinrunError):
     """The outcome is unknown. Make the same call again, with the same idempotency key."""
 
 
-@dataclass(eq=False)
-class Pending(Unavailable):
+class Pending(AfterCommit, Unavailable):
     """The invocation committed, but a send of it is still on its way, and may yet bounce."""
-
-    committed: Committed

@@ -1,15 +1,16 @@
 """Each request of the API, and what its answer means."""
 
-import json
 import re
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Generic, Literal, TypeVar
 from urllib.parse import quote, urlencode
 from uuid import UUID
 
+from . import _json
 from ._errors import (
+    HAS_COMMITTED,
     Bounced,
     Cancelled,
     CursorExpired,
@@ -23,33 +24,29 @@ from ._errors import (
     TwinrunError,
 )
 from ._handler import Handler
-from ._models import json_form
+from ._invocation import Invocation
 from ._results import BouncedSend, Changes, Commit, Committed, State
 
 T = TypeVar("T", covariant=True)
-Answer = dict[str, Any]
 Key = str | UUID
 Order = Literal["newest", "oldest"]
-Since = datetime | Literal["now"] | None
+Time = datetime | str | None
+"""A text is in RFC 3339 form. The feed may also start at "now"."""
 
-_HAS_COMMITTED = "The invocation itself committed, so do not retry it under a new key."
 _KEY_BYTES = 256
 _PLAIN_NAME = re.compile("[A-Za-z0-9_-]+")
 # A URL drops the segments "." and "..", so that the request would name something else.
 _BAD_NAME = re.compile(r"\A\.{0,2}\Z|[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
 
-def _plain(model: object) -> object:
-    """The JSON form of a model from pydantic or from openapi-python-client."""
-    if hasattr(model, "model_dump"):
-        schema = getattr(model, "__pydantic_core_schema__", None)
-        return json_form(model, lambda it, **options: it.model_dump(**options), schema)
-    if hasattr(model, "to_dict"):
-        return model.to_dict()
-    raise TypeError(f"a {type(model).__name__} has no JSON form")
+class Answer(dict[str, Any]):
+    """The body of a response, both decoded and as `text`."""
 
+    __slots__ = ("text",)
 
-_JSON = json.JSONEncoder(allow_nan=False, ensure_ascii=False, separators=(",", ":"), default=_plain)
+    def __init__(self, text: str) -> None:
+        super().__init__(_json.decode(text))
+        self.text = text
 
 
 @dataclass(slots=True)
@@ -70,20 +67,34 @@ class Operation(Generic[T]):
     """Counts the spaces round the key, which its header cannot carry."""
 
 
-def invoke(
-    entity: str, handler: str | Handler[Any, Any], body: object, key: Key
-) -> Operation[Committed]:
-    if isinstance(handler, Handler):
-        plain = invoke(entity, handler.name, handler.encode(body), key)
-        return replace(plain, decode=lambda answer: handler.decode(_committed(answer)))
-    target = f"{_entity_path(entity)}/{_segment('handler', handler)}"
-    key = _idempotency_key(key)
+def prepare(entity: str, handler: str | Handler[Any, Any], body: object, key: Key) -> Invocation:
+    name = handler if isinstance(handler, str) else handler.name
+    # A name that can never be sent is refused before the caller stores it.
+    _handler_path(entity, name)
+    if isinstance(body, bytes):
+        text = body.decode()
+    else:
+        text = _json.encode(body) if isinstance(handler, str) else handler.encode(body)
+    return Invocation(entity, name, _idempotency_key(key), text)
+
+
+def submit(invocation: Invocation, handler: str | Handler[Any, Any] | None) -> Operation[Committed]:
+    """A `Handler` gives the result its type."""
+
+    def decode(answer: Answer) -> Committed:
+        committed = _committed(answer)
+        return handler.decode(committed) if isinstance(handler, Handler) else committed
+
+    if isinstance(handler, Handler) and handler.name != invocation.handler:
+        raise ValueError(f"this invocation is of {invocation.handler}, and not of {handler.name}")
+    target = _handler_path(invocation.entity, invocation.handler)
+    key = _idempotency_key(invocation.key)
     bare, before = key.strip(" "), len(key) - len(key.lstrip(" "))
     padding = None if bare == key else f"{before} {len(key) - len(bare) - before}"
-    content = _JSON.encode(body).encode()
-    kind = f"{entity.partition('/')[0]}/{handler}"
+    content = invocation.body.encode()
+    kind = f"{invocation.entity.partition('/')[0]}/{invocation.handler}"
     return Operation(
-        kind, "POST", target, _committed, bare, content, is_read=False, key_padding=padding
+        kind, "POST", target, decode, bare, content, is_read=False, key_padding=padding
     )
 
 
@@ -114,7 +125,7 @@ class HistoryPage:
 
 
 def history(
-    entity: str, period: tuple[datetime | None, datetime | None], order: Order, limit: int
+    entity: str, period: tuple[Time, Time], order: Order, limit: int
 ) -> Callable[[str | None], Operation[HistoryPage]]:
     """Gives the request for the page at any cursor."""
     path, (after, before) = _entity_path(entity), map(_time, period)
@@ -130,18 +141,17 @@ def history(
 
 
 def changes(
-    since: Since, entity_type: str | None, limit: int, follow: bool
+    since: Time, entity_type: str | None, limit: int, follow: bool
 ) -> Callable[[str | None], Operation[tuple[Changes, bool]]]:
     """Gives the request for the page at any cursor, and for whether more commits are ready."""
-    start = since if isinstance(since, str) else _time(since)
-    target = f"/v1/changes?{_query(since=start, type=entity_type, limit=limit)}"
+    target = f"/v1/changes?{_query(since=_time(since), type=entity_type, limit=limit)}"
 
     def decode(page: Answer) -> tuple[Changes, bool]:
         return Changes(_commits(page), page["next"]), page["more"]
 
     def at(cursor: str | None) -> Operation[tuple[Changes, bool]]:
         # The cursor of a cluster with thousands of shards does not fit in a URL.
-        body = _JSON.encode({"cursor": cursor or None}).encode()
+        body = _json.encode({"cursor": cursor or None}).encode()
         # Until the client has a cursor, a resend would start the feed at a later "now".
         waits = follow and bool(cursor)
         return Operation("changes", "POST", target, decode, body=body, waits=waits, is_poll=waits)
@@ -149,10 +159,14 @@ def changes(
     return at
 
 
-def _time(time: datetime | None) -> str | None:
-    if time is not None and time.utcoffset() is None:
+def _time(time: Time) -> str | None:
+    if time is None or isinstance(time, str):
+        return time
+    if not isinstance(time, datetime):
+        raise TypeError(f"a time is a datetime or an RFC 3339 text, and not {time!r}")
+    if time.utcoffset() is None:
         raise ValueError(f"{time} needs a time zone")
-    return None if time is None else time.isoformat()
+    return time.isoformat()
 
 
 def _query(**values: object) -> str:
@@ -186,6 +200,10 @@ def _entity_path(entity: str) -> str:
     return f"/v1/entities/{_segment('entity type', kind)}/{_segment('entity key', key)}"
 
 
+def _handler_path(entity: str, handler: str) -> str:
+    return f"{_entity_path(entity)}/{_segment('handler', handler)}"
+
+
 def _invocation_path(entity: str, key: Key) -> str:
     return f"{_entity_path(entity)}/invocations/{quote(_idempotency_key(key), safe='')}"
 
@@ -201,7 +219,7 @@ def _is_cancelled(answer: Answer) -> bool:
 
 def _state(answer: Answer) -> State:
     _raise_if_problem(answer)
-    return State(answer["version"], answer["state"])
+    return State(answer["version"], answer["state"], answer["schema"])
 
 
 def _commits(page: Answer) -> list[Commit]:
@@ -226,15 +244,20 @@ def _committed(answer: Answer) -> Committed:
         _raise_if_problem(answer)
     is_pending = answer.get("sends") == "pending"
     committed = Committed(
-        answer["result"], answer["version"], answer["copies"], answer["attempts"], is_pending
+        answer["result"],
+        answer["version"],
+        answer["copies"],
+        answer["attempts"],
+        is_pending,
+        _json.member_text(answer.text, "result"),
     )
     if has_bounced:
         listed = answer.get("bounced", [])
         sends = [BouncedSend(it["index"], it["to"], it["handler"], it["reason"]) for it in listed]
         reasons = ", ".join(sorted({send.reason for send in sends}))
-        raise Bounced(f"a send bounced ({reasons}). {_HAS_COMMITTED}", committed, sends)
+        raise Bounced(f"a send bounced ({reasons}). {HAS_COMMITTED}", committed, sends)
     if is_pending:
-        detail = f"a send is still on its way, and may yet bounce. {_HAS_COMMITTED}"
+        detail = f"a send is still on its way, and may yet bounce. {HAS_COMMITTED}"
         raise Pending(f"{detail} Ask again with the same key.", committed)
     return committed
 

@@ -1,4 +1,4 @@
-"""What calls return. Results and states are decoded JSON, in which integers are exact."""
+"""What calls return. Results and states are decoded JSON, in which numbers are exact."""
 
 from dataclasses import dataclass
 from datetime import datetime
@@ -18,6 +18,8 @@ class Committed(Generic[Result]):
     attempts: int
     sends_pending: bool
     """Whether a send is still on its way, as it is in the commit that `Pending` carries."""
+    result_json: str
+    """The result, exactly as the copies wrote it."""
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,8 @@ class BouncedSend:
 class State:
     version: int
     state: Any
+    schema: int
+    """The schema that `state` was written in. A read does not migrate it."""
 
 
 @dataclass(frozen=True)

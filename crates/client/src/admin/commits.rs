@@ -110,7 +110,7 @@ fn report(
     PastCommit { entity, version, at, handler, cause, events }: PastCommit,
 ) -> Result<CommitReport, Error> {
     let events = serde_json::from_slice(if events.is_empty() { b"[]" } else { &events });
-    let events = events.map_err(|error| Error::Shape(error.to_string()))?;
+    let events = events.map_err(Error::shape)?;
     let cause = cause.as_deref().map(|text| Cause::parse(text, &entity));
     let origin = cause.and_then(|it| it.origin).map(Name::from);
     let idempotency_key = cause.map(|it| it.idempotency_key.into());

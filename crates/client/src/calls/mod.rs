@@ -63,6 +63,8 @@ pub struct Calls<T> {
     subscribed: BTreeMap<NodeId, Moment>,
     /// Why a keeper last refused a link, if none has come up since.
     refusal: Option<String>,
+    /// The keepers that have refused this client's token since a link last came up.
+    token_refusers: BTreeSet<NodeId>,
     unawaited: Vec<(NodeId, Ask)>,
     sends: Vec<(NodeId, u64)>,
     finished: VecDeque<(T, Result<Answer, Error>)>,
@@ -82,6 +84,7 @@ impl<T> Calls<T> {
             throttle: Throttle::default(),
             subscribed: BTreeMap::new(),
             refusal: None,
+            token_refusers: BTreeSet::new(),
             unawaited: Vec::new(),
             sends: Vec::new(),
             finished: VecDeque::new(),
@@ -161,6 +164,7 @@ impl<T> Calls<T> {
     pub fn handle_link_up(&mut self, now: Moment, link: NodeId) {
         self.routes.set_up(link, true);
         self.refusal = None;
+        self.token_refusers.clear();
         self.subscribed.remove(&link);
         self.subscribe(now, link);
         self.unawaited.push((link, Ask::Introduce(Seal(self.seed).then(Seal(UNAWAITED)))));
@@ -187,6 +191,17 @@ impl<T> Calls<T> {
     pub fn handle_link_refused(&mut self, now: Moment, link: NodeId, why: String) {
         self.refusal = Some(why);
         self.handle_link_lost(now, link);
+    }
+
+    /// The keeper refused a link because it does not know this client's token.
+    pub fn handle_token_refused(&mut self, link: NodeId) {
+        self.token_refusers.insert(link);
+    }
+
+    /// One keeper may merely have an old configuration, and another may be down for good.
+    fn is_token_withdrawn(&self) -> bool {
+        2 * self.token_refusers.len() > self.routes.links().count()
+            && !self.routes.links().any(|link| self.routes.is_up(link))
     }
 
     pub fn handle_message(&mut self, now: Moment, link: NodeId, message: ToClient) {
@@ -232,7 +247,13 @@ impl<T> Calls<T> {
         };
         open.wake = None;
         if open.deadline <= now {
-            let result = open.give_up();
+            // `Forbidden` promises that the call did not run, so it must never have been sent.
+            let result = match (open.tries, open.give_up()) {
+                (0, Err(Error::Unavailable(why))) if self.is_token_withdrawn() => {
+                    Err(Error::Forbidden(self.refusal.clone().unwrap_or(why)))
+                }
+                (_, result) => result,
+            };
             return self.finish(number, result);
         }
         if self.progress.is_on_the_way_to(open, now) {

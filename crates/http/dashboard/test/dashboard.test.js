@@ -153,7 +153,7 @@ scenario('support can look up an entity, its history and an idempotency key', as
   await lookUp('account/..', '');
   await shows('#found', 'use the command line');
   await lookUp('account/a/b', 'order/17');
-  await shows('#found', /State\{"balance":9007199254740993\}.*committed as version 1/);
+  await shows('#found', /Schema1State\{"balance":9007199254740993\}.*committed as version 1/);
   await shows('#found tr', /UTCdepositorder\/17.*"amount":9007199254740993/);
 
   await lookUp(' account/a/b ', '');

@@ -31,10 +31,10 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         Cancel::Done => None,
         Cancel::TooLate(ended) => Some(describe(ended)),
     };
-    output.show(&CancelAnswer::from(cancel), || match &outcome {
+    output.show_or_warn(&CancelAnswer::from(cancel), || match &outcome {
         None => "cancelled".into(),
         Some(outcome) => format!("not cancelled: {outcome}"),
-    })?;
+    });
     outcome.map_or(Ok(()), |_| Err(anyhow::Error::msg(TooLate)))
 }
 

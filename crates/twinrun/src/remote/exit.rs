@@ -44,12 +44,14 @@ pub fn report(error: anyhow::Error, output: Output) -> i32 {
         Code::Diverged | Code::HandlerFailed => REJECTED,
         Code::NotFound | Code::CursorExpired | Code::UnknownName => NOT_FOUND,
         Code::Unauthorized | Code::Forbidden => DENIED,
-        Code::Overloaded | Code::Unavailable => TRY_AGAIN,
+        Code::Overloaded | Code::RequestTimeout | Code::Unavailable => TRY_AGAIN,
         Code::Conflict => FAILED,
         Code::BadRequest
         | Code::KeyReused
         | Code::MethodNotAllowed
+        | Code::PreconditionFailed
         | Code::TooLarge
+        | Code::UnsupportedEncoding
         | Code::UnknownHandler
         | Code::UnknownType => NOT_RUN,
     }

@@ -43,6 +43,10 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         return Err(Problem::unless_mistyped(&client, entity, Problem::never_written).await.into());
     };
     output.show(&read, || {
-        fields([("state", read.state.to_string()), ("version", read.version.to_string())])
+        fields([
+            ("state", read.state.to_string()),
+            ("version", read.version.to_string()),
+            ("schema", read.schema.to_string()),
+        ])
     })
 }

@@ -45,11 +45,12 @@ pub fn show(ended: Result<Ended<Box<RawValue>>, Error>, output: Output) -> anyho
         // In JSON, the problem document has the commit.
         Err(Error::Bounced(_)) if output.json => {}
         Err(Error::Pending(commit) | Error::Bounced(commit)) => {
-            show_commit(&commit.clone().decode()?, output)?;
+            show_commit(&commit.clone().decode()?, output);
         }
         _ => {}
     }
-    show_commit(&Problem::unless_committed(ended?)?, output)
+    show_commit(&Problem::unless_committed(ended?)?, output);
+    Ok(())
 }
 
 pub fn effect_warnings<R>(ended: &Ended<R>) -> impl Iterator<Item = String> {
@@ -62,8 +63,8 @@ pub fn effect_warnings<R>(ended: &Ended<R>) -> impl Iterator<Item = String> {
     effects.iter().map(|key| format!("effect {key} may have happened"))
 }
 
-fn show_commit(commit: &Committed<Box<RawValue>>, output: Output) -> anyhow::Result<()> {
-    output.show(commit, || {
+fn show_commit(commit: &Committed<Box<RawValue>>, output: Output) {
+    output.show_or_warn(commit, || {
         let bounces = commit.bounced.iter().map(|send| {
             ("bounced", format!("send {} to {}: {}", send.index, or_blank(&send.to), send.reason))
         });
@@ -74,7 +75,7 @@ fn show_commit(commit: &Committed<Box<RawValue>>, output: Output) -> anyhow::Res
             ("attempts", commit.attempts.to_string()),
         ];
         fields(summary.into_iter().chain(bounces))
-    })
+    });
 }
 
 #[test]

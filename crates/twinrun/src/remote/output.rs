@@ -21,6 +21,13 @@ impl Output {
             written => Ok(written?),
         }
     }
+
+    /// For a final outcome, which the exit status must report even if standard output is a full disk.
+    pub fn show_or_warn(self, value: &impl Serialize, text: impl Fn() -> String) {
+        if let Err(error) = self.show(value, &text) {
+            remark(&format!("warning: cannot write to standard output: {error}\n{}", text()));
+        }
+    }
 }
 
 /// Says something on standard error, which leaves the answer alone on standard output.

@@ -39,6 +39,30 @@ fn status(mut socket: TcpStream) -> String {
     text.split(' ').nth(1).unwrap_or("none").to_owned()
 }
 
+fn withdraw(rig: &Rig, token: &str) {
+    let folder = Folder::at(rig.dir().join("config"));
+    let mut config = folder.config().unwrap();
+    config.tokens.retain(|grant| grant.sha256 != TokenDigest::of(token));
+    twinrun_net::files::replace(&folder.config_file(), config.render()).unwrap();
+}
+
+#[test]
+fn a_follower_exits_once_its_token_is_deleted() {
+    let rig = Rig::start(|_| {});
+    let token = rig.new_token("feed");
+    rig.fund("alice", 1);
+    let mut command = Command::new(PROGRAM);
+    command
+        .args(["changes", "--follow", "--wait", "1", "--cluster"])
+        .arg(rig.cluster.manifest_file());
+    let mut follower =
+        command.env("TWINRUN_TOKEN", &token).stdout(std::process::Stdio::piped()).spawn().unwrap();
+    follower.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    withdraw(&rig, &token);
+    eventually("the follower exits", || follower.try_wait().unwrap());
+    assert_eq!(follower.wait().unwrap().code(), Some(6));
+}
+
 #[test]
 fn a_request_that_outlasts_its_token_is_shown_nothing_and_starts_nothing() {
     let mut rig = Rig::start(|_| {});
@@ -47,10 +71,7 @@ fn a_request_that_outlasts_its_token_is_shown_nothing_and_starts_nothing() {
     let waiting = poll(&rig, &token);
     let mut slow = begin(&rig, &token, "/v1/entities/account/bob/deposit", body);
 
-    let folder = Folder::at(rig.dir().join("config"));
-    let mut config = folder.config().unwrap();
-    config.tokens.retain(|grant| grant.sha256 != TokenDigest::of(&token));
-    twinrun_net::files::replace(&folder.config_file(), config.render()).unwrap();
+    withdraw(&rig, &token);
     eventually("the token is refused", || {
         (rig.request("GET", "/metrics").token(Some(&token)).send("").status == 401).then_some(())
     });

@@ -48,10 +48,12 @@ fn a_bad_invocation_names_its_cause_and_leaves_its_key_unused() {
         (rig.invocation("account/alice/de%20posit", "k"), "handler name"),
         (deposit().header("content-digest", &content_digest(b"{}")), "Content-Digest"),
         (deposit().header("content-digest", "sha-256=:"), "Content-Digest"),
-        (deposit().header("content-encoding", "gzip"), "Content-Encoding"),
     ] {
         request.send(ONE).problem(400, "bad_request", cause);
     }
+    let zipped = deposit().header("content-encoding", "gzip").send(ONE);
+    assert_eq!(zipped.headers["accept-encoding"], "identity");
+    zipped.problem(415, "unsupported_encoding", "Content-Encoding");
     rig.invocation("planet/alice/deposit", "k").send(ONE).problem(404, "unknown_type", "planet");
     rig.invocation("account/alice/steal", "k").send(ONE).problem(404, "unknown_handler", "steal");
     rig.invocation("account/alice/credit", "k").send(ONE).problem(404, "unknown_handler", "credit");

@@ -196,3 +196,17 @@ fn variables_do_not_lead_a_command_away_from_the_cluster_that_its_option_names()
     assert!(deposit(other.token(), &[]));
     assert_eq!([named.balance("a"), other.balance("a")], [1, 1]);
 }
+
+#[test]
+fn a_commit_is_no_failure_when_its_output_cannot_be_written() {
+    let rig = Rig::start(|_| {});
+    let invoke = ["invoke", "account/alice", "deposit", r#"{"amount":1}"#, "--key", "k"];
+    for (args, status) in [(&invoke[..], 0), (&["cancel", "account/alice", "k"], 10)] {
+        let mut command = std::process::Command::new(PROGRAM);
+        command.args(args).args(["--wait", "60", "--cluster"]).arg(rig.cluster.manifest_file());
+        let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        let output = command.stdout(full).output().unwrap();
+        assert_eq!(output.status.code(), Some(status), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(r#"{"balance":1}"#), "{output:?}");
+    }
+}

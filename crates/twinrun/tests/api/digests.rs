@@ -18,7 +18,7 @@ fn a_digest_in_a_trailer_is_checked() {
     ] {
         let mut socket = TcpStream::connect(rig.url().trim_start_matches("http://")).unwrap();
         let request = format!(
-            "POST /v1/entities/account/alice/deposit HTTP/1.1\r\nidempotency-key: k\r\n\
+            "POST /v1/entities/account/alice/deposit HTTP/1.1\r\nHost: a\r\nidempotency-key: k\r\n\
              authorization: Bearer {}\r\nprefer: wait=60\r\nconnection: close\r\n\
              transfer-encoding: chunked\r\n\r\n\
              d\r\n{{\"amount\":{amount}}}\r\n0\r\n{trailer}: {digest}\r\n\r\n",

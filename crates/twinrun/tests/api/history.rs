@@ -286,7 +286,8 @@ fn a_poll_that_waits_logs_nothing_and_ends_with_its_connection() {
     let poll = || {
         let mut socket = TcpStream::connect(rig.url().trim_start_matches("http://")).unwrap();
         let headers = format!("Authorization: Bearer {}\r\nPrefer: wait=300", rig.token());
-        write!(socket, "GET /v1/changes?cursor={cursor} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        write!(socket, "GET /v1/changes?cursor={cursor} HTTP/1.1\r\nHost: a\r\n{headers}\r\n\r\n")
+            .unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         socket
     };
@@ -298,7 +299,7 @@ fn a_poll_that_waits_logs_nothing_and_ends_with_its_connection() {
     let (mut patient, impatient) = (poll(), poll());
     // The watch for a hang-up must leave a pipelined request whole.
     std::thread::sleep(Duration::from_millis(200));
-    write!(patient, "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
+    write!(patient, "GET /healthz HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n").unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(Client::from_cluster_file(rig.cluster.manifest_file())).unwrap();
     let entries = || {

@@ -47,7 +47,7 @@ fn a_key_has_one_outcome_on_every_keeper() {
         "key",
     );
     let read = rig.get("/v1/entities/account/alice").ok();
-    assert_eq!(read, json!({"version": 2, "state": {"balance": 140}}));
+    assert_eq!(read, json!({"version": 2, "schema": 1, "state": {"balance": 140}}));
 
     let concurrent =
         || rig.invoke("account/bob/deposit", "d", json!({"amount": 1})).ok()["version"].clone();
@@ -64,7 +64,7 @@ fn a_read_on_another_keeper_sees_each_write() {
     for n in 1..=50 {
         rig.invoke(&format!("{entity}/deposit"), &format!("{key}{n}"), json!({"amount": 2})).ok();
         let read = rig.get(&format!("/v1/entities/{entity}")).ok();
-        assert_eq!(read, json!({"version": n, "state": {"balance": 2 * n}}));
+        assert_eq!(read, json!({"version": n, "schema": 1, "state": {"balance": 2 * n}}));
     }
     let recalled = rig.get(&format!("/v1/entities/{entity}/invocations/%C3%A9%20%2F%3F%257")).ok();
     assert_eq!(recalled["version"], 7);

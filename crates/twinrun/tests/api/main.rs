@@ -7,6 +7,7 @@ mod cli;
 mod digests;
 mod faults;
 mod history;
+mod http_semantics;
 mod keys;
 mod ledger;
 mod mistakes;

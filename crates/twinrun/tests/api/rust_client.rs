@@ -39,7 +39,13 @@ fn calls_in_flight_commit_once_each_when_their_leader_is_killed() {
     balances.sort_unstable();
     assert_eq!(balances, Vec::from_iter(1..=CALLS));
     let read = runtime.block_on(client.get::<Account>(&alice)).unwrap().unwrap();
-    assert_eq!((read.version, read.state.balance), (CALLS, CALLS));
+    assert_eq!((read.version, read.schema, read.state.balance), (CALLS, 1, CALLS));
+
+    let (access, ca) =
+        (Access::read(rig.cluster.manifest_file()).unwrap(), rig.dir().join("trusted.pem"));
+    std::fs::write(&ca, &access.ca).unwrap();
+    let by_path = Access { ca: ca.display().to_string(), ..access };
+    assert!(runtime.block_on(Client::connect(&by_path)).is_ok());
 
     let stranger =
         Access { token: "wrong".into(), ..Access::read(rig.cluster.manifest_file()).unwrap() };

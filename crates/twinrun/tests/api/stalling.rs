@@ -9,7 +9,8 @@ use twinrun_proto::limits::{BODY_BYTES, STATE_BYTES};
 
 use crate::rig::{Rig, eventually};
 
-const DEPOSIT: &str = "POST /v1/entities/account/alice/deposit HTTP/1.1\r\nIdempotency-Key: k\r\n";
+const DEPOSIT: &str =
+    "POST /v1/entities/account/alice/deposit HTTP/1.1\r\nHost: a\r\nIdempotency-Key: k\r\n";
 
 /// Only its first keeper is asked.
 fn rig() -> Rig {
@@ -47,18 +48,21 @@ fn a_stranger_is_refused_before_its_body_and_gives_way_to_others() {
         (format!("{DEPOSIT}Expect: 100-continue\r\n{length}"), "401"),
         (format!("{DEPOSIT}Transfer-Encoding: chunked\r\n\r\n"), "401"),
         (format!("{DEPOSIT}Authorization: Bearer {}\r\n{length}", rig.new_token("read")), "403"),
-        (format!("GET /healthz HTTP/1.1\r\n{length}"), "200"),
-        (format!("GET /healthz HTTP/1.1\r\nCookie: {}", "x".repeat(20_000)), "431"),
+        (format!("GET /healthz HTTP/1.1\r\nHost: a\r\n{length}"), "200"),
+        (format!("GET /healthz HTTP/1.1\r\nHost: a\r\nCookie: {}", "x".repeat(20_000)), "431"),
     ] {
         assert_eq!(status_of(&send(&rig, &head)), status, "{head:.200}");
     }
 
-    let builds =
-        format!("GET /v1/builds HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", rig.token());
+    let builds = format!(
+        "GET /v1/builds HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {}\r\n\r\n",
+        rig.token()
+    );
     let known = send(&rig, &builds);
     assert_eq!(status_of(&known), "200");
     let silent = send(&rig, "");
-    let strangers: Vec<_> = (0..2200).map(|_| send(&rig, "GET /healthz HTTP/1.1\r\n")).collect();
+    let strangers: Vec<_> =
+        (0..2200).map(|_| send(&rig, "GET /healthz HTTP/1.1\r\nHost: a\r\n")).collect();
     assert_eq!(status_of(&send(&rig, &builds)), "200");
     eventually("the excess is closed", || {
         (strangers.iter().filter(|it| is_pending(it)).count() <= 2048).then_some(())
@@ -84,7 +88,8 @@ fn stalled_uploads_and_unread_answers_give_way_to_callers_that_move() {
     drop(uploads);
 
     rig.invoke("account/alice/pad", "pad", json!(STATE_BYTES)).ok();
-    let read = format!("GET /v1/entities/account/alice HTTP/1.1\r\n{token}Prefer: wait=60\r\n");
+    let read =
+        format!("GET /v1/entities/account/alice HTTP/1.1\r\nHost: a\r\n{token}Prefer: wait=60\r\n");
     let read = format!("{read}Connection: close\r\n\r\n");
     let answered = |socket: &TcpStream| _ = socket.peek(&mut [0]).unwrap();
     let readers: Vec<_> = (0..160).map(|_| send(&rig, &read)).inspect(answered).collect();
@@ -105,8 +110,8 @@ fn small_bodies_that_came_in_chunks_take_no_room_while_their_calls_wait() {
     let rig = rig();
     let head = format!("Authorization: Bearer {}\r\nPrefer: wait=300\r\n", rig.token());
     let chunks = "Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n";
-    let poll = format!("POST /v1/changes HTTP/1.1\r\n{head}{chunks}");
-    let read = format!("POST /v1/changes?since=now HTTP/1.1\r\n{head}{chunks}");
+    let poll = format!("POST /v1/changes HTTP/1.1\r\nHost: a\r\n{head}{chunks}");
+    let read = format!("POST /v1/changes?since=now HTTP/1.1\r\nHost: a\r\n{head}{chunks}");
     let mut polls = Vec::new();
     for _ in 0..12 {
         polls.extend((0..50).map(|_| send(&rig, &poll)));

@@ -100,7 +100,7 @@ fn corruption_everywhere_is_rejected_for_good(copies: u8) {
     assert_eq!(transfer().problem(500, "diverged", ""), rejection);
     assert_eq!(rig.get("/v1/entities/account/alice/invocations/k").body, rejection);
     let alice = rig.get("/v1/entities/account/alice").ok();
-    assert_eq!(alice, json!({"version": 1, "state": {"balance": 100}}));
+    assert_eq!(alice, json!({"version": 1, "schema": 1, "state": {"balance": 100}}));
     rig.get("/v1/entities/account/bob").problem(404, "not_found", "");
     assert_eq!(["rejected", "retries", "divergences"].map(|name| counter(&rig, name)), [1, 3, 4]);
     rig.invoke("account/alice/withdraw", "next", json!({"amount": 1})).ok();
