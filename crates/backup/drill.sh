@@ -59,7 +59,7 @@ du -sh "$work/backup" | cut -f1
 timed verify "$twinrun" backup --verify "$work/backup" >/dev/null
 timed export "$twinrun" export "$work/backup" >"$work/export"
 add_up
-timed "restore 3 keepers" "$twinrun" restore "$work/backup" --dir "$work/new" >/dev/null 2>>"$work/dev.log"
+timed "restore 3 keepers" "$twinrun" restore --replaces "$work/backup" --dir "$work/new" >/dev/null 2>>"$work/dev.log"
 rm -r "$work/backup"
 timed start start "$work/new"
 timed "live export" "$twinrun" export --cluster "$work/new" --rate 1000 >"$work/export"

@@ -36,6 +36,9 @@ pub struct Manifest {
     /// Formats 1 to 3 have none, and it is left out of their seals as the salt is.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub paused_handlers: BTreeSet<Name>,
+    /// Whether its data may go back to release 0.1. Formats 1 to 4 do not say.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_padded_keys: bool,
     /// The seal of each shard's head. With no split, one more than `slots` has is that of a spare.
     pub heads: Vec<Seal>,
 }
@@ -87,7 +90,11 @@ impl Manifest {
              build"
         );
         let manifest = match format {
-            2..=FORMAT => unseal(&text),
+            5..=FORMAT => unseal(&text),
+            // Until format 5, only a cluster that was founded empty had a salt.
+            2..=4 => {
+                unseal(&text).map(|it: Self| Self { may_have_padded_keys: it.salt.is_none(), ..it })
+            }
             1 => unseal::<Format1>(&text).filter(|it| it.shape.shards > 0).map(Self::from),
             _ => None,
         };
@@ -104,6 +111,7 @@ impl From<Format1> for Manifest {
             cluster,
             history: None,
             salt: None,
+            may_have_padded_keys: true,
             paused_handlers: BTreeSet::new(),
             taken,
             copies: shape.copies,

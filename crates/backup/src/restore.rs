@@ -11,19 +11,20 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use rayon::prelude::*;
 use twinrun_keeper::image::restored_log;
 use twinrun_net::Identity;
 use twinrun_net::config::Config;
 use twinrun_proto::disk::{Disk, LogWrite};
-use twinrun_proto::timeline::Beginning;
+use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::view::{OTHER_SERVICES, View};
 use twinrun_proto::{Seal, ShardId};
 use twinrun_server::DataDir;
 use twinrun_storage::Storage;
 
 use crate::Backup;
+use crate::manifest::Manifest;
 
 const POLL: Duration = Duration::from_millis(2);
 
@@ -35,7 +36,24 @@ pub struct Keeper {
 }
 
 impl Backup {
-    pub fn restore(&self, keeper: &Keeper) -> anyhow::Result<()> {
+    /// A suspended invocation runs again from its start, and under a new salt it would be given other
+    /// IDs for the effects that it has issued.
+    pub fn check_restorable_as(&self, kind: RestoreKind) -> anyhow::Result<()> {
+        let mut suspended = self.cut.surveys().iter().flat_map(|survey| &survey.held().suspended);
+        if let (RestoreKind::Copy, Some(entity)) = (kind, suspended.next()) {
+            bail!(
+                "a copy cannot be made of this backup, as it has invocations that are suspended on \
+                 inline effects, whose keys would change ({} in all, such as on {:?}); take another \
+                 backup once they have ended",
+                suspended.count() + 1,
+                entity.as_str()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn restore(&self, keeper: &Keeper, kind: RestoreKind) -> anyhow::Result<()> {
+        self.check_restorable_as(kind)?;
         self.check_fit(keeper)?;
         let Keeper { identity, config, data_dir: path } = keeper;
         let data_dir = DataDir::at(path);
@@ -46,7 +64,7 @@ impl Backup {
         drop(lock);
         let storage = Storage::open(path, Default::default())?;
 
-        let view = self.first_view(config);
+        let view = self.first_view(config, kind);
         let is_held = |shard: &ShardId| view.placement[shard].is_held_by(identity.id());
         let held: Vec<ShardId> = view.shards().filter(is_held).collect();
         held.into_par_iter().try_for_each(|shard| {
@@ -76,10 +94,12 @@ impl Backup {
     }
 
     /// The founding view, with every service paused, and the handlers that were.
-    fn first_view(&self, config: &Config) -> View {
+    fn first_view(&self, config: &Config, kind: RestoreKind) -> View {
         let split = self.cut.split_under_way(&self.manifest.slots, self.manifest.split);
         let mut view = config.view_with(self.manifest.slots.clone(), split);
-        view.beginning = Beginning::of_backup(Seal::of(&self.manifest), self.manifest.salt);
+        let Manifest { salt, may_have_padded_keys, .. } = self.manifest;
+        view.beginning =
+            Beginning::of_restore(Seal::of(&self.manifest), kind, salt, may_have_padded_keys);
         view.place_spare(self.manifest.shards());
         view.paused_handlers = self.manifest.paused_handlers.clone();
         view.services = self.manifest.services.clone();

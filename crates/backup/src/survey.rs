@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use twinrun_keeper::image::{Content, Head, Sum, Unacknowledged};
-use twinrun_proto::ShardId;
 use twinrun_proto::disk::Row;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::order::Policies;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange, Split};
 use twinrun_proto::stream::{Batch, Epoch};
+use twinrun_proto::{Entity, ShardId};
 use twinrun_shard::history::FeedEnd;
 use twinrun_shard::split::Home;
 
@@ -46,6 +46,8 @@ pub struct Holdings {
     /// How many sends it has taken and not ended.
     pub queued: u64,
     pub effects: Vec<EffectKey>,
+    /// The entities that a suspended invocation holds.
+    pub suspended: Vec<Entity>,
     pub entities: u64,
     pub ids: u64,
     pub timers: u64,
@@ -65,6 +67,7 @@ impl Holdings {
             Content::Entity(..) => self.entities += 1,
             Content::Id(_) => self.ids += 1,
             Content::Queued(_) => self.queued += 1,
+            Content::Suspended(entity) => self.suspended.push(entity.clone()),
             Content::Timer(_) => self.timers += 1,
             Content::Effect(effect) => self.effects.push(effect.key),
             _ => {}

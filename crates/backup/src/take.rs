@@ -109,6 +109,7 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
         cluster: source.cluster.clone(),
         history: Some(view.history),
         salt: view.beginning.salt(),
+        may_have_padded_keys: view.beginning.may_have_padded_keys(),
         taken,
         copies: view.shape.copies,
         slots: view.slots.clone(),

@@ -16,8 +16,8 @@ use twinrun_shard::split::{Layout, LayoutKey, Phase, Splitting, SplittingKey};
 use twinrun_shard::entry::{Entry, Item, Sending};
 pub use twinrun_shard::migration::convert;
 use twinrun_shard::rows::{
-    BatchKey, BookKey, InboundKey, Outbound, OutboundKey, PoliciesKey, QueuedKey, ReleasedKey,
-    TimerKey,
+    BatchKey, BookKey, Hold, HoldKey, InboundKey, Outbound, OutboundKey, PoliciesKey, QueuedKey,
+    ReleasedKey, TimerKey,
 };
 pub use twinrun_shard::rows::{EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
 pub use twinrun_shard::sends::first_position;
@@ -49,6 +49,8 @@ pub enum Content {
     },
     Queued(Box<Queued>),
     Timer(Timer),
+    /// An invocation that has issued an inline effect, and has not ended.
+    Suspended(Entity),
     Effect(Box<EffectRow>),
     /// The shard's slots, if it has heard of any split.
     Owned(Option<SlotRange>),
@@ -99,6 +101,10 @@ impl Content {
             QueuedKey::PREFIX => Self::Queued(codec::decode(value)?),
             TimerKey::PREFIX => Self::Timer(codec::decode(value)?),
             EffectKey::PREFIX => Self::Effect(codec::decode(value)?),
+            HoldKey::PREFIX => {
+                let Hold { entity, suspended, .. } = codec::decode(value)?;
+                suspended.map_or(Self::Other, |_| Self::Suspended(entity))
+            }
             LayoutKey::PREFIX => Self::Owned(codec::decode::<Layout>(value)?.owned),
             SplittingKey::PREFIX => {
                 let Splitting { child, moving, phase } = codec::decode(value)?;

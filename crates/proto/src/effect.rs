@@ -57,9 +57,8 @@ pub struct EffectId([u8; 16]);
 
 /// Keeps one cluster's effect keys apart from every other's, at a service that they share.
 ///
-/// Only the founding of a cluster draws one. A restored cluster keeps its backup's, so that a repeated
-/// invocation has the key that the service has already seen. The default is that of the clusters which
-/// were founded without one.
+/// A new cluster draws one, and so does a restored copy. A cluster that replaces another keeps that
+/// one's. The default is that of the clusters which were founded without one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salt {
     value: Seal,

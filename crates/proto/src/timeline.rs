@@ -39,34 +39,76 @@ pub enum Beginning {
     /// None, and no salt. Release 0.2 founded such histories.
     #[default]
     Empty,
-    /// The backup whose manifest has this seal, and no salt.
+    /// The backup whose manifest has this seal, and no salt, as release 0.4 or earlier restored it.
     Backup(Seal),
     /// Data directories of format 2, which named no history.
     Migration,
     /// None. Only `twinrun found` starts such a history.
     Founding(Salt),
-    /// The backup whose manifest has this seal and this salt.
+    /// The same, for a backup with this salt.
     SaltedBackup(Seal, Salt),
+    Restore {
+        /// The seal of the backup's manifest.
+        backup: Seal,
+        kind: RestoreKind,
+        /// A copy has none until its timeline is drawn.
+        salt: Option<Salt>,
+        may_have_padded_keys: bool,
+    },
+}
+
+/// Only the operator knows which of these a restore is, as both start from the same backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreKind {
+    /// It keeps the backup's salt, so that a retry has the effect key that the service has seen.
+    Replacement,
+    /// It gets a salt of its own, so that no service takes its effects for the original's.
+    Copy,
 }
 
 impl Beginning {
-    pub fn of_backup(manifest: Seal, salt: Option<Salt>) -> Self {
-        salt.map_or(Self::Backup(manifest), |salt| Self::SaltedBackup(manifest, salt))
+    /// `salt` is the backup's.
+    pub fn of_restore(
+        backup: Seal,
+        kind: RestoreKind,
+        salt: Option<Salt>,
+        may_have_padded_keys: bool,
+    ) -> Self {
+        Self::Restore { backup, kind, salt, may_have_padded_keys }.with_salt_of_copy(None)
+    }
+
+    /// Changes only a copy. Its keepers are restored one by one, so the one that draws the timeline
+    /// draws the salt for all.
+    #[must_use]
+    pub fn with_salt_of_copy(mut self, drawn: Option<Salt>) -> Self {
+        if let Self::Restore { kind: RestoreKind::Copy, salt, .. } = &mut self {
+            *salt = drawn;
+        }
+        self
     }
 
     pub fn salt(self) -> Option<Salt> {
         match self {
             Self::Founding(salt) | Self::SaltedBackup(_, salt) => Some(salt),
+            Self::Restore { salt, .. } => salt,
             Self::Empty | Self::Backup(_) | Self::Migration => None,
         }
     }
 
     pub fn is_backup(self) -> bool {
-        matches!(self, Self::Backup(_) | Self::SaltedBackup(..))
+        match self {
+            Self::Backup(_) | Self::SaltedBackup(..) | Self::Restore { .. } => true,
+            Self::Empty | Self::Migration | Self::Founding(_) => false,
+        }
     }
 
-    pub fn may_be_from_release_0_1(self) -> bool {
-        matches!(self, Self::Backup(_) | Self::Migration)
+    /// Whether its data may go back to release 0.1, which stored idempotency keys with spaces round them.
+    pub fn may_have_padded_keys(self) -> bool {
+        match self {
+            Self::Backup(_) | Self::Migration => true,
+            Self::Restore { may_have_padded_keys, .. } => may_have_padded_keys,
+            Self::Empty | Self::Founding(_) | Self::SaltedBackup(..) => false,
+        }
     }
 }
 
@@ -75,6 +117,13 @@ impl fmt::Display for Beginning {
         match self {
             Self::Empty | Self::Founding(_) => f.write_str("no data"),
             Self::Backup(seal) | Self::SaltedBackup(seal, _) => write!(f, "backup {seal:?}"),
+            Self::Restore { backup, kind, .. } => {
+                let flag = match kind {
+                    RestoreKind::Replacement => "--replaces",
+                    RestoreKind::Copy => "--copy",
+                };
+                write!(f, "backup {backup:?} with {flag}")
+            }
             Self::Migration => f.write_str("an upgraded data directory"),
         }
     }

@@ -204,7 +204,7 @@ impl Newcomer {
 
     fn check_fit(&self, theirs: Beginning, address: &str) -> anyhow::Result<()> {
         let ours = self.past.holds();
-        if ours != Beginning::Empty && ours != theirs {
+        if ours != Beginning::Empty && ours != theirs.with_salt_of_copy(None) {
             bail!(
                 "this keeper starts from {ours}, and the one at {address} from {theirs}; they must \
                  never be mixed, so set aside the data directory that is wrong"
@@ -236,7 +236,7 @@ impl Newcomer {
                 )));
             }
         }
-        let beginning = Beginning::Founding(Salt::new(rand::random_range(1..=u64::MAX)));
+        let beginning = Beginning::Founding(new_salt());
         let founded = View { beginning, ..self.config.founding_view() };
         check_machines(&founded, &survey)?;
         let founded = self.enter(with_new_history(founded)).map_err(refused)?;
@@ -412,7 +412,12 @@ pub fn refused(error: impl std::fmt::Display) -> NotFounded {
 }
 
 fn with_new_history(view: View) -> View {
-    View { history: TimelineId(rand::random_range(1..=u64::MAX)), ..view }
+    let beginning = view.beginning.with_salt_of_copy(Some(new_salt()));
+    View { history: TimelineId(rand::random_range(1..=u64::MAX)), beginning, ..view }
+}
+
+fn new_salt() -> Salt {
+    Salt::new(rand::random_range(1..=u64::MAX))
 }
 
 pub fn already_founded(node: &Node, history: TimelineId) -> NotFounded {

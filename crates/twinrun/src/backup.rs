@@ -10,6 +10,7 @@ use twinrun_local::{Cluster, Options};
 use twinrun_net::config::Config;
 use twinrun_net::{cluster_named_in, files};
 use twinrun_proto::Name;
+use twinrun_proto::timeline::RestoreKind;
 
 use crate::remote::{Output, Target, fields, remark};
 
@@ -30,6 +31,8 @@ pub struct BackupArgs {
 pub struct RestoreArgs {
     /// The backup's folder
     backup: PathBuf,
+    #[command(flatten)]
+    kind: KindFlags,
     /// Make a whole cluster in this new folder, for `twinrun dev --dir`
     #[arg(long, conflicts_with = "NewKeeper", required_unless_present = "NewKeeper")]
     dir: Option<PathBuf>,
@@ -37,6 +40,17 @@ pub struct RestoreArgs {
     output: Output,
     #[command(flatten)]
     keeper: Option<NewKeeper>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct KindFlags {
+    /// The old cluster has stopped for good. Effects keep their keys, so that a retry is not performed twice
+    #[arg(long)]
+    replaces: bool,
+    /// The old cluster may go on. Effects get new keys, so that no service takes them for that cluster's
+    #[arg(long)]
+    copy: bool,
 }
 
 #[derive(clap::Args)]
@@ -77,21 +91,31 @@ pub fn backup(BackupArgs { backup, verify, output, live }: BackupArgs) -> anyhow
     show(output, &backup.summary())
 }
 
-pub fn restore(RestoreArgs { backup, dir, output, keeper }: RestoreArgs) -> anyhow::Result<()> {
+pub fn restore(
+    RestoreArgs { backup, kind, dir, output, keeper }: RestoreArgs,
+) -> anyhow::Result<()> {
     twinrun_net::logging::init();
     twinrun_net::allow_many_sockets()?;
     let backup = Backup::open(&backup)?;
+    let kind = if kind.copy { RestoreKind::Copy } else { RestoreKind::Replacement };
+    backup.check_restorable_as(kind)?;
     let keepers = match keeper {
         Some(keeper) => vec![keeper.load()?],
         None => configure_local_cluster(&dir.expect("clap requires one of them"), backup.copies())?,
     };
-    keepers.iter().try_for_each(|keeper| backup.restore(keeper))?;
+    keepers.iter().try_for_each(|keeper| backup.restore(keeper, kind))?;
     let summary = backup.summary();
     remark(&format!(
         "Every service is paused, and effects that were open are unknown. Nothing that happened \
          after {} is known: check each service's own records before you resume it.",
         summary.taken
     ));
+    if kind == RestoreKind::Copy {
+        remark(
+            "This copy has the backup's sends and timers too. If the old cluster has run them or \
+             will, a service that both use performs their effects twice.",
+        );
+    }
     show(output, &summary)
 }
 

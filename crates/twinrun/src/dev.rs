@@ -128,8 +128,8 @@ async fn advise_on_copies(cluster: &Cluster) -> anyhow::Result<bool> {
     let config = cluster.config_folder();
     eprintln!(
         "This folder has been copied, or moved from another file system. To run a second cluster, \
-         use `twinrun backup` and `twinrun restore`. If the original will never run again, leave \
-         this running, and run:\n  twinrun disk moved {} --seed {} --ca {:?} --token-file {:?}",
+         use `twinrun backup` and `twinrun restore --copy`. If the original will never run again, \
+         leave this running, and run:\n  twinrun disk moved {} --seed {} --ca {:?} --token-file {:?}",
         keepers.join(" "),
         manifest.seeds.join(","),
         config.authority_file(),

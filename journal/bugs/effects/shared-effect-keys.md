@@ -1,6 +1,6 @@
 # Clusters without a salt share bank keys, and so do a cluster and its restored copy
 
-This is open. A model found it by reading, when [the salt](../../design/effect-salt.md) was added for new clusters only. Two such clusters give the same entity and idempotency key the same effect key, and a bank that
+A model found it by reading, when [the salt](../../design/effect-salt.md) was added for new clusters only. Two such clusters give the same entity and idempotency key the same effect key, and a bank that
 they share pays one of the two. The designs below were worked through, and none was built, as each breaks a promise that matters as much.
 
 That promise: after a restore, a retry gives an effect the key that the old cluster gave it, so the bank does not pay twice. A restored cluster knows only its backup.
@@ -39,3 +39,5 @@ Until then, each such cluster needs credentials of its own at the service, where
 
 Tests, in `crates/twinrun/tests/backup/keys.rs`: `two_clusters_that_the_first_release_founded_give_a_payout_different_bank_keys` is expected to fail.
 `only_a_restored_cluster_gives_a_payout_the_bank_key_that_another_gave_it` holds the promise.
+
+**Ended for copies** by [`restore --copy`](../../design/restore-kinds.md). An unsalted cluster shares keys until its operator makes one such restore.

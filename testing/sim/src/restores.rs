@@ -11,7 +11,7 @@ use twinrun_client::{Answer, Error, Question};
 use twinrun_keeper::image::{Head, restored_log};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ShardAsk};
 use twinrun_proto::disk::Row;
-use twinrun_proto::timeline::Beginning;
+use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{ShardId, TimelineId, codec};
 
@@ -135,7 +135,12 @@ impl Cluster {
         let founders = names.map(|name| node(name.clone(), Role::Keeper, name)).collect();
         let mut view = View {
             history: TimelineId(self.world.dice.random()),
-            beginning: Beginning::of_backup(Default::default(), old.beginning.salt()),
+            beginning: Beginning::of_restore(
+                Default::default(),
+                RestoreKind::Replacement,
+                old.beginning.salt(),
+                old.beginning.salt().is_none(),
+            ),
             services: old.services.clone(),
             ..View::dealt(old.shape.copies, old.slots.clone(), old.split(), founders)
         };

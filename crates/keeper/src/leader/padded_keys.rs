@@ -64,7 +64,6 @@ pub fn answer(
 
 /// A key that comes with spaces of its own is spelt exactly.
 fn spellings(env: &Env, key: &str) -> impl Iterator<Item = Name> {
-    let may_be_padded =
-        env.view.beginning.may_be_from_release_0_1() && key.trim_matches(' ') == key;
+    let may_be_padded = env.view.beginning.may_have_padded_keys() && key.trim_matches(' ') == key;
     may_be_padded.then(|| paddings_of(key)).into_iter().flatten()
 }

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use twinrun_local::Cluster;
 use twinrun_net::provision::Folder;
 
-use crate::refusals::restore_keeper;
+use crate::refusals::{restore_keeper, restore_keeper_as};
 use crate::site::{Site, eventually, options};
 
 const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
@@ -40,6 +40,12 @@ fn keepers_restored_from_different_backups_refuse_each_other() {
     }
     let refusal = Cluster::start(options(&at("new"))).err().unwrap().to_string();
     assert!(refusal.contains("must never be mixed"), "{refusal}");
+
+    // A copy and a replacement would give one effect two keys.
+    fs::remove_dir_all(at("new/keeper-2")).unwrap();
+    restore_keeper_as("--copy", &at("monday"), &folder, "keeper-2", &at("new/keeper-2")).unwrap();
+    let refusal = Cluster::start(options(&at("new"))).err().unwrap().to_string();
+    assert!(refusal.contains("with --copy"), "{refusal}");
 
     restore(&at("monday"), &folder, &at("new"), "keeper-2");
     let mut new = Site::start(&at("new"), |_| {});

@@ -13,10 +13,14 @@ use tempfile::TempDir;
 use crate::site::Site;
 
 fn restored(fixture: &str, dir: &TempDir) -> Site {
+    restored_as("--replaces", fixture, dir)
+}
+
+fn restored_as(kind: &str, fixture: &str, dir: &TempDir) -> Site {
     let file = format!("{}/tests/backup/{fixture}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     tar::Archive::new(GzDecoder::new(File::open(file).unwrap())).unpack(dir).unwrap();
     let adjust = |it: &mut twinrun_local::Options| (it.copies, it.shards) = (None, None);
-    Site::restore(&dir.path().join("backup"), &dir.path().join("new"), adjust)
+    Site::restore_as(kind, &dir.path().join("backup"), &dir.path().join("new"), adjust)
 }
 
 fn deposit_by_http(site: &Site, key: &str) -> Value {
@@ -85,7 +89,7 @@ fn bank_key(site: Site) -> String {
 }
 
 #[test]
-fn only_a_restored_cluster_gives_a_payout_the_bank_key_that_another_gave_it() {
+fn only_a_replacement_gives_a_payout_the_bank_key_that_another_gave_it() {
     let dir = TempDir::new().unwrap();
     let path = |name| dir.path().join(name);
     let first = Site::start(&path("first"), |_| {});
@@ -98,18 +102,34 @@ fn only_a_restored_cluster_gives_a_payout_the_bank_key_that_another_gave_it() {
     let third = Site::restore(&path("next backup"), &path("third"), |_| {});
     third.run("service resume *");
     assert_eq!(bank_key(third), key);
+
+    let [one, other] = ["one copy", "another"].map(|name| {
+        let copy = Site::restore_as("--copy", &path("backup"), &path(name), |_| {});
+        copy.run("service resume *");
+        bank_key(copy)
+    });
+    assert!(one != key && other != key && one != other, "{key} {one} {other}");
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "they share it")]
-fn two_clusters_that_the_first_release_founded_give_a_payout_different_bank_keys() {
-    let [one, other] = ["padded-keys", "wide-keys"].map(|fixture| {
-        let dir = TempDir::new().unwrap();
-        let site = restored(fixture, &dir);
+fn a_copy_gives_a_cluster_of_the_first_release_a_salt_and_keeps_its_padded_keys() {
+    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let resumed_key = |site: Site| {
         site.run("service resume *");
         bank_key(site)
-    });
+    };
+    let (copy, salted) =
+        (restored_as("--copy", "padded-keys", &dirs[0]), dirs[0].path().join("salted"));
+    copy.backup(&salted);
+    assert_eq!(deposit_by_http(&copy, "trailing ")["version"], 1, "it ran again");
+    let key = resumed_key(copy);
     // Its first four digits only name the shard.
-    assert_ne!(one[4..], other[4..], "they share it");
+    assert_ne!(key[4..], resumed_key(restored_as("--copy", "wide-keys", &dirs[1]))[4..]);
+
+    // Its backups hand both on.
+    let replacement = Site::restore(&salted, &dirs[0].path().join("next"), |it| {
+        (it.copies, it.shards) = (None, None)
+    });
+    assert_eq!(deposit_by_http(&replacement, " leading")["version"], 2, "it ran again");
+    assert_eq!(resumed_key(replacement), key);
 }

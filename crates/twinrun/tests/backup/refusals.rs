@@ -26,7 +26,7 @@ pub fn assert_refused(backup: &Path, cause: &str) {
     for result in [
         twinrun(&[&"backup", &"--verify", &backup]),
         twinrun(&[&"export", &backup]),
-        twinrun(&[&"restore", &backup, &"--dir", &target]),
+        twinrun(&[&"restore", &"--replaces", &backup, &"--dir", &target]),
     ] {
         let error = result.unwrap_err();
         assert!(error.contains(cause), "{error} does not name {cause}");
@@ -81,9 +81,20 @@ fn edit_rows(backup: &Path, edit: impl Fn(&mut Vec<Row>)) {
 }
 
 pub fn restore_keeper(backup: &Path, of: &Folder, name: &str, to: &Path) -> Result<String, String> {
+    restore_keeper_as("--replaces", backup, of, name, to)
+}
+
+pub fn restore_keeper_as(
+    kind: &str,
+    backup: &Path,
+    of: &Folder,
+    name: &str,
+    to: &Path,
+) -> Result<String, String> {
     let (credentials, config) = (of.credentials_file(name), of.config_file());
     twinrun(&[
         &"restore",
+        &kind,
         &backup,
         &"--data-dir",
         &to,
@@ -92,6 +103,26 @@ pub fn restore_keeper(backup: &Path, of: &Folder, name: &str, to: &Path) -> Resu
         &"--config",
         &config,
     ])
+}
+
+#[test]
+fn a_restore_says_what_it_is_and_a_copy_has_no_suspended_invocation() {
+    let dir = TempDir::new().unwrap();
+    let (backup, target) = (dir.path().join("backup"), dir.path().join("new"));
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/migration/release-0.4.tar.gz");
+    let fixture = flate2::read::GzDecoder::new(fs::File::open(fixture).unwrap());
+    tar::Archive::new(fixture).unpack(&dir).unwrap();
+    for (flags, cause) in [
+        (&[][..], "<--replaces|--copy>"),
+        (&["--replaces", "--copy"], "cannot be used with"),
+        (&["--copy"], "suspended on inline effects, whose keys would change (2 in all"),
+    ] {
+        let mut words: Vec<&dyn AsRef<std::ffi::OsStr>> =
+            vec![&"restore", &backup, &"--dir", &target];
+        flags.iter().for_each(|flag| words.push(flag));
+        let error = twinrun(&words).unwrap_err();
+        assert!(error.contains(cause) && !target.exists(), "{error}");
+    }
 }
 
 #[test]
@@ -183,7 +214,7 @@ fn nothing_is_overwritten_and_only_a_new_cluster_is_filled() {
     });
     assert!(!twinrun_files::exists(&at("denied")).unwrap());
 
-    refusal(twinrun(&[&"restore", &backup, &"--dir", &at("old")]), "not empty");
+    refusal(twinrun(&[&"restore", &"--replaces", &backup, &"--dir", &at("old")]), "not empty");
     refusal(restore_keeper(&backup, &folder, "keeper-0", &at("k")), "that was backed up");
     let (new, _) = Cluster::configure(&options(&at("new"))).unwrap();
     refusal(restore_keeper(&backup, &new, "worker-0", &at("k")), "founders");

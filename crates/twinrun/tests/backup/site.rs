@@ -40,7 +40,16 @@ impl Site {
     }
 
     pub fn restore(backup: &Path, dir: &Path, adjust: impl FnOnce(&mut Options)) -> Self {
-        twinrun(&[&"restore", &backup, &"--dir", &dir]).unwrap();
+        Self::restore_as("--replaces", backup, dir, adjust)
+    }
+
+    pub fn restore_as(
+        kind: &str,
+        backup: &Path,
+        dir: &Path,
+        adjust: impl FnOnce(&mut Options),
+    ) -> Self {
+        twinrun(&[&"restore", &kind, &backup, &"--dir", &dir]).unwrap();
         Self::start(dir, adjust)
     }
 

@@ -133,7 +133,7 @@ fn copies_become_a_cluster_of_their_own_with_its_services_paused() {
     run(&["disk", "copied", "saved", "--wait", "120"]).unwrap();
     drop(copies);
 
-    twinrun(&drill, &["restore", "saved", "--dir", restored.to_str().unwrap()]).unwrap();
+    twinrun(&drill, &["restore", "--copy", "saved", "--dir", restored.to_str().unwrap()]).unwrap();
     let rehearsal = Options { workers: 6, ..Options::new(TWINRUN, &restored) };
     let rehearsal = Cluster::start(rehearsal).unwrap();
     deposit_everywhere(&Http::of(rehearsal.manifest(), "keeper-0"), "rehearsed", 2);
