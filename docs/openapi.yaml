@@ -825,6 +825,7 @@ components:
         note: *text
         reason: *text
         since: *time
+        mark: {type: string, description: Only on a send that may have paid. Its bounce needs this word in the note}
     Service:
       type: object
       additionalProperties: false

@@ -318,6 +318,26 @@ pub struct ParkedSend {
     pub send: Option<PendingSend>,
     pub reason: String,
     pub since: Timestamp,
+    pub mark: Option<Mark>,
+}
+
+/// What an operator must quote to bounce a send that may have paid. It is the index of the log entry
+/// that parked the send, so an order that was given before the payment cannot have it. An effect's key
+/// would not do, as it is the same in each try.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark(pub u64);
+
+impl Mark {
+    pub fn is_quoted_in(self, note: &str) -> bool {
+        let mark = self.to_string();
+        note.split(|it: char| !it.is_ascii_alphanumeric()).any(|word| word == mark)
+    }
+}
+
+impl std::fmt::Display for Mark {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "m{}", self.0)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

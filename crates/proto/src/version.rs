@@ -33,6 +33,12 @@ impl Version {
     /// A commit records where its invocation came from.
     pub const COMMIT_ORIGINS: Self = Self::RELEASE_0_3;
 
+    /// The check of order covers the sends that a new shard took before its handover, and looks
+    /// past one that has left its line out of turn.
+    pub const UNBROKEN_SEND_ORDER: Self = Self::RELEASE_0_5;
+    /// A parked send's mark is a field of its row, and must be a whole word of a bounce's note.
+    pub const MARK_FIELDS: Self = Self::RELEASE_0_5;
+
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;
     /// Replicas check the order of the sends between two entities.

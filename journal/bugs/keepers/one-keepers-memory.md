@@ -70,6 +70,7 @@ A check that voids a sound turn would do so under every leader, and stop the sha
 **Cost.** Each send costs one more lookup. One that stays queued costs a row, and up to two more writes when it arrives and when it ends. That was not timed. Protocol 6 and data directory 5 gain a kind of row.
 
 **What it does not cover.** Sends that an earlier release queued, and those that a new shard takes before its handover. A send whose predecessor was discarded or parked out of its turn, while an older one still waits.
+Release 0.5 [covers all but the first](../../design/send-order-gaps.md).
 
 **Test.** `replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities` in `crates/shard/src/tests/sends.rs`.
 

@@ -26,6 +26,9 @@ pub struct SendReport {
     pub state: &'static str,
     pub reason: String,
     pub since: String,
+    /// Set if the send may have paid. It is then bounced only with this in the note.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mark: Option<String>,
     /// Who gave the order, if `state` is `bounced`, `discarded` or `retried`.
     #[serde(flatten)]
     pub signature: Option<Signature>,
@@ -127,14 +130,15 @@ impl Admin {
 }
 
 impl SendReport {
-    fn parked(ParkedSend { id, send, reason, since }: ParkedSend) -> Self {
+    fn parked(ParkedSend { id, send, reason, since, mark }: ParkedSend) -> Self {
         let input = send.as_ref().and_then(PendingSend::input).map(shown).unwrap_or_default();
         let (state, from, to, handler) = match send {
             Some(send) => ("parked", Some(send.from), Some(send.to), Some(send.handler)),
             None => ("lost", None, None, None),
         };
         let (id, since) = (id.to_string(), rfc3339(since));
-        Self { id, from, to, handler, input, state, reason, since, signature: None }
+        let mark = mark.map(|mark| mark.to_string());
+        Self { id, from, to, handler, input, state, reason, since, mark, signature: None }
     }
 
     fn handled(InterventionRecord { order, send, reason, at }: InterventionRecord) -> Self {
@@ -145,6 +149,10 @@ impl SendReport {
             SendAction::Retry => "retried",
         };
         let signature = Some(Signature { by, note });
-        Self { state, signature, ..Self::parked(ParkedSend { id, send, reason, since: at }) }
+        Self {
+            state,
+            signature,
+            ..Self::parked(ParkedSend { id, send, reason, since: at, mark: None })
+        }
     }
 }

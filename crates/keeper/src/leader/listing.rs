@@ -57,21 +57,30 @@ pub fn parked_sends(
         send: None,
         reason: loss.describe(),
         since: loss.since,
+        mark: None,
     };
     let queued = |Queued { id, send, since, parked }| {
         let waits = || match view.is_paused(&send.to, &send.handler) {
             true => Some("its handler is paused".into()),
             false => is_late(since).then(|| "its receiver has not finished it yet".into()),
         };
+        let marked = parked.as_ref().filter(|it| it.needs_mark(send.bounce.is_some()));
+        let mark = marked.and_then(|parked| parked.mark());
         let reason = parked.map(|parked| parked.reason).or_else(waits)?;
-        Some(ParkedSend { id, send: Some(send), reason, since })
+        Some(ParkedSend { id, send: Some(send), reason, since, mark })
     };
     let untaken = |Unacknowledged { batch, since, parked }| {
         let waits = || format!("shard {} has not acknowledged it yet", batch.stream.to);
         let reason = || parked.clone().unwrap_or_else(waits);
         let sends = batch.sends().take_while(|_| is_late(since)).flatten();
         sends
-            .map(|(id, send)| ParkedSend { id, send: Some(send), reason: reason(), since })
+            .map(|(id, send)| ParkedSend {
+                id,
+                send: Some(send),
+                reason: reason(),
+                since,
+                mark: None,
+            })
             .collect::<Vec<_>>()
     };
 

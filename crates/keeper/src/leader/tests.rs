@@ -117,7 +117,7 @@ fn parked_sends() -> Book {
         let (handler, purpose, (body, bounce, cause)) =
             ("pay".into(), Purpose::Plain, Default::default());
         let send = PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct: true };
-        let parked = Some(Parked { reason: "no".into(), retry: Retry::Automatic });
+        let parked = Some(Parked::new("no".into(), Retry::Automatic));
         book.insert(&QueuedKey(id), &Queued { id, send, since: Timestamp(0), parked });
     }
     book

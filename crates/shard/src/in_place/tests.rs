@@ -228,7 +228,7 @@ proptest! {
 
     #[test]
     fn a_queued_send_is_read_and_copied_as_the_codec_would(id in send_id(), send in pending(), reason: Option<String>) {
-        let parked = reason.map(|reason| Parked { reason, retry: Retry::OnRequest });
+        let parked = reason.map(|reason| Parked::new(reason, Retry::OnRequest));
         let (since, arena) = (Timestamp(id.position), Bump::new());
         let row = codec::encode(&Queued { id, send: send.clone(), since, parked });
         let QueuedRef { send: read, since, parked } = QueuedRef::read(&row, &arena).unwrap();

@@ -74,7 +74,7 @@ pub fn convert(shard: ShardId, rows: &[Row]) -> Result<Vec<Row>, Damaged> {
 /// Converts the book as part of the entry that is being applied. Rows that come out the same are
 /// not written.
 pub(crate) fn convert_in_place(shard: ShardId, tables: &mut Tables) -> Result<(), Damaged> {
-    let old = tables.whole_book()?;
+    let old = tables.book_under(&[])?;
     let new = convert(shard, &old)?;
     let mut old: BTreeMap<_, _> = old.iter().map(|row| (&row.key[..], &row.value[..])).collect();
     for Row { key, value, .. } in &new {

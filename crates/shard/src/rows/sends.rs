@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize, Serializer};
-use twinrun_proto::admin::SendAction;
+use twinrun_proto::admin::{Mark, SendAction};
 use twinrun_proto::disk::Table;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::stream::{Batch, Epoch, PendingSend, SendId, StreamId, TrackedSend};
-use twinrun_proto::{Entity, InvocationId, Name, ShardId, Timestamp};
+use twinrun_proto::{Entity, Extras, InvocationId, Name, ShardId, Timestamp};
 
 use super::key::{Key, RawKey};
 
@@ -115,6 +115,14 @@ pub struct ReleasedKey(pub ShardId);
 /// a split makes has a higher number than its parent.
 pub struct QueuedKey(pub SendId);
 
+impl QueuedKey {
+    /// How the keys start of the sends that were addressed to this shard.
+    pub(crate) fn prefix_of(shard: ShardId) -> [u8; 3] {
+        let [high, low] = shard.0.to_be_bytes();
+        [<Self as super::BookKey>::PREFIX, high, low]
+    }
+}
+
 impl Serialize for QueuedKey {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let SendId { stream: StreamId { from, to, epoch }, position } = self.0;
@@ -133,7 +141,7 @@ pub struct Queued {
 }
 
 /// Links the queued sends from one entity to another, so that replicas can check their order.
-#[derive(Serialize)]
+#[derive(Clone, Copy, Serialize)]
 pub enum InLineKey<'a> {
     Last { to: &'a str, from: &'a str },
     Before(SendId),
@@ -151,6 +159,30 @@ pub struct InLine {
 pub struct Parked {
     pub reason: String,
     pub retry: Retry,
+    pub extras: Extras<ParkedExtra>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ParkedExtra {
+    Mark(Mark),
+}
+
+impl Parked {
+    pub fn new(reason: String, retry: Retry) -> Self {
+        Self { reason, retry, extras: Extras::default() }
+    }
+
+    /// A send that has a bounce handler is parked for good only because a bounce could refund a payment.
+    pub fn needs_mark(&self, has_bounce_handler: bool) -> bool {
+        has_bounce_handler && self.retry == Retry::Never
+    }
+
+    /// For a send that [needs one](Self::needs_mark).
+    pub fn mark(&self) -> Option<Mark> {
+        // Release 0.4 kept it only at the end of the reason, after the handler's own message.
+        let of_release_0_4 = || self.reason.rsplit_once("; mark m")?.1.parse().ok().map(Mark);
+        self.extras.get(|ParkedExtra::Mark(mark)| Some(*mark)).or_else(of_release_0_4)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The receiver's side of a stream: it takes batches in order, and keeps each send until it ends.
 
 use bumpalo::Bump;
+use twinrun_proto::admin::Mark;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Conclusion, End, Statement};
@@ -11,7 +12,6 @@ use twinrun_proto::{Entity, Seal, ShardId, codec};
 
 use super::by_shard::ByShard;
 use super::intake::{Intake, intake};
-use super::interventions::MARK;
 use super::outbox::{Outbox, first_position};
 use super::progress::refusal;
 use super::queue::{Queue, Received};
@@ -19,8 +19,8 @@ use crate::context::{Context, Halt, ensure};
 use crate::in_place::{BatchRef, ContentRef, ProvenBatchRef, SubjectRef};
 use crate::output::{AnyStatement, Lost, Note, SendNote};
 use crate::rows::{
-    Inbound, InboundKey, Loss, Losses, LossesKey, Parked, PastStreamKey, ReleasedKey, Retry, Side,
-    StrikesKey,
+    Inbound, InboundKey, Loss, Losses, LossesKey, Parked, ParkedExtra, PastStreamKey, ReleasedKey,
+    Retry, Side, StrikesKey,
 };
 use crate::split;
 use crate::tables::Slot;
@@ -104,8 +104,12 @@ impl<'e> Inbox<'e> {
             let may_have_paid = !orphans.is_empty() && !matches!(end, End::Declined { .. });
             if may_have_paid && cx.entry.version >= Version::PARKED_PAID_SENDS {
                 reason.extend(orphans.iter().map(|it| format!("; effect {it} may have happened")));
-                reason += &format!("{MARK}m{}", cx.entry.index);
-                self.set_aside(cx, received, Parked { reason, retry: Retry::Never });
+                let mark = Mark(cx.entry.index);
+                let mut parked = Parked::new(format!("{reason}; mark {mark}"), Retry::Never);
+                if cx.entry.version >= Version::MARK_FIELDS {
+                    parked.extras.set(ParkedExtra::Mark(mark));
+                }
+                self.set_aside(cx, received, parked);
                 return Ok(());
             }
             cx.tables.insert(&received.id.invocation(), conclusion);
@@ -261,7 +265,7 @@ impl<'e> Inbox<'e> {
         let PendingSend { from, to, handler, body, bounce: Some(bounce), .. } =
             received.send.to_pending()
         else {
-            self.set_aside(cx, received, Parked { reason, retry: Retry::Never });
+            self.set_aside(cx, received, Parked::new(reason, Retry::Never));
             return Ok(());
         };
         self.end_undelivered(cx, received, reason.clone());
@@ -304,7 +308,7 @@ impl<'e> Inbox<'e> {
             cx.tables.clear_strikes(received.id.invocation())?;
             return self.end_committed(cx, received);
         }
-        self.set_aside(cx, received, Parked { reason, retry: Retry::Automatic });
+        self.set_aside(cx, received, Parked::new(reason, Retry::Automatic));
         Ok(())
     }
 

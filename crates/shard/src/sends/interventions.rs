@@ -1,6 +1,6 @@
 //! An operator bounces, discards or retries a send, and the shard keeps a record of it.
 
-use twinrun_proto::admin::{AdminAnswer, Intervention, InterventionRecord, SendAction};
+use twinrun_proto::admin::{AdminAnswer, Intervention, InterventionRecord, Mark, SendAction};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::request::Purpose;
@@ -106,14 +106,14 @@ fn is_earlier_release(cx: &Context) -> bool {
     cx.entry.version < Version::PARKED_PAID_SENDS
 }
 
-/// Ends the reason of a send that was parked in place of a bounce, before a word that nobody could
-/// know earlier. An effect's key would not do, as it is the same in each try.
-pub(super) const MARK: &str = "; mark ";
-
-/// The last one, as a handler's own message comes first and could hold anything.
-fn mark_of<'a>(received: &'a Received) -> Option<&'a str> {
-    let parked = received.parked().filter(|it| it.retry == Retry::Never)?;
-    Some(parked.reason.rsplit_once(MARK)?.1)
+fn lacks_mark(cx: &Context, received: &Received, note: &str) -> bool {
+    let is_quoted = |mark: Mark| match cx.entry.version >= Version::MARK_FIELDS {
+        true => mark.is_quoted_in(note),
+        false => note.contains(&mark.to_string()),
+    };
+    received.parked().is_some_and(|parked| {
+        parked.needs_mark(received.send.bounce.is_some()) && !parked.mark().is_some_and(is_quoted)
+    })
 }
 
 fn objection(
@@ -140,12 +140,10 @@ fn objection(
         }
         (SendAction::Bounce, _) if bounce.is_none() => Some("this send has no bounce handler"),
         // The order may have been given, or repeated, since before the send paid.
-        (SendAction::Bounce, _) if mark_of(received).is_some_and(|it| !order.note.contains(it)) => {
-            Some(
-                "this send may have paid; check the effects that `twinrun sends` gives in its reason, \
+        (SendAction::Bounce, _) if lacks_mark(effects.cx, received, &order.note) => Some(
+            "this send may have paid; check the effects that `twinrun sends` gives in its reason, \
              and if none was performed, bounce it with that reason's mark in the note",
-            )
-        }
+        ),
         _ => None,
     })
 }

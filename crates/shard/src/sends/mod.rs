@@ -22,6 +22,7 @@ pub use self::firing_order::{FiringOrder, NextTimers};
 pub(crate) use self::inbox::{Cursors, Inbox};
 pub use self::intake::{Intake, intake, taken_of};
 pub(crate) use self::interventions::intervene;
+pub(crate) use self::order::link_early_sends;
 pub(crate) use self::outbox::Outbox;
 pub use self::outbox::first_position;
 pub use self::progress::{is_pending, recall_bytes, sends_of};

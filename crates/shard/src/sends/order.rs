@@ -2,10 +2,11 @@
 //!
 //! The queue's rows are keyed by stream and position, so finding an earlier send between the same two
 //! entities would take a scan. Instead each queued send has a row that names the one before it, and
-//! each pair of entities one that names its last.
+//! each pair of entities one that names its last. A send that leaves while an earlier one still waits
+//! keeps its link, until the one behind it leaves too.
 //!
 //! A turn that is voided wrongly would be voided under every leader. So wherever these rows are
-//! missing, as for sends that an earlier release has queued, the send may run.
+//! missing, as for sends that release 0.3 or earlier has queued, the send may run.
 
 use twinrun_proto::Entity;
 use twinrun_proto::disk::Damaged;
@@ -16,7 +17,7 @@ use super::inbox::Inbox;
 use super::queue::Received;
 use crate::context::{Context, Halt, ensure};
 use crate::in_place::SendRef;
-use crate::rows::{InLine, InLineKey, Key, QueuedKey};
+use crate::rows::{InLine, InLineKey, Key, Queued, QueuedKey};
 
 impl<'e> Inbox<'e> {
     /// A parked send has given up its place, so it waits for none, and none waits for it.
@@ -26,50 +27,117 @@ impl<'e> Inbox<'e> {
         if !is_ordered(cx, id, send) || received.parked().is_some() {
             return Ok(());
         }
-        let before = match (received.is_row(), self.queue.fresh_before(id)) {
-            (true, _) => named_by(cx, &InLineKey::Before(id))?,
-            (false, None) => named_by(cx, &last_of(send))?,
-            (false, in_this_entry) => in_this_entry,
+        let mut next = match received.is_row() {
+            true => named_by(cx, &InLineKey::Before(id))?,
+            false => self.before(cx, id, send)?,
         };
+        let mut later = id;
         // A new leader runs the rows in the order of their keys. That is the order of their arrival
         // too, unless a forced recovery has set a stream back.
-        let Some(before) = before.filter(|it| QueuedKey(*it).raw() < QueuedKey(id).raw()) else {
-            return Ok(());
-        };
-        let waits = self.queue.find(cx, before)?.is_some_and(|it| it.parked().is_none());
-        ensure(!waits, "a send that passes an earlier one between the same entities")
+        while let Some(before) = next
+            && QueuedKey(before).raw() < QueuedKey(later).raw()
+        {
+            later = before;
+            let waits = self.waits(cx, before)?;
+            ensure(!waits, "a send that passes an earlier one between the same entities")?;
+            if cx.entry.version < Version::UNBROKEN_SEND_ORDER
+                || self.queue.in_turn.contains(&before)
+            {
+                break;
+            }
+            next = self.before(cx, before, send)?;
+        }
+        // Otherwise each send of a long run would look at all those before it.
+        if later != id {
+            self.queue.in_turn.insert(id);
+        }
+        Ok(())
+    }
+
+    /// The send before `id`, which is between the same entities as `send`.
+    #[inline]
+    fn before(
+        &mut self,
+        cx: &mut Context,
+        id: SendId,
+        send: &SendRef,
+    ) -> Result<Option<SendId>, Damaged> {
+        match self.queue.fresh_before(id) {
+            None => named_by(cx, &InLineKey::Before(id)),
+            Some(None) => named_by(cx, &last_of(send)),
+            Some(in_this_entry) => Ok(in_this_entry),
+        }
+    }
+
+    fn waits(&mut self, cx: &mut Context, id: SendId) -> Result<bool, Damaged> {
+        Ok(self.queue.find(cx, id)?.is_some_and(|it| it.parked().is_none()))
     }
 
     /// Links the sends that this entry leaves in the queue, and unlinks those that it has taken out.
     pub fn finish_lines(&mut self, cx: &mut Context) -> Result<(), Damaged> {
-        for (id, last) in &self.queue.removed_rows {
-            leave_line(cx, *id, last)?;
+        for at in 0..self.queue.removed_rows.len() {
+            let (id, last) = self.queue.removed_rows[at];
+            self.leave_line(cx, id, &last)?;
         }
         for (id, send) in self.queue.still_fresh() {
             if is_ordered(cx, id, send) {
-                join_line(cx, id, send)?;
+                join_line(cx, id, send.to, send.from)?;
             }
+        }
+        Ok(())
+    }
+
+    /// For a send whose row was removed or parked. This entry may since have handed its entity over.
+    fn leave_line(
+        &mut self,
+        cx: &mut Context,
+        id: SendId,
+        last: &InLineKey,
+    ) -> Result<(), Damaged> {
+        let mut earlier =
+            unlink(cx, id)?.filter(|_| cx.entry.version >= Version::UNBROKEN_SEND_ORDER);
+        while let Some(InLine { send, .. }) = earlier
+            && !self.waits(cx, send)?
+        {
+            earlier = unlink(cx, send)?;
+        }
+        let last = cx.tables.open_with(last, InLineKey::decode)?;
+        if last.row.as_ref().is_some_and(|it| it.send == id) {
+            cx.tables.replace(&last, earlier.as_ref());
+        } else if let Some(earlier) = earlier {
+            cx.tables.insert(&InLineKey::Before(id), &earlier);
         }
         Ok(())
     }
 }
 
-/// For a send that becomes a row, and is not parked.
-fn join_line(cx: &mut Context, id: SendId, send: &SendRef) -> Result<(), Damaged> {
-    let last = cx.tables.open(&last_of(send))?;
-    let own = cx.tables.open(&InLineKey::Before(id))?;
-    cx.tables.replace(&own, last.row.as_ref());
-    cx.tables.replace(&last, Some(&InLine { send: id, to: Entity::decoded(send.to) }));
+/// At a new shard's handover: puts the sends that it has taken so far behind those that it has inherited.
+pub fn link_early_sends(cx: &mut Context) -> Result<(), Damaged> {
+    if cx.entry.version < Version::UNBROKEN_SEND_ORDER {
+        return Ok(());
+    }
+    for row in cx.tables.book_under(&QueuedKey::prefix_of(cx.entry.shard))? {
+        let Queued { id, send, parked, .. } = QueuedKey::decode(&row.value)?;
+        if parked.is_none() && send.purpose.is_ordered() && cx.layout().owns(&send.to) {
+            join_line(cx, id, send.to.as_str(), send.from.as_str())?;
+        }
+    }
     Ok(())
 }
 
-/// For a send whose row was removed or parked. This entry may since have handed its entity over.
-fn leave_line(cx: &mut Context, id: SendId, last: &InLineKey) -> Result<(), Damaged> {
-    cx.tables.remove(&InLineKey::Before(id))?;
-    let last = cx.tables.open_with(last, InLineKey::decode)?;
-    if last.row.as_ref().is_some_and(|it| it.send == id) {
-        cx.tables.delete(&last);
-    }
+/// Deletes a send's link to the one before it, and returns that link.
+fn unlink(cx: &mut Context, id: SendId) -> Result<Option<InLine>, Damaged> {
+    let link = cx.tables.open_with(&InLineKey::Before(id), InLineKey::decode)?;
+    cx.tables.delete(&link);
+    Ok(link.row)
+}
+
+/// For a send that becomes a row, and is not parked.
+fn join_line(cx: &mut Context, id: SendId, to: &str, from: &str) -> Result<(), Damaged> {
+    let last = cx.tables.open(&InLineKey::Last { to, from })?;
+    let own = cx.tables.open(&InLineKey::Before(id))?;
+    cx.tables.replace(&own, last.row.as_ref());
+    cx.tables.replace(&last, Some(&InLine { send: id, to: Entity::decoded(to) }));
     Ok(())
 }
 

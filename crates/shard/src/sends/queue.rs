@@ -23,6 +23,8 @@ pub struct Queue<'e> {
     fresh: ArenaVec<'e, (StreamId, ArenaVec<'e, Fresh<'e>>)>,
     /// The last of those that each entity has from each other.
     last_fresh: BTreeMap<(&'e str, &'e str), SendId>,
+    /// Sends of this entry that have one before them, and that no earlier one holds up.
+    pub(super) in_turn: foldhash::HashSet<SendId>,
     /// The sends whose rows this entry has removed or parked.
     pub(super) removed_rows: ArenaVec<'e, (SendId, InLineKey<'e>)>,
 }
@@ -67,6 +69,7 @@ impl<'e> Queue<'e> {
         Self {
             fresh: ArenaVec::with_capacity_in(16, arena),
             last_fresh: BTreeMap::new(),
+            in_turn: Default::default(),
             removed_rows: ArenaVec::new_in(arena),
         }
     }
@@ -85,8 +88,9 @@ impl<'e> Queue<'e> {
         self.fresh[at].1.push(Fresh { position, send: Some(arena.alloc(send)), before });
     }
 
-    pub(super) fn fresh_before(&mut self, id: SendId) -> Option<SendId> {
-        self.find_fresh(id)?.before
+    /// `None` unless this entry took the send.
+    pub(super) fn fresh_before(&mut self, id: SendId) -> Option<Option<SendId>> {
+        Some(self.find_fresh(id)?.before)
     }
 
     #[inline]

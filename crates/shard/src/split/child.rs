@@ -85,7 +85,8 @@ pub(super) fn adopt(cx: &mut Context, parent: ShardId, routes: SlotMap) -> Resul
         return Ok(());
     }
     cx.tables.remove(&InheritanceKey)?;
-    cx.set_layout(Layout { owned: routes.range_of(cx.entry.shard), routes })
+    cx.set_layout(Layout { owned: routes.range_of(cx.entry.shard), routes })?;
+    crate::sends::link_early_sends(cx)
 }
 
 /// A parent that has lost commits may ship again what this shard has since changed, or go on

@@ -37,7 +37,7 @@ pub fn forward(
         return Ok(());
     }
     let parked = (cx.entry.term >= TERMS_PER_RECOVERY)
-        .then(|| Parked { reason: MAY_HAVE_RUN.into(), retry: Retry::OnRequest });
+        .then(|| Parked::new(MAY_HAVE_RUN.into(), Retry::OnRequest));
     pass_on(cx, outbox, Box::new(Queued { id, send, since: cx.entry.at, parked }))
 }
 

@@ -319,11 +319,17 @@ impl Tables {
         Ok(self.list::<K>(&[], usize::MAX)?.into_iter().map(|(_, row)| row))
     }
 
-    /// Every row of the book as the overlay shows it, in key order.
-    pub(crate) fn whole_book(&mut self) -> Result<Vec<Row>, Damaged> {
-        let stored = self.store.book(&[0][..]..&[u8::MAX][..], usize::MAX)?;
+    /// Every row of the book whose key starts with `prefix`, as the overlay shows it, in key order.
+    pub(crate) fn book_under(&mut self, prefix: &[u8]) -> Result<Vec<Row>, Damaged> {
+        let end = match prefix.iter().rposition(|byte| *byte < u8::MAX) {
+            Some(at) => [&prefix[..at], &[prefix[at] + 1]].concat(),
+            None => vec![u8::MAX],
+        };
+        let stored = self.store.book(prefix..&end[..], usize::MAX)?;
         let mut rows: BTreeMap<_, _> = stored.into_iter().map(|row| (row.key, row.value)).collect();
-        for (key, value) in self.overlay.changes(Table::Metadata) {
+        for (key, value) in
+            self.overlay.changes(Table::Metadata).filter(|it| it.0.starts_with(prefix))
+        {
             match value {
                 Some(value) => {
                     rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))

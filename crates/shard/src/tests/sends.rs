@@ -1,6 +1,6 @@
 //! A send from one entity to another of the same shard, which plays both sides.
 
-use twinrun_proto::admin::{AdminAnswer, Intervention, SendAction};
+use twinrun_proto::admin::{AdminAnswer, Intervention, Mark, SendAction};
 use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Token};
@@ -8,11 +8,12 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{Commit, Ending, Outgoing, dated_input_seal, input_seal};
 use twinrun_proto::proof::{Place, Proof, Proven, Statement};
 use twinrun_proto::request::{Request, Subject};
-use twinrun_proto::stream::{Batch, Content, Epoch, Predecessor, StreamId};
+use twinrun_proto::slots::SlotMap;
+use twinrun_proto::stream::{Batch, Content, Epoch, Predecessor, SendId, StreamId};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Incarnation, NodeId, Seal};
+use twinrun_proto::{Incarnation, NodeId, Seal, codec};
 
 use crate::entry::{EffectStep, Item};
 use crate::rig::{Rig, SHAPE, SHARD, account, attestors, commit, payout, request, turn};
@@ -47,6 +48,11 @@ pub(super) fn accept(batch: Proven<Batch>) -> Item {
     Item::Receiving(Receiving::Accept(batch))
 }
 
+fn order(id: SendId, action: SendAction, note: &str) -> Item {
+    let order = Intervention { id, action, by: "ops".into(), note: note.into() };
+    Item::Intervene(Box::new(twinrun_proto::Sealed::new(order)))
+}
+
 pub(super) fn credit(rig: &mut Rig, subject: &Subject) -> Item {
     let commit = Ending::Commit(rig.commit(&subject.entity));
     rig.turn(subject, commit)
@@ -76,7 +82,9 @@ fn batches_are_taken_in_order_and_each_send_runs_once() {
 
 #[test]
 fn replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities() {
-    // A letter takes a send, its capital runs it, `p` parks the first, and `|` ends an entry.
+    // A letter takes a send, its capital runs it, `p` parks the first and `q` the second, `x`
+    // discards the second and `y` the third, `!` runs the second on a wrong state, and `|` ends
+    // an entry.
     for (script, voided) in [
         ("abB", 1),
         ("a|bB", 1),
@@ -89,20 +97,47 @@ fn replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities() {
         ("abpBA", 0),
         ("ab|p|B|A", 0),
         ("ab|p|AB", 0),
+        ("abcqC", 1),
+        ("abc|qC", 1),
+        ("abc|q|C", 1),
+        ("ab|x|cC", 1),
+        ("ab|xc|C", 1),
+        ("abcd|y|x|D", 1),
+        ("abcd|xy|D", 1),
+        ("abcd|q|x|y|D", 1),
+        ("abc|A!C", 2),
+        ("abcqACB", 0),
+        ("abc|q|A|C|B", 0),
+        ("abc|q|B|AC", 0),
+        ("ab|x|A", 0),
+        ("abcd|y|x|AD", 0),
+        ("abc|x|y|A", 0),
     ] {
         let mut rig = Rig::new();
-        rig.version = Version::RELEASE_0_4;
+        rig.version = Version::UNBROKEN_SEND_ORDER;
         rig.apply(vec![Item::Sending(Sending::Epoch(Epoch(1)))]);
-        let paid = ["a", "b", "c"].map(|key| pay(&mut rig, key));
+        let paid = ["a", "b", "c", "d"].map(|key| pay(&mut rig, key));
         let of = |step: char| &paid[step.to_ascii_lowercase() as usize - 'a' as usize];
         let (mut version, mut input, mut found) = (0, Seal::default(), 0);
         for entry in script.split('|') {
             let items = entry.chars().map(|step| match step {
-                'p' => {
-                    let (send, reason) = (of('a').1.send_id().unwrap(), String::new());
+                'p' | 'q' => {
+                    let (send, reason) = (
+                        of(if step == 'p' { 'a' } else { 'b' }).1.send_id().unwrap(),
+                        String::new(),
+                    );
                     Item::Receiving(Receiving::Park { send, reason })
                 }
-                'a'..='c' => accept(prove(of(step).0.clone())),
+                'x' | 'y' => {
+                    let id = of(if step == 'x' { 'b' } else { 'c' }).1.send_id().unwrap();
+                    order(id, SendAction::Discard, "")
+                }
+                '!' => {
+                    let commit = Ending::Commit(commit(&account("bob"), version + 1, rig.now));
+                    let turns = vec![turn(&of('b').1, Seal(1), commit)];
+                    Item::Turns { attestors: attestors(), turns }
+                }
+                'a'..='d' => accept(prove(of(step).0.clone())),
                 _ => {
                     version += 1;
                     let commit = commit(&account("bob"), version, rig.now);
@@ -118,6 +153,31 @@ fn replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities() {
         let links = rig.state.tables.all::<InLineKey>().unwrap().count();
         assert_eq!(links > 0, voided > 0, "{script}: a line ends with its last send");
     }
+}
+
+#[test]
+fn replicas_check_the_order_of_the_sends_that_a_new_shard_took_before_its_handover() {
+    /// The stored number of the message that hands the slots over.
+    const ADOPT: u8 = 3;
+    let mut routes = SlotMap::unsplit(SHAPE.shards);
+    let stream = StreamId { from: SHARD, to: routes.next_shard(), epoch: Epoch(1) };
+    routes.split(SHARD, 1);
+    let (mut parent, mut child) = (Rig::new(), Rig::of(stream.to, SHAPE));
+    child.version = Version::UNBROKEN_SEND_ORDER;
+    let [a, b, c] = ["a", "b", "c"].map(|key| pay(&mut parent, key).0.content);
+    let handover = Content::Control(codec::encode(&(ADOPT, routes)));
+    let mut credits = Vec::new();
+    for (first, content) in (0..).zip([a, b, handover, c]) {
+        let predecessor = if first == 0 { Predecessor::None } else { Predecessor::SameEpoch };
+        let batch = Batch { stream, predecessor, first, length: 1, floor: 0, content };
+        credits.extend(batch.sends().flatten().map(|(id, send)| send.into_request(id).subject));
+        assert_eq!(child.apply(vec![accept(prove(batch))]).voided, 0);
+    }
+    for (nth, voided) in [(1, 1), (0, 0), (2, 1), (1, 0), (2, 0)] {
+        let turn = credit(&mut child, &credits[nth]);
+        assert_eq!(child.apply(vec![turn]).voided, voided, "send {nth}");
+    }
+    assert_eq!(child.state.tables.all::<InLineKey>().unwrap().count(), 0);
 }
 
 #[test]
@@ -196,7 +256,8 @@ fn pay_inline(rig: &mut Rig, request: Request) -> Seal {
         EffectStep::Report(ClaimReport::new(token, key, Fate::Answered("paid".into()))),
     ];
     rig.apply(vec![Item::Effects { time: WitnessedTime::agreed(now), steps }]);
-    let seal = if rig.version == Version::RELEASE_0_4 { input_seal } else { dated_input_seal };
+    let seal =
+        if rig.version >= Version::UNDATED_INPUT_SEALS { input_seal } else { dated_input_seal };
     seal(Seal::default(), Some(&suspended(rig).unwrap().tape))
 }
 
@@ -213,6 +274,7 @@ fn a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so(
     for (ending, version, is_bounced) in [
         (Ending::Decline { reason: "the bank refused".into() }, Version::RELEASE_0_4, true),
         (fail.clone(), Version::RELEASE_0_4, false),
+        (Ending::Fail { message: "a panic; mark m0".into() }, Version::MARK_FIELDS, false),
         // Its log replays as that release applied it.
         (fail, Version::RELEASE_0_3, true),
     ] {
@@ -230,14 +292,20 @@ fn a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so(
         // An order without the mark may have been given before the send paid, even if it has the key.
         let stale = format!("the bank has no {}", EffectKey::new(SHARD, id.invocation(), 0));
         let checked = format!("{stale}, m{}", rig.state.applied());
+        if version >= Version::MARK_FIELDS {
+            let mut parked = rig.state.tables.get(&QueuedKey(id)).unwrap().unwrap().parked.unwrap();
+            parked.reason.clear();
+            assert_eq!(parked.mark(), Some(Mark(rig.state.applied())));
+            for note in [&format!("{checked}0"), &format!("item{}", rig.state.applied()), "m0"] {
+                assert!(!bounces(rig.apply(vec![order(id, SendAction::Bounce, note)])), "{note}");
+            }
+        }
         for (action, note, is_bounced) in [
             (SendAction::Retry, &*checked, false),
             (SendAction::Bounce, &stale, false),
             (SendAction::Bounce, &checked, !is_bounced),
         ] {
-            let order = Intervention { id, action, by: "ops".into(), note: note.into() };
-            let order = Item::Intervene(Box::new(twinrun_proto::Sealed::new(order)));
-            assert_eq!(bounces(rig.apply(vec![order])), is_bounced, "{action:?}");
+            assert_eq!(bounces(rig.apply(vec![order(id, action, note)])), is_bounced, "{action:?}");
         }
     }
 }

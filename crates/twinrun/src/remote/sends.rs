@@ -43,7 +43,7 @@ struct Order {
         hide_default_value = true
     )]
     by: String,
-    /// Why
+    /// Why. To bounce a send that has a mark, include that mark
     #[arg(long, default_value = "", hide_default_value = true)]
     note: String,
 }
@@ -102,7 +102,8 @@ pub async fn list_timers(_: TimerArgs, client: Client, output: Output) -> anyhow
 fn show(items: Vec<SendReport>, output: Output) -> anyhow::Result<()> {
     let all = Listing { items, next: None };
     let row = |send: &SendReport| {
-        let SendReport { id, from, to, handler, input, state, since, reason, signature } = send;
+        let SendReport { id, from, to, handler, input, state, since, mark, reason, signature } =
+            send;
         let state =
             signature.as_ref().map_or(state.to_string(), |it| format!("{state} by {}", it.by));
         [
@@ -113,9 +114,10 @@ fn show(items: Vec<SendReport>, output: Output) -> anyhow::Result<()> {
             input.to_string(),
             state,
             since.clone(),
+            or_blank(mark),
             reason.clone(),
         ]
     };
-    let headings = ["ID", "FROM", "TO", "HANDLER", "INPUT", "STATE", "SINCE", "REASON"];
+    let headings = ["ID", "FROM", "TO", "HANDLER", "INPUT", "STATE", "SINCE", "MARK", "REASON"];
     output.show(&all.to_json("sends"), || table(headings, all.items.iter().map(row), "none"))
 }

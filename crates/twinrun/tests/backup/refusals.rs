@@ -121,7 +121,7 @@ fn a_restore_says_what_it_is_and_a_copy_has_no_suspended_invocation() {
             vec![&"restore", &backup, &"--dir", &target];
         flags.iter().for_each(|flag| words.push(flag));
         let error = twinrun(&words).unwrap_err();
-        assert!(error.contains(cause) && !target.exists(), "{error}");
+        assert!(error.contains(cause) && !twinrun_files::exists(&target).unwrap(), "{error}");
     }
 }
 

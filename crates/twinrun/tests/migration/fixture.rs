@@ -64,7 +64,8 @@ impl Fixture {
         let send =
             listed["sends"].as_array().unwrap().iter().find(|it| it["to"] == "specimen/paid");
         let text = |field: &str| send.unwrap()[field].as_str().unwrap();
-        let mark = text("reason").rsplit(' ').next().unwrap();
+        let mark = text("mark");
+        assert!(text("reason").ends_with(&format!("; mark {mark}")), "{listed}");
         let bounce =
             |note: &str| site.try_run(&[&"sends", &"bounce", &text("id"), &"--note", &note]);
         assert!(bounce("no mark").unwrap_err().contains("may have paid"));
