@@ -16,7 +16,7 @@ use twinrun_proto::view::{Change, Node, REPLICAS, View};
 use twinrun_proto::{Entity, NodeId, ShardId};
 
 use crate::Client;
-use crate::driver::{Lineages, Running};
+use crate::driver::Running;
 use crate::survey::{ANSWER_TIME, Survey};
 
 /// How long a joining node waits for one keeper before it asks the next as well.
@@ -100,24 +100,18 @@ impl Client {
         let dialer = access.dialer()?;
         let (view, seed) = find_view(&dialer, &access.seeds, Duration::ZERO).await?;
         let shard = view.shard_of(entity);
-        Ok(Self::new(Running::start(view, dialer, seed, Some(shard), None)))
+        Ok(Self::new(Running::start(view, dialer, seed, Some(shard))))
     }
 
     /// Like [`Client::connect`], for a node that dials with its own certificate.
     pub async fn discover(dialer: Dialer, seeds: &[String]) -> Result<Self, ConnectError> {
         let (view, seed) = find_view(&dialer, seeds, Duration::ZERO).await?;
-        Ok(Self::new(Running::start(view, dialer, seed, None, None)))
+        Ok(Self::new(Running::start(view, dialer, seed, None)))
     }
 
     /// For a caller that has a view, however old. It does not wait for the network.
     pub fn from_view(view: Arc<View>, dialer: Dialer) -> Self {
-        Self::new(Running::start(view, dialer, None, None, None))
-    }
-
-    /// Like [`Client::from_view`], for a keeper that passes on its callers' requests. It does without
-    /// a keeper of another run of the cluster than the one that has had these `lineages`.
-    pub fn of_keeper(view: Arc<View>, dialer: Dialer, lineages: Lineages) -> Self {
-        Self::new(Running::start(view, dialer, None, None, Some(lineages)))
+        Self::new(Running::start(view, dialer, None, None))
     }
 }
 
@@ -207,7 +201,7 @@ async fn ask_once(dialer: &Dialer, address: &str, ask: Ask) -> Result<Reply, Dia
                 ToClient::Reply { .. } => {
                     return Err(DialError::Lost("its answer was damaged".into()));
                 }
-                ToClient::Leader(_) | ToClient::Proven(_) | ToClient::Run(_) => {}
+                ToClient::Leader(_) | ToClient::Proven(_) => {}
             }
         }
     };

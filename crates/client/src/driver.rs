@@ -3,23 +3,22 @@
 //! A caller's own thread encodes its request into the link's queue, and a link's task finishes
 //! the calls whose replies it reads, so no call passes through a queue or a third task.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use twinrun_net::{Dialer, QUEUE_BYTES, Sender};
-use twinrun_proto::client::{Ask, Call, ToClient};
+use twinrun_proto::client::{Call, ToClient};
 use twinrun_proto::view::View;
-use twinrun_proto::{Moment, NodeId, Seal, ShardId};
+use twinrun_proto::{Moment, NodeId, ShardId};
 
 use crate::admin::{EntityTypes, Watches};
 use crate::calls::{Calls, Topic};
-use crate::same_run::SameRun;
 use crate::{Answer, Error, Patience, Question, link};
 
 /// Calls past this backlog are not queued, and go out with their next resend. Otherwise a burst
@@ -27,8 +26,6 @@ use crate::{Answer, Error, Patience, Question, link};
 const BACKLOG_BYTES: usize = QUEUE_BYTES / 2;
 
 pub(crate) type Callback = Box<dyn FnOnce(Result<Answer, Error>) + Send>;
-/// Those that the directory has had in a keeper's run of the cluster.
-pub(crate) type Lineages = watch::Receiver<BTreeSet<Seal>>;
 
 /// Ends the driver's tasks when it is dropped.
 pub(crate) struct Running(pub Arc<Driver>, AbortHandle);
@@ -50,27 +47,9 @@ pub(crate) struct Driver {
 struct State {
     calls: Calls<Callback>,
     senders: BTreeMap<NodeId, Sender<Call>>,
-    /// Only a keeper's own client has this. `calls` is then told of a link once that has been judged.
-    same_run: Option<SameRun>,
     /// When the timer next fires.
     armed: Moment,
     view_version: u64,
-}
-
-impl State {
-    fn judge_links(&mut self, now: Moment, news: impl FnOnce(&mut SameRun)) {
-        let Some(run) = &mut self.same_run else { return };
-        news(run);
-        for (link, is_admitted) in run.judge() {
-            if is_admitted {
-                self.calls.handle_link_up(now, link);
-            } else {
-                let keeper = self.calls.view().name_of(link);
-                let why = format!("{keeper} seems to be of another run of the cluster");
-                self.calls.handle_link_refused(now, link, why);
-            }
-        }
-    }
 }
 
 impl Running {
@@ -79,7 +58,6 @@ impl Running {
         dialer: Dialer,
         seed: Option<(NodeId, String)>,
         only: Option<ShardId>,
-        lineages: Option<Lineages>,
     ) -> Self {
         let driver = Arc::new(Driver {
             dialer: dialer.bound_to(view.history),
@@ -94,13 +72,12 @@ impl Running {
                 view_version: view.version,
                 calls: Calls::new(view, rand::random()),
                 senders: BTreeMap::new(),
-                same_run: lineages.as_ref().map(|it| SameRun::new(it.borrow().clone())),
                 armed: Moment::NEVER,
             }),
         });
         let tasks = driver.clone();
         let task = Handle::current().spawn(async move {
-            tokio::join!(tasks.keep_time(), tasks.keep_links(), tasks.follow_own_run(lineages));
+            tokio::join!(tasks.keep_time(), tasks.keep_links());
         });
         Self(driver, task.abort_handle())
     }
@@ -165,24 +142,13 @@ impl Driver {
 
     pub fn link_up(&self, link: NodeId, sender: Sender<Call>) {
         self.step_state(|state, now| {
-            match state.same_run {
-                Some(_) => _ = sender.send(&Call { number: 0, ask: Ask::WatchRun }),
-                None => state.calls.handle_link_up(now, link),
-            }
+            state.calls.handle_link_up(now, link);
             state.senders.insert(link, sender);
         });
     }
 
     pub fn receive(&self, link: NodeId, message: ToClient) {
-        self.step_state(|state, now| match (message, &state.same_run) {
-            (ToClient::Run(lineages), _) => match lineages.open() {
-                Some(lineages) => state.judge_links(now, |run| run.hear(link, lineages)),
-                // It is not repeated, but the next link asks again.
-                None => state.senders.get(&link).into_iter().for_each(Sender::close),
-            },
-            (_, Some(run)) if !run.admits(link) => {}
-            (message, _) => state.calls.handle_message(now, link, message),
-        });
+        self.step(|calls, now| calls.handle_message(now, link, message));
     }
 
     /// `refusal` is set if the keeper is there, and will not have this client.
@@ -193,16 +159,7 @@ impl Driver {
                 Some(why) => state.calls.handle_link_refused(now, link, why),
                 None => state.calls.handle_link_lost(now, link),
             }
-            state.judge_links(now, |run| run.forget(link));
         });
-    }
-
-    async fn follow_own_run(&self, lineages: Option<Lineages>) {
-        let Some(mut lineages) = lineages else { return };
-        while lineages.changed().await.is_ok() {
-            let own = lineages.borrow_and_update().clone();
-            self.step_state(|state, now| state.judge_links(now, |run| run.set_own(own)));
-        }
     }
 
     async fn keep_time(&self) {

@@ -32,7 +32,6 @@ mod invocation;
 mod keys;
 mod link;
 mod query;
-mod same_run;
 pub mod survey;
 mod traceparent;
 

@@ -64,7 +64,7 @@ impl Env {
 
     pub fn view_message(&self) -> Peer {
         let about = Sealed::new((self.summarise_view(), Vec::new()));
-        Peer::View { view: self.view.clone(), about, past: None }
+        Peer::View { view: self.view.clone(), about }
     }
 
     fn summarise_view(&self) -> ViewSummary {

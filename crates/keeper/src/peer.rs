@@ -40,8 +40,6 @@ pub enum Peer {
     Change {
         number: u64,
         change: Box<Change>,
-        /// That of the sender's view. A keeper may have to join before any directory has proven one.
-        lineage: Option<Seal>,
     },
     Changed {
         number: u64,
@@ -54,8 +52,6 @@ pub enum Peer {
     View {
         view: Arc<View>,
         about: Sealed<(ViewSummary, Vec<u64>)>,
-        /// With answers: every lineage that the directory has had since its founding, if it knows them all.
-        past: Option<Sealed<Vec<Seal>>>,
     },
     /// Asks the directory's leader to prove its view anew. The number is random.
     AskView(Sealed<u64>),
@@ -77,6 +73,4 @@ pub enum Peer {
     PassedEffects(ShardId, EffectMessage),
     /// For every scheduler: requests that have cost workers under these builds.
     Withheld(Sealed<(Seal, Vec<Withholding>)>),
-    /// The lineages that the directory has had while the sender's run of the cluster has lasted.
-    Lineages(Sealed<Vec<Seal>>),
 }

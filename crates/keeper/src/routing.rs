@@ -71,7 +71,7 @@ impl Router {
             Ask::Read { entity, .. } | Ask::Recall { entity, .. } => Some(view.shard_of(entity)),
             Ask::Cancel(cancellation) => Some(view.shard_of(&cancellation.entity)),
             Ask::Distrust(shard) | Ask::Doubt(shard) => Some(*shard),
-            Ask::Subscribe | Ask::Introduce(_) | Ask::WatchRun => None,
+            Ask::Subscribe | Ask::Introduce(_) => None,
             Ask::Admin(ask, _) => match &**ask {
                 AdminAsk::Shard(shard, _)
                 | AdminAsk::Backup(_, shard, _)
@@ -123,9 +123,7 @@ impl PeerMessage {
             Peer::Pong => None,
             Peer::Effects(shard, _) | Peer::PassedEffects(shard, _) => Some(*shard),
             Peer::AskDischarge(shard) | Peer::Discharge(shard, _) => Some(*shard),
-            Peer::Lineages(_) | Peer::AvoidSender(_) | Peer::Withheld(_) | Peer::Dialled { .. } => {
-                None
-            }
+            Peer::AvoidSender(_) | Peer::Withheld(_) | Peer::Dialled { .. } => None,
             Peer::Change { .. } | Peer::Census(_) | Peer::ViewSummary(_) | Peer::AskView(_) => {
                 Some(ShardId::DIRECTORY)
             }

@@ -27,7 +27,7 @@ impl Message for Call {
     const MAX_BYTES: usize = 4 * BODY_BYTES;
 
     fn passes_cut(&self) -> bool {
-        matches!(self.ask, Ask::Admin(..) | Ask::Subscribe | Ask::WatchRun)
+        matches!(self.ask, Ask::Admin(..) | Ask::Subscribe)
     }
 }
 
@@ -37,7 +37,6 @@ impl Message for ToClient {
         matches!(
             self,
             Self::Reply { reply: Admin(_) | View(..) | NotLeader(_) | Forbidden { .. }, .. }
-                | Self::Run(_)
         )
     }
 }

@@ -11,7 +11,7 @@ use crate::outcome::Refusal;
 use crate::request::Cancellation;
 use crate::stream::Undelivered;
 use crate::view::View;
-use crate::{Entity, Name, NodeId, Seal, Sealed, ShardId};
+use crate::{Entity, Name, NodeId, Seal, ShardId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
@@ -49,8 +49,6 @@ pub enum Ask {
     /// What a keeper makes of `Distrust` from a caller whose word is not enough. The leader checks its
     /// own replies for a while, and hands over if one fails. Not answered.
     Doubt(ShardId),
-    /// Each lane answers with [`ToClient::Run`], at once and at every change.
-    WatchRun,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,8 +64,6 @@ pub enum ToClient {
     Leader(Leadership),
     /// Two replicas' word, as every answer about an entity must be.
     Proven(Bundle),
-    /// The lineages that the directory has had while the lane's run of the cluster has lasted.
-    Run(Sealed<Vec<Seal>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -161,13 +161,6 @@ impl Lineage {
         self.generations.last().map_or(Seal::default(), Generation::name)
     }
 
-    /// Every tip that a replica of this run can have had at a commit so far. `None` if there may be more,
-    /// because the beginning is not known or a forced recovery may have given up a generation.
-    pub fn tips_so_far(&self) -> Option<Vec<Seal>> {
-        let tips = self.generations.iter().map(Generation::name).chain([Seal::default()]);
-        (!self.is_partial() && self.recoveries() == 0).then(|| tips.collect())
-    }
-
     /// Of the last generation, established or not.
     pub fn election_term(&self) -> u64 {
         self.generations.last().map_or(0, |it| it.begins.term)
@@ -189,21 +182,12 @@ impl Lineage {
         &self.generations[self.generations.partition_point(|it| it.begins.term <= term)..]
     }
 
-    pub(crate) fn last_election(&self) -> Option<&Generation> {
-        self.generations.last()
-    }
-
     pub(crate) fn last_established(&self) -> Option<&Generation> {
         self.generations.iter().rfind(|it| it.is_established)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.last_term == 0
-    }
-
-    /// How many forced recoveries the log has been through.
-    pub(crate) fn recoveries(&self) -> u64 {
-        self.last_term / TERMS_PER_RECOVERY
     }
 
     /// Whether a log with this lineage continues one with that.
@@ -340,19 +324,6 @@ mod tests {
         ] {
             assert_eq!(theirs.supersedes(&ours), supersedes, "{case}");
         }
-    }
-
-    #[test]
-    fn only_a_whole_lineage_that_was_never_recovered_lists_its_tips() {
-        let (founded, restarted) = ((1, 1, 7), (4, 50, 8));
-        let ours = lineage(&[founded, restarted], 6, 90);
-        let tips = ours.tips_so_far().unwrap();
-        for earlier in [Lineage::default(), lineage(&[founded], 3, 49), ours.clone()] {
-            assert!(tips.contains(&earlier.tip()));
-        }
-        assert!(!tips.contains(&lineage(&[founded, (4, 50, 9)], 4, 60).tip()));
-        assert_eq!(Lineage { known_after: 1, ..ours.clone() }.tips_so_far(), None);
-        assert_eq!(Lineage { last_term: TERMS_PER_RECOVERY, ..ours }.tips_so_far(), None);
     }
 
     #[test]

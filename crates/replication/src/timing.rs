@@ -64,11 +64,6 @@ pub const SUPERSEDE_AFTER: Duration = ms(60);
 pub const VACANT_AFTER: Duration = ms(5000);
 /// A peer whose log has forked from this one says so at each campaign, which is far more often.
 pub const FORK_HEARD_WITHIN: Duration = ms(2000);
-/// A replica waits this long for a second peer to show an election, or for a leader that lacks it. A
-/// shard whose leader has just failed elects another sooner.
-pub const WITNESS_PATIENCE: Duration = ms(1000);
-/// That wait starts again after so long a gap. A candidate that keeps failing asks more often.
-pub const INQUIRY_LAPSES: Duration = ms(10_000);
 
 /// Verdicts that are this late may have been lost with a link, and are asked for again.
 pub const REPEAT_AFTER: Duration = ms(40);

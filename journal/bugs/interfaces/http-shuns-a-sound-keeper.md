@@ -17,3 +17,5 @@ the directory's leader broken. Through another keeper, 5 of 40 accounts got 503 
 Mending the link ends it.
 
 **Test.** `a_keeper_that_slept_through_a_restart_joins_its_peers_run_round_a_broken_link` in `testing/sim/tests/cases/known_issues.rs` is expected to fail.
+
+Ended in 0.5: with [a home for each disk](../../design/home-of-a-disk.md), a keeper's client no longer judges its peers.

@@ -23,3 +23,5 @@ The cause is that of [a lost log beside an older store](../recovery/lost-log-loo
 **Rejected.** Counting every disk that has replaced another as faulty, empty or not. A rehearsal may have begun with a copy from before the replacement, and would then win over a keeper that has long since healed.
 
 `one_of_two_voters_may_restart_while_the_other_is_sent_the_log_on_a_new_disk` in `testing/sim/tests/cases/known_issues.rs` is expected to fail. Before that it requires that an empty disk ends the stop with nothing lost.
+
+Its expected failure passes in 0.5, as [a home for each disk](../../design/home-of-a-disk.md) made it needless to doubt a running peer. A holder of the election that restarts before any peer has shown it can still wait.

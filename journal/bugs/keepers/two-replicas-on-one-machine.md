@@ -32,3 +32,5 @@ Tests: `nothing_is_founded_while_two_founders_share_a_machine`, `a_keeper_that_m
 `a_shard_moves_within_a_machine_only_once_its_keeper_there_has_stopped`, `a_keeper_is_drained_onto_its_own_machine_only_once_it_has_stopped`,
 `a_keeper_may_start_on_the_machine_of_one_with_which_it_no_longer_shares_a_shard` and
 `a_restored_cluster_does_not_start_while_two_founders_share_a_machine`.
+
+Ended in 0.5 by the gate of [a home for each disk](../../design/home-of-a-disk.md). Only a keeper whose machine has changed waits for peers, so an ordinary start still asks nobody.

@@ -14,3 +14,5 @@ The report counts the case, and the record must still show that nothing was lost
 A model that checked the change called it less strict than before: chaos cannot see that the clone really joined an election, so another bug that had the same keeper named would be excused too. The simulator does check that.
 
 **Test.** `a_clone_may_end_after_it_has_won_an_election_beside_one_keeper` in the simulator is expected to fail.
+
+Its expected failure passes in 0.5, as [a home for each disk](../../design/home-of-a-disk.md) made it needless to doubt a running peer. A holder of the election that restarts before any peer has shown it can still wait.

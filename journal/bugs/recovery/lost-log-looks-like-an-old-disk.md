@@ -16,3 +16,5 @@ That store and the snapshot both ended just before the election. All three keepe
 **Way out.** Start the damaged keeper on an empty disk.
 
 **Test.** `one_of_two_voters_heals_from_losing_the_log_that_held_their_election` is expected to fail. Before that it requires that an empty disk ends the stop with nothing lost.
+
+Its expected failure passes in 0.5, as [a home for each disk](../../design/home-of-a-disk.md) made it needless to doubt a running peer. A holder of the election that restarts before any peer has shown it can still wait.

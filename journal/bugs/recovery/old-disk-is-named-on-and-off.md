@@ -15,3 +15,6 @@ wait for an answer, which `no_replica_says_that_it_waits_for_a_keeper_which_runs
 a peer silent was tried. The test then passed its first seed and failed a later one, so that was undone.
 
 Test: `an_old_disk_stays_named_between_campaigns_that_are_far_apart` in `testing/sim/tests/cases/membership.rs`.
+
+Ended in 0.5. No span can be right, as a replica does not know its peers' backoff. It now names a quiet peer only if that has never been heard, or if their link has broken or lost its
+keepalives since. `between_campaigns_that_are_far_apart_only_a_dead_keeper_is_awaited` fails without that. The earlier test's shard no longer stopped, and in the stop that remains it passed without the fix.

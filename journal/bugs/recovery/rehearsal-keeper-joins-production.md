@@ -27,3 +27,5 @@ receivers learn old lineages from their peers, so they would learn the rehearsal
 comes back by itself, unless it holds the directory. Nor do the other keepers follow a directory that two bad disks have taken back past an election. They log an error, and need a restart.
 
 **Tests.** `nor_does_one_that_reaches_a_second_keeper_too` joins two simulations by those links, and failed without the fix. `nor_does_one_that_starts_within_reach_of_production` is expected to fail.
+
+Ended in 0.5 by [a home for each disk](../../design/home-of-a-disk.md): copies no longer start. The checks above and their tests were deleted.

@@ -43,3 +43,5 @@ which has no timers and so takes the wait to have run out. `two_keepers_of_a_reh
 `a_snapshot_takes_far_fewer_round_trips_than_it_has_chunks` failed once other changes had shifted the simulator's dice. Over 16 seeds an empty keeper took 84 to 115 round trips to heal, and the test allows 100.
 A replica that lacks an election spends one heartbeat on showing its lineage and one on asking a second peer, and an idle leader sends one every 200 ms. A leader that is shown another lineage with no conflict now beats as a busy one does.
 It then took 64 to 101, and 80 with the test's seed.
+
+Ended in 0.5 by [a home for each disk](../../design/home-of-a-disk.md): copies no longer start. The checks above and their tests were deleted.

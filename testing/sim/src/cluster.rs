@@ -194,6 +194,7 @@ impl Cluster {
             let Some(event) = self.world.advance(limit) else { return false };
             self.guard_against_spinning();
             match event {
+                Event::AskAround(keeper) => self.ask_around(keeper),
                 Event::Bank(call) => self.outside.serve(&mut self.world, call),
                 Event::Arrival(packet) if self.world.is_current(packet.to) => {
                     self.deliver(packet.to.port, Mail::Packet(packet));

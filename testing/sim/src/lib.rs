@@ -14,6 +14,7 @@
 //! | `scale` | one scripted run with hundreds of workers |
 //! | `timing` | latencies of the ledger's handlers at a chosen round trip |
 
+mod arrivals;
 mod audit;
 mod bank_faults;
 mod brakes;

@@ -34,6 +34,9 @@ struct Arguments {
     /// Add queries and cancelled timers to the workload.
     #[arg(long)]
     diaries: bool,
+    /// Add keepers that boot on copies of their disks to the troubles.
+    #[arg(long)]
+    copied_disks: bool,
     /// Print how often each logged path was reached.
     #[arg(long)]
     marks: bool,
@@ -124,8 +127,9 @@ fn main() -> ExitCode {
 }
 
 fn trouble(name: &str) -> Result<Trouble, String> {
-    let found = Trouble::ALL.iter().find(|trouble| format!("{trouble:?}") == name);
-    found.copied().ok_or_else(|| format!("it must be one of {:?}", Trouble::ALL))
+    let all = [Trouble::ALL, &[Trouble::CopiedDisks]].concat();
+    let found = all.iter().find(|trouble| format!("{trouble:?}") == name);
+    found.copied().ok_or_else(|| format!("it must be one of {all:?}"))
 }
 
 fn write_corpus(folder: &Path) -> std::io::Result<()> {
@@ -140,6 +144,9 @@ fn write_corpus(folder: &Path) -> std::io::Result<()> {
 
 fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Failure>) {
     let mut plan = if arguments.fuzz { Plan::fuzzing(seed) } else { Plan::random(seed) };
+    if arguments.copied_disks {
+        plan = plan.with_copied_disks();
+    }
     if arguments.diaries {
         plan = plan.with_diaries();
     }

@@ -147,6 +147,10 @@ impl Nemesis<'_> {
             }
             Trouble::Split => self.split(),
             Trouble::Clone | Trouble::OldMachine => self.run_twice(keeper, trouble),
+            Trouble::CopiedDisks => {
+                let (spared, span) = (self.pick(&[None, Some(keeper)]), self.span() + SECOND);
+                self.cluster.boot_from_copies(spared, span);
+            }
             Trouble::Rehearsal => self.boot_from_rehearsal(keeper),
             Trouble::Blackout => {
                 for keeper in self.cluster.keepers() {

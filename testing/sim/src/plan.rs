@@ -142,6 +142,14 @@ impl Plan {
         Self { has_diaries: true, loses_commits: false, ..self }
     }
 
+    /// Adds that trouble to those which the seed has drawn.
+    #[must_use]
+    pub fn with_copied_disks(mut self) -> Self {
+        let share = self.troubles.len().div_ceil(4);
+        self.troubles.extend(std::iter::repeat_n(Trouble::CopiedDisks, share));
+        self
+    }
+
     pub(crate) fn machine_of_keeper(&self, keeper: &str) -> Name {
         match keeper {
             "keeper-0" if self.shares_machine => "machine-0".into(),

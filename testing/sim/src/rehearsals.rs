@@ -35,11 +35,38 @@ impl Cluster {
         marks::aside(|| {
             let mut copy = Self::unstarted(plan, Some(self.newest_view()), self.world.now);
             for (keeper, original) in copy.keepers.iter_mut().zip(&self.keepers) {
-                keeper.drive.lock().image = self.image(original.host);
+                keeper.drive.lock().image = self.image(original.host).copied();
                 keeper.versions = original.versions;
             }
             copy.run_rehearsal(rehearsal)
         })
+    }
+
+    /// Copies stand in for the disks of all keepers but the `spared`, under load, and are then thrown
+    /// away. Whatever they had confirmed would be lost.
+    pub(crate) fn boot_from_copies(&mut self, spared: Option<Host>, span: Duration) {
+        // A second process would be one more keeper at home, and then one copy is rightly admitted.
+        if self.twin.is_some() {
+            return;
+        }
+        tracing::info!("fault: keepers boot on copies of their disks");
+        let mut keepers = self.keepers();
+        keepers.retain(|it| Some(*it) != spared && self.world.process(*it).is_alive());
+        keepers.iter().for_each(|keeper| self.cut_power(*keeper));
+        // A disk that has saved no view belongs to no cluster, and neither would its copy.
+        let own = keepers.iter().map(|keeper| (*keeper, self.image(*keeper)));
+        let own: Vec<_> = own.filter(|(_, disk)| disk.view.is_some()).collect();
+        for (keeper, disk) in &own {
+            self.keepers[keeper.index()].drive.lock().image = disk.copied();
+            self.restart(*keeper);
+        }
+        self.load(8, Duration::ZERO, span);
+        self.run_for(span);
+        for (keeper, disk) in own {
+            self.cut_power(keeper);
+            self.keepers[keeper.index()].drive.lock().image = disk;
+        }
+        keepers.into_iter().for_each(|keeper| self.restart(keeper));
     }
 
     /// An empty disk, with the view that a real keeper fetches from its peers before it opens a replica.
@@ -67,7 +94,11 @@ impl Cluster {
         let Rehearsal { starts, deposits, recovers, loses } = rehearsal;
         for _ in 0..starts {
             self.keepers().into_iter().for_each(|keeper| self.cut_power(keeper));
-            self.nodes().into_iter().for_each(|node| self.restart(node));
+            for node in self.nodes() {
+                self.restart(node);
+                // Only this mistake of an operator's lets the copies run.
+                self.declare_moved(node);
+            }
             self.run_until(10 * SECOND, Self::has_formed);
             for _ in 0..deposits {
                 let account = self.random_account();

@@ -7,6 +7,9 @@ macro_rules! troubles {
             $($(#[$doc])* $name,)*
             /// Only in [`Plan::fuzzing`](crate::Plan::fuzzing).
             Garbling,
+            /// All keepers, or all but one, boot on copies of their disks, and then on their own
+            /// again. Only in [`Plan::with_copied_disks`](crate::Plan::with_copied_disks).
+            CopiedDisks,
         }
 
         impl Trouble {

@@ -11,7 +11,7 @@ use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk}
 use twinrun_proto::client::{Ask, Call};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
 use twinrun_proto::view::{Change, ServicePolicy, View};
-use twinrun_proto::{BuildId, Entity, Moment, Name, Seal, ShardId};
+use twinrun_proto::{BuildId, Entity, Moment, Name, ShardId};
 
 use crate::cluster::keeper_node;
 use crate::hosts::{Purpose, Worker};
@@ -59,10 +59,14 @@ impl Cluster {
 
     /// Starts a node, if it is down.
     pub fn restart(&mut self, host: Host) {
-        match self.world.process(host).status {
-            Status::Running | Status::Paused => return,
-            Status::PoweredOff => self.world.break_links(host),
-            Status::Killed => {}
+        if !self.world.process(host).is_alive() && !self.holds_back(host) {
+            self.start_process(host);
+        }
+    }
+
+    pub(crate) fn start_process(&mut self, host: Host) {
+        if self.world.process(host).status == Status::PoweredOff {
+            self.world.break_links(host);
         }
         self.head_events(|world| world.process(host).name.to_string());
         info!("a process starts");
@@ -153,11 +157,6 @@ impl Cluster {
     /// The same for every message, as one that holds a view has no JSON.
     pub fn intercept(&mut self, change: impl FnMut(Host, Host, &mut PeerMessage) + 'static) {
         self.world.network.tampering = Some(Box::new(change));
-    }
-
-    /// Gives a keeper a message from another simulation, in the name of one of its peers.
-    pub fn smuggle(&mut self, from: Host, to: Host, message: PeerMessage) {
-        self.world.smuggle(from, to, message);
     }
 
     /// Sets the time that a message takes from one machine to another.
@@ -265,11 +264,6 @@ impl Cluster {
     pub fn leader(&self, entity: &Entity) -> Option<Host> {
         let leader = self.clients[0].calls.leader(self.clients[0].calls.view().shard_of(entity))?;
         self.world.network.hosts.get(&leader).copied()
-    }
-
-    /// The lineages that a keeper shows to those who would pass it HTTP calls.
-    pub fn lineages(&self, keeper: Host) -> Vec<Seal> {
-        self.keepers[keeper.index()].lanes().flat_map(|lane| lane.lineages()).collect()
     }
 
     pub fn is_ready(&self, keeper: Host) -> bool {
@@ -387,6 +381,9 @@ impl Cluster {
     }
 
     fn stop(&mut self, host: Host, status: Status) -> bool {
+        if let Some(keeper) = self.keepers.get_mut(host.index()) {
+            keeper.arrival = None;
+        }
         let process = self.world.process_mut(host);
         if !process.is_alive() {
             return false;

@@ -21,6 +21,15 @@ fn queries_are_linearizable_and_cancelled_timers_never_commit() {
 }
 
 #[test]
+fn copies_of_the_disks_confirm_nothing() {
+    for seed in 0..15 {
+        if let (_, Err(failure)) = run(Plan::random(seed).with_copied_disks()) {
+            panic!("seed {seed} with --copied-disks fails {failure}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     for seed in 0..15 {
         let elsewhere = std::thread::spawn(move || run(Plan::random(seed)));

@@ -211,7 +211,6 @@ impl<T> Calls<T> {
                 self.handle_reply(now, link, number, reply, seal)
             }
             ToClient::Proven(bundle) => self.handle_bundle(now, link, &bundle),
-            ToClient::Run(_) => {}
         }
     }
 

@@ -31,7 +31,6 @@ impl Lane {
             Ask::Cancel(it) if !it.is_intact() => self.out.reply(asker, Reply::Garbled),
             Ask::Cancel(it) => self.ask_about_entity(asker, EntityAsk::Cancel(it)),
             Ask::Subscribe => self.out.subscribe(client, number),
-            Ask::WatchRun => self.watch_run(client),
             Ask::Introduce(name) => self.out.callers.introduce(client, name),
             Ask::Distrust(shard) => self.distrust_self(shard),
             Ask::Doubt(_) => self.checks_replies_until = self.env.now.moment + CHECK_REPLIES_FOR,

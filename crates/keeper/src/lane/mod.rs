@@ -9,7 +9,6 @@ mod holdings;
 mod pings;
 mod proving;
 mod recovery;
-mod runs;
 mod survey;
 mod views;
 
@@ -57,7 +56,6 @@ pub struct Lane {
     out: Out,
     replicas: BTreeMap<ShardId, Replica>,
     views: Views,
-    runs: runs::Runs,
     view_questions: ViewQuestions,
     changes: Changes,
     holdings: Holdings,
@@ -90,7 +88,6 @@ impl Lane {
             scheduler: Scheduler::new(&scheduling, view.clone(), now),
             out: Out::new(&config, view.clone()),
             views: Views::default(),
-            runs: runs::Runs::default(),
             view_questions: ViewQuestions::default(),
             changes: Changes::default(),
             holdings: Holdings::default(),
@@ -114,10 +111,7 @@ impl Lane {
         self.set_time(now);
         match input {
             Input::Client(client, call) => self.handle_call(client, call),
-            Input::ClientGone(client) => {
-                self.out.forget_client(client);
-                self.runs.forget_watcher(client);
-            }
+            Input::ClientGone(client) => self.out.forget_client(client),
             Input::Keeper(from, PeerMessage(message)) => self.handle_peer(from, message),
             Input::Worker(worker, message) => self.handle_worker(worker, message),
             Input::LinkLost(node) => self.handle_link_lost(node, false),
@@ -163,7 +157,6 @@ impl Lane {
         self.act_on_news();
         self.poll_forks();
         self.poll_views();
-        self.tell_run();
         self.poll_changes();
         self.poll_holdings();
         self.has_been_ready = self.has_been_ready || self.is_ready();
@@ -287,12 +280,8 @@ impl Lane {
                 }
                 None => self.send_view_summary(from),
             },
-            Peer::Stream(envelope) if !self.is_own_run(envelope.run) => self.doubt_run_of(from),
             Peer::Stream(envelope) => self.handle_stream(from, envelope),
             Peer::Relayed { origin, target, envelope } if target == self.env.config.node => {
-                if !self.is_own_run(envelope.run) {
-                    return self.doubt_run_of(origin);
-                }
                 self.out.detours.note_relayed(self.env.now.moment, origin, from);
                 self.with_leader(envelope.to, |leader, env, _, tables, out| {
                     leader.handle_stream(env, origin, *envelope, tables, out)
@@ -310,10 +299,7 @@ impl Lane {
                     self.out.hear_of_leader(from, leadership);
                 }
             }
-            Peer::Change { lineage: Some(run), .. } if !self.is_own_run(run) => {
-                self.doubt_run_of(from)
-            }
-            Peer::Change { number, change, .. } => {
+            Peer::Change { number, change } => {
                 self.change_view(Asker::Keeper(from, number), *change)
             }
             Peer::Changed { number } => self.changes.note_changed(number),
@@ -338,11 +324,8 @@ impl Lane {
             Peer::ViewSummary(sealed) => {
                 sealed.open().into_iter().for_each(|theirs| self.compare_views(from, theirs))
             }
-            Peer::Lineages(sealed) => sealed.open().into_iter().for_each(|it| self.runs.hear(it)),
-            Peer::View { view, about, past } => {
-                if let Some(about) = about.open()
-                    && past.is_none_or(|past| self.may_follow(about.0.trust, past))
-                {
+            Peer::View { view, about } => {
+                if let Some(about) = about.open() {
                     self.hear_view(from, view, about);
                 }
             }

@@ -3,7 +3,6 @@
 //! Every packet passes through here before the consensus sees even its term. Dropping a packet is
 //! always safe. `docs/internals/replication.md` gives the rules under "Forks".
 
-mod hearsay;
 mod landmarks;
 mod witnesses;
 
@@ -16,7 +15,6 @@ use twinrun_proto::{Moment, NodeId, Seal};
 pub use self::landmarks::Landmarks;
 use self::witnesses::Witnesses;
 use crate::consensus::Consensus;
-use crate::lineage::Generation;
 use crate::membership::{QUORUM, ReplicaId};
 use crate::message::{Body, Descent, Message};
 use crate::timing::FORK_HEARD_WITHIN;
@@ -66,16 +64,14 @@ pub struct Forks {
     /// As the leader showed it with its latest append, unless it had this replica's tip. What that
     /// node shows in other packets will not do: it may have restarted on a disk from a rehearsal.
     leaders: Option<Box<Lineage>>,
-    /// The election that was last found to be real. The log may take long to reach it.
-    believed: Option<Generation>,
 }
 
 impl Forks {
     /// `stored` is the lineage of the checkpoint that the log continues.
     pub fn new(mut stored: Lineage, log: &Log) -> Self {
         stored.follow(log);
-        let (peers, witnesses, leaders, believed) = Default::default();
-        Self { ours: stored, read_at: shape(log), peers, witnesses, leaders, believed }
+        let (peers, witnesses, leaders) = Default::default();
+        Self { ours: stored, read_at: shape(log), peers, witnesses, leaders }
     }
 
     /// It must follow each change to the log, before that change is compacted.
@@ -144,7 +140,7 @@ impl Forks {
         if tip == self.ours.tip() {
             (peer.lineage, peer.conflict_at) = (None, None);
             self.witnesses.note_same_lineage();
-            self.witnesses.note_emptied(now, from, is_cut_short);
+            self.witnesses.note_emptied(from, is_cut_short);
             return Ruling { is_admitted: !is_answer, ..Ruling::default() };
         }
         let Some(theirs) = lineage else {
@@ -156,7 +152,7 @@ impl Forks {
             // An empty disk that is listed may be sound, and never have been sent an entry.
             let is_listed = members.electors().any(|it| it.disk == sender.disk);
             let is_replaced = !is_listed || replaces_an_elector(consensus.log(), sender);
-            self.witnesses.note_emptied(now, from, has_lost_log && is_replaced || is_cut_short);
+            self.witnesses.note_emptied(from, has_lost_log && is_replaced || is_cut_short);
         }
         let mut collides = false;
         if let Body::Append { after, .. } = message.body {
@@ -182,8 +178,8 @@ impl Forks {
     }
 
     /// Whether to count the vote of a peer that stands in for an empty disk.
-    pub fn takes_abstention(&mut self, now: Moment, consensus: &Consensus, from: NodeId) -> bool {
-        self.witnesses.note_emptied(now, from, true);
+    pub fn takes_abstention(&mut self, consensus: &Consensus, from: NodeId) -> bool {
+        self.witnesses.note_emptied(from, true);
         // With one other elector, the winner could never promote two voters.
         let electors = consensus.log().membership().map_or(0, |it| it.electors().count());
         electors > QUORUM

@@ -6,7 +6,7 @@
 //! faulty one. Until then the process does not win, however long that takes. So no election of a
 //! rehearsal's ever reaches a sound log, where it would be a witness for the rest of that rehearsal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use twinrun_proto::disk::LogId;
 use twinrun_proto::{Moment, NodeId};
@@ -22,9 +22,8 @@ use crate::{Lineage, Log};
 pub struct Witnesses {
     /// Some peer has shown each election of this log up to this term.
     shown_through: u64,
-    /// The peers that have shown themselves to be faulty, as their logs are gone or damaged, and when
-    /// each last did.
-    emptied: BTreeMap<NodeId, Moment>,
+    /// The peers that have shown themselves to be faulty, as their logs are gone or damaged.
+    emptied: BTreeSet<NodeId>,
     /// The peers whose last vote did not count: when it came, and where their logs ended.
     discounted: BTreeMap<NodeId, (Moment, LogId)>,
     /// The last term in which each peer voted, although it lacked the elections that are in doubt.
@@ -47,23 +46,17 @@ impl Witnesses {
         !self.unwitnessed(ours, log).iter().all(Generation::came_to_nothing)
     }
 
-    pub fn note_emptied(&mut self, now: Moment, peer: NodeId, is_emptied: bool) {
+    pub fn note_emptied(&mut self, peer: NodeId, is_emptied: bool) {
         if !is_emptied {
             self.emptied.remove(&peer);
-        } else if self.emptied.insert(peer, now).is_none() {
+        } else if self.emptied.insert(peer) {
             // A standby's vote counts from now on, so it must not be named as the cause of a stop.
             self.discounted.clear();
         }
     }
 
-    /// Whether some other peer than this one has shown itself to be faulty since then. One that has
-    /// fallen silent may have healed long ago, as two followers say nothing to each other.
-    pub fn has_seen_emptied(&self, since: Moment, besides: NodeId) -> bool {
-        self.emptied.iter().any(|(peer, at)| *peer != besides && *at >= since)
-    }
-
     pub fn is_emptied(&self, peer: NodeId) -> bool {
-        self.emptied.contains_key(&peer)
+        self.emptied.contains(&peer)
     }
 
     /// Whether to count the vote of a peer whose log ends at `last`.
@@ -75,7 +68,7 @@ impl Witnesses {
         (voter, last): (NodeId, LogId),
     ) -> bool {
         self.discounted.remove(&voter);
-        if self.unwitnessed(ours, log).is_empty() || self.emptied.contains_key(&voter) {
+        if self.unwitnessed(ours, log).is_empty() || self.emptied.contains(&voter) {
             return true;
         }
         // A standby may have been behind all along, and the witness may have lost its disk.

@@ -4,19 +4,12 @@ use rand::Rng;
 use twinrun_proto::disk::LogId;
 use twinrun_proto::{Incarnation, Moment, NodeId};
 
-use super::{Action, Host, Replicator};
+use super::{Host, Replicator};
 use crate::Lineage;
 use crate::forks::{Fork, Forks};
 use crate::log::Reader;
-use crate::message::{Body, Descent, Message, Packet, Piggyback};
-use crate::timing::{INQUIRY_LAPSES, LEADERLESS_GRACE, WITNESS_PATIENCE};
-
-/// The peers are being asked about an election that only one of them has shown.
-#[derive(Clone, Copy)]
-pub(super) struct Inquiry {
-    since: Moment,
-    asked_at: Moment,
-}
+use crate::message::{Body, Descent, Message, Piggyback};
+use crate::timing::LEADERLESS_GRACE;
 
 impl Replicator {
     /// The checkpoint that the log continues has this lineage.
@@ -65,7 +58,7 @@ impl Replicator {
     }
 
     /// A disk that has forked in one shard has in all, also where nothing conflicts with it yet. So
-    /// while this is set the replica takes nothing in. Its keeper votes by [`Packet::abstention`].
+    /// while this is set the replica takes nothing in. Its keeper votes by [`crate::Packet::abstention`].
     pub fn set_abstains(&mut self, abstains: bool) {
         self.abstains = abstains;
     }
@@ -82,54 +75,23 @@ impl Replicator {
         message: &mut Message,
     ) -> bool {
         self.forks.follow(self.consensus.log());
-        // Between peers with the same tip, a question is answered only by one that has a leader.
-        let is_lineage = message.body == Body::Lineage && descent.tip == self.forks.tip();
-        let shows_leader = is_lineage && descent.lineage.is_none() && self.has_leader(now);
-        if is_lineage && descent.lineage.is_some() {
-            self.inquiry = None;
-        }
-        let is_answer = message.body == Body::Lineage && descent.lineage.is_some();
+        let shows_other_lineage = message.body == Body::Lineage && descent.tip != self.forks.tip();
         let ruling = self.forks.judge(now, &self.consensus, (from, descent), message);
         if ruling.is_conflict {
             // A term that was logged without an election looks like a fork too.
             self.doubt_elections(self.log().last().index);
-        } else if is_answer && !is_lineage {
-            // A peer that lacks an election takes two more heartbeats to follow.
+        } else if shows_other_lineage {
+            // A peer that lacks an election takes another heartbeat to follow.
             self.note_busy(now);
         }
-        if ruling.needs_answer || shows_leader {
+        if ruling.needs_answer {
             let answer = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
             self.send(from, answer, Piggyback::None);
         }
-        ruling.is_admitted && self.believes(now, from, message)
-    }
-
-    /// See [`Forks::believes`].
-    fn believes(&mut self, now: Moment, from: NodeId, message: &Message) -> bool {
-        // A forced candidate needs no witness, and may have won its pre-vote in a rehearsal. This replica
-        // would have refused that pre-vote, so no real candidate counts on it.
-        if matches!(message.body, Body::RequestVote(it) if it.is_forced) && self.has_leader(now) {
-            return false;
-        }
-        let is_open = |it: &Inquiry| {
-            now - it.asked_at < INQUIRY_LAPSES && self.led_at.is_none_or(|at| at < it.since)
-        };
-        let inquiry = self.inquiry.filter(is_open);
-        let since = inquiry.map_or(now, |it| it.since);
-        let stranded_since = (now - since > WITNESS_PATIENCE).then_some(since);
-        if self.forks.believes(&self.consensus, (from, message), stranded_since) {
-            return true;
-        }
-        self.inquiry = Some(Inquiry { since, asked_at: now });
-        // A peer answers a packet that lacks the lineage which it needs.
-        let (shard, me) = (self.log().shard(), self.consensus.me().node);
-        for peer in self.peers().into_iter().filter(|it| *it != from) {
-            let question = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
-            let descent = Descent { tip: self.forks.tip(), ..Descent::default() };
-            let packet = Packet::new(shard, me, question, Piggyback::None, descent);
-            self.actions.push_back(Action::Send(peer, packet));
-        }
-        false
+        // A forced candidate needs no witness. A replica that has a leader would have refused its
+        // pre-vote, so no rightful candidate counts on this one.
+        let is_forced = matches!(message.body, Body::RequestVote(it) if it.is_forced);
+        ruling.is_admitted && !(is_forced && self.has_leader(now))
     }
 
     /// Drops the log from the first entry, up to `through`, that begins a term and whose votes do not

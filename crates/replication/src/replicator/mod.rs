@@ -25,7 +25,6 @@ use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, TimelineId};
 
 use self::election_timer::ElectionTimer;
 use self::leading::{Exit, Leading};
-use self::lineage_checks::Inquiry;
 use self::results::Results;
 use crate::consensus::{Consensus, Output, Peers};
 use crate::forks::Forks;
@@ -85,7 +84,6 @@ pub struct Replicator {
     history: TimelineId,
     results: Results,
     forks: Forks,
-    inquiry: Option<Inquiry>,
     abstains: bool,
     timer: ElectionTimer,
     /// While the consensus says that this replica leads.
@@ -94,6 +92,9 @@ pub struct Replicator {
     term: u64,
     /// When each peer was last heard, in any role.
     heard: BTreeMap<NodeId, Moment>,
+    /// The peers that have sent a packet, and whose links have neither broken nor fallen silent since.
+    /// Such a peer runs, even if it says nothing for seconds between campaigns.
+    linked: Peers,
     opened_at: Moment,
     /// When it last led, or heard from a leader.
     led_at: Option<Moment>,
@@ -145,11 +146,11 @@ impl Replicator {
             history,
             results,
             forks,
-            inquiry: None,
             abstains: false,
             timer,
             leading: None,
             heard: BTreeMap::new(),
+            linked: Peers::new(),
             opened_at: now,
             led_at: None,
             served_at: None,
@@ -210,7 +211,9 @@ impl Replicator {
         } else if is_recent(self.led_at) {
             VotingStatus::Learner
         } else {
-            VotingStatus::Leaderless(self.silent_peers(now, LEADERLESS_GRACE))
+            let mut absent = self.silent_peers(now, LEADERLESS_GRACE);
+            absent.retain(|peer| !self.linked.contains(peer));
+            VotingStatus::Leaderless(absent)
         }
     }
 
@@ -252,13 +255,16 @@ impl Replicator {
             return tracing::warn!(%shard, "a replica's message fails its seal");
         };
         let is_of_this_log = match piggyback {
-            Piggyback::Abstention => self.forks.takes_abstention(now, &self.consensus, from),
+            Piggyback::Abstention => self.forks.takes_abstention(&self.consensus, from),
             _ => self.compare_lineages(now, (from, descent), &mut message),
         };
         if !is_of_this_log || self.abstains || !self.admits(now, from, &message) {
             return;
         }
         self.heard.insert(from, now);
+        if !self.linked.contains(&from) {
+            self.linked.push(from);
+        }
         let (term, sender, is_heartbeat) =
             (message.term, message.body.sender(), message.entries.is_empty());
         match message.body {
@@ -301,6 +307,7 @@ impl Replicator {
 
     /// The link to this node has broken.
     pub fn handle_link_lost(&mut self, now: Moment, node: NodeId) {
+        self.linked.retain(|peer| *peer != node);
         if self.consensus.leader() == Some(node) {
             self.timer.note_leader_lost(now);
         }
@@ -308,6 +315,7 @@ impl Replicator {
 
     /// Not even keepalives come from this node.
     pub fn handle_silence(&mut self, now: Moment, node: NodeId) {
+        self.linked.retain(|peer| *peer != node);
         if self.consensus.leader() == Some(node) {
             self.timer.note_leader_silent(now);
         }

@@ -140,11 +140,6 @@ pub struct Group {
     proven: (Vec<Seal>, LogId),
     pub has_contradiction: bool,
     checks_lineages: bool,
-    /// Whether a process wants a second peer to show an election. Against a rehearsal's disk alone, the
-    /// other checks must be enough.
-    pub doubts_hearsay: bool,
-    /// When the replicas began to ask their peers. Every packet is heard at moment 0.
-    pub asks_since: Moment,
 }
 
 impl Group {
@@ -160,8 +155,6 @@ impl Group {
             proven,
             has_contradiction,
             checks_lineages,
-            doubts_hearsay: false,
-            asks_since: Moment(0),
         };
         for (node, count) in (0..).zip(inherited) {
             let place = |index| Place { shard: ShardId(0), term: 1, index };
@@ -430,12 +423,6 @@ impl Group {
         if ruling.needs_answer {
             receiver.consensus.send(sender, Body::Lineage);
         }
-        // The wait for a witness is taken to have run out.
-        let is_doubted = |it: &mut Forks| {
-            !it.believes(&receiver.consensus, (sender, &message), Some(self.asks_since))
-        };
-        ruling.is_admitted
-            && !(self.doubts_hearsay && receiver.forks.as_mut().is_some_and(is_doubted))
-            && receiver.consensus.handle(sender, message)
+        ruling.is_admitted && receiver.consensus.handle(sender, message)
     }
 }

@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use twinrun_proto::{Moment, NodeId};
+use twinrun_proto::NodeId;
 use twinrun_replication::consensus::Change;
 use twinrun_replication::membership::Role;
 
@@ -592,79 +592,6 @@ fn a_rehearsals_keeper_that_still_runs() {
     group.elect(0, &[1, 2]);
     group.settle(&[1, 2]);
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "broken: no rehearsal is adopted");
-}
-
-/// The first node's process is a rehearsal's leader, with these fellow voters.
-fn joined_by_a_rehearsal(partners: &[usize]) -> Group {
-    let mut group = Group::founded(3, true);
-    group.processes[0] = group.rehearse(0, partners).unwrap();
-    group.doubts_hearsay = true;
-    group
-}
-
-#[test]
-fn a_rehearsals_leader_that_still_runs() {
-    let mut group = joined_by_a_rehearsal(&[1, 2]);
-    (0..20).for_each(|turn| _ = group.replicate(0, 1 + turn % 2));
-    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
-}
-
-#[test]
-fn a_rehearsals_candidate_that_still_runs_with_two_voters() {
-    let mut group = joined_by_a_rehearsal(&[1]);
-    assert!(!group.elect(0, &[1]), "a rehearsal is elected");
-}
-
-/// The second node cannot tell itself from a real fellow voter on an old disk.
-#[test]
-fn a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_shard() {
-    let mut group = joined_by_a_rehearsal(&[1]);
-    group.start_like(1, 1, group.processes[1].disk.clone());
-    (0..10).for_each(|_| _ = group.replicate(0, 1));
-    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
-}
-
-/// A keeper that has healed is no longer the one that is faulty.
-#[test]
-fn a_rehearsals_leader_that_meets_a_keeper_which_once_saw_a_disk_replaced() {
-    let mut group = Group::founded(3, true);
-    for disk in [Disk::default(), group.processes[2].disk.clone()] {
-        group.start_like(2, 2, disk);
-        assert!(!group.elect(1, &[2]));
-    }
-    group.processes[0] = group.rehearse(0, &[1, 2]).unwrap();
-    group.doubts_hearsay = true;
-    (0..10).for_each(|_| _ = group.replicate(0, 1));
-    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
-}
-
-/// Two followers say nothing to each other, so this one never hears that the other has healed.
-#[test]
-fn a_rehearsals_leader_that_meets_a_keeper_which_last_saw_a_peer_with_an_empty_disk() {
-    let mut group = Group::founded(3, true);
-    let healed = group.processes[2].disk.clone();
-    group.start_like(2, 2, Disk::default());
-    assert!(!group.elect(1, &[2]));
-    group.start_like(2, 2, healed);
-    group.processes[0] = group.rehearse(0, &[1, 2]).unwrap();
-    (group.doubts_hearsay, group.asks_since) = (true, Moment(1));
-    (0..10).for_each(|_| _ = group.replicate(0, 1));
-    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
-}
-
-/// A known issue: the README lists it.
-#[test]
-#[should_panic(expected = "a rehearsal is adopted")]
-fn two_keepers_of_a_rehearsal_that_still_run() {
-    let production = Group::founded(3, true);
-    let mut group = production.rehearsal(0, &[1, 2]).unwrap();
-    group.processes[2] = production.processes[2].clone();
-    group.doubts_hearsay = true;
-    // The second keeper shows its lineage by standing for election.
-    group.elect(1, &[2]);
-    (0..10).for_each(|_| _ = group.replicate(0, 2));
-    group.processes[1] = production.processes[1].clone();
-    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
 }
 
 #[test]

@@ -126,7 +126,7 @@ async fn deal(
 fn make_api(keeper: &Keeper) -> Api {
     let Keeper { node, lanes, .. } = keeper;
     let mut views = lanes.watch_shown_view();
-    let client = Client::of_keeper(views.borrow().0.clone(), node.dialer(), lanes.watch_lineages());
+    let client = Client::from_view(views.borrow().0.clone(), node.dialer());
     let follower = client.clone();
     tokio::spawn(async move {
         loop {

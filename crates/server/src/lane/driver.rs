@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use twinrun_keeper::{Config, Input, Lane, Output, Tuning, ViewRank};
 use twinrun_net::{Throttle, write_due_links};
-use twinrun_proto::Seal;
 use twinrun_proto::disk::Disk;
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::incident::Withheld;
@@ -38,7 +37,6 @@ pub(super) struct Driver<'a> {
     /// What the other threads were last told.
     condition: Condition,
     view_rank: ViewRank,
-    last_lineage: Option<Seal>,
     divergences: watch::Sender<Vec<Arc<Divergence>>>,
     withheld: watch::Sender<Withheld>,
 }
@@ -70,7 +68,6 @@ impl<'a> Driver<'a> {
             shared,
             number,
             view_rank: lane.view_rank(),
-            last_lineage: None,
             lane,
             senders: Senders::new(shared.network.clone(), number),
             delivery: shared.inboxes.delivery(),
@@ -139,7 +136,6 @@ impl<'a> Driver<'a> {
 
     fn publish(&mut self) {
         self.publish_view();
-        self.publish_lineages();
         self.publish_condition();
         if let Some(reports) = self.lane.changed_divergences() {
             self.divergences.send_replace(reports);
@@ -153,13 +149,6 @@ impl<'a> Driver<'a> {
         let rank = self.lane.view_rank();
         if std::mem::replace(&mut self.view_rank, rank) != rank {
             self.shared.offer_view(self.lane.view(), self.lane.view_seal(), rank);
-        }
-    }
-
-    fn publish_lineages(&mut self) {
-        let last = self.lane.lineages().next();
-        if std::mem::replace(&mut self.last_lineage, last) != last {
-            self.shared.lineages.send_modify(|all| all.extend(self.lane.lineages()));
         }
     }
 

@@ -3,7 +3,6 @@
 mod driver;
 mod inbox;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -50,8 +49,6 @@ struct Shared {
     view_rank: Mutex<ViewRank>,
     /// The same as clients may see it. One that kept the version of a wrong view would take no other.
     shown_view: watch::Sender<(Arc<View>, Seal)>,
-    /// Those of any lane's run of the cluster.
-    lineages: watch::Sender<BTreeSet<Seal>>,
     is_draining: AtomicBool,
     /// Set until a disk that was admitted away from home has recorded its new one.
     probation: Arc<AtomicBool>,
@@ -94,7 +91,6 @@ impl Lanes {
             view: newest,
             view_rank: Mutex::default(),
             shown_view: watch::Sender::new((view.unranked().into(), view.unranked().seal())),
-            lineages: watch::Sender::default(),
             is_draining: AtomicBool::new(false),
             probation,
         });
@@ -139,10 +135,6 @@ impl Lanes {
     /// It has version 0 for as long as only this keeper's disk speaks for it.
     pub fn watch_shown_view(&self) -> watch::Receiver<(Arc<View>, Seal)> {
         self.0.shown_view.subscribe()
-    }
-
-    pub fn watch_lineages(&self) -> watch::Receiver<BTreeSet<Seal>> {
-        self.0.lineages.subscribe()
     }
 
     pub fn trust_their_view(&self) -> bool {

@@ -1,7 +1,6 @@
 //! Copies of a keeper, with its credentials: on a disk from a rehearsal, or at another address.
 
 use std::fs;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,78 +94,6 @@ fn a_keeper_on_a_disk_from_a_rehearsal_is_refused_and_changes_nothing() {
     cluster.wait_until_ready().unwrap();
     cluster.kill("keeper-0").unwrap();
     deposit_everywhere(&stray, "repaired", balance + 1);
-}
-
-#[test]
-fn a_keeper_that_dials_a_running_rehearsal_does_not_pass_on_its_answers() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut cluster = small_cluster(dir.path());
-    let manifest = cluster.manifest().clone();
-    let (http, node) = (Http::of(&manifest, "keeper-1"), |name| manifest.node(name).unwrap());
-    let flag = |keeper, name| node(keeper).argv.iter().skip_while(|it| *it != name).nth(1).unwrap();
-    let path = |name: &str| dir.path().join(name).to_str().unwrap().to_owned();
-    deposit_everywhere(&http, "before", 1);
-    KEEPERS.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
-
-    let (listens, https) = (KEEPERS.map(|_| free_address()), KEEPERS.map(|_| free_address()));
-    let misrouting = |count: usize| {
-        let config = fs::read_to_string(flag("keeper-0", "--config")).unwrap();
-        let moved = KEEPERS.iter().zip(&listens).take(count);
-        let config =
-            moved.fold(config, |it, (keeper, to)| it.replace(flag(keeper, "--listen"), to));
-        let file = format!("{}-{count}", flag("keeper-0", "--config"));
-        fs::write(&file, config).unwrap();
-        file
-    };
-    for keeper in KEEPERS {
-        copy_unnoticed(
-            node(keeper).data_dir.as_ref().unwrap(),
-            Path::new(&path(&format!("copy-{keeper}"))),
-        );
-    }
-    // It is written once, as a keeper that starts while it is rewritten finds it empty.
-    let config = misrouting(3);
-    // A client follows the highest term, so the rehearsal goes through more than production will.
-    let mut rehearsal = Vec::new();
-    for _ in 0..6 {
-        rehearsal.clear();
-        for (keeper, (listen, port)) in KEEPERS.iter().zip(listens.iter().zip(&https)) {
-            let disk = path(&format!("copy-{keeper}"));
-            let flags = [
-                ("--data-dir", &*disk),
-                ("--config", &config),
-                ("--listen", listen),
-                ("--advertise", listen),
-                ("--http", port),
-            ];
-            rehearsal.push(run_with(node(keeper), &flags));
-        }
-        let is_up = |port| http.at(&format!("http://{port}")).get("/healthz").0 == 200;
-        eventually("the rehearsal serves", || https.iter().all(is_up));
-    }
-
-    cluster.restart("keeper-0").unwrap();
-    cluster.restart("keeper-2").unwrap();
-    let mut misrouted = run_with(node("keeper-1"), &[]);
-    let sound = Http::of(&manifest, "keeper-2");
-    eventually("production serves", || sound.get("/healthz").0 == 200);
-    deposit_everywhere(&sound, "after", 2);
-    let is_spare =
-        |keeper| twinrun(dir.path(), &["node", "--cluster", ".", "safe-to-stop", keeper]);
-    eventually("keeper-1 can restart", || is_spare("keeper-1").is_ok());
-    drop(misrouted);
-    misrouted = run_with(node("keeper-1"), &[("--config", &misrouting(1))]);
-    eventually("keeper-0 can stop", || {
-        http.get("/healthz").0 == 200 && is_spare("keeper-0").is_ok()
-    });
-    cluster.kill("keeper-0").unwrap();
-
-    for _ in 0..3 {
-        for account in ACCOUNTS {
-            assert_eq!(http.balance(account), 2, "{account}");
-        }
-    }
-    drop((misrouted, rehearsal));
 }
 
 /// The view that keeper-0 gives a newcomer.

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
-use serde_json::Value;
 use twinrun_local::{Cluster, Options, Signal};
 
 use crate::support::{
@@ -49,26 +48,6 @@ fn deposit_everywhere(http: &Http, round: usize) {
     }
 }
 
-fn times_named_as_old(cluster: &Cluster, keeper: &str) -> usize {
-    let logs = cluster.manifest().nodes.iter().map(|node| fs::read_to_string(&node.log).unwrap());
-    let names_it = |line: &&str| line.contains("or the peer's is old") && line.contains(keeper);
-    logs.map(|log| log.lines().filter(names_it).count()).sum()
-}
-
-/// An old disk beside one other voter waits for an operator, as that voter may be a rehearsal's.
-fn empty_if_named_as_old(cluster: &mut Cluster, keeper: &str, named_before: usize) -> bool {
-    let http = Http::of(cluster.manifest(), keeper);
-    let is_named = |cluster: &Cluster| times_named_as_old(cluster, keeper) > named_before;
-    eventually("it heals or is named", || is_named(cluster) || http.get("/healthz").0 == 200);
-    let was_named = is_named(cluster);
-    if was_named {
-        cluster.kill(keeper).unwrap();
-        fs::remove_dir_all(data_dir(cluster, keeper)).unwrap();
-        cluster.restart(keeper).unwrap();
-    }
-    was_named
-}
-
 fn each_survivor_restarts(keepers: usize, dir: &Path) {
     let options = Options { keepers, workers: 7, shards: Some(5), ..Options::new(TWINRUN, dir) };
     let mut cluster = Cluster::start(options).unwrap();
@@ -91,18 +70,7 @@ fn each_survivor_restarts(keepers: usize, dir: &Path) {
             if way == "on an old disk" {
                 roll_back(&data_dir(&cluster, keeper), &old_disks[nth]);
             }
-            let named_before = times_named_as_old(&cluster, keeper);
             cluster.restart(keeper).unwrap();
-            if way == "on an old disk" {
-                let was_named = empty_if_named_as_old(&mut cluster, keeper, named_before);
-                let shards = entrance.get("/v1/cluster").1["shards"].take();
-                let has_both = |shard: &Value| {
-                    let replicas = shard["replicas"].as_array().unwrap();
-                    ["keeper-0", keeper].iter().all(|name| replicas.iter().any(|it| it == name))
-                };
-                let has_one_peer = shards.as_array().unwrap().iter().any(has_both);
-                assert!(was_named || !has_one_peer, "it followed one peer's word");
-            }
             cluster.wait_until_ready().unwrap();
             round += 1;
             deposit_everywhere(&entrance, round);

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use twinrun_keeper::arrival::Home;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{
     Ballot, Damaged, Disk, LogEntry, LogWrite, Opened, Row, Store, StoreFork, Task, Tombstone,
@@ -26,6 +27,9 @@ use crate::Dice;
 pub struct Image {
     shards: BTreeMap<ShardId, Shard>,
     pub(crate) view: Option<Arc<View>>,
+    pub(crate) home: Option<Home>,
+    /// Stands for all the facts that a copy does not take along.
+    pub(crate) volume: u64,
 }
 
 #[derive(Clone, Default)]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use twinrun_keeper::arrival::Arrival;
 use twinrun_keeper::{Bookings, ClientId, Config, Forked, Input, Lane, Output, Router, ViewRank};
 use twinrun_proto::client::Ask;
 use twinrun_proto::fault::{FaultKind, Faults};
@@ -28,6 +29,8 @@ pub struct Keeper {
     pub versions: Versions,
     /// Whether its rows or its messages were ever made wrong.
     pub was_corrupt: bool,
+    /// Set while it waits to be admitted, on a disk that is away from home.
+    pub arrival: Option<Arrival>,
     /// Empty while the process is down.
     threads: Vec<Thread>,
     router: Router,
@@ -55,6 +58,7 @@ impl Keeper {
             faults,
             versions: Versions::OF_THIS_BUILD,
             was_corrupt,
+            arrival: None,
             threads,
             router: Router::new(1),
             clients,
@@ -236,7 +240,11 @@ impl Keeper {
             let takes = world.about(plan.save);
             world.remind(takes, port, Chore::Saved);
         }
+        let is_on_probation = drive.image.is_away();
         drop(drive);
+        if is_on_probation && self.is_ready() {
+            self.drive.lock().image.settle();
+        }
         if let Some(view) = saved {
             let (now, input) = (world.clocks(self.host), Input::ViewSaved(view));
             self.threads.iter_mut().for_each(|thread| thread.lane.handle(now, input.clone()));

@@ -7,7 +7,7 @@ use twinrun_proto::view::ServicePolicy;
 use twinrun_sim::{Cluster, Failure, Host, Plan, Services};
 
 use super::{SECOND, balance, deposit, script};
-use crate::running_rehearsals::with_payer;
+use crate::directory_restarts::with_payer;
 
 fn payout(destination: &str) -> Operation {
     Operation::Payout { destination: destination.into(), amount: 30 }

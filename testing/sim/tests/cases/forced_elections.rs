@@ -208,6 +208,8 @@ fn with_two_disks_lost() -> (Cluster, [Host; 3]) {
     let mut cluster = funded(0, 3);
     let keepers @ [_, emptied @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
     emptied.iter().for_each(|keeper| cluster.swap_disk(*keeper, cluster.rejoined_disk()));
+    // Until it steps down, the leader would send its log to the new disks.
+    cluster.run_for(SECOND);
     emptied.iter().for_each(|keeper| cluster.restart(*keeper));
     cluster.run_for(5 * SECOND);
     (cluster, keepers)

@@ -2,7 +2,9 @@
 
 mod cancels;
 mod clocks;
+mod copied_disks;
 mod counters;
+mod directory_restarts;
 mod effects;
 mod elections;
 mod failed_syncs;
@@ -17,7 +19,6 @@ mod policies;
 mod rehearsals;
 mod rooms;
 mod round_trips;
-mod running_rehearsals;
 mod sends;
 mod snapshots;
 mod splits;

@@ -6,7 +6,7 @@ use twinrun_proto::admin::ReplicaRole;
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
-use crate::rehearsals::{UNWITNESSED, replace_disk};
+use crate::rehearsals::{cut_all, replace_disk};
 use crate::{SECOND, balance, count, deposit, leader, script, slow_disk};
 
 /// Stops a keeper, and gives it the disk that it is to start on. The image is an old one of its own.
@@ -18,30 +18,12 @@ const STOPS: [Stop; 3] = [
     |cluster, keeper, _| cluster.swap_disk(keeper, Image::default()),
 ];
 
-const ON_OLD_DISK: usize = 1;
-
-fn share_a_shard(cluster: &Cluster, keepers: [Host; 2]) -> bool {
-    let view = cluster.views().max_by_key(|view| view.version).unwrap();
-    view.placement.values().any(|placement| {
-        let names: Vec<_> = placement.holders().map(|node| view.name_of(node)).collect();
-        keepers.iter().all(|keeper| names.contains(&cluster.name(*keeper).to_string()))
-    })
-}
-
-fn empty_once_named(cluster: &mut Cluster, keeper: Host) {
-    let before = count(cluster, UNWITNESSED);
-    assert!(cluster.run_until(15 * SECOND, |it| count(it, UNWITNESSED) > before), "{keeper:?}");
-    assert!(!cluster.is_ready(keeper));
-    replace_disk(cluster, keeper, Image::default());
-}
-
 fn start(keepers: usize) -> Cluster {
     let mut plan = Plan::calm(0);
     plan.keepers = keepers;
     Cluster::start(plan)
 }
 
-/// An old disk beside one other voter must be emptied first, as that voter may be a rehearsal's.
 #[test]
 fn with_one_keeper_dead_for_good_each_other_can_restart_on_any_disk() -> Result<(), Failure> {
     [3, 5]
@@ -56,13 +38,10 @@ fn with_one_keeper_dead_for_good_each_other_can_restart_on_any_disk() -> Result<
             let dead = living.remove(dead);
             cluster.cut_power(dead);
             cluster.run_for(3 * SECOND);
-            for (nth, stop) in STOPS.into_iter().enumerate() {
+            for stop in STOPS {
                 for (keeper, image) in old.iter().filter(|(keeper, _)| living.contains(keeper)) {
                     stop(&mut cluster, *keeper, image.clone());
                     cluster.restart(*keeper);
-                    if nth == ON_OLD_DISK && share_a_shard(&cluster, [*keeper, dead]) {
-                        empty_once_named(&mut cluster, *keeper);
-                    }
                     expected += 1;
                     assert_eq!(deposit(&mut cluster, 1), Some(expected), "{keeper:?} of {keepers}");
                     assert!(cluster.run_until(2 * SECOND, |cluster| cluster.is_ready(*keeper)));
@@ -92,7 +71,7 @@ fn a_keeper_that_was_logged_out_cannot_stand_in_for_a_survivor() -> Result<(), F
 }
 
 /// Ann holds 110, and her shard waits for the old disk of `forgetful` to be set aside.
-pub fn stop_on_an_old_disk(cluster: &mut Cluster, forgetful: Host, absent: Host) {
+fn stop_on_an_old_disk(cluster: &mut Cluster, forgetful: Host, absent: Host) {
     cluster.kill(absent);
     cluster.run_for(3 * SECOND);
     let shard = cluster.shard_of("ann");
@@ -105,8 +84,10 @@ pub fn stop_on_an_old_disk(cluster: &mut Cluster, forgetful: Host, absent: Host)
     assert_eq!(deposit(cluster, 10), Some(110));
     cluster.run_for(SECOND);
 
-    replace_disk(cluster, forgetful, old_disk);
-    cluster.restart(absent);
+    // A holder of the election that kept running would have been witnessed, and be followed.
+    cut_all(cluster);
+    cluster.swap_disk(forgetful, old_disk);
+    cluster.calm_down();
     cluster.run_for(5 * SECOND);
 }
 
@@ -362,4 +343,54 @@ fn an_emptied_keeper_that_leads_does_not_look_well_before_it_votes() {
         assert!(looks_well && cluster.is_ready(keeper), "{nth}, {away_ms} ms, {looks_well}");
     }
     assert!(has_led_early);
+}
+
+/// What the replicas say of keepers that they wait for.
+fn complaints_of_silence(cluster: &mut Cluster) -> Vec<String> {
+    let replicas = cluster.lane_statuses().into_iter().flat_map(|lane| lane.shards);
+    let complaint = |role| match role {
+        ReplicaRole::Recovering(why) if why.ends_with("to answer") => Some(why),
+        _ => None,
+    };
+    replicas.filter_map(|replica| complaint(replica.role)).collect()
+}
+
+fn assert_nobody_is_called_silent(cluster: &mut Cluster) {
+    for _ in 0..120 {
+        assert_eq!(complaints_of_silence(cluster), [""; 0], "it blames a keeper that runs");
+        cluster.run_for(SECOND / 4);
+    }
+}
+
+#[test]
+fn no_replica_says_that_it_waits_for_a_keeper_which_runs_and_is_in_reach() -> Result<(), Failure> {
+    script(|cluster, forgetful, [_, absent]| {
+        stop_on_an_old_disk(cluster, forgetful, absent);
+        assert_nobody_is_called_silent(cluster);
+        replace_disk(cluster, forgetful, Image::default());
+    })
+}
+
+/// Every pre-vote is won and every vote is lost, so the replicas back off, and seldom speak.
+#[test]
+fn between_campaigns_that_are_far_apart_only_a_dead_keeper_is_awaited() -> Result<(), Failure> {
+    script(|cluster, dead, _| {
+        cut_all(cluster);
+        cluster.calm_down();
+        cluster.tamper(|_, _, message| {
+            let is_pre_vote =
+                message.pointer("/Replica/1/Log/message/body/Vote/candidacy/is_pre_vote");
+            if is_pre_vote == Some(&false.into()) {
+                *message = "Pong".into();
+            }
+        });
+        cluster.run_for(5 * SECOND);
+        assert_nobody_is_called_silent(cluster);
+
+        cluster.cut_power(dead);
+        cluster.run_for(10 * SECOND);
+        let mut complaints = complaints_of_silence(cluster);
+        complaints.dedup();
+        assert_eq!(complaints, [format!("waiting for {} to answer", cluster.name(dead))]);
+    })
 }

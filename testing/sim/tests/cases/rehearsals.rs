@@ -469,10 +469,12 @@ fn a_rehearsals_bare_election_does_not_undo_a_commit_after_failed_elections() ->
 /// To the keeper on the old disk, the other looks like a rehearsal's that still runs. An empty
 /// disk ends the stop, with the third keeper or without, and so does `recover`. Nothing is lost.
 #[test]
-fn one_of_two_voters_waits_on_a_disk_that_predates_their_election() -> Result<(), Failure> {
+fn two_voters_that_both_boot_wait_on_a_disk_that_predates_their_election() -> Result<(), Failure> {
     (0..18).try_for_each(|seed| {
         let (mut cluster, (voter, disk), dead) = with_two_voters_since(seed % 6);
-        replace_disk(&mut cluster, voter, disk);
+        cut_all(&mut cluster);
+        cluster.swap_disk(voter, disk);
+        cluster.keepers().into_iter().filter(|it| *it != dead).for_each(|it| cluster.restart(it));
         cluster.run_for(15 * SECOND);
         assert_eq!(balance(&mut cluster), None);
         assert!(count(&cluster, UNWITNESSED) > 0);

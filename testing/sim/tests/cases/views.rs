@@ -8,8 +8,8 @@ use twinrun_proto::view::View;
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
+use crate::directory_restarts::{pay_ann, with_payer};
 use crate::rehearsals::{REHEARSALS, cut_all, go_on, rehearsed, replace_disk};
-use crate::running_rehearsals::{pay_ann, with_payer};
 use crate::{SECOND, balance, count, deposit, leader};
 
 const DELETED: &str = "a replica has moved to another keeper";

@@ -43,8 +43,6 @@ pub enum Outgoing {
 pub struct Envelope {
     pub from: ShardId,
     pub to: ShardId,
-    /// See [`ViewTrust::run`](crate::view_trust::ViewTrust::run).
-    pub run: Seal,
     pub message: StreamMessage,
 }
 

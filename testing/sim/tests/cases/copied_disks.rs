@@ -1,0 +1,123 @@
+//! Keepers start on copies of disks, with the cluster's credentials and within its reach.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use serde_json::{Value, json};
+use twinrun_check::Operation;
+use twinrun_keeper::PeerMessage;
+use twinrun_proto::disk::TERMS_PER_RECOVERY;
+use twinrun_sim::{Cluster, Failure, Host, Image};
+
+use crate::directory_restarts::with_payer;
+use crate::rehearsals::{REHEARSALS, cut_all, go_on, rehearsed, replace_disk};
+use crate::{SECOND, balance, deposit, script};
+
+fn move_disk(cluster: &mut Cluster, keeper: Host) {
+    cluster.cut_power(keeper);
+    replace_disk(cluster, keeper, cluster.image(keeper).copied());
+}
+
+/// The copies are of a rehearsal's disks, so two would outvote a third keeper, and all would answer.
+#[test]
+fn copies_of_several_disks_run_no_lane_and_change_nothing() -> Result<(), Failure> {
+    let sizes = [(3, 2), (3, 3), (5, 4), (5, 5)];
+    (0..).zip(REHEARSALS).zip(sizes.into_iter().cycle()).try_for_each(|(case, (size, copies))| {
+        let (mut cluster, disks) = rehearsed(case.0, size, case.1);
+        go_on(&mut cluster, 0);
+        let strays = cluster.keepers()[..copies].to_vec();
+        strays.iter().for_each(|keeper| cluster.cut_power(*keeper));
+        let own: Vec<_> = strays.iter().map(|keeper| cluster.image(*keeper)).collect();
+        for (keeper, disk) in strays.iter().zip(disks) {
+            replace_disk(&mut cluster, *keeper, disk.copied());
+        }
+        let key = cluster.invoke("ann", Operation::Deposit { amount: 1 });
+        cluster.run_for(5 * SECOND);
+        assert!(strays.iter().all(|keeper| cluster.awaits_admission(*keeper)));
+        assert!(cluster.answer(&key).is_none());
+
+        strays.iter().zip(own).for_each(|(keeper, disk)| cluster.swap_disk(*keeper, disk));
+        cluster.calm_down();
+        cluster.await_calls();
+        assert_eq!(balance(&mut cluster), Some(111));
+        cluster.audit()
+    })
+}
+
+#[test]
+fn every_disk_moves_in_turn_with_no_operator_even_across_full_stops() -> Result<(), Failure> {
+    script(|cluster, first, [second, third]| {
+        for (expected, keeper) in (101..).zip([first, second, third, first]) {
+            if expected % 2 == 0 {
+                cut_all(cluster);
+            }
+            move_disk(cluster, keeper);
+            cluster.calm_down();
+            assert!(cluster.run_until(10 * SECOND, Cluster::has_formed));
+            assert_eq!(deposit(cluster, 1), Some(expected));
+        }
+    })
+}
+
+#[test]
+fn a_second_disk_is_not_admitted_until_the_first_votes() -> Result<(), Failure> {
+    script(|cluster, first, [second, _]| {
+        move_disk(cluster, first);
+        assert!(cluster.run_until(SECOND, |it| !it.awaits_admission(first)));
+        move_disk(cluster, second);
+        assert!(!cluster.run_until(10 * SECOND, |it| !it.awaits_admission(second)));
+        cluster.declare_moved(second);
+        assert_eq!(deposit(cluster, 1), Some(101));
+    })
+}
+
+#[test]
+fn a_copy_that_has_met_its_original_outwaits_it() -> Result<(), Failure> {
+    script(|cluster, keeper, peers| {
+        cluster.cut_power(keeper);
+        cluster.start_twin(keeper, cluster.image(keeper), &peers, 0.0);
+        move_disk(cluster, keeper);
+        cluster.run_for(3 * SECOND);
+        cluster.stop_twin();
+        assert!(!cluster.run_until(10 * SECOND, |it| !it.awaits_admission(keeper)));
+        cluster.declare_moved(keeper);
+    })
+}
+
+/// These copies have started all the same. One seed gives them the same disks as production.
+#[test]
+fn a_rehearsals_forced_election_deposes_no_leader_in_production() -> Result<(), Failure> {
+    let (mut copies, _) = with_payer(3);
+    cut_all(&mut copies);
+    copies.calm_down();
+    copies.run_for(5 * SECOND);
+    let overheard = Rc::new(RefCell::new(Vec::new()));
+    let record = overheard.clone();
+    copies.intercept(move |_, _, message| record.borrow_mut().push(message.clone()));
+    let [_, lost @ ..]: [_; 3] = copies.keepers().try_into().unwrap();
+    lost.iter().for_each(|keeper| copies.cut_power(*keeper));
+    lost.into_iter().for_each(|keeper| replace_disk(&mut copies, keeper, Image::default()));
+    copies.run_for(3 * SECOND);
+    copies.recover_all().unwrap();
+    copies.run_for(3 * SECOND);
+    let is_forced = |it: &PeerMessage| {
+        json!(it).pointer("/Replica/1/Log/message/body/RequestVote/is_forced") == Some(&true.into())
+    };
+    let mut strays: VecDeque<_> = overheard.take().into_iter().filter(is_forced).collect();
+    assert!(!strays.is_empty());
+
+    let (mut cluster, _) = with_payer(3);
+    let (sender, highest_term) = (cluster.keepers()[0], Rc::new(Cell::new(0)));
+    let record = highest_term.clone();
+    cluster.tamper(move |from, _, message| {
+        let term = message.pointer("/Replica/1/Log/message/term").and_then(Value::as_u64);
+        record.set(record.get().max(term.unwrap_or(0)));
+        if from == sender && message.get("ViewSummary").is_some() {
+            strays.pop_front().into_iter().for_each(|stray| *message = json!(stray));
+        }
+    });
+    cluster.run_for(30 * SECOND);
+    assert!(highest_term.get() < TERMS_PER_RECOVERY, "production has taken the rehearsal's term");
+    cluster.audit()
+}
