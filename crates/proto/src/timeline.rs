@@ -210,7 +210,8 @@ impl Affiliation {
     /// The machine on which the keeper votes, or is about to. A copy says nothing of its original's.
     pub fn voting_machine(&self) -> Option<&Name> {
         match self {
-            Self::Member { machine, .. }
+            Self::Waiting { machine, .. }
+            | Self::Member { machine, .. }
             | Self::Arriving(Arriving { machine, is_away: false, .. }) => Some(machine),
             _ => None,
         }

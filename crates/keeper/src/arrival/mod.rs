@@ -58,8 +58,10 @@ impl Arrival {
 
     /// Whether one of the answers is from another process that has opened this keeper's replicas.
     pub fn finds_original(&self, answers: &[(NodeId, Affiliation)]) -> bool {
-        self.of_this_timeline(answers)
-            .any(|(from, it)| *from == self.keeper && !matches!(it, Affiliation::Arriving(_)))
+        self.of_this_timeline(answers).any(|(from, it)| {
+            *from == self.keeper
+                && matches!(it, Affiliation::Member { .. } | Affiliation::Viewless(_))
+        })
     }
 
     /// Takes one round of answers. With none, it admits a keeper that is where it was.
@@ -108,11 +110,12 @@ impl Arrival {
         if names.is_empty() { Admission::Granted } else { Admission::Awaits(names) }
     }
 
+    /// A keeper with an empty disk counts too. It may be waiting for this one's view, as at a founding.
     fn of_this_timeline<'a>(
         &self,
         answers: &'a [(NodeId, Affiliation)],
     ) -> impl Iterator<Item = &'a (NodeId, Affiliation)> + use<'a> {
-        let timeline = Some(self.saved_view.history);
-        answers.iter().filter(move |(_, answer)| answer.history() == timeline)
+        let timeline = self.saved_view.history;
+        answers.iter().filter(move |(_, answer)| answer.history().is_none_or(|it| it == timeline))
     }
 }

@@ -34,6 +34,11 @@ fn arriving(name: &str, machine: &str, is_away: bool) -> Answer {
     (NodeId::of(name), Affiliation::Arriving(arriving))
 }
 
+fn empty(name: &str) -> Answer {
+    let (holds, restore, founding) = Default::default();
+    (NodeId::of(name), Affiliation::Waiting { holds, restore, founding, machine: name.into() })
+}
+
 fn awaits(names: &[&str]) -> Admission {
     Awaits(names.iter().map(ToString::to_string).collect())
 }
@@ -49,6 +54,7 @@ fn a_disk_that_is_away_is_admitted_only_if_every_peer_is_at_home() {
     for (answers, admission) in [
         (vec![], awaits(&["b", "c"])),
         (vec![arriving("b", "b", true), arriving("c", "c", true)], awaits(&["b", "c"])),
+        (vec![at_home("b"), empty("c")], awaits(&["c"])),
         (vec![at_home("b")], awaits(&["c"])),
         (vec![at_home("b"), member_of(view(), "c", "c", true)], awaits(&["c"])),
         (vec![at_home("b"), member_of(stranger, "c", "c", false)], awaits(&["c"])),
@@ -69,6 +75,7 @@ fn a_copy_that_has_met_its_original_does_not_take_over_when_that_restarts() {
 fn a_keeper_on_a_new_machine_starts_once_no_peer_can_be_voting_there() {
     for (machine, answers, admission) in [
         ("new", vec![], awaits(&["b", "c"])),
+        ("new", vec![empty("b"), empty("c")], Granted),
         ("new", vec![at_home("c")], Granted),
         ("new", vec![arriving("b", "other", false)], Granted),
         ("new", vec![arriving("b", "new", false), at_home("c")], SharesMachine("b".into())),

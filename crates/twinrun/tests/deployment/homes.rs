@@ -146,6 +146,20 @@ fn copies_become_a_cluster_of_their_own_with_its_services_paused() {
     eventually("it is refused", || fs::read_to_string(&log).unwrap().contains("must never join"));
 }
 
+/// The founding view lists each founder on a machine of its own name, so all of these have moved.
+#[test]
+fn a_cluster_is_founded_on_machines_that_are_not_named_after_their_keepers() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options { workers: 3, ..Options::new(TWINRUN, dir.path()) };
+    let mut cluster = Cluster::launch(options).unwrap();
+    for keeper in KEEPERS {
+        cluster.set_machine(keeper, &format!("host-of-{keeper}")).unwrap();
+    }
+    restart_keepers(&mut cluster);
+    cluster.wait_until_ready().unwrap();
+    deposit_everywhere(&Http::of(cluster.manifest(), "keeper-0"), "first", 1);
+}
+
 /// This is all that differs on a copy of a volume that has no serial number.
 #[test]
 fn no_keeper_starts_if_each_machine_id_file_has_changed() {
