@@ -421,6 +421,14 @@ impl View {
         Self { version: 0, ..self.clone() }
     }
 
+    /// Whether the shard has one replica too few unless this keeper runs its own. Neither a child
+    /// that has yet to start nor a shard that is moving to the keeper does.
+    pub fn counts_on(&self, shard: ShardId, keeper: NodeId) -> bool {
+        let is_due =
+            |it: &Placement| it.replicas.contains(&keeper) && !it.joining.contains(&keeper);
+        self.placement.get(&shard).is_some_and(is_due) && !self.is_unstarted_child(shard)
+    }
+
     /// Whether the keeper holds the shard, or is to get it.
     pub fn gives(&self, shard: ShardId, keeper: NodeId) -> bool {
         self.placement.get(&shard).is_some_and(|placement| placement.is_held_by(keeper))

@@ -323,10 +323,8 @@ fn keeper_health(view: &View, keeper: NodeId, lanes: &[LaneStatus]) -> Health {
     let counts = |shard| !view.is_unstarted_child(shard);
     let replicas = || lanes.iter().flat_map(|lane| &lane.shards).filter(|it| counts(it.shard));
     let is_cut_off = replicas().any(|it| it.leader.is_none());
-    let lacks_a_replica = view.placement.iter().any(|(shard, placement)| {
-        let is_due = placement.replicas.contains(&keeper) && !placement.joining.contains(&keeper);
-        is_due && counts(*shard) && replicas().all(|it| it.shard != *shard)
-    });
+    let mut due = view.placement.keys().filter(|shard| view.counts_on(**shard, keeper));
+    let lacks_a_replica = due.any(|shard| replicas().all(|it| it.shard != *shard));
     if lanes.is_empty() {
         Health::Down
     } else if lacks_a_replica

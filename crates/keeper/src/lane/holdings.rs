@@ -35,8 +35,8 @@ impl Holdings {
     }
 
     /// Whether a shard may already count on a replica that has yet to be opened.
-    pub fn lacks_replica(&self) -> bool {
-        self.unopened.values().any(|is_news| !is_news)
+    pub fn lacks_replica(&self, view: &View, keeper: NodeId) -> bool {
+        self.unopened.iter().any(|(shard, is_news)| !is_news || view.counts_on(*shard, keeper))
     }
 }
 

@@ -221,7 +221,7 @@ impl Lane {
         };
         env.view_trust.is_trusted()
             && !env.config.forked.is_outvoted(env.now.moment)
-            && !holdings.lacks_replica()
+            && !holdings.lacks_replica(&env.view, env.config.node)
             && !env.is_disk_full
             && !self.local.is_out_of_order(env)
             && replicas.iter().all(is_ready)
