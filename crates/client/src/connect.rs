@@ -73,13 +73,22 @@ impl Access {
     }
 
     pub fn dialer(&self) -> Result<Dialer, ConnectError> {
-        let authority = match self.ca.contains("-----BEGIN") || self.ca.contains('\n') {
-            true => Ok(self.ca.clone()),
-            false => twinrun_net::files::read(Path::new(&self.ca)),
-        };
-        authority
-            .and_then(|pem| Dialer::client(&pem, self.token.expose()))
+        Dialer::client(&self.authority()?, self.token.expose())
             .map_err(|error| ConnectError::Settings(format!("{error:#}")))
+    }
+
+    /// The certificate that `ca` holds or names, in PEM.
+    pub fn authority(&self) -> Result<String, ConnectError> {
+        if self.ca.contains("-----BEGIN") || self.ca.contains('\n') {
+            return Ok(self.ca.clone());
+        }
+        // The error does not quote `ca`, which may be a token that was given in its place.
+        twinrun_net::files::read(Path::new(&self.ca)).map_err(|error| {
+            let cause =
+                error.downcast_ref::<std::io::Error>().map(|it| format!(" ({})", it.kind()));
+            let why = "`ca` is neither a certificate nor the path of a readable file";
+            ConnectError::Settings(format!("{why}{}", cause.unwrap_or_default()))
+        })
     }
 }
 
@@ -207,4 +216,11 @@ async fn ask_once(dialer: &Dialer, address: &str, ask: Ask) -> Result<Reply, Dia
     };
     let silent = |_| Err(DialError::Lost(format!("no answer in {ANSWER_TIME:?}")));
     timeout(ANSWER_TIME, reply).await.unwrap_or_else(silent)
+}
+
+#[test]
+fn a_token_in_place_of_the_authority_is_not_shown() {
+    let access = Access { seeds: Vec::new(), ca: "s3cret".into(), token: "s3cret".into() };
+    let error = access.authority().unwrap_err().to_string();
+    assert!(error.contains("not found") && !error.contains("s3cret"), "{error}");
 }

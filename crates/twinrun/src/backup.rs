@@ -142,7 +142,7 @@ pub fn export(ExportArgs { backup, live }: ExportArgs) -> anyhow::Result<()> {
 impl Live {
     #[tokio::main(flavor = "current_thread")]
     async fn take(&self, dir: &Path) -> anyhow::Result<Backup> {
-        self.take_of(cluster_named_in(&self.target.access()?.ca)?, dir).await
+        self.take_of(cluster_named_in(&self.target.access()?.authority()?)?, dir).await
     }
 
     /// A restore refuses the credentials of `cluster`, which wrote the data.

@@ -45,7 +45,7 @@ struct Line<'a> {
 pub async fn run(args: Args, target: &Target) -> anyhow::Result<()> {
     let mut client = target.connect(None).await?;
     // A follower may outlive the authority that it began with.
-    let read_authority = || target.access().ok().map(|access| access.ca);
+    let read_authority = || target.access().and_then(|access| access.authority()).ok();
     let mut authority = args.follow.then(read_authority).flatten();
     let mut lacks_cursor = args.cursor.is_none() && args.since.is_some();
     let mut cursor =
