@@ -216,6 +216,13 @@ def test_a_validator_never_changes_the_callers_input() -> None:
     assert (charge.amount, data) == (500, {"amount": 5, "note": "a"})
 
 
+def test_a_model_that_links_to_itself_is_refused() -> None:
+    linked = holding(Any, None)
+    linked.held = linked
+    with pytest.raises(ValueError, match="contains itself"):
+        sent(None, linked)
+
+
 def test_json_bytes_are_sent_as_they_are() -> None:
     text = Charge(amount=470).model_dump_json().encode()
     assert sent(Charge, text) == sent(None, text) == {"amount": 500}

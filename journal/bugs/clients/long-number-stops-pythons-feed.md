@@ -7,3 +7,5 @@
 **Cause.** `json.loads` meets CPython's limit on the digits of an integer, and the client takes any exception there for a broken connection.
 
 **Why it is open.** No cure was built. The limit guards a whole process against slow conversions, so the client should not lift it, and any other type for the number changes what callers get. It has no test.
+
+**Ended in release 0.5** by [three rules](../../design/requests-are-serialized-once.md), which replace the checks and the expected failures above. Numbers keep their digits, a set is always refused, and a stored request repeats exactly.

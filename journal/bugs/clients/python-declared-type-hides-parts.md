@@ -18,3 +18,5 @@ Some 12,500 encodings of the models in pydantic's own tests (2.8, 2.11 and 2.14)
 **Limits.** Without a `Handler`, a model's own `model_dump` may write it in another way than its schema does, as with `serialize_as_any`. Only the earlier checks then apply, so a key can be dropped in silence. `test_a_models_own_dump_does_not_hide_a_dropped_key` is expected to fail for that.
 
 **Tests.** `clients/python/tests/test_declared_types.py`.
+
+**Ended in release 0.5** by [three rules](../../design/requests-are-serialized-once.md), which replace the checks and the expected failures above. Numbers keep their digits, a set is always refused, and a stored request repeats exactly.

@@ -13,3 +13,5 @@
 Giving that serializer the real set in place of a stand-in was rejected. One that joins the members without sorting them would then pass too, and its repeat would be another request.
 
 **Tests.** `test_a_json_serializer_that_does_not_order_a_set_does_not_hide_it` and `test_a_set_that_a_field_serializer_returns_is_refused`.
+
+**Ended in release 0.5** by [three rules](../../design/requests-are-serialized-once.md), which replace the checks and the expected failures above. Numbers keep their digits, a set is always refused, and a stored request repeats exactly.

@@ -18,3 +18,5 @@ nested schema once among the definitions. It was not tried, as every later rewri
 **Tests.** `test_an_empty_collection_is_a_constant_default_however_it_is_named`, `test_an_update_may_hold_a_computed_field_only_as_it_is_sent`, `test_a_fields_documentation_is_not_taken_for_a_schema` and
 `test_a_plain_subclass_of_pydantics_dataclass_is_checked`. `test_a_standard_dataclass_may_hold_a_value_that_pydantic_converted` and
 `test_the_check_of_nested_dataclasses_grows_in_step_with_their_depth` are expected to fail.
+
+**Ended in release 0.5** by [three rules](../../design/requests-are-serialized-once.md), which replace the checks and the expected failures above. Numbers keep their digits, a set is always refused, and a stored request repeats exactly.

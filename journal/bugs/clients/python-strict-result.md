@@ -17,3 +17,5 @@ under a field's own name became the default of its alias. Asking only that both 
 union may pick a member that the strict one would not. `test_a_strict_result_may_have_a_default_that_changes` is expected to fail.
 
 **Tests.** `test_a_strict_model_takes_its_own_json_as_a_result`, `test_a_result_that_does_not_fit_is_not_read_as_another` and `test_a_strict_union_is_not_read_as_another_member`. The last two can fail only with pydantic 2.13 or earlier.
+
+**Ended in release 0.5** by [three rules](../../design/requests-are-serialized-once.md), which replace the checks and the expected failures above. Numbers keep their digits, a set is always refused, and a stored request repeats exactly.

@@ -45,3 +45,5 @@ A caller who changed a field, and relied on the call to recompute another, must 
 **Limits.** A validator of the caller's own that reads the date, or the time in whole seconds, is not noticed. Its repeat does differ, so `KeyReused` is true, and nothing runs twice.
 
 **Tests.** `clients/python/tests/test_defaults.py`, where one is expected to fail for that limit.
+
+**Ended in release 0.5** by [three rules](../../design/requests-are-serialized-once.md), which replace the checks and the expected failures above. Numbers keep their digits, a set is always refused, and a stored request repeats exactly.
