@@ -45,3 +45,9 @@ A stricter rule refuses more, and the first to learn of it would have been a cal
 - **A random sample** misses a type with ten entities among millions. The leader looks at every row, in bounded steps, and keeps a quota for each type and schema.
 - **The directory cannot run the check,** as it must apply a join in the same way on every replica. The operator's client runs it, and a worker that restarts with a new program runs it before it joins.
   That lets a worker's certificate ask for stored data, but only while the worker is listed with the active build and no operator has chosen a build.
+
+A worker that fails the check exits, so restarting all of them at once with such a build stops every entity, and not only the unreadable ones. Joining anyway once the old build seems to be down
+was rejected, as it would guess from silence, and would let the build migrate state that the old one then cannot read.
+
+With 1,000,000 accounts in 12 shards and 2,000 deposits a second, `build try` took 1.07 s. It found the one unreadable entity, of another type, in 0.4 to 0.5 s without load. That was a dev build on four cores of a busy host.
+The p99 of the 10 s round the check was 96 ms, against 41 and 55 ms in two runs without it, so the check may cost some latency. One run cannot tell.

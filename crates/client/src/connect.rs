@@ -128,8 +128,8 @@ impl Client {
 /// a [`Client`] would open one to every keeper, which counts when hundreds of workers start at once.
 ///
 /// A node that has no history takes that of the keepers that it finds. `check` is given their
-/// view, and nothing is announced if it fails.
-pub async fn announce<F: Future<Output = Result<(), ConnectError>>>(
+/// view, and nothing is announced until it has returned.
+pub async fn announce<F: Future<Output = ()>>(
     own: &twinrun_net::Node,
     node: Node,
     check: impl FnOnce(Arc<View>) -> F,
@@ -138,7 +138,7 @@ pub async fn announce<F: Future<Output = Result<(), ConnectError>>>(
     seeds.shuffle(&mut rand::rng());
     let (view, seed) = find_view(dialer, &seeds, STAGGER).await?;
     own.bind(view.history);
-    check(view.clone()).await?;
+    check(view.clone()).await;
     let mut replicas: Vec<_> = view.replicas(ShardId::DIRECTORY).collect();
     let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| usize::from(it.preferred));
     replicas.rotate_left(preferred.map_or(0, |nth| nth % REPLICAS));

@@ -95,8 +95,8 @@ fn require(allowed: bool, why_not: impl FnOnce() -> String) -> Result<(), String
 mod tests {
     use twinrun_net::Identity;
     use twinrun_proto::encoded_request::EncodedRequest;
-    use twinrun_proto::view::Node;
-    use twinrun_proto::{Entity, Incarnation, NodeId, Seal, ShardId};
+    use twinrun_proto::view::{Node, Shape};
+    use twinrun_proto::{BuildId, Entity, Incarnation, NodeId, Seal, ShardId};
 
     use super::*;
 
@@ -150,6 +150,27 @@ mod tests {
             let allowed = callers.iter().filter(|(_, caller)| check(caller, &ask).is_ok());
             assert_eq!(allowed.map(|(letter, _)| letter).collect::<String>(), expected, "{ask:?}");
         }
+    }
+
+    #[test]
+    fn only_a_worker_of_the_active_build_samples_and_only_while_restarts_deploy() {
+        let (cluster, serial) = Default::default();
+        let (role, name) = (Role::Worker, "w".into());
+        let worker = Peer::Node(Identity { cluster, role, name, serial, expires: 0 });
+        let sample = Ask::admin(AdminAsk::Shard(ShardId(0), ShardAsk::Sample { after: "".into() }));
+        let may_sample = |build: Option<u64>, pinned| {
+            let keepers = ["k0", "k1", "k2"].map(|name| Node::named(name, Role::Keeper));
+            let mut view = View::founding(Shape { copies: 3, shards: 1 }, keepers.into());
+            (view.builds.active, view.builds.pinned) = (Some(BuildId(1)), pinned);
+            let listed =
+                build.map(|it| Node { build: Some(BuildId(it)), ..Node::named("w", role) });
+            view.nodes.extend(listed.map(|node| (node.id(), node)));
+            is_check_before_joining(&worker, &sample, &view)
+        };
+        assert!(may_sample(Some(1), false));
+        assert!(
+            !may_sample(Some(1), true) && !may_sample(Some(2), false) && !may_sample(None, false)
+        );
     }
 
     #[test]

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use tokio::sync::{SetOnce, oneshot};
+use twinrun_client::Client;
 use twinrun_client::admin::Cursor;
-use twinrun_client::{Client, ConnectError};
 use twinrun_handler::App;
 use twinrun_net::Node;
 use twinrun_proto::BuildId;
@@ -43,22 +43,22 @@ impl TakeoverCheck {
         Self { node, build, is_forced, refusal: Arc::default() }
     }
 
-    pub async fn run(&self, view: Arc<View>) -> Result<(), ConnectError> {
+    /// Never returns if the check fails, as the worker then exits with the [refusal](Self::refusal).
+    pub async fn run(&self, view: Arc<View>) {
         // A return to the previous build is a rollback, and those are never checked.
         let is_new = ![view.builds.active, view.builds.previous].contains(&Some(self.build));
         if self.is_forced || !is_new || !view.deploys_by_restart(self.node.id()) {
-            return Ok(());
+            return;
         }
         match self.first_unreadable().await {
             Ok(None) => {}
             Ok(Some(why)) => {
-                _ = self.refusal.set(why.clone());
-                return Err(ConnectError::Denied(why));
+                _ = self.refusal.set(why);
+                std::future::pending().await
             }
             // A shard that is down must not keep workers from the shards that serve.
             Err(error) => tracing::warn!(%error, "cannot check this build against all stored data"),
         }
-        Ok(())
     }
 
     /// Waits until the check has failed, and gives the error with which the worker exits.
