@@ -6,6 +6,7 @@
 //! | `plan` | what a seed's cluster looks like, and which troubles it meets |
 //! | `world`, `network`, `disk`, `outside` | time, links, disks and services |
 //! | `hosts`, `cluster` | processes around the production cores, and the loop that runs them |
+//! | `arrivals` | keepers that wait to be admitted on copies of disks |
 //! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
 //! | `workload`, `errands`, `diaries`, `operator` | what clients and an operator ask |
 //! | `audit` | everything must finish, and the record must pass every check |
