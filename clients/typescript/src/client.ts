@@ -2,7 +2,7 @@ import { Call } from './call.js';
 import { HistoryCut } from './errors.js';
 import { Keepers } from './keepers.js';
 import * as operations from './operations.js';
-import type { Changes, Commit, Committed, Exact, State } from './results.js';
+import type { Changes, Commit, Committed, Exact, Queried, State } from './results.js';
 import type { TypedClient } from './typed.js';
 
 const TIMEOUT_MS = 30_000;
@@ -66,6 +66,7 @@ export class Client {
   typed<Paths>(): TypedClient<Paths> {
     return {
       invoke: (entity, handler, body, options) => this.invoke<never>(entity, handler, body, options),
+      query: (entity, name, input, options) => this.query<never>(entity, name, input, options),
       prepare: (entity, handler, body, options) => this.prepare(entity, handler, body, options),
     };
   }
@@ -100,6 +101,12 @@ export class Client {
   async get<Value = unknown>(entity: string, options: CallOptions = {}): Promise<State<Exact<Value>> | null> {
     const answer = await this.#call(operations.get(entity), options);
     return answer.code === 'not_found' ? null : operations.state(answer);
+  }
+
+  /** Runs a read-only handler on an entity's latest state. */
+  async query<Result = unknown>(entity: string, name: string, input: unknown = null, options: CallOptions = {}): Promise<Queried<Exact<Result>>> {
+    const { result, version } = operations.unlessProblem<Queried<Exact<Result>>>(await this.#call(operations.runQuery(entity, name, input), options));
+    return { result, version };
   }
 
   /** Yields an entity's commits, and fetches pages as they are needed. */

@@ -90,6 +90,11 @@ export function get(entity: string): Operation {
   return { kind: 'get', method: 'GET', target: entityPath(entity) };
 }
 
+export function runQuery(entity: string, name: string, input: unknown): Operation {
+  const target = `${entityPath(entity)}/queries/${segment('query', name)}?${query({ input: encode(input) })}`;
+  return { kind: `${entity.slice(0, entity.indexOf('/'))}/${name}`, method: 'GET', target };
+}
+
 export function history(entity: string, { after, before, order, pageSize = PAGE_SIZE }: HistoryOptions, cursor: string | undefined): Operation {
   const selection = query({ after: time(after), before: time(before), order, cursor, limit: pageSize });
   return { kind: 'history', method: 'GET', target: `${entityPath(entity)}/history?${selection}` };

@@ -35,6 +35,12 @@ export interface State<Value = unknown> {
   schema: number;
 }
 
+export interface Queried<Result = unknown> {
+  result: Result;
+  /** That of the state which the query saw, or 0 if the entity was never written. */
+  version: number;
+}
+
 /** A commit in an entity's history, or in the change feed. */
 export interface Commit<Event = unknown> {
   entity: string;

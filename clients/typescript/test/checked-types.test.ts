@@ -32,6 +32,11 @@ export async function mistakes() {
   await ledger.invoke(account, 'transfer', { amount: 1 }, { key });
   // @ts-expect-error There is no such handler.
   await ledger.invoke(account, 'deposti', { amount: 1 }, { key });
+  void ((await ledger.query(account, 'covers', { amount: 1n })).result satisfies boolean);
+  // @ts-expect-error The query gives no text.
+  void ((await ledger.query(account, 'covers', { amount: 1 })).result satisfies string);
+  // @ts-expect-error This handler is no query.
+  await ledger.query(account, 'deposit', { amount: 1 });
   // @ts-expect-error There is no such type.
   await ledger.invoke('acount/a', 'deposit', { amount: 1 }, { key });
 }

@@ -71,7 +71,9 @@ impl Client {
     pub async fn query<R: DeserializeOwned>(&self, query: Query) -> Result<Ended<R>, Error> {
         let shard = self.shard_of(query.entity());
         match self.ask(query.into()).await? {
-            Answer::Concluded(outcome) => self.decode(shard, outcome).await,
+            Answer::Concluded(outcome) => {
+                self.decode(shard, outcome).await.map_err(Error::of_query)
+            }
             other => Err(unexpected(&other)),
         }
     }

@@ -67,6 +67,16 @@ impl Error {
         Self::Shape { why: format!("{why}; {DO_NOT_REDO}"), commit: Some(commit.into()) }
     }
 
+    /// A query's result may fail to decode too, but it has committed nothing.
+    pub(crate) fn of_query(self) -> Self {
+        match self {
+            Self::Shape { why, .. } => {
+                Self::shape(why.trim_end_matches(&format!("; {DO_NOT_REDO}")))
+            }
+            other => other,
+        }
+    }
+
     pub fn bad_request(message: impl ToString) -> Self {
         Self::Refused { why: Refusal::BadRequest, message: message.to_string() }
     }

@@ -20,7 +20,7 @@ from ._errors import (
 )
 from ._handler import Handler
 from ._invocation import Invocation
-from ._results import BouncedSend, Changes, Commit, Committed, State
+from ._results import BouncedSend, Changes, Commit, Committed, Queried, State
 
 __all__ = [
     "AfterCommit",
@@ -41,6 +41,7 @@ __all__ = [
     "KeyReused",
     "Misconfigured",
     "Pending",
+    "Queried",
     "Refused",
     "Rejected",
     "State",

@@ -13,7 +13,7 @@ from ._handler import Handler, Input
 from ._invocation import Invocation
 from ._keepers import Keepers
 from ._operations import Key, Operation, Order, T, Time
-from ._results import Changes, Commit, Committed, Result, State
+from ._results import Changes, Commit, Committed, Queried, Result, State
 
 TIMEOUT_S = 30.0
 PAGE_SIZE = 1000
@@ -110,6 +110,30 @@ class Client(_BaseClient):
     def get(self, entity: str, *, timeout: float | None = None) -> State | None:
         """Reads an entity's latest state, or `None` if it was never written."""
         return self._run(_operations.get(entity), timeout)
+
+    @overload
+    def query(
+        self, entity: str, handler: str, body: object = None, *, timeout: float | None = None
+    ) -> Queried: ...
+    @overload
+    def query(
+        self,
+        entity: str,
+        handler: Handler[Input, Result],
+        body: Input | bytes,
+        *,
+        timeout: float | None = None,
+    ) -> Queried[Result]: ...
+    def query(
+        self,
+        entity: str,
+        handler: str | Handler[Any, Any],
+        body: object = None,
+        *,
+        timeout: float | None = None,
+    ) -> Queried:
+        """Runs a read-only handler on an entity's latest state."""
+        return self._run(_operations.query(entity, handler, body), timeout)
 
     def history(
         self,
@@ -240,6 +264,29 @@ class AsyncClient(_BaseClient):
 
     async def get(self, entity: str, *, timeout: float | None = None) -> State | None:
         return await self._run(_operations.get(entity), timeout)
+
+    @overload
+    async def query(
+        self, entity: str, handler: str, body: object = None, *, timeout: float | None = None
+    ) -> Queried: ...
+    @overload
+    async def query(
+        self,
+        entity: str,
+        handler: Handler[Input, Result],
+        body: Input | bytes,
+        *,
+        timeout: float | None = None,
+    ) -> Queried[Result]: ...
+    async def query(
+        self,
+        entity: str,
+        handler: str | Handler[Any, Any],
+        body: object = None,
+        *,
+        timeout: float | None = None,
+    ) -> Queried:
+        return await self._run(_operations.query(entity, handler, body), timeout)
 
     async def history(
         self,

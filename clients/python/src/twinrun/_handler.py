@@ -13,7 +13,7 @@ Input = TypeVar("Input")
 
 
 class Handler(Generic[Input, Result]):
-    """Given to `invoke` in place of a name, it has the types checked, also when the program runs.
+    """Given to `invoke` or `query` in place of a name, it has the types checked, also at run time.
 
     They are any that pydantic knows, such as its models and dataclasses. It needs `twinrun[typed]`.
     """
@@ -39,13 +39,13 @@ class Handler(Generic[Input, Result]):
 
     def decode(self, committed: Committed[Any]) -> Committed[Result]:
         try:
-            return replace(committed, result=self._typed(committed.result_json))
+            return replace(committed, result=self.read_result(committed.result_json))
         except Exception as error:
             # A validator may raise anything, and the caller must still learn of the commit.
             detail = f"{HAS_COMMITTED} Its result does not fit the handler's type: {error}"
             raise UnexpectedResult(detail, committed) from error
 
-    def _typed(self, text: str) -> Result:
+    def read_result(self, text: str) -> Result:
         try:
             return self._result.validate_python(_json.decode_with_decimals(text))
         except ValueError:

@@ -25,7 +25,7 @@ from ._errors import (
 )
 from ._handler import Handler
 from ._invocation import Invocation
-from ._results import BouncedSend, Changes, Commit, Committed, State
+from ._results import BouncedSend, Changes, Commit, Committed, Queried, State
 
 T = TypeVar("T", covariant=True)
 Key = str | UUID
@@ -71,11 +71,13 @@ def prepare(entity: str, handler: str | Handler[Any, Any], body: object, key: Ke
     name = handler if isinstance(handler, str) else handler.name
     # A name that can never be sent is refused before the caller stores it.
     _handler_path(entity, name)
+    return Invocation(entity, name, _idempotency_key(key), _input_text(handler, body))
+
+
+def _input_text(handler: str | Handler[Any, Any], body: object) -> str:
     if isinstance(body, bytes):
-        text = body.decode()
-    else:
-        text = _json.encode(body) if isinstance(handler, str) else handler.encode(body)
-    return Invocation(entity, name, _idempotency_key(key), text)
+        return body.decode()
+    return _json.encode(body) if isinstance(handler, str) else handler.encode(body)
 
 
 def submit(invocation: Invocation, handler: str | Handler[Any, Any] | None) -> Operation[Committed]:
@@ -106,6 +108,20 @@ def cancel(entity: str, key: Key) -> Operation[bool]:
     return Operation(
         "cancel", "POST", f"{_invocation_path(entity, key)}/cancel", _is_cancelled, is_read=False
     )
+
+
+def query(entity: str, handler: str | Handler[Any, Any], body: object) -> Operation[Queried]:
+    def decode(answer: Answer) -> Queried:
+        _raise_if_problem(answer)
+        result = answer["result"]
+        if isinstance(handler, Handler):
+            result = handler.read_result(_json.member_text(answer.text, "result"))
+        return Queried(result, answer["version"])
+
+    name = handler if isinstance(handler, str) else handler.name
+    path = f"{_entity_path(entity)}/queries/{_segment('query', name)}"
+    kind = f"{entity.partition('/')[0]}/{name}"
+    return Operation(kind, "GET", f"{path}?{_query(input=_input_text(handler, body))}", decode)
 
 
 def get(entity: str) -> Operation[State | None]:

@@ -40,6 +40,13 @@ class State:
 
 
 @dataclass(frozen=True)
+class Queried(Generic[Result]):
+    result: Result
+    version: int
+    """That of the state which the query saw, or 0 if the entity was never written."""
+
+
+@dataclass(frozen=True)
 class Commit:
     """A commit in an entity's history, or in the change feed."""
 

@@ -172,6 +172,8 @@ async fn try_on_a_share(lab: &Lab, callers: &[Caller], build: &str) {
     eventually("the trial begins", async || migrated() > 0).await;
     all_move_on(callers, false).await;
     assert!(migrated() < CALLERS * 2 / 3, "{} of {CALLERS} are on trial", migrated());
+    let misread = lab.client.query::<bool>(Query::new(purse(0), "count", &()).unwrap()).await;
+    assert!(matches!(misread, Err(Error::Shape { commit: None, .. })), "{misread:?}");
     for (n, caller) in callers.iter().enumerate() {
         eventually("a query runs on the same build as its entity's other handlers", async || {
             let ended = lab.client.query(Query::new(purse(n), "count", &()).unwrap()).await;
