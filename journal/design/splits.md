@@ -68,3 +68,5 @@ costs a round trip and a pass over what was copied, and leaves one path for a fi
 
 Three messages could come late, and each names what it answers: the child's answer names the claim, the parent's report names the view that was
 cancelled, and the parent stores that view's version so that a leader with an older view does not begin again.
+
+Since 0.5, [a fork](splits-by-fork.md) has taken the place of the copy and the spare.

@@ -50,7 +50,7 @@ impl Cut {
         Ok(Self(surveys))
     }
 
-    /// Fails if a shard is in a handover that neither these slots nor this split account for. A view
+    /// Fails if a shard is in a fork or a handover that neither these slots nor this split account for. A view
     /// that is older than the cut can lack one whose child is a spare, and so is in the cut all the same.
     pub fn check_handovers(
         &self,
@@ -61,7 +61,7 @@ impl Cut {
     }
 
     fn unknown_handover(&self, slots: &SlotMap, split: Option<Split>) -> Option<Split> {
-        let mut handovers = self.0.iter().filter_map(|survey| survey.handover);
+        let mut handovers = self.0.iter().filter_map(|survey| survey.handover.or(survey.fork));
         handovers.find(|it| Some(*it) != split && it.child >= slots.next_shard())
     }
 
@@ -110,8 +110,12 @@ fn released(received: &Received) -> Option<&Positions> {
 fn check_owners(surveys: &[Survey]) -> Result<(), Inconsistent> {
     let is_adopted = surveys.iter().any(|it| it.sides[0].slots.is_none() && it.owned.is_some());
     let misfit = surveys.iter().find(|it| {
+        // A restored parent forks again, for a child that must start with nothing.
+        let unstarted = it.fork.map(|split| split.child);
+        let is_misplaced =
+            |to: &ShardId| (usize::from(to.0) < surveys.len()) == (Some(*to) == unstarted);
         it.owned != it.sides[usize::from(is_adopted)].slots
-            || it.child.iter().chain(it.sent.keys()).any(|to| usize::from(to.0) >= surveys.len())
+            || it.child.iter().chain(it.sent.keys()).any(is_misplaced)
     });
     misfit.map_or(Ok(()), |it| Err(Inconsistent::Split(it.shard)))
 }

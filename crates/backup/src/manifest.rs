@@ -39,7 +39,7 @@ pub struct Manifest {
     /// Whether its data may go back to release 0.1. Formats 1 to 4 do not say.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_have_padded_keys: bool,
-    /// The seal of each shard's head. With no split, one more than `slots` has is that of a spare.
+    /// The seal of each shard's head. One more than `slots` has is that of a started child or a spare.
     pub heads: Vec<Seal>,
 }
 
@@ -61,7 +61,7 @@ struct Sealed<T> {
 
 impl Manifest {
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
-        let has_child = self.split.is_some() || self.heads.len() > self.slots.count().into();
+        let has_child = self.heads.len() > self.slots.count().into();
         self.slots.shards().chain(has_child.then(|| self.slots.next_shard()))
     }
 

@@ -66,7 +66,7 @@ impl Backup {
 
         let view = self.first_view(config, kind);
         let is_held = |shard: &ShardId| view.placement[shard].is_held_by(identity.id());
-        let held: Vec<ShardId> = view.shards().filter(is_held).collect();
+        let held: Vec<ShardId> = self.manifest.shards().filter(is_held).collect();
         held.into_par_iter().try_for_each(|shard| {
             let mut disk = storage.lane(|| {});
             let log = self.fill_store(&mut disk, shard)?;
@@ -100,7 +100,7 @@ impl Backup {
         let Manifest { salt, may_have_padded_keys, .. } = self.manifest;
         view.beginning =
             Beginning::of_restore(Seal::of(&self.manifest), kind, salt, may_have_padded_keys);
-        view.place_spare(self.manifest.shards());
+        view.place_restored(self.manifest.shards());
         view.paused_handlers = self.manifest.paused_handlers.clone();
         view.services = self.manifest.services.clone();
         view.services.entry(OTHER_SERVICES.into()).or_default();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
-use twinrun_keeper::image::{Content, Head, Sum, Unacknowledged};
+use twinrun_keeper::image::{Content, Head, Phase, Sum, Unacknowledged};
 use twinrun_proto::disk::Row;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::order::Policies;
@@ -32,7 +32,9 @@ pub struct Survey {
     pub owned: Option<SlotRange>,
     /// The child of its latest split, unless that is over.
     pub child: Option<ShardId>,
-    /// That split, if its handover has begun and not ended.
+    /// That split, if its child has no charter, so that nothing depends on the child yet.
+    pub fork: Option<Split>,
+    /// That split, if it can no longer be cancelled and has not ended.
     pub handover: Option<Split>,
     /// What it holds if the cut lies before the handover of a split that is under way, and if after.
     /// The row that tells which may come last.
@@ -129,6 +131,7 @@ impl Survey {
             policies: None,
             owned,
             child,
+            fork: None,
             handover: None,
             sides,
         }
@@ -167,10 +170,17 @@ impl Survey {
                 Content::Id(id) => self.declined.extend(id.as_send_to(self.shard)),
                 Content::Policies(policies) => self.policies = Some(policies),
                 Content::Owned(slots) => self.owned = slots,
-                Content::Splitting { child, handover } => {
+                Content::Splitting { child, offset, phase } => {
+                    use Phase::{Adopting, CatchingUp, Draining, Forking, Rerouting};
+                    let split = Some(Split { parent: self.shard, child, offset });
                     self.child = Some(child);
-                    self.handover =
-                        handover.map(|offset| Split { parent: self.shard, child, offset });
+                    match phase {
+                        Forking(_) => self.fork = split,
+                        CatchingUp | Rerouting { .. } | Draining { .. } | Adopting { .. } => {
+                            self.handover = split
+                        }
+                        _ => {}
+                    }
                 }
                 Content::Outbound { to, next } => self.sent.entry(to).or_default().next = next,
                 Content::Batch(Unacknowledged { batch, .. }) => {

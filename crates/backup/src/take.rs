@@ -82,7 +82,8 @@ fn may_pass(error: &anyhow::Error) -> bool {
 async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let view = source.client.admin().view().await?;
     let child = child_to_copy(&source.client, &view).await;
-    let (shards, split) = (|| view.slots.shards().chain(child), child.and(view.split()));
+    let shards = || view.slots.shards().chain(child);
+    let split = view.split().filter(|split| child.is_some() || view.is_forking(split.child));
     let terms = try_join_all(shards().map(|shard| catch_up(&source.client, shard))).await?;
     let (cut, taken) = (CutId(rand::random()), wall_clock());
     let find = |(shard, term)| async move {
@@ -122,8 +123,8 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     Ok(Backup { dir: dir.into(), manifest, cut })
 }
 
-/// A new shard cannot start while one of its keepers is down, and until then it holds nothing. A
-/// restored one may, and a split may begin at any moment, but [`Cut::check`] finds both.
+/// A new shard holds nothing of its own until it has started. It may start, and a split may begin, at
+/// any moment, but [`Cut::check`] finds both.
 async fn child_to_copy(client: &Client, view: &View) -> Option<ShardId> {
     let child = view.shards().find(|shard| *shard == view.slots.next_shard())?;
     let answers = async || catch_up(&client.with_patience(CHILD_PATIENCE), child).await.is_ok();

@@ -13,6 +13,7 @@ pub struct Config {
     pub router: crate::Router,
     pub bookings: crate::Bookings,
     pub forked: crate::Forked,
+    pub store_forks: crate::StoreForks,
     pub versions: Versions,
     pub incarnation: Incarnation,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.
@@ -52,14 +53,24 @@ pub struct Tuning {
 pub struct SplitLimits {
     /// Rates are measured over this long.
     pub window: Duration,
-    /// About a third of what one thread can lead, so that the copy still fits beside it.
+    /// About a third of what one thread can lead, so that the work of a split still fits beside it.
     pub rate: f64,
     /// For how many windows in a row. A split cannot be undone, so a burst must not cause one.
     pub busy_windows: u32,
     /// While there are more keepers than shards, any steady use is enough.
     pub rate_with_idle_keepers: f64,
-    /// This bounds the time that a move or a rebuild of one shard takes.
+    /// Of the entities' states, which are all in memory.
     pub state_bytes: u64,
+    /// Of all the rows that a split would divide, most of which are idempotency keys on the disk. This
+    /// bounds the time that a move or a rebuild takes, and keeps shards small enough to even out disks.
+    pub divisible_bytes: u64,
+}
+
+impl Tuning {
+    /// How many bytes of rows a split lists in one step, so that the shard goes on serving.
+    pub(crate) fn listed_bytes(&self) -> usize {
+        self.chunk_bytes / 8
+    }
 }
 
 impl Default for Tuning {
@@ -81,6 +92,7 @@ impl Default for Tuning {
                 busy_windows: 12,
                 rate_with_idle_keepers: 10.0,
                 state_bytes: 1 << 30,
+                divisible_bytes: 32 << 30,
             },
         }
     }

@@ -11,7 +11,8 @@ use twinrun_proto::slots::SlotRange;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, InvocationId, Seal, ShardId, Timestamp, codec};
-use twinrun_shard::split::{Layout, LayoutKey, Phase, Splitting, SplittingKey};
+pub use twinrun_shard::split::Phase;
+use twinrun_shard::split::{Layout, LayoutKey, Splitting, SplittingKey};
 
 use twinrun_shard::entry::{Entry, Item, Sending};
 pub use twinrun_shard::migration::convert;
@@ -56,8 +57,9 @@ pub enum Content {
     Owned(Option<SlotRange>),
     Splitting {
         child: ShardId,
-        /// The first slot that moves, while a handover is under way.
-        handover: Option<u16>,
+        /// The first slot that moves.
+        offset: u16,
+        phase: Phase,
     },
     Policies(Policies),
     /// A row that no other shard's depend on, and that is not exported.
@@ -108,11 +110,7 @@ impl Content {
             LayoutKey::PREFIX => Self::Owned(codec::decode::<Layout>(value)?.owned),
             SplittingKey::PREFIX => {
                 let Splitting { child, moving, phase } = codec::decode(value)?;
-                let is_under_way = matches!(
-                    phase,
-                    Phase::Rerouting { .. } | Phase::Draining { .. } | Phase::Adopting { .. }
-                );
-                Self::Splitting { child, handover: is_under_way.then_some(moving.first) }
+                Self::Splitting { child, offset: moving.first, phase }
             }
             PoliciesKey::PREFIX => Self::Policies(codec::decode(value)?),
             _ => Self::Other,

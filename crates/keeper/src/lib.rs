@@ -25,6 +25,7 @@ mod peer;
 pub mod recovery;
 mod replica;
 mod routing;
+mod store_forks;
 mod view_trust;
 
 pub use config::{Config, SplitLimits, Tuning};
@@ -32,6 +33,7 @@ pub use io::{ClientId, Input, Output};
 pub use lane::{Forked, Lane, Survey};
 pub use peer::PeerMessage;
 pub use routing::Router;
+pub use store_forks::StoreForks;
 pub use twinrun_scheduler::Bookings;
 pub use view_trust::ViewRank;
 

@@ -9,6 +9,7 @@ use twinrun_proto::client::Leadership;
 use twinrun_proto::incident::Withholding;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
+use twinrun_shard::split::{ChildReport, ShedReport};
 
 use crate::directory::Census;
 use crate::leader::{EffectMessage, Envelope};
@@ -63,6 +64,8 @@ pub enum Peer {
     Cut(Sealed<CutId>),
     /// For this shard's leader, about the limits and senders of effects.
     Effects(ShardId, EffectMessage),
+    /// For this shard's leader.
+    Split(ShardId, SplitReport),
     /// This worker should send no effects for so long.
     AvoidSender(Sealed<(NodeId, Duration)>),
     /// The sender has dialled the receiver as a caller would.
@@ -73,4 +76,11 @@ pub enum Peer {
     PassedEffects(ShardId, EffectMessage),
     /// For every scheduler: requests that have cost workers under these builds.
     Withheld(Sealed<(Seal, Vec<Withholding>)>),
+}
+
+/// What a replica tells the leader of a shard that splits. The leader logs the seal with it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SplitReport {
+    Child(Sealed<ChildReport>),
+    Shed(Sealed<ShedReport>),
 }

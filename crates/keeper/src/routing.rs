@@ -122,6 +122,7 @@ impl PeerMessage {
             Peer::Ping => Some(ShardId::DIRECTORY),
             Peer::Pong => None,
             Peer::Effects(shard, _) | Peer::PassedEffects(shard, _) => Some(*shard),
+            Peer::Split(shard, _) => Some(*shard),
             Peer::AskDischarge(shard) | Peer::Discharge(shard, _) => Some(*shard),
             Peer::AvoidSender(_) | Peer::Withheld(_) | Peer::Dialled { .. } => None,
             Peer::Change { .. } | Peer::Census(_) | Peer::ViewSummary(_) | Peer::AskView(_) => {

@@ -42,6 +42,11 @@ pub struct LogId {
 /// A forced election moves on to the next multiple of this, beyond any term of the missing replicas.
 pub const TERMS_PER_RECOVERY: u64 = 1 << 32;
 
+impl LogId {
+    /// A split's child has its charter in the place of this entry.
+    pub const FIRST: Self = Self { term: 1, index: 1 };
+}
+
 /// The highest term that a replica has seen, and so may have voted in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ballot {
@@ -119,6 +124,11 @@ pub trait Disk: Send {
 
     /// The highest ticket that is durable. The lane is woken when this advances.
     fn synced(&self) -> u64;
+
+    /// `None` if it cannot tell.
+    fn usage(&self) -> Option<Usage> {
+        None
+    }
 
     /// How long the disk itself took over its latest sync, if it knows. A busy lane notices late.
     fn sync_time(&self) -> Option<Duration> {
@@ -244,6 +254,11 @@ pub trait Store: Send {
     /// reads. [`Store::check`] then fails if a restart could not load them.
     fn verify_checkpoint(&mut self) {}
 
+    /// The size of its files, including those that it shares with the other half of a split.
+    fn file_bytes(&self) -> u64 {
+        0
+    }
+
     /// Every row as it is now, once each, in any order, unaffected by later puts.
     fn scan(&mut self) -> Box<dyn Scan>;
 
@@ -263,6 +278,13 @@ pub trait Store: Send {
     fn evict(&mut self) -> bool {
         false
     }
+}
+
+/// How full the file system under a disk is, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub used: u64,
+    pub size: u64,
 }
 
 /// A store's rows at one moment. Only the disk that made it can tell what is inside.

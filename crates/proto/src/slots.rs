@@ -106,15 +106,47 @@ impl Cancellation {
     }
 }
 
+/// A split whose child is to start from a fork of its parent's store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkOrder {
+    pub split: Split,
+    /// Of the view that first had this order. A later order has a higher one.
+    pub view_version: u64,
+}
+
 /// What the directory wants of the one split that may be under way. Release 0.2 stored an `Option`
 /// here, whose encoding is that of the first two variants.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SplitOrder {
     #[default]
     None,
+    /// The child is founded like any other shard: an earlier release made it, or a backup holds it.
     Proceed(Sealed<Split>),
-    /// The parent decides, as only its log knows whether the handover has begun.
+    /// Calls off a `Proceed`. The parent decides, as only its log knows whether it is too late.
     Cancel(Sealed<Cancellation>),
+    Fork(Sealed<ForkOrder>),
+    /// Calls off a `Fork` in the same way.
+    CancelFork(Sealed<Cancellation>),
+}
+
+impl SplitOrder {
+    pub fn fork(split: Split, view_version: u64) -> Self {
+        Self::Fork(Sealed::new(ForkOrder { split, view_version }))
+    }
+
+    pub fn split(&self) -> Option<Split> {
+        match self.clone() {
+            Self::None => None,
+            Self::Proceed(split) => split.open(),
+            Self::Fork(order) => Some(order.open()?.split),
+            Self::Cancel(sealed) | Self::CancelFork(sealed) => Some(sealed.open()?.split),
+        }
+    }
+
+    pub fn cancellation(&self) -> Option<&Sealed<Cancellation>> {
+        let (Self::Cancel(sealed) | Self::CancelFork(sealed)) = self else { return None };
+        Some(sealed)
+    }
 }
 
 /// The owner of every slot.
@@ -179,6 +211,23 @@ impl SlotMap {
         self.starts.iter().filter(move |(start, _)| start.root == root).map(|(_, shard)| *shard)
     }
 
+    /// The shard that this one was split from, and the slots that it got then. `None` for a root.
+    pub fn origin_of(&self, child: ShardId) -> Option<(ShardId, SlotRange)> {
+        let starts = self.starts.iter().filter(|(_, shard)| *shard <= child).copied().collect();
+        let then = Self { roots: self.roots, starts };
+        let range = then.range_of(child)?;
+        Some((then.owner(Slot { root: range.root, offset: range.first.checked_sub(1)? }), range))
+    }
+
+    /// As it will be after this split, if that is the next.
+    #[must_use]
+    pub fn with_split(mut self, split: Option<Split>) -> Self {
+        if let Some(split) = split.filter(|split| split.child == self.next_shard()) {
+            self.split(split.parent, split.offset);
+        }
+        self
+    }
+
     /// Gives the slots of `parent` from `offset` on to a new shard, and returns that shard.
     pub fn split(&mut self, parent: ShardId, offset: u16) -> Option<ShardId> {
         let (_, moved) = self.range_of(parent)?.split_at(offset)?;
@@ -214,6 +263,22 @@ mod tests {
 
     fn accounts() -> impl Iterator<Item = Entity> {
         (0..20_000).map(|n| Entity::new("account", &n.to_string()).unwrap())
+    }
+
+    #[test]
+    fn a_map_tells_how_each_shard_began() {
+        let mut map = SlotMap::unsplit(1);
+        for (parent, offset) in [(0, 100), (1, 200), (0, 50)] {
+            map.split(ShardId(parent), offset);
+        }
+        let origins = [0, 1, 2, 3, 4].map(|child| {
+            map.origin_of(ShardId(child)).map(|(parent, it)| (parent.0, it.first, it.last))
+        });
+        let last = u16::MAX;
+        assert_eq!(
+            origins,
+            [None, Some((0, 100, last)), Some((1, 200, last)), Some((0, 50, 99)), None]
+        );
     }
 
     #[test]

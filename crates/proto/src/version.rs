@@ -72,6 +72,8 @@ impl Version {
     pub const CANCELLABLE_TIMERS: Self = Self::RELEASE_0_5;
     /// A timer counts from no earlier time than its entity's last timer did.
     pub const RISING_TIMER_BASES: Self = Self::RELEASE_0_5;
+    /// A split's child starts from a fork of its parent's store.
+    pub const FORKED_SPLITS: Self = Self::RELEASE_0_5;
 }
 
 impl Default for Version {

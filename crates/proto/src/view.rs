@@ -34,8 +34,8 @@ pub struct View {
     pub protocol: Version,
     pub shape: Shape,
     pub slots: SlotMap,
-    /// The split that is under way. Its child has a placement, and is not yet in `slots`. The child
-    /// of a cancelled split keeps its placement, as a *spare* that the next split takes for its own.
+    /// The split that is under way. Its child has a placement, and is not yet in `slots`. A child
+    /// that was founded empty outlasts a cancellation, as a *spare* that the next split takes.
     pub splitting: SplitOrder,
     pub nodes: BTreeMap<NodeId, Node>,
     /// When each removed worker was removed. Being absent from `nodes` says nothing, as this view
@@ -326,7 +326,7 @@ pub enum Change {
     },
     /// Asks the parent to call off this split.
     CancelSplit(Split),
-    /// From the parent's leader: the split is called off, unless its handover had begun.
+    /// From the parent's leader: the split is called off, unless it was too late.
     EndCancellation {
         cancellation: Sealed<Cancellation>,
         was_too_late: bool,
@@ -453,25 +453,35 @@ impl View {
     }
 
     pub fn split(&self) -> Option<Split> {
-        match self.splitting.clone() {
-            SplitOrder::None => None,
-            SplitOrder::Proceed(split) => split.open(),
-            SplitOrder::Cancel(cancellation) => Some(cancellation.open()?.split),
-        }
+        self.splitting.split()
     }
 
-    /// Whether this is a split's child that has yet to be seen with three voters. Its parent has
-    /// sent it nothing, so nobody depends on it, and it may wait long for a keeper that is down.
+    /// Whether this is a split's child that has yet to be seen with three voters. Callers do not
+    /// depend on it, and it may have no leader for some time.
     pub fn is_unstarted_child(&self, shard: ShardId) -> bool {
         shard == self.slots.next_shard()
             && self.placement.get(&shard).is_none_or(|placement| !placement.has_started)
     }
 
-    /// Places every one of a backup's shards, of which the last may be a spare.
-    pub fn place_spare(&mut self, shards: impl Iterator<Item = ShardId>) {
+    /// Whether this is such a child, and only its parent may start it.
+    pub fn is_forking(&self, shard: ShardId) -> bool {
+        matches!(self.splitting, SplitOrder::Fork(_) | SplitOrder::CancelFork(_))
+            && self.is_unstarted_child(shard)
+    }
+
+    /// Places every one of a backup's shards, of which the last may be a spare. If the backup lacks
+    /// the child of its split, the parent forks again.
+    pub fn place_restored(&mut self, shards: impl Iterator<Item = ShardId>) {
         let placement = self.placement[&ShardId(0)].clone();
-        shards.for_each(|shard| _ = self.placement.entry(shard).or_insert(placement.clone()));
-        self.added.last_restored_shard = self.shards().last();
+        for shard in shards {
+            self.placement.entry(shard).or_insert(placement.clone());
+            self.added.last_restored_shard = Some(shard);
+        }
+        let last = self.added.last_restored_shard;
+        if let Some(split) = self.split().filter(|split| Some(split.child) > last) {
+            self.placement.insert(split.child, self.placement[&split.parent].clone());
+            self.splitting = SplitOrder::fork(split, 0);
+        }
     }
 
     /// Whether the shard may have begun with rows from a migration or a restore. A split's child in a

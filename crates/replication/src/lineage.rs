@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, LogId};
 use twinrun_proto::{NodeId, Seal, codec};
 
-use crate::Log;
 use crate::consensus::TERMS_PER_RECOVERY;
+use crate::{Log, Membership};
 
 /// Each takes a restart of most of a shard's keepers at once, so this covers a cluster's life.
 const GENERATIONS_KEPT: usize = 1024;
@@ -71,6 +71,20 @@ impl Lineage {
         let LogId { term, index } = last;
         let (known_after, committed, last_index) = (index, index, index);
         Self { known_after, last_term: term, committed, last_index, ..Self::default() }
+    }
+
+    /// Of a split's child that begins with this membership. A rehearsal that makes the same split lists
+    /// other incarnations, so the charter tells the two apart as a founding election would.
+    pub fn chartered(membership: &Membership) -> Self {
+        let (begins, seal) = (LogId::FIRST, membership.seal());
+        let generation = Generation { begins, seal, supporters: Vec::new(), is_established: true };
+        Self { generations: vec![generation], known_after: 0, ..Self::unknown(begins) }
+    }
+
+    /// Whether this is the membership of its first entry.
+    pub(crate) fn begins_with(&self, membership: &Membership) -> bool {
+        let first = self.generations.first();
+        first.is_some_and(|it| it.begins == LogId::FIRST && it.seal == membership.seal())
     }
 
     /// What to store with a checkpoint that is otherwise described by `head`.

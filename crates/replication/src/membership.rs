@@ -50,6 +50,13 @@ pub struct Membership {
 }
 
 impl Membership {
+    /// That with which a split's child begins.
+    pub fn of_voters(voters: impl IntoIterator<Item = ReplicaId>) -> Self {
+        let mut membership = Self::default();
+        voters.into_iter().for_each(|voter| membership.set(voter, Role::Voter));
+        membership
+    }
+
     /// What proofs name it by.
     pub fn seal(&self) -> Seal {
         if self.is_founded() { Seal::of(self) } else { Seal::default() }

@@ -24,6 +24,11 @@ pub struct Packet {
 }
 
 impl Packet {
+    /// Whether it asks for a vote in a forced election. Its seal has not been checked.
+    pub fn is_forced(&self) -> bool {
+        matches!(self.message.body, Body::RequestVote(candidacy) if candidacy.is_forced)
+    }
+
     pub fn new(
         shard: ShardId,
         from: NodeId,

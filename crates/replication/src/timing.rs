@@ -76,3 +76,6 @@ pub const CATCH_UP_STEP: Duration = ms(1);
 pub const CATCH_UP_YIELDS_FOR: Duration = ms(20);
 /// A leader keeps its log for a follower that is behind until that has not advanced for this long.
 pub const LAGGARD_PATIENCE: Duration = ms(10_000);
+/// The replicas of a split's child start one after another, as each has saved its store. The others
+/// wait this long for the one that should lead, so that the lead need not move again under load.
+pub const AWAIT_PREFERRED: Duration = Duration::from_millis(500);

@@ -25,7 +25,7 @@ pub struct Cached {
     outbox: Outbox,
     cursors: Cursors,
     history: history::Writer,
-    split: split::Parent,
+    pub split: split::Parent,
 }
 
 /// Returns how many items were void.

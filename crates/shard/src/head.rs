@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, LogId};
-use twinrun_proto::proof::{Agreement, Proof};
-use twinrun_proto::{Seal, ShardId, codec};
+use twinrun_proto::proof::{Agreement, Proof, Proven};
+use twinrun_proto::{Seal, ShardId, TimelineId, codec};
 use twinrun_released as released;
 
+use crate::rows::{Charter, ChildReplica};
 use crate::sum::Sum;
 
 /// The version of the head and of every row beneath it.
@@ -28,9 +29,27 @@ pub(crate) enum Basis {
     /// The rows are those of release 0.1. See [`crate::migration`].
     Released(released::proof::Proof),
     Proven(Proof),
+    /// The rows are still those of a split's parent, whose proof of the [`Charter`] this is. The
+    /// chain begins with the seal of the charter's voters.
+    Forked(Proof),
 }
 
 impl Head {
+    /// Of the store with which a child begins.
+    pub fn of_charter(Proven { statement, proof }: &Proven<Charter>) -> Self {
+        Self {
+            chain: Seal::of(&statement.voters),
+            sum: statement.sum,
+            basis: Basis::Forked(*proof),
+        }
+    }
+
+    /// For such a head: whether its charter is of this timeline, and names these voters.
+    pub fn has_charter_of(&self, timeline: TimelineId, voters: &[ChildReplica]) -> Option<bool> {
+        let Basis::Forked(proof) = self.basis else { return None };
+        Some(proof.quorum.history == timeline && self.chain == Seal::of(&voters))
+    }
+
     pub fn index(&self) -> u64 {
         self.last_entry().index
     }
@@ -41,6 +60,7 @@ impl Head {
             Basis::Empty => LogId::default(),
             Basis::Released(proof) => LogId { term: proof.place.term, index: proof.place.index },
             Basis::Proven(proof) => LogId { term: proof.place.term, index: proof.place.index },
+            Basis::Forked(_) => LogId::FIRST,
         }
     }
 
@@ -59,6 +79,9 @@ impl Head {
             Basis::Empty => *self == Self::default(),
             Basis::Released(proof) => proof.proves(shard, self.digest()),
             Basis::Proven(proof) => proof.proves(shard, self.digest()),
+            Basis::Forked(proof) => {
+                proof.proves(proof.place.shard, Charter::seal_of(shard, self.sum, self.chain))
+            }
         }
     }
 

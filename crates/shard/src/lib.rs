@@ -50,7 +50,7 @@ pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
 pub use sum::Sum;
 pub use tables::{Portion, Tables, WARM_KEYS, decode_state};
 pub use tally::{Tally, TermEnds};
-use twinrun_proto::disk::{Damaged, LogId, Store};
+use twinrun_proto::disk::{Damaged, LogId, Store, StoreFork};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::proof::Agreement;
@@ -67,6 +67,7 @@ pub struct Applied {
     sum: Sum,
     /// It is an entry of release 0.1, and left the rows in that release's format.
     is_released: bool,
+    store_work: split::StoreWork,
     /// Of each statement.
     pub seals: Vec<Seal>,
     pub statements: Vec<AnyStatement>,
@@ -93,6 +94,8 @@ pub struct ShardState {
     pub pending: VecDeque<Applied>,
     cached: Cached,
     counting: tally::Counting,
+    /// The latest, with the child that it is for, until it is taken.
+    fork: Option<(ShardId, split::ForkId, StoreFork)>,
 }
 
 impl ShardState {
@@ -103,10 +106,11 @@ impl ShardState {
         head: Head,
         faults: Faults,
     ) -> Self {
-        let tables =
+        let mut tables =
             Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
-        let (salt, is_restored, pending, cached, counting) = Default::default();
-        Self { shard, shape, salt, is_restored, tables, head, pending, cached, counting }
+        tables.let_store_shed();
+        let (salt, is_restored, pending, cached, counting, fork) = Default::default();
+        Self { shard, shape, salt, is_restored, tables, head, pending, cached, counting, fork }
     }
 
     /// How the cluster began decides its effects' keys, and whether another cluster has used them.
@@ -119,6 +123,11 @@ impl ShardState {
     /// Describes the store as it is now.
     pub fn head(&self) -> &Head {
         &self.head
+    }
+
+    /// A fork of the store for a split's child, if one was made since the last call.
+    pub fn take_fork(&mut self) -> Option<(ShardId, split::ForkId, StoreFork)> {
+        self.fork.take()
     }
 
     /// The index of the last entry applied.
@@ -203,7 +212,9 @@ impl ShardState {
         let Self { shard, shape, salt, is_restored, .. } = *self;
         let before = self.digest();
         self.tables.begin_entry(index);
-        if !self.is_converted() {
+        if matches!(self.head.basis, Basis::Forked(_)) && self.pending.is_empty() {
+            split::leave_parent(&mut self.tables)?;
+        } else if !self.is_converted() {
             migration::convert_in_place(shard, &mut self.tables)?;
         }
         let entry = EntryInfo { shard, shape, salt, is_restored, term, index, version, at };
@@ -215,6 +226,7 @@ impl ShardState {
         let (sum, (seals, statements, notes)) = (cx.tables.sum, cx.output.into_parts());
         let (chain, is_released) = (before.then(seal).then(Seal::of(&(&seals, voided))), false);
         Ok(Applied {
+            store_work: std::mem::take(&mut self.cached.split.store_work),
             index,
             term,
             chain,
@@ -246,6 +258,7 @@ impl ShardState {
         let (chain, sum) = (self.digest().then(seal).then(results), self.tables.sum);
         let (is_released, (seals, statements, notes, voided, tally)) = (true, Default::default());
         Ok(Applied {
+            store_work: Default::default(),
             index,
             term,
             chain,
@@ -280,6 +293,17 @@ impl ShardState {
             return Ok(None);
         }
         self.pending.range(..count).for_each(|entry| self.counting.note_stored(entry));
+        for Applied { index, sum, store_work, .. } in self.pending.range(..count) {
+            if let Some((child, id)) = store_work.fork {
+                self.tables.store_through(index - 1, id.sum);
+                self.fork = Some((child, id, self.tables.store.fork()));
+            }
+            if store_work.sheds {
+                self.tables.store_through(*index, *sum);
+                self.tables.let_store_shed();
+                tracing::info!(shard = %self.shard, "a replica sheds the other half of a split");
+            }
+        }
         let agreed = self.pending.drain(..count).next_back().expect("at least one is pending");
         self.tables.store_through(index, agreed.sum);
         self.head = Head { chain: agreed.chain, sum: agreed.sum, basis };
@@ -293,7 +317,7 @@ impl ShardState {
 
     /// Whether any entry of the current format has been applied.
     fn is_converted(&self) -> bool {
-        let is_stored = matches!(self.head.basis, Basis::Proven(_));
+        let is_stored = matches!(self.head.basis, Basis::Proven(_) | Basis::Forked(_));
         self.pending.back().map_or(is_stored, |last| !last.is_released)
     }
 }

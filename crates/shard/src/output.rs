@@ -12,7 +12,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
 
 use crate::Tally;
-use crate::rows::OutstandingKey;
+use crate::rows::{Charter, OutstandingKey};
 
 /// Gathers what one entry gives rise to. A follower keeps only the seals.
 pub(crate) struct Output {
@@ -83,6 +83,7 @@ pub enum AnyStatement {
     Report(Box<Report>),
     Claim(Claim),
     View(Box<View>),
+    Charter(Box<Charter>),
     /// Each question in the log gets exactly one answer, so a leader pairs them up in order.
     Answer(Answer),
 }
@@ -102,6 +103,10 @@ pub enum Note {
     Send(SendNote),
     TimerSet(Timestamp),
     TimerFired,
+    /// The changes that were queued for a child are deleted.
+    SplitCancelled,
+    /// This child has no slots, and its split cannot end as commits are lost.
+    Stranded(ShardId),
     /// The entity's hold has changed, so something may be able to run.
     Wake(Entity),
     /// The effect's row has changed.
@@ -198,6 +203,7 @@ impl AnyStatement {
             Self::Receipt(receipt) => receipt.seal(),
             Self::Claim(claim) => claim.seal(),
             Self::View(view) => view.seal(),
+            Self::Charter(charter) => charter.seal(),
             Self::Answer(Answer::Reading(reading)) => reading.seal(),
             Self::Answer(Answer::Unused(unused)) => unused.seal(),
             Self::Answer(Answer::Underway(underway)) => underway.seal(),

@@ -42,9 +42,13 @@ impl Rig {
     }
 
     pub fn of(shard: ShardId, shape: Shape) -> Self {
-        let store = MemoryStore::default();
-        let state =
-            ShardState::new(shard, shape, Box::new(store.clone()), Head::default(), Faults::new(0));
+        Self::holding(shard, shape, Head::default(), &[])
+    }
+
+    pub fn holding(shard: ShardId, shape: Shape, head: Head, rows: &[Row]) -> Self {
+        let mut store = MemoryStore::default();
+        rows.iter().for_each(|row| store.put(row.table, &row.key, Some(&row.value)));
+        let state = ShardState::new(shard, shape, Box::new(store.clone()), head, Faults::new(0));
         Self {
             state,
             store,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{
-    Damaged, Disk, LogEntry, LogWrite, Opened, Store, StoreFork, Task, Tombstone,
+    Damaged, Disk, LogEntry, LogWrite, Opened, Store, StoreFork, Task, Tombstone, Usage,
 };
 
 use crate::log::SyncProgress;
@@ -59,6 +59,10 @@ impl Disk for Lane {
 
     fn synced(&self) -> u64 {
         self.progress.synced()
+    }
+
+    fn usage(&self) -> Option<Usage> {
+        self.shared.volume.usage().ok()
     }
 
     fn sync_time(&self) -> Option<Duration> {

@@ -13,6 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
 use twinrun_files::{AccessError, access, if_present};
+use twinrun_proto::disk::Usage;
 
 /// Room that is kept for the work in flight and for the checkpoints that let the log shrink.
 const RESERVE_BYTES_MAX: u64 = 1 << 30;
@@ -73,10 +74,15 @@ impl Volume {
 
     /// Whether `bytes` fit without touching the reserve.
     fn has_room_for(&self, bytes: u64) -> bool {
-        rustix::fs::fstatvfs(&self.dir).is_ok_and(|stats| {
-            let reserve = (stats.f_blocks * stats.f_frsize / RESERVE_SHARE).min(RESERVE_BYTES_MAX);
-            stats.f_bavail * stats.f_frsize >= reserve + bytes
+        self.usage().is_ok_and(|Usage { used, size }| {
+            size - used >= (size / RESERVE_SHARE).min(RESERVE_BYTES_MAX) + bytes
         })
+    }
+
+    pub fn usage(&self) -> io::Result<Usage> {
+        let stats = rustix::fs::fstatvfs(&self.dir)?;
+        let size = stats.f_blocks * stats.f_frsize;
+        Ok(Usage { used: size.saturating_sub(stats.f_bavail * stats.f_frsize), size })
     }
 
     /// Whether a file that is only an optimisation may take `bytes`.

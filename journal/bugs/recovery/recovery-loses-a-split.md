@@ -1,6 +1,6 @@
 # After `recover`, nobody serves the slots of a split whose new shard was on the lost disks
 
-**Open. Found by** the simulator, in seeds 81027455 and 81031247 of `5b84dc72`, the only two of 40,000 that failed.
+**Found by** the simulator, in seeds 81027455 and 81031247 of `5b84dc72`, the only two of 40,000 that failed.
 
 **How it showed.** One keeper lost power as a shard began to split, and the other two finished the split. Both lost their disks a second later, and the shards were recovered from the first keeper's.
 Every keeper became ready, but no call for the moved slots was answered.
@@ -21,4 +21,4 @@ Seed 90067903 of `fc8228c0` is the same stop. No account had moved, so it showed
 **Tests.** `a_recovery_from_a_disk_that_missed_the_whole_of_a_split_serves_every_slot` in `testing/sim/tests/cases/known_issues.rs` is expected to fail.
 The audit does not excuse such a seed. Its failure ends with "has lost commits of its split".
 
-**In 0.5** `recover` [refuses](../../design/recovery-roll-call.md) such a plan before it changes anything. The test is now `a_recovery_from_a_disk_that_missed_the_whole_of_a_split_is_refused`.
+**Closed in 0.5** by [a salvage](../../design/salvaging-splits.md), for as long as the parent has not shed the rows. Otherwise `recover` [refuses](../../design/recovery-roll-call.md) the plan before it changes anything. The tests are in `testing/sim/tests/cases/salvages.rs`.

@@ -13,3 +13,5 @@ Founding the child again: a keeper's view may be too old to show that it has sin
 One on a new disk that restarts again before it votes in the child is not held back a second time. `a_keeper_on_a_new_disk_is_not_ready_without_such_a_child_after_a_second_start` shows that, and is expected to fail.
 
 **Tests.** `a_keeper_on_a_new_disk_is_not_ready_without_a_child_that_it_has_founded` and `a_keeper_that_restarts_is_ready_while_a_split_waits_for_a_dead_one` in `testing/sim/tests/cases/splits.rs`, and `a_healthy_keeper_must_stay_while_a_splits_child_is_founded` for `safe-to-stop`.
+
+**Closed in 0.5.** A forked child does not wait for a dead keeper, so every process that has just started is held back until it votes there, whatever its disk holds.

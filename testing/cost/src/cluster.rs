@@ -123,6 +123,7 @@ impl Cluster {
                     seed: [nth as u8; 32],
                     faults: Faults::new(0),
                     forked: Default::default(),
+                    store_forks: Default::default(),
                     tuning: Tuning::default(),
                 };
                 let log = Arc::new(Log::default());

@@ -98,15 +98,21 @@ impl Cluster {
 
         let founders =
             names("keeper", plan.keepers - plan.newcomers).map(|name| keeper_node(&plan, name));
-        let founding = Arc::new(View {
+        let mut founding = View {
             // Every other cluster is one that was founded without a salt.
             beginning: match plan.seed % 2 {
                 0 => Beginning::Empty,
                 _ => Beginning::Founding(Salt::new(plan.seed)),
             },
             ..View::founding(plan.shape, founders.collect())
-        });
-        let founding = view.unwrap_or(founding);
+        };
+        if plan.has_spare {
+            founding.placement.insert(
+                founding.slots.next_shard(),
+                founding.placement[&twinrun_proto::ShardId(0)].clone(),
+            );
+        }
+        let founding = view.unwrap_or(Arc::new(founding));
         let keepers = names("keeper", plan.keepers).map(|name| {
             Keeper::new(world.add_host(name, plan.most_lanes), Faults::new(world.dice.random()))
         });

@@ -28,8 +28,6 @@ struct Exposure {
     shards: BTreeSet<ShardId>,
     /// As it was when the disks were lost.
     view: Arc<View>,
-    /// The first shard that had no slots when the third keeper fell behind.
-    next_shard: ShardId,
     /// Calls sent before this had ended while every keeper ran.
     since: u64,
     /// When the disks were lost.
@@ -43,14 +41,6 @@ impl Exposure {
         let child = self.view.split().filter(|it| it.parent == owner).map(|it| it.child);
         (self.since..=self.until).contains(&call.sent)
             && child.into_iter().chain([owner]).any(|shard| self.shards.contains(&shard))
-    }
-
-    /// Slots can be unavailable after such a loss, which is a known issue. The seed fails all the same.
-    fn mention_lost_split(&self, mut failure: Failure) -> Failure {
-        if let Some(child) = self.shards.range(self.next_shard..ShardId::DIRECTORY).next() {
-            failure.detail += &format!(", and shard {child} has lost commits of its split");
-        }
-        failure
     }
 }
 
@@ -81,9 +71,8 @@ impl Cluster {
         self.await_calls();
         // For the sends that were on their way.
         self.run_for(5 * SECOND);
-        let halves =
-            self.strike_out_losses(&exposure).map_err(|it| exposure.mention_lost_split(it))?;
-        self.discard_lost_sends(&exposure, halves).map_err(|it| exposure.mention_lost_split(it))
+        let halves = self.strike_out_losses(&exposure)?;
+        self.discard_lost_sends(&exposure, halves)
     }
 
     /// Two keepers lose their disks while the third is behind.
@@ -99,7 +88,6 @@ impl Cluster {
         let head_start = (SECOND / 50).mul_f32(self.world.dice.random());
         self.run_for(head_start);
         self.cut_power(behind);
-        let next_shard = self.newest_view().slots.next_shard();
         self.load(40, Duration::ZERO, SECOND / 5);
         let lag = SECOND.mul_f32(pick(&mut self.world.dice, &[0.1, 0.3, 1.0]));
         self.run_for(lag);
@@ -109,7 +97,7 @@ impl Cluster {
         let view = self.newest_view();
         let shards = view.shards().chain([ShardId::DIRECTORY]);
         let shards = shards.filter(|it| self.is_exposed(*it, lost)).collect();
-        let exposure = Exposure { shards, view, next_shard, since, until: self.world.now.0 };
+        let exposure = Exposure { shards, view, since, until: self.world.now.0 };
         lost.into_iter().for_each(|keeper| self.swap_disk(keeper, Image::default()));
         holders.into_iter().for_each(|keeper| self.restart(keeper));
         exposure
@@ -193,6 +181,13 @@ impl Cluster {
         mut halves: Halves,
     ) -> Result<(), Failure> {
         let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
+        // A recovered parent has its child park the sends that it forwards, so those are listed too.
+        for parked in listed.iter().filter(|it| it.reason.starts_with("it may have run already")) {
+            let families =
+                [parked.id.stream.from, parked.id.stream.to].map(|shard| self.root_of(shard));
+            halves.entry(families).and_modify(|left| *left = left.saturating_sub(1));
+            self.intervene(parked.id, SendAction::Discard);
+        }
         for range in listed.into_iter().filter(|it| it.send.is_none()) {
             let (from, to) = (range.id.stream.from, range.id.stream.to);
             let loser = if range.reason.contains("which then lost") { from } else { to };

@@ -37,6 +37,8 @@ pub struct Plan {
     pub bank_deduplicates: bool,
     /// Before its troubles, a shard loses commits and an operator recovers it.
     pub loses_commits: bool,
+    /// It begins with a spare shard, as a split that release 0.4 cancelled has left. Its first split copies.
+    pub has_spare: bool,
     /// Clients also run queries, and set and cancel timers.
     pub has_diaries: bool,
     pub tuning: Tuning,
@@ -78,6 +80,7 @@ impl Plan {
             accounts: 4,
             bank_deduplicates: false,
             loses_commits: false,
+            has_spare: false,
             has_diaries: false,
             tuning: Tuning::default(),
             latency: Duration::from_micros(500),

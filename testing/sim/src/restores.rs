@@ -75,14 +75,16 @@ impl Cluster {
 
     fn back_up(&mut self, view: Arc<View>) -> Option<Backup> {
         let cut = CutId(self.world.dice.random());
+        // A child that has not started is left out. The cut is inconsistent if it has meanwhile.
+        let shards = || view.shards().filter(|shard| !view.is_forking(*shard));
         let of_leaders = |ask: &dyn Fn(ShardId) -> AdminAsk| -> Vec<_> {
-            view.shards().map(|shard| (Destination::Leader(shard), ask(shard))).collect()
+            shards().map(|shard| (Destination::Leader(shard), ask(shard))).collect()
         };
         let terms = self.ask_all(of_leaders(&|shard| AdminAsk::Shard(shard, ShardAsk::CatchUp)))?;
         let heads =
             self.ask_all(of_leaders(&|shard| AdminAsk::Backup(cut, shard, BackupAsk::Cut)))?;
         let (mut parts, mut surveys) = (Vec::new(), Vec::new());
-        for (shard, answers) in view.shards().zip(terms.into_iter().zip(heads)) {
+        for (shard, answers) in shards().zip(terms.into_iter().zip(heads)) {
             let (AdminAnswer::CaughtUp { term }, AdminAnswer::Cut { keeper, head }) = answers
             else {
                 return None;
@@ -144,7 +146,7 @@ impl Cluster {
             services: old.services.clone(),
             ..View::dealt(old.shape.copies, old.slots.clone(), old.split(), founders)
         };
-        view.place_spare(old.shards());
+        view.place_restored(cut.surveys().iter().map(|survey| survey.shard));
         self.outside.doubted.extend(cut.surveys().iter().flat_map(|it| &it.held().effects));
         parts.iter().for_each(|(_, rows)| self.outside.inherited.note(rows));
         let view = Arc::new(view);

@@ -278,8 +278,9 @@ fn waiting_split(view: &View) -> Option<String> {
     let split = view.split().filter(|split| view.is_unstarted_child(split.child))?;
     let keepers: Vec<_> = view.replicas(split.child).map(|it| view.name_of(it)).collect();
     Some(format!(
-        "the split of shard {} waits until all of {} are up",
+        "the split of shard {} waits until {} of {} are up",
         split.parent,
+        if view.is_forking(split.child) { "two" } else { "all" },
         keepers.join(", ")
     ))
 }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::effect::{EffectKey, Token};
-use twinrun_proto::slots::{Slot, SlotRange, Split, SplitOrder};
+use twinrun_proto::slots::{Slot, SlotRange, Split};
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Incarnation, NodeId, ShardId};
 
@@ -137,12 +137,17 @@ impl Admin {
         }
     }
 
-    /// Starts to halve a shard, and returns the first slot that will move.
-    pub async fn split(&self, shard: ShardId) -> Result<Slot, Error> {
+    pub async fn slots_of(&self, shard: ShardId) -> Result<SlotRange, Error> {
         let range = self.directory_view().await?.slots.range_of(shard);
-        let range = range.ok_or_else(|| Error::NotFound(format!("there is no shard {shard}")))?;
-        self.change(Change::Split { shard, offset: range.middle() }).await?;
-        Ok(Slot { root: range.root, offset: range.middle() })
+        range.ok_or_else(|| Error::NotFound(format!("there is no shard {shard}")))
+    }
+
+    /// Starts to give a shard's slots from `offset` on to a new shard, and returns the first of them.
+    /// A repeat does nothing, whether that split is under way or has ended.
+    pub async fn split(&self, shard: ShardId, offset: u16) -> Result<Slot, Error> {
+        let root = self.slots_of(shard).await?.root;
+        self.change(Change::Split { shard, offset }).await?;
+        Ok(Slot { root, offset })
     }
 
     /// Waits until a split has given this slot of `parent` to a new shard, and returns that shard.
@@ -159,7 +164,7 @@ impl Admin {
         }
     }
 
-    /// Calls off the split that is under way, and returns it. Fails if its handover has begun.
+    /// Calls off the split that is under way, and returns it. Fails if its child has started.
     pub async fn cancel_split(&self) -> Result<Split, Error> {
         let split = self.directory_view().await?.split();
         let split = split.ok_or_else(|| Error::NotFound("no split is under way".into()))?;
@@ -167,11 +172,11 @@ impl Admin {
         loop {
             let view = self.directory_view().await?;
             let is_under_way = view.split() == Some(split);
-            if is_under_way && matches!(view.splitting, SplitOrder::Cancel(_)) {
+            if is_under_way && view.splitting.cancellation().is_some() {
                 tokio::time::sleep(SPLIT_POLL).await;
             } else if is_under_way || view.slots.next_shard() > split.child {
                 let why = format!(
-                    "it is too late: shard {} has begun its handover, or has been through a forced recovery and cannot rule that out",
+                    "it is too late: shard {} has started the new shard, or has been through a forced recovery and cannot rule that out",
                     split.parent
                 );
                 return Err(Error::Conflict(why));

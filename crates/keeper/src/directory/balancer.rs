@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::disk::Usage;
 use twinrun_proto::slots::{Slot, SlotMap};
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Moment, NodeId, ShardId};
@@ -37,6 +38,9 @@ pub struct Census {
     pub voting: BTreeSet<ShardId>,
     /// The shards that it leads, with the work that each finishes in a second.
     pub leads: BTreeMap<ShardId, u32>,
+    pub disk: Option<Usage>,
+    /// The size of each of its replicas' files.
+    pub file_bytes: BTreeMap<ShardId, u64>,
 }
 
 pub struct Balancer {
@@ -181,6 +185,8 @@ mod tests {
         view: View,
         dead: Vec<NodeId>,
         handovers: Vec<ShardId>,
+        /// How many shards each keeper's disk could hold.
+        disks: BTreeMap<NodeId, u64>,
     }
 
     fn keeper(number: usize) -> Node {
@@ -197,6 +203,7 @@ mod tests {
                 view,
                 dead: Vec::new(),
                 handovers: Vec::new(),
+                disks: BTreeMap::new(),
             }
         }
 
@@ -206,7 +213,7 @@ mod tests {
         }
 
         fn run_with(&mut self, seconds: u32, load: impl Fn(ShardId, Moment) -> u32) -> usize {
-            let Self { balancer, view, dead, handovers } = self;
+            let Self { balancer, view, dead, handovers, disks } = self;
             let mut moves = 0;
             for _ in 0..seconds {
                 let now = balancer.planned_at + Duration::from_secs(1);
@@ -214,11 +221,18 @@ mod tests {
                     let held = view.placement.iter().filter(|(_, it)| it.replicas.contains(&node));
                     let led = held.clone().filter(|(_, it)| it.preferred_node() == node);
                     let leads = led.map(|(shard, _)| (*shard, load(*shard, now)));
+                    let file_bytes: BTreeMap<_, _> = held
+                        .clone()
+                        .map(|(shard, _)| (*shard, u64::from(*shard != ShardId::DIRECTORY)))
+                        .collect();
+                    let disk = disks
+                        .get(&node)
+                        .map(|&size| Usage { used: file_bytes.values().sum(), size });
                     let voting = held.map(|(shard, _)| *shard).collect();
                     balancer.record(
                         now,
                         node,
-                        Census { is_fit: true, voting, leads: leads.collect() },
+                        Census { is_fit: true, voting, leads: leads.collect(), disk, file_bytes },
                     );
                 }
                 let settle = |(&shard, it): (_, &twinrun_proto::view::Placement)| {
@@ -249,6 +263,21 @@ mod tests {
         assert_eq!(rig.run(300, 0), 0);
         assert_eq!(rig.run(120, 20_000), 0);
         assert!(rig.run(60, 20_000) > 0);
+    }
+
+    #[test]
+    fn replicas_leave_a_disk_that_is_filling_up_and_fill_no_other() {
+        // Each keeper begins with nine.
+        for (sizes, held) in
+            [([10, 20, 20, 20], 8), ([9, 20, 20, 20], 7), ([9, 13, 12, 12], 8), ([9; 4], 9)]
+        {
+            let mut rig = Rig::new(4, 4, 12);
+            rig.disks = (0..).map(|it| keeper(it).id()).zip(sizes).collect();
+            rig.run(100, 0);
+            let on_first = rig.view.shards().filter(|it| rig.view.gives(*it, keeper(0).id()));
+            assert_eq!(on_first.count(), held, "{sizes:?}");
+            assert_eq!(rig.run(400, 0), 0, "{sizes:?} never settles");
+        }
     }
 
     /// Each shard's load drifts by up to a tenth, in spells of half a minute.
@@ -327,7 +356,9 @@ mod tests {
         for (backup, moves) in [(&[parent][..], true), (&[parent, child], false)] {
             let Rig { mut balancer, mut view, .. } = Rig::new(3, 4, 1);
             view.beginning = Beginning::Backup(Default::default());
-            view.place_spare(backup.iter().copied());
+            view.place_restored(backup.iter().copied());
+            // A forked child moves only with its parent, which must serve in order to split.
+            view.placement.entry(parent).and_modify(|it| it.has_started = true);
             let split = Change::Split { shard: parent, offset: 1 };
             twinrun_shard::directory::apply(&mut view, &split, Timestamp::default()).unwrap();
             let now = Moment::default() + 2 * FRESH;

@@ -1,5 +1,5 @@
 //! Which replicas to move. In order of urgency: a shard whose keeper is dead or draining gets
-//! another, replicas spread over zones, and load evens out.
+//! another, replicas spread over zones, they leave disks that are filling up, and load evens out.
 
 use std::collections::BTreeSet;
 
@@ -26,6 +26,8 @@ struct Move {
 struct Merit {
     is_needed: bool,
     zones_gained: isize,
+    /// 1 if it goes from a crowded disk to one with room, and -1 for the reverse.
+    room_gained: i8,
     /// How much it narrows the gap between the two keepers, in units of the shard's weight.
     evenness: f64,
 }
@@ -34,7 +36,9 @@ pub fn plan(survey: &mut Survey, weights: &Weights) -> Vec<Change> {
     let mut changes = Vec::new();
     loop {
         let planner = Planner::new(survey, weights);
-        let Some(Move { shard, from, to }) = planner.reversal().or_else(|| planner.best()) else {
+        let Some(Move { shard, from, to }) =
+            planner.after_parent().or_else(|| planner.reversal()).or_else(|| planner.best())
+        else {
             return changes;
         };
         changes.push(Change::Move { at: survey.epoch(shard), from, to });
@@ -56,6 +60,21 @@ impl<'a> Planner<'a> {
         Self { survey, weights, loads, led: survey.loads(weights, |it| vec![it.preferred_node()]) }
     }
 
+    /// A split's child can only be forked on keepers that hold its parent, so it follows the parent
+    /// until it has started, and makes no other move.
+    fn after_parent(&self) -> Option<Move> {
+        let Survey { view, placements, .. } = self.survey;
+        let split = view.split().filter(|split| view.is_forking(split.child))?;
+        let (shard, child) = (split.child, placements.get(&split.child)?);
+        let parent = placements.get(&split.parent).filter(|_| view.placement[&shard] == *child)?;
+        let outside = |these: &Placement, those: &Placement| {
+            let those = those.replicas;
+            these.replicas.into_iter().filter(move |it| !those.contains(it))
+        };
+        let from_each = |from| outside(parent, child).map(move |to| Move { shard, from, to });
+        outside(child, parent).flat_map(from_each).find(|it| self.is_apart(*it))
+    }
+
     /// Calls off a move whose new keeper has failed, or whose reason has passed.
     fn reversal(&self) -> Option<Move> {
         let survey = self.survey;
@@ -63,10 +82,11 @@ impl<'a> Planner<'a> {
             let from = *placement.joining.iter().find(|it| !survey.votes(**it, shard))?;
             let to = *placement.leaving.iter().find(|it| survey.votes(**it, shard))?;
             let back = Move { shard, from, to };
-            let Merit { is_needed, zones_gained, evenness } = self.merit(back);
+            let Merit { is_needed, zones_gained, room_gained, evenness } = self.merit(back);
             let is_even =
                 evenness >= 0.0 && !self.could_lead(shard, from) || self.weights[&shard] == 0.0;
-            let is_pointless = survey.is_available(to) && (zones_gained, is_even) > (0, false);
+            let is_pointless =
+                survey.is_available(to) && room_gained >= 0 && (zones_gained, is_even) > (0, false);
             ((is_needed || is_pointless) && self.is_apart(back)).then_some(back)
         })
     }
@@ -104,7 +124,15 @@ impl<'a> Planner<'a> {
                             || merit.evenness >= -1.0
                                 && is_stuck
                                 && self.could_lead(shard, candidate.to));
-                    if (merit.is_needed || is_whole && (merit.zones_gained > 0 || evens))
+                    // A disk shows the room only once the move has ended, so one shard leaves at a time.
+                    let relieves = merit.zones_gained == 0
+                        && merit.room_gained > 0
+                        && shard != ShardId::DIRECTORY
+                        && survey.placements.values().all(|it| !it.leaving.contains(&from));
+                    if (merit.is_needed
+                        || is_whole
+                            && merit.room_gained >= 0
+                            && (merit.zones_gained > 0 || relieves || evens))
                         && best.is_none_or(|(best, _)| merit > best)
                         && self.is_apart(candidate)
                         && !self.hinders_founding(candidate)
@@ -127,7 +155,8 @@ impl<'a> Planner<'a> {
 
     fn unplanned(&self) -> impl Iterator<Item = (ShardId, &Placement)> {
         let placements = self.survey.placements.iter().map(|(shard, it)| (*shard, it));
-        placements.filter(|(shard, it)| self.survey.view.placement[shard] == **it)
+        let view = self.survey.view;
+        placements.filter(|(shard, it)| view.placement[shard] == **it && !view.is_forking(*shard))
     }
 
     /// A replica that still votes leaves only while the shard is at rest and the other two vote.
@@ -156,6 +185,8 @@ impl<'a> Planner<'a> {
                 || survey.dead.contains(&from)
                 || has_failed,
             zones_gained: zones(to) - zones(from),
+            room_gained: i8::from(survey.is_crowded(from, shard))
+                - i8::from(survey.is_crowded(to, shard)),
             evenness: match weight > 0.0 {
                 true => (loads.on(from) - loads.on(to) - weight) / weight,
                 false => -loads.on(to),

@@ -10,6 +10,9 @@ use super::Census;
 /// A move must narrow the gap by this share of what it moves, or loads that vary would never settle.
 pub const WORTHWHILE: f64 = 0.3;
 
+/// Replicas leave a disk that is fuller than this. The rest is for merges, and for growth until they have.
+const CROWDED: f64 = 0.8;
+
 /// How much work each shard is.
 pub type Weights = BTreeMap<ShardId, f64>;
 
@@ -71,6 +74,19 @@ impl Survey<'_> {
     /// Whether this is either half of the split that is under way, and so is about to change its load.
     pub fn is_splitting(&self, shard: ShardId) -> bool {
         self.view.split().is_some_and(|split| [split.parent, split.child].contains(&shard))
+    }
+
+    /// Whether a keeper's disk is too full with this shard on it.
+    pub fn is_crowded(&self, keeper: NodeId, shard: ShardId) -> bool {
+        let Some(disk) = self.censuses.get(&keeper).and_then(|it| it.disk) else {
+            return false;
+        };
+        let bytes = |census: &&Census| census.file_bytes.get(&shard).copied().unwrap_or(0);
+        let to_come = match self.votes(keeper, shard) {
+            true => 0,
+            false => self.censuses.values().map(bytes).max().unwrap_or(0),
+        };
+        disk.used.saturating_add(to_come) as f64 > CROWDED * disk.size as f64
     }
 
     pub fn has_leader(&self, shard: ShardId) -> bool {

@@ -71,6 +71,10 @@ impl Lane {
         census.is_fit &= local.may_hold_shards(env);
         census.voting.extend(voting.map(|(shard, _)| *shard));
         census.leads.extend(leads);
+        census.disk = census.disk.or_else(|| local.disk.usage());
+        census
+            .file_bytes
+            .extend(replicas.iter().map(|(shard, replica)| (*shard, replica.file_bytes())));
     }
 
     /// The next move waits for the last to be logged as settled, so this does not wait for a census.

@@ -50,6 +50,11 @@ impl Lane {
         if env.view_trust.is_trusted() {
             holdings.current_from.get_or_insert(now + COMPARE_EVERY);
         }
+        // The child of a cancelled split has no log, and its fork holds nothing that the parent lacks.
+        let is_cancelled = |shard: &_, it: &mut Replica| {
+            it.is_unstarted() && !env.view.placement.contains_key(shard)
+        };
+        replicas.extract_if(.., is_cancelled).for_each(|(_, child)| child.remove_files(local));
         let waiting = std::mem::take(&mut holdings.unopened);
         let here = env.view.placement.iter().filter(|it| router.lane_of(*it.0) == env.config.lane);
         for (&shard, placement) in here {
@@ -72,6 +77,7 @@ impl Lane {
         let keepers = env.view.with_role(Role::Keeper);
         let machines = Arc::new(keepers.map(|(id, node)| (id, node.machine_id())).collect());
         replicas.values_mut().for_each(|replica| replica.set_machines(Arc::clone(&machines)));
+        replicas.values_mut().for_each(|replica| replica.note_slots(&env.view.slots));
         holdings.ask_discharge_at = Some(now);
     }
 

@@ -210,11 +210,15 @@ impl Lane {
 
     /// Whether it can do its work: it knows what it should hold, is in order, has room on its disk, and votes in
     /// each of its shards that is not moving, all of which serve. A split's child counts only once it
-    /// has started, or if this keeper may have come back without its vote in the child's founding.
+    /// has started, or if this keeper may have come back without its vote there.
     pub fn is_ready(&self) -> bool {
         let Self { env, holdings, replicas, .. } = self;
         let is_ready = |(shard, replica): (&ShardId, &Replica)| {
-            let may_have_lost_it = replica.is_new_on_disk() && !self.has_been_ready;
+            let may_have_lost_it = match env.view.is_forking(*shard) {
+                true => !self.has_been_ready || replica.is_left_out(),
+                // A founding waits for a keeper that is down, which must not hold back the others.
+                false => !self.has_been_ready && replica.is_new_on_disk(),
+            };
             env.view.is_unstarted_child(*shard) && !may_have_lost_it
                 || !env.view.gives(*shard, env.config.node)
                 || replica.is_ready(env.now.moment, env.config.node)
@@ -307,6 +311,11 @@ impl Lane {
             Peer::Effects(shard, message) => self.handle_effects((from, false), shard, message),
             Peer::PassedEffects(shard, message) => {
                 self.handle_effects((from, true), shard, message)
+            }
+            Peer::Split(shard, report) => {
+                if let Some((leader, _)) = self.replicas.get_mut(&shard).and_then(Replica::leader) {
+                    leader.handle_split_report(&self.env, report);
+                }
             }
             Peer::AvoidSender(sealed) => {
                 if let Some((worker, pause)) = sealed.open() {

@@ -148,6 +148,10 @@ impl Lane {
     pub(super) fn spread_view(&mut self, view: Arc<View>, seal: Seal, trust: ViewTrust) {
         let is_news = view.version > self.env.view.version
             || seal == self.env.view_seal && trust != self.env.view_trust;
+        // Calls wait for the view that ends a split.
+        if view.slots.count() > self.env.view.slots.count() {
+            self.views.spread_at = self.env.now.moment;
+        }
         self.views.has_unspread |= is_news && self.adopt_view(view, seal, trust);
     }
 

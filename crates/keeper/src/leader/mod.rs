@@ -20,7 +20,6 @@ mod brake;
 mod effects;
 mod endings;
 mod feed_watchers;
-mod hot_slots;
 mod invocation;
 mod listing;
 mod load;
@@ -76,6 +75,7 @@ use self::splitter::{Splitter, Surroundings};
 use self::timers::Timers;
 use crate::env::Env;
 use crate::out::{Asker, Out};
+use crate::peer::SplitReport;
 
 /// A backlog of sends is large at this many times the limit on open calls.
 const BACKLOG_FACTOR: usize = 2;
@@ -266,6 +266,10 @@ impl Leader {
         self.sends.handle(env, (from, envelope), tables, parts, out)
     }
 
+    pub fn handle_split_report(&mut self, env: &Env, report: SplitReport) {
+        self.splitter.handle_report(env.now.moment, report, &mut self.proposal);
+    }
+
     pub fn handle_new_leader(&mut self, shard: ShardId, out: &mut Out) {
         self.sends.handle_new_leader(shard, &mut self.proposal, out);
     }
@@ -323,12 +327,11 @@ impl Leader {
         )?;
         self.endings(env, scheduler, out).poll()?;
         self.sends.poll(env, tables, (&mut self.queues, &mut self.proposal), out)?;
-        let (view, tuning, outbox) = (&env.view, &env.config.tuning, &self.sends.outbox);
-        let it =
-            Surroundings { now, view, tuning, threads: env.config.router.lanes().len(), outbox };
+        let (view, tuning) = (&env.view, &env.config.tuning);
+        let it = Surroundings { now, view, tuning, threads: env.config.router.lanes().len() };
         // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.
         if env.view_trust.is_trusted() {
-            self.splitter.poll(&it, tables, (&mut self.proposal, out))?;
+            self.splitter.poll(&it, tables, (&mut self.sends.outbox, &mut self.proposal, out))?;
             self.effects.follow_rows(env, tables)?;
             self.effects.poll(env, scheduler, &mut self.proposal, out);
         }
@@ -440,6 +443,10 @@ impl Leader {
                 ToWorker::Claim(Proven { statement, proof }),
             ),
             AnyStatement::View(view) => out.publish_view((*view).into(), seal),
+            AnyStatement::Charter(charter) => {
+                sends.outbox.stop_withholding(tables, &mut self.proposal)?;
+                self.splitter.note_charter(Proven { statement: *charter, proof });
+            }
             AnyStatement::Answer(answer) => {
                 let Some((asker, held)) = self.proposal.questions.pop() else { return Ok(()) };
                 match answer {
@@ -489,13 +496,17 @@ impl Leader {
             Note::Send(note) => self.note_send(now, note, tables, out)?,
             Note::TimerSet(due) => self.timers.note_set(due),
             Note::TimerFired => self.timers.note_fired(),
+            Note::SplitCancelled => {
+                self.sends.outbox.stop_withholding(tables, &mut self.proposal)?
+            }
+            Note::Stranded(child) => self.splitter.note_stranded(now, child),
             Note::Wake(entity) => self.queues.wake(entity),
             Note::Effect(key) => self.effects.review(env, key, tables)?,
             Note::Notable(effect, what) => tracing::warn!(%effect, "{what}"),
             Note::Lost(Lost::Sends(loss)) => tracing::error!(loss, "sends are lost"),
             Note::Lost(Lost::RowsOfSplit) => {
                 let shard = self.proposal.shard;
-                tracing::error!(%shard, "rows of a split are lost; restore a backup")
+                tracing::warn!(%shard, "rows of a split are lost, and must come again")
             }
             Note::Reported(token) => self.effects.claims.note_reported(token),
             Note::Attempted { service, sender, result } => {

@@ -72,8 +72,19 @@ pub const WAITING_REPLY_COUNTS_FOR: Duration = ms(1000);
 /// After this long, a caller that waits for its sends is forgotten. If it still waits, it asks again.
 pub const FORGET_REPLY_AFTER: Duration = ms(5000);
 
-/// A splitting shard lists or prunes one portion of its rows in this time, so that it goes on serving.
+/// How often a splitting shard's leader looks whether the next step is due.
 pub const SPLIT_STEP: Duration = ms(2);
+/// A replica of a split's child that has not reported for this long is not made a voter.
+pub const CHILD_REPORT_LASTS: Duration = ms(1000);
+/// Once two replicas have saved a fork, the third is given this long. Without the fork, it would have
+/// to copy a whole store.
+pub const AWAIT_THIRD_FORK: Duration = ms(1500);
+/// A parent forks again if fewer than two of its child's replicas have had its fork for this long.
+pub const FORK_AGAIN: Backoff = Backoff::new(ms(2000), ms(16_000));
+/// The charter is sent this often, until the child is seen to have started.
+pub const CHARTER_AGAIN: Duration = ms(100);
+/// How often a child that has lost commits asks its parent for a salvage.
+pub const ASK_FOR_SALVAGE_EVERY: Duration = ms(1000);
 /// A shard that asked to be split would otherwise ask again as soon as an operator had said no.
 pub const REST_AFTER_CANCELLED_SPLIT: Duration = ms(3_600_000);
 /// Clients reach a new shard only once the directory has heard that it has adopted its slots.

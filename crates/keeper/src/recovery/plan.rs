@@ -32,7 +32,12 @@ impl Plan {
         let views = roll.counted().map(|(_, presence)| &presence.view);
         let view = views.max_by_key(|view| view.version).ok_or(Refusal::NobodyAnswers)?.clone();
         let is_stopped = |shard| roll.replicas(shard).all(|(_, replica)| !replica.has_leader);
-        let placed = view.placement.keys().copied();
+        // Only its parent can give such a child its first log.
+        let awaits_charter = |shard| {
+            view.is_forking(shard)
+                && roll.replicas(shard).all(|(_, it)| it.lineage.last().index == 0)
+        };
+        let placed = view.placement.keys().copied().filter(|shard| !awaits_charter(*shard));
         let stopped: Vec<_> = placed.filter(|it| is_wanted(*it) && is_stopped(*it)).collect();
         if !stopped.is_empty() {
             check_attendance(roll, &view)?;
@@ -105,15 +110,17 @@ fn plan_shard(roll: &RollCall, view: &View, shard: ShardId) -> Result<ShardPlan,
         check_disk(roll, shard, &roll.name_of(keeper), replica)?;
     }
     let (source, replica) = best(roll, shard).ok_or(Refusal::EmptySource(shard))?;
+    let is_salvageable = is_salvageable(roll, view, shard);
     // The directory goes on from the keepers' view, and a shard that has no slots has nothing to lose.
-    if replica.lineage.last().index == 0 && view.slots.range_of(shard).is_some() {
+    if replica.lineage.last().index == 0 && view.slots.range_of(shard).is_some() && !is_salvageable
+    {
         return Err(Refusal::EmptySource(shard));
     }
     if replica.is_replaying {
         return Err(Refusal::Replaying { shard, keeper: roll.name_of(source) });
     }
     let lacks_slots = replica.layout.as_ref().is_some_and(|layout| layout.owned.is_none());
-    if lacks_slots && has_been_given_slots(roll, view, shard) {
+    if lacks_slots && has_been_given_slots(roll, view, shard) && !is_salvageable {
         return Err(Refusal::LostSlots(shard));
     }
     let is_peer = |keeper: &NodeId| {
@@ -134,6 +141,18 @@ fn plan_shard(roll: &RollCall, view: &View, shard: ShardId) -> Result<ShardPlan,
 /// The log that an election would prefer, and of equal ones, one that has its store.
 fn best(roll: &RollCall, shard: ShardId) -> Option<(NodeId, &ReplicaReport)> {
     roll.replicas(shard).max_by_key(|(_, it)| (it.lineage.last(), it.layout.is_some()))
+}
+
+/// Whether this shard's parent has yet to shed its rows, and so can send them again.
+fn is_salvageable(roll: &RollCall, view: &View, child: ShardId) -> bool {
+    let Some((parent, given)) = view.slots.clone().with_split(view.split()).origin_of(child) else {
+        return false;
+    };
+    best(roll, parent).is_some_and(|(_, replica)| {
+        replica.layout.as_ref().is_some_and(|layout| layout.owned.is_some())
+            && replica.lineage.last().index > 0
+            && replica.kept.is_none_or(|kept| kept.has_offset(given.first))
+    })
 }
 
 /// A split's parent gives up its slots before the view shows that.

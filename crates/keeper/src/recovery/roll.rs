@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::slots::SlotRange;
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, NodeId, Sealed, ShardId, codec};
 use twinrun_replication::membership::DiskId;
@@ -42,6 +43,8 @@ pub struct ReplicaReport {
     pub is_replaying: bool,
     /// `None` while it has no usable store.
     pub layout: Option<Layout>,
+    /// The slots whose rows it still has, if it has shed any.
+    pub kept: Option<SlotRange>,
 }
 
 impl Presence {

@@ -35,7 +35,7 @@ impl Export {
         let (term_ends, rows) = (Sealed::new(state.term_ends().clone()), Some(Vec::new()));
         let last =
             Chunk { session, scan: 0, number: 0, head, membership, lineage, term_ends, rows };
-        Self { scan: Some(state.tables.store.scan()), last, used_at: now }
+        Self { scan: Some(state.tables.scan()), last, used_at: now }
     }
 
     /// Moves on if `chunk` is the next one, and returns the latest.

@@ -19,6 +19,7 @@ use super::timing::{
     BREATHER, KEEP_ALIVE, NEXT_SOURCE_AFTER, RESEND_AFTER, RESEND_AT_LATEST, STALLED_AFTER,
     WAITS_FOR_SOURCE,
 };
+use super::unstarted::charter_voters;
 use crate::env::Env;
 use crate::out::Out;
 
@@ -267,7 +268,9 @@ impl Import {
 fn is_proven(shard: ShardId, history: TimelineId, Chunk { head, membership, .. }: &Chunk) -> bool {
     // A store from the first release, or from a backup, comes before this group's first membership.
     let quorum = head.agreement().map(|it| it.proof.quorum).filter(|it| it.history == history);
-    head.is_valid(shard) && quorum.unwrap_or_default().membership == membership.seal()
+    let names_membership = head.has_charter_of(history, &charter_voters(membership));
+    head.is_valid(shard)
+        && names_membership.unwrap_or(quorum.unwrap_or_default().membership == membership.seal())
 }
 
 /// A later leader's log holds every commit. One that it lacks was lost in a forced recovery.

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use twinrun_proto::Sealed;
 use twinrun_proto::disk::Row;
+use twinrun_proto::proof::Proven;
 use twinrun_replication::{Lineage, Membership, Packet};
+use twinrun_shard::split::Charter;
 use twinrun_shard::{Head, TermEnds};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +18,8 @@ pub enum ReplicaMessage {
     NoSnapshot {
         session: u64,
     },
+    /// From the leader of a split's parent, to the child's replicas.
+    Charter(Box<Proven<Charter>>),
 }
 
 /// Asks for a snapshot from this chunk on. Chunk 0 starts one, at `min_index` or later.

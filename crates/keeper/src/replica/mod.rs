@@ -13,8 +13,10 @@ mod import;
 mod local;
 mod messages;
 mod recovery;
+mod split_upkeep;
 mod status;
 mod timing;
+mod unstarted;
 mod upkeep;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,7 +25,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::Rng;
 use twinrun_proto::client::Leadership;
-use twinrun_proto::disk::{Damaged, LogEntry, LogId};
+use twinrun_proto::disk::{Damaged, LogEntry, LogId, Store};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::proof::{Agreement, EntryProof};
 use twinrun_proto::stream::Epoch;
@@ -34,7 +36,7 @@ use twinrun_replication::{
 };
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Entry;
-use twinrun_shard::{Applied, Head, ShardState, Tables};
+use twinrun_shard::{Applied, Head, ShardState, Tables, TermEnds};
 
 pub use self::discharge::Discharge;
 pub use self::export::Export;
@@ -42,7 +44,9 @@ use self::export::Feed;
 use self::import::{Import, Snapshot};
 pub use self::local::Local;
 pub use self::messages::ReplicaMessage;
+use self::split_upkeep::SplitUpkeep;
 use self::timing::{CURED_AFTER, REBUILD, STUCK_AFTER};
+use self::unstarted::{Unstarted, fork_of_head};
 use self::upkeep::Upkeep;
 use crate::env::Env;
 use crate::leader::{Backlog, Leader, Proofs, Suspensions};
@@ -63,6 +67,9 @@ pub struct Replica {
     /// Of its past terms as the leader, until they are freed.
     backlogs: Vec<Backlog>,
     upkeep: Upkeep,
+    split_upkeep: SplitUpkeep,
+    /// While this is a split's child that has no log yet. The replicator is left alone meanwhile.
+    unstarted: Option<Box<Unstarted>>,
     /// The store is wrong or missing, and is neither applied to nor served.
     is_damaged: bool,
     /// The disk had nothing of the shard when this replica was opened.
@@ -80,7 +87,12 @@ pub struct Replica {
 
 impl Replica {
     pub fn open(env: &Env, local: &mut Local, shard: ShardId, placement: Placement) -> Self {
-        let opened = local.disk.open(shard);
+        let mut opened = local.disk.open(shard);
+        // Without its charter, a fork is no store of this shard's.
+        let fork = opened.head.as_deref().and_then(fork_of_head).map(|id| {
+            opened.head = None;
+            (id, std::mem::replace(&mut opened.store, local.disk.stage(shard)))
+        });
         let is_new_on_disk = opened.ballot == Default::default();
         let stored = opened.head.map_or(Ok(Default::default()), |it| read_stored_head(shard, &it));
         let (is_damaged, (head, membership, lineage)) =
@@ -94,8 +106,11 @@ impl Replica {
         )
         .succeeding(opened.tombstone);
         let identity = (env.config.node, env.view.history);
+        let is_unstarted = env.view.is_forking(shard) && log.last().index == 0;
         Self {
             shard,
+            unstarted: is_unstarted.then(|| Box::new(Unstarted::new(env.now.moment, shard, fork))),
+            split_upkeep: SplitUpkeep::default(),
             is_damaged: is_damaged || head.index() < log.base().index,
             replicator: Replicator::new(
                 identity,
@@ -131,10 +146,14 @@ impl Replica {
     pub fn delete(mut self, discharge: &Discharge, local: &mut Local, out: &mut Out) {
         self.state.count_as_stored_by(discharge.term_ends.clone());
         self.count_endings(out);
-        let (shard, tombstone) = (self.shard, self.replicator.log().tombstone());
         if self.leader.is_some() {
-            out.resign(shard);
+            out.resign(self.shard);
         }
+        self.remove_files(local);
+    }
+
+    pub fn remove_files(self, local: &mut Local) {
+        let (shard, tombstone) = (self.shard, self.replicator.log().tombstone());
         // The store is closed before its files are removed.
         drop(self);
         local.disk.remove(shard, tombstone);
@@ -149,6 +168,17 @@ impl Replica {
         message: ReplicaMessage,
     ) {
         match (message, &mut self.import) {
+            (ReplicaMessage::Charter(charter), _) => {
+                if let Some(unstarted) = &mut self.unstarted {
+                    unstarted.handle_charter(env, *charter);
+                }
+            }
+            // An operator recovers the child from a peer's log, as the parent may have lost the charter.
+            (ReplicaMessage::Log(packet), _) if self.unstarted.is_some() && packet.is_forced() => {
+                self.unstarted = None;
+                self.replicator.note_founded();
+            }
+            (ReplicaMessage::Log(_) | ReplicaMessage::Recheck, _) if self.unstarted.is_some() => {}
             (ReplicaMessage::Log(packet), _) => {
                 if packet.is_of_an_election() {
                     draw_fault(env, &mut self.replicator);
@@ -205,6 +235,9 @@ impl Replica {
     ) {
         self.backlogs.retain_mut(Backlog::free_portion);
         self.time_disk(env, local);
+        if self.is_unstarted() && !self.try_to_start(env, local, out) {
+            return;
+        }
         self.replicate(env, local, out, |it, host, read| {
             if it.is_due_to_campaign(host) {
                 draw_fault(env, it);
@@ -222,12 +255,16 @@ impl Replica {
     }
 
     pub fn next_wake(&self, env: &Env, local: &Local) -> Moment {
+        if let Some(unstarted) = &self.unstarted {
+            return unstarted.next_wake();
+        }
         let own = match &self.import {
             _ if !self.backlogs.is_empty() || self.succession.is_some() => env.now.moment,
             Some(import) => import.next_wake(),
             None if self.is_damaged || self.has_entries_to_apply() => env.now.moment,
             None => {
-                self.feeds.values().map(Feed::next_wake).fold(self.upkeep.next_wake(), Ord::min)
+                let upkeep = self.upkeep.next_wake().min(self.split_upkeep.next_wake());
+                self.feeds.values().map(Feed::next_wake).fold(upkeep, Ord::min)
             }
         };
         let leader = self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(env));
@@ -280,6 +317,7 @@ impl Replica {
             leader.dispatch(env, &self.state.pending, scheduler, &mut self.state.tables, out)?;
         }
         self.upkeep.checkpoint(env, local, &mut self.state, &mut self.replicator);
+        self.split_upkeep.poll(env, (self.shard, &mut self.state), out)?;
         self.upkeep.scrub(env, &mut self.state)
     }
 
@@ -523,16 +561,27 @@ impl Replica {
             return;
         };
         tracing::info!(shard = %self.shard, index = head.index(), "a snapshot is installed");
-        self.state.replace(new_state(env, self.shard, store, head), term_ends);
         (self.import, self.rebuilds.1) = (None, now);
-        self.upkeep = Upkeep::new(env, local, head.index());
-        self.feeds.clear();
-        self.is_damaged = head.index() < log.base().index;
+        self.replace_store(env, local, (store, head), term_ends);
         if !self.is_damaged {
             let snapshot = Checkpoint { id: head.last_entry(), membership };
             self.replicate(env, local, out, |it, host, _| it.install(host, snapshot, lineage));
         }
         self.count_endings(out);
+    }
+
+    fn replace_store(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        (store, head): (Box<dyn Store>, Head),
+        term_ends: TermEnds,
+    ) {
+        self.state.replace(new_state(env, self.shard, store, head), term_ends);
+        self.upkeep = Upkeep::new(env, local, head.index());
+        self.split_upkeep = SplitUpkeep::default();
+        self.feeds.clear();
+        self.is_damaged = head.index() < self.replicator.log().base().index;
     }
 
     fn export(&mut self, session: u64, now: Moment) -> Option<Export> {
@@ -574,7 +623,7 @@ impl Replica {
     }
 
     fn is_copying(&self) -> bool {
-        self.is_damaged || self.import.is_some()
+        self.is_damaged || self.import.is_some() || self.is_unstarted()
     }
 
     fn has_entries_to_apply(&self) -> bool {
@@ -625,12 +674,7 @@ fn total(applied: &Applied) -> Seal {
     applied.seals.iter().fold(applied.digest(), |sum, seal| sum + *seal)
 }
 
-fn new_state(
-    env: &Env,
-    shard: ShardId,
-    store: Box<dyn twinrun_proto::disk::Store>,
-    head: Head,
-) -> ShardState {
+fn new_state(env: &Env, shard: ShardId, store: Box<dyn Store>, head: Head) -> ShardState {
     ShardState::new(shard, env.view.shape, store, head, env.config.faults.clone())
         .begun_from(env.view.beginning)
 }

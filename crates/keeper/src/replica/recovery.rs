@@ -4,13 +4,16 @@ use twinrun_proto::Moment;
 use twinrun_proto::admin::RecoveryOrder;
 use twinrun_replication::VotingStatus;
 use twinrun_replication::membership::DiskId;
+use twinrun_shard::split::KeptKey;
 
 use super::Replica;
 use crate::recovery::ReplicaReport;
 
 impl Replica {
     pub fn report(&mut self, now: Moment) -> ReplicaReport {
-        let layout = self.can_apply().then(|| self.state.tables.layout().ok()).flatten();
+        let (can_apply, tables) = (self.can_apply(), &mut self.state.tables);
+        let rows = can_apply.then(|| tables.layout().ok().zip(tables.get(&KeptKey).ok())).flatten();
+        let (layout, kept) = rows.unzip();
         ReplicaReport {
             lineage: self.replicator.lineage().clone(),
             membership: self.replicator.log().membership().cloned().unwrap_or_default(),
@@ -21,6 +24,7 @@ impl Replica {
             is_serving: self.leader.is_some(),
             is_replaying: self.has_entries_to_apply(),
             layout: layout.as_deref().cloned(),
+            kept: kept.flatten(),
         }
     }
 

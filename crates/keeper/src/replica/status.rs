@@ -36,8 +36,17 @@ impl Replica {
         self.replicator.note_newcomer();
     }
 
+    pub fn file_bytes(&self) -> u64 {
+        self.state.tables.store.file_bytes()
+    }
+
     pub fn is_new_on_disk(&self) -> bool {
         self.is_new_on_disk
+    }
+
+    /// As a split's child: its log has begun, and does not list this process as a voter.
+    pub fn is_left_out(&self) -> bool {
+        self.replicator.log().last().index > 0 && !self.replicator.is_voter()
     }
 
     pub fn is_ready(&self, now: Moment, keeper: NodeId) -> bool {
@@ -130,6 +139,7 @@ impl Replica {
             _ if self.leader.is_some() && self.replicator.is_voter() => return None,
             // A new disk can win an election while the membership still lists the one that it replaces.
             _ if self.leader.is_some() => "it leads, and has yet to become a voter".into(),
+            _ if self.is_unstarted() => "waiting for its parent to start it".into(),
             _ if self.needs_newer_build() => {
                 "its log is of a newer version: run a newer build".into()
             }

@@ -42,3 +42,10 @@ pub const BUSY_PACE: Duration = Duration::from_nanos(40);
 
 /// The scrub reads a piece of a chunk this often, so that no turn of its thread gets much longer.
 pub const SCRUB_PACE: Duration = ms(2);
+
+/// How often a split's child looks at its fork, until it has started.
+pub const CHILD_POLL: Duration = ms(5);
+/// What a replica tells a splitting shard's leader is repeated after this long, and gets no answer.
+pub const REPORT_AGAIN: Duration = ms(200);
+/// After a split, the memory of a page of the other half's rows is freed this often.
+pub const EVICTION_PACE: Duration = ms(2);

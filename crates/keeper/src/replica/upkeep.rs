@@ -2,8 +2,10 @@
 
 use rand::Rng;
 use twinrun_proto::Moment;
-use twinrun_proto::disk::{Damaged, Scan};
+use twinrun_proto::disk::{Damaged, Scan, Table};
+use twinrun_proto::slots::SlotRange;
 use twinrun_replication::Replicator;
+use twinrun_shard::split::KeptKey;
 use twinrun_shard::{ShardState, Sum};
 
 use super::Local;
@@ -17,6 +19,9 @@ struct Scrub {
     scan: Box<dyn Scan>,
     expected: Sum,
     found: Sum,
+    kept: Option<SlotRange>,
+    /// `None` if the scan also has the other half of a split.
+    divisible_bytes: Option<u64>,
 }
 
 pub struct Upkeep {
@@ -82,19 +87,29 @@ impl Upkeep {
         if env.now.moment < self.scrub_at {
             return Ok(());
         }
+        let kept = state.tables.get_agreed(&KeptKey)?;
         let scrub = self.scrub.get_or_insert_with(|| {
             state.tables.store.verify_checkpoint();
-            let (scan, expected) = (state.tables.store.scan(), state.head().sum);
-            Scrub { scan, expected, found: Sum::default() }
+            let (scan, expected) = (state.tables.scan(), state.head().sum);
+            let divisible_bytes = (state.tables.surplus() == Ok(None)).then_some(0);
+            Scrub { scan, expected, found: Sum::default(), kept, divisible_bytes }
         });
         self.scrub_at = env.now.moment + SCRUB_PACE;
         match scrub.scan.next(env.config.tuning.chunk_bytes / PIECES)? {
-            Some(rows) => scrub.found.add_rows(&rows),
+            Some(rows) => {
+                scrub.found.add_rows(&rows);
+                // Both halves of a split keep the history.
+                let divisible = rows.iter().filter(|row| row.table != Table::History);
+                let bytes: usize = divisible.map(|row| row.key.len() + row.value.len()).sum();
+                scrub.divisible_bytes = scrub.divisible_bytes.map(|sum| sum + bytes as u64);
+            }
             None if scrub.found != scrub.expected => {
                 return Err(Damaged("the scrub found rows that were never agreed on".into()));
             }
             None => {
                 tracing::debug!("a scrub found nothing wrong");
+                state.tables.divisible_bytes =
+                    scrub.divisible_bytes.filter(|_| scrub.kept == kept).unwrap_or(0);
                 (self.scrub, self.scrub_at) =
                     (None, env.now.moment + env.config.tuning.scrub_interval);
             }

@@ -13,7 +13,7 @@ use twinrun_proto::disk::LogId;
 use twinrun_proto::{Moment, NodeId, Seal};
 
 pub use self::landmarks::Landmarks;
-use self::witnesses::Witnesses;
+use self::witnesses::{Witnesses, is_first_voter};
 use crate::consensus::Consensus;
 use crate::membership::{QUORUM, ReplicaId};
 use crate::message::{Body, Descent, Message};
@@ -153,6 +153,7 @@ impl Forks {
             let is_listed = members.electors().any(|it| it.disk == sender.disk);
             let is_replaced = !is_listed || replaces_an_elector(consensus.log(), sender);
             self.witnesses.note_emptied(from, has_lost_log && is_replaced || is_cut_short);
+            self.witnesses.note_logless(from, has_lost_log);
         }
         let mut collides = false;
         if let Body::Append { after, .. } = message.body {
@@ -260,11 +261,13 @@ impl Forks {
                 && !(unwitting.len() >= QUORUM && unwitting.contains(&from))
     }
 
-    /// The voters that lack this log's last established election.
+    /// The voters that lack this log's last established election, although it was on their disks.
     fn unwitting_voters(&self, log: &Log) -> Vec<NodeId> {
         let lacks_it = |node: &NodeId| {
             let lineage = self.peers.get(node).and_then(|peer| peer.lineage.as_ref());
-            lineage.is_some_and(|it| it.is_behind(&self.ours))
+            let may_lack_charter =
+                |it: &Lineage| it.is_empty() && is_first_voter(&self.ours, log, *node);
+            lineage.is_some_and(|it| it.is_behind(&self.ours) && !may_lack_charter(it))
         };
         let voters = log.membership().into_iter().flat_map(|all| all.voters());
         voters.map(|it| it.node).filter(lacks_it).collect()

@@ -24,6 +24,8 @@ pub struct Witnesses {
     shown_through: u64,
     /// The peers that have shown themselves to be faulty, as their logs are gone or damaged.
     emptied: BTreeSet<NodeId>,
+    /// The peers that hold nothing of the shard, though they know that it has started.
+    logless: BTreeSet<NodeId>,
     /// The peers whose last vote did not count: when it came, and where their logs ended.
     discounted: BTreeMap<NodeId, (Moment, LogId)>,
     /// The last term in which each peer voted, although it lacked the elections that are in doubt.
@@ -44,6 +46,13 @@ impl Witnesses {
     /// An election that came to nothing is left out, as it may never have a witness.
     pub fn awaits_witness(&self, ours: &Lineage, log: &Log) -> bool {
         !self.unwitnessed(ours, log).iter().all(Generation::came_to_nothing)
+    }
+
+    pub fn note_logless(&mut self, peer: NodeId, is_logless: bool) {
+        match is_logless {
+            true => self.logless.insert(peer),
+            false => self.logless.remove(&peer),
+        };
     }
 
     pub fn note_emptied(&mut self, peer: NodeId, is_emptied: bool) {
@@ -71,8 +80,15 @@ impl Witnesses {
         if self.unwitnessed(ours, log).is_empty() || self.emptied.contains(&voter) {
             return true;
         }
+        // A child that has started was on two of its first voters' disks, so one of these two is faulty.
+        let first_voters = self.logless.iter().filter(|it| is_first_voter(ours, log, **it));
+        if self.logless.contains(&voter) && first_voters.count() >= QUORUM {
+            return true;
+        }
         // A standby may have been behind all along, and the witness may have lost its disk.
-        if !is_voter(log, voter) && !self.emptied.is_empty() {
+        let may_be_behind =
+            !is_voter(log, voter) || last.index == 0 && is_first_voter(ours, log, voter);
+        if may_be_behind && !self.emptied.is_empty() {
             return true;
         }
         if self.awaits_witness(ours, log) {
@@ -140,6 +156,12 @@ impl Witnesses {
         let unshown = ours.elections_after(self.shown_through);
         &unshown[unshown.iter().take_while(is_among_listed).count()..]
     }
+}
+
+/// A split's child begins with voters, so one of them may not hold even the first entry.
+pub fn is_first_voter(ours: &Lineage, log: &Log, node: NodeId) -> bool {
+    let mut chartered = log.live_memberships().filter(|it| ours.begins_with(it));
+    chartered.any(|it| it.voters().any(|voter| voter.node == node))
 }
 
 fn is_voter(log: &Log, node: NodeId) -> bool {

@@ -25,6 +25,11 @@ impl Replicator {
         }
     }
 
+    /// From now on, an empty log wins only a forced election.
+    pub fn note_founded(&mut self) {
+        self.was_founded = true;
+    }
+
     pub(super) fn campaign(&mut self, host: &Host) {
         let now = host.now;
         // The operator has judged the cluster as it was, and a keeper that was gone may be back.
@@ -32,7 +37,8 @@ impl Replicator {
             tracing::warn!(shard = %self.log().shard(), "a forced recovery could not act, and lapses");
         }
         // Empty disks that found the shard again would deny all that it has committed.
-        let would_found_again = self.placement.has_started && self.log().last().index == 0;
+        let was_founded = self.was_founded || self.placement.has_started;
+        let would_found_again = was_founded && self.log().last().index == 0;
         if let Some((order, _)) = &self.order {
             self.consensus.campaign(Some(order));
         } else if would_found_again {

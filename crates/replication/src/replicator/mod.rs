@@ -29,7 +29,7 @@ use self::results::Results;
 use crate::consensus::{Consensus, Output, Peers};
 use crate::forks::Forks;
 use crate::log::Reader;
-use crate::membership::DiskId;
+use crate::membership::{DiskId, ReplicaId};
 use crate::message::{Body, Health, Message, Packet, Piggyback, Verdicts};
 use crate::timing::*;
 use crate::{Checkpoint, Lineage, Log, Membership};
@@ -105,6 +105,8 @@ pub struct Replicator {
     cleared: Option<Incarnation>,
     /// The shard has begun to move here while the process was running.
     is_newcomer: bool,
+    /// The shard has had a log, whatever its placement says.
+    was_founded: bool,
     /// When the leader must be answered, and what it was last told.
     ack_at: Moment,
     acked: u64,
@@ -157,6 +159,7 @@ impl Replicator {
             fenced_at: None,
             cleared: None,
             is_newcomer: false,
+            was_founded: false,
             ack_at: Moment::NEVER,
             acked: 0,
             order: None,
@@ -168,6 +171,10 @@ impl Replicator {
 
     pub fn log(&self) -> &Log {
         self.consensus.log()
+    }
+
+    pub fn me(&self) -> ReplicaId {
+        self.consensus.me()
     }
 
     pub fn term(&self) -> u64 {
@@ -440,6 +447,14 @@ impl Replicator {
         self.consensus.install(snapshot);
         self.forks.install(lineage, self.consensus.log());
         self.follow_consensus(host);
+    }
+
+    /// Begins the empty log of a split's child with the membership that its parent has committed.
+    pub fn begin_by_charter(&mut self, host: &Host, membership: Membership) {
+        let lineage = Lineage::chartered(&membership);
+        self.install(host, Checkpoint { id: LogId::FIRST, membership }, lineage);
+        let is_preferred = self.placement.preferred_node() == self.me().node;
+        self.timer.restart(if is_preferred { host.now } else { host.now + AWAIT_PREFERRED });
     }
 
     /// The entry at this index is damaged.

@@ -16,9 +16,9 @@ use twinrun_proto::{Incarnation, Moment, NodeId, Seal, ShardId};
 use twinrun_replication::consensus::{Change, Consensus, Output, TERMS_PER_RECOVERY};
 use twinrun_replication::entry::Header;
 use twinrun_replication::forks::{Forks, Ruling};
-use twinrun_replication::membership::DiskId;
+use twinrun_replication::membership::{DiskId, QUORUM, ReplicaId};
 use twinrun_replication::message::{Body, Descent, Message};
-use twinrun_replication::{Checkpoint, Lineage, Log, entry};
+use twinrun_replication::{Checkpoint, Lineage, Log, Membership, entry};
 
 /// What a rehearsal commits.
 const REHEARSED: &[u8] = b"rehearsed";
@@ -28,6 +28,8 @@ pub struct Disk {
     ballot: Ballot,
     pub entries: Vec<LogEntry>,
     tombstone: Tombstone,
+    /// In the head of a split's child.
+    charter: Option<Membership>,
 }
 
 impl Disk {
@@ -40,7 +42,8 @@ impl Disk {
     pub fn rolled_back(&self, count: usize) -> Self {
         let entries = self.entries[..count].to_vec();
         let term = entries.last().map_or(0, |entry| entry.term);
-        Self { ballot: Ballot { term, ..self.ballot }, entries, tombstone: Tombstone::default() }
+        let charter = self.charter.clone().filter(|_| count > 0);
+        Self { ballot: Ballot { term, ..self.ballot }, entries, charter, ..Self::default() }
     }
 }
 
@@ -127,6 +130,16 @@ impl Process {
     }
 }
 
+/// How a group's log begins.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Origin {
+    Election,
+    /// A split's child. Its parent may still hear from each of these, whether or not it has ended.
+    Reporting(BTreeSet<ReplicaId>),
+    /// The parent's log holds one charter. That is the safety of a group that is already running.
+    Charter(Membership),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Group {
     /// One for each node, and then any second process under a node's name.
@@ -140,6 +153,7 @@ pub struct Group {
     proven: (Vec<Seal>, LogId),
     pub has_contradiction: bool,
     checks_lineages: bool,
+    origin: Origin,
 }
 
 impl Group {
@@ -155,6 +169,7 @@ impl Group {
             proven,
             has_contradiction,
             checks_lineages,
+            origin: Origin::Election,
         };
         for (node, count) in (0..).zip(inherited) {
             let place = |index| Place { shard: ShardId(0), term: 1, index };
@@ -166,6 +181,13 @@ impl Group {
             group.proven = group.proven.max(held);
         }
         group
+    }
+
+    /// A split's child that has no charter yet.
+    pub fn forking(checks_lineages: bool) -> Self {
+        let group = Self::unfounded([0; 3], checks_lineages);
+        let reported = group.processes.iter().map(|it| it.consensus.me()).collect();
+        Self { origin: Origin::Reporting(reported), ..group }
     }
 
     /// The first three nodes, with the first as their leader, and any others as empty learners.
@@ -195,6 +217,41 @@ impl Group {
         self.processes.iter_mut().for_each(|it| it.consensus.set_placement(&self.placement));
     }
 
+    /// Every list of voters that the parent could put in its charter now.
+    pub fn possible_charters(&self) -> Vec<Vec<ReplicaId>> {
+        let Origin::Reporting(reported) = &self.origin else { return Vec::new() };
+        let are_distinct = |voters: &[ReplicaId]| voters.is_sorted_by(|a, b| a.node < b.node);
+        let reported: Vec<_> = reported.iter().copied().collect();
+        crate::subsets(&reported).filter(|it| it.len() >= QUORUM && are_distinct(it)).collect()
+    }
+
+    pub fn grant_charter(&mut self, voters: Vec<ReplicaId>) {
+        self.origin = Origin::Charter(Membership::of_voters(voters));
+    }
+
+    /// Begins an empty log by the charter. A snapshot from before the child's first entry does the
+    /// same. Either may come at any time, any number of times, and to a process that is not listed.
+    pub fn begin(&mut self, at: usize) -> bool {
+        let Process { consensus, disk, forks } = &mut self.processes[at];
+        let (Origin::Charter(membership), true) = (&self.origin, disk.entries.is_empty()) else {
+            return false;
+        };
+        disk.charter = Some(membership.clone());
+        consensus.install(Checkpoint { id: LogId::FIRST, membership: membership.clone() });
+        if let Some(forks) = forks {
+            forks.install(Lineage::chartered(membership), consensus.log());
+        }
+        self.processes[at].sync();
+        true
+    }
+
+    /// A replica of a child takes no part without a log, until the child has been seen to run.
+    pub fn awaits_charter(&self, at: usize) -> bool {
+        self.origin != Origin::Election
+            && self.processes[at].disk.entries.is_empty()
+            && self.proven.1 <= LogId::FIRST
+    }
+
     /// Brings these followers level with the first process.
     pub fn settle(&mut self, followers: &[usize]) {
         self.settle_with(0, followers);
@@ -209,16 +266,24 @@ impl Group {
     /// Starts a process in place of the one at `slot`, or beside all the others.
     pub fn start(&mut self, slot: usize, node: NodeId, disk: Disk) {
         self.starts += 1;
+        let (checkpoint, lineage) =
+            disk.charter.clone().map_or_else(Default::default, |membership| {
+                let lineage = Lineage::chartered(&membership);
+                (Checkpoint { id: LogId::FIRST, membership }, lineage)
+            });
         let held = (disk.ballot, 1..disk.entries.len() as u64 + 1);
         let read = |range, _| Ok(disk.read(range));
-        let log = Log::open(ShardId(0), held, Checkpoint::default(), usize::MAX, &read)
-            .succeeding(disk.tombstone);
+        let log =
+            Log::open(ShardId(0), held, checkpoint, usize::MAX, &read).succeeding(disk.tombstone);
         let (incarnation, new_disk) = (Incarnation(self.starts), DiskId(100 + self.starts));
-        let forks = self.checks_lineages.then(|| Forks::new(Lineage::default(), &log));
+        let forks = self.checks_lineages.then(|| Forks::new(lineage, &log));
         let consensus = Consensus::new(node, incarnation, new_disk, log);
         let mut process = Process { consensus, disk, forks };
         process.consensus.set_placement(&self.placement);
         process.sync();
+        if let Origin::Reporting(reported) = &mut self.origin {
+            reported.insert(process.consensus.me());
+        }
         self.processes.splice(slot..self.processes.len().min(slot + 1), [process]);
     }
 
@@ -242,13 +307,20 @@ impl Group {
         // No process of the rehearsal is one of production's.
         copy.starts += 1000;
         nodes.clone().for_each(|at| copy.start_like(at, at, self.processes[at].disk.clone()));
+        // It finishes a split by itself, with a charter of its own if the copies had none.
+        let is_own_charter = matches!(copy.origin, Origin::Reporting(_));
+        if is_own_charter {
+            copy.grant_charter(nodes.clone().map(|it| copy.processes[it].consensus.me()).collect());
+        }
+        nodes.clone().for_each(|at| _ = copy.begin(at));
         copy.elect(winner, &nodes.filter(|it| *it != winner).collect::<Vec<_>>());
         copy.processes[winner].consensus.is_leader().then_some(())?;
         copy.settle_with(winner, partners);
         if !partners.is_empty() {
             let voters =
                 partners.iter().chain([&winner]).map(|it| copy.processes[*it].consensus.me());
-            copy.change(winner, &Change::Promote(voters.collect())).then_some(())?;
+            (is_own_charter || copy.change(winner, &Change::Promote(voters.collect())))
+                .then_some(())?;
             copy.settle_with(winner, partners);
             copy.change(winner, &Change::Nominate(None));
             copy.processes[winner].consensus.propose(None, 0, |data| data.extend(REHEARSED));
@@ -352,7 +424,8 @@ impl Group {
     /// Whether every leader of a later term than the last proven entry's holds that entry.
     pub fn leaders_hold_what_is_proven(&self) -> bool {
         let (_, id) = self.proven;
-        self.leaders().filter(|it| it.term() > id.term).all(|leader| leader.log().holds(id))
+        id.index == 0
+            || self.leaders().filter(|it| it.term() > id.term).all(|leader| leader.log().holds(id))
     }
 
     pub fn has_two_leaders_in_a_term(&self) -> bool {
@@ -416,7 +489,9 @@ impl Group {
     /// Returns whether the receiver takes the sender for its leader.
     fn deliver(&mut self, from: usize, to: usize, mut message: Message) -> bool {
         let [sender, node] = [from, to].map(|it| self.processes[it].node());
-        let has_had_log = self.placement.counts_on_log_of(sender);
+        // The directory may be told that a child has started as soon as it has a proof.
+        let is_started_child = self.origin != Origin::Election && self.proven.1 > LogId::FIRST;
+        let has_had_log = self.placement.counts_on_log_of(sender) || is_started_child;
         let descent = self.processes[from].descent_for(node, &message, has_had_log);
         let receiver = &mut self.processes[to];
         let ruling = receiver.judge((sender, descent), &mut message);

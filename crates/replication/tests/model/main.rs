@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use twinrun_proto::NodeId;
 use twinrun_replication::consensus::Change;
-use twinrun_replication::membership::Role;
+use twinrun_replication::membership::{ReplicaId, Role};
 
 use self::group::{Disk, Group};
 
@@ -62,11 +62,14 @@ enum Start {
     /// The third node was one of two voters, has left, and has been given a new disk since. A move back
     /// to it has been called off.
     CalledOff,
+    /// A split's child, before its parent has named its voters.
+    Forking,
 }
 
 impl Start {
     /// Where the long random runs begin.
-    const WANDERED: [Self; 10] = [
+    const WANDERED: [Self; 11] = [
+        Self::Forking,
         Self::New,
         Self::NewAndMoving,
         Self::Migrated,
@@ -82,7 +85,7 @@ impl Start {
     fn nodes(self) -> u32 {
         match self {
             Self::ThreeVoters | Self::Cloned { .. } | Self::TwoVoters | Self::Dropped => 3,
-            Self::New | Self::CalledOff => 3,
+            Self::New | Self::CalledOff | Self::Forking => 3,
             _ => 4,
         }
     }
@@ -145,6 +148,10 @@ enum Step {
         partners: Vec<usize>,
     },
     BootFromRehearsal,
+    /// A split's parent names its child's first voters.
+    Charter(Vec<ReplicaId>),
+    /// See [`Group::begin`].
+    Begin(usize),
 }
 
 impl Model for Rules {
@@ -167,6 +174,7 @@ impl Model for Rules {
                 group = Group::unfounded([2, 1, 2], checks_lineages);
                 group.place(|it| it.replace(third, fourth));
             }
+            Start::Forking => group = Group::forking(checks_lineages),
             Start::CalledOff => call_off_a_return(&mut group),
             Start::ThreeVoters | Start::Cloned { has_restart: false } => {}
             Start::Cloned { has_restart: true } => {
@@ -236,12 +244,20 @@ impl Model for Rules {
             );
         }
         steps.extend(rehearsed.is_some().then_some(Step::BootFromRehearsal));
+        steps.extend(group.possible_charters().into_iter().map(Step::Charter));
+        let is_forking = matches!(self.start, Start::Forking);
+        // The faulty node may have a view from a rehearsal, in which the child has started.
+        let takes_part = |at: &usize| at == faulty || !group.awaits_charter(*at);
         let has_twin =
             processes.iter().filter(|it| it.node() == processes[*faulty].node()).count() > 1;
         for (at, process) in processes.iter().enumerate() {
-            let others: Vec<_> =
-                (0..processes.len()).filter(|it| processes[*it].node() != process.node()).collect();
-            if budget.elections > 0 {
+            let others: Vec<_> = (0..processes.len())
+                .filter(|it| processes[*it].node() != process.node())
+                .filter(takes_part)
+                .collect();
+            steps
+                .extend((is_forking && process.disk.entries.is_empty()).then_some(Step::Begin(at)));
+            if budget.elections > 0 && takes_part(&at) {
                 steps.extend(subsets(&others).map(|voters| Step::Elect { candidate: at, voters }));
             }
             if process.consensus.is_leader() {
@@ -285,6 +301,8 @@ impl Model for Rules {
             Step::Change { leader, change } => {
                 group.change(leader, &change).then(|| budget.changes -= 1)?;
             }
+            Step::Charter(voters) => group.grant_charter(voters),
+            Step::Begin(at) => group.begin(at).then_some(())?,
             Step::Sync(leader) => group.processes[leader].sync(),
             Step::Start { like, is_twin, kept } => {
                 let process = &group.processes[like];
@@ -431,7 +449,7 @@ fn wander(rules: Rules, starts: Vec<State>, runs: u64) {
                 | Step::Rehearse { .. }
                 | Step::BootFromRehearsal => 1,
                 Step::Elect { .. } => 4,
-                Step::Change { .. } => 12,
+                Step::Change { .. } | Step::Charter(_) | Step::Begin(_) => 12,
                 Step::Replicate { .. } | Step::Sync(_) => 60,
             };
             let Ok(step) = steps.choose_weighted(dice, weight) else { break };
@@ -675,4 +693,26 @@ fn deeper() {
     search(rules(Start::ThreeVoters, [2, 0, 1]).with_rehearsal());
     search(rules(Start::New, [2, 1, 1]).with_rehearsal());
     wander_from_each_start(100_000);
+}
+
+#[test]
+fn the_child_of_a_split() {
+    search(rules(Start::Forking, [2, 0, 1]));
+    search(rules(Start::Forking, [1, 1, 1]));
+    search(rules(Start::Forking, [1, 0, 1]).with_rehearsal());
+}
+
+#[test]
+fn a_voter_that_never_had_the_charter_helps_to_outlast_an_old_or_empty_disk() {
+    let mut group = Group::forking(true);
+    let old = group.processes[0].disk.clone();
+    group.grant_charter(group.processes.iter().map(|it| it.consensus.me()).collect());
+    assert!(group.begin(0) && group.begin(1) && group.elect(0, &[1]));
+    group.settle(&[1]);
+    for wrong in [Disk::default(), old] {
+        let mut group = group.clone();
+        let disks = [wrong, group.processes[1].disk.clone(), group.processes[2].disk.clone()];
+        disks.into_iter().enumerate().for_each(|(at, disk)| group.start_like(at, at, disk));
+        assert!(group.elect(1, &[0, 2]));
+    }
 }

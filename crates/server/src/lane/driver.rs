@@ -57,6 +57,7 @@ impl<'a> Driver<'a> {
             router: shared.inboxes.router.clone(),
             bookings: shared.bookings.clone(),
             forked: shared.forked.clone(),
+            store_forks: shared.store_forks.clone(),
             versions: node.versions(),
             incarnation: node.incarnation(),
             seed: rand::random(),

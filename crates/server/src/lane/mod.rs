@@ -43,6 +43,7 @@ struct Shared {
     network: Arc<Network>,
     bookings: twinrun_keeper::Bookings,
     forked: twinrun_keeper::Forked,
+    store_forks: twinrun_keeper::StoreForks,
     conditions: watch::Sender<Vec<Condition>>,
     /// Of the lanes' views, the one of the highest rank.
     view: watch::Sender<Arc<View>>,
@@ -87,6 +88,7 @@ impl Lanes {
             inboxes,
             bookings: Default::default(),
             forked: Default::default(),
+            store_forks: Default::default(),
             conditions: watch::Sender::new(vec![Condition::Recovering; count]),
             view: newest,
             view_rank: Mutex::default(),

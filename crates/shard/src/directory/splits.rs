@@ -1,10 +1,11 @@
 //! Starts, cancels and finishes splits, one at a time. [`crate::split`] does the work in between.
 
 use twinrun_proto::slots::{Cancellation, Split, SplitOrder};
+use twinrun_proto::version::Version;
 use twinrun_proto::view::{Placement, View};
 use twinrun_proto::{Sealed, ShardId};
 
-/// Adds the child as an empty shard, on its parent's keepers, unless there is a spare.
+/// Places the child on its parent's keepers, unless there is a spare.
 pub fn begin(view: &mut View, parent: ShardId, offset: u16) -> Result<(), String> {
     let range = view.slots.range_of(parent).ok_or(format!("there is no shard {parent}"))?;
     let is_done = view.slots.family(range.root).any(|shard| {
@@ -12,7 +13,7 @@ pub fn begin(view: &mut View, parent: ShardId, offset: u16) -> Result<(), String
     });
     match view.split() {
         _ if is_done => return Ok(()),
-        Some(split) if matches!(view.splitting, SplitOrder::Cancel(_)) => {
+        Some(split) if view.splitting.cancellation().is_some() => {
             return Err(format!("the split of shard {} is still being cancelled", split.parent));
         }
         Some(split) if (split.parent, split.offset) == (parent, offset) => return Ok(()),
@@ -26,8 +27,13 @@ pub fn begin(view: &mut View, parent: ShardId, offset: u16) -> Result<(), String
     let mut keepers = view.placement[&parent].replicas;
     // Another keeper leads it, so the load is shared at once.
     keepers.rotate_left(1 + usize::from(child.0) % 2);
+    let split = Split { parent, child, offset };
+    let is_founded = view.protocol < Version::FORKED_SPLITS || view.placement.contains_key(&child);
+    view.splitting = match is_founded {
+        true => SplitOrder::Proceed(Sealed::new(split)),
+        false => SplitOrder::fork(split, view.version + 1),
+    };
     view.placement.entry(child).or_insert(Placement::new(keepers));
-    view.splitting = SplitOrder::Proceed(Sealed::new(Split { parent, child, offset }));
     Ok(())
 }
 
@@ -40,15 +46,19 @@ pub fn finish(view: &mut View, child: ShardId) -> Result<(), String> {
 }
 
 pub fn cancel(view: &mut View, split: Split) -> Result<(), String> {
-    if view.splitting == SplitOrder::Proceed(Sealed::new(split)) {
-        let cancellation =
-            Cancellation { split, history: view.history, view_version: view.version };
-        view.splitting = SplitOrder::Cancel(Sealed::new(cancellation));
-    }
+    let cancellation = Cancellation { split, history: view.history, view_version: view.version };
+    view.splitting = match view.splitting {
+        _ if view.split() != Some(split) => return Ok(()),
+        SplitOrder::Proceed(_) => SplitOrder::Cancel(Sealed::new(cancellation)),
+        SplitOrder::Fork(_) if view.is_forking(split.child) => {
+            SplitOrder::CancelFork(Sealed::new(cancellation))
+        }
+        _ => return Ok(()),
+    };
     Ok(())
 }
 
-/// A shard that has slots takes no others, so this split cannot have got past its claim. Without it,
+/// A shard that has slots takes no others, so this split cannot have begun its handover. Without it,
 /// the child's own parent can order again the split that a forced recovery has lost.
 pub fn drop_impossible(view: &mut View, split: Split) -> Result<(), String> {
     if view.added.recoveries > 0 && view.split() == Some(split) {
@@ -57,16 +67,23 @@ pub fn drop_impossible(view: &mut View, split: Split) -> Result<(), String> {
     Ok(())
 }
 
-/// The child stays. Were it deleted, a keeper that missed this view would take its old replica for
-/// one of the next child, which has the same number.
+/// A child that was to be forked has no log, so the next split can use its number again. A founded
+/// one stays, or a keeper that missed this view would take its replica for one of the next child.
 pub fn end_cancellation(
     view: &mut View,
-    cancellation: &Sealed<Cancellation>,
+    sealed: &Sealed<Cancellation>,
     was_too_late: bool,
 ) -> Result<(), String> {
-    if view.splitting == SplitOrder::Cancel(cancellation.clone()) {
-        let split = view.split().filter(|_| was_too_late);
-        view.splitting = split.map(Sealed::new).map_or(SplitOrder::None, SplitOrder::Proceed);
+    let awaited = sealed.clone().open().filter(|_| view.splitting.cancellation() == Some(sealed));
+    let Some(Cancellation { split, view_version, .. }) = awaited else { return Ok(()) };
+    let is_fork = matches!(view.splitting, SplitOrder::CancelFork(_));
+    view.splitting = match (was_too_late, is_fork) {
+        (true, true) => SplitOrder::fork(split, view_version),
+        (true, false) => SplitOrder::Proceed(Sealed::new(split)),
+        (false, _) => SplitOrder::None,
+    };
+    if is_fork && !was_too_late {
+        view.placement.remove(&split.child);
     }
     Ok(())
 }

@@ -30,10 +30,7 @@ pub use self::ids::IdRow;
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::sends::*;
-pub use self::split::{
-    Attempt, CancellationKey, Inheritance, InheritanceKey, Layout, LayoutKey, Phase, Splitting,
-    SplittingKey,
-};
+pub use self::split::*;
 pub use self::timers::{LiveTimer, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey};
 
 /// Each kind of row must say what a split does with it.
@@ -54,6 +51,8 @@ macro_rules! book {
             }
         })*
 
+        pub(crate) const STAYING_PREFIXES: &[u8] = &[$($prefix),*];
+
         fn home_in_book(key: &[u8], value: Option<&[u8]>, roots: u16) -> Result<Home, Damaged> {
             Ok(match (key.first(), value) {
                 $((Some($moved), Some(value)) => {
@@ -69,8 +68,10 @@ macro_rules! book {
 
 book! {
     stays {
+        b'C' CharterKey => Charter,
         b'D' InterventionKey => twinrun_proto::admin::InterventionRecord,
         b'E' EpochKey => Epoch,
+        b'G' KeptKey => twinrun_proto::slots::SlotRange,
         b'H' OpenPageKey => OpenPage,
         b'I' InboundKey => Inbound,
         b'L' LossesKey => Losses,
@@ -79,6 +80,7 @@ book! {
         b'P' PastStreamKey => u64,
         b'R' ReleasedKey => Positions,
         b'S' BatchKey => Unacknowledged,
+        b'V' SalvageKey => Salvage,
         b'X' SplittingKey => Splitting,
         b'Y' InheritanceKey => Inheritance,
         b'Z' CancellationKey => twinrun_proto::slots::Cancellation,

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::proof::Statement;
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange};
-use twinrun_proto::{Entity, ShardId};
+use twinrun_proto::{Entity, Incarnation, NodeId, Seal, ShardId};
 
 use crate::sum::Sum;
 
@@ -69,7 +70,7 @@ pub enum Phase {
     Adopting {
         end: u64,
     },
-    Pruning,
+    Adopted,
     Claiming(Attempt),
     /// The child is empty, and the leader has yet to start its list.
     Claimed(Attempt),
@@ -77,22 +78,78 @@ pub enum Phase {
     Cancelling {
         end: u64,
     },
+    Forking(ForkId),
+    /// The child has its charter, and takes the changes since the fork.
+    CatchingUp,
 }
 
 impl Phase {
-    /// Whether only the parent and the child know of the split, which may thus be cancelled.
-    pub fn is_before_handover(&self) -> bool {
+    /// Whether a child that was founded empty is being filled, and no other shard knows of that.
+    pub fn is_copying(&self) -> bool {
         matches!(self, Self::Claiming(_) | Self::Claimed(_) | Self::Copying { .. })
     }
 
-    /// Whether a split may begin, or begin again.
+    /// Whether such a copy may begin, or begin again.
     pub fn may_claim(&self) -> bool {
-        self.is_before_handover() || *self == Self::Pruning
+        self.is_copying() || *self == Self::Adopted
     }
 
     pub(crate) fn ships_changes(&self) -> bool {
-        use Phase::{Claimed, Copying, Draining, Rerouting};
-        matches!(self, Claimed(_) | Copying { .. } | Rerouting { .. } | Draining { .. })
+        use Phase::{Adopted, Adopting, Cancelling, Claiming};
+        !matches!(self, Claiming(_) | Cancelling { .. } | Adopting { .. } | Adopted)
+    }
+}
+
+/// Names the rows of a parent as they were just before one of its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkId {
+    /// Of the order that it was made for.
+    pub view_version: u64,
+    /// Of that entry.
+    pub index: u64,
+    pub sum: Sum,
+}
+
+impl ForkId {
+    /// It holds for the forks of different parents too, as the directory orders one split at a time.
+    pub fn is_after(self, other: Self) -> bool {
+        (self.view_version, self.index) > (other.view_version, other.index)
+    }
+}
+
+/// The charter of this shard's latest child.
+#[derive(Serialize)]
+pub struct CharterKey;
+
+/// A parent's word on how its child begins: with the rows of which fork, and with which voters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    pub child: ShardId,
+    pub sum: Sum,
+    /// In the order of their nodes.
+    pub voters: Vec<ChildReplica>,
+}
+
+/// One process's replica of a child, on one disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChildReplica {
+    pub node: NodeId,
+    pub disk: u64,
+    pub incarnation: Incarnation,
+}
+
+impl Charter {
+    /// A head has room only for the seal of the voters.
+    pub(crate) fn seal_of(child: ShardId, sum: Sum, voters: Seal) -> Seal {
+        Seal::of(&(Self::TAG, child, sum, voters))
+    }
+}
+
+impl Statement for Charter {
+    const TAG: u8 = 30;
+
+    fn seal(&self) -> Seal {
+        Self::seal_of(self.child, self.sum, Seal::of(&self.voters))
     }
 }
 
@@ -108,11 +165,28 @@ pub struct Attempt {
 #[derive(Serialize)]
 pub struct CancellationKey;
 
+/// The slots whose rows this shard still keeps. The rows of all others have been shed: they are not
+/// in its sum, although its store may still have them. A shard that has shed none has no such row.
+#[derive(Serialize)]
+pub struct KeptKey;
+
+/// Only a shard that has lost commits, or whose child has, has such a row.
+#[derive(Serialize)]
+pub struct SalvageKey;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salvage {
+    /// How many forced recoveries this shard's leaders have acted on.
+    pub recoveries: u64,
+    /// Its children may lack the rows of the slots that it has released, so it sheds none yet.
+    pub is_under_way: bool,
+}
+
 #[derive(Serialize)]
 pub struct InheritanceKey;
 
-/// Whose rows a shard with no slots holds. One that no parent has claimed has no such row. It takes
-/// anyone's, as a parent of release 0.2 made no claim.
+/// Whose rows a shard with no slots holds. One that no parent has claimed has no such row, and
+/// takes anyone's. A fork needs no claim, and a parent of release 0.2 made none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Inheritance {
     /// It takes no rows, and deletes those that it has.

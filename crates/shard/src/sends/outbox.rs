@@ -109,6 +109,18 @@ impl Outbox {
         Ok(cx.tables.get(&OutboundKey(to))?.map_or(0..0, |row| row.acknowledged..row.next))
     }
 
+    /// Deletes a stream of which no batch was ever offered, so that it can begin again.
+    pub fn discard_stream(&mut self, cx: &mut Context, to: ShardId) -> Result<(), Damaged> {
+        self.flush(cx);
+        *self = Self::default();
+        let mut first = cx.tables.get(&OutboundKey(to))?.map_or(0, |row| row.acknowledged);
+        while let Some(Unacknowledged { batch, .. }) = cx.tables.get(&BatchKey { to, first })? {
+            cx.tables.remove(&BatchKey { to, first })?;
+            first = batch.end();
+        }
+        cx.tables.remove(&OutboundKey(to))
+    }
+
     /// Writes and states what has been posted so far. Every entry ends with this.
     pub fn flush(&mut self, cx: &mut Context) {
         self.streams.for_each_touched(|open| open.close_batch(cx));

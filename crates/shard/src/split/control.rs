@@ -3,13 +3,17 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::slots::SlotMap;
+use twinrun_proto::limits::BATCH_BYTES;
+use twinrun_proto::slots::{SlotMap, SlotRange};
 use twinrun_proto::stream::TrackedSend;
 use twinrun_proto::{ShardId, codec};
 
 use crate::context::Context;
-use crate::rows::{Attempt, Layout, Queued};
+use crate::rows::{Attempt, Home, Layout, Queued};
 use crate::sends::Outbox;
+
+/// A message of rows is closed at this size.
+const SHIPMENT_BYTES: usize = BATCH_BYTES / 4;
 
 /// What shards tell each other, in order with their sends.
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,6 +36,12 @@ pub enum Control {
     Forward(Box<Queued>),
     /// To the shard that took a send, and from there to the entity's owner, behind any `Forward` of it.
     Trace(Box<TrackedSend>),
+    /// To the parent: the sender has no slots, and needs a salvage.
+    Stranded,
+    /// To the child: every row is about to come again.
+    Forget,
+    /// To the child: nothing more will come, whatever it has lost.
+    AdoptSalvaged(SlotMap),
 }
 
 impl Control {
@@ -46,4 +56,27 @@ pub fn reroute(cx: &mut Context, routes: SlotMap) -> Result<(), Damaged> {
         cx.set_layout(Layout { routes, owned: cx.layout().owned })?;
     }
     Ok(())
+}
+
+/// Sends the child the present value of each of these rows that goes with its slots.
+pub fn ship(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    keys: Vec<(Table, Bytes)>,
+    child: ShardId,
+    moving: SlotRange,
+) -> Result<(), Damaged> {
+    let (mut rows, mut bytes, roots) = (Vec::new(), 0, cx.entry.shape.shards);
+    for (table, key) in keys {
+        let value = cx.tables.get_raw(table, &key)?;
+        if Home::of(table, &key, value.as_deref(), roots)?.goes_with(moving) {
+            bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+            rows.push((table, key, value));
+        }
+        if bytes >= SHIPMENT_BYTES {
+            Control::Rows(std::mem::take(&mut rows)).send(cx, outbox, child)?;
+            bytes = 0;
+        }
+    }
+    if rows.is_empty() { Ok(()) } else { Control::Rows(rows).send(cx, outbox, child) }
 }

@@ -1,30 +1,31 @@
 //! Hands the upper part of a shard's slots to a new shard, while both serve.
 //!
-//! The directory adds the child as an empty shard. All the rest travels on the ordinary streams
-//! between shards, which are ordered, proven and taken exactly once. So every step is a log entry
-//! of one shard, and a crash of anything only delays the next one.
+//! The child starts from a fork of the parent's store, which each keeper makes on its own disk. All
+//! the rest travels on the ordinary streams between shards, which are ordered, proven and taken
+//! exactly once. So every step is a log entry of one shard, and a crash only delays the next one.
 //!
 //! | [`Phase`] of the parent | What happens | It ends when |
 //! | --- | --- | --- |
-//! | `Claiming` | The child deletes whatever an earlier attempt has sent it, and from then on takes rows only from this parent. Each new leader starts again here. | The child has answered. |
-//! | `Copying` | The leader lists every row. The replicas send the child those that move, and from now on every change to them. | The list adds up to the store's sum. |
+//! | `Forking` | Each replica forks its store as it was just before this phase's entry, and the child's replica on that keeper saves the fork. From that entry on, every change to a moving row is queued for the child. | Two report the fork saved, and the parent logs the [`Charter`]. Failing that, it forks again. |
+//! | `CatchingUp` | The charter's voters elect a leader. The child deletes the parent's streams from its rows, and takes the queued changes. | The child keeps up. |
 //! | `Rerouting` | Every shard is told to address the child, which queues those sends. Each answers on its stream to the parent, behind its last send for the moving slots. | All have answered. The parent *releases* the slots. |
 //! | `Draining` | The parent waits until all that it sent before the release has been taken. | It tells the child to *adopt* the slots. |
 //! | `Adopting` | | The child has taken that message. |
-//! | `Pruning` | The parent deletes the rows that have moved. | |
 //!
-//! An operator may cancel a split until `Rerouting`, when other shards first hear of it. The parent
-//! then goes to `Cancelling`, and tells the child to delete its rows. Once the child has taken that
-//! message, the directory may give it to another parent.
+//! Each half then sheds the other's rows. A split may be cancelled until the charter. For a child
+//! that an earlier release founded empty, `copy` takes the place of the first two phases.
+//! If either half loses commits, `salvage` ends the split.
 //!
 //! # Why this is safe
 //!
+//! - **The child begins once.** Its log starts with the charter, of which the parent's log has one at
+//!   most. `docs/internals/splits.md` has the argument for its votes.
+//! - **Nothing is left behind.** A row is in the fork, or has changed since and is on the stream. The
+//!   charter names the fork by a sum that the parent's replicas agreed on, and the scrub checks it.
+//! - **Nothing stale is inherited.** A new fork or a cancellation deletes the queued changes, and no
+//!   leader offers any before the charter.
 //! - **One owner.** Adoption follows from the parent's log after the release. A shard runs and reads
 //!   only entities that it owns, and [`Tables`](crate::Tables) hides the book's rows of all others.
-//! - **Nothing is left behind.** A row is either changed after the split began, or is in the
-//!   leader's list, which cannot omit a row and still add up. Replicas read the values themselves.
-//! - **Nothing stale is inherited.** The child's leader lists the rows to delete in the same way, and
-//!   the parent copies only after the child has answered its latest claim.
 //! - **Sends keep their order.** Those to a moving entity are in the parent's queue before the
 //!   release, and the child runs inherited sends before its own. Those from a moving entity have been
 //!   taken before the child can make the next.
@@ -33,23 +34,33 @@
 
 mod child;
 mod control;
+mod copy;
+mod fork;
 mod forwarding;
+mod handover;
 mod parent;
+mod salvage;
+mod shed;
 #[cfg(test)]
 mod tests;
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::{ShardId, codec};
 
+pub(crate) use self::child::leave_parent;
 use self::control::Control;
+pub use self::fork::SAVED_FORKS_MIN;
 pub(crate) use self::forwarding::{forward, trace};
-pub(crate) use self::parent::Parent;
+pub(crate) use self::parent::{Parent, StoreWork};
+pub use self::salvage::heirs;
+pub use self::shed::SurplusSum;
 use crate::context::{Context, Halt};
-pub use crate::entry::split::{Listed, Step};
+pub use crate::entry::split::{ChildReport, Listed, SalvageStep, ShedReport, Step, Surplus};
 use crate::history;
+use crate::output::Note;
 pub use crate::rows::{
-    Attempt, CancellationKey, Home, IdRow, Inheritance, InheritanceKey, Layout, LayoutKey, Phase,
-    Splitting, SplittingKey,
+    Attempt, CancellationKey, Charter, CharterKey, ChildReplica, ForkId, Home, IdRow, Inheritance,
+    InheritanceKey, KeptKey, Layout, LayoutKey, Phase, SalvageKey, Splitting, SplittingKey,
 };
 use crate::sends::{Inbox, Outbox};
 
@@ -63,16 +74,30 @@ pub(crate) fn receive(
     match codec::decode(message).map_err(|it| Damaged(format!("a proven batch: {it}")))? {
         Control::Rows(rows) => child::inherit(cx, from, rows),
         Control::Reroute(routes) => {
+            if routes.count() > cx.layout().routes.count() {
+                // A directory that has lost commits can order two splits with one child's number.
+                let mut slot = cx.tables.open(&SplittingKey)?;
+                if slot.row.as_ref().is_some_and(|it| matches!(it.phase, Phase::Forking(_))) {
+                    fork::abandon(cx, outbox, &mut slot.row)?;
+                    cx.tables.save(&slot);
+                }
+            }
             control::reroute(cx, routes)?;
             Control::Rerouted.send(cx, outbox, from)
         }
-        Control::Rerouted => parent::note_rerouted(cx, from),
+        Control::Rerouted => handover::note_rerouted(cx, from),
         Control::Adopt(routes) => child::adopt(cx, from, routes),
-        Control::Claim(attempt) => child::note_claim(cx, from, attempt),
-        Control::Claimed(attempt) => parent::note_claimed(cx, attempt),
-        Control::Disown => child::note_disowned(cx, from),
+        Control::Claim(attempt) => copy::note_claim(cx, from, attempt),
+        Control::Claimed(attempt) => copy::note_claimed(cx, attempt),
+        Control::Disown => copy::note_disowned(cx, from),
         Control::Forward(queued) => forwarding::take(cx, outbox, queued),
         Control::Trace(send) => forwarding::follow_trace(cx, inbox, outbox, send),
+        Control::Stranded => {
+            cx.output.note(Note::Stranded(from));
+            Ok(())
+        }
+        Control::Forget => salvage::forget(cx),
+        Control::AdoptSalvaged(routes) => salvage::adopt(cx, routes),
     }
 }
 
@@ -83,8 +108,8 @@ pub(crate) fn step(
     history: &mut history::Writer,
     step: Step,
 ) -> Result<(), Halt> {
-    match cx.layout().owned {
-        Some(_) => parent.step(cx, outbox, history, step),
-        None => child::clearing_step(cx, outbox, step),
+    match cx.layout().owned.is_some() || matches!(step, Step::Salvage(_)) {
+        true => parent.step(cx, outbox, history, step),
+        false => copy::clearing_step(cx, outbox, step),
     }
 }

@@ -3,19 +3,17 @@
 use bytes::Bytes;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::limits::BATCH_BYTES;
-use twinrun_proto::slots::{Cancellation, SlotRange, Split};
+use twinrun_proto::slots::{Cancellation, Split};
+use twinrun_proto::version::Version;
 
-use super::control::{Control, reroute};
+use super::control::{Control, ship};
+use super::handover::{release, start_rerouting};
+use super::{copy, fork, salvage, shed};
 use crate::context::{Context, Halt, ensure};
-use crate::entry::split::{Listed, Step};
+use crate::entry::split::Step;
 use crate::history;
-use crate::rows::{Attempt, CancellationKey, Home, Layout, Phase, Splitting, SplittingKey};
+use crate::rows::{CancellationKey, CharterKey, ForkId, Layout, Phase, Splitting, SplittingKey};
 use crate::sends::Outbox;
-use crate::sum::Sum;
-
-/// A message of rows is closed at this size.
-const SHIPMENT_BYTES: usize = BATCH_BYTES / 4;
 
 #[derive(Default)]
 pub struct Parent {
@@ -23,6 +21,17 @@ pub struct Parent {
     is_idle: bool,
     /// The rows that this entry has listed.
     listed: Vec<(Table, Bytes)>,
+    /// Of this entry.
+    pub store_work: StoreWork,
+}
+
+/// What a replica must do with its store when it stores an entry, besides writing rows.
+#[derive(Clone, Copy, Default)]
+pub struct StoreWork {
+    /// Before the entry's rows: a fork for this child.
+    pub fork: Option<(ShardId, ForkId)>,
+    /// After them.
+    pub sheds: bool,
 }
 
 impl Parent {
@@ -40,45 +49,38 @@ impl Parent {
             (Step::Routes(routes), _) => {
                 let routes = routes.open().ok_or(Halt::Void("a damaged slot map"))?;
                 if routes.count() > cx.layout().routes.count() && cx.layout().owned.is_some() {
-                    // If the lost split was its own, the child already serves those slots.
+                    // The number of its child has gone to a split that has finished.
+                    fork::abandon(cx, outbox, &mut slot.row)?;
                     slot.row = None;
                     cx.set_layout(Layout { owned: routes.range_of(cx.entry.shard), routes })?;
                 }
             }
-            (Step::Begin(split), None | Some(Phase::Pruning)) => {
-                slot.row = Some(begin(cx, split.open().ok_or(Halt::Void("a damaged split"))?)?);
-            }
-            (Step::Claim(split, attempt), phase)
-                if phase.as_deref().is_none_or(Phase::may_claim) =>
-            {
-                let splitting = begin(cx, split.open().ok_or(Halt::Void("a damaged split"))?)?;
-                Control::Claim(attempt).send(cx, outbox, splitting.child)?;
-                slot.row = Some(Splitting { phase: Phase::Claiming(attempt), ..splitting });
-            }
-            (Step::Cancel(cancellation), phase) => {
-                let cancellation =
-                    cancellation.open().ok_or(Halt::Void("a damaged cancellation"))?;
-                cancel_split(cx, outbox, cancellation, phase)?;
-            }
-            (Step::StartList, Some(phase @ (Phase::Claimed(_) | Phase::Copying { .. }))) => {
-                *phase = Phase::Copying { listed: Sum::default() };
-            }
-            (Step::List(rows), Some(Phase::Copying { listed })) => {
-                for Listed { table, key, value } in rows {
-                    listed.add_sealed(table, &key, value);
-                    self.listed.push((table, key));
+            (Step::Fork(order), _) => {
+                let order = order.open().ok_or(Halt::Void("a damaged split"))?;
+                if let Some(fork) = fork::begin(cx, outbox, order, &mut slot.row)? {
+                    self.store_work.fork = Some((order.split.child, fork));
                 }
             }
-            (Step::EndList(sum), Some(Phase::Copying { listed })) => {
-                ensure(sum == *listed, "a split's list does not add up to its store")?;
+            (Step::Charter(reports), _) => fork::grant_charter(cx, outbox, reports, &mut slot.row)?,
+            (Step::Salvage(step), _) => salvage::step(cx, outbox, history, step, &mut slot.row)?,
+            (Step::RestateCharter, _) => fork::restate_charter(cx)?,
+            (Step::Cancel(sealed), _) => {
+                let cancellation = sealed.open().ok_or(Halt::Void("a damaged cancellation"))?;
+                cancel_split(cx, outbox, cancellation, &mut slot.row)?;
+            }
+            (Step::Reroute, Some(Phase::CatchingUp)) => {
                 start_rerouting(cx, outbox, slot.row.as_mut().expect("it has a phase"))?;
             }
             (Step::Release, Some(phase)) if *phase == Phase::Rerouting { awaited: [].into() } => {
                 *phase = release(cx, outbox, history)?;
             }
-            (Step::Prune(rows), Some(Phase::Pruning)) => prune(cx, rows)?,
-            (Step::EndPruning, Some(Phase::Pruning)) => slot.row = None,
-            _ => return Err(Halt::Void("a step of a split out of turn")),
+            (Step::End, Some(Phase::Adopted)) => slot.row = None,
+            (Step::End, _) if cx.entry.version >= Version::FORKED_SPLITS => {}
+            (Step::Nothing | Step::Reroute, _) => {}
+            // A list may name a row that is being shed, which only some replicas could then read.
+            (Step::Shed(_), Some(phase)) if phase.is_copying() => {}
+            (Step::Shed(reports), _) => self.store_work.sheds |= shed::shed(cx, reports)?,
+            (step, _) => copy::parents_step(cx, outbox, step, &mut slot.row, &mut self.listed)?,
         }
         cx.tables.save(&slot);
         Ok(())
@@ -90,12 +92,13 @@ impl Parent {
         if self.is_idle {
             return Ok(());
         }
-        let listed = std::mem::take(&mut self.listed);
+        let mut keys = std::mem::take(&mut self.listed);
         let mut slot = cx.tables.open(&SplittingKey)?;
         self.is_idle = slot.row.is_none();
         let Some(Splitting { child, moving, phase }) = &mut slot.row else { return Ok(()) };
         if phase.ships_changes() {
-            ship_changes(cx, outbox, listed, *child, *moving)?;
+            keys.extend(cx.tables.changed_by_last_entry());
+            ship(cx, outbox, keys, *child, *moving)?;
         }
         let next = match &*phase {
             Phase::Draining { ends } if are_acknowledged(cx, outbox, ends)? => {
@@ -103,11 +106,10 @@ impl Parent {
                 Control::Adopt(routes).send(cx, outbox, *child)?;
                 Some(Phase::Adopting { end: outbox.unacknowledged(cx, *child)?.end })
             }
-            // After a cancellation, this prunes what the split before may have left.
             Phase::Adopting { end } | Phase::Cancelling { end }
                 if are_acknowledged(cx, outbox, &[(*child, *end)])? =>
             {
-                Some(Phase::Pruning)
+                Some(Phase::Adopted)
             }
             _ => None,
         };
@@ -120,83 +122,27 @@ impl Parent {
     }
 }
 
-pub(super) fn note_claimed(cx: &mut Context, attempt: Attempt) -> Result<(), Damaged> {
-    let mut slot = cx.tables.open(&SplittingKey)?;
-    if let Some(splitting) = slot.row.as_mut().filter(|it| it.phase == Phase::Claiming(attempt)) {
-        splitting.phase = Phase::Claimed(attempt);
-        cx.tables.save(&slot);
-    }
-    Ok(())
-}
-
-pub(super) fn note_rerouted(cx: &mut Context, from: ShardId) -> Result<(), Damaged> {
-    let mut slot = cx.tables.open(&SplittingKey)?;
-    if let Some(Splitting { phase: Phase::Rerouting { awaited }, .. }) = &mut slot.row {
-        awaited.remove(&from);
-        cx.tables.save(&slot);
-    }
-    Ok(())
-}
-
-fn begin(cx: &Context, Split { parent, child, offset }: Split) -> Result<Splitting, Halt> {
-    let Layout { routes, owned } = cx.layout();
-    ensure(parent == cx.entry.shard && child.0 == routes.count(), "another split than the next")?;
-    let halves = owned.and_then(|owned| owned.split_at(offset));
-    let (_, moving) = halves.ok_or(Halt::Void("a split outside the shard's slots"))?;
-    Ok(Splitting { child, moving, phase: Phase::Copying { listed: Sum::default() } })
-}
-
 fn cancel_split(
     cx: &mut Context,
     outbox: &mut Outbox,
     cancellation: Cancellation,
-    phase: Option<&mut Phase>,
+    splitting: &mut Option<Splitting>,
 ) -> Result<(), Halt> {
     let Cancellation { split: Split { parent, child, .. }, history, view_version } = cancellation;
     ensure(parent == cx.entry.shard, "the cancellation of another shard's split")?;
     let last = cx.tables.open(&CancellationKey)?;
     let is_repeat = last.row.is_some_and(|last| last.covers(history, view_version));
-    if is_repeat || child != cx.layout().routes.next_shard() {
+    let has_charter = cx.tables.get(&CharterKey)?.is_some_and(|charter| charter.child == child);
+    if is_repeat || has_charter || child != cx.layout().routes.next_shard() {
         return Ok(());
     }
     cx.tables.replace(&last, Some(&cancellation));
-    if let Some(phase) = phase.filter(|phase| phase.is_before_handover()) {
+    fork::abandon(cx, outbox, splitting)?;
+    if let Some(Splitting { phase, .. }) = splitting.as_mut().filter(|it| it.phase.is_copying()) {
         Control::Disown.send(cx, outbox, child)?;
         *phase = Phase::Cancelling { end: outbox.unacknowledged(cx, child)?.end };
     }
     Ok(())
-}
-
-/// The parent reroutes first. From then on it no longer reports on sends to the moving slots,
-/// some of which will wait in the child's queue without its knowing.
-fn start_rerouting(
-    cx: &mut Context,
-    outbox: &mut Outbox,
-    splitting: &mut Splitting,
-) -> Result<(), Damaged> {
-    let mut routes = cx.layout().routes.clone();
-    let awaited = routes.shards().collect();
-    routes.split(cx.entry.shard, splitting.moving.first);
-    reroute(cx, routes.clone())?;
-    for &shard in &awaited {
-        Control::Reroute(routes.clone()).send(cx, outbox, shard)?;
-    }
-    splitting.phase = Phase::Rerouting { awaited };
-    Ok(())
-}
-
-fn release(
-    cx: &mut Context,
-    outbox: &Outbox,
-    history: &mut history::Writer,
-) -> Result<Phase, Damaged> {
-    // The latest commits of moving entities are in the open page, which stays here.
-    history.close_page(cx)?;
-    let routes = cx.layout().routes.clone();
-    let ends = routes.shards().map(|to| Ok((to, outbox.unacknowledged(cx, to)?.end)));
-    let ends = ends.collect::<Result<_, Damaged>>()?;
-    cx.set_layout(Layout { owned: routes.range_of(cx.entry.shard), routes })?;
-    Ok(Phase::Draining { ends })
 }
 
 fn are_acknowledged(
@@ -210,40 +156,4 @@ fn are_acknowledged(
         }
     }
     Ok(true)
-}
-
-/// Sends the child the present value of each of its rows that this entry has changed or listed.
-fn ship_changes(
-    cx: &mut Context,
-    outbox: &mut Outbox,
-    mut keys: Vec<(Table, Bytes)>,
-    child: ShardId,
-    moving: SlotRange,
-) -> Result<(), Damaged> {
-    keys.extend(cx.tables.changed_by_last_entry());
-    let (mut rows, mut bytes, roots) = (Vec::new(), 0, cx.entry.shape.shards);
-    for (table, key) in keys {
-        let value = cx.tables.get_raw(table, &key)?;
-        if Home::of(table, &key, value.as_deref(), roots)?.goes_with(moving) {
-            bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
-            rows.push((table, key, value));
-        }
-        if bytes >= SHIPMENT_BYTES {
-            Control::Rows(std::mem::take(&mut rows)).send(cx, outbox, child)?;
-            bytes = 0;
-        }
-    }
-    if rows.is_empty() { Ok(()) } else { Control::Rows(rows).send(cx, outbox, child) }
-}
-
-fn prune(cx: &mut Context, rows: Vec<(Table, Bytes)>) -> Result<(), Damaged> {
-    let owned = cx.layout().owned;
-    for (table, key) in rows {
-        let value = cx.tables.get_raw(table, &key)?;
-        let home = Home::of(table, &key, value.as_deref(), cx.entry.shape.shards)?;
-        if owned.is_some_and(|owned| home.has_left(owned)) {
-            cx.tables.put_raw(table, &key, None)?;
-        }
-    }
-    Ok(())
 }

@@ -66,8 +66,13 @@ pub struct Tables {
     overlay: Overlay,
     /// Of the rows as the overlay shows them.
     pub sum: Sum,
+    /// As it was before the entry that is being applied.
+    pub(crate) sum_before_entry: Sum,
     /// Of the store alone.
     pub stored_sum: Sum,
+    /// The size of the rows that a split would divide, as a scrub last found it. It is 0 until the
+    /// first scrub since the store was opened or has shed rows.
+    pub divisible_bytes: u64,
     /// As the overlay shows it. `None` until it has been read.
     layout: Option<Arc<Layout>>,
     /// What a shard's layout is while it has no such row.
@@ -86,7 +91,9 @@ impl Tables {
             store,
             overlay: Overlay::default(),
             sum,
+            sum_before_entry: sum,
             stored_sum: sum,
+            divisible_bytes: 0,
             layout: None,
             unsplit: unsplit.into(),
             may_have_holds: None,
@@ -111,6 +118,7 @@ impl Tables {
 
     pub(crate) fn begin_entry(&mut self, index: u64) {
         self.overlay.begin_entry(index);
+        self.sum_before_entry = self.sum;
     }
 
     /// Stores the changes of entries up to `index`, which left the rows with this sum.
@@ -134,6 +142,10 @@ impl Tables {
         self.hasher
     }
 
+    pub(crate) fn roots(&self) -> u16 {
+        self.unsplit.routes.roots()
+    }
+
     pub(crate) fn locate<'a>(&self, entity: &'a Entity) -> EntityRef<'a> {
         EntityRef::new(entity.as_str(), self.hasher)
     }
@@ -144,6 +156,11 @@ impl Tables {
         let row =
             self.read_bytes(K::TABLE, &key.raw(), |value| value.map(K::decode).transpose())?;
         self.unless_foreign::<K>(row?)
+    }
+
+    /// A row as the store has it, whoever it belongs to.
+    pub fn get_agreed<K: Key>(&mut self, key: &K) -> Result<Option<K::Row>, Damaged> {
+        self.store.get(K::TABLE, &key.raw())?.as_deref().map(K::decode).transpose()
     }
 
     /// The length of a row's encoding, or 0 if it is absent.
@@ -411,7 +428,7 @@ impl Tables {
         id: &IdRef,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> &[u8] {
-        let tail = IdRow::tail(entity.slot(self.unsplit.routes.roots()));
+        let tail = IdRow::tail(entity.slot(self.roots()));
         let (row, _) = self.write(Address::new(Table::Ids, id.key()), 0, |out| {
             write(out);
             out.extend_from_slice(&tail);

@@ -151,6 +151,14 @@ impl Store for ShardStore {
         if self.tables.is_evicting() { 0 } else { self.tables.state_bytes() }
     }
 
+    fn file_bytes(&self) -> u64 {
+        Table::ALL
+            .into_iter()
+            .flat_map(|table| self.layers.bundles(table))
+            .map(|it| it.bytes())
+            .sum()
+    }
+
     fn scan(&mut self) -> Box<dyn Scan> {
         self.freeze_all();
         Box::new(LayerScan::start(&self.layers, self.wake.clone(), &self.shared.stores.scanners))

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 use twinrun_client::Client;
 use twinrun_client::proto::ShardId;
+use twinrun_http::{Code, Problem};
 
 use super::output::{Output, remark, table};
 
@@ -21,11 +22,14 @@ pub struct Args {
 enum Action {
     /// List the shards, with their slots and keepers
     List,
-    /// Give half of a shard's slots to a new shard, and wait until that is done
+    /// Give the upper part of a shard's slots to a new shard, and wait until that is done
     Split {
         #[arg(required_unless_present = "cancel")]
         shard: Option<u16>,
-        /// Call off the split that is under way, unless its handover has begun
+        /// The first slot that moves. A repeat with the same slot does nothing
+        #[arg(long, value_name = "SLOT", conflicts_with = "cancel")]
+        at: Option<u16>,
+        /// Call off the split that is under way, unless its new shard has started
         #[arg(long, conflicts_with = "shard")]
         cancel: bool,
     },
@@ -34,8 +38,8 @@ enum Action {
 pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
     match args.action {
         None | Some(Action::List) => list(&client, output).await,
-        Some(Action::Split { shard: Some(shard), .. }) => {
-            split(&client, ShardId(shard), output).await
+        Some(Action::Split { shard: Some(shard), at, .. }) => {
+            split(&client, ShardId(shard), at, output).await
         }
         Some(Action::Split { shard: None, .. }) => cancel(&client, output).await,
     }
@@ -52,9 +56,23 @@ async fn list(client: &Client, output: Output) -> anyhow::Result<()> {
     })
 }
 
-async fn split(client: &Client, shard: ShardId, output: Output) -> anyhow::Result<()> {
+async fn split(
+    client: &Client,
+    shard: ShardId,
+    at: Option<u16>,
+    output: Output,
+) -> anyhow::Result<()> {
     let admin = client.admin();
-    let first_slot = admin.split(shard).await?;
+    let Some(offset) = at else {
+        let slots = admin.slots_of(shard).await?;
+        let advice = format!(
+            "name the first slot that moves, so that a repeat cannot split again. Shard {shard} has \
+             {slots}, and `twinrun shard split {shard} --at {}` halves it",
+            slots.middle()
+        );
+        return Err(Problem::new(Code::BadRequest, advice).into());
+    };
+    let first_slot = admin.split(shard, offset).await?;
     let child = match tokio::time::timeout(QUICK_SPLIT, admin.await_split(shard, first_slot)).await
     {
         Ok(child) => child?,
@@ -67,7 +85,7 @@ async fn split(client: &Client, shard: ShardId, output: Output) -> anyhow::Resul
         }
     };
     output.show(&json!({"shard": shard, "new_shard": child}), || {
-        format!("shard {shard} has given half of its slots to shard {child}")
+        format!("shard {shard} has given its slots from {offset} on to shard {child}")
     })
 }
 

@@ -44,7 +44,10 @@ fn twinrun(rig: &Rig, words: &[&str]) -> String {
 /// With fewer shards than keepers, the load may have started a split of its own, which must end first.
 fn split(rig: &Rig, shard: &str) {
     let output = eventually("no other split is under way", || {
-        let output = run(rig, &["shard", "split", shard]);
+        // Without a slot, the command names the one that halves the shard.
+        let advice = String::from_utf8(run(rig, &["shard", "split", shard]).stderr).unwrap();
+        let middle = advice.split_once("--at ")?.1.split_once('`')?.0;
+        let output = run(rig, &["shard", "split", shard, "--at", middle]);
         (!String::from_utf8_lossy(&output.stderr).contains("is still splitting")).then_some(output)
     });
     assert!(output.status.success(), "{output:?}");
@@ -382,11 +385,14 @@ fn the_feed_has_every_commit_once_and_in_order_across_splits_and_a_failover() {
 }
 
 #[test]
-fn a_split_that_waits_for_a_keeper_outlasts_the_wait_of_its_command() {
-    let mut rig = Rig::start(|_| {});
-    rig.cluster.kill("keeper-2").unwrap();
+fn a_split_that_waits_for_slow_disks_outlasts_the_wait_of_its_command() {
+    let rig = Rig::start(|options| options.allow_faults = true);
+    // A split takes well over ten commits, one after another.
+    twinrun(&rig, &["fault", "inject", "keepers", "slow_disk", "--ms", "200"]);
     let mut command = Command::new(env!("CARGO_BIN_EXE_twinrun"));
-    command.args(["shard", "split", "0", "--wait", "2", "--cluster"]).arg(rig.dir());
+    command
+        .args(["shard", "split", "0", "--at", "32768", "--wait", "2", "--cluster"])
+        .arg(rig.dir());
     let mut command = command.spawn().unwrap();
     assert_eq!(eventually("the command ends", || command.try_wait().unwrap()).code(), Some(75));
 }

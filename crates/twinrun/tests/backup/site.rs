@@ -65,6 +65,17 @@ impl Site {
         twinrun(&[args, &[&"--cluster", &self.dir, &"--wait", &"60"]].concat())
     }
 
+    pub fn middle_of(&self, shard: u16) -> u16 {
+        self.runtime
+            .block_on(self.client.admin().slots_of(twinrun_proto::ShardId(shard)))
+            .unwrap()
+            .middle()
+    }
+
+    pub fn halve(&self, shard: u16) {
+        self.run(&format!("shard split {shard} --at {}", self.middle_of(shard)));
+    }
+
     pub fn backup(&self, to: &Path) {
         self.try_run(&[&"backup", &to]).unwrap();
     }

@@ -30,7 +30,7 @@ fn every_backup_taken_during_splits_adds_up_and_its_cluster_finishes_them() {
         scope.spawn(|| {
             for shard in [0, 1, 4, 0, 2, 6] {
                 load.await_more();
-                old.run(&format!("shard split {shard}"));
+                old.halve(shard);
             }
             is_splitting.store(false, Ordering::Relaxed);
         });
@@ -50,7 +50,9 @@ fn every_backup_taken_during_splits_adds_up_and_its_cluster_finishes_them() {
     };
     let backup = backups.iter().rfind(is_mid_split).or(backups.last()).unwrap();
     let new = Site::restore(backup, &dir.path().join("new"), |_| {});
-    eventually("it can split again", || new.try_run(&[&"shard", &"split", &"3"]).is_ok());
+    eventually("it can split again", || {
+        new.try_run(&[&"shard", &"split", &"3", &"--at", &"32768"]).is_ok()
+    });
     eventually("the sends arrive", || new.export().all("send").is_empty());
     assert_eq!(new.export().money(), MONEY);
 }
@@ -78,7 +80,9 @@ fn a_split_keeps_ids_timers_and_effects_with_their_keys() {
 
     for (shard, keeper) in [(0, "keeper-0"), (1, "keeper-1"), (0, "keeper-2")] {
         let count = shards(&site);
-        site.runtime.block_on(site.client.admin().split(ShardId(shard))).unwrap();
+        site.runtime
+            .block_on(site.client.admin().split(ShardId(shard), site.middle_of(shard)))
+            .unwrap();
         site.cluster.restart(keeper).unwrap();
         eventually("the split ends", || shards(&site) > count);
         site.cluster.wait_until_ready().unwrap();
@@ -107,76 +111,67 @@ fn a_split_keeps_ids_timers_and_effects_with_their_keys() {
 }
 
 #[test]
-fn a_split_that_waits_for_a_keeper_stops_neither_the_others_nor_backups_and_can_be_cancelled() {
+fn a_split_ends_while_a_keeper_is_down_and_stops_neither_the_others_nor_backups() {
     let dir = TempDir::new().unwrap();
     let mut site = Site::start(&dir.path().join("old"), |_| {});
     let load = Load::start(&site);
     site.cluster.kill("keeper-2").unwrap();
     std::thread::scope(|scope| {
-        let split = scope.spawn(|| site.try_run(&[&"shard", &"split", &"0"]));
-        eventually("the split is ordered", || {
-            site.runtime.block_on(site.client.admin().directory_view()).unwrap().split().is_some()
-        });
-        // A failure must not leave the command waiting.
-        let checks = scope.spawn(|| {
-            site.backup(&dir.path().join("waiting"));
-            assert_eq!(Export::of(&dir.path().join("waiting")).money(), MONEY);
-            eventually("the survivors are ready", || {
-                is_ready(&site, "keeper-0") && is_ready(&site, "keeper-1")
-            });
-            // A serving shard may be between two leaders for a moment, but the child never has one.
-            eventually("the status names the split, and no shard without a leader", || {
-                let status = site.run("status --json");
-                status.contains("the split of shard 0 waits") && !status.contains("no leader")
-            });
-        });
-        let checked = checks.join();
-        site.run("shard split --cancel");
-        checked.unwrap();
-        assert!(split.join().unwrap().unwrap_err().contains("was cancelled"));
+        scope.spawn(|| site.halve(0));
+        site.backup(&dir.path().join("meanwhile"));
     });
-    let again = site.try_run(&[&"shard", &"split", &"--cancel"]);
-    assert!(again.unwrap_err().contains("no split is under way"));
-    assert_eq!((shards(&site), site.export().money()), (4, MONEY));
+    assert_eq!(Export::of(&dir.path().join("meanwhile")).money(), MONEY);
+    eventually("the survivors are ready", || {
+        is_ready(&site, "keeper-0") && is_ready(&site, "keeper-1")
+    });
+    eventually("every shard has a leader", || !site.run("status --json").contains("no leader"));
+    let cancel = site.try_run(&[&"shard", &"split", &"--cancel"]);
+    assert!(cancel.unwrap_err().contains("no split is under way"));
+    assert_eq!((shards(&site), site.export().money()), (5, MONEY));
 
     site.cluster.restart("keeper-2").unwrap();
-    site.run("shard split 1");
-    assert_eq!((shards(&site), site.export().money(), load.errors()), (5, MONEY, 0));
+    site.cluster.wait_until_ready().unwrap();
+    site.halve(4);
+    assert_eq!((shards(&site), site.export().money(), load.errors()), (6, MONEY, 0));
 }
 
 #[test]
-fn a_split_that_is_cancelled_in_its_copy_leaves_a_spare_that_a_restore_keeps() {
+fn a_split_must_name_its_slot_and_a_repeat_does_nothing() {
+    let dir = TempDir::new().unwrap();
+    let site = Site::start(dir.path(), |_| {});
+    let unnamed = site.try_run(&[&"shard", &"split", &"0"]).unwrap_err();
+    assert!(unnamed.contains("`twinrun shard split 0 --at 32768`"), "{unnamed}");
+    let answers = [(); 2].map(|()| site.run("shard split 0 --at 32768"));
+    assert_eq!((&answers[0], shards(&site)), (&answers[1], 5));
+}
+
+#[test]
+fn a_cancelled_split_leaves_its_childs_number_to_the_next_also_after_a_restore() {
     let dir = TempDir::new().unwrap();
     // With fewer shards than keepers, the load would start a split of its own.
-    let old = Site::start(&dir.path().join("old"), |options| options.shards = Some(3));
+    let mut old = Site::start(&dir.path().join("old"), |options| options.shards = Some(3));
     let (load, admin) = (Load::start(&old), old.client.admin());
-    // A cancellation takes one commit to reach the parent, and a split takes many to reach its handover.
-    old.run("fault inject keepers slow_disk --ms 50");
+    // The parent then waits a while for a third fork, before it grants the charter.
+    old.cluster.kill("keeper-2").unwrap();
     let mut count = 3;
-    // The cancellation races the handover, and must say truly which of them won.
+    // The cancellation races the charter, and must say truly which of them won.
     eventually("a cancellation is in time", || {
         load.await_more();
-        let slot = old.runtime.block_on(admin.split(ShardId(0))).unwrap();
-        eventually("the child starts", || {
-            !old.runtime
-                .block_on(admin.directory_view())
-                .unwrap()
-                .is_unstarted_child(ShardId(count))
-        });
+        let slot = old.runtime.block_on(admin.split(ShardId(0), old.middle_of(0))).unwrap();
         let is_cancelled = old.runtime.block_on(admin.cancel_split()).is_ok();
         let has_split = old.runtime.block_on(admin.await_split(ShardId(0), slot)).is_ok();
         assert_ne!(is_cancelled, has_split);
         count += u16::from(has_split);
         is_cancelled
     });
-    old.run("fault clear");
+    old.cluster.restart("keeper-2").unwrap();
     let backup = dir.path().join("backup");
     old.backup(&backup);
-    old.run("shard split 1");
+    old.halve(1);
     assert_eq!((old.export().money(), load.errors()), (MONEY, 0));
     drop((load, old));
 
     let new = Site::restore(&backup, &dir.path().join("new"), |_| {});
-    new.run("shard split 1");
+    new.halve(1);
     assert_eq!((shards(&new), new.export().money()), (usize::from(count) + 1, MONEY));
 }

@@ -62,9 +62,9 @@ fn a_warehouse_starts_under_load_follows_a_split_and_a_restore_and_ends_exact() 
             });
         }
         let steps = scope.spawn(|| {
-            site.run("shard split 0");
+            site.halve(0);
             update(database, &first);
-            site.run("shard split 3");
+            site.halve(3);
             site.backup(&backup);
             update(database, &first);
         });

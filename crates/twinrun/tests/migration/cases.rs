@@ -56,7 +56,7 @@ pub fn its_shards_can_split_before_what_was_in_flight_has_ended(fixture: &Fixtur
     let site = fixture.start();
     fixture.await_its_split(&site);
     for shard in view(&site).slots.shards() {
-        site.run(&format!("shard split {shard}"));
+        site.halve(shard.0);
     }
     fixture.assert_whole(&site);
 }

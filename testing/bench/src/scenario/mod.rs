@@ -9,6 +9,7 @@ mod rebuild;
 mod requirement;
 mod script;
 mod soak;
+mod split;
 mod stalls;
 
 use std::fmt;
@@ -36,6 +37,8 @@ pub enum Scenario {
     KeeperCut,
     /// One keeper is rebuilt from an empty disk
     KeeperRebuilt,
+    /// The first shard is halved
+    Split,
     /// The cluster grows to 12 keepers, splitting its shards, and shrinks back
     Growth,
     /// One worker corrupts every handler
@@ -102,6 +105,7 @@ impl Scenario {
             Self::KeeperKilled => stalls::keeper(bench, load, KeeperFault::Kill).await,
             Self::KeeperCut => stalls::keeper(bench, load, KeeperFault::Cut).await,
             Self::KeeperRebuilt => rebuild::play(bench, load).await,
+            Self::Split => split::play(bench, load).await,
             Self::Growth => growth::play(bench, load).await,
             Self::WorkerCorrupt => corruption::constant(bench, load).await,
             Self::WorkerRarelyCorrupt => corruption::rare(bench, load).await,

@@ -65,11 +65,20 @@ pub struct VirtualStore {
     /// Its checkpoint ran into damage, and will never end.
     is_spoiled: bool,
     is_unwanted: Option<RowFn<bool>>,
+    must_evict: bool,
 }
 
 impl VirtualStore {
     pub fn new(drive: SharedDrive, shard: ShardId, rows: Rows) -> Self {
-        Self { drive, shard, rows, saving: Arc::new(()), is_spoiled: false, is_unwanted: None }
+        Self {
+            drive,
+            shard,
+            rows,
+            saving: Arc::new(()),
+            is_spoiled: false,
+            is_unwanted: None,
+            must_evict: false,
+        }
     }
 }
 
@@ -100,6 +109,10 @@ impl Store for VirtualStore {
 
     fn state_bytes(&self) -> u64 {
         let rows = self.rows.0[Table::State as usize].iter();
+        // A real store keeps no shed row in memory.
+        let is_shed =
+            |key: &[u8]| self.is_unwanted.as_ref().is_some_and(|it| it(Table::State, key, &[]));
+        let rows = rows.filter(|(key, _)| !is_shed(key));
         rows.map(|(key, row)| (key.len() + row.as_ref().map_or(0, Bytes::len)) as u64).sum()
     }
 
@@ -148,12 +161,16 @@ impl Store for VirtualStore {
     }
 
     fn shed(&mut self, is_unwanted: RowFn<bool>) {
-        self.is_unwanted = Some(is_unwanted);
+        (self.is_unwanted, self.must_evict) = (Some(is_unwanted), true);
     }
 
     /// Real merges drop rows at times of their own, so each replica keeps others of them.
     fn evict(&mut self) -> bool {
-        let Some(is_unwanted) = self.is_unwanted.take() else { return false };
+        let Some(is_unwanted) =
+            self.is_unwanted.as_ref().filter(|_| std::mem::take(&mut self.must_evict))
+        else {
+            return false;
+        };
         let salt = self.drive.lock().salt();
         for (table, rows) in Table::ALL.into_iter().zip(&mut self.rows.0) {
             rows.retain(|key, value| {

@@ -75,6 +75,7 @@ impl Keeper {
         // A keeper may come back on a machine of another size.
         self.router = Router::new(world.dice.random_range(1..=plan.most_lanes));
         let (bookings, forked): (Bookings, Forked) = Default::default();
+        let store_forks = twinrun_keeper::StoreForks::default();
         for lane in self.router.lanes() {
             let (bookings, forked) = (bookings.clone(), forked.clone());
             let (seed, faults, tuning) =
@@ -86,6 +87,7 @@ impl Keeper {
                 router,
                 bookings,
                 forked,
+                store_forks: store_forks.clone(),
                 versions: self.versions,
                 incarnation,
                 seed,

@@ -2,7 +2,7 @@
 
 use twinrun_keeper::recovery::Refusal;
 use twinrun_proto::{NodeId, ShardId};
-use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
+use twinrun_sim::{Cluster, Failure, Host, Plan};
 
 use crate::{SECOND, SEEDS, balance, count, deposit, slow_disk};
 
@@ -271,26 +271,6 @@ fn a_keeper_that_was_wrongly_named_as_gone_keeps_the_commits_that_were_given_up(
         cluster.recover_all().unwrap();
         assert_eq!(balance(&mut cluster), Some(150), "seed {seed}");
     }
-}
-
-/// The fourth keeper's view has the split, so the parent would give up slots whose rows the child has lost.
-#[test]
-fn a_recovery_from_a_disk_that_missed_the_whole_of_a_split_is_refused() {
-    let mut cluster = funded(0, 4);
-    let view = cluster.views().next().unwrap().clone();
-    let names: Vec<_> = view.replicas(ShardId(0)).map(|it| view.name_of(it)).collect();
-    let mut holders = cluster.keepers();
-    holders.retain(|it| names.contains(&cluster.name(*it).to_string()));
-    // All slots but the first move.
-    cluster.split(ShardId(0), 1);
-    assert!(cluster.run_until(9 * SECOND, |it| count(it, "a shard begins to split") > 0));
-    cluster.cut_power(holders[0]);
-    assert!(cluster.run_until(9 * SECOND, |it| it.shard_count() == 2));
-    cluster.run_for(SECOND / 10);
-    holders[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
-    holders.iter().for_each(|keeper| cluster.restart(*keeper));
-    cluster.run_for(2 * SECOND);
-    assert_eq!(cluster.recover_all(), Err(Refusal::LostSlots(ShardId(1))));
 }
 
 /// The newcomer's snapshot is on its slow disk long before that disk's ID.

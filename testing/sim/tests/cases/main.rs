@@ -19,6 +19,7 @@ mod policies;
 mod rehearsals;
 mod rooms;
 mod round_trips;
+mod salvages;
 mod sends;
 mod snapshots;
 mod splits;

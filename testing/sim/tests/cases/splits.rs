@@ -1,6 +1,7 @@
 //! Splits that meet a dead keeper, a cancellation, a restore or a shard that has lost commits.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,10 +13,15 @@ use crate::rehearsals::replace_disk;
 use crate::{SECOND, SEEDS, count};
 
 fn busy(seed: u64, keepers: usize) -> Cluster {
+    start(seed, keepers, |_| {})
+}
+
+fn start(seed: u64, keepers: usize, adjust: impl FnOnce(&mut Plan)) -> Cluster {
     let mut plan = Plan::calm(seed);
     (plan.keepers, plan.accounts, plan.shape.shards) = (keepers, 20, 2);
     plan.tuning.chunk_bytes = 2000;
     plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
+    adjust(&mut plan);
     let mut cluster = Cluster::start(plan);
     cluster.fund();
     cluster.await_calls();
@@ -44,14 +50,33 @@ fn no_call_waits_long_for_a_split() -> Result<(), Failure> {
 }
 
 #[test]
-fn a_new_shard_that_was_placed_on_a_dead_keeper_starts_without_it() -> Result<(), Failure> {
+fn a_split_forks_once_and_copies_no_store() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = busy(seed, 3);
+        cluster.run_for(SECOND);
+        // Every other seed splits a shard that logs nothing else.
+        cluster.load(300 * (seed % 2) as usize, Duration::ZERO, SECOND);
+        cluster.split(ShardId(0), 1 << 15);
+        assert!(cluster.run_until(SECOND, |it| it.shard_count() == 3), "seed {seed}");
+        cluster.run_for(20 * SECOND);
+        let counts = ["a shard begins to split", "a snapshot is installed"];
+        assert_eq!(counts.map(|it| count(&cluster, it)), [1, 0], "seed {seed}");
+        assert_eq!(count(&cluster, "a replica sheds the other half of a split"), 6, "seed {seed}");
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_split_ends_without_a_dead_keeper_which_is_then_replaced() -> Result<(), Failure> {
     (0..SEEDS).try_for_each(|seed| {
         let mut cluster = busy(seed, 4);
         let dead = cluster.keepers()[1];
         cluster.kill(dead);
         cluster.split(ShardId(0), 1 << 15);
         cluster.load(200, SECOND, 5 * SECOND);
-        cluster.run_for(2 * SECOND);
+        // With odd seeds, the child must follow its parent's move before it has started.
+        let is_done = seed % 2 == 1 || cluster.run_until(5 * SECOND, |it| it.shard_count() == 3);
+        assert!(is_done, "seed {seed}");
         cluster.evacuate(dead, true);
         let has_left = |it: &Cluster| {
             let mut placements = it.views().flat_map(|view| view.placement.values());
@@ -93,6 +118,56 @@ fn a_new_shard_outlasts_the_absence_of_its_dead_keepers_successor() -> Result<()
         assert!(cluster.run_until(30 * SECOND, |it| it.shard_count() == 3), "seed {seed}");
         cluster.audit()
     })
+}
+
+/// The fault comes a little later with each seed, from the order to the end of the split.
+#[test]
+fn a_split_outlasts_a_crash_of_all_keepers_and_an_old_or_empty_disk_at_every_step()
+-> Result<(), Failure> {
+    let mut started = BTreeSet::new();
+    for seed in 0..120 {
+        let mut cluster = busy(seed, 3);
+        cluster.run_for(SECOND);
+        let keepers = cluster.keepers();
+        let faulty = keepers[seed as usize / 3 % 3];
+        let disks = [None, Some(cluster.image(faulty)), Some(Image::default())];
+        cluster.load(200, Duration::ZERO, SECOND / 2);
+        cluster.split(ShardId(0), 1 << 15);
+        cluster.run_for(SECOND / 100_000 * (seed * seed) as u32);
+        started.insert((count(&cluster, "a split's child starts") > 0, cluster.shard_count()));
+        keepers.iter().for_each(|keeper| cluster.cut_power(*keeper));
+        if let Some(disk) = disks[seed as usize % 3].clone() {
+            cluster.swap_disk(faulty, disk);
+        }
+        keepers.iter().for_each(|keeper| cluster.restart(*keeper));
+        cluster.audit()?;
+        assert_eq!(cluster.shard_count(), 3, "seed {seed}");
+    }
+    assert_eq!(started, [(false, 2), (true, 2), (true, 3)].into());
+    Ok(())
+}
+
+#[test]
+fn a_keeper_that_catches_up_past_the_fork_by_snapshot_copies_the_child_too() -> Result<(), Failure>
+{
+    let mut copies = 0;
+    for seed in 0..2 * SEEDS {
+        let mut cluster = start(seed, 3, |plan| {
+            (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (2000, 0);
+        });
+        let absent = cluster.keepers()[seed as usize % 3];
+        cluster.run_for(SECOND);
+        cluster.kill(absent);
+        cluster.split(ShardId(0), 1 << 15);
+        cluster.load(600, Duration::ZERO, 8 * SECOND);
+        cluster.run_for(SECOND * [1, 2, 8][seed as usize / 3 % 3]);
+        cluster.restart(absent);
+        cluster.audit()?;
+        copies += u64::from(count(&cluster, "a snapshot is installed") >= 2);
+        assert_eq!(cluster.shard_count(), 3, "seed {seed}");
+    }
+    assert!(copies >= SEEDS / 2, "only {copies} runs copied both halves");
+    Ok(())
 }
 
 #[test]
@@ -180,9 +255,7 @@ fn a_keeper_on_a_new_disk_is_not_ready_without_a_child_that_it_has_founded() -> 
     Ok(())
 }
 
-/// A known issue: the README lists it.
 #[test]
-#[should_panic(expected = "a restart makes it ready")]
 fn a_keeper_on_a_new_disk_is_not_ready_without_such_a_child_after_a_second_start() {
     for (parent, nth) in [0, 1].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
         replace_two_disks_as_a_split_starts(ShardId(parent), nth, true).unwrap();
@@ -203,7 +276,8 @@ fn replace_two_disks_as_a_split_starts(
     cluster.tamper(move |from, to, message| {
         let is_childs = message.pointer("/Replica/0") == Some(&2.into());
         let is_lost = is_childs && is_cut.get() && [from, to].contains(&first);
-        if is_lost || message.pointer("/Change/change/Settle").is_some() {
+        let is_change = |name| message.pointer(&format!("/Change/change/{name}")).is_some();
+        if is_lost || is_change("Settle") || is_change("FinishSplit") {
             *message = "Pong".into();
         }
     });
@@ -231,7 +305,7 @@ fn replace_two_disks_as_a_split_starts(
 }
 
 #[test]
-fn a_keeper_that_restarts_is_ready_while_a_split_waits_for_a_dead_one() {
+fn a_keeper_that_restarts_is_ready_after_a_split_without_a_dead_one() {
     let mut cluster = busy(0, 3);
     let [dead, restarted, _] = cluster.keepers().try_into().unwrap();
     cluster.kill(dead);
@@ -240,11 +314,12 @@ fn a_keeper_that_restarts_is_ready_while_a_split_waits_for_a_dead_one() {
     cluster.run_for(3 * SECOND);
     cluster.kill(restarted);
     cluster.restart(restarted);
-    assert!(cluster.run_until(5 * SECOND, |it| it.is_ready(restarted)) && cluster.is_splitting());
+    assert!(cluster.run_until(5 * SECOND, |it| it.is_ready(restarted)));
+    assert_eq!(cluster.shard_count(), 3);
 }
 
 #[test]
-fn a_split_is_cancelled_at_any_step_before_its_handover_and_another_shard_takes_its_child()
+fn a_split_is_cancelled_at_any_step_before_its_charter_and_another_shard_takes_the_childs_number()
 -> Result<(), Failure> {
     let mut cancelled = 0;
     for seed in 0..8 * SEEDS {
@@ -275,7 +350,7 @@ fn a_shard_that_splits_for_its_size_does_not_count_the_rows_that_have_moved() ->
     (plan.keepers, plan.accounts, plan.shape.shards) = (3, 200, 1);
     plan.tuning.chunk_bytes = 2000;
     plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
-    // It looks at its size while it prunes. The accounts pass the limit, and half of them do not.
+    // It looks at its size before it has shed the other half. The accounts pass the limit, and half of them do not.
     (plan.tuning.split.window, plan.tuning.split.state_bytes) = (SECOND / 1000, 8000);
     let mut cluster = Cluster::start(plan);
     cluster.fund();
@@ -288,16 +363,6 @@ fn a_shard_that_splits_for_its_size_does_not_count_the_rows_that_have_moved() ->
 #[test]
 fn a_restored_parent_brings_back_a_handover_that_its_backup_lacks() -> Result<(), Failure> {
     let mut cluster = busy(0, 3);
-    let absent = cluster.keepers()[1];
-    cluster.kill(absent);
-    cluster.split(ShardId(0), 1 << 15);
-    cluster.run_for(SECOND);
-    cluster.cancel_split();
-    cluster.restart(absent);
-    assert!(cluster.run_until(10 * SECOND, |it| !it.is_splitting()));
-    cluster.run_for(5 * SECOND);
-    let with_a_spare = cluster.views().next().unwrap().clone();
-
     // The handover waits for the other shard's answer.
     cluster.tamper(|_, _, message| {
         if message.pointer("/Stream/to") == Some(&1.into()) {
@@ -306,8 +371,39 @@ fn a_restored_parent_brings_back_a_handover_that_its_backup_lacks() -> Result<()
     });
     cluster.split(ShardId(0), 1 << 14);
     cluster.run_for(2 * SECOND);
+    // A view from before the order has the child too, if that was a spare.
+    let mut with_a_spare = cluster.views().next().unwrap().clone();
+    with_a_spare.splitting = Default::default();
     assert!(cluster.is_splitting() && cluster.back_up_by_view_and_restore(with_a_spare.into()));
     cluster.calm_down();
     assert!(cluster.run_until(10 * SECOND, |it| it.shard_count() == 3), "the split is lost");
     cluster.audit()
+}
+
+#[test]
+fn a_spare_of_an_earlier_release_is_filled_by_a_copy_that_outlasts_crashes() -> Result<(), Failure>
+{
+    (0..2 * SEEDS).try_for_each(|seed| {
+        let mut cluster = start(seed, 3, |plan| plan.has_spare = true);
+        let copies = |it: &Cluster| count(it, "a shard begins to copy its rows for a split");
+        cluster.load(300, Duration::ZERO, SECOND / 2);
+        cluster.await_calls();
+        cluster.split(ShardId(0), 1 << 15);
+        cluster.load(100, Duration::ZERO, SECOND);
+        assert!(cluster.run_until(9 * SECOND, |it| copies(it) > 0), "seed {seed}");
+        cluster.run_for(SECOND / 500 * (seed * seed) as u32);
+        if seed % 2 == 0 {
+            cluster.cancel_split();
+        }
+        cluster.keepers().into_iter().for_each(|keeper| cluster.cut_power(keeper));
+        cluster.keepers().into_iter().for_each(|keeper| cluster.restart(keeper));
+        assert!(cluster.run_until(20 * SECOND, |it| it.has_formed() && !it.is_splitting()));
+        for parent in [1, 0] {
+            let shards = cluster.shard_count();
+            cluster.split(ShardId(parent), 1 << 14);
+            assert!(cluster.run_until(9 * SECOND, |it| it.shard_count() > shards), "seed {seed}");
+        }
+        assert!(count(&cluster, "a split's child starts") > 0, "no later split has forked");
+        cluster.audit()
+    })
 }

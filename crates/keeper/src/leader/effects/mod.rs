@@ -140,7 +140,7 @@ impl Effects {
     ) -> Result<Self, Damaged> {
         let has_released = matches!(
             phase(tables)?,
-            Some(Phase::Draining { .. } | Phase::Adopting { .. } | Phase::Pruning)
+            Some(Phase::Draining { .. } | Phase::Adopting { .. } | Phase::Adopted)
         );
         let mut effects = Self {
             claims: Claims::new(shard, term),
@@ -166,7 +166,7 @@ impl Effects {
             self.loading = next;
         }
         match self.counts_moved_until {
-            Some(Moment::NEVER) if matches!(phase(tables)?, None | Some(Phase::Pruning)) => {
+            Some(Moment::NEVER) if matches!(phase(tables)?, None | Some(Phase::Adopted)) => {
                 self.counts_moved_until = Some(now.moment + IN_FLIGHT_LAPSES);
             }
             Some(until) if until <= now.moment => {

@@ -14,7 +14,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{Moment, Seal, ShardId, codec, limits};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
-use twinrun_shard::rows::OutboundKey;
+use twinrun_shard::rows::{Outbound, OutboundKey, Phase, SplittingKey};
 use twinrun_shard::sends::Sending;
 
 use super::guesses::LARGEST_GUESS_BYTES;
@@ -34,6 +34,8 @@ pub struct Outbox {
     due: Moment,
     /// The version of the view whose shards have all been probed.
     probed: Option<u64>,
+    /// A split's child that has no charter. Its stream may yet be deleted, so none of it may leave.
+    withheld: Option<ShardId>,
 }
 
 struct Stream {
@@ -60,7 +62,7 @@ struct Stream {
 
 impl Outbox {
     pub fn new(epoch: Epoch) -> Self {
-        Self { epoch, streams: BTreeMap::new(), due: Moment::NEVER, probed: None }
+        Self { epoch, streams: BTreeMap::new(), due: Moment::NEVER, probed: None, withheld: None }
     }
 
     /// Begins a new epoch. It must be the first thing that a leader logs.
@@ -71,14 +73,40 @@ impl Outbox {
     ) -> Result<Self, Damaged> {
         proposal.push_first(Item::Sending(Sending::Epoch(epoch)), 0);
         let mut outbox = Self::new(epoch);
+        let forking = tables.get(&SplittingKey)?.filter(|it| matches!(it.phase, Phase::Forking(_)));
+        outbox.withheld = forking.map(|splitting| splitting.child);
         for (key, row) in tables.list::<OutboundKey>(&[], usize::MAX)? {
             let to = codec::decode(&key[1..]).map_err(|error| Damaged(error.to_string()))?;
-            let mut stream = Stream { next: row.next, ..Stream::new(to, row.acknowledged) };
-            stream.refill(proposal);
-            proposal.push(Item::Sending(Sending::Probe(to)));
-            outbox.streams.insert(to, stream);
+            if outbox.withheld != Some(to) {
+                outbox.resume(to, row, proposal);
+                proposal.push(Item::Sending(Sending::Probe(to)));
+            }
         }
         Ok(outbox)
+    }
+
+    pub fn withhold(&mut self, child: ShardId) {
+        self.withheld = Some(child);
+    }
+
+    /// The child has its charter, or the split is cancelled and there is no such stream.
+    pub fn stop_withholding(
+        &mut self,
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+    ) -> Result<(), Damaged> {
+        if let Some(to) = self.withheld.take()
+            && let Some(row) = tables.get_agreed(&OutboundKey(to))?
+        {
+            self.resume(to, row, proposal);
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, to: ShardId, row: Outbound, proposal: &mut Proposal) {
+        let mut stream = Stream { next: row.next, ..Stream::new(to, row.acknowledged) };
+        stream.refill(proposal);
+        self.streams.insert(to, stream);
     }
 
     /// A shard that has lost commits may have lost whole streams with them. Their receivers list
@@ -107,6 +135,9 @@ impl Outbox {
         outgoing: &mut Vec<Outgoing>,
     ) {
         let (to, first) = (batch.statement.stream.to, batch.statement.first);
+        if self.withheld == Some(to) {
+            return;
+        }
         let stream = self.streams.entry(to).or_insert_with(|| Stream::new(to, first));
         stream.next = stream.next.max(batch.statement.end());
         let announced =
@@ -248,6 +279,11 @@ impl Outbox {
     /// How many sends wait behind their streams' windows.
     pub fn backlog(&self) -> usize {
         self.streams.values().map(|it| it.next.saturating_sub(it.offered) as usize).sum()
+    }
+
+    /// Whether that shard has taken any batch that this leader has offered.
+    pub fn has_answered(&self, to: ShardId) -> bool {
+        self.streams.get(&to).is_some_and(|stream| stream.receipt.is_some())
     }
 
     /// Whether that shard takes batches about as fast as they are made.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use tokio::time::timeout;
 use twinrun_client::proto::ShardId;
+use twinrun_client::proto::slots::SlotRange;
 
 use super::{Dice, Nemesis};
 
@@ -18,8 +19,9 @@ impl Nemesis<'_> {
     pub(super) async fn split(&self, dice: &mut Dice) -> anyhow::Result<()> {
         let shards = self.caller.client().view().slots.count();
         let shard = ShardId(dice.0.random_range(0..shards));
+        let middle = self.caller.client().view().slots.range_of(shard).map_or(0, SlotRange::middle);
         // It is refused while another split is under way or the directory is down.
-        if shards < MOST_SHARDS && self.caller.client().admin().split(shard).await.is_ok() {
+        if shards < MOST_SHARDS && self.caller.client().admin().split(shard, middle).await.is_ok() {
             self.hands.note(format_args!("shard {shard}: split"));
             self.count_other("split".into());
             if dice.0.random_ratio(1, 3) {

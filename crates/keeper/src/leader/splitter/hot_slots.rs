@@ -24,6 +24,7 @@ pub struct HotSlots {
 pub struct Conditions {
     pub owned: SlotRange,
     pub state_bytes: u64,
+    pub divisible_bytes: u64,
     /// The cluster has more keepers than shards, so some lead nothing.
     pub has_idle_keepers: bool,
     /// It has more threads than shards. Otherwise more shards would only add work.
@@ -67,7 +68,9 @@ impl HotSlots {
         let is_busy = it.has_idle_threads && self.busy_windows >= limits.busy_windows
             || it.has_idle_keepers && per_second >= limits.rate_with_idle_keepers;
         let by_load = is_busy.then(|| even_out(&mut samples, it.owned)).flatten();
-        let by_size = (it.state_bytes >= limits.state_bytes).then(|| it.owned.middle());
+        let is_large =
+            it.state_bytes >= limits.state_bytes || it.divisible_bytes >= limits.divisible_bytes;
+        let by_size = is_large.then(|| it.owned.middle());
         by_load.or(by_size).filter(|offset| it.owned.split_at(*offset).is_some())
     }
 }
@@ -100,6 +103,7 @@ mod tests {
         busy_windows: 1,
         rate_with_idle_keepers: 10.0,
         state_bytes: 1 << 20,
+        divisible_bytes: 1 << 30,
     };
 
     fn account(number: u64) -> Entity {
@@ -110,6 +114,7 @@ mod tests {
         Conditions {
             owned: SlotRange::whole(ShardId(0)),
             state_bytes: 0,
+            divisible_bytes: 0,
             has_idle_keepers: false,
             has_idle_threads: true,
         }
@@ -130,6 +135,8 @@ mod tests {
             (9_000, Conditions { has_idle_keepers: true, ..calm() }, true),
             (50, Conditions { has_idle_keepers: true, ..calm() }, false),
             (0, Conditions { state_bytes: 1 << 20, ..calm() }, true),
+            (0, Conditions { divisible_bytes: 1 << 29, ..calm() }, false),
+            (0, Conditions { divisible_bytes: 1 << 30, ..calm() }, true),
         ] {
             let offset = judge((0..invocations).map(account), conditions);
             assert_eq!(offset.is_some(), splits, "{invocations}");

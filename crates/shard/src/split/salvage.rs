@@ -1,0 +1,115 @@
+//! Ends a split of which either half has lost commits in a forced recovery.
+//!
+//! The halves may then be at any two steps: the child may serve slots that the parent still holds, or
+//! lack all the rows of slots that the parent has released. So the parent releases the slots at once,
+//! sends all their rows again, and only then sheds them. A child that has its slots ignores those
+//! rows. Any other takes them in place of its own.
+
+use twinrun_proto::ShardId;
+use twinrun_proto::disk::{Damaged, Row};
+use twinrun_proto::slots::{SlotMap, SlotRange};
+
+use super::control::{Control, reroute, ship};
+use super::{child, fork};
+use crate::context::{Context, Halt, ensure};
+use crate::entry::split::SalvageStep;
+use crate::history;
+use crate::rows::{Home, InheritanceKey, KeptKey, Layout, SalvageKey, Splitting};
+use crate::sends::Outbox;
+
+pub(super) fn step(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    history: &mut history::Writer,
+    step: SalvageStep,
+    splitting: &mut Option<Splitting>,
+) -> Result<(), Halt> {
+    let (shard, Layout { routes, owned }) = (cx.entry.shard, cx.layout().clone());
+    let slot = cx.tables.open(&SalvageKey)?;
+    let mut salvage = slot.row.unwrap_or_default();
+    let kept = cx.tables.get(&KeptKey)?;
+    match step {
+        SalvageStep::Recovered(recoveries) => salvage.recoveries = recoveries,
+        SalvageStep::Ask(parent) => {
+            let parent = parent.open().ok_or(Halt::Void("a damaged name of a parent"))?;
+            return Ok(Control::Stranded.send(cx, outbox, parent)?);
+        }
+        SalvageStep::Begin(wanted) => {
+            let wanted = wanted.open().ok_or(Halt::Void("a damaged slot map"))?;
+            ensure(owned.is_some(), "a salvage by a shard with no slots")?;
+            let routes = if wanted.count() > routes.count() { wanted } else { routes.clone() };
+            if routes.range_of(shard) != owned {
+                // The latest commits of the released entities are in the open page, which stays here.
+                history.close_page(cx)?;
+            }
+            if splitting.as_ref().is_some_and(|it| it.child < routes.next_shard()) {
+                fork::abandon(cx, outbox, splitting)?;
+                *splitting = None;
+            }
+            // This goes ahead of the sends that the shard forwards from now on, which it would delete.
+            let unsent = if salvage.is_under_way { owned } else { kept };
+            for (child, _) in heirs(&routes, shard, unsent) {
+                Control::Forget.send(cx, outbox, child)?;
+            }
+            cx.set_layout(Layout { owned: routes.range_of(shard), routes })?;
+            salvage.is_under_way = true;
+        }
+        _ if !salvage.is_under_way => return Err(Halt::Void("a step of a salvage out of turn")),
+        SalvageStep::List(keys) => {
+            for (child, moving) in heirs(&routes, shard, kept) {
+                ship(cx, outbox, keys.clone(), child, moving)?;
+            }
+        }
+        SalvageStep::End => {
+            // A child whose rows were shed long ago has to make do with its own.
+            for (child, _) in heirs(&routes, shard, None) {
+                Control::AdoptSalvaged(routes.clone()).send(cx, outbox, child)?;
+            }
+            salvage.is_under_way = false;
+        }
+    }
+    cx.tables.replace(&slot, Some(&salvage));
+    Ok(())
+}
+
+/// The children of `parent` whose rows it still keeps, each with the slots that it was given.
+pub fn heirs(
+    routes: &SlotMap,
+    parent: ShardId,
+    kept: Option<SlotRange>,
+) -> impl Iterator<Item = (ShardId, SlotRange)> {
+    routes.shards().filter(move |child| *child > parent).filter_map(move |child| {
+        let (from, given) = routes.origin_of(child)?;
+        let is_kept = kept.is_none_or(|kept| kept.has_offset(given.first));
+        (from == parent && is_kept).then_some((child, given))
+    })
+}
+
+/// Deletes the inherited sends, timers, effects and holds. The parent may have ended them in changes
+/// that this shard has lost, and they would then take effect twice.
+pub(super) fn forget(cx: &mut Context) -> Result<(), Damaged> {
+    if cx.layout().owned.is_some() {
+        return Ok(());
+    }
+    cx.tables.remove(&InheritanceKey)?;
+    let kept = cx.tables.get(&KeptKey)?;
+    for Row { table, key, value } in cx.tables.book_under(&[])? {
+        let home = child::home_of(cx, table, &key, &value)?;
+        // A row that the parent had shed before the fork is in no sum, and only in some stores.
+        if matches!(home, Home::Slot(_)) && !kept.is_some_and(|kept| home.has_left(kept)) {
+            cx.tables.put_raw(table, &key, None)?;
+        }
+    }
+    Ok(())
+}
+
+/// If this shard has split again in commits that it has lost, its leader goes on to salvage that split.
+pub(super) fn adopt(cx: &mut Context, routes: SlotMap) -> Result<(), Damaged> {
+    if cx.layout().owned.is_some() {
+        return Ok(());
+    }
+    let owned = routes.origin_of(cx.entry.shard).map(|(_, given)| given);
+    reroute(cx, routes)?;
+    cx.set_layout(Layout { routes: cx.layout().routes.clone(), owned })?;
+    crate::sends::link_early_sends(cx)
+}

@@ -1,0 +1,95 @@
+//! Sends that reach a shard after their entity has left it.
+
+use super::*;
+
+/// The split has ended, and the other shard sends to a moved entity as if it had not heard of that.
+fn with_a_misrouted_send() -> (Shards, TrackedSend) {
+    let (mut shards, from, to) = (Shards::new(), entity_of(OTHER), entity_of(CHILD));
+    shards.rigs.iter_mut().for_each(|rig| rig.version = Version::RELEASE_0_4);
+    shards.begin();
+    shards.finish();
+    *shards.rig(OTHER) = Rig::of(OTHER, SHAPE);
+    shards.rig(OTHER).version = Version::RELEASE_0_4;
+    shards.apply(OTHER, Item::Sending(Sending::Epoch(Epoch(8))));
+    assert!(shards.commit(OTHER, &from, "key", vec![send(&to, 1, None)]));
+    let id = StreamId { from: OTHER, to: PARENT, epoch: Epoch(8) }.at(0);
+    (shards, TrackedSend { id, from, to })
+}
+
+impl Shards {
+    fn reports_on(
+        &mut self,
+        shard: ShardId,
+        send: TrackedSend,
+        held: Option<(ShardId, ShardId)>,
+    ) -> bool {
+        let before = self.reports;
+        assert!(self.apply(shard, Item::Receiving(Receiving::Report(send.into()))));
+        self.deliver_but(held);
+        self.reports > before
+    }
+
+    fn commit_first_send_in_child(&mut self) {
+        let queued = self.rig(CHILD).state.tables.all::<QueuedKey>().unwrap().next().unwrap();
+        let (to, child) = (queued.send.to.clone(), self.rig(CHILD));
+        let commit = Ending::Commit(child.commit(&to));
+        let turn = child.turn(&queued.send.into_request(queued.id).subject, commit);
+        assert!(self.apply(CHILD, turn));
+    }
+
+    fn parked_in_child(&mut self) -> Vec<Option<Retry>> {
+        let queued = self.rig(CHILD).state.tables.all::<QueuedKey>().unwrap();
+        queued.map(|it| it.parked.map(|parked| parked.retry)).collect()
+    }
+}
+
+#[test]
+fn a_forwarded_send_is_not_reported_as_committed_while_it_waits_in_the_child() {
+    let (mut shards, send) = with_a_misrouted_send();
+    shards.deliver_but(None);
+    assert_eq!(shards.parked_in_child(), [None]);
+    assert!(!shards.reports_on(CHILD, send, None));
+}
+
+#[test]
+fn a_forwarded_send_is_not_reported_as_committed_while_it_is_on_its_way() {
+    let (mut shards, send) = with_a_misrouted_send();
+    shards.deliver_but(Some((PARENT, CHILD)));
+    assert!(!shards.reports_on(CHILD, send, Some((PARENT, CHILD))), "it has not arrived");
+    shards.deliver_but(None);
+    assert_eq!((shards.parked_in_child(), shards.reports), (vec![None], 0));
+}
+
+#[test]
+fn a_forwarded_send_is_reported_again_once_it_has_committed() {
+    let (mut shards, send) = with_a_misrouted_send();
+    shards.deliver_but(None);
+    shards.commit_first_send_in_child();
+    assert!(shards.reports_on(CHILD, send, None));
+}
+
+#[test]
+fn a_parent_that_lost_its_split_does_not_have_the_child_run_a_send_again() {
+    for has_run in [false, true] {
+        let (mut shards, from, to) = (Shards::new(), entity_of(OTHER), entity_of(CHILD));
+        shards.rigs.iter_mut().for_each(|rig| rig.version = Version::RELEASE_0_4);
+        assert!(shards.commit(OTHER, &from, "key", vec![send(&to, 1, None)]));
+        let batch = shards.on_their_way[&(OTHER, PARENT)][0].clone();
+        shards.begin();
+        shards.finish();
+        if has_run {
+            shards.commit_first_send_in_child();
+        }
+
+        // The parent is recovered from a log that ends before the batch, which is offered again.
+        let routes = shards.rig(CHILD).state.tables.layout().unwrap().routes.clone();
+        *shards.rig(PARENT) = Rig::of(PARENT, SHAPE);
+        (shards.rig(PARENT).version, shards.rig(PARENT).term) =
+            (Version::RELEASE_0_4, TERMS_PER_RECOVERY);
+        shards.apply(PARENT, Item::Sending(Sending::Epoch(Epoch(8))));
+        assert!(shards.step(Step::Routes(Sealed::new(routes))));
+        assert!(shards.apply(PARENT, Item::Receiving(Receiving::Accept(batch))));
+        shards.deliver_but(None);
+        assert_eq!(shards.parked_in_child(), [has_run.then_some(Retry::OnRequest)]);
+    }
+}

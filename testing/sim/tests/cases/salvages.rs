@@ -1,0 +1,89 @@
+//! Forced recoveries that lose part of a split.
+
+use twinrun_keeper::recovery::Refusal;
+use twinrun_proto::ShardId;
+use twinrun_sim::{Cluster, Host, Image};
+
+use crate::known_issues::funded;
+use crate::{SECOND, balance, count, deposit};
+
+const SHEDS: &str = "a replica sheds the other half of a split";
+
+/// All slots but the first move, and ann's account with them.
+fn splitting(seed: u64, keepers: usize) -> (Cluster, Vec<Host>) {
+    let mut cluster = funded(|plan| (plan.seed, plan.keepers) = (seed, keepers));
+    let view = cluster.views().next().unwrap().clone();
+    let names: Vec<_> = view.replicas(ShardId(0)).map(|it| view.name_of(it)).collect();
+    let mut holders = cluster.keepers();
+    holders.retain(|it| names.contains(&cluster.name(*it).to_string()));
+    cluster.split(ShardId(0), 1);
+    (cluster, holders)
+}
+
+fn lose_all_disks_but_the_first(cluster: &mut Cluster, holders: &[Host]) {
+    holders[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
+    holders.iter().for_each(|keeper| cluster.restart(*keeper));
+    cluster.run_for(2 * SECOND);
+}
+
+/// The one disk that survives is cut off a little later with each seed, from before the order to the
+/// end of the split. With odd seeds, a fourth keeper has a newer view than that disk.
+#[test]
+fn a_recovery_that_loses_any_part_of_a_split_keeps_the_accounts_from_before_it() {
+    let mut salvages = 0;
+    for seed in 0..72 {
+        let (mut cluster, mut holders) = splitting(seed, 3 + seed as usize % 2);
+        holders.rotate_left(seed as usize / 2 % 3);
+        cluster.run_for(SECOND / 50_000 * (seed * seed) as u32);
+        cluster.cut_power(holders[0]);
+        cluster.run_for(SECOND / 100 * [1, 30, 200][seed as usize / 6 % 3]);
+        lose_all_disks_but_the_first(&mut cluster, &holders);
+        // A parent that has moved to the fourth keeper has shed the rows there, and that log is the best.
+        if count(&cluster, "a placement is adopted") > 0
+            && count(&cluster, SHEDS) > 0
+            && cluster.recover_all().is_err()
+        {
+            continue;
+        }
+        // A child can turn out to need a recovery only once its parent has sent the charter again.
+        for _ in 0..2 {
+            assert_eq!(cluster.recover_all(), Ok(()), "seed {seed}");
+            cluster.run_for(6 * SECOND);
+        }
+        let has_ended = |it: &Cluster| it.has_formed() && !it.is_splitting();
+        assert!(cluster.run_until(30 * SECOND, has_ended), "seed {seed}");
+        assert_eq!(balance(&mut cluster), Some(1000), "seed {seed}");
+        assert_eq!(deposit(&mut cluster, 1), Some(1001), "seed {seed}");
+        salvages += count(&cluster, "a split has lost commits, and is salvaged").min(1);
+    }
+    assert!(salvages >= 10, "only {salvages} runs had a salvage");
+}
+
+#[test]
+fn a_recovery_is_refused_if_the_parent_has_shed_the_rows_that_the_child_has_lost() {
+    let (mut cluster, holders) = splitting(0, 3);
+    let survivor = holders[0];
+    cluster.tamper(move |from, to, message| {
+        let is_childs_log = message.pointer("/Replica/0") == Some(&1.into())
+            && message.pointer("/Replica/1/Log").is_some();
+        if is_childs_log && [from, to].contains(&survivor) {
+            *message = "Pong".into();
+        }
+    });
+    let has_shed = |it: &Cluster| count(it, SHEDS) >= 5;
+    assert!(cluster.run_until(60 * SECOND, has_shed));
+    cluster.cut_power(survivor);
+    cluster.tamper(|_, _, _| {});
+    lose_all_disks_but_the_first(&mut cluster, &holders);
+    assert_eq!(cluster.recover_all(), Err(Refusal::LostSlots(ShardId(1))));
+}
+
+#[test]
+fn a_child_that_has_lost_both_of_its_disks_waits_for_an_operator() {
+    let (mut cluster, holders) = splitting(0, 4);
+    cluster.cut_power(holders[0]);
+    assert!(cluster.run_until(9 * SECOND, |it| it.views().all(|view| view.slots.count() == 2)));
+    lose_all_disks_but_the_first(&mut cluster, &holders);
+    cluster.run_for(5 * SECOND);
+    assert!(holders.iter().all(|keeper| cluster.image(*keeper).end(ShardId(1)).1.is_none()));
+}
