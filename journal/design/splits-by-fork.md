@@ -91,5 +91,19 @@ Release 0.4 had stored the claim protocol, and had fixed bugs in the code that t
 | --- | --- | --- |
 | Reading | A salvaged child deleted rows that its parent had shed before the fork. Only some stores still have those, so the sums would differ. | It leaves them alone. |
 | Reading | It also deleted the sends that its parent had forwarded since the salvage began. | It is told to forget at the release, ahead of them. |
+| Reading | A child that was ahead of its recovered parent took the parent's older states, and kept the keys of the lost commits. | It deletes all that it has inherited, by the list that a claim uses, before the parent sends any row. |
 | A recovery at each step | A parent shed its rows while its child had only two voters. | It waits for the third. |
 | Seed 21055 | The audit took two sends that a salvaged child had parked for lost. | The simulated operator now handles those. |
+
+These runs of `twinrun bench --scenario split` used the dev profile. Three keepers, three workers and the load shared four cores, on a host whose load average was about 80. Every audit passed, with no error.
+
+| Accounts in the shard | Calls a second | The split took | Longest wait in the run |
+| --- | --- | --- | --- |
+| 1 million | 1,000 | 1.2 s | 102 ms |
+| 3 million | 2,000 | 2.1 s, of which 1.9 were for loading and saving the fork | 120 ms |
+| 1.6 million, as the shard had split by itself during the funding, in 2.9 s | 2,000 | 1.9 s | 120 ms |
+| The same setup, in an earlier run | 2,000 | 12.4 s | 4.0 s |
+
+The logs of that slow run were not kept, and its cause is unknown. Thirty million keys have not been run. The time for loading grows with the entities, so that many accounts would probably miss 5 s, although a shard splits at 1 GiB of state.
+
+A cluster of release 0.4 with 300,000 accounts was killed one second into a split, before its release. This build finished the copy in 4.4 s, then forked the child, and exported the same entities.

@@ -12,7 +12,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
 
 use crate::Tally;
-use crate::rows::{Charter, OutstandingKey};
+use crate::rows::{Attempt, Charter, OutstandingKey};
 
 /// Gathers what one entry gives rise to. A follower keeps only the seals.
 pub(crate) struct Output {
@@ -107,6 +107,8 @@ pub enum Note {
     SplitCancelled,
     /// This child has no slots, and its split cannot end as commits are lost.
     Stranded(ShardId),
+    /// This child has answered a claim.
+    Cleared(ShardId, Attempt),
     /// The entity's hold has changed, so something may be able to run.
     Wake(Entity),
     /// The effect's row has changed.

@@ -499,6 +499,7 @@ impl Leader {
             Note::SplitCancelled => {
                 self.sends.outbox.stop_withholding(tables, &mut self.proposal)?
             }
+            Note::Cleared(child, attempt) => self.splitter.note_cleared(child, attempt),
             Note::Stranded(child) => self.splitter.note_stranded(now, child),
             Note::Wake(entity) => self.queues.wake(entity),
             Note::Effect(key) => self.effects.review(env, key, tables)?,

@@ -697,6 +697,14 @@ fn deeper() {
 
 #[test]
 fn the_child_of_a_split() {
+    search(rules(Start::Forking, [1, 0, 1]));
+    search(rules(Start::Forking, [1, 1, 0]));
+    search(rules(Start::Forking, [1, 0, 0]).with_rehearsal());
+}
+
+#[test]
+#[ignore = "searches 2.5 million states"]
+fn the_child_of_a_split_in_depth() {
     search(rules(Start::Forking, [2, 0, 1]));
     search(rules(Start::Forking, [1, 1, 1]));
     search(rules(Start::Forking, [1, 0, 1]).with_rehearsal());

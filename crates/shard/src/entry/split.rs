@@ -55,6 +55,8 @@ pub enum SalvageStep {
     Begin(Sealed<SlotMap>),
     List(Vec<(Table, Bytes)>),
     End,
+    /// Before the list: has each child delete the states, keys and history that it has inherited.
+    Clear(Attempt),
 }
 
 /// What a replica of a child that has no log yet tells the parent's leader.

@@ -42,6 +42,8 @@ pub enum Control {
     Forget,
     /// To the child: nothing more will come, whatever it has lost.
     AdoptSalvaged(SlotMap),
+    /// To the child: as `Claim`, for a salvage. One that has its slots only answers.
+    Clear(Attempt),
 }
 
 impl Control {

@@ -17,7 +17,8 @@ use super::handover::start_rerouting;
 use crate::context::{Context, Halt, ensure};
 use crate::entry::split::{Listed, Step};
 use crate::rows::{
-    Attempt, Home, Inheritance, InheritanceKey, LossesKey, Phase, Splitting, SplittingKey,
+    Attempt, Home, Inheritance, InheritanceKey, LossesKey, Phase, SalvageKey, Splitting,
+    SplittingKey,
 };
 use crate::sends::Outbox;
 use crate::sum::Sum;
@@ -96,9 +97,13 @@ pub(super) fn clearing_step(cx: &mut Context, outbox: &mut Outbox, step: Step) -
         (Step::Routes(routes), _) => ensure(routes.open().is_some(), "a damaged slot map")?,
         (Step::StartList, Some(Inheritance::Clearing { listed, .. })) => *listed = Sum::default(),
         (Step::List(rows), Some(Inheritance::Clearing { listed, .. })) => {
+            // A salvage has cleared the book already, and the sends forwarded since must stay.
+            let keeps_book = cx.tables.size_of(&SalvageKey)? > 0;
             for Listed { table, key, value } in rows {
                 listed.add_sealed(table, &key, value);
-                delete_if_inherited(cx, table, &key)?;
+                if table != Table::Metadata || !keeps_book {
+                    delete_if_inherited(cx, table, &key)?;
+                }
             }
         }
         (Step::EndList(sum), Some(Inheritance::Clearing { listed, claim, .. })) => {
@@ -115,7 +120,10 @@ pub(super) fn clearing_step(cx: &mut Context, outbox: &mut Outbox, step: Step) -
 }
 
 /// A list that is under way still holds, as no row has been inherited since it began.
-fn start_clearing(cx: &mut Context, claim: Option<(ShardId, Attempt)>) -> Result<(), Damaged> {
+pub(super) fn start_clearing(
+    cx: &mut Context,
+    claim: Option<(ShardId, Attempt)>,
+) -> Result<(), Damaged> {
     let slot = cx.tables.open(&InheritanceKey)?;
     let (since, listed) = match slot.row {
         Some(Inheritance::Clearing { since, listed, .. }) => (since, listed),

@@ -88,7 +88,10 @@ pub(crate) fn receive(
         Control::Rerouted => handover::note_rerouted(cx, from),
         Control::Adopt(routes) => child::adopt(cx, from, routes),
         Control::Claim(attempt) => copy::note_claim(cx, from, attempt),
-        Control::Claimed(attempt) => copy::note_claimed(cx, attempt),
+        Control::Claimed(attempt) => {
+            cx.output.note(Note::Cleared(from, attempt));
+            copy::note_claimed(cx, attempt)
+        }
         Control::Disown => copy::note_disowned(cx, from),
         Control::Forward(queued) => forwarding::take(cx, outbox, queued),
         Control::Trace(send) => forwarding::follow_trace(cx, inbox, outbox, send),
@@ -96,6 +99,10 @@ pub(crate) fn receive(
             cx.output.note(Note::Stranded(from));
             Ok(())
         }
+        Control::Clear(attempt) if cx.layout().owned.is_some() => {
+            Control::Claimed(attempt).send(cx, outbox, from)
+        }
+        Control::Clear(attempt) => copy::start_clearing(cx, Some((from, attempt))),
         Control::Forget => salvage::forget(cx),
         Control::AdoptSalvaged(routes) => salvage::adopt(cx, routes),
     }

@@ -3,7 +3,7 @@
 //! The halves may then be at any two steps: the child may serve slots that the parent still holds, or
 //! lack all the rows of slots that the parent has released. So the parent releases the slots at once,
 //! sends all their rows again, and only then sheds them. A child that has its slots ignores those
-//! rows. Any other takes them in place of its own.
+//! rows. Any other first deletes its own, or it could keep the key of a commit that the parent has lost.
 
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Row};
@@ -14,7 +14,7 @@ use super::{child, fork};
 use crate::context::{Context, Halt, ensure};
 use crate::entry::split::SalvageStep;
 use crate::history;
-use crate::rows::{Home, InheritanceKey, KeptKey, Layout, SalvageKey, Splitting};
+use crate::rows::{Home, KeptKey, Layout, SalvageKey, Splitting};
 use crate::sends::Outbox;
 
 pub(super) fn step(
@@ -55,6 +55,11 @@ pub(super) fn step(
             salvage.is_under_way = true;
         }
         _ if !salvage.is_under_way => return Err(Halt::Void("a step of a salvage out of turn")),
+        SalvageStep::Clear(attempt) => {
+            for (child, _) in heirs(&routes, shard, kept) {
+                Control::Clear(attempt).send(cx, outbox, child)?;
+            }
+        }
         SalvageStep::List(keys) => {
             for (child, moving) in heirs(&routes, shard, kept) {
                 ship(cx, outbox, keys.clone(), child, moving)?;
@@ -91,7 +96,8 @@ pub(super) fn forget(cx: &mut Context) -> Result<(), Damaged> {
     if cx.layout().owned.is_some() {
         return Ok(());
     }
-    cx.tables.remove(&InheritanceKey)?;
+    let slot = cx.tables.open(&SalvageKey)?;
+    cx.tables.replace(&slot, Some(&slot.row.unwrap_or_default()));
     let kept = cx.tables.get(&KeptKey)?;
     for Row { table, key, value } in cx.tables.book_under(&[])? {
         let home = child::home_of(cx, table, &key, &value)?;

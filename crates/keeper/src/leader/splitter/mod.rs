@@ -23,8 +23,8 @@ use twinrun_proto::{Entity, Moment, Sealed, ShardId};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::split::{
-    CancellationKey, Charter, CharterKey, ForkId, LayoutKey, Phase, SalvageStep, Splitting,
-    SplittingKey, Step,
+    Attempt, CancellationKey, Charter, CharterKey, ForkId, LayoutKey, Phase, SalvageStep,
+    Splitting, SplittingKey, Step,
 };
 
 use self::child_start::ChildStart;
@@ -160,6 +160,10 @@ impl Splitter {
     pub fn note_stranded(&mut self, now: Moment, child: ShardId) {
         self.salvager.note_stranded(child);
         self.step_at = now;
+    }
+
+    pub fn note_cleared(&mut self, child: ShardId, attempt: Attempt) {
+        self.salvager.note_cleared(child, attempt);
     }
 
     pub fn handle_report(&mut self, now: Moment, report: SplitReport, proposal: &mut Proposal) {

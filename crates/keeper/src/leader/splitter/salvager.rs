@@ -9,7 +9,7 @@ use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{LossesKey, OutboundKey};
 use twinrun_shard::split::{
-    CharterKey, KeptKey, Layout, Phase, SalvageKey, SalvageStep, Splitting, Step, heirs,
+    Attempt, CharterKey, KeptKey, Layout, Phase, SalvageKey, SalvageStep, Splitting, Step, heirs,
 };
 
 use crate::Tuning;
@@ -21,12 +21,16 @@ pub struct Salvager {
     /// The child that has asked for a salvage since the last step.
     stranded: Option<ShardId>,
     stage: Stage,
+    /// How many lists this leader has prepared.
+    attempts: u64,
 }
 
 #[derive(Default)]
 enum Stage {
     #[default]
     Idle,
+    /// These children have yet to delete their rows.
+    Clearing(Attempt, Vec<ShardId>),
     /// Acknowledging a batch adds rows for its senders, so the list waits until the stream to each of
     /// these shards is acknowledged up to this position.
     Draining(Vec<(ShardId, u64)>),
@@ -36,6 +40,14 @@ enum Stage {
 impl Salvager {
     pub fn note_stranded(&mut self, child: ShardId) {
         self.stranded = Some(child);
+    }
+
+    pub fn note_cleared(&mut self, child: ShardId, answered: Attempt) {
+        if let Stage::Clearing(attempt, awaited) = &mut self.stage
+            && *attempt == answered
+        {
+            awaited.retain(|it| *it != child);
+        }
     }
 
     /// For a shard that has slots: the map with which to begin a salvage, if one is due.
@@ -104,6 +116,15 @@ impl Salvager {
         let mut children = heirs(&routes, proposal.shard, kept);
         match &mut self.stage {
             Stage::Idle => {
+                self.attempts += 1;
+                // It counts down, so that no answer to a copy's claim can be taken for this one's.
+                let attempt =
+                    Attempt { term: proposal.term, view_version: u64::MAX - self.attempts };
+                log(SalvageStep::Clear(attempt), proposal);
+                self.stage = Stage::Clearing(attempt, children.map(|(child, _)| child).collect());
+            }
+            Stage::Clearing(_, awaited) if !awaited.is_empty() => {}
+            Stage::Clearing(..) => {
                 let mut ends = Vec::new();
                 for to in routes.shards() {
                     ends.extend(tables.get(&OutboundKey(to))?.map(|row| (to, row.next)));

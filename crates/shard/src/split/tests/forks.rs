@@ -217,3 +217,22 @@ fn a_salvage_keeps_a_send_that_the_parent_forwards_meanwhile() {
     shards.end_salvage();
     assert_eq!(shards.queued(CHILD), [1]);
 }
+
+#[test]
+fn a_salvaged_child_keeps_no_key_of_a_commit_that_its_parent_has_lost() {
+    let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
+    assert!(shards.commit(PARENT, &moves, "kept", vec![]));
+    let (head, rows) = (*shards.rig(PARENT).state.head(), shards.rig(PARENT).store.rows());
+    assert!(shards.commit(PARENT, &moves, "lost", vec![]));
+    let fork = shards.fork();
+    assert!(shards.report(&[Some(fork); 2]));
+    shards.deliver_but(None);
+
+    *shards.rig(PARENT) = Rig::holding(PARENT, SHAPE, head, &rows);
+    shards.apply(PARENT, Item::Sending(Sending::Epoch(Epoch(8))));
+    let routes = SlotMap::unsplit(SHAPE.shards).with_split(Some(SPLIT));
+    assert!(shards.step(Step::Salvage(SalvageStep::Begin(Sealed::new(routes)))));
+    shards.end_salvage();
+    assert_eq!(shards.rig(CHILD).record(&moves).unwrap().version, 1);
+    assert_eq!(["kept", "lost"].map(|key| shards.has_id(CHILD, &moves, key)), [true, false]);
+}

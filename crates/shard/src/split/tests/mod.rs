@@ -225,6 +225,8 @@ impl Shards {
     }
 
     fn end_salvage(&mut self) {
+        assert!(self.step(Step::Salvage(SalvageStep::Clear(Attempt { term: 1, view_version: 1 }))));
+        self.clear_child();
         let rows = self.rig(PARENT).store.rows().into_iter().map(|row| (row.table, row.key));
         assert!(self.step(Step::Salvage(SalvageStep::List(rows.collect()))));
         assert!(self.step(Step::Salvage(SalvageStep::End)));
