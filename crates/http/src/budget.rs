@@ -8,9 +8,7 @@ use futures_util::future::{AbortHandle, AbortRegistration, Abortable};
 use parking_lot::Mutex;
 use twinrun_net::budget::{Budget, Evict, Lease};
 
-/// Connections that have not shown a valid token yet.
-const STRANGERS: usize = 16_384;
-/// Those of them that are in a handshake or a request, and so have buffers.
+/// Connections with no valid token yet that are in a handshake or a request, and so have buffers.
 const TALKING_STRANGERS: usize = 2048;
 /// Of all request bodies and answers that are over [`SMALL_BYTES`].
 const LARGE_BYTES: usize = 128 << 20;
@@ -24,15 +22,14 @@ pub struct Budgets {
     bytes: Budget,
 }
 
-impl Default for Budgets {
-    fn default() -> Self {
+impl Budgets {
+    /// Half of the port's connections are kept for callers that have shown a valid token.
+    pub fn new(connections: usize) -> Self {
         let [strangers, talking, bytes] =
-            [STRANGERS, TALKING_STRANGERS, LARGE_BYTES].map(Budget::new);
+            [connections / 2, TALKING_STRANGERS, LARGE_BYTES].map(Budget::new);
         Self { strangers, talking, bytes }
     }
-}
 
-impl Budgets {
     /// Waits until there is room for a new connection.
     pub async fn admit(&self) -> (Caller, Eviction) {
         let (abort, registration) = AbortHandle::new_pair();

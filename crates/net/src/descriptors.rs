@@ -1,6 +1,7 @@
-//! Room for many sockets.
+//! Room for many sockets, and bounds that keep them from using up the limit on open files.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -18,4 +19,75 @@ pub fn allow_many_sockets() -> io::Result<()> {
     let last = most.map_or(EXPECTED, |most| most.min(EXPECTED)) - 1;
     fcntl_dupfd_cloexec(io::stderr(), last as i32)?;
     Ok(())
+}
+
+/// The kinds of socket whose number is up to callers or services. Each has a share of the limit on open
+/// files. A keeper's shares come to half of it, and the rest is for data files and links between nodes.
+#[derive(Clone, Copy, Debug)]
+pub enum SocketUse {
+    HttpCaller,
+    /// A link that has not yet shown a certificate or a token.
+    Handshake,
+    /// A link that has shown only a token.
+    ClientLink,
+    /// A client's question that a keeper passes on to another node.
+    RelayedQuestion,
+    /// A worker's connection to an outside service. A worker has no data files.
+    Service,
+}
+
+/// One socket's place in its share, until this is dropped.
+pub struct SocketPermit(&'static AtomicUsize);
+
+impl SocketUse {
+    /// How many such sockets this process may have.
+    pub fn limit(self) -> usize {
+        let files = getrlimit(Resource::Nofile).current.and_then(|it| it.try_into().ok());
+        self.share_of(files.unwrap_or(usize::MAX))
+    }
+
+    /// `None` if the share is used up.
+    pub fn permit(self) -> Option<SocketPermit> {
+        const KINDS: usize = SocketUse::Service as usize + 1;
+        static OPEN: [AtomicUsize; KINDS] = [const { AtomicUsize::new(0) }; KINDS];
+        let (open, limit) = (&OPEN[self as usize], self.limit());
+        open.fetch_update(Relaxed, Relaxed, |count| (count < limit).then_some(count + 1)).ok()?;
+        Some(SocketPermit(open))
+    }
+
+    /// The fixed numbers bound memory where files are plentiful.
+    fn share_of(self, files: usize) -> usize {
+        match self {
+            Self::HttpCaller => (files / 4).min(32_768),
+            Self::Handshake => (files / 8).min(1024),
+            Self::ClientLink => (files / 16).min(4096),
+            Self::RelayedQuestion => files / 16,
+            Self::Service => files / 4 * 3,
+        }
+    }
+}
+
+impl Drop for SocketPermit {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+#[test]
+fn callers_leave_a_keeper_half_of_its_files() {
+    use SocketUse::*;
+    for files in [256, 1024, 65_536, 1 << 20] {
+        let shares =
+            [HttpCaller, Handshake, ClientLink, RelayedQuestion].map(|it| it.share_of(files));
+        assert!(shares.iter().sum::<usize>() <= files / 2 && !shares.contains(&0), "{shares:?}");
+    }
+}
+
+#[test]
+fn a_share_that_is_used_up_has_room_again_once_a_socket_closes() {
+    let mut held: Vec<_> = std::iter::from_fn(|| SocketUse::ClientLink.permit()).collect();
+    assert_eq!(held.len(), SocketUse::ClientLink.limit());
+    assert!(SocketUse::Service.permit().is_some());
+    held.pop();
+    assert!(SocketUse::ClientLink.permit().is_some());
 }

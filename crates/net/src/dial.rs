@@ -1,24 +1,29 @@
 //! Opening links.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::Role;
 use twinrun_proto::{NodeId, TimelineId};
 
+use crate::config::split_address;
 use crate::connection::{Stream, certificate_of, prepare};
 use crate::hello::{self, Hello, Welcome};
 use crate::identity::role_name;
+use crate::resolver::{connect_to_any, resolve};
 use crate::{Connection, Identity, Node, Purpose, Token, tls};
 
 const DIAL_TIME: Duration = Duration::from_secs(3);
+/// For a name with no known address. By default, glibc spends 5 s on each name server that is down.
+const LOOKUP_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum DialError {
@@ -93,20 +98,33 @@ impl Dialer {
         }
     }
 
-    /// One attempt, of a few seconds at most. With no `expected` node, any in the right role will do.
+    /// One attempt, of a few seconds at most once the name is known. With no `expected` node, any in
+    /// the right role will do.
     pub async fn dial(
         &self,
         address: &str,
         expected: Option<NodeId>,
         purpose: Purpose,
     ) -> Result<Connection, DialError> {
-        let dialled = timeout(DIAL_TIME, self.connect(address, expected, purpose)).await;
+        let node = match &self.caller {
+            Caller::Client(..) => None,
+            Caller::Node(node) => Some(node),
+        };
+        if purpose == Purpose::Work && node.is_some_and(Node::shuns_workers) {
+            return Err(DialError::Rejected("a keeper on a copied disk uses no worker".into()));
+        }
+        let access = node.map(Node::access);
+        let address = access.as_ref().and_then(|it| it.address_of(expected?)).unwrap_or(address);
+        let (host, port) = split_address(address).map_err(DialError::Lost)?;
+        let silent = |_| DialError::Lost(format!("no name server answered in {LOOKUP_TIME:?}"));
+        let addresses = timeout(LOOKUP_TIME, resolve(host, port)).await.map_err(silent)??;
+        let dialled = timeout(DIAL_TIME, self.connect(&addresses, expected, purpose)).await;
         dialled.map_err(|_| DialError::Lost(format!("no answer in {DIAL_TIME:?}")))?
     }
 
     async fn connect(
         &self,
-        address: &str,
+        addresses: &[SocketAddr],
         expected: Option<NodeId>,
         purpose: Purpose,
     ) -> Result<Connection, DialError> {
@@ -114,13 +132,10 @@ impl Dialer {
             Caller::Client(config, token) => (config.clone(), Some(token.clone()), None),
             Caller::Node(node) => (node.access().credentials.client.clone(), None, Some(node)),
         };
-        if purpose == Purpose::Work && node.is_some_and(Node::shuns_workers) {
-            return Err(DialError::Rejected("a keeper on a copied disk uses no worker".into()));
-        }
         let access = node.map(Node::access);
         let access = access.as_deref();
-        let address = access.and_then(|access| access.address_of(expected?)).unwrap_or(address);
-        let socket = prepare(TcpStream::connect(address).await?)?;
+        let deadline = Instant::now() + DIAL_TIME;
+        let socket = prepare(connect_to_any(addresses, deadline, TcpStream::connect).await?)?;
         let name = ServerName::try_from(tls::NODE_NAME).expect("it is a valid name");
         let mut stream = Stream::from(TlsConnector::from(config).connect(name, socket).await?);
 

@@ -16,10 +16,8 @@ use twinrun_proto::view::Role;
 use crate::access::{Access, Evidence};
 use crate::connection::{Stream, certificate_of, prepare};
 use crate::hello::{self, Hello, Welcome};
-use crate::{Connection, Node, Purpose, ops};
+use crate::{Connection, Node, Purpose, SocketUse, ops};
 
-/// Together these bound what strangers can make a node hold.
-const HANDSHAKES: usize = 1024;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 const BINDING_TIME: Duration = Duration::from_secs(1);
 const BACKLOG: u32 = 4096;
@@ -35,7 +33,7 @@ pub struct Listener {
 impl Listener {
     pub(crate) fn spawn(node: Node, socket: TcpListener) -> Self {
         let address = socket.local_addr().expect("a bound socket has an address");
-        let (hand_over, accepted) = mpsc::channel(HANDSHAKES);
+        let (hand_over, accepted) = mpsc::channel(SocketUse::Handshake.limit());
         let task = tokio::spawn(accept_all(node, socket, hand_over)).abort_handle();
         Self { address, accepted, task }
     }
@@ -66,6 +64,10 @@ pub(crate) fn reserve(address: SocketAddr) -> anyhow::Result<TcpSocket> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        if address.is_ipv6() {
+            // `::` takes both families, whatever the system's default is.
+            socket2::SockRef::from(&socket).set_only_v6(false)?;
+        }
         socket.bind(address).map(|()| socket)
     };
     bind().with_context(|| format!("cannot listen on {address}"))
@@ -83,7 +85,7 @@ pub async fn accept_tcp(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 }
 
 async fn accept_all(node: Node, listener: TcpListener, hand_over: mpsc::Sender<Connection>) {
-    let slots = Arc::new(Semaphore::new(HANDSHAKES));
+    let slots = Arc::new(Semaphore::new(SocketUse::Handshake.limit()));
     while let Ok(slot) = slots.clone().acquire_owned().await {
         let (socket, from) = accept_tcp(&listener).await;
         let (node, hand_over) = (node.clone(), hand_over.clone());

@@ -1,8 +1,9 @@
 //! What keepers and workers have in common: flags, identity, faults and a clock.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::collections::{BTreeSet, VecDeque};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,7 +26,7 @@ use crate::config::{Config, KEEPER_PORT, WORKER_PORT, split_address};
 use crate::identity::role_name;
 use crate::listen::reserve;
 use crate::reload::{Files, FilesInForce};
-use crate::{Clock, Dialer, Identity, Listener, Scope, TokenDigest, files};
+use crate::{Clock, Dialer, Identity, Listener, Scope, TokenDigest, files, own_address};
 
 const STRANGERS: usize = 8;
 
@@ -43,7 +44,7 @@ pub struct NodeArgs {
     #[arg(value_parser = address)]
     pub seeds: Vec<String>,
     /// Where to accept links [default: 0.0.0.0:7400 for a keeper, 0.0.0.0:7500 for a worker, or
-    /// the same ports on `::` if the node's address is IPv6]
+    /// the same ports on `::` if the node's address is IPv6 or a name]
     #[arg(long, value_name = "IP:PORT", env = "TWINRUN_LISTEN")]
     pub listen: Option<SocketAddr>,
     /// Where others reach this node [default: this machine's address on the route to a seed]
@@ -145,12 +146,24 @@ impl Node {
         seeds.extend(founders().map(|founder| founder.address.clone()));
 
         let advertise = args.advertise.or_else(|| Some(founder?.address.clone()));
-        let listen =
-            args.listen.unwrap_or_else(|| default_listen(role, advertise.as_deref(), &seeds));
+        let names = seeds.clone();
+        let resolved = LazyCell::new(|| own_address::resolve_seeds(&names));
+        let usual_port = if role == Role::Keeper { KEEPER_PORT } else { WORKER_PORT };
+        let listen = args.listen.unwrap_or_else(|| match &advertise {
+            Some(address) => {
+                let port = split_address(address).map_or(usual_port, |(_, port)| port);
+                (own_address::wildcard_for(address), port).into()
+            }
+            None => (own_address::wildcard_towards(&resolved), usual_port).into(),
+        });
         // Others are told the port before anything listens, so "any port" must be settled now.
         let reserved = (listen.port() == 0).then(|| reserve(listen)).transpose()?;
         let listen = reserved.as_ref().map_or(Ok(listen), TcpSocket::local_addr)?;
-        let address = advertise.map_or_else(|| reachable_at(listen, &seeds), Ok)?;
+        let address = match advertise {
+            Some(address) => address,
+            None if listen.ip().is_unspecified() => own_address::on_route_to(&resolved, listen)?,
+            None => listen.to_string(),
+        };
         let machine = args.machine.map_or_else(this_machine, |name| Ok(name.into()))?;
         let zone = args.zone.map(Name::from).or_else(|| founder?.zone.clone());
         check_identifier("machine", &machine)?;
@@ -354,32 +367,6 @@ fn check_credentials(identity: &Identity, role: Role, path: &Path) -> anyhow::Re
     Ok(())
 }
 
-/// It is IPv6 if the advertised address has no other form or, without one, if the seeds have none.
-fn default_listen(role: Role, advertise: Option<&str>, seeds: &[String]) -> SocketAddr {
-    let advertised = advertise.and_then(|address| split_address(address).ok());
-    let usual = if role == Role::Keeper { KEEPER_PORT } else { WORKER_PORT };
-    let known = advertise.map_or_else(|| seeds.iter().map(String::as_str).collect(), |it| vec![it]);
-    let mut resolved = known.iter().flat_map(ToSocketAddrs::to_socket_addrs).flatten().peekable();
-    let is_ipv6 = resolved.peek().is_some() && resolved.all(|address| address.is_ipv6());
-    let any: IpAddr =
-        if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-    (any, advertised.map_or(usual, |(_, port)| port)).into()
-}
-
-fn reachable_at(listen: SocketAddr, seeds: &[String]) -> anyhow::Result<String> {
-    if !listen.ip().is_unspecified() {
-        return Ok(listen.to_string());
-    }
-    // Connecting a datagram socket sends nothing. It only makes the kernel choose a route.
-    let route = |seed| {
-        let probe = UdpSocket::bind((listen.ip(), 0)).ok()?;
-        probe.connect(seed).ok()?;
-        Some(SocketAddr::new(probe.local_addr().ok()?.ip(), listen.port()).to_string())
-    };
-    let mut resolved = seeds.iter().flat_map(|seed| seed.to_socket_addrs()).flatten();
-    resolved.find_map(route).context("no seed can be reached; check --seed, or pass --advertise")
-}
-
 fn this_machine() -> anyhow::Result<Name> {
     const ADVICE: &str = "cannot tell which machine this is; pass --machine";
     let id = files::read(Path::new("/etc/machine-id")).context(ADVICE)?;
@@ -387,16 +374,4 @@ fn this_machine() -> anyhow::Result<Name> {
     // The ID itself is meant to stay on its machine.
     let hidden = TokenDigest::of(&format!("twinrun machine {}", id.trim())).to_string();
     Ok(hidden[..16].into())
-}
-
-#[test]
-fn a_node_listens_on_the_family_of_its_address() {
-    for (advertise, seed, listen) in [
-        (Some("[::1]:7"), "127.0.0.1:9", "[::]:7"),
-        (Some("127.0.0.1:7"), "[::1]:9", "0.0.0.0:7"),
-        (None, "[::1]:9", "[::]:7500"),
-        (None, "127.0.0.1:9", "0.0.0.0:7500"),
-    ] {
-        assert_eq!(default_listen(Role::Worker, advertise, &[seed.into()]).to_string(), listen);
-    }
 }

@@ -1,4 +1,4 @@
-//! Follows a node's credentials, configuration and HTTPS certificate, so that no change to them
+//! Follows a node's credentials, configuration and certificates, so that no change to them
 //! needs a restart.
 //!
 //! Each file is taken up by itself. A certificate that has expired, or a file that is missing, must
@@ -41,9 +41,9 @@ pub trait FilesInForce: Sync {
 /// Brings a file's new text into `Access`. It may do so in part, and still fail.
 type Apply = fn(&mut Access, &str) -> anyhow::Result<()>;
 
-struct Followed {
+struct Followed<A = Apply> {
     path: PathBuf,
-    apply: Apply,
+    apply: A,
     /// The text that was last read, or empty if the file could not be.
     text: String,
     /// Why that text is not in force.
@@ -136,10 +136,43 @@ fn reload(files: &mut [Followed], publish: &watch::Sender<Arc<Access>>, note: im
     }
 }
 
-impl Followed {
+/// Calls `take_up` whenever one of the files differs from its text, until `target` is dropped. A call
+/// that fails is repeated, as a certificate may be written some time before its key.
+pub fn follow_files<T: Send + Sync + 'static>(
+    texts: Vec<(PathBuf, String)>,
+    target: &Arc<T>,
+    take_up: impl Fn(&T) -> anyhow::Result<()> + Send + 'static,
+) -> std::io::Result<()> {
+    let target = Arc::downgrade(target);
+    let follow = move || {
+        let apply = |target: &mut Arc<T>, _: &str| take_up(target);
+        let followed =
+            |(path, text)| Followed { path, apply, text, problem: None, empty_since: None };
+        let mut all: Vec<_> = texts.into_iter().map(followed).collect();
+        loop {
+            std::thread::sleep(POLL);
+            let Some(mut target) = target.upgrade() else { return };
+            for file in &mut all {
+                match file.reload(&mut target) {
+                    Some(Ok(())) => tracing::info!(file = %file.path.display(), "reloaded a file"),
+                    Some(Err(problem)) => {
+                        tracing::error!(problem, "keeping a file's earlier content")
+                    }
+                    None => {}
+                }
+            }
+        }
+    };
+    std::thread::Builder::new().name("reload".into()).spawn(follow).map(drop)
+}
+
+impl<A> Followed<A> {
     /// `None` if there is no news. A text that failed is tried again, as a certificate that is not
     /// valid yet will be.
-    fn reload(&mut self, access: &mut Access) -> Option<Result<(), String>> {
+    fn reload<T>(&mut self, target: &mut T) -> Option<Result<(), String>>
+    where
+        A: Fn(&mut T, &str) -> anyhow::Result<()>,
+    {
         let read = files::read_lossy(&self.path);
         let text = read.as_deref().unwrap_or_default().to_owned();
         let is_empty = read.is_ok() && text.is_empty();
@@ -158,7 +191,7 @@ impl Followed {
             return None;
         }
         let name = || self.path.display().to_string();
-        let applied = read.and_then(|text| (self.apply)(access, &text).with_context(name));
+        let applied = read.and_then(|text| (self.apply)(target, &text).with_context(name));
         let applied = applied.map_err(|error| format!("{error:#}"));
         (self.text, self.problem) = (text, applied.clone().err());
         (is_new || applied.is_ok()).then_some(applied)

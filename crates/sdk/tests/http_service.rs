@@ -138,6 +138,19 @@ async fn an_effect_carries_its_key_digest_trace_and_credentials() {
 }
 
 #[tokio::test]
+async fn a_request_names_its_user_agent_unless_the_handler_does() {
+    let default = concat!("twinrun/", env!("CARGO_PKG_VERSION"));
+    for (request, agent) in [(payout(), default), (payout().header("user-agent", "till"), "till")] {
+        let server = server(&[Act::Say(OK.into())]).await;
+        Http::new(&server.url).unwrap().call(request, &effect()).await.unwrap();
+        let sent = server.seen.requests.lock()[0].clone();
+        let agents: Vec<_> =
+            sent.lines().filter_map(|it| it.strip_prefix("user-agent: ")).collect();
+        assert_eq!(agents, [agent]);
+    }
+}
+
+#[tokio::test]
 async fn lookups_share_a_connection_and_follow_no_redirect() {
     let redirect = "HTTP/1.1 307 Elsewhere\r\nlocation: /other\r\ncontent-length: 0\r\n\r\n";
     let server = server(&[Act::Say(redirect.into())]).await;
@@ -289,7 +302,7 @@ async fn https_checks_the_server() {
 
 #[tokio::test]
 #[allow(deprecated, reason = "ring is the provider that the service uses")]
-async fn a_missing_or_wrong_client_certificate_leaves_an_effect_unsent() {
+async fn a_missing_or_wrong_client_certificate_leaves_an_effect_unsent_until_it_is_replaced() {
     let [server, known, unknown] =
         [(); 3].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
     let file = |pem: String| {
@@ -327,6 +340,25 @@ async fn a_missing_or_wrong_client_certificate_leaves_an_effect_unsent() {
             assert!(matches!(failure, Err(Failure::Unsent(_))), "{version:?}: {failure:?}");
         }
         assert_eq!(with(known_file.path()).call(payout(), &effect()).await.unwrap().status, 200);
+
+        // Each of the three files is wrong at first, and is then replaced on disk.
+        let pems = |ca: &rcgen::Certificate, own: &rcgen::CertifiedKey<rcgen::KeyPair>| {
+            [ca.pem(), own.cert.pem(), own.signing_key.serialize_pem()]
+        };
+        let files = pems(&unknown.cert, &unknown).map(file);
+        let renewed = Http::trusting(&url, files[0].path()).unwrap();
+        let renewed = renewed.client_certificate(files[1].path(), files[2].path()).unwrap();
+        for (file, pem) in files.iter().zip(pems(&server.cert, &known)) {
+            std::fs::write(file, pem).unwrap();
+        }
+        let paid = async {
+            while renewed.call(payout(), &effect()).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), paid)
+            .await
+            .expect("the files were not reloaded");
     }
 }
 

@@ -29,7 +29,9 @@ const DRAIN_TIME: Duration = Duration::from_secs(10);
 /// Serves until SIGINT or SIGTERM, and then hands over its leaderships. The process should exit
 /// when this returns: the lanes keep running.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    twinrun_net::ignore_reload_signals();
     twinrun_net::logging::init();
+    twinrun_net::log_relay::start()?;
     threads::stop_on_panic(http::THREAD_NAME);
     twinrun_net::allow_many_sockets()?;
     let https = args.https_certificate.clone();

@@ -45,3 +45,31 @@ pub async fn keep_memory_and_hang(cx: Context<Specimen>, input: Value) -> Result
     keep_memory(cx.clone(), input.clone()).await?;
     hang(cx, input).await
 }
+
+/// Stops the worker's main thread for good, as a crash inside the allocator would.
+#[allow(unsafe_code, reason = "only a signal handler can stop another thread")]
+pub async fn abort_and_wedge(_: Context<Specimen>, _: Value) -> Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+        static IS_WEDGED: AtomicBool = AtomicBool::new(false);
+        extern "C" fn wedge(_: libc::c_int) {
+            IS_WEDGED.store(true, SeqCst);
+            std::thread::sleep(std::time::Duration::from_secs(86_400));
+        }
+        // SAFETY: all zeros is a valid `sigaction`, and the handler only sleeps. SIGABRT is the one signal
+        // that a handler's thread may send, so the worker's own action for it is put back.
+        unsafe {
+            let [mut wedging, mut usual]: [libc::sigaction; 2] = std::mem::zeroed();
+            wedging.sa_sigaction = wedge as *const () as usize;
+            libc::sigaction(libc::SIGABRT, &wedging, &mut usual);
+            libc::syscall(libc::SYS_tgkill, libc::getpid(), libc::getpid(), libc::SIGABRT);
+            while !IS_WEDGED.load(SeqCst) {
+                std::thread::yield_now();
+            }
+            libc::sigaction(libc::SIGABRT, &usual, std::ptr::null_mut());
+        }
+    }
+    std::process::abort()
+}

@@ -65,6 +65,7 @@ pub fn add_to(app: App) -> App {
         .public("hang", harmful::hang)
         .public("abort", harmful::abort)
         .public("abort_while_printing", harmful::abort_while_printing)
+        .public("abort_and_wedge", harmful::abort_and_wedge)
         .public("eat_memory", harmful::eat_memory)
         .public("keep_memory", harmful::keep_memory)
         .public("keep_memory_and_hang", harmful::keep_memory_and_hang)

@@ -11,8 +11,8 @@ use twinrun_handler::Wire;
 pub use twinrun_proto::effect::EffectKey;
 use twinrun_proto::effect::{Fate, Setback, Unsent};
 
-pub(crate) use self::http::ReadFile;
 pub use self::http::{BadHttpService, Http};
+pub(crate) use self::http::{ReadFile, recording_reads};
 pub(crate) use self::registry::Services;
 
 /// Something outside that handlers look things up in, or have effects on.

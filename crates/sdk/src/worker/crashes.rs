@@ -15,6 +15,7 @@ use std::ptr::{self, NonNull};
 use std::time::Duration;
 
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP, c_int};
+use twinrun_net::log_relay;
 
 use super::last_resort;
 use super::watchdog::Pulse;
@@ -60,6 +61,7 @@ pub fn exit() -> ! {
 }
 
 pub fn exit_with(status: c_int) -> ! {
+    log_relay::flush();
     // SAFETY: it has no preconditions.
     unsafe { libc::_exit(status) }
 }
@@ -83,6 +85,7 @@ pub fn with_watched<T>(look: impl FnOnce(&Pulse) -> T) -> Option<T> {
 
 extern "C" fn handle_signal(signal: c_int) {
     stop_if_in_users_code();
+    log_relay::flush();
     // SAFETY: both calls are async-signal-safe. The signal is delivered once this returns.
     unsafe {
         libc::signal(signal, libc::SIG_DFL);

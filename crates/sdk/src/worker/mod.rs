@@ -122,7 +122,9 @@ impl Worker {
     ///
     /// To be rid of a handler that hangs, the process may execute its command line again.
     pub fn run(self, args: WorkerArgs) -> anyhow::Result<()> {
+        twinrun_net::ignore_reload_signals();
         twinrun_net::logging::init();
+        twinrun_net::log_relay::start()?;
         let mut configured =
             services_file::configure_or_resume(args.services_file.as_deref(), &args.services)?;
         let mut services = Services::new(self.app);

@@ -101,6 +101,7 @@ impl Restart {
         pointers.extend(arguments.iter().map(|it| it.as_ptr()).chain([ptr::null()]));
         pointers.extend(variables.iter().map(|it| it.as_ptr()));
         pointers.push(variable.as_ptr().cast());
+        twinrun_net::log_relay::stop();
         bequest::leave(|pipes| {
             pointers.extend(pipes.map(|it| it.as_ptr()).into_iter().chain([ptr::null()]));
             let (arguments, variables) = pointers.split_at(arguments.len() + 1);

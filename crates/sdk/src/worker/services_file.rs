@@ -1,6 +1,5 @@
 //! HTTP services, from `--services FILE` and `--service NAME=URL`.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
@@ -11,7 +10,7 @@ use twinrun_proto::Name;
 use twinrun_proto::names::check_identifier;
 
 use super::bequest::FilesOf;
-use crate::service::{Http, ReadFile};
+use crate::service::{Http, ReadFile, recording_reads};
 
 const FORMAT: u32 = 1;
 
@@ -42,12 +41,9 @@ pub fn configure_or_resume(
     flags: &[String],
 ) -> anyhow::Result<BTreeMap<Name, Http>> {
     let configure_from = |source: ReadFile| {
-        let texts = RefCell::new(Vec::new());
-        let read = |path: &Path| {
-            source(path).inspect(|text| texts.borrow_mut().push((path.to_owned(), text.clone())))
-        };
-        let services = configure(file, flags, &read)?;
-        texts.take().iter().for_each(|(path, text)| FilesOf::Services.note(path, text));
+        let (services, texts) = recording_reads(source, |read| configure(file, flags, read));
+        let services = services?;
+        texts.iter().for_each(|(path, text)| FilesOf::Services.note(path, text));
         anyhow::Ok(services)
     };
     configure_from(&files::read).or_else(|error| {

@@ -16,7 +16,7 @@ use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use twinrun_client::Client;
 use twinrun_http::{Api, Budgets, Caller, Host, IDLE_TIME, Vitals, serve_until};
-use twinrun_net::{Node, accept_tcp};
+use twinrun_net::{Node, SocketUse, accept_tcp};
 
 pub(crate) use self::refusal::refuse_all;
 use self::socket::Socket;
@@ -26,8 +26,6 @@ use crate::Args;
 use crate::certificates::{self, FirstExpiry};
 use crate::lane::Lanes;
 
-/// Any more are closed at once. [`Budgets`] keeps half of these for callers with a token.
-const CONNECTIONS: usize = 32_768;
 /// However many requests come, the port leaves most of the cores to the lanes.
 const CORES_PER_THREAD: usize = 3;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
@@ -105,11 +103,12 @@ async fn deal(
     port: Arc<Port>,
     closing: watch::Sender<bool>,
 ) {
-    let budgets = Budgets::default();
+    let connections = SocketUse::HttpCaller.limit();
+    let budgets = Budgets::new(connections);
     for number in 0.. {
         let (socket, _) = accept_tcp(&listener).await;
         let (caller, eviction) = budgets.admit().await;
-        if closing.receiver_count() < CONNECTIONS
+        if closing.receiver_count() < connections
             && let Ok(socket) = socket.into_std()
         {
             let (port, closing) = (port.clone(), closing.subscribe());

@@ -6,7 +6,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use twinrun_http::refuse;
-use twinrun_net::{Node, accept_tcp};
+use twinrun_net::{Node, SocketUse, accept_tcp};
 
 use super::HANDSHAKE_TIME;
 use crate::Args;
@@ -26,7 +26,7 @@ pub(crate) async fn refuse_all(
         let (socket, _) = accept_tcp(&port).await;
         while open.try_join_next().is_some() {}
         let (tls, reason) = (args.serves_https().then(|| node.https()), reason());
-        if open.len() < CONNECTIONS {
+        if open.len() < CONNECTIONS.min(SocketUse::HttpCaller.limit()) {
             open.spawn(timeout(HANDSHAKE_TIME, async move {
                 match tls {
                     Some(tls) => refuse(tls.accept(socket).await?, &reason).await,

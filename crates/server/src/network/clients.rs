@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 use twinrun_keeper::{ClientId, Input};
 use twinrun_net::budget::Budget;
-use twinrun_net::{Connection, Peer, Sender, ops, outbox};
+use twinrun_net::{Connection, Peer, Sender, SocketUse, ops, outbox};
 use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
@@ -18,9 +18,7 @@ use crate::permission;
 
 /// Questions for other nodes that one link may have open. Each holds a socket.
 const RELAYS_PER_CLIENT: usize = 1024;
-/// Past this many links, one that shows only a token is closed at once.
-const LINKS: usize = 4096;
-/// What all those links together may have half read or waiting to be written.
+/// What all the links that show only a token may have half read or waiting to be written.
 const BACKLOG_BYTES: usize = 128 << 20;
 
 pub(super) struct Clients {
@@ -52,10 +50,12 @@ pub(super) async fn serve(network: Arc<Network>, link: Connection) {
     let Network { clients, inboxes, .. } = &*network;
     let id = ClientId(clients.accepted.fetch_add(1, Ordering::Relaxed));
     let (caller, (replies, outbox)) = (link.peer.clone(), outbox());
+    let _permit;
     if caller.id().is_none() {
-        if clients.links.read().len() >= LINKS {
-            return tracing::debug!("closed a client's link, as there are {LINKS}");
-        }
+        let Some(permit) = SocketUse::ClientLink.permit() else {
+            return tracing::debug!("closed a client's link, as there are too many");
+        };
+        _permit = permit;
         replies.limit_by(&clients.backlog);
     }
     let Ok(frames) = link.attach::<_, Call>(outbox) else { return };
@@ -86,10 +86,12 @@ impl Client {
         if let Ask::Admin(admin, _) = &call.ask
             && let AdminAsk::Node(target, ask) = &**admin
         {
-            let (slot, replies) = (self.relays.clone().try_acquire_owned(), self.replies.clone());
+            let slot = self.relays.clone().try_acquire_owned().ok();
+            let (slot, replies) =
+                (slot.zip(SocketUse::RelayedQuestion.permit()), self.replies.clone());
             let asking = ask_node(network.clone(), *target, ask.clone());
             network.background.spawn(async move {
-                let reply = if slot.is_ok() { asking.await } else { Reply::Overloaded };
+                let reply = if slot.is_some() { asking.await } else { Reply::Overloaded };
                 replies.send(&ToClient::reply(number, None, reply));
                 drop(slot);
             });

@@ -152,8 +152,7 @@ async fn a_handler_that_crashes_while_it_prints_costs_only_a_restart() {
     assert_eq!(rig.link().await.hello.incident.map(|incident| incident.request), Some(culprit));
 }
 
-/// Starts the worker again with a full log, which it waits for until the stream is dropped. Its main
-/// thread gets stuck there, as it would on the lock of an allocator.
+/// Starts the worker again with a full log, which nobody reads.
 async fn restart_with_a_full_log(rig: &mut Rig) -> (tokio::process::Child, Link, UnixStream) {
     rig.cluster.kill(WORKER).unwrap();
     let (mut log, unread) = UnixStream::pair().unwrap();
@@ -169,25 +168,51 @@ async fn restart_with_a_full_log(rig: &mut Rig) -> (tokio::process::Child, Link,
 }
 
 #[tokio::test]
-async fn a_worker_that_is_stuck_behind_a_crashed_handler_restarts() {
+async fn a_full_log_keeps_a_worker_from_neither_finishing_its_effects_nor_restarting() {
     let mut rig = Rig::start(&[]).await;
-    let (_worker, link, unread) = restart_with_a_full_log(&mut rig).await;
+    let (_worker, mut link, _unread) = restart_with_a_full_log(&mut rig).await;
+    let claim = link.claim(0, "bank", LONG);
+    let payout = rig.payout().await;
     let culprit = rig.dispatch(&link, "abort");
+    while !matches!(link.next().await, FromWorker::Pong(Pong { draining: true, .. })) {}
+    pay(payout).await;
+    assert!(is_paid(link.fate().await));
+    link.acknowledge(&claim);
     link.closed().await;
-    drop(unread);
+    assert_eq!(rig.link().await.hello.incident.map(|incident| incident.request), Some(culprit));
+}
+
+#[tokio::test]
+async fn a_signal_to_reload_costs_no_effect() {
+    let rig = Rig::start(&[]).await;
+    let mut link = rig.link().await;
+    link.claim(0, "bank", LONG);
+    let payout = rig.payout().await;
+    for signal in [Signal::HUP, Signal::USR1, Signal::USR2] {
+        rig.cluster.signal(WORKER, signal).unwrap();
+    }
+    pay(payout).await;
+    assert!(is_paid(link.fate().await));
+}
+
+#[tokio::test]
+async fn a_worker_that_is_stuck_behind_a_crashed_handler_restarts() {
+    let rig = Rig::start(&[]).await;
+    let link = rig.link().await;
+    let culprit = rig.dispatch(&link, "abort_and_wedge");
+    link.closed().await;
     assert_eq!(rig.link().await.hello.incident.map(|incident| incident.request), Some(culprit));
 }
 
 #[tokio::test]
 #[should_panic = "the open payout is SenderLost"]
 async fn known_issue_a_worker_that_is_stuck_behind_a_crashed_handler_finishes_its_effects() {
-    let mut rig = Rig::start(&[]).await;
-    let (_worker, link, unread) = restart_with_a_full_log(&mut rig).await;
+    let rig = Rig::start(&[]).await;
+    let link = rig.link().await;
     let claim = link.claim(0, "bank", LONG);
     let _payout = rig.payout().await;
-    rig.dispatch(&link, "abort");
+    rig.dispatch(&link, "abort_and_wedge");
     link.closed().await;
-    drop(unread);
     let fate = rig.link().await.inquire(&claim).await;
     assert!(fate == Fate::InFlight, "the open payout is {fate:?}");
 }

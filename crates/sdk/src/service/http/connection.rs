@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -14,10 +15,12 @@ use hyper::http::response::Parts;
 use hyper_util::rt::TokioIo;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpStream, lookup_host};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
 use twinrun_handler::Wire;
 use twinrun_handler::http::{HEAD_BYTES, HttpResponse};
+use twinrun_net::resolver::{connect_to_any, resolve};
+use twinrun_net::{SocketPermit, SocketUse};
 use twinrun_proto::effect::{Setback, TRANSMIT_TIME};
 use twinrun_proto::{Timestamp, limits};
 
@@ -32,7 +35,7 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 pub struct Endpoint {
     pub host: String,
     pub port: u16,
-    pub tls: Option<Tls>,
+    pub tls: Option<Arc<Tls>>,
 }
 
 pub struct Connection {
@@ -40,6 +43,7 @@ pub struct Connection {
     socket: Socket,
     fence: Fence,
     has_answered: bool,
+    _permit: Option<SocketPermit>,
 }
 
 pub enum Exchange {
@@ -54,27 +58,14 @@ struct Socket(Option<BoxFuture<'static, hyper::Result<()>>>);
 impl Connection {
     pub async fn open(endpoint: &Endpoint, patience: Duration) -> io::Result<Self> {
         let deadline = Instant::now() + patience;
+        let permit = SocketUse::Service.permit().ok_or_else(|| {
+            io::Error::other("services have all the sockets that the limit on open files allows")
+        })?;
+        let addresses = timeout_at(deadline, resolve(&endpoint.host, endpoint.port)).await;
         let addresses =
-            timeout_at(deadline, lookup_host((&*endpoint.host, endpoint.port))).await??;
-        Self::open_any(endpoint, &addresses.collect::<Vec<_>>(), deadline).await
-    }
-
-    /// Each address gets its share of the time that is left, so that a silent one hides no other.
-    async fn open_any(
-        endpoint: &Endpoint,
-        addresses: &[SocketAddr],
-        deadline: Instant,
-    ) -> io::Result<Self> {
-        let mut failure = io::Error::other("its name has no address");
-        for (tried, address) in addresses.iter().enumerate() {
-            let share = deadline.duration_since(Instant::now()) / (addresses.len() - tried) as u32;
-            match timeout(share, Self::open_at(endpoint, *address)).await {
-                Ok(Ok(connection)) => return Ok(connection),
-                Ok(Err(error)) => failure = error,
-                Err(elapsed) => failure = elapsed.into(),
-            }
-        }
-        Err(failure)
+            addresses.map_err(|_| io::Error::other("no name server has answered yet"))??;
+        let opened = connect_to_any(&addresses, deadline, |at| Self::open_at(endpoint, at)).await?;
+        Ok(Self { _permit: Some(permit), ..opened })
     }
 
     async fn open_at(endpoint: &Endpoint, address: SocketAddr) -> io::Result<Self> {
@@ -85,7 +76,7 @@ impl Connection {
         stream.set_zero_linger()?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(TRANSMIT_TIME))?;
         SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        Self::over(stream, endpoint.tls.as_ref()).await
+        Self::over(stream, endpoint.tls.as_deref()).await
     }
 
     /// The fence goes below TLS, which keeps what the socket has not taken and writes it at a later flush.
@@ -109,7 +100,13 @@ impl Connection {
         // Copying a small request beside its head is cheaper than a vectored write.
         let handshake = http.max_buf_size(HEAD_BYTES).writev(false).handshake(TokioIo::new(stream));
         let (sender, socket) = handshake.await.map_err(io::Error::other)?;
-        Ok(Self { sender, socket: Socket(Some(Box::pin(socket))), fence, has_answered: false })
+        Ok(Self {
+            sender,
+            socket: Socket(Some(Box::pin(socket))),
+            fence,
+            has_answered: false,
+            _permit: None,
+        })
     }
 
     pub fn is_open(&self) -> bool {
@@ -117,7 +114,7 @@ impl Connection {
     }
 
     pub async fn exchange(&mut self, request: Outgoing, call: &Call) -> Result<Exchange, Failure> {
-        let Self { sender, socket, fence, has_answered } = self;
+        let Self { sender, socket, fence, has_answered, .. } = self;
         fence.lock().clone_from(&call.claim);
         let exchange = async {
             // The socket is polled before this, and so has seen any close that came while it idled.
@@ -186,22 +183,6 @@ fn incomplete(head: &Parts, error: Box<dyn std::error::Error + Send + Sync>) -> 
         false => format!("its body was cut: {}", broken(error)),
     };
     Failure::advised(setback, format_args!("status {}: {cause}", head.status.as_u16()))
-}
-
-#[tokio::test]
-async fn a_silent_address_leaves_time_for_the_next() {
-    // Once a listener's backlog is full, the kernel drops further attempts without an answer.
-    let silent = tokio::net::TcpSocket::new_v4().unwrap();
-    silent.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let silent = silent.listen(0).unwrap();
-    let _backlog = TcpStream::connect(silent.local_addr().unwrap()).await.unwrap();
-    let sound = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-
-    let endpoint = Endpoint { host: "bank".into(), port: 0, tls: None };
-    let addresses = [silent.local_addr().unwrap(), sound.local_addr().unwrap()];
-    let deadline = Instant::now() + Duration::from_secs(2);
-    Connection::open_any(&endpoint, &addresses, deadline).await.unwrap();
-    timeout(KEEPALIVE, sound.accept()).await.unwrap().unwrap();
 }
 
 #[tokio::test]
@@ -284,10 +265,10 @@ async fn a_cut_or_oversize_answer_keeps_its_status_and_its_pause() {
 #[tokio::test(start_paused = true)]
 #[allow(deprecated, reason = "ring is the provider that the service uses")]
 async fn what_tls_has_buffered_does_not_leave_once_the_claim_has_expired() {
-    use std::sync::Arc;
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
     use tokio::io::AsyncReadExt;
+    use tokio::time::timeout;
 
     const BODY_BYTES: usize = 20_000;
 

@@ -11,6 +11,8 @@ use crate::service::Call;
 
 pub type Outgoing = Request<Full<Bytes>>;
 
+const USER_AGENT: &str = concat!("twinrun/", env!("CARGO_PKG_VERSION"));
+
 /// These decide where a message ends and what becomes of its connection, so they are hyper's.
 const FRAMING: [&str; 6] =
     ["connection", "content-length", "expect", "keep-alive", "transfer-encoding", "upgrade"];
@@ -47,6 +49,8 @@ pub fn outgoing(
     }
     // Without this a server may compress its answer, which the copies could not read.
     headers.try_entry(header::ACCEPT_ENCODING)?.or_insert(HeaderValue::from_static("identity"));
+    // Common firewall rules refuse a request that has none.
+    headers.try_entry(header::USER_AGENT)?.or_insert(HeaderValue::from_static(USER_AGENT));
     if needs_length {
         headers.try_insert(header::CONTENT_LENGTH, length.into())?;
     }

@@ -9,7 +9,9 @@ mod message;
 mod pool;
 mod tls;
 
-use std::path::Path;
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hyper::Uri;
@@ -61,6 +63,7 @@ impl Http {
     }
 
     /// Checks the server against the certificate authorities in this PEM file, and no others.
+    /// The file is read again whenever it changes.
     pub fn trusting(url: &str, ca_file: &Path) -> Result<Self, BadHttpService> {
         Self::trusting_from(url, ca_file, &files::read)
     }
@@ -71,13 +74,17 @@ impl Http {
         read: ReadFile,
     ) -> Result<Self, BadHttpService> {
         let http = Self::build(url, || read_certificates(ca_file, read))?;
-        match http.endpoint.tls {
-            Some(_) => Ok(http),
-            None => Err(bad("a certificate authority needs an https:// URL")),
-        }
+        let tls = http.endpoint.tls.as_ref();
+        let tls = tls.ok_or_else(|| bad("a certificate authority needs an https:// URL"))?;
+        let ca_file = ca_file.to_owned();
+        load_and_follow(tls, read, move |tls, read| {
+            tls.set_authorities(read_certificates(&ca_file, read)?)
+        })?;
+        Ok(http)
     }
 
-    /// Presents this certificate chain to a server that asks for one. Both files are PEM.
+    /// Presents this certificate chain to a server that asks for one. Both files are PEM, and are read
+    /// again whenever they change.
     pub fn client_certificate(
         self,
         cert_file: &Path,
@@ -87,19 +94,22 @@ impl Http {
     }
 
     pub(crate) fn client_certificate_from(
-        mut self,
+        self,
         cert_file: &Path,
         key_file: &Path,
         read: ReadFile,
     ) -> Result<Self, BadHttpService> {
-        let tls = self.endpoint.tls.as_mut();
+        let tls = self.endpoint.tls.as_ref();
         let tls = tls.ok_or_else(|| bad("a client certificate needs an https:// URL"))?;
-        // The parser's own message may quote a line of the key.
-        let key =
-            PrivateKeyDer::from_pem_slice(read_pem(key_file, read)?.as_bytes()).map_err(|_| {
-                bad(format_args!("cannot read a private key from {}", key_file.display()))
-            })?;
-        tls.set_certificate(read_certificates(cert_file, read)?, key)?;
+        let (cert_file, key_file) = (cert_file.to_owned(), key_file.to_owned());
+        load_and_follow(tls, read, move |tls, read| {
+            // The parser's own message may quote a line of the key.
+            let no_key =
+                |_| bad(format_args!("cannot read a private key from {}", key_file.display()));
+            let key = PrivateKeyDer::from_pem_slice(read_pem(&key_file, read)?.as_bytes())
+                .map_err(no_key)?;
+            tls.set_certificate(read_certificates(&cert_file, read)?, key)
+        })?;
         Ok(self)
     }
 
@@ -142,7 +152,7 @@ impl Http {
         };
         let host = authority.host().trim_matches(['[', ']']).to_owned();
         let name = ServerName::try_from(host.clone()).map_err(bad)?;
-        let tls = if secure { Some(Tls::new(name, authorities()?)?) } else { None };
+        let tls = if secure { Some(Arc::new(Tls::new(name, authorities()?)?)) } else { None };
         let http = Self {
             endpoint: Endpoint { host, port, tls },
             prefix: uri.path().trim_end_matches('/').to_owned(),
@@ -160,6 +170,29 @@ impl Http {
             .await
             .map_err(|error| Failure::Unsent(format!("cannot connect: {error}")))
     }
+}
+
+/// Runs `load` now, and again whenever a file that it has read changes.
+fn load_and_follow(
+    tls: &Arc<Tls>,
+    read: ReadFile,
+    load: impl Fn(&Tls, ReadFile) -> Result<(), BadHttpService> + Send + 'static,
+) -> Result<(), BadHttpService> {
+    let (loaded, texts) = recording_reads(read, |read| load(tls, read));
+    loaded?;
+    twinrun_net::follow_files(texts, tls, move |tls| Ok(load(tls, &files::read)?)).map_err(bad)
+}
+
+/// Also gives the path and the text of each file that `work` has read.
+pub(crate) fn recording_reads<T>(
+    source: ReadFile,
+    work: impl FnOnce(ReadFile) -> T,
+) -> (T, Vec<(PathBuf, String)>) {
+    let texts = RefCell::new(Vec::new());
+    let read = |path: &Path| {
+        source(path).inspect(|text| texts.borrow_mut().push((path.to_owned(), text.clone())))
+    };
+    (work(&read), texts.take())
 }
 
 fn read_pem(file: &Path, read: ReadFile) -> Result<String, BadHttpService> {

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustls::client::ResolvesClientCert;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::sign::CertifiedKey;
@@ -23,8 +24,15 @@ use super::{BadHttpService, bad};
 const VERDICT_TIME: Duration = Duration::from_millis(100);
 
 pub struct Tls {
-    config: Arc<ClientConfig>,
     name: ServerName<'static>,
+    settings: Mutex<Settings>,
+}
+
+/// Replaced as a whole, so that no session is resumed under certificates that have since changed.
+#[derive(Clone)]
+struct Settings {
+    config: Arc<ClientConfig>,
+    roots: Arc<RootCertStore>,
     identity: Arc<Identity>,
 }
 
@@ -46,36 +54,71 @@ impl ResolvesClientCert for Identity {
     }
 }
 
-impl Tls {
+impl Identity {
+    fn rejected(&self, error: Option<io::Error>) -> io::Error {
+        let cause = error.map_or("it hung up".into(), |error| error.to_string());
+        io::Error::other(match self.key {
+            Some(_) => format!("the server did not accept the client certificate ({cause})"),
+            None => format!("the server wants a client certificate ({cause})"),
+        })
+    }
+}
+
+impl Settings {
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but is what the links use")]
-    pub fn new(
-        name: ServerName<'static>,
-        authorities: Vec<CertificateDer<'static>>,
+    fn new(
+        roots: Arc<RootCertStore>,
+        key: Option<Arc<CertifiedKey>>,
     ) -> Result<Self, BadHttpService> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(authorities);
-        if roots.is_empty() {
-            return Err(bad("found no certificate authority to check the server against"));
-        }
-        let identity = Arc::new(Identity::default());
+        let identity = Arc::new(Identity { key, ..Identity::default() });
         let config =
             ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
                 .with_safe_default_protocol_versions()
                 .map_err(bad)?
-                .with_root_certificates(roots)
+                .with_root_certificates(roots.clone())
                 .with_client_cert_resolver(identity.clone());
-        Ok(Self { config: Arc::new(config), name, identity })
+        Ok(Self { config: Arc::new(config), roots, identity })
+    }
+}
+
+fn roots_of(
+    authorities: Vec<CertificateDer<'static>>,
+) -> Result<Arc<RootCertStore>, BadHttpService> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(authorities);
+    if roots.is_empty() {
+        return Err(bad("found no certificate authority to check the server against"));
+    }
+    Ok(Arc::new(roots))
+}
+
+impl Tls {
+    pub fn new(
+        name: ServerName<'static>,
+        authorities: Vec<CertificateDer<'static>>,
+    ) -> Result<Self, BadHttpService> {
+        Ok(Self { name, settings: Mutex::new(Settings::new(roots_of(authorities)?, None)?) })
+    }
+
+    pub fn set_authorities(
+        &self,
+        authorities: Vec<CertificateDer<'static>>,
+    ) -> Result<(), BadHttpService> {
+        let roots = roots_of(authorities)?;
+        let mut settings = self.settings.lock();
+        *settings = Settings::new(roots, settings.identity.key.clone())?;
+        Ok(())
     }
 
     pub fn set_certificate(
-        &mut self,
+        &self,
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
     ) -> Result<(), BadHttpService> {
-        let key = CertifiedKey::from_der(chain, key, self.config.crypto_provider())
+        let mut settings = self.settings.lock();
+        let key = CertifiedKey::from_der(chain, key, settings.config.crypto_provider())
             .map_err(|error| bad(format_args!("cannot use the client certificate: {error}")))?;
-        self.identity = Arc::new(Identity { key: Some(Arc::new(key)), ..Identity::default() });
-        Arc::make_mut(&mut self.config).client_auth_cert_resolver = self.identity.clone();
+        *settings = Settings::new(settings.roots.clone(), Some(Arc::new(key)))?;
         Ok(())
     }
 
@@ -86,10 +129,11 @@ impl Tls {
         &self,
         stream: S,
     ) -> io::Result<TlsStream<S>> {
-        let (connector, began) = (TlsConnector::from(self.config.clone()), Instant::now());
+        let Settings { config, identity, .. } = self.settings.lock().clone();
+        let (connector, began) = (TlsConnector::from(config), Instant::now());
         let mut stream = connector.connect(self.name.clone(), stream).await?;
         let is_early = stream.get_ref().1.protocol_version() == Some(ProtocolVersion::TLSv1_3);
-        if is_early && self.identity.was_asked.load(Relaxed) {
+        if is_early && identity.was_asked.load(Relaxed) {
             let verdict = poll_fn(|context| {
                 let read = Pin::new(&mut stream).poll_read(context, &mut ReadBuf::new(&mut [0]));
                 match read.map(Result::err) {
@@ -97,21 +141,13 @@ impl Tls {
                         Poll::Pending
                     }
                     Poll::Pending => Poll::Ready(Ok(())),
-                    Poll::Ready(error) => Poll::Ready(Err(self.rejected(error))),
+                    Poll::Ready(error) => Poll::Ready(Err(identity.rejected(error))),
                 }
             });
             // Not every server sends tickets.
             timeout(2 * began.elapsed() + VERDICT_TIME, verdict).await.unwrap_or(Ok(()))?;
         }
         Ok(stream)
-    }
-
-    fn rejected(&self, error: Option<io::Error>) -> io::Error {
-        let cause = error.map_or("it hung up".into(), |error| error.to_string());
-        io::Error::other(match self.identity.key {
-            Some(_) => format!("the server did not accept the client certificate ({cause})"),
-            None => format!("the server wants a client certificate ({cause})"),
-        })
     }
 }
 
