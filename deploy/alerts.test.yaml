@@ -130,3 +130,24 @@ tests:
       - {series: 'twinrun_vain_reads_total{instance="k0"}', values: 0+6000x9 200000+120000x80}
     alert_rule_test: [{alertname: IndexCacheSmall, eval_time: 9m}]
     promql_expr_test: [{expr: 'count(ALERTS{alertname="IndexCacheSmall",alertstate="firing"})', eval_time: 25m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_http_failed_calls_total{instance="k0"}', values: 0x9 1+1x80}
+    alert_rule_test: [{alertname: CallsFailing, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="CallsFailing",alertstate="firing"})', eval_time: 14m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_unavailable_total{instance="k0"}', values: 0x9 1+1x80}
+    alert_rule_test: [{alertname: CallsFailing, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="CallsFailing",alertstate="firing"})', eval_time: 14m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_effects_blocked{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: ServiceFailing, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="ServiceFailing",alertstate="firing"})', eval_time: 16m, exp_samples: *fired}]
+  - name: One burst of failures pages nobody
+    interval: 1m
+    input_series:
+      - {series: 'twinrun_http_failed_calls_total{instance="k0"}', values: 0x9 5000x80}
+      - {series: 'twinrun_effects_blocked{instance="k0"}', values: 0x9 500 0x80}
+    promql_expr_test: [{expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}]

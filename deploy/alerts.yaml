@@ -9,6 +9,19 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
 
+      # One burst of failures, as at a failover, leaves the window before this fires.
+      - alert: CallsFailing
+        expr: sum(rate(twinrun_http_failed_calls_total[2m])) > 0 or sum(rate(twinrun_unavailable_total[2m])) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value | humanize }} calls a second fail"}
+
+      - alert: ServiceFailing
+        expr: sum(max_over_time(twinrun_effects_blocked[1m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} effects cannot reach their service"}
+
       - alert: ShardWithoutLeader
         expr: twinrun_leaderless_replicas - ignoring (role) twinrun_replicas{role="recovering"} > 0
         for: 30s

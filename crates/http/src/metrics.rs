@@ -15,7 +15,7 @@ use serde::Serialize;
 use twinrun_client::Client;
 use twinrun_client::admin::{Backlog, Tallies, sum_counters, sum_queues, word};
 use twinrun_proto::activity::{Activity, LATENCY_BOUNDS_US, Latency, STAGES};
-use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus};
+use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus, WaitReason};
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, NodeId, ShardId};
 
@@ -32,6 +32,8 @@ static TALLIES: LazyLock<Tallies> = LazyLock::new(Tallies::default);
 static INVOCATION_ANSWERS: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600];
 /// and to all other requests.
 static OTHER_ANSWERS: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600];
+/// Its answers of 500 and above to any request about an entity, reads included.
+static FAILED_CALLS: AtomicU64 = AtomicU64::new(0);
 
 /// What only the keeper's process knows. Times are in seconds since the Unix epoch.
 pub struct Vitals {
@@ -46,8 +48,11 @@ pub struct Vitals {
 }
 
 pub(crate) fn count_response(request: &Parts, status: StatusCode) {
-    let is_invocation =
-        request.method == Method::POST && request.uri.path().starts_with("/v1/entities/");
+    let is_call = request.uri.path().starts_with("/v1/entities/");
+    if is_call && status.is_server_error() {
+        FAILED_CALLS.fetch_add(1, Relaxed);
+    }
+    let is_invocation = is_call && request.method == Method::POST;
     let counts = if is_invocation { &INVOCATION_ANSWERS } else { &OTHER_ANSWERS };
     counts[usize::from(status.as_u16())].fetch_add(1, Relaxed);
 }
@@ -127,6 +132,14 @@ impl Page {
         let seen = counts.filter(|(_, count)| *count > 0);
         let samples = seen.map(|(status, count)| (Some(("status", status.to_string())), count));
         self.counter("http_responses_total", "HTTP answers", samples);
+        let help = "Invocations and reads over HTTP that got a status of 500 or above";
+        self.counter("http_failed_calls_total", help, [(None, FAILED_CALLS.load(Relaxed))]);
+        let help = "Lines of the log that were dropped because its reader fell behind";
+        self.counter(
+            "dropped_log_lines_total",
+            help,
+            [(None, twinrun_net::log_relay::dropped_lines())],
+        );
     }
 
     fn replicas(&mut self, replicas: &[&ShardStatus]) {
@@ -186,6 +199,11 @@ impl Page {
         });
         let help = "Effects that wait to be sent in the shards that it leads";
         self.add("effects_waiting", help, MetricType::GAUGE, metrics(waiting, set_gauge));
+        let blocked = queues.values().flat_map(|queue| &queue.waiting);
+        let blocked = blocked
+            .filter(|(why, _)| matches!(why, WaitReason::NoWorker | WaitReason::CircuitOpen));
+        let help = "Those of them whose service keeps failing, or that no worker can send";
+        self.gauge("effects_blocked", help, [(None, blocked.map(|(_, count)| count).sum())]);
     }
 
     fn directory(&mut self, view: &View) {
