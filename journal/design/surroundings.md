@@ -24,6 +24,8 @@ The options that were rejected below were reasoned about, and not built.
 - **A pipe of the process's own in place of standard error** was chosen, as it covers every writer. Its price is a flush at each way out:
   `exit`, `_exit`, `exec` and the fatal signals. SIGKILL loses the backlog. The oldest lines are dropped, as the newest explain an exit.
 
+The first notice gave the lines dropped since the previous notice. That undercounted in 10 runs of 20 on two cores, as a notice can be dropped too. It now gives the total.
+
 Regular files are still written directly. Two tests had used a full log to wedge a worker's main thread, and now use a handler that wedges it.
 
 ## Names

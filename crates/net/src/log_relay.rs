@@ -131,12 +131,15 @@ impl Relay {
             let (reads, dropped) = (backlog.reads, backlog.dropped_lines);
             drop(backlog);
 
-            let lines = dropped - mem::replace(&mut reported, dropped);
-            if lines > 0 {
+            if dropped > mem::replace(&mut reported, dropped) {
                 if is_mid_line {
                     self.write(b"\n");
                 }
-                tracing::error!(lines, "dropped lines of this log, as its reader fell behind");
+                // This line joins the backlog and may be dropped too, so it gives the running total.
+                tracing::error!(
+                    total = dropped,
+                    "dropped lines of this log, as its reader fell behind"
+                );
             }
             self.write(&batch);
             is_mid_line = batch.last().is_some_and(|last| *last != b'\n');
@@ -260,12 +263,12 @@ mod tests {
 
             let ended = child.wait_with_output().unwrap();
             let log = String::from_utf8(ended.stderr).unwrap();
-            let counts = log.lines().filter_map(|line| line.split_once("lines="));
-            let dropped: usize = counts.map(|(_, count)| count.parse::<usize>().unwrap()).sum();
-            assert!(dropped > 0 && log.contains("the last words"), "{ending}");
-            // A line that is cut just before its end is both seen and counted.
-            let total = dropped + log.matches(&"x".repeat(1000)).count();
-            assert!((LINES..=LINES + log.matches("lines=").count()).contains(&total), "{total}");
+            assert!(log.contains("the last words"), "{ending}");
+            let (_, count) = log.lines().rev().find_map(|line| line.split_once("total=")).unwrap();
+            let total = count.parse::<usize>().unwrap() + log.matches(&"x".repeat(1000)).count();
+            // Each full backlog may add a dropped notice, and a line that lost only its end.
+            let surplus = 2 * (LINES * 1001).div_ceil(BACKLOG_BYTES);
+            assert!((LINES..=LINES + surplus).contains(&total), "{total}");
             assert_eq!(ended.status.code(), code);
         }
     }
