@@ -93,6 +93,7 @@ Release 0.4 had stored the claim protocol, and had fixed bugs in the code that t
 | Reading | It also deleted the sends that its parent had forwarded since the salvage began. | It is told to forget at the release, ahead of them. |
 | Reading | A child that was ahead of its recovered parent took the parent's older states, and kept the keys of the lost commits. | It deletes all that it has inherited, by the list that a claim uses, before the parent sends any row. |
 | A recovery at each step | A parent shed its rows while its child had only two voters. | It waits for the third. |
+| A split at every simulated loss | Other shards sent to the parent throughout a salvage, so each such credit was parked. | They reroute when it begins. |
 | Seed 21055 | The audit took two sends that a salvaged child had parked for lost. | The simulated operator now handles those. |
 
 These runs of `twinrun bench --scenario split` used the dev profile. Three keepers, three workers and the load shared four cores, on a host whose load average was about 80. Every audit passed, with no error.

@@ -71,6 +71,7 @@ impl Cluster {
         self.await_calls();
         // For the sends that were on their way.
         self.run_for(5 * SECOND);
+        self.resolve_forwarded_sends()?;
         let halves = self.strike_out_losses(&exposure)?;
         self.discard_lost_sends(&exposure, halves)
     }
@@ -110,6 +111,26 @@ impl Cluster {
         let last = |keeper| self.image(keeper).last_entry(shard);
         let shared = last(lost[0]).min(last(lost[1]));
         lost.into_iter().all(holds) && !others.any(|it| shared.is_some() && last(it) >= shared)
+    }
+
+    /// A recovered parent has its child park the sends that it forwards. The history shows which have run.
+    fn resolve_forwarded_sends(&mut self) -> Result<(), Failure> {
+        if crate::marks::count_of("a send is parked") == 0 {
+            return Ok(());
+        }
+        let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
+        for parked in listed.iter().filter(|it| it.reason.starts_with("it may have run already")) {
+            let Some((to, Some(key))) = parked.send.as_ref().map(|it| (&it.to, &it.cause)) else {
+                continue;
+            };
+            let has_run = self.credits(to.key(), key)? > 0;
+            self.intervene(
+                parked.id,
+                if has_run { SendAction::Discard } else { SendAction::Retry },
+            );
+            self.run_for(SECOND);
+        }
+        Ok(())
     }
 
     /// The audit finds any other loss, as the record still has it.
@@ -181,13 +202,6 @@ impl Cluster {
         mut halves: Halves,
     ) -> Result<(), Failure> {
         let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
-        // A recovered parent has its child park the sends that it forwards, so those are listed too.
-        for parked in listed.iter().filter(|it| it.reason.starts_with("it may have run already")) {
-            let families =
-                [parked.id.stream.from, parked.id.stream.to].map(|shard| self.root_of(shard));
-            halves.entry(families).and_modify(|left| *left = left.saturating_sub(1));
-            self.intervene(parked.id, SendAction::Discard);
-        }
         for range in listed.into_iter().filter(|it| it.send.is_none()) {
             let (from, to) = (range.id.stream.from, range.id.stream.to);
             let loser = if range.reason.contains("which then lost") { from } else { to };

@@ -46,6 +46,12 @@ pub(super) fn step(
                 fork::abandon(cx, outbox, splitting)?;
                 *splitting = None;
             }
+            if routes.count() > cx.layout().routes.count() {
+                // A forwarded send may be parked for an operator, so new ones should go straight there.
+                for to in cx.layout().routes.shards() {
+                    Control::Reroute(routes.clone()).send(cx, outbox, to)?;
+                }
+            }
             // This goes ahead of the sends that the shard forwards from now on, which it would delete.
             let unsent = if salvage.is_under_way { owned } else { kept };
             for (child, _) in heirs(&routes, shard, unsent) {
