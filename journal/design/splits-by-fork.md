@@ -108,3 +108,11 @@ These runs of `twinrun bench --scenario split` used the dev profile. Three keepe
 The logs of that slow run were not kept, and its cause is unknown. Thirty million keys have not been run. The time for loading grows with the entities, so that many accounts would probably miss 5 s, although a shard splits at 1 GiB of state.
 
 A cluster of release 0.4 with 300,000 accounts was killed one second into a split, before its release. This build finished the copy in 4.4 s, then forked the child, and exported the same entities.
+
+## What is left
+
+A simulator that was changed to order a split just before every loss of two disks ran 800 seeds. It found the parked sends above, and these:
+
+- `recover` refuses if the parent has shed the rows on a fourth keeper and the child has lost them. No disk then has them.
+- In one seed the child's only replica had the charter and no fork. A recovery from that log has no store to copy, and does not end. It would have to give up the charter and begin empty.
+- In one, a feed's cursor expired although its commits were kept. A lost release had probably closed its page.
