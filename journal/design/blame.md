@@ -67,6 +67,8 @@ then held its entity for ever, as its retry had no machines. Refusing to go belo
 keep a known bad machine in half of the crews of a 6-worker cluster. So it is quarantined, and only a
 retry with nowhere else to go may borrow it (1e0a2e0).
 
+The cap and the rule for witnesses later changed, for [several bad workers](several-bad-workers.md).
+
 ## A budget for retries
 
 In the simulator, 3,000 calls in 3 s of a handler that always diverges, on three entities, kept a sound

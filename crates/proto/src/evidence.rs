@@ -10,7 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::outcome::{AttemptId, Ending, Execution, Member, Outcome};
 use crate::request::Subject;
-use crate::{BuildId, Name, Seal, codec};
+use crate::{BuildId, MachineId, Name, Seal, codec};
+
+/// The odds against chance that make evidence conclusive. They are 16 million to one after allowing
+/// for the 4,096 ways to pick witnesses, with hindsight, from the 12 machines that may replay a tape.
+const CONCLUSIVE_ODDS: u64 = 1 << 36;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
@@ -22,7 +26,7 @@ pub struct Evidence {
     pub input: Seal,
     pub accused: Member,
     pub charge: Charge,
-    /// Replays on other machines, which all had one outcome.
+    /// Replays on other machines, which had this one outcome in every round that the accused ran.
     pub witnesses: Vec<Testimony>,
 }
 
@@ -75,7 +79,7 @@ impl Testimony {
 impl Evidence {
     /// Says what is wrong with the evidence, if anything.
     pub fn check(&self) -> Result<(), &'static str> {
-        let machines: BTreeSet<_> = self.witnesses.iter().map(|w| w.by.machine).collect();
+        let machines = self.witness_machines();
         if machines.len() < 2 || machines.contains(&self.accused.machine) {
             return Err("it needs witnesses on two other machines");
         }
@@ -101,8 +105,36 @@ impl Evidence {
 
     /// Whether the machine went wrong at least twice more when it replayed the tape.
     pub fn is_repeated(&self) -> bool {
-        let Charge::Differed(own) = &self.charge else { return false };
-        own.iter().map(|testimony| testimony.attempt).collect::<BTreeSet<_>>().len() >= 3
+        self.faults() >= 3
+    }
+
+    /// Whether the machine went wrong too often for a handler's own randomness to explain it.
+    ///
+    /// Such a handler is as likely to go wrong on each witness as on the accused. So at any rate of
+    /// going wrong, each fault falls on the accused with a chance of one in `witnesses + 1`.
+    pub fn is_conclusive(&self) -> bool {
+        let machines = self.witness_machines().len() as u64 + 1;
+        machines.saturating_pow(self.faults() as u32) >= CONCLUSIVE_ODDS
+    }
+
+    /// Whether the machine went wrong in several ways, unlike a handler with few possible outcomes.
+    pub fn is_varied(&self) -> bool {
+        self.own().iter().map(|testimony| testimony.outcome).collect::<BTreeSet<_>>().len() >= 3
+    }
+
+    fn faults(&self) -> usize {
+        self.own().iter().map(|testimony| testimony.attempt).collect::<BTreeSet<_>>().len()
+    }
+
+    fn own(&self) -> &[Testimony] {
+        match &self.charge {
+            Charge::Differed(own) => own,
+            Charge::Misrecorded(_) => &[],
+        }
+    }
+
+    fn witness_machines(&self) -> BTreeSet<MachineId> {
+        self.witnesses.iter().map(|witness| witness.by.machine).collect()
     }
 
     fn is_attested(&self, testimony: &Testimony) -> bool {

@@ -66,6 +66,8 @@ impl Version {
 
     /// A withdrawn inline effect's pause holds for its repeat.
     pub const KEPT_BACKOFFS: Self = Self::RELEASE_0_5;
+    /// Conclusive evidence quarantines up to half of the machines.
+    pub const CONCLUSIVE_QUARANTINES: Self = Self::RELEASE_0_5;
     /// No request fails for a hang.
     pub const WITHHELD_HANGS: Self = Self::RELEASE_0_5;
     /// An entity's own timer has an ID, and a row by which the entity can cancel it.

@@ -44,6 +44,13 @@ impl Dispute {
         handler_seal(self.build, &request.subject.entity, &request.handler)
     }
 
+    /// Its crew, and whoever recorded its prelude.
+    pub fn parties(&self) -> Vec<Member> {
+        let mut parties: Vec<_> = self.copies.iter().map(|(member, _)| *member).collect();
+        parties.extend(self.recorder.filter(|recorder| !parties.contains(recorder)));
+        parties
+    }
+
     pub fn replay(&self, attempt: AttemptId) -> Replay {
         Replay { attempt, record: self.record.clone(), step: self.step.clone() }
     }

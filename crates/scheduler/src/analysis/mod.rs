@@ -18,6 +18,7 @@ use replays::Analysis;
 pub use reports::Reports;
 use twinrun_proto::admin::{AdminAnswer, LaneAsk};
 use twinrun_proto::divergence::Cause;
+use twinrun_proto::evidence::Evidence;
 use twinrun_proto::view::Change;
 use twinrun_proto::worker::Replayed;
 use twinrun_proto::{Moment, NodeId, Seal};
@@ -117,29 +118,36 @@ impl Analyses {
     fn conclude(&mut self, pool: &mut Pool, analysis: &Analysis, finding: Finding) {
         let (now, handler) = (pool.now(), analysis.dispute.handler());
         self.erratic.retain(|_, at| now - *at < ERRATIC_FOR);
-        let span =
-            if matches!(finding, Finding::Undecided(_)) { AVOID_UNPROVEN } else { Duration::ZERO };
+        let is_unproven = matches!(finding, Finding::Unsettled | Finding::Undecided(_));
+        let span = if is_unproven { AVOID_UNPROVEN } else { Duration::ZERO };
         analysis.suspects.iter().for_each(|suspect| pool.suspect(*suspect, span));
         let cause = match finding {
-            Finding::Machine { evidence, at_random }
-                if at_random || !self.erratic.contains_key(&handler) =>
+            Finding::Machine(evidence)
+                if evidence.iter().any(Evidence::is_varied)
+                    || !self.erratic.contains_key(&handler) =>
             {
-                let (worker, repeated) = (evidence[0].accused.node, evidence[0].is_repeated());
+                let (accused, repeated) = (evidence[0].accused, evidence[0].is_repeated());
                 for evidence in evidence {
                     if evidence.is_repeated() {
                         pool.update(evidence.accused.node, |worker| worker.mark_corrupt(now));
                     }
                     self.changes.push(Change::Strike(Box::new(evidence)));
                 }
-                Cause::Machine { worker, repeated }
+                match analysis.dispute.parties().contains(&accused) {
+                    true => Cause::Machine { worker: accused.node, repeated },
+                    false => Cause::Undecided("a machine that replayed it was corrupt".into()),
+                }
             }
             // By luck, a handler with few possible outcomes sometimes passes all its replays.
-            Finding::Machine { .. } => Cause::Handler,
+            Finding::Machine(_) => Cause::Handler,
             Finding::Handler => {
                 self.erratic.insert(handler, now);
                 Cause::Handler
             }
             Finding::ForbiddenCall => Cause::ForbiddenCall,
+            Finding::Unsettled => {
+                Cause::Undecided("the other machines stopped replaying the tape".into())
+            }
             Finding::Undecided(why) => Cause::Undecided(why.into()),
         };
         self.reports.conclude(pool, analysis.report, cause, analysis.first_differing_call());

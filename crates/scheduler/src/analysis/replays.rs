@@ -1,4 +1,4 @@
-//! Replays one dispute, in rounds, on witnesses and on everyone who was party to it.
+//! Replays one dispute, in rounds, on bystanders and on everyone who was party to it.
 //!
 //! A worker has one replay at a time, so its other work is never held up for long.
 
@@ -18,7 +18,7 @@ use super::finding::{self, Finding};
 use crate::pool::Pool;
 use crate::timing::{FIRST_REPLAY, LAST_REPLAY, SECOND_LOOK};
 
-const WITNESSES: usize = 8;
+const BYSTANDERS: usize = 8;
 /// A handler with two equally likely outcomes passes this many replays once in 16 million times.
 const REPLAYS: usize = 24;
 /// A party whose fault has not repeated replays at least so often.
@@ -43,7 +43,8 @@ pub struct Analysis {
 pub struct Replayer {
     pub member: Member,
     /// It had no part in the divergence, or agreed with another copy.
-    pub is_witness: bool,
+    pub is_bystander: bool,
+    /// One for each round, until it is absent.
     pub statements: Vec<Testimony>,
     awaited: bool,
     /// It let a round go by or did not attest its replay, and is not asked again.
@@ -57,22 +58,16 @@ impl Analysis {
         suspects: Vec<NodeId>,
         report: DivergenceId,
     ) -> Self {
-        let mut parties: Vec<_> = dispute.copies.iter().map(|(member, _)| *member).collect();
-        parties.extend(dispute.recorder.filter(|recorder| !parties.contains(recorder)));
-        let mut witnesses = pool.draw_witnesses(dispute.build, &parties, WITNESSES, false).to_vec();
-        if witnesses.len() < 2 && !suspects.is_empty() {
-            witnesses.extend(parties.extract_if(.., |party| !suspects.contains(&party.node)));
-        }
-        // Without two witnesses nobody could be struck. Their replays must agree with each other.
-        if witnesses.len() < 2 {
-            let taken = [&parties[..], &witnesses[..]].concat();
-            witnesses.extend(pool.draw_witnesses(dispute.build, &taken, 2 - witnesses.len(), true));
+        let mut parties = dispute.parties();
+        let mut others = pool.draw_bystanders(dispute.build, &parties, BYSTANDERS).to_vec();
+        if others.len() < 2 && !suspects.is_empty() {
+            others.extend(parties.extract_if(.., |party| !suspects.contains(&party.node)));
         }
         let roles =
-            witnesses.into_iter().map(|w| (w, true)).chain(parties.into_iter().map(|p| (p, false)));
-        let replayer = |(member, is_witness)| Replayer {
+            others.into_iter().map(|it| (it, true)).chain(parties.into_iter().map(|p| (p, false)));
+        let replayer = |(member, is_bystander)| Replayer {
             member,
-            is_witness,
+            is_bystander,
             statements: Vec::new(),
             awaited: false,
             absent: false,
@@ -124,27 +119,23 @@ impl Analysis {
             replayer.absent |= std::mem::take(&mut replayer.awaited);
         }
         let finding = finding::weigh(&self.dispute, &self.replayers, &self.samples);
-        let has_witnesses = self.witnesses().any(|witness| !witness.absent);
-        let is_thorough = self.witnesses().map(|w| w.statements.len()).sum::<usize>() >= REPLAYS;
-        let goes_on = match &finding {
-            Finding::Machine { .. } if !is_thorough => true,
-            Finding::Machine { evidence, .. } if evidence.iter().all(Evidence::is_repeated) => {
-                false
-            }
-            Finding::Handler | Finding::ForbiddenCall => false,
-            _ => self.rounds_left > 0,
+        let has_bystanders = self.bystanders().any(|it| !it.absent);
+        let is_thorough = self.bystanders().map(|it| it.statements.len()).sum::<usize>() >= REPLAYS;
+        let needs_more = match &finding {
+            Finding::Machine(_) => !is_thorough,
+            finding => matches!(finding, Finding::Unsettled),
         };
-        if goes_on && has_witnesses {
+        let is_certain = match &finding {
+            Finding::Machine(evidence) => evidence.iter().all(Evidence::is_repeated),
+            finding => matches!(finding, Finding::Handler | Finding::ForbiddenCall),
+        };
+        if has_bystanders && (needs_more || !is_certain && self.rounds_left > 0) {
             self.start_round(pool);
             return None;
         }
         match finding {
-            Finding::Machine { .. } if !is_thorough => {
-                Some(Finding::Undecided("the other machines stopped replaying the tape"))
-            }
-            Finding::Machine { evidence, .. }
-                if !self.looked_again && is_doubtful(pool, &evidence) =>
-            {
+            _ if needs_more => Some(Finding::Unsettled),
+            Finding::Machine(evidence) if !self.looked_again && is_doubtful(pool, &evidence) => {
                 changes.extend(evidence.into_iter().map(|case| Change::Remand(Box::new(case))));
                 (self.looked_again, self.rounds_left) = (true, 1);
                 self.deadline = pool.now() + SECOND_LOOK;
@@ -168,8 +159,8 @@ impl Analysis {
         Difference::of_calls(&calls)
     }
 
-    fn witnesses(&self) -> impl Iterator<Item = &Replayer> {
-        self.replayers.iter().filter(|replayer| replayer.is_witness)
+    fn bystanders(&self) -> impl Iterator<Item = &Replayer> {
+        self.replayers.iter().filter(|replayer| replayer.is_bystander)
     }
 
     fn start_round(&mut self, pool: &mut Pool) {

@@ -2,7 +2,6 @@
 
 use smallvec::SmallVec;
 use twinrun_proto::outcome::Member;
-use twinrun_proto::view::Trust;
 use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId};
 
 use super::order::Order;
@@ -174,27 +173,18 @@ impl Pool {
         lacks
     }
 
-    /// Up to `count` workers that are not suspect, none on the machines of `excluded`.
-    pub fn draw_witnesses(
-        &mut self,
-        build: BuildId,
-        excluded: &[Member],
-        count: usize,
-        takes_probation: bool,
-    ) -> Crew {
-        let (now, wall) = (self.now(), self.clock.wall());
+    /// Up to `count` workers for replays, none on the machines of `excluded`. Suspects may be among
+    /// them, as the replays themselves show who can be believed.
+    pub fn draw_bystanders(&mut self, build: BuildId, excluded: &[Member], count: usize) -> Crew {
         let fits = |worker: &Worker| {
             let machine = worker.member.machine;
-            let is_on_probation =
-                matches!(self.view.trust(machine), Trust::Probation { until } if wall < *until);
             worker.build == Some(build)
-                && !worker.is_suspect(now)
+                && !worker.is_corrupt(self.now())
                 && !self.view.is_quarantined(machine)
-                && (takes_probation || !is_on_probation)
                 && !excluded.iter().any(|member| member.machine == machine)
         };
-        let witnesses = self.best(count, Order::Scattered, fits, |_| Reluctance::None);
-        self.mark_drawn(witnesses)
+        let bystanders = self.best(count, Order::Scattered, fits, |_| Reluctance::None);
+        self.mark_drawn(bystanders)
     }
 
     /// A claim cannot be taken back, so it goes only to a worker that has just been heard from.

@@ -5,6 +5,8 @@ use std::time::Duration;
 use twinrun_proto::admin::{AdminAnswer, LaneAsk};
 use twinrun_proto::divergence::Cause;
 use twinrun_proto::fault::FaultKind::{self, FlipCall, FlipRead, FlipWrite, WrongResult};
+use twinrun_proto::fault::{Fault, Pattern};
+use twinrun_proto::version::Version;
 use twinrun_proto::view::Change;
 
 #[cfg(target_os = "linux")]
@@ -12,6 +14,7 @@ use super::handlers::NEW_HOSTS;
 use super::leader::End;
 use super::ms;
 use super::rig::Rig;
+use crate::timing::ERRATIC_FOR;
 
 /// Loads the cluster until a fault that fires once has done so, and its analysis is over.
 fn strike_once(rig: &mut Rig, worker: usize, kind: FaultKind) {
@@ -69,6 +72,51 @@ fn two_corrupt_workers_are_both_found() {
     rig.inject(9, FlipWrite, None);
     rig.load(&["add"], ms(1500));
     assert_eq!(rig.quarantined(), [2, 9]);
+}
+
+#[test]
+fn a_bad_batch_of_machines_is_found_whole() {
+    for (copies, workers, bad) in [(2, 6, 3), (3, 6, 3), (2, 15, 7), (3, 15, 7)] {
+        for (rate, pattern) in [(1.0, Pattern::Bit), (0.3, Pattern::Bit), (1.0, Pattern::Mask)] {
+            let mut rig = Rig::new(copies, workers);
+            rig.view.protocol = Version::CONCLUSIVE_QUARANTINES;
+            for host in &rig.hosts[..bad] {
+                host.faults.inject(Fault { rate, pattern, ..Fault::always(FlipWrite) });
+            }
+            // Stuck machines that are most of one sample pass for a handler that reads its host.
+            let shielded = if pattern == Pattern::Mask { ERRATIC_FOR } else { Duration::ZERO };
+            let deadline = rig.moment + shielded + ms(2000);
+            while rig.quarantined().len() < bad && rig.moment < deadline {
+                rig.load(&["add"], ms(100));
+            }
+            let causes = Vec::from_iter(rig.reports().into_iter().map(|report| report.cause));
+            let context = format!("{copies} copies of {workers}, {rate}, {pattern:?}: {causes:?}");
+            assert_eq!(rig.quarantined(), Vec::from_iter(0..bad), "{context}");
+            assert_eq!(rig.view.machines.len(), bad, "{context}: nobody else has a strike");
+
+            let earlier = rig.leader.invocations.len();
+            rig.load(&["add"], ms(50));
+            rig.run_for(ms(50));
+            let later = &rig.leader.invocations[earlier..];
+            assert!(later.iter().all(|it| it.end == Some(End::Committed)), "{context}");
+        }
+    }
+}
+
+#[test]
+fn a_handler_that_spares_some_machines_gets_none_of_the_others_a_strike() {
+    for (copies, workers) in [(2, 6), (2, 15), (3, 6), (3, 15)] {
+        for source in ["loaded coin", "entropy at times", "most hosts"] {
+            let mut rig = Rig::new(copies, workers);
+            for round in 0..40 {
+                rig.invoke(&round.to_string(), "leak", &format!("{source:?}"));
+                // No earlier finding against the handler shields the machines.
+                rig.run_for(ms(11_000));
+            }
+            let context = format!("{source}, {copies} copies of {workers}");
+            assert!(rig.divergences() > 0 && rig.view.machines.is_empty(), "{context}");
+        }
+    }
 }
 
 #[test]

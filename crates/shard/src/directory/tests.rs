@@ -163,6 +163,21 @@ fn quarantine_is_capped() {
 }
 
 #[test]
+fn conclusive_evidence_quarantines_up_to_half_and_leaves_a_crew() {
+    let (old, new) = (Version::RELEASE_0_4, Version::CONCLUSIVE_QUARANTINES);
+    // Against two witnesses, 23 faults are conclusive.
+    for (protocol, workers, faults, expected) in
+        [(new, 15, 23, 7), (new, 6, 23, 3), (new, 4, 23, 1), (new, 15, 22, 3), (old, 15, 23, 3)]
+    {
+        let mut directory = Directory::new(workers);
+        directory.view.protocol = protocol;
+        (0..workers).for_each(|worker| directory.strike(worker, faults));
+        assert_eq!(directory.quarantined().len(), expected, "{workers} workers, {faults} faults");
+        assert!(directory.view.alarm.is_some());
+    }
+}
+
+#[test]
 fn a_quarantine_leaves_a_crew_on_the_active_build() {
     let mut directory = Directory::new(4);
     directory.join(4..15, 2);

@@ -3,7 +3,7 @@
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_sim::{Cluster, Failure, Plan};
 
-use super::{SECOND, SEEDS, deposit, leader, script};
+use super::{Operation, SECOND, SEEDS, deposit, leader, script};
 
 /// Asserts that a deposit of 1 gives this balance within `limit`.
 fn assert_served(cluster: &mut Cluster, balance: i64, limit: std::time::Duration) {
@@ -60,5 +60,30 @@ fn a_stalling_worker_in_a_pool_of_seven_delays_no_call() -> Result<(), Failure> 
         let flips = Fault { rate: 0.2, count: Some(1), ..Fault::always(FaultKind::FlipWrite) };
         cluster.inject(workers[1], flips);
         (101..160).for_each(|balance| assert_served(cluster, balance, SECOND / 10));
+    })
+}
+
+#[test]
+fn three_corrupt_workers_of_six_are_all_quarantined() -> Result<(), Failure> {
+    (0..SEEDS).flat_map(|seed| [(seed, 2), (seed, 3)]).try_for_each(|(seed, copies)| {
+        let mut plan = Plan::calm(seed);
+        (plan.shape.copies, plan.workers, plan.worker_machines) = (copies, 6, 6);
+        let mut cluster = Cluster::start(plan);
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        for worker in &cluster.workers()[..3] {
+            cluster.inject(*worker, Fault::always(FaultKind::FlipWrite));
+        }
+        for account in 0..20 {
+            cluster
+                .invoke(&format!("account-{account}"), Operation::Deposit { amount: 123_456_789 });
+            cluster.run_for(SECOND / 10);
+        }
+        // The audit checks that these are the corrupt ones.
+        assert!(
+            cluster.views().all(|view| view.machines_in_quarantine().len() == 3),
+            "seed {seed}"
+        );
+        (101..130).for_each(|balance| assert_served(&mut cluster, balance, SECOND / 10));
+        cluster.audit()
     })
 }

@@ -1,0 +1,50 @@
+# Finding several bad workers at once
+
+## The problem
+
+With 3 corrupt workers of 6, at 2 copies and 2,000 calls a second, about 2,340 invocations were rejected in every 5 s, with no end.
+Of 59 decided analyses, 49 called the handler nondeterministic, since three quarters of the witnesses had to agree and the corrupt
+workers were among them. The other 10 gave all three workers strikes, but the cap of a fifth allowed one quarantine.
+
+## Options
+
+These were weighed by argument, and only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Ask for half of the witnesses | A handler that goes wrong in one run of ten spares half of them in a few rounds. |
+| Dismiss a witness that contradicts itself, and count 24 replays again | That handler passes 24 replays 8% of the time, and each dismissal gives it another try. |
+| Dismiss only a witness that is never right | Machines that are wrong half of the time still shield each other. |
+| Give each machine a test program with a known answer | A bad core fails on particular code and data, so it would pass. |
+| Replay until chance cannot explain who was spared | chosen |
+
+A handler's randomness treats all machines alike. So if one machine has gone wrong k times and w others never have, chance explains
+that once in (w + 1)^k times, whatever the handler's rate. The bar is the old 2^24, times 2^12 because the witnesses are picked with
+hindsight. Both k and w can be counted in the evidence as it was already stored, so the directory's replicas apply the same function.
+
+The three quarters are gone. So is the choice of trusted witnesses, with its second draw for machines on probation.
+When several machines have gone wrong, each now needs conclusive evidence, where one fault used to do.
+
+## What replays cannot tell
+
+A handler that reads its host does not treat machines alike. If it has one outcome on two hosts and a different one on each of the rest,
+it looks just like stuck memory cells in the rest. So such machines must not outnumber the witnesses, and conclusive evidence stops at
+half of the pool. The fifth stays for other strikes, which a rarely nondeterministic handler can earn.
+
+The first test expected 7 stuck machines of 15 to be found in 2 s, and only 5 were. The rest waited out the 10 s for which a finding
+against the handler shields machines, as one sample of the pool can have more stuck machines than sound ones. Letting conclusive evidence
+through that shield would give a handler that reads its host four lucky draws a second, so the shield stays. It never covers machines that go wrong in several ways.
+
+## Results
+
+Real processes, a dev build on four cores of a loaded host, and `flip_write` on every write. Times count from the injection.
+
+| Corrupt, workers, copies | Quarantined in every view after | Rejected in all | The last after |
+| --- | --- | --- | --- |
+| 3, 6, 2 (three runs) | 0.22, 0.26 and 0.27 s | 99, 79 and 52 | 0.23 to 0.27 s |
+| 3, 6, 3 | 0.43 s | 125 | 0.43 s |
+| 4, 6, 2 | 0.60 s, for three of them | 595 | 0.72 s |
+| 1, 6, 3 | 0.13 s, and 0.20 s before the change | 0 | |
+
+The second and third rows leave fewer than two sound crews, so a diverged send has no fresh crew for its retry. Their audits failed
+on credits that had not committed.
