@@ -156,7 +156,10 @@ impl EncodedRequest {
         let due_bytes =
             strings.iter().sum::<usize>() + origin_bytes + size_of::<Seal>() + trace_bytes;
         (encoded.len() == due_bytes).then(|| {
-            let is_intact = seal == Seal::of_pieces([entity_and_origin, call]);
+            let is_intact = match source.sort {
+                Sort::Query => seal == Request::seal_of_encoded_query(entity_and_origin, call),
+                _ => seal == Seal::of_pieces([entity_and_origin, call]),
+            };
             let (bytes, entity) = (SmallVec::from_slice(encoded), Entity::decoded(entity));
             Self::with_hashes(bytes, subject_bytes, entity, source, (handler, body), is_intact)
         })
@@ -364,6 +367,20 @@ mod tests {
             let damaged = EncodedRequest::new(&request);
             assert!(!damaged.is_intact() && !damaged.decode().is_intact());
         }
+    }
+
+    #[test]
+    fn the_repeats_of_a_query_share_its_seal_but_neither_its_id_nor_what_copies_attest() {
+        let query = |nonce, input: &'static str| {
+            let (entity, origin) = ("account/ann".parse().unwrap(), Origin::Query { nonce });
+            EncodedRequest::new(&Request::new(entity, origin, "sum".into(), input.into()))
+        };
+        let (first, repeat) = (query(Seal(1), "1"), query(Seal(u64::MAX), "1"));
+        assert!(first.is_intact() && repeat.is_intact());
+        assert_eq!(first.seal(), repeat.seal());
+        assert!(first.id() != repeat.id() && first.subject_seal() != repeat.subject_seal());
+        assert_ne!(first.seal(), query(Seal(1), "2").seal());
+        assert!(!EncodedRequest::new(&Request { body: "2".into(), ..first.decode() }).is_intact());
     }
 
     #[test]

@@ -24,7 +24,7 @@ pub struct Request {
 pub struct Subject {
     pub entity: Entity,
     pub origin: Origin,
-    /// Covers the entity, the origin, the handler and the body.
+    /// Covers the entity, the origin, the handler and the body. See [`Request::seal_of`].
     pub seal: Seal,
 }
 
@@ -140,8 +140,22 @@ impl Request {
         *seal == Self::seal_of(entity, origin, &self.handler, &self.body)
     }
 
+    /// Every repeat of a request has the same seal, by which one that stops its workers is withheld.
+    /// So a query's nonce is left out. Its ID covers that, and its caller checks the ID.
     pub fn seal_of(entity: &Entity, origin: &Origin, handler: &Name, body: &Bytes) -> Seal {
+        let origin = match origin {
+            Origin::Query { .. } => &Origin::Query { nonce: Seal::default() },
+            Origin::Client { .. } | Origin::Send { .. } => origin,
+        };
         Seal::of(&(entity, origin, handler, body))
+    }
+
+    /// The same for an encoded query, whose nonce ends the first of these two pieces.
+    #[cold]
+    pub fn seal_of_encoded_query(entity_and_origin: &[u8], handler_and_body: &[u8]) -> Seal {
+        const NO_NONCE: [u8; size_of::<Seal>()] = [0; _];
+        let before_nonce = &entity_and_origin[..entity_and_origin.len() - NO_NONCE.len()];
+        Seal::of_pieces([before_nonce, &NO_NONCE, handler_and_body])
     }
 }
 

@@ -7,9 +7,7 @@
 use serde::de::DeserializeOwned;
 use twinrun_proto::bundle::{Bundle, ClientStatement};
 use twinrun_proto::client::{Ask, Sends};
-use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::proof::{Concluded, End};
-use twinrun_proto::request::Request;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, NodeId, Seal, ShardId};
 
@@ -25,7 +23,7 @@ impl Topic {
     pub fn of(question: &Question) -> Self {
         match question {
             Question::Invoke(it) => Self::new("invoke", it.entity(), it.idempotency_key()),
-            Question::Query(it) => Self::of_query(&it.clone().into_request(Seal::default())),
+            Question::Query(it) => Self(it.clone().into_request(Seal::default()).seal()),
             Question::Read(entity) => Self::new("read", entity, None),
             Question::Recall { entity, key } => Self::new("recall", entity, Some(key)),
             Question::Cancel { entity, key } => Self::new("cancel", entity, Some(key)),
@@ -36,19 +34,13 @@ impl Topic {
     /// Whether this is the ask's topic. An ask with a seal of its own is safe from then on.
     pub(super) fn is_of(self, ask: &Ask) -> bool {
         self == match ask {
-            Ask::Invoke(it) if it.is_query() => Self::of_query(it),
+            Ask::Invoke(it) if it.is_query() => Self(it.seal()),
             Ask::Invoke(it) => Self::new("invoke", it.entity(), it.idempotency_key()),
             Ask::Read { entity, .. } => Self::new("read", entity, None),
             Ask::Recall { entity, key, .. } => Self::new("recall", entity, Some(key)),
             Ask::Cancel(it) => Self::new("cancel", &it.entity, Some(&it.key)),
             _ => return false,
         }
-    }
-
-    /// A query is sealed only once it has its nonce, so its topic covers all the rest of it.
-    fn of_query(request: &EncodedRequest) -> Self {
-        let Request { subject, handler, body, .. } = request.decode();
-        Self(Seal::of(&("query", subject.entity, handler, body)))
     }
 
     /// The client drops the spaces round a key, unless an invocation is stored with them.

@@ -162,8 +162,13 @@ impl<'a> StepRef<'a> {
     fn seals(&self) -> Seals {
         let named = &self.subject[..self.subject.len() - size_of::<Seal>()];
         let sealed = |out: &mut Vec<u8>| [named, self.call].iter().for_each(|it| out.extend(*it));
-        let is_intact = codec::with_written(sealed, Seal::of_bytes) == self.seal;
-        Seals { is_intact, subject: Seal::of_bytes(self.subject) }
+        let due = match self.origin {
+            OriginRef::Other(Origin::Query { .. }) => {
+                Request::seal_of_encoded_query(named, self.call)
+            }
+            _ => codec::with_written(sealed, Seal::of_bytes),
+        };
+        Seals { is_intact: due == self.seal, subject: Seal::of_bytes(self.subject) }
     }
 }
 
