@@ -9,6 +9,7 @@ from decimal import Decimal
 from enum import Enum
 from itertools import count
 from typing import Annotated, Any, Generic, Self, TypeVar
+from zoneinfo import ZoneInfo
 
 import pydantic
 import pytest
@@ -20,6 +21,7 @@ from twinrun._operations import prepare
 
 T = TypeVar("T")
 NOON = datetime(2026, 1, 1, 12)
+REPEATED_HOUR = datetime(2026, 10, 25, 2, 30, tzinfo=ZoneInfo("Europe/Berlin"))
 YEN = {"amount": 500, "currency": "JPY"}
 Lowered = Annotated[str, PlainSerializer(lambda key: key.lower(), when_used="json")]
 
@@ -159,6 +161,8 @@ def test_a_loss_is_refused_with_or_without_a_handler(kind: Any, value: object, c
         ),
         (Decimal, Decimal("1234567890.123456789012"), "1234567890.123456789012"),
         (dict[int, int], {1: 2**70}, {"1": 2**70}),
+        (datetime, REPEATED_HOUR, "2026-10-25T02:30:00+02:00"),
+        (dict[datetime, int], {REPEATED_HOUR.replace(fold=1): 5}, {"2026-10-25T02:30:00+01:00": 5}),
         (
             Annotated[SecretStr, PlainSerializer(lambda it: it.get_secret_value())],
             SecretStr("a"),

@@ -64,6 +64,24 @@ def test_a_handlers_result_keeps_its_digits_even_if_its_model_is_strict(echoing:
         read(echoing, Receipt, text.replace("0.1]", '"0.1"]'))
 
 
+class Paid(pydantic.BaseModel):
+    details: pydantic.JsonValue
+    fee: Decimal
+
+
+class Unpaid(pydantic.BaseModel):
+    reason: str | None = None
+
+
+def test_a_fraction_reaches_its_type_as_a_float_unless_that_would_drop_a_digit(
+    echoing: Client,
+) -> None:
+    for fee in ("0.1", "12.50", RATE):
+        paid = read(echoing, Paid | Unpaid, f'{{"details":{{"rate":1.5}},"fee":{fee}}}')
+        assert (type(paid), paid.details, str(paid.fee)) == (Paid, {"rate": 1.5}, fee)
+    assert read(echoing, Enum("Vat", {"standard": 0.19}), "0.19").name == "standard"
+
+
 def test_any_error_of_a_validator_still_shows_the_commit(echoing: Client) -> None:
     faulty = Annotated[int, pydantic.AfterValidator(lambda it: 1 / it)]
     with pytest.raises(AfterCommit, match="itself committed") as raised:
@@ -102,3 +120,12 @@ def test_a_strict_union_is_not_read_as_another_member(echoing: Client) -> None:
     """As JSON, pydantic 2.13 reads it as `Waiting.absent`. An error is as good as the truth."""
     with suppress(UnexpectedResult):
         assert read(echoing, StrictUnion, '{"outcome":"paid"}').outcome is Ended.paid
+
+
+class Settled(pydantic.BaseModel, strict=True):
+    at: datetime
+
+
+def test_a_strict_member_of_a_union_is_not_passed_over_for_a_looser_one(echoing: Client) -> None:
+    got = read(echoing, list[Settled | Unpaid], f'[{{}},{{"at":"{NOON.isoformat()}"}}]')
+    assert got == [Unpaid(), Settled(at=NOON)]

@@ -1,12 +1,13 @@
 """A handler's name, together with the types of its input and its result."""
 
+from contextlib import suppress
 from copy import deepcopy
 from dataclasses import replace
 from typing import Any, Generic, TypeVar
 
 from . import _json
 from ._errors import HAS_COMMITTED, UnexpectedResult
-from ._read_back import Contents
+from ._read_back import Contents, models_in
 from ._results import Committed, Result
 
 Input = TypeVar("Input")
@@ -46,10 +47,18 @@ class Handler(Generic[Input, Result]):
             raise UnexpectedResult(detail, committed) from error
 
     def read_result(self, text: str) -> Result:
+        """Pydantic rounds decimals when it reads JSON, so that reading is only a guide."""
+
+        def read(strict: bool | None) -> Result:
+            return self._result.validate_python(_json.decode_keeping_zeros(text), strict=strict)
+
         try:
-            return self._result.validate_python(_json.decode_with_decimals(text))
+            models = models_in(self._result.validate_json(text))
         except ValueError:
-            # A strict model takes a text for an enum or a time only if it comes as JSON. The value
-            # that pydantic reads from JSON is not used, as it has rounded decimals.
-            self._result.validate_json(text)
-            return self._result.validate_python(_json.decode_with_decimals(text), strict=False)
+            return read(strict=None)
+        with suppress(ValueError):
+            if models_in(result := read(strict=None)) == models:
+                return result
+        # A strict model takes a text for an enum or a time only if it comes as JSON. So it has just
+        # refused the result, or a union has passed it over for another member.
+        return read(strict=False)

@@ -42,6 +42,12 @@ def _float_if_exact(digits: str) -> Decimal | float:
     return rounded if Decimal(repr(rounded)) == exact else exact
 
 
+def _float_if_same_digits(digits: str) -> Decimal | float:
+    """A `Decimal` field must get the last zero of 12.50. Many other types take only a float."""
+    rounded, exact = float(digits), _decimal(digits)
+    return rounded if str(Decimal(repr(rounded))) == str(exact) else exact
+
+
 def _decoder(fraction: Callable[[str], object]) -> Callable[[str], Any]:
     usual = json.JSONDecoder(parse_float=fraction)
     unbounded = json.JSONDecoder(parse_float=fraction, parse_int=lambda it: int(Decimal(it)))
@@ -57,7 +63,7 @@ def _decoder(fraction: Callable[[str], object]) -> Callable[[str], Any]:
 
 
 decode = _decoder(_float_if_exact)
-decode_with_decimals = _decoder(_decimal)
+decode_keeping_zeros = _decoder(_float_if_same_digits)
 
 
 def member_text(text: str, name: str) -> str:

@@ -7,6 +7,7 @@ shows any such loss, whatever caused it.
 import dataclasses
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Set
+from datetime import datetime, timezone
 from typing import Any
 
 _ADVICE = "if its JSON is what you mean to send, pass that JSON as bytes"
@@ -34,7 +35,7 @@ class Contents:
             generic = getattr(value, "__pydantic_generic_metadata__", {}).get("origin")
             return {name: self._tree(it) for name, it in fields} | {_CLASS: generic or type(value)}
         if isinstance(value, Mapping):
-            return {key: self._tree(it) for key, it in value.items()}
+            return {_at_fixed_offset(key): self._tree(it) for key, it in value.items()}
         if isinstance(value, list | tuple | deque):
             return [self._tree(it) for it in value]
         if isinstance(value, Set):
@@ -44,7 +45,7 @@ class Contents:
             )
         if isinstance(value, Iterator):
             raise TypeError("an Iterable or an iterator can be read only once; use a list")
-        return value
+        return _at_fixed_offset(value)
 
     def check_reads_back(self, text: str, validate_json: Callable[[str], object]) -> None:
         try:
@@ -59,6 +60,25 @@ class Contents:
         """A dict may name a model's fields in either way."""
         if (path := _lost_key(self.tree, by_alias)) and _lost_key(self.tree, by_name):
             raise ValueError(f"input{path} would not be sent, as the handler's type drops it")
+
+
+def models_in(value: object) -> list[type]:
+    """The class of each model and dataclass in a value, which shows what its unions have chosen."""
+    if value is None or isinstance(value, str | int | float):
+        return []
+    if isinstance(value, Mapping):
+        value = list(value.values())
+    if isinstance(value, list | tuple | deque):
+        return [model for part in value for model in models_in(part)]
+    fields = _fields(value)
+    return [] if fields is None else [type(value), *models_in([it for _, it in fields])]
+
+
+def _at_fixed_offset(value: object) -> object:
+    """In an hour that its zone repeats, a time equals none in any other zone (PEP 495)."""
+    if isinstance(value, datetime) and (offset := value.utcoffset()) is not None:
+        return value.replace(tzinfo=timezone(offset))
+    return value
 
 
 def _fields(value: Any) -> list[tuple[str, object]] | None:
