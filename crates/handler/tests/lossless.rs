@@ -1582,3 +1582,17 @@ fn one_hook_lets_parked_timers_bounces_and_outcomes_run() {
         assert!(kit.parked().is_empty(), "{:?}", kit.parked());
     }
 }
+
+#[test]
+fn an_empty_value_may_be_left_out_under_an_alias_too() {
+    data! {
+        struct Line {
+            #[serde(default, alias = "memo", skip_serializing_if = "Option::is_none")]
+            note: Option<String>,
+            #[serde(default, skip_serializing)] cap: u8,
+        }
+    }
+    assert_eq!(read::<Vec<Line>>(r#"[{"memo":null}]"#).unwrap(), "[{}]");
+    unreadable::<Line>(r#"{"cap":0}"#, "`held.cap` is stored");
+    unreadable::<Line>(r#"{"limit":0}"#, "`held.limit` is stored");
+}

@@ -7,12 +7,15 @@
 //! Two other differences pass, because serde itself shows them to be harmless: a name that the type
 //! declares as an [alias](super::names), and an empty value in a field that the serializer skips.
 
+use std::cell::RefCell;
+
+use foldhash::HashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::json::{self, HAS_MAP_ENTRIES};
 
 use super::Loss;
-use super::names::Names;
+use super::names::{Meaning, Names};
 use super::parts::{Key, Members, Parts, is_same_number};
 use super::watch::Notes;
 
@@ -25,7 +28,9 @@ pub(super) fn check<T: Serialize + DeserializeOwned>(
 ) -> Result<(), Loss> {
     let (old, old_names) = with_names::<T>(stored);
     let (new, new_names) = with_names::<T>(rewritten);
-    Comparison { old_names, new_names }.values(&old, &new, &json::outline(value)?, "")
+    let fields_named = &|name: &str| Notes::fields_named::<T>(stored, name);
+    let comparison = Comparison { old_names, new_names, fields_named, skipped: RefCell::default() };
+    comparison.values(&old, &new, &json::outline(value)?, "")
 }
 
 /// The text that was decoded, which may have its keys in another order, and the names in it. A text
@@ -39,12 +44,15 @@ fn with_names<T: DeserializeOwned>(text: &[u8]) -> (String, Names) {
     named.unwrap_or_else(|_| (owned(text), Names::default()))
 }
 
-struct Comparison {
+struct Comparison<'a> {
     old_names: Names,
     new_names: Names,
+    fields_named: &'a dyn Fn(&str) -> Vec<Meaning>,
+    /// Caches `fields_named`, which decodes the whole text.
+    skipped: RefCell<HashMap<String, Vec<Meaning>>>,
 }
 
-impl Comparison {
+impl Comparison<'_> {
     /// `outline` is the [outline](json::outline) of `new`.
     fn values(&self, old: &str, new: &str, outline: &str, path: &str) -> Result<(), Loss> {
         let unquoted = old.strip_prefix('"').zip(new.strip_prefix('"'));
@@ -85,6 +93,9 @@ impl Comparison {
         outline: &Members<'a>,
         path: &str,
     ) -> Result<(), Loss> {
+        let skipped = Vec::from_iter(outline.keys().filter(|it| !unmatched.contains_key(*it)));
+        let is_skipped =
+            |key: &Key| skipped.iter().any(|it| self.is_name_of_skipped(&key.0, &it.0));
         for (key, value) in old {
             let path = format!("{path}.{}", key.0);
             let is_new_name = |it: &&Key| !old.contains_key(*it) && self.is_alias(&key.0, &it.0);
@@ -96,7 +107,7 @@ impl Comparison {
                 Some((new, outline)) => {
                     self.values(value.get(), new.get(), outline.get(), &path)?
                 }
-                None if outline.contains_key(key) && is_empty(value.get()) => {}
+                None if is_empty(value.get()) && is_skipped(key) => {}
                 None => return Err(Loss::at(&path, "is stored, and this build would drop it")),
             }
         }
@@ -109,6 +120,16 @@ impl Comparison {
             }
             _ => Ok(()),
         }
+    }
+
+    /// A skipped field's name is in neither text, so the type must be asked for it.
+    fn is_name_of_skipped(&self, old: &str, field: &str) -> bool {
+        old == field
+            || self.old_names.meaning_of(old).is_some_and(|meaning| {
+                let mut skipped = self.skipped.borrow_mut();
+                let fields = skipped.entry(field.into());
+                fields.or_insert_with(|| (self.fields_named)(field)).contains(&meaning)
+            })
     }
 
     fn is_alias(&self, old: &str, new: &str) -> bool {

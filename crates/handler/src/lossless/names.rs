@@ -17,6 +17,13 @@ pub(super) struct Names(HashMap<usize, Meaning>);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Meaning(TypeId, u64);
 
+impl Meaning {
+    /// That of a name which was decoded as `value`.
+    pub fn of<T>(value: &T) -> Self {
+        Self(typeid::of::<T>(), variant_number(value))
+    }
+}
+
 impl Names {
     /// Notes that `name` was decoded as `value` by a type that has `declared` these names. Any other
     /// name is ignored by a struct, or taken for `#[serde(other)]` by an enum.
@@ -25,7 +32,7 @@ impl Names {
         // A decoder that was written by hand may read every name as a `String`, which has no variants.
         let is_derived = type_name::<T>().ends_with("::__Field");
         if is_derived && declared.contains(&name) {
-            self.0.insert(name.as_ptr().addr(), Meaning(typeid::of::<T>(), variant_number(value)));
+            self.0.insert(name.as_ptr().addr(), Meaning::of(value));
         }
     }
 

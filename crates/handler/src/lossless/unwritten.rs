@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 
 use super::Loss;
 use super::model::summarize;
+use super::names::Meaning;
 use super::tree::Tree;
 use super::variants::AllTagged;
 use super::watch::{Notes, Struct};
@@ -32,7 +33,7 @@ pub(super) fn check<T: Serialize + DeserializeOwned>(
 fn check_struct(
     declared: &Struct,
     tree: &Tree,
-    identify: &dyn Fn(&'static str) -> Option<u64>,
+    identify: &dyn Fn(&'static str) -> Option<Meaning>,
 ) -> Result<(), Loss> {
     let (mut is_sound, mut first_unwritten) = (false, None);
     tree.each_of_type(declared.name, "", &mut |path, written| {

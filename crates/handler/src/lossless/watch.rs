@@ -13,8 +13,8 @@ use serde::de::{
 use smallvec::SmallVec;
 use twinrun_proto::json;
 
-use super::names::Names;
-use super::variants::{Buffered, variant_number};
+use super::names::{Meaning, Names};
+use super::variants::Buffered;
 
 type Name = &'static str;
 
@@ -42,7 +42,7 @@ pub(super) struct Notes {
     structs: RefCell<SmallVec<[Struct; 4]>>,
     /// Stops decoding at this struct, to ask which of its fields has this name.
     question: Option<(Struct, Name)>,
-    answer: Cell<Option<u64>>,
+    answer: Cell<Option<Meaning>>,
     /// `None` until serde buffers something.
     buffered: RefCell<Option<Buffered>>,
     /// Serde has filled a buffer, and has not yet returned the value that it makes of it.
@@ -88,11 +88,26 @@ impl Notes {
         self.structs.borrow()
     }
 
-    /// A number that stands for the field which has this name, in a struct that `text` contains.
-    pub fn identify<T: DeserializeOwned>(text: &[u8], within: Struct, name: Name) -> Option<u64> {
+    /// The field which has this name, in a struct that `text` contains.
+    pub fn identify<T: DeserializeOwned>(
+        text: &[u8],
+        within: Struct,
+        name: Name,
+    ) -> Option<Meaning> {
         let notes = Self { question: Some((within, name)), ..Self::default() };
         drop(notes.decode::<T>(text));
         notes.answer.get()
+    }
+
+    /// The field which has this name in each struct that `text` contains, even if the text omits it.
+    #[cold]
+    pub fn fields_named<T: DeserializeOwned>(text: &[u8], name: &str) -> Vec<Meaning> {
+        let notes = Self::default();
+        drop(notes.decode::<T>(text));
+        let field_of = |within: Struct| {
+            Self::identify::<T>(text, within, within.fields.iter().find(|it| **it == name)?)
+        };
+        notes.structs.into_inner().into_iter().filter_map(field_of).collect()
     }
 
     /// Notes a struct. If the question is about it, gives the name that is asked after.
@@ -126,7 +141,7 @@ impl<'de> MapAccess<'de> for Question<'_> {
         seed: K,
     ) -> Result<Option<K::Value>, Self::Error> {
         let field = seed.deserialize(StrDeserializer::new(self.0))?;
-        self.1.answer.set(Some(variant_number(&field)));
+        self.1.answer.set(Some(Meaning::of(&field)));
         Err(Error::custom("only a question"))
     }
 
