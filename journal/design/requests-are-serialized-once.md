@@ -46,6 +46,17 @@ Encoding and decoding alone, in µs a call, is steadier. Each figure is the best
 
 So an untyped call pays about 4.5 µs, under 2% of its CPU, for its `Invocation` and its result's text. A typed one saves about 60 µs.
 
+## What an independent test found
+
+| Input or result | What happened | The rule now |
+| --- | --- | --- |
+| `Paid \| Unpaid`, where `Paid` has a `JsonValue` that holds 1.5 | Every fraction was a `Decimal`, which `JsonValue` refuses, so the result was `Unpaid`. | A fraction is a float if that has the very same digits. |
+| The same, where `Paid` is strict and has a time | It was `Unpaid`, as a strict model takes a time as text only from JSON. | The exact reading must choose the same models as pydantic's reading of the JSON. |
+| A dataclass whose `__post_init__` sets a `field(init=False)` | It was sent without that field, as reading back set it again. Running the deleted tests against the new code showed this. | It is refused, as in release 0.4. |
+| A time in the hour that its zone repeats | It was refused, as such a time equals none in another zone. | Times are compared at their offsets. |
+
+The rates above are from before these changes, which validate a typed result twice.
+
 ## What remains
 
 A request that is built again can still differ, and gets `KeyReused`, whose text now says that the first may have committed.

@@ -70,6 +70,23 @@ LATE = Late()
 LATE.fee = 30
 
 
+@dataclass
+class WithFee:
+    fee: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.fee = 30
+
+
+@dataclass
+class Priced:
+    fees: list[int] = field(init=False, default_factory=list)
+    _cache: str = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.fees, self._cache = [30], "30"
+
+
 class Charge(BaseModel):
     amount: int
 
@@ -121,6 +138,7 @@ def sent(kind: Any, body: object) -> Any:
         (Part, ForeignPart(5, "JPY"), "currency"),
         (Part, Part(5000), "less than or equal to 500"),
         (Late, LATE, "fee"),
+        (WithFee, WithFee(), "without fee"),
         (Leg, YEN, "currency"),
         (Charge, Charge(amount=470), "amount"),
         (SecretStr | None, SecretStr("DE89"), "read back"),
@@ -168,6 +186,7 @@ def test_a_loss_is_refused_with_or_without_a_handler(kind: Any, value: object, c
             SecretStr("a"),
             "a",
         ),
+        (Priced, Priced(), {"fees": [30]}),
         (Encoded, Encoded("hello"), {"payee": "aGVsbG8="}),
         (Open, Open(Price=Cents(amount=1)), {"Price": {"amount": 1}}),
     ],

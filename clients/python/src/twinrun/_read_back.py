@@ -32,6 +32,7 @@ class Contents:
             return value
         if (fields := _fields(value)) is not None:
             self.has_model = True
+            _check_all_are_written(type(value))
             generic = getattr(value, "__pydantic_generic_metadata__", {}).get("origin")
             return {name: self._tree(it) for name, it in fields} | {_CLASS: generic or type(value)}
         if isinstance(value, Mapping):
@@ -79,6 +80,14 @@ def _at_fixed_offset(value: object) -> object:
     if isinstance(value, datetime) and (offset := value.utcoffset()) is not None:
         return value.replace(tzinfo=timezone(offset))
     return value
+
+
+def _check_all_are_written(kind: type) -> None:
+    """Pydantic leaves out a field that only `__post_init__` sets, and reading sets it again."""
+    for it in dataclasses.fields(kind) if dataclasses.is_dataclass(kind) else ():
+        lacks_default = it.default is it.default_factory is dataclasses.MISSING
+        if not it.init and lacks_default and not it.name.startswith("_"):
+            raise TypeError(f"a {kind.__name__} would be sent without {it.name}; give it a default")
 
 
 def _fields(value: Any) -> list[tuple[str, object]] | None:
