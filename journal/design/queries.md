@@ -22,6 +22,8 @@ The options were settled by argument, and only the chosen ones were measured.
 - The client doubts a refusal after it has sent a call twice, as the first send may have committed. So `twinrun query` with a wrong name waited out its time and said "try again".
   A test on real processes found it. A query commits nothing, so its refusal is now believed.
 - A query's input is JSON in the URL. openapi-typescript gives such a parameter the type `string`, so the typed TypeScript client checks only a query's name and result.
+- A query's seal covered its nonce, and requests are withheld by their seals. So each repeat of a query that hung restarted a crew: 18 workers in 37 s, while all 20 calls
+  on its entity got 503. The seal now leaves the nonce out, as the query's ID covers it. The same test then cost 4 restarts in 60 s, and 2 of 479 calls got 503.
 
 ## Measured
 

@@ -109,8 +109,7 @@ impl Admission {
                     proposal.push(Item::Cancel(cancellation));
                     proposal.ending.insert(id);
                     // Its end may be logged already, so only the log can say what its callers hear.
-                    for (asker, _) in queues.withdraw_call(id).into_iter().flat_map(|it| it.askers)
-                    {
+                    for (asker, _) in queues.withdraw(id).into_iter().flat_map(|it| it.askers) {
                         repeat(env, asker, (entity.clone(), id), tables, proposal, out)?;
                     }
                 }

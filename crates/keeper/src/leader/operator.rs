@@ -62,7 +62,13 @@ pub fn handle(
                 if let Some(queued) = queued.as_ref().filter(|it| !is_open || is_final(&it.send)) {
                     queues.read_from_row(order.id, &queued.send.to);
                 }
-                if queues.open.contains(order.id.invocation()) {
+                // A send whose handler hangs may always be running, so an order that is sure to end it
+                // does not wait.
+                let running = queues.open.find(order.id.invocation()).map(|it| &queues.open[it]);
+                let interrupts = running.is_some_and(|it| !it.is_suspended && !it.is_guess)
+                    && (queued.as_ref())
+                        .is_some_and(|it| is_final(&it.send) && it.send.purpose.effect().is_none());
+                if running.is_some() && !interrupts {
                     let message = "this send is running, or waits for an inline effect".into();
                     out.reply(asker, Reply::Unavailable { message });
                     return Ok(());
@@ -72,6 +78,9 @@ pub fn handle(
                     return Ok(());
                 }
                 if proposal.questions.admit(env, asker, 0, out) {
+                    if interrupts {
+                        queues.withdraw(order.id.invocation());
+                    }
                     proposal
                         .push_sized(Item::Intervene(Box::new(sealed)), 2 * limits::MESSAGE_BYTES);
                 }

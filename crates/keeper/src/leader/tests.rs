@@ -9,7 +9,9 @@ use twinrun_proto::request::{Origin, Purpose, Request};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::{BuildId, Entity, Seal, Sealed, ShardId, Timestamp};
+use twinrun_scheduler::Scheduler;
 use twinrun_shard::Tables;
+use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Awaited, Hold, HoldKey, Parked, Queued, QueuedKey, Retry, Suspended};
 
 use super::effects::Effects;
@@ -18,6 +20,7 @@ use super::proposal::Proposal;
 use super::queues::{Queues, Suspensions};
 use super::rig::{Book, keeper_with};
 use super::sends::Inbox;
+use crate::Config;
 use crate::env::Env;
 use crate::out::{Asker, Out};
 
@@ -54,6 +57,19 @@ fn holds_of(requests: impl Iterator<Item = Request>) -> Book {
     book
 }
 
+pub(super) fn scheduler_of(env: &Env) -> Scheduler {
+    let Config { node, incarnation, seed, ref faults, .. } = env.config;
+    let scheduling = twinrun_scheduler::Config {
+        keeper: node,
+        thread: 0,
+        incarnation,
+        seed,
+        bookings: Default::default(),
+        faults: faults.clone(),
+    };
+    Scheduler::new(&scheduling, env.view.clone(), env.now)
+}
+
 /// Also returns how many portions that took.
 fn load(env: &Env, tables: &mut Tables) -> (Queues, usize) {
     let mut suspensions = Suspensions::new(tables).unwrap();
@@ -86,9 +102,8 @@ fn suspended_sends_take_no_room_from_the_callers_of_their_handler() {
     assert_eq!((rivals.waiting.calls, queues.open.waiting(), queues.open.calls()), (3, 3, 0));
 }
 
-#[test]
-fn a_bounce_is_refused_for_good_while_its_send_waits_for_an_inline_effect() {
-    let mut book = holds_of([payout_by_send(0)].into_iter());
+/// Queues a send, lets it run unless `book` has it suspended, and orders it to be bounced.
+fn order_a_bounce(mut book: Book) -> (Queues, Proposal) {
     let (id, from, to, (body, cause)) = (STREAM.at(0), account(1), account(0), Default::default());
     let (handler, purpose, bounce) = ("pay".into(), Purpose::Plain, Some("refund".into()));
     let send = PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct: true };
@@ -97,6 +112,8 @@ fn a_bounce_is_refused_for_good_while_its_send_waits_for_an_inline_effect() {
     let tables = &mut state.tables;
     let (mut queues, mut proposal) = (load(&env, tables).0, Proposal::new(STREAM.to, 1));
     let effects = Effects::load(&env, (STREAM.to, 1), tables).unwrap();
+    queues.add_stored_send(tables.get(&QueuedKey(id)).unwrap().unwrap());
+    queues.dispatch(&env, 0, &mut scheduler_of(&env), tables).unwrap();
 
     let order =
         Intervention { id, action: SendAction::Bounce, by: "ops".into(), note: "slow".into() };
@@ -104,6 +121,21 @@ fn a_bounce_is_refused_for_good_while_its_send_waits_for_an_inline_effect() {
     let (parts, out) =
         ((&effects, &mut queues, &mut proposal), &mut Out::new(&env.config, env.view.clone()));
     operator::handle(&env, asked, tables, parts, &mut Default::default(), out).unwrap();
+    (queues, proposal)
+}
+
+#[test]
+fn a_bounce_takes_its_send_out_of_a_run_that_never_ends() {
+    let (queues, mut proposal) = order_a_bounce(Book::default());
+    let run = queues.runs.values().next().expect("the send has started");
+    assert_eq!((run.steps.len(), run.void_from), (0, Some(0)));
+    let (entry, _) = proposal.take().pop().expect("the order is logged");
+    assert!(matches!(Vec::from_iter(entry.items())[..], [Item::Intervene(_)]));
+}
+
+#[test]
+fn a_bounce_is_refused_for_good_while_its_send_waits_for_an_inline_effect() {
+    let (_, mut proposal) = order_a_bounce(holds_of([payout_by_send(0)].into_iter()));
     let answer = proposal.questions.pop().and_then(|(_, held)| held).expect("it is to be repeated");
     assert!(matches!(&*answer, AdminAnswer::Refused(why) if why.contains("inline effect")));
 }

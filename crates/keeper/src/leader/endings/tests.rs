@@ -14,10 +14,10 @@ use twinrun_shard::ShardState;
 use twinrun_shard::rows::{Hold, HoldKey, Suspended};
 
 use super::*;
-use crate::Config;
 use crate::leader::queues::Suspensions;
 use crate::leader::rig::{Book, keeper_with};
 use crate::leader::sends::{ArrivingSend, Guesser};
+use crate::leader::tests::scheduler_of;
 
 const OFFICE: (ShardId, u64) = (ShardId(0), 1);
 const STREAM: StreamId = StreamId { from: ShardId(1), to: OFFICE.0, epoch: Epoch(7) };
@@ -74,6 +74,8 @@ fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
         // A send that an operator ends does not run, and holds up no other.
         ("send:1 send:2 go a:c discard:2 go", "a=1,2 log:1"),
         ("pause:1 send:1 send:2 go discard:1 go", "a=2"),
+        ("send:1 send:2 send:3 go discard:2 a:ccc go", "a=1,2,3 log:1 b=3"),
+        ("send:1 send:2 go a:pc go discard:1 go prelude go", "a=1,2 b=2"),
     ] {
         let mut rig = Rig::new();
         script.split(' ').for_each(|word| rig.play(word));
@@ -109,6 +111,7 @@ fn a_leader_holds_nothing_once_every_invocation_is_closed() {
         "guess:1 go a:c guess:2 late",
         "call:1 go a:p cancel:1",
         "call:1 go cancel:1 a:c",
+        "send:1 go discard:1 a:?",
     ] {
         let mut rig = Rig::new();
         script.split(' ').for_each(|word| rig.play(word));
@@ -165,24 +168,14 @@ impl Rig {
 
     fn on(book: Book) -> Self {
         let (env, mut state) = keeper_with(book);
-        let (view, now) = (env.view.clone(), env.now);
-        let Config { node, incarnation, seed, ref faults, .. } = env.config;
-        let scheduling = twinrun_scheduler::Config {
-            keeper: node,
-            thread: 0,
-            incarnation,
-            seed,
-            bookings: Default::default(),
-            faults: faults.clone(),
-        };
         let (guesses, waits, runs, logged, story) = Default::default();
         let mut suspensions = Suspensions::new(&mut state.tables).unwrap();
         assert!(suspensions.read_portion(&env, &mut state.tables).unwrap());
         Self {
-            scheduler: Scheduler::new(&scheduling, view.clone(), now),
+            scheduler: scheduler_of(&env),
             queues: Queues::load(&env, &mut state.tables, OFFICE, 1000, suspensions).unwrap(),
             proposal: Proposal::new(OFFICE.0, OFFICE.1),
-            out: Out::new(&env.config, view),
+            out: Out::new(&env.config, env.view.clone()),
             env,
             state,
             guesses,
@@ -212,12 +205,15 @@ impl Rig {
             }
             "prove" => drop(self.guesses.0.remove(&send)),
             "late" => self.env.now.moment = now + PROOFS_DUE,
-            "cancel" => drop(self.queues.withdraw_call(InvocationId::of(&entity(), object))),
+            "cancel" => drop(self.queues.withdraw(InvocationId::of(&entity(), object))),
             "pause" => {
                 let handler = format!("{}/send:{object}", entity().kind());
                 Arc::make_mut(&mut self.queues.view).paused_handlers.insert(handler.into());
             }
-            "discard" => self.queues.read_from_row(send, &entity()),
+            "discard" => {
+                self.queues.read_from_row(send, &entity());
+                self.queues.withdraw(send.invocation());
+            }
             "go" => self.start_runs(),
             "prelude" => {
                 let by = Member { node: NodeId(2), machine: MachineId(2) };

@@ -172,15 +172,20 @@ impl Queues {
         Some(invocation)
     }
 
-    /// Closes a client's call wherever it is, so that nothing more of it is logged. One that has issued
+    /// Closes a call or a send wherever it is, so that nothing more of it is logged. One that has issued
     /// an inline effect must go on, and stays.
-    pub fn withdraw_call(&mut self, id: InvocationId) -> Option<Invocation> {
+    pub fn withdraw(&mut self, id: InvocationId) -> Option<Invocation> {
         self.open.strikes.remove(&id);
         let slot = self.open.find(id).filter(|slot| !self.open[*slot].is_suspended)?;
-        let call = self.close(id)?;
-        self.entities.wake(name_of(&call)).calls.retain(|waiting| *waiting != slot);
-        self.void_step(self.entities.find(name_of(&call))?, slot);
-        Some(call)
+        let invocation = self.close(id)?;
+        let queue = self.entities.wake(name_of(&invocation));
+        queue.calls.retain(|waiting| *waiting != slot);
+        if invocation.sender.is_some() {
+            let is_another = |(_, send): &(_, WaitingSend)| *send != WaitingSend::Open(slot);
+            queue.waiting_sends().for_each(|line| line.retain(is_another));
+        }
+        self.void_step(self.entities.find(name_of(&invocation))?, slot);
+        Some(invocation)
     }
 
     /// A retry that had to wait may start.
