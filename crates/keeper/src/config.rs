@@ -29,8 +29,10 @@ pub struct Tuning {
     pub checkpoint_bytes: u64,
     /// or once it has logged anything and this long has passed.
     pub checkpoint_interval: Duration,
-    /// How much log a shard keeps behind its checkpoint, for peers that come back after a while.
+    /// How much log a shard keeps behind its checkpoint, for peers that lag.
     pub retained_log_bytes: u64,
+    /// For how long a shard keeps all of its log for a replica that is away, if the disk has room.
+    pub log_hold_time: Duration,
     /// How much of the end of a shard's log stays in memory.
     pub cached_log_bytes: usize,
     /// The size of one piece of a snapshot, or of a log that is copied during recovery.
@@ -79,6 +81,7 @@ impl Default for Tuning {
             checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(60),
             retained_log_bytes: 64 << 20,
+            log_hold_time: Duration::from_secs(30 * 60),
             cached_log_bytes: 4 << 20,
             chunk_bytes: 128 << 10,
             scrub_interval: Duration::from_secs(600),

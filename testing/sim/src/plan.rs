@@ -82,7 +82,8 @@ impl Plan {
             loses_commits: false,
             has_spare: false,
             has_diaries: false,
-            tuning: Tuning::default(),
+            // Scripts get a replica to copy a snapshot by keeping it away.
+            tuning: Tuning { log_hold_time: Duration::ZERO, ..Tuning::default() },
             latency: Duration::from_micros(500),
             is_steady: false,
             batching: Duration::ZERO,
@@ -169,10 +170,14 @@ impl Plan {
 }
 
 fn tuning(dice: &mut Dice) -> Tuning {
+    let checkpoint_bytes = pick(dice, &[500, 4000, 30_000, 1 << 20]);
+    let checkpoint_interval = Duration::from_millis(pick(dice, &[100, 1000, 60_000]));
+    let (retained_log_bytes, hold_s) = pick(dice, &[(0, 0), (2000, 0), (20_000, 2), (1 << 20, 60)]);
     Tuning {
-        checkpoint_bytes: pick(dice, &[500, 4000, 30_000, 1 << 20]),
-        checkpoint_interval: Duration::from_millis(pick(dice, &[100, 1000, 60_000])),
-        retained_log_bytes: pick(dice, &[0, 2000, 20_000, 1 << 20]),
+        checkpoint_bytes,
+        checkpoint_interval,
+        retained_log_bytes,
+        log_hold_time: Duration::from_secs(hold_s),
         cached_log_bytes: pick(dice, &[0, 2000, 1 << 20]),
         chunk_bytes: pick(dice, &[200, 2000, 1 << 17]),
         scrub_interval: Duration::from_millis(pick(dice, &[300, 2000, 10_000])),

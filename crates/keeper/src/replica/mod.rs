@@ -11,6 +11,7 @@ mod export;
 mod fitness;
 mod import;
 mod local;
+mod log_hold;
 mod messages;
 mod recovery;
 mod split_upkeep;

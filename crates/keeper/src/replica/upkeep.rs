@@ -4,11 +4,12 @@ use rand::Rng;
 use twinrun_proto::Moment;
 use twinrun_proto::disk::{Damaged, Scan, Table};
 use twinrun_proto::slots::SlotRange;
-use twinrun_replication::Replicator;
+use twinrun_replication::{Log, Replicator};
 use twinrun_shard::split::KeptKey;
 use twinrun_shard::{ShardState, Sum};
 
 use super::Local;
+use super::log_hold::LogHold;
 use super::timing::SCRUB_PACE;
 use crate::env::Env;
 
@@ -30,6 +31,7 @@ pub struct Upkeep {
     checkpoint_at: Moment,
     /// Scales both triggers, so that shards and replicas do not all checkpoint at once.
     jitter: f64,
+    hold: LogHold,
     scrub: Option<Scrub>,
     scrub_at: Moment,
 }
@@ -40,7 +42,14 @@ impl Upkeep {
         let checkpoint_at = env.now.moment + tuning.checkpoint_interval.mul_f64(jitter);
         let scrub_at =
             env.now.moment + tuning.scrub_interval.mul_f64(local.rng.random_range(0.1..1.0));
-        Self { checkpointed, checkpoint_at, jitter, scrub: None, scrub_at }
+        Self {
+            checkpointed,
+            checkpoint_at,
+            jitter,
+            hold: LogHold::default(),
+            scrub: None,
+            scrub_at,
+        }
     }
 
     pub fn scrub_now(&mut self) {
@@ -58,16 +67,25 @@ impl Upkeep {
             return;
         }
         let (tuning, head) = (&env.config.tuning, *state.head());
-        replicator.compact(
-            env.now.moment,
-            self.checkpointed,
-            tuning.retained_log_bytes,
-            !env.is_disk_full,
-        );
+        let (now, is_any_away) = (env.now.moment, lacks_a_voter(env, replicator.log()));
+        let is_held = self.hold.review(now, is_any_away, tuning.log_hold_time);
+        if !is_held {
+            replicator.compact(
+                now,
+                self.checkpointed,
+                tuning.retained_log_bytes,
+                !env.is_disk_full,
+            );
+        }
         let log = replicator.log();
         let logged = log.bytes_between(self.checkpointed, head.index());
         let is_due = env.now.moment >= self.checkpoint_at
             || logged as f64 >= tuning.checkpoint_bytes as f64 * self.jitter;
+        if is_held
+            && (env.is_disk_full || is_due && logged > 0 && is_over_its_share(env, local, log))
+        {
+            self.hold.give_up(now);
+        }
         if is_due
             && head.index() > self.checkpointed
             && let Some(membership) = log.membership_at(head.index())
@@ -120,4 +138,19 @@ impl Upkeep {
     pub fn next_wake(&self) -> Moment {
         self.scrub_at
     }
+}
+
+/// Whether a keeper on which the shard is placed has no vote in it.
+fn lacks_a_voter(env: &Env, log: &Log) -> bool {
+    let votes = |node| log.membership().is_some_and(|it| it.voters().any(|it| it.node == node));
+    !env.view.replicas(log.shard()).all(votes)
+}
+
+/// The logs of a keeper's shards may together take half as much as is still free.
+fn is_over_its_share(env: &Env, local: &Local, log: &Log) -> bool {
+    let me = env.config.node;
+    let is_here = |shard: &&_| env.view.replicas(**shard).any(|node| node == me);
+    let shards = env.view.placement.keys().filter(is_here).count() as u64;
+    let bytes = log.bytes_between(0, u64::MAX);
+    local.disk.usage().is_some_and(|disk| bytes * shards > (disk.size - disk.used) / 2)
 }

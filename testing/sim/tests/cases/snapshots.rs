@@ -58,3 +58,27 @@ fn chunks_of_two_scans_of_one_store_are_not_mixed() -> Result<(), Failure> {
         cluster.audit()
     })
 }
+
+/// The old leader is the one that is away, so the log is served by a replica that held it as a follower.
+#[test]
+fn a_replica_copies_a_snapshot_only_if_it_was_away_for_longer_than_the_log_is_held()
+-> Result<(), Failure> {
+    let cases = (0..SEEDS).flat_map(|seed| [(seed, 60, 0), (seed, 5, 1)]);
+    cases.into_iter().try_for_each(|(seed, hold_s, snapshots)| {
+        let mut plan = Plan::calm(seed);
+        (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (1, 10_000);
+        plan.tuning.log_hold_time = hold_s * SECOND;
+        let mut cluster = Cluster::start(plan);
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        let away = leader(&cluster);
+        cluster.kill(away);
+        for expected in 101..=300 {
+            assert_eq!(deposit(&mut cluster, 1), Some(expected));
+            cluster.run_for(SECOND / 5);
+        }
+        cluster.restart(away);
+        assert!(cluster.run_until(10 * SECOND, |it| it.is_ready(away)));
+        assert_eq!(count(&cluster, "a snapshot is installed"), snapshots);
+        cluster.audit()
+    })
+}
