@@ -221,6 +221,22 @@ fn a_parent_that_may_have_lost_its_handover_refuses_to_cancel() -> Result<(), Fa
 }
 
 #[test]
+fn a_keeper_is_not_ready_while_a_child_serves_that_it_has_yet_to_open() -> Result<(), Failure> {
+    let mut cluster = busy(0, 3);
+    cluster.run_for(5 * SECOND);
+    let keeper = cluster.keepers()[2];
+    // A keeper opens a replica only by a view that it has saved.
+    cluster.hold_back_views(keeper, true);
+    cluster.split(ShardId(0), 1 << 15);
+    assert!(cluster.run_until(30 * SECOND, |it| it.shard_count() == 3));
+    cluster.run_for(SECOND);
+    assert!(!cluster.run_until(3 * SECOND, |it| it.is_ready(keeper)), "it passes for ready");
+    cluster.hold_back_views(keeper, false);
+    assert!(cluster.run_until(9 * SECOND, |it| it.is_ready(keeper)));
+    cluster.audit()
+}
+
+#[test]
 fn the_survivors_stay_ready_whenever_a_keeper_fails_around_the_start_of_a_split()
 -> Result<(), Failure> {
     (0..6 * SEEDS).try_for_each(|seed| {
