@@ -85,7 +85,7 @@ fn replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities() {
     // A letter takes a send, its capital runs it, `p` parks the first and `q` the second, `x`
     // discards the second and `y` the third, `!` runs the second on a wrong state, and `|` ends
     // an entry.
-    for (script, voided) in [
+    let of_every_version = [
         ("abB", 1),
         ("a|bB", 1),
         ("ab|B", 1),
@@ -97,6 +97,8 @@ fn replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities() {
         ("abpBA", 0),
         ("ab|p|B|A", 0),
         ("ab|p|AB", 0),
+    ];
+    let of_broken_lines = [
         ("abcqC", 1),
         ("abc|qC", 1),
         ("abc|q|C", 1),
@@ -112,9 +114,14 @@ fn replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities() {
         ("ab|x|A", 0),
         ("abcd|y|x|AD", 0),
         ("abc|x|y|A", 0),
-    ] {
+    ];
+    let released = of_every_version.map(|case| (Version::RELEASE_0_4, case));
+    let cases = of_every_version.into_iter().chain(of_broken_lines);
+    for (written_by, (script, voided)) in
+        cases.map(|case| (Version::UNBROKEN_SEND_ORDER, case)).chain(released)
+    {
         let mut rig = Rig::new();
-        rig.version = Version::UNBROKEN_SEND_ORDER;
+        rig.version = written_by;
         rig.apply(vec![Item::Sending(Sending::Epoch(Epoch(1)))]);
         let paid = ["a", "b", "c", "d"].map(|key| pay(&mut rig, key));
         let of = |step: char| &paid[step.to_ascii_lowercase() as usize - 'a' as usize];

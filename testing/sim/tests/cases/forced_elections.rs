@@ -1,6 +1,6 @@
 //! Which logs an operator's forced recovery does without.
 
-use twinrun_keeper::recovery::Refusal;
+use twinrun_keeper::recovery::{ORDER_LASTS, Refusal};
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Host, Plan};
 
@@ -72,6 +72,31 @@ fn an_order_that_cannot_act_does_not_wait_for_keepers_to_start() -> Result<(), F
         cluster.run_for(5 * SECOND);
         cluster.restart(whole);
         assert_eq!(balance(&mut cluster), Some(101), "seed {seed}");
+        cluster.audit()
+    })
+}
+
+/// The order is taken, but its only voter has just stopped. The keeper that was named as gone starts last.
+#[test]
+fn an_order_that_has_lapsed_does_without_nobody() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = funded(seed, 3);
+        let [behind, emptied, whole] = cluster.keepers().try_into().unwrap();
+        cluster.cut_power(behind);
+        assert_eq!(deposit(&mut cluster, 50), Some(150));
+        cluster.cut_power(whole);
+        cluster.swap_disk(emptied, cluster.rejoined_disk());
+        [behind, emptied].into_iter().for_each(|keeper| cluster.restart(keeper));
+        cluster.run_for(3 * SECOND);
+        let plan = cluster.plan_recovery(&[SHARD], &[whole]).unwrap();
+        cluster.cut_power(emptied);
+        cluster.order_recovery(&plan);
+        assert!(count(&cluster, "an operator forces recovery") > 0);
+        cluster.run_for(ORDER_LASTS + SECOND);
+        cluster.restart(emptied);
+        cluster.run_for(10 * SECOND);
+        cluster.restart(whole);
+        assert_eq!(balance(&mut cluster), Some(150), "seed {seed}");
         cluster.audit()
     })
 }
