@@ -82,7 +82,7 @@ impl Server {
             twinrun_http::take_turns(&mut runtime, api.clone());
             runtime.enable_all().build()
         });
-        let threads = Threads::start(runtimes.collect::<io::Result<_>>()?)?;
+        let threads = Threads::start(runtimes)?;
         let port = Arc::new(Port { keeper, is_https: args.serves_https(), apis });
         let closing = watch::Sender::new(false);
         let accepting = tokio::spawn(deal(listener, threads, port, closing.clone())).abort_handle();

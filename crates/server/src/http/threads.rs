@@ -51,10 +51,12 @@ pub(super) struct Threads {
 
 impl Threads {
     /// Starts a thread for each runtime. They last as long as the process.
-    pub fn start(runtimes: Vec<Runtime>) -> io::Result<Arc<Self>> {
-        let handles = runtimes.iter().map(|runtime| runtime.handle().clone()).collect();
-        let load = Mutex::new(Load::new(runtimes.len(), Instant::now()));
-        for (number, runtime) in runtimes.into_iter().enumerate() {
+    pub fn start(runtimes: impl Iterator<Item = io::Result<Runtime>>) -> io::Result<Arc<Self>> {
+        let mut handles = Vec::new();
+        // Each goes to its thread before the next can fail, as Tokio panics if a task drops a runtime.
+        for (number, runtime) in runtimes.enumerate() {
+            let runtime = runtime?;
+            handles.push(runtime.handle().clone());
             std::thread::Builder::new().name(format!("{THREAD_NAME}-{number}")).spawn(
                 move || {
                     NUMBER.set(number);
@@ -62,6 +64,7 @@ impl Threads {
                 },
             )?;
         }
+        let load = Mutex::new(Load::new(handles.len(), Instant::now()));
         Ok(Arc::new(Self { runtimes: handles, working: THREADS_MIN.into(), load }))
     }
 
@@ -176,10 +179,16 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_runtime_that_cannot_be_made_is_an_error() {
+        let first = tokio::runtime::Builder::new_current_thread().build();
+        let started = Threads::start([first, Err(io::Error::other("no descriptor"))].into_iter());
+        assert_eq!(started.err().unwrap().to_string(), "no descriptor");
+    }
+
+    #[tokio::test]
     async fn a_connection_moves_with_its_socket_and_loses_no_byte() {
-        let runtime =
-            |_| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let threads = Threads::start((0..4).map(runtime).collect()).unwrap();
+        let runtime = |_| tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let threads = Threads::start((0..4).map(runtime)).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let accepted = listener.accept().await.unwrap().0.into_std().unwrap();
