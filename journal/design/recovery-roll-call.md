@@ -46,3 +46,9 @@ A disk that an earlier recovery gave up could be left out unasked. But a rehears
 - A plan is refused if a split's parent has let go of slots that its child has yet to adopt, even if the adoption would still have arrived.
 
 **Tests.** `testing/sim/tests/cases/forced_elections.rs`, `crates/replication/tests/model/recovery.rs` (26,092 states), and the tests named `recover_*` in `crates/twinrun/tests`.
+
+## Two processes of one keeper
+
+The roll call first took whichever process answered first under a name. On real processes, a keeper's machine returned at a second address after an empty disk had taken its place, and both were seeds.
+The plan showed nobody as left out, and the command exited 0, but 23 accounts lacked confirmed deposits. A keeper's answer now names its process, and the command refuses two.
+Choosing the better log would not do, as its peers reach only one of them.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 use twinrun_net::{DialError, Dialer, Purpose, Retries};
 use twinrun_proto::timeline::{Affiliation, NotFounded, StandingAsk, StandingReply};
 use twinrun_proto::view::{Role, View};
-use twinrun_proto::{NodeId, TimelineId};
+use twinrun_proto::{Incarnation, NodeId, TimelineId};
 
 use crate::ConnectError;
 
@@ -23,6 +23,8 @@ pub(crate) const ANSWER_TIME: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug)]
 pub struct Witness {
     pub keeper: NodeId,
+    /// Tells two processes with one name from one process with two addresses.
+    pub incarnation: Incarnation,
     pub address: String,
     pub standing: Affiliation,
 }
@@ -158,28 +160,29 @@ pub async fn order(
     address: &str,
     order: StandingAsk,
 ) -> Result<Result<Affiliation, NotFounded>, DialError> {
-    Ok(ask(dialer, (address, None), order, ORDER_TIME).await?.1)
+    Ok(ask(dialer, (address, None), order, ORDER_TIME).await?.2)
 }
 
 /// The answer of the process that the keeper at `relay` reaches under the dialer's name, if any.
 pub async fn find_namesake(dialer: &Dialer, relay: &str) -> Option<Affiliation> {
-    ask(dialer, (relay, None), StandingAsk::FindNamesake, ANSWER_TIME).await.ok()?.1.ok()
+    ask(dialer, (relay, None), StandingAsk::FindNamesake, ANSWER_TIME).await.ok()?.2.ok()
 }
 
 /// Dials a keeper as its peers do, which for a founder is at the address in the configuration.
 pub async fn find_keeper(dialer: &Dialer, view: &View, keeper: NodeId) -> Option<Affiliation> {
     let target = (&*view.nodes.get(&keeper)?.address, Some(keeper));
-    ask(dialer, target, StandingAsk::Tell, ANSWER_TIME).await.ok()?.1.ok()
+    ask(dialer, target, StandingAsk::Tell, ANSWER_TIME).await.ok()?.2.ok()
 }
 
 /// What the keeper at `address` says of itself.
 pub async fn tell(dialer: &Dialer, address: &str) -> Result<Witness, DialError> {
-    let (keeper, standing) = ask(dialer, (address, None), StandingAsk::Tell, ANSWER_TIME).await?;
+    let (keeper, incarnation, standing) =
+        ask(dialer, (address, None), StandingAsk::Tell, ANSWER_TIME).await?;
     let standing = standing.map_err(|why| match why {
         NotFounded::MayNotRead => DialError::Rejected(why.to_string()),
         _ => DialError::Lost(why.to_string()),
     })?;
-    Ok(Witness { keeper, address: address.into(), standing })
+    Ok(Witness { keeper, incarnation, address: address.into(), standing })
 }
 
 async fn ask(
@@ -187,7 +190,7 @@ async fn ask(
     (address, expected): (&str, Option<NodeId>),
     ask: StandingAsk,
     patience: Duration,
-) -> Result<(NodeId, Result<Affiliation, NotFounded>), DialError> {
+) -> Result<(NodeId, Incarnation, Result<Affiliation, NotFounded>), DialError> {
     let connection = dialer.dial(address, expected, Purpose::Affiliation).await?;
     let keeper = connection.peer.id().expect("only nodes accept links");
     let (sender, mut receiver) = connection.split::<_, StandingReply>();
@@ -195,7 +198,9 @@ async fn ask(
     let reply = timeout(patience, receiver.recv()).await;
     let reply = reply.map_err(|_| DialError::Lost(format!("no answer in {patience:?}")))?;
     let reply = reply.map_err(|why| DialError::Lost(why.to_string()))?.open();
-    Ok((keeper, reply.ok_or_else(|| DialError::Lost("its answer was damaged".into()))?))
+    let (incarnation, standing) =
+        reply.ok_or_else(|| DialError::Lost("its answer was damaged".into()))?;
+    Ok((keeper, incarnation, standing))
 }
 
 #[cfg(test)]
@@ -216,7 +221,8 @@ mod tests {
                 is_on_probation: false,
                 machine: "machine".into(),
             };
-            Witness { keeper: NodeId(number), address: String::new(), standing }
+            let (keeper, incarnation) = (NodeId(number), Incarnation(0));
+            Witness { keeper, incarnation, address: String::new(), standing }
         };
         Survey { witnesses: (1..).zip(keepers).map(witness).collect(), failures: Vec::new() }
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::effect::Salt;
 use crate::view::View;
-use crate::{Name, Seal, Sealed};
+use crate::{Incarnation, Name, Seal, Sealed};
 
 /// Names one unbroken sequence of commits. It is drawn when a cluster is founded or restored.
 ///
@@ -143,8 +143,8 @@ pub enum StandingAsk {
     DiskCopied,
 }
 
-/// The error says why the keeper did not do as it was asked.
-pub type StandingReply = Sealed<Result<Affiliation, NotFounded>>;
+/// Which of a keeper's processes answers, and what it says. The error says why it did not do as it was asked.
+pub type StandingReply = Sealed<(Incarnation, Result<Affiliation, NotFounded>)>;
 
 /// Whether a keeper belongs to a history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -91,7 +91,7 @@ impl Newcomer {
     }
 
     async fn answer(self, link: Connection) {
-        answer(link, async |ask| match ask {
+        answer(link, &self.node, async |ask| match ask {
             StandingAsk::Tell => self.standing().map_err(refused),
             StandingAsk::Found => self.found().await,
             _ => Err(refused("it has yet to join a cluster")),
@@ -191,7 +191,7 @@ impl Newcomer {
     /// The waiting keepers whose disks hold the same data as this one's.
     fn holders(&self, survey: &Survey) -> anyhow::Result<BTreeSet<NodeId>> {
         let mut holders = BTreeSet::new();
-        for Witness { keeper, address, standing } in &survey.witnesses {
+        for Witness { keeper, address, standing, .. } in &survey.witnesses {
             if let Affiliation::Waiting { holds, .. } = standing
                 && *holds != Beginning::Empty
             {
@@ -311,7 +311,7 @@ pub async fn answer_as_member(
     as_copy: Option<Arriving>,
 ) {
     let asker = link.peer.id().filter(|_| link.peer.role() == Some(Role::Keeper));
-    answer(link, async |ask| match ask {
+    answer(link, &node, async |ask| match ask {
         StandingAsk::Tell => Ok(standing),
         StandingAsk::Found => Err(already_founded(&node, view.history)),
         StandingAsk::FindNamesake => {
@@ -331,24 +331,24 @@ pub async fn answer_as_member(
 /// Takes one question from the link, and checks that its asker may put it.
 pub async fn answer(
     link: Connection,
+    node: &Node,
     reply: impl AsyncFnOnce(StandingAsk) -> Result<Affiliation, NotFounded>,
 ) {
     let is_admin = link.peer == Peer::Client(Scope::Admin);
     let may_found = is_admin || link.peer.role() == Some(Role::Keeper);
     let may_read = !matches!(link.peer, Peer::Client(scope) if !scope.includes(Scope::Read));
     let (sender, mut receiver) = link.split();
-    match timeout(ASK_TIME, receiver.recv()).await {
-        Ok(Ok(StandingAsk::Found)) if !may_found => {
-            sender.send(&Sealed::new(Err(NotFounded::Forbidden)));
-        }
+    let standing = match timeout(ASK_TIME, receiver.recv()).await {
+        Ok(Ok(StandingAsk::Found)) if !may_found => Err(NotFounded::Forbidden),
         Ok(Ok(StandingAsk::DiskMoved | StandingAsk::DiskCopied)) if !is_admin => {
-            sender.send(&Sealed::new(Err(NotFounded::Forbidden)));
+            Err(NotFounded::Forbidden)
         }
         // A standing holds the whole view.
-        Ok(Ok(_)) if !may_read => _ = sender.send(&Sealed::new(Err(NotFounded::MayNotRead))),
-        Ok(Ok(ask)) => _ = sender.send(&Sealed::new(reply(ask).await)),
+        Ok(Ok(_)) if !may_read => Err(NotFounded::MayNotRead),
+        Ok(Ok(ask)) => reply(ask).await,
         _ => return,
-    }
+    };
+    sender.send(&Sealed::new((node.incarnation(), standing)));
     // A large view takes more than one write, so the link stays until the other end hangs up.
     let _ = timeout(ASK_TIME, receiver.recv()).await;
 }

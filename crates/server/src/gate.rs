@@ -152,7 +152,7 @@ impl Gate {
     }
 
     async fn answer(self: Arc<Self>, link: Connection) {
-        answer(link, async |ask| {
+        answer(link, &self.node, async |ask| {
             let shown = self.shown.lock().clone();
             match ask {
                 StandingAsk::Tell => {}

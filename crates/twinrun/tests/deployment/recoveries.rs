@@ -1,11 +1,13 @@
-//! A forced recovery beside a keeper whose view is from before it was replaced.
+//! A forced recovery beside a keeper that has been replaced.
 
 use std::fs;
 use std::path::Path;
 
 use twinrun_local::{Cluster, Options};
 
-use crate::support::{Http, TWINRUN, eventually, twinrun};
+use crate::support::{
+    Http, TWINRUN, data_dir, eventually, free_address, run_with, small_cluster, twinrun,
+};
 
 const EMPTIED: [&str; 2] = ["keeper-0", "keeper-1"];
 const REPLACED: &str = "keeper-2";
@@ -74,5 +76,48 @@ fn recover_misses_a_keeper_that_no_seed_knows_of_and_then_goes_on_from_its_log()
     eventually("recover succeeds", || command(dir.path(), &recover).is_ok());
     let http = Http::of(cluster.manifest(), NEWCOMER);
     eventually("the shard serves", || !http.balance("ann").is_null());
+    assert_eq!(http.balance("ann"), 2);
+}
+
+/// The replacement has the keeper's address, and its old machine has the only copy of a deposit.
+#[test]
+fn recover_does_not_choose_between_two_processes_of_one_keeper() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut cluster, returned) = (small_cluster(dir.path()), dir.path().join("returned"));
+    let http = Http::of(cluster.manifest(), "keeper-1");
+    eventually("the deposit commits", || http.deposit("ann", "first").0 == 200);
+    eventually("keeper-0 can stop", || command(dir.path(), "node safe-to-stop keeper-0").is_ok());
+    cluster.kill("keeper-0").unwrap();
+    eventually("another commits", || http.deposit("ann", "second").0 == 200);
+    ["keeper-1", REPLACED].iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    fs::remove_dir_all(data_dir(&cluster, "keeper-1")).unwrap();
+    fs::rename(data_dir(&cluster, REPLACED), &returned).unwrap();
+    ["keeper-0", "keeper-1", REPLACED].iter().for_each(|keeper| cluster.restart(keeper).unwrap());
+    let (listed, elsewhere) = (address_of(&cluster, REPLACED), free_address());
+    let plan = |seed: &str| command(dir.path(), &format!("recover --seed {listed},{seed}"));
+    eventually("one process may have two addresses", || {
+        plan(&listed.replace("127.0.0.1", "localhost")).unwrap_err().contains("add --accept")
+    });
+
+    let flags = [
+        ("--data-dir", returned.to_str().unwrap()),
+        ("--listen", &elsewhere),
+        ("--advertise", &elsewhere),
+        ("--http", &free_address()),
+    ];
+    let node = cluster.manifest().node(REPLACED).unwrap().clone();
+    let old_machine = run_with(&node, &flags);
+    eventually("recover refuses", || {
+        let refusal = plan(&elsewhere).unwrap_err();
+        ["two processes", &listed, &elsewhere].iter().all(|it| refusal.contains(it))
+    });
+
+    drop(old_machine);
+    cluster.kill(REPLACED).unwrap();
+    let _old_machine = run_with(&node, &flags[..1]);
+    eventually("every shard serves", || {
+        _ = command(dir.path(), "recover --accept-data-loss");
+        http.get("/healthz").0 == 200
+    });
     assert_eq!(http.balance("ann"), 2);
 }

@@ -73,7 +73,7 @@ async fn tell_standing(keeper: Node, other_links: mpsc::UnboundedSender<Connecti
             continue;
         }
         let (sender, mut receiver) = link.split::<StandingReply, StandingAsk>();
-        sender.send(&Sealed::new(Ok(standing.clone())));
+        sender.send(&Sealed::new((keeper.incarnation(), Ok(standing.clone()))));
         tokio::spawn(async move { while receiver.recv().await.is_ok() {} });
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use twinrun_client::calls::Destination;
-use twinrun_client::survey::Survey;
-use twinrun_client::{Access, Client, ConnectError, Error, Patience};
+use twinrun_client::survey::{self, Survey, Witness};
+use twinrun_client::{Access, Client, Error, Patience};
 use twinrun_keeper::recovery::Presence;
 use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk};
@@ -24,15 +24,22 @@ pub struct Keepers {
 
 impl Keepers {
     /// Those that answer at a seed, or at an address in the view of another that answers.
-    pub async fn find(access: &Access) -> Result<Self, ConnectError> {
+    ///
+    /// Fails if two processes answer as one keeper. A roll call has room for only one, and the other
+    /// may have the best log, as when a machine returns after it was replaced with an empty disk.
+    pub async fn find(access: &Access) -> anyhow::Result<Self> {
         let dialer = access.dialer()?;
         let (first, _) = Survey::find_view(&dialer, &access.seeds, Duration::ZERO).await?;
         let (mut unasked, mut asked) = (access.seeds.clone(), BTreeSet::new());
-        let mut nodes = BTreeMap::new();
+        let (mut nodes, mut processes) = (BTreeMap::new(), BTreeMap::new());
         while !unasked.is_empty() {
-            let survey = Survey::take(&dialer, &unasked, Duration::ZERO, |_| false).await;
+            let answers = join_all(unasked.iter().map(|it| survey::tell(&dialer, it))).await;
             asked.extend(unasked.drain(..));
-            for witness in survey.witnesses {
+            for witness in answers.into_iter().flatten() {
+                if witness.standing.history() == Some(first.history) {
+                    let known = processes.entry(witness.keeper).or_insert_with(|| witness.clone());
+                    check_same_process(known, &witness)?;
+                }
                 if let Some(view) = witness.view().filter(|it| it.is_of_the_cluster_of(&first)) {
                     unasked.extend(view.with_role(Role::Keeper).map(|it| it.1.address.clone()));
                     let node = Node { address: witness.address, ..Node::named("", Role::Keeper) };
@@ -73,4 +80,15 @@ impl Keepers {
     pub async fn ask(&self, keeper: NodeId, ask: LaneAsk) -> Result<AdminAnswer, Error> {
         self.client.admin().ask(Destination::Keeper(keeper), AdminAsk::Lane(ask)).await
     }
+}
+
+fn check_same_process(one: &Witness, other: &Witness) -> Result<(), Error> {
+    if one.incarnation == other.incarnation {
+        return Ok(());
+    }
+    Err(Error::Conflict(format!(
+        "nothing was done: two processes answer as one keeper, at {} and {}. Stop one, and keep \
+         the one whose disk served last",
+        one.address, other.address
+    )))
 }
