@@ -36,7 +36,14 @@ Hearsay and the checks of runs were then deleted: 638 lines out of the crates' s
 Five expected failures passed unchanged, and the sixth lost its subject. 3,000 random seeds passed, and 1,500 more with `--copied-disks`. `copies-admitted.patch` failed each of the first four seeds. A first planted bug, in which copies
 admitted each other unless one was on probation, was not caught in four minutes. It lets in one copy at a time, which is safe.
 
+## The originals
+
+An original that was left behind is still at home. On real processes, three disks were moved in turn and the keepers then restarted on their old paths. They served at once, and all 24 accounts lacked confirmed deposits.
+So a disk that its peers admit now draws new disk IDs, as a fenced one already could. The last original's log then fences the other two, and the same run answers 503.
+The price is that a moved disk beside an empty one needs `recover`, which loses nothing. In a trial that moved disks at restarts, without regard to the other faults, 20 of 514 seeds stopped so, and none had before.
+With copies only on the one faulty keeper, 800 seeds passed. Disks that an operator calls moved keep their IDs, as two new ones in a shard elect nobody.
+
 ## What remains
 
 Copies that keep their serial numbers, that predate 0.5, or that an operator calls moved, start. Without the deleted checks they harm production more easily than before.
-An original that was left behind is still at home, so two of them can start as two old disks. If both voters restart and one lacks their election, the shard still waits.
+The originals of disks that an operator calls moved can still start as old disks. If both voters restart and one lacks their election, the shard still waits.

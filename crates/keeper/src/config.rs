@@ -16,6 +16,10 @@ pub struct Config {
     pub store_forks: crate::StoreForks,
     pub versions: Versions,
     pub incarnation: Incarnation,
+    /// The disk may be a copy, and only its peers have admitted it. Its replicas then take new disk IDs,
+    /// which fences the original. Otherwise the originals of disks that were moved one by one could
+    /// start together, and serve without the commits that followed.
+    pub is_on_probation: bool,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.
     pub seed: [u8; 32],
     pub faults: Faults,

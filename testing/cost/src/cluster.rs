@@ -124,6 +124,7 @@ impl Cluster {
                     faults: Faults::new(0),
                     forked: Default::default(),
                     store_forks: Default::default(),
+                    is_on_probation: false,
                     tuning: Tuning::default(),
                 };
                 let log = Arc::new(Log::default());

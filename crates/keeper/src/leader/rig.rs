@@ -38,6 +38,7 @@ pub fn keeper_with(book: Book) -> (Env, ShardState) {
         bookings: Default::default(),
         forked: Default::default(),
         store_forks: Default::default(),
+        is_on_probation: false,
         versions: Versions::OF_THIS_BUILD,
         incarnation,
         seed,

@@ -108,19 +108,19 @@ impl Replica {
         .succeeding(opened.tombstone);
         let identity = (env.config.node, env.view.history);
         let is_unstarted = env.view.is_forking(shard) && log.last().index == 0;
+        let is_damaged = is_damaged || head.index() < log.base().index;
+        let mut replicator =
+            Replicator::new(identity, log, placement, env.now.moment, local.rng.random())
+                .descending_from(lineage);
+        if env.config.is_on_probation {
+            replicator.renew_disk_id();
+        }
         Self {
             shard,
             unstarted: is_unstarted.then(|| Box::new(Unstarted::new(env.now.moment, shard, fork))),
             split_upkeep: SplitUpkeep::default(),
-            is_damaged: is_damaged || head.index() < log.base().index,
-            replicator: Replicator::new(
-                identity,
-                log,
-                placement,
-                env.now.moment,
-                local.rng.random(),
-            )
-            .descending_from(lineage),
+            is_damaged,
+            replicator,
             state: new_state(env, shard, opened.store, head),
             leader: None,
             succession: None,

@@ -529,6 +529,12 @@ impl Replicator {
         }
     }
 
+    /// Goes on as a disk that has replaced this one, and keeps its log.
+    pub fn renew_disk_id(&mut self) {
+        let (incarnation, disk) = (Incarnation(self.rng.random()), DiskId(self.rng.random()));
+        self.consensus.reincarnate(incarnation, Some(disk));
+    }
+
     fn handle_fenced(&mut self, now: Moment, disk: DiskId, is_vacant: bool) {
         let shard = self.log().shard();
         if disk != self.consensus.me().disk {
@@ -536,8 +542,7 @@ impl Replicator {
         }
         if is_vacant {
             tracing::warn!(%shard, "a replaced disk joins as a new one, as its successor is gone");
-            let (incarnation, disk) = (Incarnation(self.rng.random()), DiskId(self.rng.random()));
-            self.consensus.reincarnate(incarnation, Some(disk));
+            self.renew_disk_id();
             self.fenced_at = None;
         } else if self.fenced_at.replace(now).is_none() {
             tracing::error!(%shard, "another disk has replaced this one, which counts for nothing");

@@ -60,6 +60,7 @@ impl<'a> Driver<'a> {
             store_forks: shared.store_forks.clone(),
             versions: node.versions(),
             incarnation: node.incarnation(),
+            is_on_probation: shared.probation.load(Ordering::Relaxed),
             seed: rand::random(),
             faults: node.faults().clone(),
             tuning: Tuning::default(),

@@ -76,6 +76,7 @@ impl Keeper {
         self.router = Router::new(world.dice.random_range(1..=plan.most_lanes));
         let (bookings, forked): (Bookings, Forked) = Default::default();
         let store_forks = twinrun_keeper::StoreForks::default();
+        let is_on_probation = self.drive.lock().image.is_away();
         for lane in self.router.lanes() {
             let (bookings, forked) = (bookings.clone(), forked.clone());
             let (seed, faults, tuning) =
@@ -90,6 +91,7 @@ impl Keeper {
                 store_forks: store_forks.clone(),
                 versions: self.versions,
                 incarnation,
+                is_on_probation,
                 seed,
                 faults,
                 tuning,

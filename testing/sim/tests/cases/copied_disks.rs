@@ -60,6 +60,50 @@ fn every_disk_moves_in_turn_with_no_operator_even_across_full_stops() -> Result<
     })
 }
 
+/// Returns the original.
+fn move_and_rejoin(cluster: &mut Cluster, keeper: Host) -> Image {
+    cluster.cut_power(keeper);
+    let original = cluster.image(keeper);
+    move_disk(cluster, keeper);
+    assert!(cluster.run_until(10 * SECOND, Cluster::has_formed));
+    original
+}
+
+/// Each original is still at home, so no peer has to admit it.
+#[test]
+fn the_originals_of_disks_that_were_moved_in_turn_answer_nobody() -> Result<(), Failure> {
+    script(|cluster, first, [second, third]| {
+        let keepers = [first, second, third];
+        let originals = keepers.map(|keeper| move_and_rejoin(cluster, keeper));
+        assert_eq!(deposit(cluster, 1), Some(101));
+        cut_all(cluster);
+        let moved = keepers.map(|keeper| cluster.image(keeper));
+        for (disks, expected) in [(originals, None), (moved, Some(101))] {
+            keepers.iter().zip(disks).for_each(|(keeper, disk)| cluster.swap_disk(*keeper, disk));
+            cluster.calm_down();
+            cluster.run_for(15 * SECOND);
+            assert_eq!(balance(cluster), expected);
+        }
+    })
+}
+
+#[test]
+fn a_move_is_undone_with_no_operator_even_across_a_full_stop() -> Result<(), Failure> {
+    script(|cluster, keeper, _| {
+        for expected in [101, 102] {
+            let original = move_and_rejoin(cluster, keeper);
+            assert_eq!(deposit(cluster, 1), Some(expected));
+            if expected == 102 {
+                cut_all(cluster);
+            }
+            cluster.swap_disk(keeper, original);
+            cluster.calm_down();
+            assert!(cluster.run_until(20 * SECOND, Cluster::has_formed));
+            assert_eq!(balance(cluster), Some(expected));
+        }
+    })
+}
+
 #[test]
 fn a_second_disk_is_not_admitted_until_the_first_votes() -> Result<(), Failure> {
     script(|cluster, first, [second, _]| {

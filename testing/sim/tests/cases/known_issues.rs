@@ -153,3 +153,20 @@ fn two_voters_that_both_boot_heal_from_a_disk_that_predates_their_election() {
     cluster.run_for(15 * SECOND);
     assert_eq!(balance(&mut cluster), Some(101), "the shard has stopped");
 }
+
+/// A moved disk takes new IDs, so the shard counts two that have been replaced.
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn a_disk_may_be_lost_while_another_is_moved() {
+    let mut cluster = funded(|_| {});
+    let [moved, emptied, _] = cluster.keepers().try_into().unwrap();
+    cut_all(&mut cluster);
+    cluster.swap_disk(moved, cluster.image(moved).copied());
+    cluster.swap_disk(emptied, twinrun_sim::Image::default());
+    cluster.calm_down();
+    cluster.run_for(15 * SECOND);
+    let found = balance(&mut cluster);
+    cluster.recover_all().unwrap();
+    assert_eq!(balance(&mut cluster), Some(1000), "a recovery has not ended the stop");
+    assert!(found.is_some(), "the shard has stopped");
+}
