@@ -155,3 +155,12 @@ def test_a_history_takes_its_times_as_text(client: Client, account: str) -> None
     assert not [*client.history(account, before="2020-01-01T00:00:00Z")]
     with pytest.raises(twinrun.Refused, match="a time is written as"):
         next(client.history(account, after="yesterday"))
+
+
+@pytest.mark.parametrize(("length", "code"), [(15_200, "bad_request"), (17_000, "too_large")])
+def test_a_query_that_no_keeper_would_read_is_refused(
+    client: Client, length: int, code: str
+) -> None:
+    with pytest.raises(twinrun.Refused) as refusal:
+        client.query("account/a", "covers", "x" * length)
+    assert refusal.value.code == code

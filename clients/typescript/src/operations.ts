@@ -7,6 +7,8 @@ import type { BouncedSend, Commit, Committed, State } from './results.js';
 
 const PAGE_SIZE = 1000;
 const KEY_BYTES = 256;
+/** A keeper takes 16 KiB for the request line and the headers together. */
+const TARGET_BYTES = 15 * 1024;
 
 export interface Operation {
   /** Calls of one kind tend to be slow together, so they share a queue for connections. */
@@ -92,6 +94,7 @@ export function get(entity: string): Operation {
 
 export function runQuery(entity: string, name: string, input: unknown): Operation {
   const target = `${entityPath(entity)}/queries/${segment('query', name)}?${query({ input: encode(input) })}`;
+  if (target.length > TARGET_BYTES) throw new Refused(`the query's input makes its URL over ${TARGET_BYTES} bytes`, 'too_large');
   return { kind: `${entity.slice(0, entity.indexOf('/'))}/${name}`, method: 'GET', target };
 }
 

@@ -166,3 +166,8 @@ test('a result keeps every digit, and its text', async (t) => {
   }
   for (const it of long) assert.equal(echoing.prepare('till/a', 'echo', new LosslessNumber(it), { key }).body, it);
 });
+
+test('a query that no keeper would read is refused', async () => {
+  await assert.rejects(client.query('account/a', 'covers', 'x'.repeat(15_200)), { code: 'bad_request' });
+  await assert.rejects(client.query('account/a', 'covers', 'x'.repeat(17_000)), { code: 'too_large' });
+});

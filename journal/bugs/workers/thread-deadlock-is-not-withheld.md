@@ -15,4 +15,5 @@ as a cancellation does with a call. In a race of such orders against 400 sends w
 
 ## What is left
 
-Nothing withholds the request by itself. A worker could name its oldest work in place of the handler that hung, but a sound long closure would then hide a real hang.
+Nothing withholds the request by itself, and its victims are withheld instead. In one run, a sound call still got 503 for 75 s after the send had bounced.
+A worker could name its oldest work in place of the handler that hung, but a sound long closure would then hide a real hang.

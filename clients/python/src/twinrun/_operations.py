@@ -34,6 +34,8 @@ Time = datetime | str | None
 """A text is in RFC 3339 form. The feed may also start at "now"."""
 
 _KEY_BYTES = 256
+# A keeper takes 16 KiB for the request line and the headers together.
+_TARGET_BYTES = 15 * 1024
 _PLAIN_NAME = re.compile("[A-Za-z0-9_-]+")
 # A URL drops the segments "." and "..", so that the request would name something else.
 _BAD_NAME = re.compile(r"\A\.{0,2}\Z|[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
@@ -121,7 +123,10 @@ def query(entity: str, handler: str | Handler[Any, Any], body: object) -> Operat
     name = handler if isinstance(handler, str) else handler.name
     path = f"{_entity_path(entity)}/queries/{_segment('query', name)}"
     kind = f"{entity.partition('/')[0]}/{name}"
-    return Operation(kind, "GET", f"{path}?{_query(input=_input_text(handler, body))}", decode)
+    target = f"{path}?{_query(input=_input_text(handler, body))}"
+    if len(target) > _TARGET_BYTES:
+        raise Refused(f"the query's input makes its URL over {_TARGET_BYTES} bytes", "too_large")
+    return Operation(kind, "GET", target, decode)
 
 
 def get(entity: str) -> Operation[State | None]:
