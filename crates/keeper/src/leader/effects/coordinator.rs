@@ -91,8 +91,10 @@ impl Coordinator {
         shards: impl Iterator<Item = ShardId>,
     ) -> Vec<(ShardId, u32)> {
         let limit = self.limits.entry(service.clone()).or_default();
-        let mut known = std::mem::take(&mut limit.shards);
-        limit.shards = shards.map(|it| (it, known.remove(&it).unwrap_or_default())).collect();
+        // Any other shard keeps its share, as a split's child serves before the directory lists it.
+        for shard in shards {
+            limit.shards.entry(shard).or_default();
+        }
         if now < limit.poll_at {
             return Vec::new();
         }

@@ -502,6 +502,21 @@ fn shards_share_a_limit_evenly_and_never_pass_it() {
 }
 
 #[test]
+fn a_new_shard_counts_against_the_limit_before_the_directory_lists_it() {
+    let policy = ServicePolicy { max_in_flight: Some(4), ..Default::default() };
+    let (mut coordinator, parent, child) = (Coordinator::new(Moment(0)), ShardId(0), ShardId(1));
+    let mut permits = |ms, shard, wanted| {
+        let (now, service) = (at(ms).moment, "bank".into());
+        coordinator.poll(now, &service, [parent].into_iter());
+        let demand = Demand { service, shard, number: (1, ms), wanted, in_flight: 0 };
+        coordinator.grant(now, policy, demand).unwrap().permits
+    };
+    assert_eq!(permits(9000, parent, 0), 0);
+    assert_eq!(permits(9001, child, 3), 3);
+    assert_eq!(permits(9002, parent, 3), 1);
+}
+
+#[test]
 fn only_a_sender_that_is_far_worse_than_its_peers_is_avoided() {
     type Succeeds = fn(u32, u32) -> bool;
     // Whether each of six senders succeeds in each round, and the first round in which one is avoided.
