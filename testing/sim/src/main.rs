@@ -37,6 +37,9 @@ struct Arguments {
     /// Add keepers that boot on copies of their disks to the troubles.
     #[arg(long)]
     copied_disks: bool,
+    /// Begin with a spare shard of release 0.4, so that the first split copies its rows.
+    #[arg(long)]
+    spare: bool,
     /// Print how often each logged path was reached.
     #[arg(long)]
     marks: bool,
@@ -146,6 +149,9 @@ fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Fail
     let mut plan = if arguments.fuzz { Plan::fuzzing(seed) } else { Plan::random(seed) };
     if arguments.copied_disks {
         plan = plan.with_copied_disks();
+    }
+    if arguments.spare {
+        plan = plan.with_spare();
     }
     if arguments.diaries {
         plan = plan.with_diaries();

@@ -154,6 +154,14 @@ impl Plan {
         self
     }
 
+    /// Adds a spare shard, and splits to fill it.
+    #[must_use]
+    pub fn with_spare(mut self) -> Self {
+        let share = self.troubles.len().div_ceil(4);
+        self.troubles.extend(std::iter::repeat_n(Trouble::Split, share));
+        Self { has_spare: true, ..self }
+    }
+
     pub(crate) fn machine_of_keeper(&self, keeper: &str) -> Name {
         match keeper {
             "keeper-0" if self.shares_machine => "machine-0".into(),

@@ -30,6 +30,15 @@ fn copies_of_the_disks_confirm_nothing() {
 }
 
 #[test]
+fn a_split_that_copies_its_rows_to_a_spare_keeps_every_promise() {
+    for seed in 0..15 {
+        if let (_, Err(failure)) = run(Plan::random(seed).with_spare()) {
+            panic!("seed {seed} with --spare fails {failure}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     for seed in 0..15 {
         let elsewhere = std::thread::spawn(move || run(Plan::random(seed)));

@@ -1,5 +1,6 @@
 //! Shards split while money moves, keepers die and backups are taken.
 
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::json;
@@ -133,6 +134,38 @@ fn a_split_ends_while_a_keeper_is_down_and_stops_neither_the_others_nor_backups(
     site.cluster.wait_until_ready().unwrap();
     site.halve(4);
     assert_eq!((shards(&site), site.export().money(), load.errors()), (6, MONEY, 0));
+}
+
+#[test]
+fn a_split_that_waits_for_two_keepers_is_in_the_status_and_can_be_cancelled() {
+    let dir = TempDir::new().unwrap();
+    let mut site = Site::start(dir.path(), |it| (it.keepers, it.shards) = (5, Some(5)));
+    let view = |site: &Site| site.runtime.block_on(site.client.admin().directory_view()).unwrap();
+    let before = view(&site);
+    let beside_directory = |shard| {
+        let directory = &before.placement[&ShardId::DIRECTORY];
+        let keepers = before.replicas(shard).filter(|it| !directory.is_held_by(*it));
+        (shard.to_string(), keepers.map(|it| before.name_of(it)).collect::<Vec<_>>())
+    };
+    let (parent, dead) = before.shards().map(beside_directory).find(|it| it.1.len() == 2).unwrap();
+    dead.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
+    let order = |words: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_twinrun"));
+        command.args(["shard", "split", "--wait", "60", "--cluster"]).arg(dir.path()).args(words);
+        std::thread::spawn(move || command.output().unwrap())
+    };
+
+    let split = order(&[&parent, "--at", "32768"]);
+    eventually("the status names the split", || {
+        site.run("status --json").contains(&format!("the split of shard {parent} waits"))
+    });
+    let cancel = order(&["--cancel"]);
+    eventually("the cancellation is ordered", || view(&site).splitting.cancellation().is_some());
+    dead.iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
+    let [split, cancel] = [split, cancel].map(|it| it.join().unwrap());
+    assert!(cancel.status.success(), "{cancel:?}");
+    assert!(String::from_utf8_lossy(&split.stderr).contains("was cancelled"), "{split:?}");
+    assert_eq!((split.status.success(), shards(&site)), (false, 5));
 }
 
 #[test]

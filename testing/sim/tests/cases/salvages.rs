@@ -41,7 +41,10 @@ fn a_recovery_that_loses_any_part_of_a_split_keeps_the_accounts_from_before_it()
         // A parent that has moved to the fourth keeper has shed the rows there, and that log is the best.
         if count(&cluster, "a placement is adopted") > 0
             && count(&cluster, SHEDS) > 0
-            && cluster.recover_all().is_err()
+            && matches!(
+                cluster.recover_all(),
+                Err(Refusal::LostSlots(ShardId(1)) | Refusal::EmptySource(ShardId(1)))
+            )
         {
             continue;
         }
