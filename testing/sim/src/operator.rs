@@ -47,7 +47,7 @@ impl Cluster {
         })
     }
 
-    pub(crate) fn parked_sends(&mut self) -> Option<Vec<ParkedSend>> {
+    pub fn parked_sends(&mut self) -> Option<Vec<ParkedSend>> {
         let ask = |after| ShardAsk::ParkedSends { after, limit: PAGE };
         self.list(PATIENT, ask, |answer| match answer {
             AdminAnswer::ParkedSends(page) => Some(page),
@@ -95,7 +95,7 @@ impl Cluster {
         self.ask_family(PATIENT, effect.key.shard, ask);
     }
 
-    pub(crate) fn intervene(&mut self, id: SendId, action: SendAction) -> Option<AdminAnswer> {
+    pub fn intervene(&mut self, id: SendId, action: SendAction) -> Option<AdminAnswer> {
         let (by, note) = Default::default();
         let order = Sealed::new(Intervention { id, action, by, note });
         self.ask_family(PATIENT, self.root_of(id.stream.to), ShardAsk::Intervene(order))

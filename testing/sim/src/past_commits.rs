@@ -40,9 +40,13 @@ impl Cluster {
             let versions = history.iter().map(|commit| commit.version);
             if !versions.eq((1..=closing.version).rev())
                 || history.iter().map(amount).sum::<i64>() != closing.balance
-                || !history.iter().rev().eq(fed)
             {
                 let detail = format!("account {account} is at {closing:?}, after {history:?}");
+                return Err(Failure::new("History", detail));
+            }
+            if !history.iter().rev().eq(fed.iter().copied()) {
+                let versions: Vec<_> = fed.iter().map(|commit| commit.version).collect();
+                let detail = format!("the feed has versions {versions:?} of {history:?}");
                 return Err(Failure::new("History", detail));
             }
         }

@@ -2,6 +2,7 @@
 
 use twinrun_keeper::recovery::Refusal;
 use twinrun_proto::ShardId;
+use twinrun_proto::admin::SendAction;
 use twinrun_sim::{Cluster, Host, Image};
 
 use crate::known_issues::funded;
@@ -24,6 +25,16 @@ fn lose_all_disks_but_the_first(cluster: &mut Cluster, holders: &[Host]) {
     holders[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
     holders.iter().for_each(|keeper| cluster.restart(*keeper));
     cluster.run_for(2 * SECOND);
+}
+
+fn withhold_log(cluster: &mut Cluster, shard: ShardId, keeper: Host) {
+    cluster.tamper(move |from, to, message| {
+        let is_its_log = message.pointer("/Replica/0") == Some(&shard.0.into())
+            && message.pointer("/Replica/1/Log").is_some();
+        if is_its_log && [from, to].contains(&keeper) {
+            *message = "Pong".into();
+        }
+    });
 }
 
 /// The one disk that survives is cut off a little later with each seed, from before the order to the
@@ -66,13 +77,7 @@ fn a_recovery_that_loses_any_part_of_a_split_keeps_the_accounts_from_before_it()
 fn a_recovery_is_refused_if_the_parent_has_shed_the_rows_that_the_child_has_lost() {
     let (mut cluster, holders) = splitting(0, 3);
     let survivor = holders[0];
-    cluster.tamper(move |from, to, message| {
-        let is_childs_log = message.pointer("/Replica/0") == Some(&1.into())
-            && message.pointer("/Replica/1/Log").is_some();
-        if is_childs_log && [from, to].contains(&survivor) {
-            *message = "Pong".into();
-        }
-    });
+    withhold_log(&mut cluster, ShardId(1), survivor);
     let has_shed = |it: &Cluster| count(it, SHEDS) >= 5;
     assert!(cluster.run_until(60 * SECOND, has_shed));
     cluster.cut_power(survivor);
@@ -89,4 +94,27 @@ fn a_child_that_has_lost_both_of_its_disks_waits_for_an_operator() {
     lose_all_disks_but_the_first(&mut cluster, &holders);
     cluster.run_for(5 * SECOND);
     assert!(holders.iter().all(|keeper| cluster.image(*keeper).end(ShardId(1)).1.is_none()));
+}
+
+/// A known issue: the README lists it.
+#[test]
+#[should_panic(expected = "the feed has versions [1, 3] of")]
+fn the_feed_has_the_commits_that_a_parent_has_lost_and_its_child_has_kept() {
+    let mut cluster = funded(|_| {});
+    let mut holders = cluster.keepers();
+    holders.sort_by_key(|it| *it == crate::leader(&cluster));
+    withhold_log(&mut cluster, ShardId(0), holders[0]);
+    assert_eq!(deposit(&mut cluster, 1), Some(1001));
+    cluster.split(ShardId(0), 1);
+    assert!(cluster.run_until(60 * SECOND, |it| count(it, SHEDS) >= 5));
+    cluster.cut_power(holders[0]);
+    cluster.tamper(|_, _, _| {});
+    lose_all_disks_but_the_first(&mut cluster, &holders);
+    assert_eq!(cluster.recover_all(), Ok(()));
+    cluster.run_for(6 * SECOND);
+    assert_eq!(deposit(&mut cluster, 1), Some(1002));
+    for lost in cluster.parked_sends().unwrap() {
+        cluster.intervene(lost.id, SendAction::Discard);
+    }
+    cluster.audit().unwrap();
 }
