@@ -760,6 +760,8 @@ components:
               counters: {type: object, description: "A keeper's own, since its process started", additionalProperties: *count}
               answers: {type: object, description: How often that process has answered an invocation with each HTTP status, additionalProperties: *count}
               disk: {type: string, description: "Why a keeper has not opened its disk, or that its volume has no serial number"}
+              effects_answered: {type: object, description: "By service, since the keeper's process started", additionalProperties: *count}
+              sync_ms: {type: integer, description: "How long the latest sync of a keeper's log took"}
         last_error:
           description: The latest invocation that failed, was put off or was refused
           type: [object, 'null']
@@ -784,11 +786,11 @@ components:
                 type: object
                 description: 'By reason: paused, no_worker, circuit_open, service_busy, ramp_up, limit or backoff'
                 additionalProperties: *count
-        hot: {type: array, items: {type: object, properties: {entity: *text, per_s: {type: number}}}}
+        hot: {type: array, items: {type: object, properties: {entity: *text, shard: *count, per_s: {type: number}}}}
         shards:
           description: Shard 65535 is the directory
           type: array
-          items: {type: object, properties: {shard: *count, leader: *maybeText, replicas: *names, term: *count, open: *count}}
+          items: {type: object, properties: {shard: *count, leader: *maybeText, replicas: *names, term: *count, open: *count, per_s: {type: number}}}
         recovering: {type: array, items: {type: object, properties: {keeper: *text, shard: *count, waits_for: *text}}}
         warnings: *names
     Effect:

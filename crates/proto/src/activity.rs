@@ -1,11 +1,12 @@
 //! How fast a lane concludes invocations, and on which entities. Only operators look at this.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::encoded_request::EncodedRequest;
-use crate::{Entity, Moment, Seal, Timestamp, limits};
+use crate::{Entity, Moment, Name, Seal, ShardId, Timestamp, limits};
 
 /// The upper bound of each latency bucket. One more bucket holds all that is slower.
 pub const LATENCY_BOUNDS_US: [u64; 15] = [
@@ -15,6 +16,11 @@ pub const LATENCY_BOUNDS_US: [u64; 15] = [
 /// Hot entities are counted over windows of this length.
 pub const HOT_WINDOW: Duration = Duration::from_secs(2);
 const HOT_SLOTS: usize = 32;
+/// So many invocations of a window are counted one by one. The rest are sampled, to spare a busy lane.
+const COUNTED_EXACTLY: u64 = 1024;
+const SAMPLED_ONE_IN: u64 = 8;
+/// 2^64 over the golden ratio. Its multiples spread evenly, so samples fall out of step with any short cycle.
+const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
@@ -23,8 +29,12 @@ pub struct Activity {
     pub call_stages: Stages,
     /// and that of the sends which arrive here.
     pub send_stages: Stages,
-    /// The busiest entities of the last whole window, each with a lower bound on its invocations.
+    /// The busiest entities of the last whole window, each with an estimate of its calls and sends.
     pub hot: Vec<(Entity, u64)>,
+    /// The same estimate for each shard that had any.
+    pub by_shard: BTreeMap<ShardId, u64>,
+    /// How many effects each service has performed, accepted or refused since the process started.
+    pub effects_answered: BTreeMap<Name, u64>,
     pub last_error: Option<LastError>,
 }
 
@@ -70,27 +80,59 @@ impl Latency {
 pub struct Meter {
     activity: Activity,
     window: u64,
-    /// Each entity after the hash of its name, which is quicker to compare.
-    counting: Vec<(Seal, Entity, u64)>,
+    /// How many invocations have ended in this window.
+    ended: u64,
+    contenders: Vec<Contender>,
+    by_shard: BTreeMap<ShardId, u64>,
+}
+
+/// An entity that may turn out to be hot.
+#[derive(Debug)]
+struct Contender {
+    /// Of its name, and quicker to compare.
+    hash: Seal,
+    entity: Entity,
+    /// It loses its slot when these run out.
+    votes: u64,
+    /// Its invocations since it took the slot.
+    count: u64,
 }
 
 impl Meter {
-    pub fn record(&mut self, now: Moment, entity: &Entity, latency: Duration) {
+    pub fn record_latency(&mut self, latency: Duration) {
         self.activity.latency.record(latency);
+    }
+
+    /// A call or a send has ended.
+    pub fn record_ending(&mut self, now: Moment, shard: ShardId, entity: &Entity) {
+        self.turn_window(now);
+        self.ended += 1;
+        if self.ended <= COUNTED_EXACTLY {
+            self.count(shard, entity, 1);
+        } else if self.ended.wrapping_mul(GOLDEN_STEP) <= u64::MAX / SAMPLED_ONE_IN {
+            self.count(shard, entity, SAMPLED_ONE_IN);
+        }
+    }
+
+    fn count(&mut self, shard: ShardId, entity: &Entity, count: u64) {
+        *self.by_shard.entry(shard).or_default() += count;
 
         // Misra and Gries: an entity with more than one part in `HOT_SLOTS` always keeps a slot.
-        self.turn_window(now);
         let hash = Seal::of_bytes(entity.as_str().as_bytes());
-        if let Some((.., count)) = self.counting.iter_mut().find(|(held, ..)| *held == hash) {
-            *count += 1;
-        } else if self.counting.len() < HOT_SLOTS {
-            self.counting.push((hash, entity.clone(), 1));
+        if let Some(it) = self.contenders.iter_mut().find(|it| it.hash == hash) {
+            (it.votes, it.count) = (it.votes + 1, it.count + count);
+        } else if self.contenders.len() < HOT_SLOTS {
+            self.contenders.push(Contender { hash, entity: entity.clone(), votes: 1, count });
         } else {
-            self.counting.retain_mut(|(.., count)| {
-                *count -= 1;
-                *count > 0
+            self.contenders.retain_mut(|it| {
+                it.votes -= 1;
+                it.votes > 0
             });
         }
+    }
+
+    pub fn record_answered_effect(&mut self, service: Name) {
+        *self.activity.effects_answered.entry(service).or_default() += 1;
     }
 
     pub fn record_error(&mut self, at: Timestamp, request: &EncodedRequest, message: &str) {
@@ -117,10 +159,11 @@ impl Meter {
     fn turn_window(&mut self, now: Moment) {
         let window = now.0 / HOT_WINDOW.as_micros() as u64;
         if window != self.window {
-            let counted = self.counting.drain(..).map(|(_, entity, count)| (entity, count));
-            self.activity.hot =
-                if window == self.window + 1 { counted.collect() } else { Vec::new() };
-            self.window = window;
+            let hot = self.contenders.drain(..).map(|it| (it.entity, it.count)).collect();
+            let counted = (hot, std::mem::take(&mut self.by_shard));
+            (self.activity.hot, self.activity.by_shard) =
+                if window == self.window + 1 { counted } else { Default::default() };
+            (self.window, self.ended) = (window, 0);
         }
     }
 }
@@ -135,12 +178,16 @@ mod tests {
         let house = Entity::new("account", "house").unwrap();
         for n in 0..10_000 {
             let cold = Entity::new("account", &n.to_string()).unwrap();
-            meter.record(start, if n % 5 == 0 { &house } else { &cold }, Duration::from_millis(1));
+            let (shard, entity) = if n % 8 == 0 { (0, &house) } else { (1, &cold) };
+            meter.record_ending(start, ShardId(shard), entity);
+            meter.record_latency(Duration::from_millis(1));
         }
         let activity = meter.read(start + HOT_WINDOW);
         let (hottest, count) = activity.hot.iter().max_by_key(|(_, count)| *count).unwrap();
         assert_eq!(*hottest, house);
-        assert!((1_700..=2_000).contains(count));
+        assert!(count.abs_diff(1_250) < 60, "{count}");
+        assert_eq!(activity.by_shard[&ShardId(0)], *count);
+        assert!(activity.by_shard[&ShardId(1)].abs_diff(8_750) < 60);
         assert_eq!(activity.latency.buckets[1], 10_000, "a bound belongs to its own bucket");
         assert_eq!(meter.read(start + 2 * HOT_WINDOW).hot, []);
     }

@@ -352,6 +352,8 @@ pub struct LaneStatus {
     /// Of the shards that it leads.
     pub queues: Vec<ServiceQueue>,
     pub is_disk_full: bool,
+    /// How long the latest sync of its log took.
+    pub sync_ms: u64,
     /// The keeper has been told to stop, and only finishes what is open.
     pub is_stopping: bool,
 }
@@ -363,6 +365,8 @@ pub struct Counters {
     pub committed: u64,
     pub declined: u64,
     pub failed: u64,
+    /// Sends that were handed back to their senders.
+    pub bounced: u64,
     pub divergences: u64,
     /// Invocations dispatched again after a divergence.
     pub retries: u64,

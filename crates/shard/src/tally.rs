@@ -72,6 +72,7 @@ pub struct Tally {
     pub declined: u64,
     pub failed: u64,
     pub rejected: u64,
+    pub bounced: u64,
 }
 
 impl Tally {
@@ -92,5 +93,6 @@ impl AddAssign for Tally {
         self.declined += other.declined;
         self.failed += other.failed;
         self.rejected += other.rejected;
+        self.bounced += other.bounced;
     }
 }

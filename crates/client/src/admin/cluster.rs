@@ -61,6 +61,12 @@ pub struct NodeReport {
     /// Why a keeper has not opened its disk, or what else an operator should know about that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk: Option<String>,
+    /// How long the latest sync of a keeper's log took.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sync_ms: Option<u64>,
+    /// How many of a keeper's effects each service has answered since its process started.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub effects_answered: Option<BTreeMap<Name, u64>>,
 }
 
 /// The latest invocation that failed, was put off or was refused.
@@ -81,7 +87,8 @@ pub struct LatencyReport {
 #[derive(Clone, Debug, Serialize)]
 pub struct HotEntity {
     pub entity: Entity,
-    /// A lower bound.
+    pub shard: ShardId,
+    /// An estimate, which counts calls and sends.
     pub per_s: f64,
 }
 
@@ -93,6 +100,8 @@ pub struct ShardReport {
     pub replicas: Vec<String>,
     pub term: u64,
     pub open: u64,
+    /// An estimate of the calls and sends that end there.
+    pub per_s: f64,
 }
 
 /// A replica that neither votes nor answers yet.
@@ -209,7 +218,7 @@ impl Cluster {
             nodes: nodes(view, statuses, opinions),
             counters: sum_counters(lanes()),
             latency: LatencyReport { bounds_us: &LATENCY_BOUNDS_US, latency },
-            hot: hottest(lanes()),
+            hot: hottest(view, lanes()),
             last_error: last_error(lanes()),
             effects: sum_queues(lanes()),
             shards: shards(view, statuses),
@@ -300,6 +309,7 @@ pub fn sum_counters<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> BTreeMap
 }
 
 fn nodes(view: &View, statuses: &Statuses, mut opinions: Opinions) -> Vec<NodeReport> {
+    let lanes = |id: &NodeId| statuses.get(id).map(Vec::as_slice).filter(|it| !it.is_empty());
     let report = |(id, node): (&NodeId, &Node)| NodeReport {
         name: node.name.clone(),
         role: node.role,
@@ -311,9 +321,11 @@ fn nodes(view: &View, statuses: &Statuses, mut opinions: Opinions) -> Vec<NodeRe
         machine: node.machine.clone(),
         zone: node.zone.clone(),
         build: node.build.map(|build| build.to_string()),
-        counters: statuses.get(id).filter(|it| !it.is_empty()).map(|it| sum_counters(it.iter())),
+        counters: lanes(id).map(|it| sum_counters(it.iter())),
         answers: None,
         disk: None,
+        sync_ms: lanes(id).and_then(|it| it.iter().map(|lane| lane.sync_ms).max()),
+        effects_answered: lanes(id).map(effects_answered),
     };
     let mut nodes: Vec<_> = view.nodes.iter().map(report).collect();
     nodes.sort_by_key(|node| (node.role == Role::Worker, natural(&node.name)));
@@ -346,12 +358,25 @@ fn worker_health(mut opinions: Vec<Health>) -> Health {
     opinions.get(opinions.len().saturating_sub(1) / 2).copied().unwrap_or(Health::Down)
 }
 
-fn hottest<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Vec<HotEntity> {
+fn effects_answered(lanes: &[LaneStatus]) -> BTreeMap<Name, u64> {
+    let mut sums = BTreeMap::new();
+    for (service, count) in lanes.iter().flat_map(|lane| &lane.activity.effects_answered) {
+        *sums.entry(service.clone()).or_default() += count;
+    }
+    sums
+}
+
+fn per_second(in_window: u64) -> f64 {
+    in_window as f64 / HOT_WINDOW.as_secs_f64()
+}
+
+fn hottest<'a>(view: &View, lanes: impl Iterator<Item = &'a LaneStatus>) -> Vec<HotEntity> {
     let mut counts: Vec<_> = lanes.flat_map(|lane| &lane.activity.hot).collect();
     counts.sort_by_key(|(_, count)| Reverse(*count));
     let rate = |(entity, count): &(Entity, u64)| HotEntity {
         entity: entity.clone(),
-        per_s: *count as f64 / HOT_WINDOW.as_secs_f64(),
+        shard: view.shard_of(entity),
+        per_s: per_second(*count),
     };
     counts.into_iter().take(HOT_ENTITIES).map(rate).collect()
 }
@@ -365,7 +390,9 @@ fn last_error<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Option<ErrorRe
 fn shards(view: &View, statuses: &Statuses) -> Vec<ShardReport> {
     let blank = |shard| {
         let replicas = view.replicas(shard).map(|id| view.name_of(id)).collect();
-        (shard, ShardReport { shard, leader: None, replicas, term: 0, open: 0 })
+        let counts = statuses.values().flatten().filter_map(|it| it.activity.by_shard.get(&shard));
+        let per_s = per_second(counts.sum());
+        (shard, ShardReport { shard, leader: None, replicas, term: 0, open: 0, per_s })
     };
     let mut reports: BTreeMap<_, _> = view.placement.keys().copied().map(blank).collect();
     for (keeper, lanes) in statuses {

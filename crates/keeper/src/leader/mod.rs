@@ -480,7 +480,8 @@ impl Leader {
         let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
         let entity = invocation.request.entity().clone();
         self.splitter.note_invocation(&entity);
-        out.meter.record(now, &entity, now - invocation.arrived);
+        out.meter.record_latency(now - invocation.arrived);
+        out.meter.record_ending(now, self.proposal.shard, &entity);
         self.sends.replies.conclude(now, Owed { outcome, entity, askers }, out);
     }
 
@@ -514,6 +515,9 @@ impl Leader {
                 out.counters.effects_taken += u64::from(result == AttemptResult::Succeeded);
                 out.counters.effects_refused += u64::from(result == AttemptResult::Refused);
                 self.effects.claims.note_attempt(now, &service, sender, result);
+                if !matches!(result, AttemptResult::Busy(_) | AttemptResult::Failed { .. }) {
+                    out.meter.record_answered_effect(service);
+                }
             }
             Note::Withdrawn { id, reason } => {
                 let reply = Reply::Unavailable { message: reason.clone() };
@@ -545,6 +549,7 @@ impl Leader {
                     }
                     self.splitter.note_invocation(ended.request.entity());
                     ended.record_stages(&mut out.meter, now);
+                    out.meter.record_ending(now, proposal.shard, ended.request.entity());
                 }
                 sends.inbox.note_ended(send);
             }

@@ -468,6 +468,7 @@ impl Replica {
         counters.declined += tally.declined;
         counters.failed += tally.failed;
         counters.rejected += tally.rejected;
+        counters.bounced += tally.bounced;
     }
 
     /// Gives the replicator an input, and carries out what it then asks for. Whatever can end a term

@@ -283,6 +283,7 @@ impl<'e> Inbox<'e> {
                 is_direct: false,
             },
         )?;
+        cx.output.tally.bounced += 1;
         Ok(())
     }
 
