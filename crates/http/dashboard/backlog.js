@@ -52,6 +52,9 @@ export function settleLink(effect) {
   return link(action, () => openDialog(title, withRequest(effect).then(details)));
 }
 
+/** @param {{note: string}} settlement */
+export const evidenceOf = ({ note }) => (note.trim() ? `, with the evidence “${note}”` : ', with no evidence');
+
 /** @param {Effect} effect */
 function details({ key, entity, idempotency_key, service, request, issued, state, detail, settlement }) {
   const known = facts([
@@ -65,13 +68,13 @@ function details({ key, entity, idempotency_key, service, request, issued, state
   if (!settlement) return [known, settlementForm(key, service)];
   const settled = `${settlement.by} settled it as ${settlement.performed ? 'performed' : 'not performed'} at `;
   const advice = ". The entity's state is wrong, or may be. Look the key up again, correct the entity with a handler of your own if need be, and then record below what really happened. That closes the conflict, and runs no handler.";
-  return [known, note(settled, time(settlement.at), advice), settlementForm(key, service, true)];
+  return [known, note(settled, time(settlement.at), evidenceOf(settlement), advice), settlementForm(key, service, true)];
 }
 
 /** @param {string} key @param {string} service @param {boolean} close */
 function settlementForm(key, service, close = false) {
   const [yes, no] = [0, 1].map(() => tag('input', { type: 'radio', name: 'performed', required: true }));
-  const [evidence, by] = [0, 1].map(() => tag('input', { required: true }));
+  const [evidence, by] = [0, 1].map(() => tag('input', { required: true, pattern: '.*\\S.*', title: 'It needs more than spaces.' }));
   const token = tag('input', { type: 'password', placeholder: 'if yours is not one', pattern: ' *[!-~]+ *' });
   const outcome = tag('p', { role: 'alert' });
   const form = tag(
@@ -87,7 +90,7 @@ function settlementForm(key, service, close = false) {
   );
   form.onsubmit = (event) => {
     event.preventDefault();
-    const body = { performed: yes.checked, note: evidence.value, by: by.value, close };
+    const body = { performed: yes.checked, note: evidence.value.trim(), by: by.value.trim(), close };
     call(`effects/${key}/settle`, { body, token: token.value.trim() || undefined }).then(
       () => form.replaceWith(tag('p', { className: 'up' }, `Settled as ${body.performed ? 'performed' : 'not performed'}.`)),
       ({ message, status }) => {

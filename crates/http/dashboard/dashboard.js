@@ -3,7 +3,7 @@
 import { call } from './api.js';
 import { pollEffects, pollSends } from './backlog.js';
 import { pollDivergences } from './divergences.js';
-import { byId, input, show, unavailable, utc } from './elements.js';
+import { byId, holdStillWhilePressed, input, show, unavailable, utc } from './elements.js';
 import { diagnose, silence } from './health.js';
 import { lookUp, pollLookup } from './lookup.js';
 import { showCluster, showFindings, showMachines } from './overview.js';
@@ -90,6 +90,7 @@ byId('lookup').onsubmit = (event) => {
   event.preventDefault();
   lookUp();
 };
+holdStillWhilePressed();
 byId('sign-out').onclick = () => signOut();
 byId('sign-in').hidden = false;
 byId('sign-in-error').textContent = sessionStorage.reason ?? '';

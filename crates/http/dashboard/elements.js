@@ -60,6 +60,15 @@ export const unavailable = ({ message }) => note(`Not available: ${message}.`);
 
 /** @type {Map<string, string>} */
 const drawn = new Map();
+let isPressed = false;
+
+/** A click is lost if its target is replaced or moved between the press and the release, so no panel is redrawn meanwhile. */
+export function holdStillWhilePressed() {
+  addEventListener('pointerdown', (event) => (isPressed = event.button === 0));
+  // The page must not stay frozen if something else takes the release.
+  addEventListener('pointermove', (event) => (isPressed &&= event.buttons > 0));
+  for (const name of ['pointerup', 'pointercancel', 'contextmenu', 'blur']) addEventListener(name, () => (isPressed = false));
+}
 
 /** Redraws a panel only if its data has changed, so that a selection in it survives.
  * @template Data
@@ -67,6 +76,7 @@ const drawn = new Map();
  * @param {Data} data
  * @param {(data: Data) => Content | Content[]} draw */
 export function show(id, data, draw) {
+  if (isPressed) return;
   const text = JSON.stringify(data);
   if (drawn.get(id) !== text) byId(id).replaceChildren(...[draw(data)].flat());
   drawn.set(id, text);

@@ -10,6 +10,9 @@ const NOTABLE_ERRORS = 0.01;
 /** Fewer errors than this may be the retries of one parked send in an idle cluster. */
 const OUTAGE_ERRORS = 10;
 const MOST = 0.5;
+/** A service is silent if it has had requests and answered none in so many polls, which are at least a second apart. */
+const SILENT_POLLS = 4;
+const SLOW_SYNC_MS = 200;
 const LEVELS = ['stopped', 'impaired', 'well', 'idle', 'risk'];
 const STOPPED = 'Payments are not going through.';
 
@@ -18,8 +21,10 @@ const DECIDED = ['200', '409', '424', '410'];
 /** What other statuses mean. @type {Record<string, string>} */
 const FAILURES = {
   202: 'A send of theirs had not arrived when they stopped waiting.',
+  400: 'Their input is bad.',
   401: 'Their token is missing or wrong.',
   403: 'Their token lacks the invoke scope.',
+  404: 'They name a type or a handler that the active build lacks.',
   422: 'They use one idempotency key for different requests.',
   429: 'The cluster is overloaded.',
   503: 'They stopped waiting, or were put off.',
@@ -45,27 +50,31 @@ export const WAIT_REASONS = {
  * @returns {Finding[]} */
 export function diagnose(cluster, traffic, backlog) {
   const failures = worse(errors(cluster, traffic), failedCallers(traffic, backlog));
-  const refusals = refusedEffects(traffic);
+  const refusals = [...refusedEffects(traffic), ...bounces(traffic)];
+  const silences = silentServices(cluster, traffic);
   const troubles = [
     ...leaderlessShards(cluster),
     ...missingWorkers(cluster),
     ...failures,
     ...refusals,
     ...stuckEffects(cluster),
-    ...stall(traffic),
+    ...stall(cluster, traffic),
+    ...silences,
+    ...mistakenCallers(traffic),
     ...unfinished(backlog),
     ...pausedHandlers(backlog),
     ...lostRedundancy(cluster),
+    ...slowDisks(cluster),
     ...quarantines(cluster),
     ...warnings(cluster),
   ];
-  const isWell = failures.length + refusals.length === 0 && troubles.every(({ level }) => level !== 'stopped');
+  const isWell = failures.length + refusals.length + silences.length === 0 && troubles.every(({ level }) => level !== 'stopped');
   return [...(isWell ? [flow(traffic)] : []), ...troubles].sort((a, b) => LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level));
 }
 
-/** Leaders know why invocations fail, but see only some of the failures. So theirs is the finding unless callers fare worse.
+/** Leaders know why invocations fail, but see only some of the failures. So the callers' finding is added if they fare worse.
  * @param {Finding[]} ofLeaders @param {Finding[]} ofCallers */
-const worse = (ofLeaders, ofCallers) => (ofLeaders.length === 0 || (ofCallers[0]?.level === 'stopped' && ofLeaders[0].level !== 'stopped') ? ofCallers : ofLeaders);
+const worse = (ofLeaders, ofCallers) => (ofLeaders.length === 0 || (ofCallers[0]?.level === 'stopped' && ofLeaders[0].level !== 'stopped') ? [...ofCallers, ...ofLeaders] : ofLeaders);
 
 /** @param {Cluster} cluster @param {(state: string) => boolean} hasState */
 const keepers = ({ nodes }, hasState) => nodes.filter((it) => it.role === 'keeper' && hasState(it.state)).map((it) => it.name);
@@ -78,7 +87,11 @@ export const dataShards = ({ shards }) => shards.filter(({ shard }) => shard !==
 function lately(traffic) {
   const ms = endingsIn(traffic.counts(RECENT_MS)) + sum(Object.values(traffic.answers(RECENT_MS))) > 0 ? RECENT_MS : WINDOW_MS;
   const seconds = Math.round(Math.min(ms, sum(traffic.within(ms).map((sample) => sample.ms))) / 1000);
-  return { counts: traffic.counts(ms), answers: traffic.answers(ms), period: `in the last ${seconds > 1 ? `${seconds} seconds` : 'second'}` };
+  const [counts, answers] = [traffic.counts(ms), traffic.answers(ms)];
+  // Rust clients do not use HTTP, so only leaders see their calls.
+  const atLeaders = sum(traffic.within(ms).map((sample) => sample.calls)) - sum(['failed', 'rejected'].map((name) => counts[name] ?? 0));
+  const decided = Math.max(Math.min(atLeaders, (counts.committed ?? 0) + (counts.declined ?? 0)), sum(DECIDED.map((status) => answers[status] ?? 0)));
+  return { counts, answers, decided, period: `in the last ${seconds > 1 ? `${seconds} seconds` : 'second'}` };
 }
 
 /** @param {Traffic} traffic @returns {Finding} */
@@ -96,7 +109,7 @@ function leaderlessShards(cluster) {
   const stopped = shards.filter((shard) => !shard.leader).length;
   if (stopped === 0) return [];
   const missing = keepers(cluster, (state) => state === 'down');
-  const advice = missing.length > 0 ? `Start ${joined(missing)}, or repair the network.` : 'If this lasts, check the network between the keepers.';
+  const advice = missing.length > 0 ? `Start ${joined(missing)}, or repair the network.` : (diskAdvice(cluster) ?? "If this lasts, check the keepers' disks and the network between them.");
   const title = stopped === shards.length ? STOPPED : 'Some payments are not going through.';
   return [{ level: 'stopped', title, text: `There is no leader for ${stopped} of ${shards.length} shards. ${advice}` }];
 }
@@ -121,19 +134,38 @@ function errors({ last_error: last }, traffic) {
   const share = errorsIn(counts) / endingsIn(counts);
   if (!(share >= NOTABLE_ERRORS)) return [];
   const [[name, { status, kind, advice }]] = Object.entries(ERRORS).sort(([a], [b]) => counts[b] - counts[a]);
-  const example = last && ['unavailable', 'failed', 'refused'].includes(name) ? ` The latest error was in ${last.handler}: “${last.message}”.` : '';
-  const text = `${whole(counts[name])} of ${whole(endingsIn(counts))} invocations failed ${period} (${status}: ${kind.toLowerCase()}).${example} ${advice}`;
+  const example = ['unavailable', 'failed', 'refused'].includes(name) ? last : null;
+  const text = `${whole(counts[name])} of ${whole(endingsIn(counts))} invocations failed ${period} (${status}: ${kind.toLowerCase()}). ${advice}`;
+  const words = example ? { text: `${text} The latest error was in ${example.handler}:`, quote: example.message } : { text };
   // Bad input may be one caller's mistake, and says nothing of anyone else's payments.
-  if (name === 'refused') return [{ level: 'impaired', title: 'Requests are being refused.', text }];
+  if (name === 'refused') return [{ level: 'impaired', title: 'Requests are being refused.', ...words }];
   const isOutage = share === 1 && errorsIn(counts) >= OUTAGE_ERRORS;
-  return [isOutage ? { level: 'stopped', title: STOPPED, text } : { level: 'impaired', title: 'Some payments are failing.', text }];
+  return [isOutage ? { level: 'stopped', title: STOPPED, ...words } : { level: 'impaired', title: 'Some payments are failing.', ...words }];
+}
+
+/** The statuses of failed requests with their counts, the commonest first. @param {Counts} answers */
+const failuresIn = (answers) => Object.entries(answers).filter(([status, count]) => count > 0 && !DECIDED.includes(status)).sort(([, a], [, b]) => b - a);
+
+/** Whether the fault is in the request, such as its token. @param {[string, number]} failure */
+const isMistake = ([status]) => status.startsWith('4') && status !== '429';
+
+/** One caller can repeat a mistake any number of times, so that is no outage while others are served.
+ * @param {Traffic} traffic @returns {Finding[]} */
+function mistakenCallers(traffic) {
+  const { answers, decided, period } = lately(traffic);
+  const mistakes = failuresIn(answers).filter(isMistake);
+  if (decided === 0 || mistakes.length === 0) return [];
+  const [[[status]], count] = [mistakes, sum(mistakes.map(([, count]) => count))];
+  const text = `Keepers turned away ${plural(count, 'request')} ${period}, most with ${status}, and served ${whole(decided)}. ${FAILURES[status] ?? ''}`;
+  return [{ level: count > decided ? 'impaired' : 'risk', title: 'Some callers are turned away.', text }];
 }
 
 /** Judges by the answers that HTTP callers got. @param {Traffic} traffic @param {Backlog} backlog @returns {Finding[]} */
 function failedCallers(traffic, { paused = [] }) {
-  const { answers, period } = lately(traffic);
-  const failures = Object.entries(answers).filter(([status]) => !DECIDED.includes(status)).sort(([, a], [, b]) => b - a);
-  const [failed, all] = [sum(failures.map(([, count]) => count)), sum(Object.values(answers))];
+  const { answers, decided, period } = lately(traffic);
+  const failures = failuresIn(answers).filter((failure) => decided === 0 || !isMistake(failure));
+  const failed = sum(failures.map(([, count]) => count));
+  const all = failed + decided;
   if (!(failed / all >= NOTABLE_ERRORS)) return [];
   const [[status]] = failures;
   const cause = status === '503' && paused.length > 0 ? `${joined(paused)} ${paused.length > 1 ? 'are' : 'is'} paused.` : (FAILURES[status] ?? '');
@@ -148,6 +180,27 @@ function refusedEffects(traffic) {
   if (!(refused / (refused + taken) > MOST)) return [];
   const text = `${whole(refused)} of ${plural(refused + taken, 'effect')} got a refusal ${period}. Check the service, and the requests that handlers make of it.`;
   return [{ level: refused >= OUTAGE_ERRORS ? 'stopped' : 'impaired', title: 'An outside service is refusing payments.', text }];
+}
+
+/** A transfer that bounces commits twice, as a debit and as its refund, and moves no money. @param {Traffic} traffic @returns {Finding[]} */
+function bounces(traffic) {
+  const { counts: { bounced, committed }, period } = lately(traffic);
+  const share = (2 * bounced) / committed;
+  if (!(share >= NOTABLE_ERRORS)) return [];
+  const text = `${plural(bounced, 'send')} bounced ${period}, beside ${plural(committed, 'commit')}, refunds included. Look up a payment's key for the receiver's reason.`;
+  return [share > MOST && bounced >= OUTAGE_ERRORS ? { level: 'stopped', title: 'Payments are bouncing.', text } : { level: 'impaired', title: 'Some payments are bouncing.', text }];
+}
+
+/** No effect fails until its timeout has passed. @param {Cluster} cluster @param {Traffic} traffic @returns {Finding[]} */
+function silentServices({ effects }, traffic) {
+  return Object.entries(effects).flatMap(([service, { in_flight, waiting }]) => {
+    const isSilent = (/** @type {Sample} */ sample) => sample.effects[service]?.in_flight > 0 && !sample.effectsAnswered[service];
+    const silent = traffic.samples.slice(traffic.samples.findLastIndex((sample) => !isSilent(sample)) + 1);
+    if (silent.length < SILENT_POLLS) return [];
+    const [open, seconds] = [in_flight + sum(Object.values(waiting)), Math.floor(sum(silent.slice(1).map((sample) => sample.ms)) / 1000)];
+    const text = `It has completed no effect for at least ${seconds} seconds, with ${whole(open)} waiting. Check the service, which may still perform those that it has.`;
+    return [{ level: open >= OUTAGE_ERRORS ? 'stopped' : 'impaired', title: `Payments through ${service} get no answer.`, text }];
+  });
 }
 
 /** @param {Backlog} backlog @returns {Finding[]} */
@@ -165,11 +218,12 @@ function stuckEffects({ effects }) {
   });
 }
 
-/** No counter moves until a caller's wait ends. @param {Traffic} traffic @returns {Finding[]} */
-function stall(traffic) {
+/** No counter moves until a caller's wait ends. @param {Cluster} cluster @param {Traffic} traffic @returns {Finding[]} */
+function stall(cluster, traffic) {
   const samples = traffic.within(RECENT_MS / 2);
   if (samples.length < 3 || samples.some((sample) => sample.open === 0 || endingsIn(sample.counts) > 0)) return [];
-  const text = `The cluster has ${plural(samples[samples.length - 1].open, 'open invocation')}, and none has finished for several seconds. Look for slow machines, and for an outside service that does not answer.`;
+  const advice = diskAdvice(cluster) ?? 'Look for slow machines, and for an outside service that does not answer.';
+  const text = `The cluster has ${plural(samples[samples.length - 1].open, 'open invocation')}, and none has finished for several seconds. ${advice}`;
   return [{ level: 'stopped', title: STOPPED, text }];
 }
 
@@ -205,6 +259,21 @@ function lostRedundancy(cluster) {
   const advice = absent.length > 0 ? `Bring ${joined(absent)} back` : 'Let it catch up';
   const text = `${joined(causes)}. If ${vital} fails too, up to ${exposed.length} of ${dataShards(cluster).length} shards will stop. ${advice}, and restart no other keeper until then.`;
   return [{ level: 'risk', text }];
+}
+
+/** Names the keepers whose disks are slow, if there are any. A sync that hangs has no time yet. @param {Cluster} cluster */
+function diskAdvice({ nodes, recovering }) {
+  const slow = nodes.flatMap(({ name, sync_ms = 0 }) => {
+    if (sync_ms >= SLOW_SYNC_MS) return [`${name} (${whole(sync_ms)} ms a write)`];
+    return recovering.some((it) => it.keeper === name && it.waits_for.includes('does not finish writes')) ? [`${name} (a write hangs)`] : [];
+  });
+  return slow.length > 0 ? `Check the slow ${slow.length > 1 ? 'disks' : 'disk'} of ${joined(slow)}.` : undefined;
+}
+
+/** @param {Cluster} cluster @returns {Finding[]} */
+function slowDisks(cluster) {
+  const advice = diskAdvice(cluster);
+  return advice ? [{ level: 'risk', text: `Every commit waits for two disks. ${advice}` }] : [];
 }
 
 /** @param {Cluster} cluster @returns {Finding[]} */

@@ -1,12 +1,16 @@
 // Looks up an entity, its history, and one of its idempotency keys with its effects.
 
 import { call, list } from './api.js';
-import { settleLink } from './backlog.js';
-import { byId, code, facts, input, link, note, show, table, tag, time, unavailable, utc } from './elements.js';
+import { evidenceOf, settleLink } from './backlog.js';
+import { byId, code, facts, input, joined, link, note, show, table, tag, time, unavailable, utc, whole } from './elements.js';
 
 const HISTORY_ROWS = 10;
 /** So many effects of each state are searched for those of one invocation. */
 const EFFECTS_SEARCHED = 5000;
+/** So many of an entity's commits are searched for those that an invocation led to. */
+const COMMITS_SEARCHED = 10_000;
+/** That search begins at most so many commits before the invocation's own. */
+const NEAR_COMMITS = 100;
 const EFFECT_STATES = ['pending', 'unknown', 'orphaned', 'conflict', 'settled'];
 
 /** The entity on show, and its version when it was looked up. @type {{path: string, version: number, at: string} | undefined} */
@@ -29,13 +33,57 @@ function committed({ result, version, copies, sends = 'committed', bounced }) {
   return facts([['Outcome', `committed as version ${version}`], ['Result', json(result)], ['Sends', delivery], ['Copies', copies.join(', ')]]);
 }
 
-/** @param {string} path */
-async function invocation(path) {
+/** @param {string} path @param {Record<string, string>} query @returns {Promise<{commits: Commit[], next: string | null}>} */
+const historyPage = (path, query) => call(`${path}/history?${new URLSearchParams(query)}`);
+
+/** A time shortly before a commit. It is found by bisection, as a history is selected by time and an outcome has only a version.
+ * @param {string} path @param {number} version */
+async function timeBefore(path, version) {
+  const first = async (/** @type {Record<string, string>} */ query) => (await historyPage(path, { ...query, limit: '1' })).commits[0];
+  let [before, newest] = await Promise.all([first({ order: 'oldest' }), first({})]);
+  let [low, high] = before ? [Date.parse(before.at), Date.parse(newest.at) + 1] : [0, 0];
+  while (high - low > 1 && version - before.version > NEAR_COMMITS) {
+    const middle = Math.floor((low + high) / 2);
+    const found = await first({ order: 'oldest', after: new Date(middle).toISOString() });
+    if (found?.version <= version) [before, low] = [found, middle];
+    else high = middle;
+  }
+  return new Date(low).toISOString();
+}
+
+/** A payout's result is the same whatever its bank then says. A refund is a later commit under the same key.
+ * @param {string} path @param {string} entity @param {string} key @param {number} version */
+async function sequel(path, entity, key, version) {
+  let page = await historyPage(path, { order: 'oldest', after: await timeBefore(path, version), limit: '1000' });
+  const searched = [...page.commits];
+  while (page.next && searched.length < COMMITS_SEARCHED) {
+    page = await historyPage(path, { cursor: page.next, limit: '1000' });
+    searched.push(...page.commits);
+  }
+  const later = searched.filter((it) => it.version > version && it.origin === entity && it.idempotency_key === key);
+  const handlers = (/** @type {Commit[]} */ commits) => joined([...new Set(commits.map((it) => it.handler))]);
+  const emitting = later.filter((it) => it.events.length > 0);
+  const summary = emitting.length > 0
+    ? tag('p', { className: 'slow' }, `The result above is not the last word: ${handlers(emitting)} followed it, with the events below.`)
+    : tag('p', {}, `${handlers(later)} followed it, with no events.`);
+  return [
+    ...(later.length > 0 ? [summary, commitTable(later)] : [note('No later commit of this entity was found under this key.')]),
+    ...(page.next ? [note(`Only ${whole(searched.length)} commits were searched, up to `, time(searched[searched.length - 1].at), '. More may have followed.')] : []),
+  ];
+}
+
+/** @param {string} path @param {string} entity @param {string} key */
+async function invocation(path, entity, key) {
+  /** @param {Committed} commit */
+  const withSequel = (commit) => {
+    const later = sequel(path, entity, key, commit.version).then((content) => tag('div', { id: 'sequel' }, ...content));
+    return tag('div', {}, committed(commit), ...part('What followed', later));
+  };
   try {
-    return committed(await call(path));
+    return withSequel(await call(`${path}/invocations/${encodeURIComponent(key)}`));
   } catch (thrown) {
     const { code: ending, message, document } = /** @type {import('./api.js').Problem} */ (thrown);
-    if (ending === 'bounced') return committed(/** @type {Committed & typeof document} */ (document));
+    if (ending === 'bounced') return withSequel(/** @type {Committed & typeof document} */ (document));
     if (!['declined', 'diverged', 'handler_failed', 'cancelled'].includes(ending)) throw thrown;
     return facts([['Outcome', `${ending}: ${message}`], ['Effects', document.effects?.length ? code(document.effects.join(', ')) : 'none']]);
   }
@@ -49,25 +97,30 @@ async function effects(entity, key) {
   /** @param {Effect} effect */
   const row = (effect) => {
     const { service, state, detail, settlement } = effect;
-    const outcome = state === 'settled' ? `settled as ${settlement?.performed ? 'performed' : 'not performed'} by ${settlement?.by}` : `${state}: ${detail}`;
+    const settled = settlement && `settled as ${settlement.performed ? 'performed' : 'not performed'} by ${settlement.by} at ${utc(settlement.at)}${evidenceOf(settlement)}`;
+    const outcome = [state === 'settled' ? '' : `${state}: ${detail}`, settled].filter(Boolean).join('; ');
     return [service, code(effect.key), tag('span', { className: 'text' }, outcome), ['pending', 'settled'].includes(state) ? '' : settleLink(effect)];
   };
   const rest = lists.some((it) => it.hasMore)
     ? 'The cluster has too many open effects to search them all, so this invocation may have others.'
-    : 'An effect that its service has performed or refused is not listed. The commit that heard the answer is in the history, under the same key.';
+    : 'An effect that its service has performed or refused is not listed, and the answer is not kept. The commit that heard it is above.';
   return tag('div', {}, own.length > 0 ? table(['Service', 'Key', 'Outcome', ''], own.map(row)) : note('None is open or settled.'), note(rest));
+}
+
+/** @param {Commit[]} commits */
+function commitTable(commits) {
+  const rows = commits.map((it) => [`${it.version}`, time(it.at), it.handler, code(it.idempotency_key ?? '–'), json(it.events)]);
+  return table(['Version', 'Time', 'Handler', 'Idempotency key', 'Events'], rows);
 }
 
 /** A table of `newer` and the next page of commits, with a button for the page after that.
  * @param {string} path @param {Commit[]} newer @returns {Promise<HTMLElement>} */
 async function history(path, newer = [], cursor = '') {
-  const page = await call(`${path}/history?${new URLSearchParams({ cursor, limit: `${HISTORY_ROWS}` })}`);
-  /** @type {Commit[]} */
+  const page = await historyPage(path, { cursor, limit: `${HISTORY_ROWS}` });
   const commits = [...newer, ...page.commits];
-  const rows = commits.map((it) => [`${it.version}`, time(it.at), it.handler, code(it.idempotency_key ?? '–'), json(it.events)]);
   const failure = tag('div', {});
-  const showOlder = () => history(path, commits, page.next).then((longer) => shown.replaceWith(longer), (problem) => failure.replaceChildren(unavailable(problem)));
-  const shown = tag('div', {}, table(['Version', 'Time', 'Handler', 'Idempotency key', 'Events'], rows), page.next ? link('Older commits', showOlder) : '', failure);
+  const showOlder = () => history(path, commits, page.next ?? '').then((longer) => shown.replaceWith(longer), (problem) => failure.replaceChildren(unavailable(problem)));
+  const shown = tag('div', {}, commitTable(commits), page.next ? link('Older commits', showOlder) : '', failure);
   return shown;
 }
 
@@ -108,7 +161,7 @@ export async function lookUp() {
   showAge(at, false);
   byId('found').replaceChildren(
     ...part('Entity', state(path)),
-    ...(key ? [...part('Invocation', invocation(`${path}/invocations/${encodeURIComponent(key)}`)), ...part('Its effects', effects(entity, key))] : []),
+    ...(key ? [...part('Invocation', invocation(path, entity, key)), ...part('Its effects', effects(entity, key))] : []),
     ...part('History', history(path)),
   );
 }

@@ -7,12 +7,14 @@ import { WAIT_REASONS, dataShards } from './health.js';
 import { entityLink } from './lookup.js';
 import { ERRORS, WINDOW_MS, errorsIn } from './traffic.js';
 
+const SHARD_ROWS = 8;
+
 /** @param {Finding[]} findings */
 export function showFindings(findings) {
   /** Text between backquotes is a command. @param {Finding} finding */
-  const line = ({ level, title, text }) => {
+  const line = ({ level, title, text, quote }) => {
     const parts = text.split(/`([^`]*)`/).map((part, index) => (index % 2 ? code(part) : part));
-    return tag('p', { className: level }, ...(title ? [tag('strong', {}, title), ' '] : []), ...parts);
+    return tag('p', { className: level }, ...(title ? [tag('strong', {}, title), ' '] : []), ...parts, quote ? ` “${quote}”` : '');
   };
   show('findings', findings, (all) => all.map(line));
 }
@@ -28,6 +30,7 @@ export function showCluster(cluster, traffic) {
   show('recovering', cluster.recovering, recovering);
   show('waiting', cluster.effects, waiting);
   show('hot', cluster.hot.slice(0, 5), hot);
+  show('shards', dataShards(cluster), busiestShards);
 }
 
 /** @param {import('./traffic.js').Traffic} traffic @param {Cluster['last_error']} last */
@@ -44,6 +47,7 @@ function showTraffic(traffic, last) {
     ['Commits a second', latest ? whole(latest.committed) : '–'],
     ['p99, ms', latest?.p99?.toFixed(1) ?? '–'],
     ['Errors, 1 min', whole(errorsIn(minute))],
+    ['Bounces, 1 min', whole(minute.bounced ?? 0)],
     ['Divergences, 1 min', whole(minute.divergences ?? 0)],
     ['Retries, 1 min', whole(minute.retries ?? 0)],
     ['Abandoned, 1 min', whole(minute.abandoned ?? 0)],
@@ -86,6 +90,17 @@ function waiting(services) {
 
 /** @param {Cluster['hot']} entities */
 function hot(entities) {
-  const rows = entities.map(({ entity, per_s }) => [entityLink(entity), whole(Math.ceil(per_s)), tag('meter', { value: per_s / entities[0].per_s })]);
-  return table(['Entity', 'A second, at least', ''], rows);
+  const rows = entities.map(({ entity, shard, per_s }) => [entityLink(entity), `${shard}`, whole(Math.ceil(per_s)), tag('meter', { value: per_s / entities[0].per_s })]);
+  return table(['Entity', 'Shard', 'Calls and sends a second', ''], rows);
+}
+
+/** A shard with no leader comes before them all. @param {Cluster['shards']} shards */
+function busiestShards(shards) {
+  const sorted = shards.toSorted((a, b) => Number(!b.leader) - Number(!a.leader) || b.per_s - a.per_s || b.open - a.open);
+  const most = Math.max(1, ...shards.map((it) => it.per_s));
+  const rows = sorted.slice(0, SHARD_ROWS).map(({ shard, leader, replicas, open, per_s }) => {
+    return [`${shard}`, leader ?? tag('span', { className: 'down' }, 'none'), replicas.join(', '), whole(open), whole(Math.ceil(per_s)), tag('meter', { value: per_s / most })];
+  });
+  const rest = shards.length > SHARD_ROWS ? [note(`${SHARD_ROWS} of ${shards.length} shards.`)] : [];
+  return [table(['Shard', 'Leader', 'Replicas', 'Open', 'Calls and sends a second', ''], rows), ...rest];
 }

@@ -71,9 +71,21 @@ export class Traffic {
     const latencies = growths.every(Boolean) ? buckets.map((count, index) => count - previous.cluster.latency.buckets[index]) : [];
     const [p50, p99] = [0.5, 0.99].map((share) => quantileMs(share, latencies, bounds_us));
     const counts = add(growths.map((it) => it ?? {}));
-    const answered = new Map(previous.cluster.nodes.map((node) => [node.name, node.answers]));
-    const answers = add(cluster.nodes.map((node) => growth(answered.get(node.name), node.answers) ?? {}));
-    this.samples.push({ at, ms: at - previous.at, counts, answers, open: sum(cluster.shards.map((shard) => shard.open)), p50, p99 });
+    const earlier = new Map(previous.cluster.nodes.map((node) => [node.name, node]));
+    /** @param {'answers' | 'effects_answered'} name */
+    const grown = (name) => add(cluster.nodes.map((node) => growth(earlier.get(node.name)?.[name], node[name]) ?? {}));
+    this.samples.push({
+      at,
+      ms: at - previous.at,
+      counts,
+      answers: grown('answers'),
+      calls: sum(latencies),
+      effectsAnswered: grown('effects_answered'),
+      effects: cluster.effects,
+      open: sum(cluster.shards.map((shard) => shard.open)),
+      p50,
+      p99,
+    });
   }
 
   /** @param {number} ms */

@@ -10,6 +10,8 @@ interface Member {
   machine: string;
   counters?: Counts;
   answers?: Counts;
+  effects_answered?: Counts;
+  sync_ms?: number;
 }
 
 interface Cluster {
@@ -17,10 +19,10 @@ interface Cluster {
   copies: number;
   nodes: Member[];
   latency: { bounds_us: number[]; buckets: number[] };
-  hot: { entity: string; per_s: number }[];
+  hot: { entity: string; shard: number; per_s: number }[];
   last_error: { at: string; handler: string; message: string } | null;
   effects: Record<string, { in_flight: number; waiting: Counts }>;
-  shards: { shard: number; leader: string | null; replicas: string[]; open: number }[];
+  shards: { shard: number; leader: string | null; replicas: string[]; open: number; per_s: number }[];
   recovering: { keeper: string; shard: number; waits_for: string }[];
   warnings: string[];
 }
@@ -58,6 +60,7 @@ interface Commit {
   version: number;
   at: string;
   handler: string;
+  origin: string | null;
   idempotency_key: string | null;
   events: unknown[];
 }
@@ -106,6 +109,11 @@ interface Sample {
   counts: Counts;
   /** The HTTP answers to invocations, by status. */
   answers: Counts;
+  /** How many clients' calls ended, over HTTP or not. */
+  calls: number;
+  /** By service, how many effects got an answer, and what was still open at the end. */
+  effectsAnswered: Counts;
+  effects: Cluster['effects'];
   open: number;
   p50?: number;
   p99?: number;
@@ -116,6 +124,8 @@ interface Finding {
   level: 'stopped' | 'impaired' | 'risk' | 'well' | 'idle';
   title?: string;
   text: string;
+  /** A user's words, which follow `text` exactly as they are. */
+  quote?: string;
 }
 
 interface JSON {

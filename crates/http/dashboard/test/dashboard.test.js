@@ -87,9 +87,12 @@ scenario('a healthy cluster says that payments go through', async () => {
   });
 });
 
-scenario('the headline follows what callers get, at whichever keeper they ask', async () => {
+function stranger() {
   const headers = { authorization: 'Bearer wrong', 'idempotency-key': 'k' };
-  const stranger = () => fetch(`${cluster.nodes[1].http}/v1/entities/account/a/deposit`, { method: 'POST', headers, body: '{}' }).then((answer) => answer.text());
+  return fetch(`${cluster.nodes[1].http}/v1/entities/account/a/deposit`, { method: 'POST', headers, body: '{}' }).then((answer) => answer.text());
+}
+
+scenario('the headline follows what callers get, at whichever keeper they ask', async () => {
   await until(async () => {
     await Promise.all(Array.from({ length: 10 }, stranger));
     return page.locator('#findings p:first-child.stopped', { hasText: /Payments are not going through.*401.*token/ }).count();
@@ -111,6 +114,116 @@ scenario('a bank that refuses every payout is no success', async () => {
   await cluster.underLoad('refused', 'payout', PAYOUT, () => shows('#findings p:first-child.stopped', /service is refusing payments.*got a refusal/));
   await until(async () => (await cluster.call('entities/account/refused')).state.balance === 1_000_000);
   Object.assign(cluster.service, { status: 200, outcome: 'paid' });
+});
+
+scenario('a refused payout shows its refund, and a paid one shows none', async () => {
+  const bury = () => Promise.all(Array.from({ length: 120 }, () => cluster.invoke('mixed', 'deposit', DEPOSIT)));
+  /** @param {string} key */
+  async function pay(key) {
+    await cluster.invoke('mixed', 'payout', { ...PAYOUT, amount: 7 }, key);
+    await until(async () => (await cluster.call('entities/account/mixed/history?limit=1')).commits?.[0].handler === 'payout_settled');
+  }
+  await bury();
+  Object.assign(cluster.service, { status: 402, outcome: 'refused' });
+  await pay('first');
+  Object.assign(cluster.service, { status: 200, outcome: 'paid' });
+  await pay('second');
+  // Another entity's key of the same name is no part of this payout.
+  await cluster.invoke('namesake', 'deposit', DEPOSIT);
+  await cluster.invoke('namesake', 'transfer', { to: 'mixed', amount: 1 }, 'second');
+  await bury();
+
+  await lookUp('account/mixed', 'second');
+  await shows('#sequel', 'payout_settled followed it, with no events');
+  await lookUp('account/mixed', 'first');
+  await shows('#sequel', /not the last word: payout_settled.*"amount":7,"balance":120/);
+});
+
+scenario('transfers that all bounce are no success', async () => {
+  await cluster.invoke('bouncer', 'deposit', { amount: 1_000_000 });
+  await cluster.invoke('gone', 'close', {});
+  await cluster.underLoad('bouncer', 'transfer', { to: 'gone', amount: 1 }, () => shows('#findings p:first-child.stopped', /Payments are bouncing.*\d+ sends bounced/));
+  await until(async () => (await cluster.call('entities/account/bouncer')).state?.balance === 1_000_000);
+});
+
+scenario('a silent bank is noticed before any effect is in doubt', async () => {
+  await cluster.invoke('patient', 'deposit', { amount: 12 });
+  cluster.service.holdAll();
+  try {
+    await Promise.all(Array.from({ length: 12 }, () => cluster.invoke('patient', 'payout', PAYOUT)));
+    await shows('#findings p:first-child.stopped', /through bank get no answer.*12 waiting/);
+    assert.doesNotMatch(await page.innerText('#findings'), /are going through/);
+  } finally {
+    cluster.service.answerAll();
+  }
+  await shows('#waiting', 'None.');
+  await headline(/ready|are going through/);
+});
+
+scenario('a stale token is no outage while other callers are served', async () => {
+  await until(async () => {
+    await Promise.all([cluster.invoke('a', 'deposit', DEPOSIT), ...Array.from({ length: 20 }, stranger)]);
+    return page.locator('#findings p:first-child.impaired', { hasText: /Some callers are turned away.*401.*token/ }).count();
+  });
+  await page.reload();
+  await until(async () => {
+    await Promise.all([stranger(), ...Array.from({ length: 5 }, () => cluster.invoke('a', 'deposit', DEPOSIT))]);
+    return page.locator('#findings p:first-child.well ~ p', { hasText: /turned away.*401/ }).count();
+  });
+});
+
+scenario('hot entities and shards agree with the feed, credits included', async () => {
+  const buyers = ['ann', 'ben', 'cy', 'di'];
+  await Promise.all(buyers.map((buyer) => cluster.invoke(buyer, 'deposit', { amount: 1_000_000 })));
+  const panels = () => page.$$eval('#hot, #shards', (both) => both.map((it) => [...it.querySelectorAll('tr')].slice(1).map((row) => [...row.cells].map((cell) => cell.textContent))));
+  const { shard } = await cluster.call('placement/account/merchant');
+  // The panel counts over windows of two seconds. A burst is repeated if it straddles two of them, or if no poll falls in its window.
+  await until(async () => {
+    await shows('#hot', 'None.');
+    const since = new Date().toISOString();
+    await Promise.all(buyers.map((buyer) => cluster.invoke(buyer, 'split', { legs: Array(5).fill({ to: 'merchant', amount: 1 }) })));
+    let [[hottest = []], shards] = await panels();
+    for (let polls = 0; polls < 5 && hottest[0] !== 'account/merchant'; polls++) {
+      await page.waitForRequest('**/v1/cluster');
+      [[hottest = []], shards] = await panels();
+    }
+    let credits = 0;
+    for (let query = `since=${since}`, isOver = false; !isOver; ) {
+      const { commits, next, more } = await cluster.call(`changes?${query}`);
+      credits += commits.filter((/** @type {{entity: string}} */ it) => it.entity === 'account/merchant').length;
+      [query, isOver] = [`cursor=${next}`, !more];
+    }
+    const [entity, itsShard, rate] = hottest;
+    if (entity !== 'account/merchant' || Number(rate) !== credits / 2) return false;
+    assert.deepEqual([itsShard, shards[0][0]], [`${shard}`, `${shard}`]);
+    return Number(shards[0][4]) >= credits / 2;
+  });
+});
+
+scenario("users' spaces and backquotes are shown as they are", async () => {
+  const reads = (/** @type {string} */ panel, /** @type {string} */ text) => until(async () => (await page.innerText(panel)).includes(text));
+  await cluster.underLoad('a', 'deposit', { 'two  spaces': 1 }, () => Promise.all(['#findings', '#errors'].map((panel) => reads(panel, '`two  spaces`'))));
+  await cluster.invoke('a', 'deposit', DEPOSIT, 'wide  key');
+  await lookUp('account/a', '');
+  await reads('#found', 'wide  key');
+});
+
+scenario('a click survives news that comes between its press and its release', async () => {
+  const link = page.locator('#hot button', { hasText: 'account/clicked' });
+  await cluster.underLoad('clicked', 'deposit', DEPOSIT, () =>
+    until(async () => {
+      await page.mouse.up();
+      await link.hover();
+      await page.mouse.down();
+      return link.and(page.locator(':active')).count();
+    }),
+  );
+  await page.waitForResponse(async (answer) => answer.url().endsWith('/v1/cluster') && !(await answer.text()).includes('account/clicked'));
+  // The next poll begins only when the page has dealt with that answer.
+  await page.waitForRequest('**/v1/cluster');
+  await page.mouse.up();
+  assert.equal(await page.inputValue('#lookup-entity'), 'account/clicked');
+  await link.waitFor({ state: 'detached' });
 });
 
 scenario('a keeper that reaches no worker is not up', async () => {
@@ -252,6 +365,20 @@ async function settle(finding) {
   await page.click('#dialog header button');
 }
 
+scenario('a settlement needs evidence, and shows it afterwards', async () => {
+  await cluster.invoke('doubter', 'deposit', DEPOSIT);
+  cluster.service.status = 418;
+  await cluster.invoke('doubter', 'payout', PAYOUT, 'doubted');
+  await page.click('#effects button:text("Settle")');
+  cluster.service.status = 200;
+  await page.getByLabel('It was performed').check();
+  for (const label of ['Evidence', 'Your name']) await page.getByLabel(label).fill(' ');
+  assert.equal(await page.locator('#dialog input:invalid').count(), 2);
+  await settle('It was performed');
+  await lookUp('account/doubter', 'doubted');
+  await shows('#found tr', /settled as performed by ops.* at .* UTC, with the evidence “the statement”/);
+});
+
 scenario('every effect in doubt can be reached', async () => {
   const unknown = async () => /** @type {Effect[]} */ ((await cluster.call('effects?state=unknown')).effects);
   cluster.service.status = 418;
@@ -313,6 +440,18 @@ scenario('a parked send is listed', async () => {
   await shows('#findings', /have not arrived.*1 send/);
   await cluster.call('faults', undefined, { method: 'DELETE' });
   await shows('#sends', 'None.');
+});
+
+scenario('slow disks are named, and the network is not blamed', async () => {
+  await cluster.call('faults', { node: 'keepers', kind: 'slow_disk', ms: 3000 });
+  try {
+    await cluster.underLoad('a', 'deposit', DEPOSIT, () => headline(/^(?!.*network).*not going through.*Check the slow disks of keeper-0 .*keeper-1 .*keeper-2/));
+    await picture('slow disks');
+  } finally {
+    await cluster.call('faults', undefined, { method: 'DELETE' });
+  }
+  await cluster.invoke('a', 'deposit', DEPOSIT);
+  await until(async () => !/slow disk|no leader/.test(await page.innerText('#findings')) && (await page.locator('.node.up', { hasText: 'keeper' }).count()) === 3);
 });
 
 scenario('losing keepers is explained at each step', async () => {
