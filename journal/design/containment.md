@@ -51,3 +51,8 @@ was rejected, as it would guess from silence, and would let the build migrate st
 
 With 1,000,000 accounts in 12 shards and 2,000 deposits a second, `build try` took 1.07 s. It found the one unreadable entity, of another type, in 0.4 to 0.5 s without load. That was a dev build on four cores of a busy host.
 The p99 of the 10 s round the check was 96 ms, against 41 and 55 ms in two runs without it, so the check may cost some latency. One run cannot tell.
+
+## What an independent test found
+
+A skipped field was matched to its stored key by the serializer's name alone. So a stored `"cap": 0` became the default of 100 if the field was renamed only for reading, and
+a field that was both aliased and skipped was refused. The decoder must now show that it took the key for that field. Behind a buffer it cannot, so there a skipped value needs a hook.

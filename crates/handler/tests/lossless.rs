@@ -1596,3 +1596,20 @@ fn an_empty_value_may_be_left_out_under_an_alias_too() {
     unreadable::<Line>(r#"{"cap":0}"#, "`held.cap` is stored");
     unreadable::<Line>(r#"{"limit":0}"#, "`held.limit` is stored");
 }
+
+#[test]
+fn a_zero_that_is_not_read_does_not_become_a_default_that_is_left_out() {
+    data! {
+        struct Card {
+            #[serde(default = "usual", skip_serializing_if = "is_usual", rename(deserialize = "limit"))]
+            cap: u8,
+        }
+    }
+    fn usual() -> u8 {
+        100
+    }
+    fn is_usual(cap: &u8) -> bool {
+        *cap == usual()
+    }
+    unreadable_anywhere::<Card>(r#"{"cap":0}"#);
+}

@@ -122,14 +122,12 @@ impl Comparison<'_> {
         }
     }
 
-    /// A skipped field's name is in neither text, so the type must be asked for it.
+    /// The decoder must have taken `old` for a field, or what is skipped may be a default that is not
+    /// empty. A skipped field's own name is in neither text, so the type is asked for it.
     fn is_name_of_skipped(&self, old: &str, field: &str) -> bool {
-        old == field
-            || self.old_names.meaning_of(old).is_some_and(|meaning| {
-                let mut skipped = self.skipped.borrow_mut();
-                let fields = skipped.entry(field.into());
-                fields.or_insert_with(|| (self.fields_named)(field)).contains(&meaning)
-            })
+        let Some(meaning) = self.old_names.meaning_of(old) else { return false };
+        let (mut skipped, ask) = (self.skipped.borrow_mut(), || (self.fields_named)(field));
+        old == field || skipped.entry(field.into()).or_insert_with(ask).contains(&meaning)
     }
 
     fn is_alias(&self, old: &str, new: &str) -> bool {
