@@ -48,3 +48,17 @@ Real processes, a dev build on four cores of a loaded host, and `flip_write` on 
 
 The second and third rows leave fewer than two sound crews, so a diverged send has no fresh crew for its retry. Their audits failed
 on credits that had not committed.
+
+## What testing changed
+
+**A static set cost half of the pool.** A handler that iterates over a static `HashSet` of three numbers has one of six orders in each process.
+On 6 sound workers, the second such set that was tried got three of them quarantined. Replays cannot tell that from three machines with stuck
+cells, and the handler is much the likelier. So only evidence with three different wrong outcomes now passes the cap of a fifth. In two more runs,
+of 16 and 14 sets, one machine was quarantined. The price is that stuck machines past a fifth are only struck and avoided, under an alarm.
+Giving them no strike would spare that one machine too, but two stuck machines would then stay in crews for good.
+
+**Rare faults never became conclusive.** An analysis gave up after 24 clean rounds, which come long before 18 faults do at a rate of 3%.
+With 3 of 6 workers at that rate for 20 s, 415 reports blamed the handler and one worker was quarantined. Each wrong replay now buys 24 more rounds.
+The same run then had 2 such reports, and all three were quarantined. At 1% in the scheduler's rig, the last of the three was still not quarantined after an hour of light load.
+
+**An analysis could replay for ever.** If one of two witnesses died, no evidence could pass its check, and the wrong outcomes kept the analysis open. It now ends undecided.

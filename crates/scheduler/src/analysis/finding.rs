@@ -15,7 +15,8 @@ use super::Dispute;
 use super::dispute::is_forbidden_call;
 use super::replays::Replayer;
 
-/// After so many rounds with no wrong outcome, more replays are unlikely to prove anything.
+/// More replays are unlikely to prove anything after so many rounds with no wrong outcome. Each wrong
+/// replay adds as many, or rare faults would never last until there are enough of them.
 const QUIET_ROUNDS: usize = 24;
 
 pub enum Finding {
@@ -125,7 +126,11 @@ impl<'a> Tally<'a> {
         evidence.retain(|it| it.is_conclusive() && it.check().is_ok());
         evidence.sort_by_key(|it| !self.dispute.parties().contains(&it.accused));
         if evidence.is_empty() && !self.is_quiet() {
-            Finding::Unsettled
+            let present = self.witnesses.iter().filter(|it| it.statements.len() == self.rounds());
+            match BTreeSet::from_iter(present.map(|it| it.member.machine)).len() {
+                0 | 1 => Finding::Undecided("the witnesses stopped replaying the tape"),
+                _ => Finding::Unsettled,
+            }
         } else if evidence.is_empty() || self.depends_on_the_host() {
             Finding::Handler
         } else {
@@ -140,9 +145,14 @@ impl<'a> Tally<'a> {
         regular.len() > self.witnesses.len() || BTreeSet::from_iter(&regular).len() < regular.len()
     }
 
+    fn rounds(&self) -> usize {
+        self.replayers.iter().map(|it| it.statements.len()).max().unwrap_or(0)
+    }
+
     fn is_quiet(&self) -> bool {
-        let rounds = self.replayers.iter().map(|it| it.statements.len()).max().unwrap_or(0);
-        rounds.checked_sub(QUIET_ROUNDS).is_some_and(|earlier| {
+        let statements = self.replayers.iter().flat_map(|it| &it.statements);
+        let faults = statements.filter(|it| it.outcome != self.truth).count();
+        self.rounds().checked_sub(QUIET_ROUNDS * faults.max(1)).is_some_and(|earlier| {
             let mut latest =
                 self.replayers.iter().flat_map(|it| it.statements.iter().skip(earlier));
             latest.all(|statement| statement.outcome == self.truth)

@@ -86,12 +86,20 @@ fn a_bad_batch_of_machines_is_found_whole() {
             // Stuck machines that are most of one sample pass for a handler that reads its host.
             let shielded = if pattern == Pattern::Mask { ERRATIC_FOR } else { Duration::ZERO };
             let deadline = rig.moment + shielded + ms(2000);
-            while rig.quarantined().len() < bad && rig.moment < deadline {
+            let struck = |rig: &Rig, host: usize| {
+                let worker = rig.id(host);
+                rig.view.machines.values().flat_map(|it| &it.strikes).any(|it| it.worker == worker)
+            };
+            let cap = if pattern == Pattern::Mask { workers / 5 } else { bad };
+            let are_found =
+                |rig: &Rig| rig.quarantined().len() == cap && (0..bad).all(|it| struck(rig, it));
+            while !are_found(&rig) && rig.moment < deadline {
                 rig.load(&["add"], ms(100));
             }
             let causes = Vec::from_iter(rig.reports().into_iter().map(|report| report.cause));
             let context = format!("{copies} copies of {workers}, {rate}, {pattern:?}: {causes:?}");
-            assert_eq!(rig.quarantined(), Vec::from_iter(0..bad), "{context}");
+            assert!(are_found(&rig), "{context}");
+            assert!(cap == bad || rig.view.alarm.is_some(), "{context}");
             assert_eq!(rig.view.machines.len(), bad, "{context}: nobody else has a strike");
 
             let earlier = rig.leader.invocations.len();
@@ -117,6 +125,51 @@ fn a_handler_that_spares_some_machines_gets_none_of_the_others_a_strike() {
             assert!(rig.divergences() > 0 && rig.view.machines.is_empty(), "{context}");
         }
     }
+}
+
+/// The order of a small static `HashMap` is drawn once in each process, so some workers share one.
+#[test]
+fn a_handler_that_differs_by_process_costs_at_most_a_fifth_of_the_machines() {
+    for copies in [2, 3] {
+        let mut rig = Rig::new(copies, 6);
+        rig.view.protocol = Version::CONCLUSIVE_QUARANTINES;
+        for round in 0..10 {
+            rig.invoke(&round.to_string(), "leak", "\"half of the hosts\"");
+            rig.run_for(ms(11_000));
+        }
+        assert!(rig.divergences() > 0 && rig.quarantined().len() <= 1, "{:?}", rig.quarantined());
+    }
+}
+
+#[test]
+fn several_machines_that_seldom_go_wrong_do_not_shield_each_other() {
+    for (copies, rate) in [(2, 0.01), (3, 0.01), (2, 0.03), (3, 0.05)] {
+        let mut rig = Rig::new(copies, 6);
+        rig.view.protocol = Version::CONCLUSIVE_QUARANTINES;
+        for host in &rig.hosts[..3] {
+            host.faults.inject(Fault { rate, ..Fault::always(FlipWrite) });
+        }
+        let deadline = rig.moment + ms(3_600_000);
+        while rig.quarantined().len() < 2 && rig.moment < deadline {
+            rig.load(&["add"], ms(100));
+            rig.run_for(ms(10_000));
+        }
+        let found = rig.quarantined();
+        assert!(found.len() >= 2 && found.iter().all(|it| *it < 3), "{copies}, {rate}: {found:?}");
+    }
+}
+
+#[test]
+fn an_analysis_ends_when_one_of_its_two_witnesses_dies() {
+    let mut rig = Rig::new(3, 6);
+    rig.hosts.iter_mut().for_each(|host| host.replay_time = ms(20));
+    rig.invoke("a", "leak", "\"most hosts\"");
+    rig.run_for(ms(200));
+    let is_open = |rig: &Rig| rig.reports().iter().any(|report| report.cause == Cause::Pending);
+    assert!(is_open(&rig));
+    rig.kill(0);
+    rig.run_for(ms(20_000));
+    assert!(!is_open(&rig) && rig.view.machines.is_empty());
 }
 
 #[test]

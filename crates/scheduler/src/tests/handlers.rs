@@ -84,6 +84,7 @@ async fn leak(cx: Context<Counter>, source: String) -> Result<()> {
         "host parity" => host as u64 % 2,
         "two hosts" => u64::from(host < 2),
         "most hosts" => host.max(1) as u64,
+        "half of the hosts" => (host % 2 * host) as u64,
         "loaded coin" => u64::from(ENTROPY.get().0.is_multiple_of(3)),
         "entropy at times" if !ENTROPY.get().0.is_multiple_of(3) => 0,
         "micros" => micros,

@@ -12,7 +12,7 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const STRIKE_LIFE: Duration = DAY.saturating_mul(90);
 const PROBATION: Duration = DAY.saturating_mul(7);
 const STRIKES_KEPT: usize = 16;
-/// Strikes that chance could explain quarantine at most one machine in this many.
+/// Strikes that a handler could explain quarantine at most one machine in this many.
 const CAP_DIVISOR: usize = 5;
 
 pub fn remand(view: &mut View, evidence: &Evidence) -> Result<(), String> {
@@ -93,10 +93,12 @@ fn sentence(view: &View, evidence: &Evidence, handler: &str, at: Timestamp) -> S
             return Sentence::Warning;
         }
     }
-    // Even conclusive evidence cannot rule out a handler that depends on its host, so the machines in
-    // quarantine never outnumber those in service.
-    let is_conclusive =
-        view.protocol >= Version::CONCLUSIVE_QUARANTINES && evidence.is_conclusive();
+    // A machine that always goes wrong in the same way may only differ in what a handler reads of its
+    // process, such as the order of a static `HashMap`. No evidence quite rules that out, so the
+    // machines in quarantine never outnumber those in service.
+    let is_conclusive = view.protocol >= Version::CONCLUSIVE_QUARANTINES
+        && evidence.is_conclusive()
+        && evidence.is_varied();
     let cap = if is_conclusive { (in_service.len() + quarantined) / 2 } else { cap };
     if quarantined >= cap || !leaves_a_crew(view, machine) {
         let name = view.name_of(evidence.accused.node);
