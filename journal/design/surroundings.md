@@ -42,6 +42,9 @@ A node with a name listens on both families, which removes the lookup at its sta
 Each kind of socket that others can multiply has a fixed share of the limit. One pool for all would let HTTP callers starve handshakes, and
 counting the open files would need a guess at what the next checkpoint opens. A limit of 65,536 now allows 16,384 HTTP connections, not 32,768.
 
+At first all services drew freely on one share. With 256 files and 900 payouts to a bank that took 6 s, all 240 lookups of another service failed.
+Equal parts would waste most of the share on quiet services. So a service leaves one socket free for every three that it holds, and then none of the 240 failed.
+
 ## Alerts
 
 The earlier rules each named a cause. `CallsFailing` watches the symptom. It does not use `http_responses_total`, which counts `/healthz` too.

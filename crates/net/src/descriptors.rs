@@ -1,6 +1,7 @@
 //! Room for many sockets, and bounds that keep them from using up the limit on open files.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rustix::io::fcntl_dupfd_cloexec;
@@ -37,7 +38,27 @@ pub enum SocketUse {
 }
 
 /// One socket's place in its share, until this is dropped.
-pub struct SocketPermit(&'static AtomicUsize);
+pub struct SocketPermit {
+    open: &'static AtomicUsize,
+    _service: Option<Arc<()>>,
+}
+
+/// The sockets of one outside service, each of which holds a reference to this.
+#[derive(Default)]
+pub struct ServiceSockets(Arc<()>);
+
+impl ServiceSockets {
+    /// A service leaves one socket free for every three that it holds, so one that stalls cannot
+    /// starve the others.
+    pub fn permit(&self) -> Option<SocketPermit> {
+        self.permit_within(SocketUse::Service.limit())
+    }
+
+    fn permit_within(&self, limit: usize) -> Option<SocketPermit> {
+        let left_free = (Arc::strong_count(&self.0) - 1) / 3;
+        SocketUse::Service.permit_within(limit.saturating_sub(left_free), Some(self.0.clone()))
+    }
+}
 
 impl SocketUse {
     /// How many such sockets this process may have.
@@ -48,11 +69,15 @@ impl SocketUse {
 
     /// `None` if the share is used up.
     pub fn permit(self) -> Option<SocketPermit> {
+        self.permit_within(self.limit(), None)
+    }
+
+    fn permit_within(self, limit: usize, service: Option<Arc<()>>) -> Option<SocketPermit> {
         const KINDS: usize = SocketUse::Service as usize + 1;
         static OPEN: [AtomicUsize; KINDS] = [const { AtomicUsize::new(0) }; KINDS];
-        let (open, limit) = (&OPEN[self as usize], self.limit());
+        let open = &OPEN[self as usize];
         open.fetch_update(Relaxed, Relaxed, |count| (count < limit).then_some(count + 1)).ok()?;
-        Some(SocketPermit(open))
+        Some(SocketPermit { open, _service: service })
     }
 
     /// The fixed numbers bound memory where files are plentiful.
@@ -69,7 +94,7 @@ impl SocketUse {
 
 impl Drop for SocketPermit {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
+        self.open.fetch_sub(1, Relaxed);
     }
 }
 
@@ -81,6 +106,17 @@ fn callers_leave_a_keeper_half_of_its_files() {
             [HttpCaller, Handshake, ClientLink, RelayedQuestion].map(|it| it.share_of(files));
         assert!(shares.iter().sum::<usize>() <= files / 2 && !shares.contains(&0), "{shares:?}");
     }
+}
+
+#[test]
+fn services_that_stall_leave_sockets_for_another() {
+    let take_all = || {
+        let service = ServiceSockets::default();
+        Vec::from_iter(std::iter::from_fn(|| service.permit_within(192)))
+    };
+    let held = [take_all(), take_all(), take_all()];
+    let [first, second, third] = held.each_ref().map(Vec::len);
+    assert!(first >= 140 && second >= 32 && third >= 8 && first + second + third < 192);
 }
 
 #[test]

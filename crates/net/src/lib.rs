@@ -45,7 +45,7 @@ mod writing;
 pub use authority::Authority;
 pub use clock::Clock;
 pub use connection::{Connection, Peer};
-pub use descriptors::{SocketPermit, SocketUse, allow_many_sockets};
+pub use descriptors::{ServiceSockets, SocketPermit, SocketUse, allow_many_sockets};
 pub use dial::{DialError, Dialer};
 pub use hello::Purpose;
 pub use identity::Identity;

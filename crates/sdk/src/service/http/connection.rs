@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use twinrun_handler::Wire;
 use twinrun_handler::http::{HEAD_BYTES, HttpResponse};
 use twinrun_net::resolver::{connect_to_any, resolve};
-use twinrun_net::{SocketPermit, SocketUse};
+use twinrun_net::{ServiceSockets, SocketPermit};
 use twinrun_proto::effect::{Setback, TRANSMIT_TIME};
 use twinrun_proto::{Timestamp, limits};
 
@@ -36,6 +36,7 @@ pub struct Endpoint {
     pub host: String,
     pub port: u16,
     pub tls: Option<Arc<Tls>>,
+    pub sockets: ServiceSockets,
 }
 
 pub struct Connection {
@@ -58,8 +59,8 @@ struct Socket(Option<BoxFuture<'static, hyper::Result<()>>>);
 impl Connection {
     pub async fn open(endpoint: &Endpoint, patience: Duration) -> io::Result<Self> {
         let deadline = Instant::now() + patience;
-        let permit = SocketUse::Service.permit().ok_or_else(|| {
-            io::Error::other("services have all the sockets that the limit on open files allows")
+        let permit = endpoint.sockets.permit().ok_or_else(|| {
+            io::Error::other("it has all the sockets that the limit on open files allows")
         })?;
         let addresses = timeout_at(deadline, resolve(&endpoint.host, endpoint.port)).await;
         let addresses =

@@ -154,7 +154,7 @@ impl Http {
         let name = ServerName::try_from(host.clone()).map_err(bad)?;
         let tls = if secure { Some(Arc::new(Tls::new(name, authorities()?)?)) } else { None };
         let http = Self {
-            endpoint: Endpoint { host, port, tls },
+            endpoint: Endpoint { host, port, tls, sockets: Default::default() },
             prefix: uri.path().trim_end_matches('/').to_owned(),
             headers: HeaderMap::new(),
             pool: Pool::default(),

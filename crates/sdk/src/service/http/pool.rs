@@ -121,7 +121,8 @@ async fn reap(idle: Weak<Mutex<Idle>>) {
 async fn what_a_flood_left_is_closed_a_few_at_a_time() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let port = listener.local_addr().unwrap().port();
-    let endpoint = super::Endpoint { host: "127.0.0.1".into(), port, tls: None };
+    let endpoint =
+        super::Endpoint { host: "127.0.0.1".into(), port, tls: None, sockets: Default::default() };
     let pool = Pool::default();
     for _ in 0..5 * CLOSING {
         pool.put(Connection::open(&endpoint, IDLE_MAX).await.unwrap(), None);
