@@ -130,6 +130,12 @@ pub trait Disk: Send {
         None
     }
 
+    /// The size of the segments that the logs of all shards have in use. One shard's entries can keep
+    /// those that others have compacted on the disk.
+    fn log_bytes(&self) -> u64 {
+        0
+    }
+
     /// How long the disk itself took over its latest sync, if it knows. A busy lane notices late.
     fn sync_time(&self) -> Option<Duration> {
         None

@@ -65,6 +65,10 @@ impl Disk for Lane {
         self.shared.volume.usage().ok()
     }
 
+    fn log_bytes(&self) -> u64 {
+        self.shared.log.bytes()
+    }
+
     fn sync_time(&self) -> Option<Duration> {
         Some(self.progress.sync_time())
     }

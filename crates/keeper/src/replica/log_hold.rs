@@ -8,12 +8,15 @@
 use std::time::Duration;
 
 use twinrun_proto::Moment;
+use twinrun_proto::disk::Usage;
 
 #[derive(Default)]
 pub struct LogHold {
     /// Set for as long as a replica is away, even once it has passed. After one compaction that replica
     /// needs a snapshot anyway.
     until: Option<Moment>,
+    /// The size of the keeper's log when the free room was last read, which takes a system call.
+    measured_bytes: u64,
 }
 
 impl LogHold {
@@ -23,9 +26,24 @@ impl LogHold {
         self.until.is_some_and(|until| now < until)
     }
 
+    /// Whether the keeper's whole log has come to take more than half as much as is still free. Shards
+    /// share its segments, so room comes back only if all of them let go together.
+    pub fn has_outgrown(&mut self, log_bytes: u64, usage: impl FnOnce() -> Option<Usage>) -> bool {
+        std::mem::replace(&mut self.measured_bytes, log_bytes) != log_bytes
+            && usage().is_some_and(|disk| log_bytes > (disk.size - disk.used) / 2)
+    }
+
     /// Ends the hold until the next absence.
     pub fn give_up(&mut self, now: Moment) {
         tracing::warn!("the disk has no room for the log that an absent replica lacks");
-        self.until = Some(now);
+        *self = Self { until: Some(now), measured_bytes: 0 };
     }
+}
+
+#[test]
+fn the_log_outgrows_its_share_with_the_segment_that_passes_half_of_the_free_room() {
+    let mut hold = LogHold::default();
+    let outgrown = (0..900)
+        .find(|bytes| hold.has_outgrown(*bytes, || Some(Usage { used: *bytes, size: 900 })));
+    assert_eq!(outgrown, Some(301));
 }

@@ -76,16 +76,15 @@ impl Upkeep {
                 tuning.retained_log_bytes,
                 !env.is_disk_full,
             );
+        } else if env.is_disk_full
+            || self.hold.has_outgrown(local.disk.log_bytes(), || local.disk.usage())
+        {
+            self.hold.give_up(now);
         }
         let log = replicator.log();
         let logged = log.bytes_between(self.checkpointed, head.index());
         let is_due = env.now.moment >= self.checkpoint_at
             || logged as f64 >= tuning.checkpoint_bytes as f64 * self.jitter;
-        if is_held
-            && (env.is_disk_full || is_due && logged > 0 && is_over_its_share(env, local, log))
-        {
-            self.hold.give_up(now);
-        }
         if is_due
             && head.index() > self.checkpointed
             && let Some(membership) = log.membership_at(head.index())
@@ -144,13 +143,4 @@ impl Upkeep {
 fn lacks_a_voter(env: &Env, log: &Log) -> bool {
     let votes = |node| log.membership().is_some_and(|it| it.voters().any(|it| it.node == node));
     !env.view.replicas(log.shard()).all(votes)
-}
-
-/// The logs of a keeper's shards may together take half as much as is still free.
-fn is_over_its_share(env: &Env, local: &Local, log: &Log) -> bool {
-    let me = env.config.node;
-    let is_here = |shard: &&_| env.view.replicas(**shard).any(|node| node == me);
-    let shards = env.view.placement.keys().filter(is_here).count() as u64;
-    let bytes = log.bytes_between(0, u64::MAX);
-    local.disk.usage().is_some_and(|disk| bytes * shards > (disk.size - disk.used) / 2)
 }

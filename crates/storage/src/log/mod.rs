@@ -37,6 +37,7 @@ pub struct Log {
     /// Dropped first, as it keeps the writer's queue open.
     _scrub: Worker<()>,
     writer: Worker<Job>,
+    segment_bytes: u64,
 }
 
 /// How far one lane's writes are durable.
@@ -89,7 +90,16 @@ impl Log {
         let writer = Worker::spawn("log-writer", |jobs| writer.run(jobs))?;
         let scrub =
             Scrub { index: index.clone(), writer: writer.sender(), interval: scrub_interval };
-        Ok(Self { index, _scrub: Worker::spawn("log-scrub", |closed| scrub.run(closed))?, writer })
+        Ok(Self {
+            index,
+            _scrub: Worker::spawn("log-scrub", |closed| scrub.run(closed))?,
+            writer,
+            segment_bytes,
+        })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.index.lock().segment_count() as u64 * self.segment_bytes
     }
 
     pub fn held(&self, shard: ShardId) -> (Ballot, Range<u64>) {

@@ -215,6 +215,19 @@ fn a_quiet_shard_does_not_hold_on_to_old_segments() {
 }
 
 #[test]
+fn the_size_of_the_log_counts_compacted_entries_that_another_shard_pins() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut disk = lane(dir.path());
+    for index in 1..=50 {
+        write(&mut *disk, SHARD, LogWrite::Append(vec![entry(index, 1, 1000)]));
+        write(&mut *disk, ShardId(0), LogWrite::Append(vec![entry(index, 1, 2000)]));
+        write(&mut *disk, ShardId(0), LogWrite::Compact(index));
+    }
+    // Only 50,000 bytes are live. The last entry of a segment may overrun the size that is counted.
+    assert!((100_000..250_000).contains(&disk.log_bytes()), "{}", disk.log_bytes());
+}
+
+#[test]
 fn a_few_old_entries_do_not_make_a_long_log_longer() {
     let dir = tempfile::tempdir().unwrap();
     let mut disk = lane(dir.path());
