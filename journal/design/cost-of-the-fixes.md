@@ -34,3 +34,14 @@ So the fixes cost about a tenth of the peak rate, and some of the p99 near it. A
 | The active build's workers are down, and a trial's are up | The trial's sent every effect | The other entities' effects wait |
 | A disk stalls for 3 s | Nothing | Its keeper is [demoted](../bugs/keepers/keepers-out-of-order.md), and fails `/healthz` meanwhile |
 | A keeper answers `recover`, and cannot vote or is behind a broken link | The shard could be recovered without its log | The recovery [waits for it](../bugs/recovery/recover-over-broken-link.md) |
+
+## From release 0.4 to `12bbb9b8`
+
+That commit has the rules against losses, splits by fork, queries and cancelled timers. It took turns with release 0.4 on a quiet host with 32 cores, with 12 workers and `halvard` on a million accounts. Every audit was clean.
+
+| | Release 0.4 | `12bbb9b8` |
+| --- | --- | --- |
+| Thousands committed a second, of 200 offered for 4 s, at 3 copies | 170, 169, 155 | 158, 140, 162 |
+| p99 in ms at 90,000 a second for 3 s, at 2 copies | 17.2, 15.3, 15.8 | 15.5, 17.5, 15.6 |
+
+The median peak is 7% lower, and the ranges overlap. No change was timed by itself.

@@ -1488,7 +1488,7 @@ fn the_search_for_hash_sets_does_not_double_with_each_nested_list() {
     }
 }
 
-/// A known issue: the README lists it.
+/// A known issue, which the manual lists.
 #[test]
 #[should_panic(expected = "times as often")]
 fn a_sorted_set_in_a_flattened_enum_is_checked_as_cheaply_as_a_list() {

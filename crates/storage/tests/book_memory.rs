@@ -13,7 +13,7 @@ fn held_mib() -> u64 {
     held.map(|it| it.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()).sum::<u64>() >> 10
 }
 
-/// A known issue: the README lists it. Timers and queued sends are rows of the book.
+/// A known issue, which the manual lists. Timers and queued sends are rows of the book.
 #[test]
 #[should_panic(expected = "they are all in memory")]
 fn rows_of_the_book_leave_memory_once_they_are_saved() {

@@ -171,7 +171,7 @@ fn many_parked_sends_are_tried_a_few_at_a_time_and_all_within_a_minute() {
     assert_eq!(inbox.backlog() as u64, PARKED);
 }
 
-/// The README lists this. Each leader lasts 5 s, and begins with the same rows.
+/// The manual lists this. Each leader lasts 5 s, and begins with the same rows.
 #[test]
 #[should_panic = "no leader tries the last"]
 fn known_issue_parked_sends_are_tried_within_a_minute_although_leaders_change() {

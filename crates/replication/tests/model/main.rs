@@ -650,7 +650,7 @@ fn an_upgrade_in_a_move_that_was_adopted() {
     assert!(elects_after_an_upgrade_in_a_move(true));
 }
 
-/// A known issue: the README lists it.
+/// A known issue, which the manual lists.
 #[test]
 #[should_panic(expected = "the newcomer refuses its vote")]
 fn an_upgrade_in_a_move_that_was_not_adopted() {

@@ -96,7 +96,7 @@ fn clusters_that_have_had_many_builds_keep_apart_at_the_upgrade() {
     assert!(one.is_some() && other.is_some() && one != other);
 }
 
-/// A known issue: the README lists it.
+/// A known issue, which the manual lists.
 #[test]
 #[should_panic(expected = "two timelines")]
 fn keepers_that_remember_different_builds_get_one_timeline() {

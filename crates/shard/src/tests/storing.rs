@@ -53,7 +53,7 @@ fn a_replaced_entry_leaves_no_trace() {
     assert_eq!(plain, detoured);
 }
 
-/// A known issue: the README lists it. Keys and commits are promised to be kept for ever, so a cure
+/// A known issue, which the manual lists. Keys and commits are promised to be kept for ever, so a cure
 /// must move them off the keepers, or let an operator choose how long they are kept.
 #[test]
 #[should_panic(expected = "the store still grows")]

@@ -52,7 +52,7 @@ fn the_answer_for_a_key_whose_slashes_were_decoded_is_not_bound() {
     assert_eq!(read("a/invocations/k", "a/invocations/k", true), (400, false));
 }
 
-/// A known issue: the README lists it.
+/// A known issue, which the manual lists.
 #[test]
 #[should_panic(expected = "another entity's answer is bound")]
 fn a_key_that_a_proxy_turns_into_another_route_is_noticed_without_a_path_digest() {

@@ -1,5 +1,5 @@
 //! Each test asserts a promise that the system breaks today, and is expected to fail at that
-//! assertion. The README lists them as known issues.
+//! assertion. The manual lists them as known issues.
 
 use twinrun_check::Operation;
 use twinrun_sim::{Cluster, Plan};

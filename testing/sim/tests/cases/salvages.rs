@@ -96,7 +96,7 @@ fn a_child_that_has_lost_both_of_its_disks_waits_for_an_operator() {
     assert!(holders.iter().all(|keeper| cluster.image(*keeper).end(ShardId(1)).1.is_none()));
 }
 
-/// A known issue: the README lists it.
+/// A known issue, which the manual lists.
 #[test]
 #[should_panic(expected = "the feed has versions [1, 3] of")]
 fn the_feed_has_the_commits_that_a_parent_has_lost_and_its_child_has_kept() {

@@ -280,7 +280,7 @@ fn a_later_batch_does_not_delay_the_inline_effects_that_wait() {
     }
 }
 
-/// The README lists this. Only a handler can tell a good answer from a bad one.
+/// The manual lists this. Only a handler can tell a good answer from a bad one.
 #[test]
 #[should_panic = "the breaker stays open"]
 fn known_issue_answers_that_wait_for_a_paused_outcome_handler_close_the_circuit_breaker() {

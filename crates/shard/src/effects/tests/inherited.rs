@@ -86,7 +86,7 @@ fn the_kinds_of_earlier_releases_keep_their_encoding() {
     assert_eq!(codec::encode(&[Kind::Committed, Kind::Inline]), codec::encode(&[false, true]));
 }
 
-/// A known issue: the README lists it. To the restored cluster, the retry is a new invocation.
+/// A known issue, which the manual lists. To the restored cluster, the retry is a new invocation.
 #[test]
 #[should_panic(expected = "they share a key")]
 fn a_retry_that_takes_another_branch_after_a_restore_gives_its_effect_another_key() {

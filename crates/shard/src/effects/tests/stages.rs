@@ -289,7 +289,7 @@ fn a_refund_that_follows_the_reversal_of_an_earlier_releases_settlement_is_liste
     assert_eq!(case.state(), Some(Settled));
 }
 
-/// A known issue: the README lists it. Nobody listens any more, so the payment is no event here.
+/// A known issue, which the manual lists. Nobody listens any more, so the payment is no event here.
 #[test]
 #[should_panic(expected = "paid and refunded")]
 fn a_payment_that_comes_after_its_refund_was_closed_is_listed() {
