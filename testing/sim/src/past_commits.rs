@@ -1,12 +1,16 @@
 //! Holds each account's history, and the change feed, to the closing balances.
 
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
-use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPosition, HistoryAsk, PastAsk, PastCommit};
+use twinrun_proto::commits::{
+    FeedAsk, FeedFilter, FeedPart, FeedPosition, HistoryAsk, PastAsk, PastCommit,
+};
 use twinrun_proto::{Entity, Seal, ShardId};
 
 use crate::audit::unfinished;
 use crate::workload::PATIENT;
 use crate::{Cluster, Failure};
+
+const SALVAGED: &str = "a split has lost commits, and is salvaged";
 
 /// A consumer of one shard's feed.
 #[derive(Clone, Debug)]
@@ -26,16 +30,21 @@ impl Consumer {
 impl Cluster {
     pub(crate) fn check_past_commits(&mut self) -> Result<(), Failure> {
         // A shard's number is higher than its parent's, so this is each entity's order.
-        let mut feed = Vec::new();
+        let (mut feed, mut with_gaps) = (Vec::new(), Vec::new());
         for shard in (0..self.shard_count()).map(ShardId) {
-            let mut consumer = Consumer::of(shard);
-            while !self.consume(&mut consumer, 50)?.ok_or_else(|| expired(&consumer))? {}
-            self.check_resumption(shard, &consumer.commits)?;
-            feed.extend(consumer.commits);
+            let (commits, has_gap) = self.read_feed(shard)?;
+            self.check_resumption(shard, &commits, has_gap)?;
+            feed.extend(commits);
+            with_gaps.extend(has_gap.then_some(shard));
         }
+        let view = self.newest_view();
+        let parent = |shard: &ShardId| view.slots.origin_of(*shard).map(|(parent, _)| parent);
         for (account, closing) in self.record.history.closing.clone() {
             let entity = Self::account(&account);
             let fed: Vec<_> = feed.iter().filter(|it| it.entity == entity.as_str()).collect();
+            // A reader comes to a shard only through the feeds of those that it has split off.
+            let is_told = std::iter::successors(parent(&view.shard_of(&entity)), parent)
+                .any(|it| with_gaps.contains(&it));
             let history = self.history_of(entity)?;
             let versions = history.iter().map(|commit| commit.version);
             if !versions.eq((1..=closing.version).rev())
@@ -44,12 +53,51 @@ impl Cluster {
                 let detail = format!("account {account} is at {closing:?}, after {history:?}");
                 return Err(Failure::new("History", detail));
             }
-            if !history.iter().rev().eq(fed.iter().copied()) {
+            if !is_told && !history.iter().rev().eq(fed.iter().copied()) {
                 let versions: Vec<_> = fed.iter().map(|commit| commit.version).collect();
                 let detail = format!("the feed has versions {versions:?} of {history:?}");
                 return Err(Failure::new("History", detail));
             }
         }
+        Ok(())
+    }
+
+    /// Whether the cursor of a reader who starts at the shard's oldest commit expires on the way.
+    pub fn feed_has_gap(&mut self, shard: ShardId) -> Result<bool, Failure> {
+        Ok(self.read_feed(shard)?.1)
+    }
+
+    /// Gives all of the shard's commits, and whether it had to step over a gap, as no client can.
+    fn read_feed(&mut self, shard: ShardId) -> Result<(Vec<PastCommit>, bool), Failure> {
+        let (mut consumer, mut has_gap) = (Consumer::of(shard), false);
+        loop {
+            match self.consume(&mut consumer, 50)? {
+                Some(true) => break,
+                Some(false) => {}
+                None if !self.tally().marks.contains_key(SALVAGED) => {
+                    return Err(expired(&consumer));
+                }
+                None => {
+                    let from = FeedPosition { page: consumer.position.page + 1, read: 0 };
+                    let ask = FeedAsk { from, filter: FeedFilter::default(), limit: 0 };
+                    let part = self.feed_part(shard, ask)?.ok_or_else(|| expired(&consumer))?;
+                    (consumer.position, consumer.mark, has_gap) = (from, part.from_mark, true);
+                }
+            }
+        }
+        if has_gap {
+            self.check_start_at_now(shard)?;
+        }
+        Ok((consumer.commits, has_gap))
+    }
+
+    fn check_start_at_now(&mut self, shard: ShardId) -> Result<(), Failure> {
+        let mut consumer = Consumer::of(shard);
+        let filter = FeedFilter { since: FeedFilter::NOW, entity_type: None };
+        let ask = FeedAsk { from: consumer.position, filter, limit: 1 };
+        let part = self.feed_part(shard, ask)?.ok_or_else(|| expired(&consumer))?;
+        (consumer.position, consumer.mark) = (part.next, part.next_mark);
+        while !self.consume(&mut consumer, 50)?.ok_or_else(|| expired(&consumer))? {}
         Ok(())
     }
 
@@ -64,13 +112,19 @@ impl Cluster {
         }
     }
 
-    /// A consumer may go on exactly if the shard still has all that it read. It then misses nothing.
-    fn check_resumption(&mut self, shard: ShardId, feed: &[PastCommit]) -> Result<(), Failure> {
+    /// A consumer may go on exactly if the shard still has all that it read, and has no gap. It then
+    /// misses nothing.
+    fn check_resumption(
+        &mut self,
+        shard: ShardId,
+        feed: &[PastCommit],
+        has_gap: bool,
+    ) -> Result<(), Failure> {
         for mut consumer in self.record.consumers.clone().into_iter().filter(|it| it.shard == shard)
         {
             let is_kept = feed.starts_with(&consumer.commits);
             match self.consume(&mut consumer, 5)? {
-                None if is_kept => return Err(expired(&consumer)),
+                None if is_kept && !has_gap => return Err(expired(&consumer)),
                 Some(_) if !feed.starts_with(&consumer.commits) => {
                     let detail = format!("the feed skips commits for {consumer:?}");
                     return Err(Failure::new("History", detail));
@@ -84,19 +138,22 @@ impl Cluster {
     /// Reads a page. Gives whether it is the last, or `None` if the consumer's cursor has expired.
     fn consume(&mut self, consumer: &mut Consumer, limit: u32) -> Result<Option<bool>, Failure> {
         let ask = FeedAsk { from: consumer.position, filter: FeedFilter::default(), limit };
-        let part = match self.ask_shard(PATIENT, consumer.shard, ShardAsk::Past(PastAsk::Feed(ask)))
-        {
-            Some(AdminAnswer::Feed(sealed)) => sealed.open(),
-            Some(AdminAnswer::NotFound(_)) => return Ok(None),
-            _ => None,
-        };
-        let part = part.ok_or_else(|| unfinished(consumer.shard, "the feed cannot be read"))?;
+        let Some(part) = self.feed_part(consumer.shard, ask)? else { return Ok(None) };
         if part.from_mark != consumer.mark {
             return Ok(None);
         }
         (consumer.position, consumer.mark) = (part.next, part.next_mark);
         consumer.commits.extend(part.commits);
         Ok(Some(part.is_at_end))
+    }
+
+    fn feed_part(&mut self, shard: ShardId, ask: FeedAsk) -> Result<Option<FeedPart>, Failure> {
+        let part = match self.ask_shard(PATIENT, shard, ShardAsk::Past(PastAsk::Feed(ask))) {
+            Some(AdminAnswer::Feed(sealed)) => sealed.open(),
+            Some(AdminAnswer::NotFound(_)) => return Ok(None),
+            _ => None,
+        };
+        part.map(Some).ok_or_else(|| unfinished(shard, "the feed cannot be read"))
     }
 
     pub(crate) fn history_of(&mut self, entity: Entity) -> Result<Vec<PastCommit>, Failure> {

@@ -48,7 +48,7 @@ impl FeedWatchers {
     }
 
     fn refresh(&mut self, tables: &mut Tables, out: &mut Out) -> Result<(), Damaged> {
-        let tip = FeedTip { end: history::feed_end(tables)?, owned: tables.layout()?.owned };
+        let tip = FeedTip { end: history::feed_end(tables)?, owned: history::feed_slots(tables)? };
         if std::mem::replace(&mut self.tip, tip) != tip {
             for (_, asker) in self.askers.drain(..) {
                 out.reply_admin(asker, AdminAnswer::FeedNews(true));

@@ -51,7 +51,7 @@ fn feed_part(cx: &mut Context, asked: FeedAsk) -> Result<AdminAnswer, Damaged> {
     };
     let from_mark = feed::mark(tables, shard, asked.from)?;
     let next_mark = if next == asked.from { from_mark } else { feed::mark(tables, shard, next)? };
-    let (commits, owned) = (found.commits, cx.layout().owned);
+    let (commits, owned) = (found.commits, feed::slots(tables)?);
     let part = FeedPart { asked, from_mark, commits, next, next_mark, is_at_end, owned };
     Ok(AdminAnswer::Feed(Sealed::new(part)))
 }

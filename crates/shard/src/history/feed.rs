@@ -3,14 +3,18 @@
 //! A shard that loses commits fills the same places again with others. So a place comes with a
 //! *mark*, which is a seal over the commits before it on its page and on the page before. Each commit
 //! has its time to the microsecond, so a reader whose mark still fits has read this shard's past.
+//!
+//! A split's child may keep commits that its parent has lost, and no shard feeds those. The parent's
+//! pages then have a *gap*, which no reader passes who wants commits from before its time.
 
 use twinrun_proto::commits::{FeedFilter, FeedPosition};
 use twinrun_proto::disk::{Damaged, Row, Table};
+use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Seal, ShardId};
 
 use super::gathered::Gathered;
 use super::reader::{page, page_bytes, parse};
-use crate::rows::{Key, OpenPage, OpenPageKey, PageId};
+use crate::rows::{Key, OpenPage, OpenPageKey, PageId, UnsettledReleaseKey};
 use crate::tables::Tables;
 
 /// Where the shard's next commit goes.
@@ -18,8 +22,15 @@ pub fn end(tables: &mut Tables) -> Result<FeedPosition, Damaged> {
     tables.get(&OpenPageKey)?.map_or(Ok(FeedPosition::START), |open| open.end())
 }
 
+/// The slots that readers are told the shard has. They go on to a child once its slots are not among
+/// them, which must wait until any gap is marked.
+pub fn slots(tables: &mut Tables) -> Result<Option<SlotRange>, Damaged> {
+    let unsettled = tables.get(&UnsettledReleaseKey)?.map(|it| it.owned_before);
+    Ok(unsettled.or(tables.layout()?.owned))
+}
+
 /// Gathers the commits from `from` on. Gives where it stopped, and whether that is the end, or
-/// `None` if the shard has no such place.
+/// `None` if the shard has no such place, or has a gap there.
 pub fn scan(
     tables: &mut Tables,
     shard: ShardId,
@@ -29,9 +40,13 @@ pub fn scan(
 ) -> Result<Option<(FeedPosition, bool)>, Damaged> {
     let (open, mut at) = (open_page(tables)?, from);
     while at.page <= open {
+        let mut is_at_gap = false;
         let length = page(tables, PageId { shard, number: at.page }, |commits| {
             for commit in commits.iter().skip(at.read) {
                 if found.is_full() {
+                    break;
+                } else if commit.is_gap() && commit.at >= filter.since {
+                    is_at_gap = true;
                     break;
                 } else if filter.lets_through(commit.entity, commit.at) {
                     found.add(commit);
@@ -45,9 +60,9 @@ pub fn scan(
             length => length.unwrap_or(0),
         };
         found.pages += 1;
-        if at.read > length {
+        if at.read > length || is_at_gap && at == from {
             break;
-        } else if at.page == open || found.is_full() {
+        } else if is_at_gap || at.page == open || found.is_full() {
             return Ok(Some((at, at.page == open && at.read == length)));
         }
         at = FeedPosition { page: at.page + 1, read: 0 };

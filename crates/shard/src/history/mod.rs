@@ -9,8 +9,8 @@
 //! has one row for many pages.
 
 mod answers;
-mod feed;
-mod gathered;
+pub(crate) mod feed;
+pub(crate) mod gathered;
 mod page;
 mod protocol_4;
 mod protocol_5;
@@ -21,7 +21,7 @@ mod time_index;
 mod writer;
 
 pub(crate) use self::answers::past_commits;
-pub use self::feed::{FeedEnd, end as feed_end};
+pub use self::feed::{FeedEnd, end as feed_end, slots as feed_slots};
 pub use self::gathered::ANSWER_BYTES;
 pub use self::page::Commit;
 pub(crate) use self::protocol_4::commits_of_protocol_4;

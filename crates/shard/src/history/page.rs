@@ -1,6 +1,6 @@
 //! What a page of history holds.
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use twinrun_proto::Timestamp;
 
 use crate::rows::Links;
@@ -12,7 +12,7 @@ pub const PAGE_BYTES: usize = 2 << 10;
 pub const LEVEL_BITS: u32 = 5;
 
 /// One commit, as it lies in a page.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit<'a> {
     pub entity: &'a str,
     pub version: u64,
@@ -24,4 +24,24 @@ pub struct Commit<'a> {
     pub events: &'a [u8],
     /// As they were before this commit, for as many levels as it is on.
     pub links: Links,
+}
+
+impl Commit<'_> {
+    /// Stands for the commits from before this time that the shard has lost and a child may have kept.
+    /// No entity has an empty name.
+    pub(super) fn gap(at: Timestamp) -> Self {
+        Self {
+            entity: "",
+            version: 0,
+            at,
+            handler: "",
+            cause: None,
+            events: &[],
+            links: Links::new(),
+        }
+    }
+
+    pub(super) fn is_gap(&self) -> bool {
+        self.entity.is_empty()
+    }
 }

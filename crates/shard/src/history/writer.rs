@@ -1,11 +1,12 @@
 //! Adds commits to the history.
 
+use twinrun_proto::codec;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::request::RecordRef;
 use twinrun_proto::version::Version;
 
-use super::page::{LEVEL_BITS, PAGE_BYTES};
+use super::page::{Commit, LEVEL_BITS, PAGE_BYTES};
 use super::time_index;
 use crate::context::Context;
 use crate::in_place::{CommitRef, Put, put_links};
@@ -20,7 +21,7 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Adds a [`Commit`](super::Commit). `links` are those of the entity's state row, and are moved
+    /// Adds a [`Commit`]. `links` are those of the entity's state row, and are moved
     /// on to it.
     pub fn append(
         &mut self,
@@ -56,6 +57,13 @@ impl Writer {
             self.close_page(cx)?;
         }
         Ok(())
+    }
+
+    /// Adds a gap, and closes its page so that a reader who starts now is past it.
+    pub fn mark_gap(&mut self, cx: &mut Context) -> Result<(), Damaged> {
+        let gap = codec::encode(&Commit::gap(cx.entry.at));
+        self.open_page(cx)?.commits.extend_from_slice(&gap);
+        self.close_page(cx)
     }
 
     /// Moves the open page to the history's table, unless it is empty.

@@ -80,6 +80,7 @@ book! {
         b'P' PastStreamKey => u64,
         b'R' ReleasedKey => Positions,
         b'S' BatchKey => Unacknowledged,
+        b'U' UnsettledReleaseKey => UnsettledRelease,
         b'V' SalvageKey => Salvage,
         b'X' SplittingKey => Splitting,
         b'Y' InheritanceKey => Inheritance,

@@ -183,6 +183,17 @@ pub struct Salvage {
 }
 
 #[derive(Serialize)]
+pub struct UnsettledReleaseKey;
+
+/// A salvage has released slots, and has yet to hear from every child whether it had them already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnsettledRelease {
+    pub owned_before: SlotRange,
+    /// A child had, so it may have kept commits that this shard has lost.
+    pub is_repeat: bool,
+}
+
+#[derive(Serialize)]
 pub struct InheritanceKey;
 
 /// Whose rows a shard with no slots holds. One that no parent has claimed has no such row, and

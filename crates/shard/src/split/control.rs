@@ -44,6 +44,8 @@ pub enum Control {
     AdoptSalvaged(SlotMap),
     /// To the child: as `Claim`, for a salvage. One that has its slots only answers.
     Clear(Attempt),
+    /// To the parent, ahead of the answer to `Clear`: the sender has its slots, and keeps its rows.
+    KeepsRows,
 }
 
 impl Control {

@@ -45,6 +45,7 @@ mod shed;
 mod tests;
 
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::version::Version;
 use twinrun_proto::{ShardId, codec};
 
 pub(crate) use self::child::leave_parent;
@@ -100,9 +101,13 @@ pub(crate) fn receive(
             Ok(())
         }
         Control::Clear(attempt) if cx.layout().owned.is_some() => {
+            if cx.entry.version >= Version::FEED_GAPS {
+                Control::KeepsRows.send(cx, outbox, from)?;
+            }
             Control::Claimed(attempt).send(cx, outbox, from)
         }
         Control::Clear(attempt) => copy::start_clearing(cx, Some((from, attempt))),
+        Control::KeepsRows => salvage::note_kept_rows(cx, from),
         Control::Forget => salvage::forget(cx),
         Control::AdoptSalvaged(routes) => salvage::adopt(cx, routes),
     }

@@ -8,13 +8,16 @@
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Row};
 use twinrun_proto::slots::{SlotMap, SlotRange};
+use twinrun_proto::version::Version;
 
 use super::control::{Control, reroute, ship};
 use super::{child, fork};
-use crate::context::{Context, Halt, ensure};
+use crate::context::{Context, Halt};
 use crate::entry::split::SalvageStep;
 use crate::history;
-use crate::rows::{Home, KeptKey, Layout, SalvageKey, Splitting};
+use crate::rows::{
+    Home, KeptKey, Layout, SalvageKey, Splitting, UnsettledRelease, UnsettledReleaseKey,
+};
 use crate::sends::Outbox;
 
 pub(super) fn step(
@@ -36,11 +39,16 @@ pub(super) fn step(
         }
         SalvageStep::Begin(wanted) => {
             let wanted = wanted.open().ok_or(Halt::Void("a damaged slot map"))?;
-            ensure(owned.is_some(), "a salvage by a shard with no slots")?;
+            let owned_before = owned.ok_or(Halt::Void("a salvage by a shard with no slots"))?;
             let routes = if wanted.count() > routes.count() { wanted } else { routes.clone() };
             if routes.range_of(shard) != owned {
                 // The latest commits of the released entities are in the open page, which stays here.
                 history.close_page(cx)?;
+                if cx.entry.version >= Version::FEED_GAPS {
+                    let mut release = cx.tables.open(&UnsettledReleaseKey)?;
+                    release.row.get_or_insert(UnsettledRelease { owned_before, is_repeat: false });
+                    cx.tables.save(&release);
+                }
             }
             if splitting.as_ref().is_some_and(|it| it.child < routes.next_shard()) {
                 fork::abandon(cx, outbox, splitting)?;
@@ -76,10 +84,27 @@ pub(super) fn step(
             for (child, _) in heirs(&routes, shard, None) {
                 Control::AdoptSalvaged(routes.clone()).send(cx, outbox, child)?;
             }
+            let mut release = cx.tables.open(&UnsettledReleaseKey)?;
+            if let Some(UnsettledRelease { is_repeat, .. }) = release.row.take() {
+                cx.tables.save(&release);
+                if is_repeat {
+                    history.mark_gap(cx)?;
+                }
+            }
             salvage.is_under_way = false;
         }
     }
     cx.tables.replace(&slot, Some(&salvage));
+    Ok(())
+}
+
+pub(super) fn note_kept_rows(cx: &mut Context, child: ShardId) -> Result<(), Damaged> {
+    let mut slot = cx.tables.open(&UnsettledReleaseKey)?;
+    if let Some((release, (_, given))) = slot.row.as_mut().zip(cx.layout().routes.origin_of(child))
+    {
+        release.is_repeat |= release.owned_before.has_offset(given.first);
+        cx.tables.save(&slot);
+    }
     Ok(())
 }
 

@@ -41,7 +41,7 @@ fn withhold_log(cluster: &mut Cluster, shard: ShardId, keeper: Host) {
 /// end of the split. With odd seeds, a fourth keeper has a newer view than that disk.
 #[test]
 fn a_recovery_that_loses_any_part_of_a_split_keeps_the_accounts_from_before_it() {
-    let mut salvages = 0;
+    let (mut salvages, mut gaps) = (0, 0);
     for seed in 0..72 {
         let (mut cluster, mut holders) = splitting(seed, 3 + seed as usize % 2);
         holders.rotate_left(seed as usize / 2 % 3);
@@ -69,7 +69,10 @@ fn a_recovery_that_loses_any_part_of_a_split_keeps_the_accounts_from_before_it()
         assert_eq!(balance(&mut cluster), Some(1000), "seed {seed}");
         assert_eq!(deposit(&mut cluster, 1), Some(1001), "seed {seed}");
         salvages += count(&cluster, "a split has lost commits, and is salvaged").min(1);
+        gaps += u64::from(cluster.feed_has_gap(ShardId(0)).unwrap());
     }
+    // A child that did not have its slots yet has kept nothing, so its salvage leaves no gap.
+    assert!(gaps < salvages, "{gaps} of {salvages} salvages left a gap in the feed");
     assert!(salvages >= 10, "only {salvages} runs had a salvage");
 }
 
@@ -96,10 +99,8 @@ fn a_child_that_has_lost_both_of_its_disks_waits_for_an_operator() {
     assert!(holders.iter().all(|keeper| cluster.image(*keeper).end(ShardId(1)).1.is_none()));
 }
 
-/// A known issue, which the manual lists.
 #[test]
-#[should_panic(expected = "the feed has versions [1, 3] of")]
-fn the_feed_has_the_commits_that_a_parent_has_lost_and_its_child_has_kept() {
+fn a_cursor_expires_at_the_commits_that_a_parent_has_lost_and_its_child_has_kept() {
     let mut cluster = funded(|_| {});
     let mut holders = cluster.keepers();
     holders.sort_by_key(|it| *it == crate::leader(&cluster));
@@ -117,4 +118,6 @@ fn the_feed_has_the_commits_that_a_parent_has_lost_and_its_child_has_kept() {
         cluster.intervene(lost.id, SendAction::Discard);
     }
     cluster.audit().unwrap();
+    assert!(cluster.feed_has_gap(ShardId(0)).unwrap());
+    assert!(!cluster.feed_has_gap(ShardId(1)).unwrap());
 }

@@ -1,6 +1,7 @@
 //! Shard 0 splits, shard 1 looks on, and shard 2 is the child. The tests are the network.
 
 mod copies;
+mod feed_gaps;
 mod forks;
 mod forwarding;
 
@@ -226,7 +227,10 @@ impl Shards {
 
     fn end_salvage(&mut self) {
         assert!(self.step(Step::Salvage(SalvageStep::Clear(Attempt { term: 1, view_version: 1 }))));
-        self.clear_child();
+        match self.owns(CHILD, &entity_of(CHILD)) {
+            true => self.deliver_but(None),
+            false => self.clear_child(),
+        }
         let rows = self.rig(PARENT).store.rows().into_iter().map(|row| (row.table, row.key));
         assert!(self.step(Step::Salvage(SalvageStep::List(rows.collect()))));
         assert!(self.step(Step::Salvage(SalvageStep::End)));
