@@ -1,7 +1,7 @@
 //! Which sends the test kit gives back to their senders.
 
 use serde::{Deserialize, Serialize};
-use twinrun_handler::author::testing::{Reply, TestKit};
+use twinrun_handler::author::testing::{Rejection, Reply, TestKit};
 use twinrun_handler::author::*;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -72,7 +72,10 @@ fn a_send_that_may_have_paid_is_parked_and_not_bounced() {
         let app = app.bounce("refund", refund).outcome("hear", hear).repair("repair", hear);
         let mut kit = TestKit::new(app);
         kit.service("bank", move |_: Bytes| Reply::Now(Bytes::from(answer.unwrap())));
-        kit.invoke("wallet/ann", "order", Order { pays, panics }).unwrap();
+        match (kit.invoke("wallet/ann", "order", Order { pays, panics }), refunds) {
+            (Err(Rejection::Bounced { .. }), 1) | (Err(Rejection::Pending { .. }), 0) => {}
+            other => panic!("{other:?}"),
+        }
         kit.advance(MINUTE);
         let ended = (kit.state::<Wallet>("ann").refunds, kit.parked().len() as u32);
         assert_eq!((ended, kit.calls_to("bank")), ((refunds, 1 - refunds), pays.into()));

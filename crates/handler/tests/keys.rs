@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use twinrun_handler::author::{App, Bounced, Context, Key, Result, State};
-use twinrun_handler::testing::TestKit;
+use twinrun_handler::testing::{Rejection, TestKit};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Counter {
@@ -46,7 +46,7 @@ fn a_key_of_dots_reaches_an_entity_that_exists_and_creates_none() {
 
     assert!(kit.invoke("counter/bob", "befriend", "..").is_err());
     assert!(kit.invoke("counter/..", "befriend", "ann").is_err());
-    kit.invoke("counter/ann", "greet", ()).unwrap();
+    assert!(matches!(kit.invoke("counter/ann", "greet", ()), Err(Rejection::Bounced { .. })));
     assert_eq!((kit.state::<Counter>("ann").bounced, kit.state::<Counter>("..").count), (1, 0));
 
     kit.store::<Counter>("..", 1, &stored);
