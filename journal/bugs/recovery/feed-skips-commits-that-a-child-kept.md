@@ -35,4 +35,9 @@ The simulator's `History` check now requires that an account's feed is whole, un
 The parent cannot know whether it lost any commit along with the release, so it marks a gap either way. A reader whose `since` is later than the gap's date passes it,
 which relies on the leader's clock not being behind by more than the recovery took. A salvage that an earlier release began leaves no gap.
 
-Seed 479 no longer reaches the `History` check. With or without this fix it fails `Losses`, with "9 lost sends from 1 to 1 are not listed". That is open.
+## Half transfers were not listed either
+
+Seed 479 then failed `Losses`, with "9 lost sends from 1 to 1 are not listed". Lost sends are found by comparing the two ends of a stream. Before the split, transfers between the halves used the parent's stream to itself,
+which lost both ends together and so agreed. But the child had kept its debits and credits.
+
+A parent that marks a gap now also lists one loss for those sends. It cannot say how many there were, so the simulator takes that line for any number between the shards of that family.

@@ -209,7 +209,9 @@ impl Cluster {
                 return Err(Failure::new("Losses", format!("{loser} lost nothing, yet {range:?}")));
             }
             let size = range.reason.split("up to ").nth(1).and_then(|it| it.split(' ').next());
-            let size = size.and_then(|it| it.parse().ok()).expect("a range gives its size");
+            let unbounded = range.reason.contains("may have only one half").then_some(u64::MAX);
+            let size = size.and_then(|it| it.parse().ok()).or(unbounded);
+            let size = size.expect("a range gives its size");
             let families = [from, to].map(|shard| self.root_of(shard));
             halves.entry(families).and_modify(|left| *left = left.saturating_sub(size));
             self.intervene(range.id, SendAction::Discard);

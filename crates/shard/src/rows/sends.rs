@@ -233,6 +233,9 @@ pub enum Side {
     Sender,
     /// The sender has forgotten sends on the strength of receipts whose commits are gone.
     Receiver,
+    /// The shard has gone back to before a split, and the child has kept its side of the sends between
+    /// the halves. Nobody knows their positions any more.
+    Parent,
 }
 
 impl Loss {
@@ -252,6 +255,10 @@ impl Loss {
                 format!("shard {to} took {sends}, which then lost the commits that made them")
             }
             Side::Receiver => format!("shard {to} lost commits, and with them {sends}"),
+            Side::Parent => format!(
+                "shard {to} lost commits that a child of its split has kept, so any send between \
+                 their entities in those commits may have only one half"
+            ),
         }
     }
 }

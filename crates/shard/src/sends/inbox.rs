@@ -423,9 +423,20 @@ fn list_loss(
     side: Side,
 ) -> Result<(), Damaged> {
     let found_at = found_in.stream.at(found_in.first);
-    let loss = Loss { found_at, positions, side, is_listed: true, since: cx.entry.at };
+    keep_loss(cx, Loss { found_at, positions, side, is_listed: true, since: cx.entry.at })
+}
+
+/// No comparison of streams can show these, as the shard has lost both ends of its stream to itself.
+pub fn list_sends_lost_between_halves(cx: &mut Context) -> Result<(), Damaged> {
+    let (shard, epoch) = (cx.entry.shard, twinrun_proto::stream::Epoch(cx.entry.term));
+    let found_at = StreamId { from: shard, to: shard, epoch }.at(cx.entry.index);
+    let (positions, side) = (0..0, Side::Parent);
+    keep_loss(cx, Loss { found_at, positions, side, is_listed: true, since: cx.entry.at })
+}
+
+fn keep_loss(cx: &mut Context, loss: Loss) -> Result<(), Damaged> {
     cx.output.note(Note::Lost(Lost::Sends(loss.describe())));
-    let mut slot = cx.tables.open(&LossesKey(found_at.stream.from))?;
+    let mut slot = cx.tables.open(&LossesKey(loss.found_at.stream.from))?;
     slot.row.get_or_insert_default().0.push(loss);
     cx.tables.save(&slot);
     Ok(())

@@ -19,7 +19,7 @@ mod queue;
 pub(crate) mod timers;
 
 pub use self::firing_order::{FiringOrder, NextTimers};
-pub(crate) use self::inbox::{Cursors, Inbox};
+pub(crate) use self::inbox::{Cursors, Inbox, list_sends_lost_between_halves};
 pub use self::intake::{Intake, intake, taken_of};
 pub(crate) use self::interventions::intervene;
 pub(crate) use self::order::link_early_sends;

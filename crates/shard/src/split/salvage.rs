@@ -89,6 +89,7 @@ pub(super) fn step(
                 cx.tables.save(&release);
                 if is_repeat {
                     history.mark_gap(cx)?;
+                    crate::sends::list_sends_lost_between_halves(cx)?;
                 }
             }
             salvage.is_under_way = false;

@@ -114,7 +114,9 @@ fn a_cursor_expires_at_the_commits_that_a_parent_has_lost_and_its_child_has_kept
     assert_eq!(cluster.recover_all(), Ok(()));
     cluster.run_for(6 * SECOND);
     assert_eq!(deposit(&mut cluster, 1), Some(1002));
-    for lost in cluster.parked_sends().unwrap() {
+    let listed = cluster.parked_sends().unwrap();
+    assert!(listed.iter().any(|it| it.reason.contains("may have only one half")), "{listed:?}");
+    for lost in listed {
         cluster.intervene(lost.id, SendAction::Discard);
     }
     cluster.audit().unwrap();
