@@ -21,3 +21,13 @@ overwritten in place, so it is read like the log.
 
 No test without root can make the cache and the device differ. So CI checks, by the kernel's own count, that a start reads a cached log from
 the device. The `failed_sync` fault of the simulator and the chaos test covers the rest: the keeper stops, and part of the write is gone.
+
+## Reads that fail afterwards
+
+Once a failed read no longer counted as damage, the test of failed syncs failed in 6 of 6 runs. On Linux 7.3, ext4 goes on listing a range whose write-back failed as awaiting allocation. With its pages dropped,
+every read of it gives `EIO`, also with `O_DIRECT`, until the volume is mounted again.
+
+Release 0.4 took any such error for damage, and set the whole segment aside, confirmed entries included. The test could not notice that, as it threw away what the first writer had confirmed, and checked only the second.
+
+The test now requires both writers' entries after the next mount. The second may refuse to start only while the test itself cannot read a segment. Asking the file system which ranges have no blocks, and reading those as zeros,
+would save the mount. It was not built: it is a case for one kernel's behaviour, and a volume that has failed a write needs an operator anyway.

@@ -93,12 +93,23 @@ fn start_a_writer(dir: &Path) -> (Child, impl Iterator<Item = u64> + use<>) {
 
 /// Returns the last entry that the victim confirmed.
 fn kill_a_writer(dir: &Path, most_entries: usize, rng: &mut ChaCha8Rng) -> u64 {
+    try_to_kill_a_writer(dir, most_entries, rng).expect("the victim keeps writing")
+}
+
+/// `None` if the victim ended by itself.
+fn try_to_kill_a_writer(dir: &Path, most_entries: usize, rng: &mut ChaCha8Rng) -> Option<u64> {
     let (mut victim, mut confirmed) = start_a_writer(dir);
-    let seen = confirmed.nth(rng.random_range(0..most_entries)).expect("the victim keeps writing");
+    let seen = confirmed.nth(rng.random_range(0..most_entries));
     thread::sleep(Duration::from_micros(rng.random_range(0..2000)));
     victim.kill().unwrap();
     victim.wait().unwrap();
-    confirmed.last().unwrap_or(seen)
+    seen.map(|seen| confirmed.last().unwrap_or(seen))
+}
+
+/// Until the next mount, some kernels fail every read of a block that they could not write back.
+fn has_unreadable_segment(dir: &Path) -> bool {
+    let mut files = fs::read_dir(dir.join("log")).unwrap();
+    files.any(|file| fs::read(file.unwrap().path()).is_err())
 }
 
 #[test]
@@ -194,13 +205,19 @@ fn a_failed_sync_loses_nothing_that_is_confirmed_before_or_after_it() {
         let mounted = Mounted::new(&image, &at);
         run(Command::new("fstrim").arg(&at));
         let (mut victim, mut confirmed) = start_a_writer(&dir);
-        confirmed.nth(rng.random_range(0..100)).expect("the victim keeps writing");
+        let seen = confirmed.nth(rng.random_range(0..100)).expect("the victim keeps writing");
         fs::write(&ballast, vec![0; 300 << 20]).expect_err("the ballast fills the tmpfs");
-        confirmed.for_each(drop);
+        let mut confirmed = confirmed.last().unwrap_or(seen);
         assert!(!victim.wait().unwrap().success());
         fs::remove_file(&ballast).unwrap();
 
-        let confirmed = kill_a_writer(&dir, 2, &mut rng);
+        match try_to_kill_a_writer(&dir, 2, &mut rng) {
+            Some(later) => {
+                assert!(later > confirmed, "the log has gone back from {confirmed} to {later}");
+                confirmed = later;
+            }
+            None => assert!(has_unreadable_segment(&dir), "the victim does not start again"),
+        }
         drop(mounted);
         let _remounted = Mounted::new(&image, &at);
         check(&dir, confirmed);
