@@ -93,17 +93,23 @@ fn start_a_writer(dir: &Path) -> (Child, impl Iterator<Item = u64> + use<>) {
 
 /// Returns the last entry that the victim confirmed.
 fn kill_a_writer(dir: &Path, most_entries: usize, rng: &mut ChaCha8Rng) -> u64 {
-    try_to_kill_a_writer(dir, most_entries, rng).expect("the victim keeps writing")
+    try_to_kill_a_writer(dir, most_entries, rng).expect("the victim keeps writing").1
 }
 
-/// `None` if the victim ended by itself.
-fn try_to_kill_a_writer(dir: &Path, most_entries: usize, rng: &mut ChaCha8Rng) -> Option<u64> {
-    let (mut victim, mut confirmed) = start_a_writer(dir);
+/// The first and the last entry that the victim confirmed, or `None` if it ended by itself.
+fn try_to_kill_a_writer(
+    dir: &Path,
+    most_entries: usize,
+    rng: &mut ChaCha8Rng,
+) -> Option<(u64, u64)> {
+    let (mut victim, confirmed) = start_a_writer(dir);
+    let mut confirmed = confirmed.peekable();
+    let first = confirmed.peek().copied();
     let seen = confirmed.nth(rng.random_range(0..most_entries));
     thread::sleep(Duration::from_micros(rng.random_range(0..2000)));
     victim.kill().unwrap();
     victim.wait().unwrap();
-    seen.map(|seen| confirmed.last().unwrap_or(seen))
+    first.zip(seen.map(|seen| confirmed.last().unwrap_or(seen)))
 }
 
 /// Until the next mount, some kernels fail every read of a block that they could not write back.
@@ -212,14 +218,15 @@ fn a_failed_sync_loses_nothing_that_is_confirmed_before_or_after_it() {
         fs::remove_file(&ballast).unwrap();
 
         match try_to_kill_a_writer(&dir, 2, &mut rng) {
-            Some(later) => {
-                assert!(later > confirmed, "the log has gone back from {confirmed} to {later}");
-                confirmed = later;
+            Some((first, last)) => {
+                assert!(first > confirmed, "the log has gone back from {confirmed} to {first}");
+                confirmed = last;
             }
             None => assert!(has_unreadable_segment(&dir), "the victim does not start again"),
         }
         drop(mounted);
         let _remounted = Mounted::new(&image, &at);
         check(&dir, confirmed);
+        check(&dir, kill_a_writer(&dir, 2, &mut rng.clone()));
     }
 }
