@@ -53,7 +53,9 @@ impl Cluster {
                 let detail = format!("account {account} is at {closing:?}, after {history:?}");
                 return Err(Failure::new("History", detail));
             }
-            if !is_told && !history.iter().rev().eq(fed.iter().copied()) {
+            let mut unfed = history.iter().rev();
+            let is_in_order = fed.iter().all(|commit| unfed.any(|it| it == *commit));
+            if !is_in_order || !is_told && fed.len() != history.len() {
                 let versions: Vec<_> = fed.iter().map(|commit| commit.version).collect();
                 let detail = format!("the feed has versions {versions:?} of {history:?}");
                 return Err(Failure::new("History", detail));
