@@ -230,3 +230,16 @@ Each was run for 60 s at 500 invocations a second, and the last for 20 s at 1,00
 | the client's check of a reply's proof | `keeper-corruption` | `Repeats`, and malformed replies |
 | a worker's last check of an effect | `worker-corruption` | an unknown payout although no worker was killed |
 | a forwarded reply's wait for its receipt | `kill,pause` | `Balances` |
+
+## Towards release 0.5
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| `dcc5a975` | 40,000 fresh seeds, from 270108000 | None failed |
+| `12bbb9b8` | Its 62 planted bugs | All were caught, the rarest within 1,000 seeds |
+
+With `--spare`, which sends a split through the copy that earlier releases' children need, three seeds fail `Progress` after a forced recovery. In 815 a later salvage parks a send as "may have run already", and the
+simulated operator does not come back for it. In 2479 `recover` refuses, as the child's slots are lost. In 1503 an effect stays pending, which is not diagnosed.
+
+The rules against losses were expected to shrink the product. The search of stored data, Python's predictions, the hearsay and the watchdog's excuses did go. But with splits by fork, queries and the other features,
+the source outside files of tests gained 13,400 lines and lost 7,100 since release 0.4.
