@@ -16,11 +16,12 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::sends::recall_bytes;
 use twinrun_shard::{Tables, WARM_KEYS};
 
-use super::invocation::{Invocation, large_bytes};
+use super::budget::{Amount, Budget, Class, Permit};
+use super::invocation::Invocation;
 use super::padded_keys;
 use super::proposal::Proposal;
 use super::questions::disk_is_full;
-use super::queues::{Queues, Rivals};
+use super::queues::{Queues, STUCK_CALLS};
 use super::timing::EASE_IN_FOR;
 use crate::env::Env;
 use crate::out::{Asker, Out};
@@ -69,7 +70,7 @@ impl Admission {
         env: &Env,
         (asker, ask): (Asker, EntityAsk),
         tables: &mut Tables,
-        (queues, proposal): (&mut Queues, &mut Proposal),
+        (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
         if let EntityAsk::Recall { entity, key, .. }
@@ -108,8 +109,10 @@ impl Admission {
                     let entity = cancellation.entity.clone();
                     proposal.push(Item::Cancel(cancellation));
                     proposal.ending.insert(id);
+                    let Some(call) = queues.withdraw(id) else { return Ok(()) };
+                    budget.release(call.permit);
                     // Its end may be logged already, so only the log can say what its callers hear.
-                    for (asker, _) in queues.withdraw(id).into_iter().flat_map(|it| it.askers) {
+                    for (asker, _) in call.askers {
                         repeat(env, asker, (entity.clone(), id), tables, proposal, out)?;
                     }
                 }
@@ -118,13 +121,12 @@ impl Admission {
         Ok(())
     }
 
-    /// Admits arrivals until `limit` calls are open. Their IDs are looked up together.
+    /// Admits arrivals as far as the budget allows. Their IDs are looked up together.
     pub fn poll(
         &mut self,
         env: &Env,
-        limit: usize,
         (scheduler, tables): (&mut Scheduler, &mut Tables),
-        (queues, proposal): (&mut Queues, &mut Proposal),
+        (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
         let count = portion(env.now.moment - self.took_office, self.arrivals.len());
@@ -159,14 +161,20 @@ impl Admission {
                     proposal.push_sized(Item::Unpad { request, padded }, bytes);
                     proposal.ending.insert(id);
                     repeat(env, asker, (entity, id), tables, proposal, out)?;
-                } else if let Some(refusal) = refusal(env, limit, queues, &request) {
-                    out.counters.overloaded +=
-                        u64::from(matches!(refusal, Reply::Full | Reply::Overloaded));
-                    proposal.refuse(asker, seal, refusal, out);
                 } else {
-                    let mut call = Invocation::new(request, None, env.now.moment);
-                    call.askers.push((asker, seal));
-                    queues.admit(scheduler, call);
+                    match permit(env, (asker, &request), queues, budget) {
+                        Ok(permit) => {
+                            let mut call = Invocation::new(request, None, env.now.moment);
+                            call.askers.push((asker, seal));
+                            call.permit = Some(permit);
+                            queues.admit(scheduler, call);
+                        }
+                        Err(refusal) => {
+                            out.counters.overloaded +=
+                                u64::from(matches!(*refusal, Reply::Full | Reply::Overloaded));
+                            proposal.refuse(asker, seal, *refusal, out);
+                        }
+                    }
                 }
             }
         }
@@ -188,26 +196,34 @@ fn repeat(
     Ok(())
 }
 
-/// Why a new call is not started, if it is not.
-fn refusal(env: &Env, limit: usize, queues: &Queues, request: &EncodedRequest) -> Option<Reply> {
-    let (Rivals { waiting, beside }, bytes) = (queues.rivals_of(request), large_bytes(request));
+/// A permit for a new call, or else why it is not started.
+#[inline]
+fn permit(
+    env: &Env,
+    (asker, request): (Asker, &EncodedRequest),
+    queues: &Queues,
+    budget: &mut Budget,
+) -> Result<Permit, Box<Reply>> {
+    let (handler, caller) = (request.kind(), asker.call().map(|(client, _)| client));
+    let (size, (ahead, is_stuck)) = (Amount::of_call(request), queues.calls_ahead_of(request));
     let has_paused = !queues.view.paused_handlers.is_empty();
-    match limit.saturating_sub(queues.open.calls()) {
-        _ if env.is_disk_full => Some(disk_is_full(env)),
-        _ if has_paused && queues.view.is_paused(request.entity(), request.handler()) => {
-            Some(handler_is_paused())
-        }
-        0 => Some(Reply::Full),
-        // Small calls are bounded by their number, so that large ones cannot crowd them out.
-        _ if bytes > 0
-            && queues.open.large_bytes() + waiting.large_bytes + bytes
-                > env.config.tuning.open_bytes =>
-        {
-            Some(Reply::Overloaded)
-        }
-        // No entity, and no slow lookup, gets more than is left over for all the others.
-        room => (waiting.calls + beside >= room).then_some(Reply::Overloaded),
-    }
+    let refusal = if env.is_disk_full {
+        disk_is_full(env)
+    } else if has_paused && queues.view.is_paused(request.entity(), request.handler()) {
+        handler_is_paused()
+    } else if is_stuck && !budget.has_room_aside(STUCK_CALLS, ahead, size) {
+        Reply::Overloaded
+    } else if budget.admits_call((handler, caller, ahead), size) {
+        return Ok(budget.issue(Class::Call.of(handler), caller, size));
+    } else if budget.admits_call((handler, caller, Amount::NONE), Amount::ONE)
+        || !budget.has_room_aside(Class::Call.of(handler), Amount::NONE, size)
+    {
+        // The cause is this call's own, so its caller need not hold back any others.
+        Reply::Overloaded
+    } else {
+        Reply::Full
+    };
+    Err(Box::new(refusal))
 }
 
 /// How many of the waiting arrivals this flush takes.

@@ -12,6 +12,7 @@ use twinrun_proto::{Moment, Seal, Timestamp};
 use twinrun_scheduler::{Past, Recording};
 use twinrun_shard::entry::Candidate;
 
+use super::budget::{Budget, Class, Permit};
 use super::sends::ArrivingSend;
 use crate::out::Asker;
 
@@ -29,15 +30,23 @@ pub struct Invocation {
     pub agreed: Moment,
     pub prelude: Option<Arc<Recording>>,
     pub rare: Option<Box<Rare>>,
-    /// It has issued an inline effect. From then on its entity's hold schedules it, not the queue.
-    pub is_suspended: bool,
+    pub stage: Stage,
+    /// A call's. Those of a send are held by its prelude and its run.
+    pub permit: Option<Permit>,
+}
+
+/// What decides when an invocation runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// It takes its turn in its entity's queue.
+    InTurn,
+    /// The same, for a send that was queued before it had a proof. Its run may have to wait for that.
+    Guessed,
     /// It is a send that is in its prelude or waits to be retried. It keeps its place meanwhile, and
     /// its sender's later sends wait.
-    pub is_away: bool,
-    /// It is a send that was queued before it had a proof.
-    pub is_guess: bool,
-    /// It is a call that has waited long, and has left the room that all calls share.
-    pub is_waiting: bool,
+    Away,
+    /// It has issued an inline effect. From then on its entity's hold schedules it, not the queue.
+    Suspended,
 }
 
 /// What few invocations have.
@@ -65,29 +74,13 @@ pub struct Sender {
     pub is_repair: bool,
 }
 
-/// Each class of sends has its own share of a shard's runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Class {
-    /// A client waits for it.
-    Direct,
-    Background,
-}
-
 impl Sender {
     #[inline]
     pub fn new(entity: &str, is_direct: bool, purpose: Purpose) -> Self {
         let entity = Seal::of_bytes(entity.as_bytes()).0 as u32;
-        let class = if is_direct { Class::Direct } else { Class::Background };
+        let class = if is_direct { Class::DirectSend } else { Class::BackgroundSend };
         Self { entity, class, is_repair: purpose.is_repair() }
     }
-}
-
-/// A body or a state of more than this is limited by its bytes, and a smaller one only by its count.
-pub const LARGE_BYTES: usize = 2048;
-
-/// The size of its body, or 0 if that is small.
-pub fn large_bytes(request: &EncodedRequest) -> usize {
-    Some(request.body_bytes()).filter(|bytes| *bytes > LARGE_BYTES).unwrap_or(0)
 }
 
 impl Invocation {
@@ -103,10 +96,8 @@ impl Invocation {
             agreed: arrived,
             rare: None,
             prelude: None,
-            is_suspended: false,
-            is_away: false,
-            is_guess: false,
-            is_waiting: false,
+            stage: Stage::InTurn,
+            permit: None,
         }
     }
 
@@ -136,7 +127,7 @@ impl Invocation {
     #[inline]
     pub fn is_paused(&self, view: &View) -> bool {
         !view.paused_handlers.is_empty()
-            && !self.is_suspended
+            && !self.is_suspended()
             && view.is_paused(self.request.entity(), self.request.handler())
     }
 
@@ -159,10 +150,16 @@ impl Invocation {
             || self.rare.as_ref().is_some_and(|rare| rare.is_cancelled)
     }
 
-    /// Whether it counts against the limits on open calls.
     #[inline]
-    pub fn takes_room(&self) -> bool {
-        self.sender.is_none() && !self.is_waiting
+    pub fn is_suspended(&self) -> bool {
+        self.stage == Stage::Suspended
+    }
+
+    /// From now on, a call counts only against its handler.
+    pub fn set_aside(&mut self, budget: &mut Budget) {
+        if let Some(permit) = &mut self.permit {
+            budget.set_aside(permit, self.request.kind());
+        }
     }
 
     /// What it adds to a dispatch.

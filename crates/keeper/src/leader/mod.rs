@@ -5,8 +5,9 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `admission` | Lets clients' calls in, or refuses them. `load` sets the limit. |
-//! | `queues` | Keeps the open invocations, and starts each entity's runs. `brake` slows sends that multiply. |
+//! | `budget` | Says how much work of each class may be in hand, and whose. |
+//! | `admission` | Lets clients' calls in, or refuses them. |
+//! | `queues` | Keeps the open invocations, and starts each entity's runs. |
 //! | `endings` | Turns what comes back from a crew into log items. |
 //! | `proposal` | Gathers log items into entries. `until_proven` holds the answers that wait for one. |
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
@@ -16,13 +17,12 @@
 //! | `timing` | Every timeout, with its reason. |
 
 mod admission;
-mod brake;
+mod budget;
 mod effects;
 mod endings;
 mod feed_watchers;
 mod invocation;
 mod listing;
-mod load;
 mod operator;
 mod padded_keys;
 mod policies;
@@ -47,7 +47,6 @@ use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::effect::ClaimReport;
 use twinrun_proto::proof::{Concluded, EntryProof, Proven};
 use twinrun_proto::stream::Epoch;
-use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec};
@@ -58,17 +57,15 @@ use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Lost, Note, Ta
 
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
-use self::brake::Brake;
+use self::budget::{Budget, Class};
 use self::effects::Effects;
 pub use self::effects::{Backlog, Message as EffectMessage};
 use self::endings::{Endings, Waits, turn_away};
 use self::feed_watchers::FeedWatchers;
-use self::invocation::Class;
-use self::load::Load;
 use self::policies::ShardPolicies;
 use self::proposal::Proposal;
+use self::queues::Queues;
 pub use self::queues::Suspensions;
-use self::queues::{BACKGROUND_SHARE, Queues};
 pub use self::sends::Envelope;
 use self::sends::{Inbox, Owed, Sends};
 use self::splitter::{Splitter, Surroundings};
@@ -76,9 +73,6 @@ use self::timers::Timers;
 use crate::env::Env;
 use crate::out::{Asker, Out};
 use crate::peer::SplitReport;
-
-/// A backlog of sends is large at this many times the limit on open calls.
-const BACKLOG_FACTOR: usize = 2;
 
 /// What a proven entry gave rise to.
 pub struct Proofs {
@@ -91,9 +85,8 @@ pub struct Proofs {
 
 pub struct Leader {
     admission: Admission,
-    load: Load,
+    budget: Budget,
     queues: Queues,
-    brake: Brake,
     waits: Waits,
     proposal: Proposal,
     sends: Sends,
@@ -127,16 +120,15 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<Self, Damaged> {
-        let (now, limit) = (env.now.moment, env.config.tuning.open_invocations);
+        let (now, mut budget) = (env.now.moment, Budget::new(&env.config.tuning));
         let mut proposal = Proposal::new(shard, term);
         if shard == ShardId::DIRECTORY {
             proposal.push(publication(env, term));
         }
         let mut leader = Self {
             admission: Admission::new(now),
-            load: Load::new(limit),
-            queues: Queues::load(env, tables, (shard, term), limit, suspensions)?,
-            brake: Brake::new(limit.div_ceil(BACKGROUND_SHARE), BACKLOG_FACTOR * limit),
+            queues: Queues::load(env, tables, (shard, term), &mut budget, suspensions)?,
+            budget,
             waits: Waits::default(),
             sends: Sends::load(env, epoch, tables, &mut proposal)?,
             effects: Effects::load(env, (shard, term), tables)?,
@@ -154,19 +146,13 @@ impl Leader {
         Ok(leader)
     }
 
-    /// The work in hand. A call counts until it is answered or has waited long, so a slow receiver
-    /// slows its senders.
-    pub fn open(&self) -> usize {
-        self.queues.open.calls() + self.sends.replies.counted()
-    }
-
     /// What operators are shown. It includes calls that have waited long, or a hang would look idle.
     pub fn unanswered(&self) -> usize {
-        self.open() + self.queues.open.waiting()
+        (self.budget.in_use(Class::Call) + self.budget.aside(Class::Call)).count
     }
 
     pub fn load(&self) -> u32 {
-        self.load.per_second()
+        self.budget.load.per_second()
     }
 
     pub fn is_busy(&self) -> bool {
@@ -198,7 +184,7 @@ impl Leader {
             env,
             (asker, ask),
             tables,
-            (&mut self.queues, &mut self.proposal),
+            (&mut self.queues, &mut self.budget, &mut self.proposal),
             out,
         )
     }
@@ -262,7 +248,7 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        let parts = (&mut self.queues, &mut self.load, &mut self.brake, &mut self.proposal);
+        let parts = (&mut self.queues, &mut self.budget, &mut self.proposal);
         self.sends.handle(env, (from, envelope), tables, parts, out)
     }
 
@@ -310,23 +296,29 @@ impl Leader {
         self.follow_policies(env);
         scheduler.follow(self.proposal.shard, self.policies.overriding.as_ref());
         self.policies.offer_lost(env, out);
-        for id in self.queues.sweep_waiting(now, &env.config.tuning) {
+        for id in self.queues.set_slow_work_aside(now, scheduler, &mut self.budget) {
             let message = "too many calls wait for entities that are held or slow";
             let reply = Reply::Unavailable { message: message.into() };
             out.counters.unavailable += 1;
-            turn_away(id, (&reply, message.into()), &mut self.queues, &mut self.proposal, out);
+            turn_away(id, (&reply, message.into()), self.parts(), out);
         }
-        self.load.poll(now, self.open());
-        let limit = self.load.limit().saturating_sub(self.sends.replies.counted());
+        let Sends { inbox, outbox, .. } = &self.sends;
+        if self.budget.poll(now, || inbox.backlog() + outbox.backlog() + self.timers.backlog()) {
+            self.sends.warn_senders(out);
+        }
         self.admission.poll(
             env,
-            limit,
             (scheduler, tables),
-            (&mut self.queues, &mut self.proposal),
+            (&mut self.queues, &mut self.budget, &mut self.proposal),
             out,
         )?;
         self.endings(env, scheduler, out).poll()?;
-        self.sends.poll(env, tables, (&mut self.queues, &mut self.proposal), out)?;
+        self.sends.poll(
+            env,
+            tables,
+            (&mut self.queues, &mut self.budget, &mut self.proposal),
+            out,
+        )?;
         let (view, tuning) = (&env.view, &env.config.tuning);
         let it = Surroundings { now, view, tuning, threads: env.config.router.lanes().len() };
         // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.
@@ -336,7 +328,7 @@ impl Leader {
             self.effects.poll(env, scheduler, &mut self.proposal, out);
         }
         self.feed_watchers.poll(now, tables, out)?;
-        if let Some(time) = self.time_for_timers(env) {
+        if let Some(time) = env.witnessed {
             self.timers.note_lead(time, || scheduler.lead_of(time.at, env.now));
             self.timers.poll(time, tables, &mut self.proposal)?;
         }
@@ -365,29 +357,23 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         self.sends.announce(unproven, out);
-        let Sends { inbox, outbox, .. } = &self.sends;
-        let backlog = || inbox.backlog() + outbox.backlog() + self.timers.backlog();
-        if self.brake.poll(env.now.moment, backlog) {
-            self.sends.warn_senders(out);
-        }
-        self.queues.limit_background(self.brake.limit());
-        self.queues.dispatch(env, self.proposal.unproven_bytes(), scheduler, tables)?;
+        self.queues.dispatch(env, &mut self.budget, scheduler, tables)?;
         for call in std::mem::take(&mut self.queues.paused_calls) {
             let reply = (&admission::handler_is_paused(), String::new());
-            turn_away(call, reply, &mut self.queues, &mut self.proposal, out);
+            turn_away(call, reply, self.parts(), out);
         }
         Ok(())
     }
 
     pub fn next_wake(&self, env: &Env) -> Moment {
         let now = env.now.moment;
-        if self.queues.has_ready() || !self.admission.is_empty() {
+        if self.queues.has_ready(&self.budget) || !self.admission.is_empty() {
             return now;
         }
-        let timers = self.time_for_timers(env).and_then(|time| self.timers.wait(time));
+        let timers = env.witnessed.and_then(|time| self.timers.wait(time));
         let by_view = self.effects.next_wake(env).min(self.splitter.next_wake());
         let wakes = [
-            self.waits.next_wake(now, &self.proposal),
+            self.waits.next_wake(now, &self.budget),
             self.proposal.next_wake(now),
             self.sends.next_wake(now),
             if env.view_trust.is_trusted() { by_view } else { Moment::NEVER },
@@ -404,6 +390,7 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         self.proposal.note_proven(out);
+        self.waits.note_proven(self.proposal.proven(), &mut self.budget);
         self.sends.release_answers(&self.proposal);
         for sealed in proofs.statements.into_iter().zip(proofs.seals) {
             self.let_out(env, sealed, &proofs.proof, tables, out)?;
@@ -429,7 +416,7 @@ impl Leader {
             AnyStatement::Concluded(statement) => self.conclude(now, (statement, seal), out),
             AnyStatement::Refused { id, why, message } => {
                 let reply = Reply::refused(why, message.clone());
-                turn_away(id, (&reply, message), &mut self.queues, &mut self.proposal, out);
+                turn_away(id, (&reply, message), self.parts(), out);
             }
             AnyStatement::Batch(statement) => {
                 sends.offer(now, Proven { statement, proof }, seal, &mut self.proposal)
@@ -472,9 +459,9 @@ impl Leader {
     }
 
     fn conclude(&mut self, now: Moment, outcome: (Concluded, Seal), out: &mut Out) {
-        let Some(invocation) = self.queues.close(outcome.0.id) else { return };
-        if !invocation.is_suspended {
-            self.load.note_finished(now - invocation.queued);
+        let Some(mut invocation) = self.queues.close(outcome.0.id) else { return };
+        if !invocation.is_suspended() {
+            self.budget.load.note_finished(now - invocation.queued);
         }
         invocation.record_stages(&mut out.meter, now);
         let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
@@ -482,7 +469,13 @@ impl Leader {
         self.splitter.note_invocation(&entity);
         out.meter.record_latency(now - invocation.arrived);
         out.meter.record_ending(now, self.proposal.shard, &entity);
-        self.sends.replies.conclude(now, Owed { outcome, entity, askers }, out);
+        self.sends.replies.conclude(
+            now,
+            Owed { outcome, entity, askers },
+            &mut invocation.permit,
+            out,
+        );
+        self.budget.release(invocation.permit);
     }
 
     fn note(
@@ -521,7 +514,7 @@ impl Leader {
             }
             Note::Withdrawn { id, reason } => {
                 let reply = Reply::Unavailable { message: reason.clone() };
-                turn_away(id, (&reply, reason), &mut self.queues, &mut self.proposal, out);
+                turn_away(id, (&reply, reason), self.parts(), out);
             }
         }
         Ok(())
@@ -534,18 +527,18 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        let Self { sends, proposal, load, queues, .. } = self;
+        let Self { sends, proposal, budget, queues, .. } = self;
         match note {
             SendNote::Settled { to, positions } => {
                 sends.inquiries.note_settled(to, &positions);
-                sends.replies.note_ended(now, (to, &positions), None, (load, proposal), out);
+                sends.replies.note_ended(now, (to, &positions), None, (budget, proposal), out);
             }
             SendNote::Outstanding(send) => sends.inquiries.note_outstanding(send),
             SendNote::Restated(to) => sends.outbox.note_restated(to, proposal),
             SendNote::Ended(send) => {
                 if let Some(ended) = queues.close(send.invocation()) {
-                    if ended.sender.is_some_and(|it| it.class == Class::Background) {
-                        self.brake.note_ended();
+                    if ended.sender.is_some_and(|it| it.class == Class::BackgroundSend) {
+                        budget.brake.note_ended();
                     }
                     self.splitter.note_invocation(ended.request.entity());
                     ended.record_stages(&mut out.meter, now);
@@ -557,7 +550,7 @@ impl Leader {
                 queues.close(send.invocation());
                 sends.inbox.note_parked(now, send, tables)?;
             }
-            SendNote::Relayed(sends) => self.brake.note_made(sends),
+            SendNote::Relayed(sends) => budget.brake.note_made(sends),
             SendNote::RetryOne(send) => sends.inbox.retry_one(now, send),
             SendNote::Retry(entity) => sends.inbox.retry_now(now, &entity),
         }
@@ -577,12 +570,11 @@ impl Leader {
         scheduler: &'a mut Scheduler,
         out: &'a mut Out,
     ) -> Endings<'a, Inbox> {
-        let Self { queues, waits, proposal, sends, .. } = self;
-        Endings { env, scheduler, queues, guesses: &mut sends.inbox, waits, proposal, out }
+        let Self { queues, budget, waits, proposal, sends, .. } = self;
+        Endings { env, scheduler, queues, budget, guesses: &mut sends.inbox, waits, proposal, out }
     }
 
-    /// `None` while the shard is busy, so that a backlog of timers does not swamp it.
-    fn time_for_timers(&self, env: &Env) -> Option<WitnessedTime> {
-        env.witnessed.filter(|_| self.open() < env.config.tuning.open_invocations / 2)
+    fn parts(&mut self) -> (&mut Queues, &mut Budget, &mut Proposal) {
+        (&mut self.queues, &mut self.budget, &mut self.proposal)
     }
 }

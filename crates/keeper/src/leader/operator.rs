@@ -13,6 +13,7 @@ use twinrun_shard::{Tables, check_closing, check_settlement, no_such_effect};
 
 use super::effects::{Effects, handle_brought_report};
 use super::feed_watchers::FeedWatchers;
+use super::invocation::Stage;
 use super::listing::{page, parked_sends};
 use super::proposal::Proposal;
 use super::queues::Queues;
@@ -65,7 +66,8 @@ pub fn handle(
                 // A send whose handler hangs may always be running, so an order that is sure to end it
                 // does not wait.
                 let running = queues.open.find(order.id.invocation()).map(|it| &queues.open[it]);
-                let interrupts = running.is_some_and(|it| !it.is_suspended && !it.is_guess)
+                let interrupts = running
+                    .is_some_and(|it| matches!(it.stage, Stage::InTurn | Stage::Away))
                     && (queued.as_ref())
                         .is_some_and(|it| is_final(&it.send) && it.send.purpose.effect().is_none());
                 if running.is_some() && !interrupts {

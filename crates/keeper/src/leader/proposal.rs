@@ -36,8 +36,8 @@ pub struct Proposal {
     unlogged: BTreeMap<ShardId, VecDeque<(Moment, Proven<Batch>)>>,
     /// None of them must be logged before this.
     accept_at: Moment,
-    /// The size of each entry that was taken and is not yet proven.
-    unproven: VecDeque<usize>,
+    /// How many entries were taken and are not yet proven.
+    unproven: usize,
     /// How many of this leader's entries are proven.
     proven: u64,
     overloaded: UntilProven<(Asker, Seal, Reply)>,
@@ -124,13 +124,9 @@ impl Proposal {
             .any(|(stream, positions)| stream == send.stream && positions.contains(&send.position))
     }
 
-    /// Roughly how large the entries are that were taken and are not yet proven.
-    pub fn unproven_bytes(&self) -> usize {
-        self.unproven.iter().sum()
-    }
-
     pub fn note_proven(&mut self, out: &mut Out) {
-        self.proven += u64::from(self.unproven.pop_front().is_some());
+        self.proven += u64::from(self.unproven > 0);
+        self.unproven = self.unproven.saturating_sub(1);
         self.overloaded.release(self.proven, |(asker, seal, reply)| out.refuse(asker, seal, reply));
     }
 
@@ -151,7 +147,7 @@ impl Proposal {
         if self.entries.is_empty() {
             self.room_for(0);
         }
-        self.proven + (self.unproven.len() + self.entries.len() - 1) as u64
+        self.proven + (self.unproven + self.entries.len() - 1) as u64
     }
 
     /// The entries with a lower number are proven.
@@ -194,7 +190,7 @@ impl Proposal {
     }
 
     pub fn take(&mut self) -> Vec<(EntryWriter, usize)> {
-        self.unproven.extend(self.entries.iter().map(|(_, bytes)| bytes));
+        self.unproven += self.entries.len();
         self.accepted.clear();
         std::mem::take(&mut self.entries)
     }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use twinrun_proto::admin::{AdminAnswer, Intervention, SendAction, ShardAsk};
 use twinrun_proto::effect::EffectKey;
-use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::{Origin, Purpose, Request};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::tape::Tape;
@@ -14,6 +13,7 @@ use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Awaited, Hold, HoldKey, Parked, Queued, QueuedKey, Retry, Suspended};
 
+use super::budget::{Budget, Class};
 use super::effects::Effects;
 use super::operator;
 use super::proposal::Proposal;
@@ -71,17 +71,20 @@ pub(super) fn scheduler_of(env: &Env) -> Scheduler {
 }
 
 /// Also returns how many portions that took.
-fn load(env: &Env, tables: &mut Tables) -> (Queues, usize) {
+fn load(env: &Env, tables: &mut Tables) -> (Queues, (Budget, usize)) {
     let mut suspensions = Suspensions::new(tables).unwrap();
     let portions = (1..).find(|_| suspensions.read_portion(env, tables).unwrap()).unwrap();
-    let limit = env.config.tuning.open_invocations;
-    (Queues::load(env, tables, (STREAM.to, 1), limit, suspensions).unwrap(), portions)
+    let mut budget = Budget::new(&env.config.tuning);
+    (
+        Queues::load(env, tables, (STREAM.to, 1), &mut budget, suspensions).unwrap(),
+        (budget, portions),
+    )
 }
 
 #[test]
 fn holds_are_read_in_portions_and_none_is_missed() {
     let (env, mut state) = keeper_with(holds_of((0..10_000).map(payout_by_send)));
-    let (queues, portions) = load(&env, &mut state.tables);
+    let (queues, (_, portions)) = load(&env, &mut state.tables);
     assert!(portions >= 3, "they are read in {portions} steps");
     assert!((0..10_000).all(|it| queues.open.contains(payout_by_send(it).subject.id())));
 }
@@ -89,17 +92,16 @@ fn holds_are_read_in_portions_and_none_is_missed() {
 #[test]
 fn holds_that_wait_for_their_effects_give_the_first_dispatch_nothing_to_do() {
     let (env, mut state) = keeper_with(holds_of((0..3).map(payout_by_send)));
-    assert!(!load(&env, &mut state.tables).0.has_ready());
+    let (queues, (budget, _)) = load(&env, &mut state.tables);
+    assert!(!queues.has_ready(&budget));
 }
 
 #[test]
 fn suspended_sends_take_no_room_from_the_callers_of_their_handler() {
     let requests = (0..100).map(payout_by_send).chain((100..103).map(payout_by_call));
     let (env, mut state) = keeper_with(holds_of(requests));
-    let (mut queues, _) = load(&env, &mut state.tables);
-    assert!(queues.sweep_waiting(env.now.moment, &env.config.tuning).is_empty());
-    let rivals = queues.rivals_of(&EncodedRequest::new(&payout_by_call(200)));
-    assert_eq!((rivals.waiting.calls, queues.open.waiting(), queues.open.calls()), (3, 3, 0));
+    let (_, (budget, _)) = load(&env, &mut state.tables);
+    assert_eq!((budget.aside(Class::Call).count, budget.in_use(Class::Call).count), (3, 0));
 }
 
 /// Queues a send, lets it run unless `book` has it suspended, and orders it to be bounced.
@@ -113,7 +115,9 @@ fn order_a_bounce(mut book: Book) -> (Queues, Proposal) {
     let (mut queues, mut proposal) = (load(&env, tables).0, Proposal::new(STREAM.to, 1));
     let effects = Effects::load(&env, (STREAM.to, 1), tables).unwrap();
     queues.add_stored_send(tables.get(&QueuedKey(id)).unwrap().unwrap());
-    queues.dispatch(&env, 0, &mut scheduler_of(&env), tables).unwrap();
+    queues
+        .dispatch(&env, &mut Budget::new(&env.config.tuning), &mut scheduler_of(&env), tables)
+        .unwrap();
 
     let order =
         Intervention { id, action: SendAction::Bounce, by: "ops".into(), note: "slow".into() };

@@ -77,21 +77,6 @@ fn sends_that_double_stop_growing() {
     assert_eq!(cluster.executions(), before, "the backlog still grows");
 }
 
-/// Four at a time, the batch's waits add up to 5 s.
-#[test]
-#[should_panic(expected = "the timer waits")]
-fn a_huge_batch_of_timers_with_two_sends_each_holds_up_no_other_timer() {
-    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
-    cluster.start_on_sack(0, "fill_soon", &0);
-    cluster.run_for(SECOND);
-    assert!(cluster.is_served_on_sack(0, "require_sand", &(), SECOND));
-    cluster.start_on_sack(0, "bill_all", &1000);
-    cluster.run_for(SECOND / 2);
-    cluster.start_on_sack(0, "fill_soon", &1);
-    cluster.run_for(10 * SECOND);
-    assert!(cluster.is_served_on_sack(1, "require_sand", &(), SECOND), "the timer waits");
-}
-
 #[test]
 #[should_panic(expected = "nothing slows them")]
 fn sends_that_come_back_both_at_once_and_later_are_slowed() {

@@ -147,6 +147,20 @@ fn a_batch_of_timers_that_each_pay_two_others_is_not_slowed() {
     assert_eq!(count(&cluster, SLOWED), 0);
 }
 
+/// Four at a time, the batch's waits add up to 5 s.
+#[test]
+fn a_huge_batch_of_timers_with_two_sends_each_holds_up_no_other_timer() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
+    cluster.start_on_sack(0, "fill_soon", &0);
+    cluster.run_for(SECOND);
+    assert!(cluster.is_served_on_sack(0, "require_sand", &(), SECOND));
+    cluster.start_on_sack(0, "bill_all", &1000);
+    cluster.run_for(SECOND / 2);
+    cluster.start_on_sack(0, "fill_soon", &1);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.is_served_on_sack(1, "require_sand", &(), SECOND), "the timer waits");
+}
+
 #[test]
 fn timers_that_double_are_slowed() {
     let mut cluster = funded(|plan| plan.tuning.open_invocations = 256);

@@ -1,6 +1,5 @@
 //! What a leader does when a run or a prelude comes back from the scheduler.
 
-mod large;
 #[cfg(test)]
 mod tests;
 mod waits;
@@ -21,10 +20,10 @@ use twinrun_scheduler::{
 use twinrun_shard::entry::{EncodedTurn, Item, Turn};
 use twinrun_shard::sends::Receiving;
 
-use self::large::unforeseen_bytes;
 use self::waits::Guessed;
 pub use self::waits::Waits;
-use super::invocation::Invocation;
+use super::budget::{Amount, Budget, Class};
+use super::invocation::{Invocation, Stage};
 use super::proposal::{Proposal, logged};
 use super::queues::{Dependency, Queues, Remainder, RunId, Running, Slot};
 use super::timing::RESUME_AFTER;
@@ -37,6 +36,7 @@ pub struct Endings<'a, G> {
     pub env: &'a Env,
     pub scheduler: &'a mut Scheduler,
     pub queues: &'a mut Queues,
+    pub budget: &'a mut Budget,
     pub guesses: &'a mut G,
     pub waits: &'a mut Waits,
     pub proposal: &'a mut Proposal,
@@ -49,7 +49,7 @@ impl<G: Guessed> Endings<'_, G> {
             _ if ended.ticket().term != self.proposal.term => {}
             Ended::Run(run) => self.run_returned(run)?,
             Ended::Prelude(ticket, end) => {
-                if let Some(slot) = self.queues.take_prelude(self.scheduler, ticket) {
+                if let Some(slot) = self.queues.take_prelude(ticket, self.budget) {
                     self.prelude_ended(slot, end);
                 }
             }
@@ -64,11 +64,13 @@ impl<G: Guessed> Endings<'_, G> {
             self.queues.wake(entity);
         }
         self.waits.release(now, self.guesses).into_iter().try_for_each(|run| self.settle(run))?;
-        while let Some(id) = self.waits.large.release(self.proposal) {
-            if let Some(bytes) = self.queues.runs.get(id).map(unforeseen_bytes) {
-                self.settle_with_room(id, Some(id))?;
-                self.waits.large.note_logged(bytes.unwrap_or(0), self.proposal);
-            }
+        while let Some((_, id)) =
+            self.waits.for_log.pop(|account, _| self.budget.has_room(account, Amount::NONE))
+        {
+            self.settle_with_room(id, Some(id))?;
+        }
+        for permit in self.waits.logging.drain(..) {
+            self.waits.logged.hold(self.proposal.next_entry(), permit);
         }
         Ok(())
     }
@@ -117,10 +119,7 @@ impl<G: Guessed> Endings<'_, G> {
         {
             match self.queues.dependency_of(id, |send| self.guesses.deadline(send)) {
                 Some(Dependency::EarlierRun) => break,
-                _ if has_room != Some(id) && unforeseen_bytes(&self.queues.runs[id]).is_some() => {
-                    self.waits.large.hold(id);
-                    break;
-                }
+                _ if !self.may_log(id, has_room == Some(id)) => break,
                 None => next = self.end_run(id)?,
                 Some(Dependency::Proof { send, deadline, .. }) if now >= deadline => {
                     self.out.counters.late_proofs += 1;
@@ -133,6 +132,24 @@ impl<G: Guessed> Endings<'_, G> {
             }
         }
         Ok(())
+    }
+
+    /// Takes a permit for a run's outcomes if they are large, or else puts the run in line for one.
+    #[inline]
+    fn may_log(&mut self, id: RunId, is_its_turn: bool) -> bool {
+        let run = &self.queues.runs[id];
+        let Some(bytes) = run.large_outcomes() else { return true };
+        let first = run.steps.get(run.logged).map(|step| self.queues.open[*step].request.kind());
+        let account = Class::Outcome.of(first.unwrap_or_default());
+        let may_log = is_its_turn
+            || !self.waits.for_log.has_line(account) && self.budget.has_room(account, Amount::NONE);
+        if may_log {
+            let permit = self.budget.issue(account, None, bytes);
+            self.waits.logging.push(permit);
+        } else {
+            self.waits.for_log.push(account, id);
+        }
+        may_log
     }
 
     /// The first steps of a held run need not wait for a guess that comes after them.
@@ -150,7 +167,7 @@ impl<G: Guessed> Endings<'_, G> {
     /// Logs what is left of a run, and returns its entity's next run unless that is now void.
     fn end_run(&mut self, id: RunId) -> Result<Option<RunId>, Damaged> {
         let Some(Running { queue, steps, logged, void_from, back: Some(mut ended), .. }) =
-            self.queues.take_run(id)
+            self.queues.take_run(id, self.budget)
         else {
             return Ok(None);
         };
@@ -217,7 +234,7 @@ impl<G: Guessed> Endings<'_, G> {
             }
             _ => {}
         }
-        Ok(self.queues.end_run(queue, Remainder { untried, stopped_after, is_whole }))
+        Ok(self.queues.end_run(queue, Remainder { untried, stopped_after, is_whole }, self.budget))
     }
 
     fn step_agreed(
@@ -228,7 +245,7 @@ impl<G: Guessed> Endings<'_, G> {
     ) -> Result<(), Damaged> {
         let invocation = &mut self.queues.open[slot];
         invocation.agreed = self.env.now.moment;
-        self.out.counters.early_sends += u64::from(invocation.is_guess);
+        self.out.counters.early_sends += u64::from(invocation.stage == Stage::Guessed);
         self.scheduler.note_agreed(&invocation.request);
         let mut suspended = None;
         match agreed.uncommitted.as_deref() {
@@ -240,14 +257,14 @@ impl<G: Guessed> Endings<'_, G> {
             Some(Ending::Answer { .. }) => self.out.counters.reads += 1,
             // Only the log can show that this leader is not deposed, and that its tables are right.
             Some(Ending::Refuse { message, .. })
-                if invocation.request.send_id().is_none() && !invocation.is_suspended =>
+                if invocation.request.send_id().is_none() && !invocation.is_suspended() =>
             {
                 self.out.counters.refused += 1;
                 self.out.meter.record_error(self.env.now.wall, &invocation.request, message);
                 invocation.rare().refused_askers = Some(invocation.askers.len());
             }
             Some(Ending::Suspend { .. }) => {
-                (invocation.is_suspended, invocation.prelude) = (true, None);
+                (invocation.stage, invocation.prelude) = (Stage::Suspended, None);
                 suspended = Some(Box::new(invocation.request.decode()));
             }
             Some(Ending::BadInput { what }) => {
@@ -273,7 +290,7 @@ impl<G: Guessed> Endings<'_, G> {
         };
         self.proposal.push_turn(attestors, request.send_id(), turn);
         if suspended.is_some() {
-            self.queues.note_waiting(slot);
+            self.queues.open[slot].set_aside(self.budget);
         }
         Ok(())
     }
@@ -291,7 +308,7 @@ impl<G: Guessed> Endings<'_, G> {
     fn end_without_outcome(&mut self, slot: Slot, ending: Ending) {
         let invocation = &self.queues.open[slot];
         let reason = match ending {
-            Ending::NeedsPrelude if !invocation.is_suspended => {
+            Ending::NeedsPrelude if !invocation.is_suspended() => {
                 self.queues.learn_of_prelude(slot);
                 self.queues.keep_place(slot);
                 return self.queues.start_prelude(self.scheduler, slot);
@@ -305,7 +322,7 @@ impl<G: Guessed> Endings<'_, G> {
     /// Gives an answer that is not final or, if the invocation is suspended, runs it again later.
     fn put_off(&mut self, slot: Slot, reason: String) {
         let invocation = &self.queues.open[slot];
-        if invocation.is_suspended {
+        if invocation.is_suspended() {
             let entity = invocation.request.entity().clone();
             let at = self.env.now.moment + RESUME_AFTER;
             self.queues.open[slot].rare().resumes_at = at;
@@ -317,7 +334,12 @@ impl<G: Guessed> Endings<'_, G> {
                 self.out.meter.record_error(self.env.now.wall, request, &reason);
             }
             let reply = Reply::Unavailable { message: reason.clone() };
-            turn_away(request.id(), (&reply, reason), self.queues, self.proposal, self.out);
+            turn_away(
+                request.id(),
+                (&reply, reason),
+                (self.queues, self.budget, self.proposal),
+                self.out,
+            );
         }
     }
 
@@ -342,9 +364,9 @@ impl<G: Guessed> Endings<'_, G> {
 
     /// One that is suspended holds its entity, so making it wait would hold up others.
     fn may_retry(&mut self, ticket: Ticket, slot: Slot) -> bool {
-        let Invocation { request, arrived, is_suspended, .. } = &self.queues.open[slot];
+        let Invocation { request, arrived, stage, .. } = &self.queues.open[slot];
         let retry = Retry { ticket, id: request.id(), arrived: *arrived };
-        let may_retry = *is_suspended || self.scheduler.may_retry(request, retry);
+        let may_retry = *stage == Stage::Suspended || self.scheduler.may_retry(request, retry);
         if !may_retry {
             self.queues.keep_place(slot);
         }
@@ -356,8 +378,7 @@ impl<G: Guessed> Endings<'_, G> {
         turn_away(
             self.queues.open[slot].request.id(),
             (&Reply::Overloaded, "its handler's retries are over budget".into()),
-            self.queues,
-            self.proposal,
+            (self.queues, self.budget, self.proposal),
             self.out,
         );
     }
@@ -380,8 +401,7 @@ impl<G: Guessed> Endings<'_, G> {
 pub fn turn_away(
     id: InvocationId,
     (reply, mut reason): (&Reply, String),
-    queues: &mut Queues,
-    proposal: &mut Proposal,
+    (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
     out: &mut Out,
 ) {
     if let Some(send) = queues.open.find(id).and_then(|slot| queues.open[slot].request.send_id()) {
@@ -390,6 +410,7 @@ pub fn turn_away(
         return proposal.push_sized(park, limits::MESSAGE_BYTES);
     }
     let Some(invocation) = queues.dismiss(id) else { return };
+    budget.release(invocation.permit);
     let in_time = invocation.rare.as_ref().and_then(|it| it.refused_askers).unwrap_or(usize::MAX);
     for (nth, (asker, seal)) in invocation.askers.iter().enumerate() {
         // Another request under the same ID has not been tried yet, and should come again.

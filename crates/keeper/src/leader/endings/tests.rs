@@ -118,6 +118,7 @@ fn a_leader_holds_nothing_once_every_invocation_is_closed() {
         std::mem::take(&mut rig.logged).into_iter().for_each(|id| drop(rig.queues.close(id)));
         rig.play("go");
         assert!(rig.queues.is_vacant(), "{script}");
+        assert_eq!(rig.budget.in_use(Class::DirectSend), Amount::NONE, "{script}");
     }
 }
 
@@ -126,6 +127,7 @@ struct Rig {
     state: ShardState,
     scheduler: Scheduler,
     queues: Queues,
+    budget: Budget,
     guesses: Unproven,
     waits: Waits,
     proposal: Proposal,
@@ -171,9 +173,12 @@ impl Rig {
         let (guesses, waits, runs, logged, story) = Default::default();
         let mut suspensions = Suspensions::new(&mut state.tables).unwrap();
         assert!(suspensions.read_portion(&env, &mut state.tables).unwrap());
+        let mut budget = Budget::new(&env.config.tuning);
         Self {
             scheduler: scheduler_of(&env),
-            queues: Queues::load(&env, &mut state.tables, OFFICE, 1000, suspensions).unwrap(),
+            queues: Queues::load(&env, &mut state.tables, OFFICE, &mut budget, suspensions)
+                .unwrap(),
+            budget,
             proposal: Proposal::new(OFFICE.0, OFFICE.1),
             out: Out::new(&env.config, env.view.clone()),
             env,
@@ -246,7 +251,9 @@ impl Rig {
     }
 
     fn start_runs(&mut self) {
-        self.queues.dispatch(&self.env, 0, &mut self.scheduler, &mut self.state.tables).unwrap();
+        self.queues
+            .dispatch(&self.env, &mut self.budget, &mut self.scheduler, &mut self.state.tables)
+            .unwrap();
         for (id, run) in &self.queues.runs {
             if !self.runs.contains(&id) {
                 let number =
@@ -260,8 +267,8 @@ impl Rig {
     }
 
     fn endings(&mut self) -> Endings<'_, Unproven> {
-        let Self { env, scheduler, queues, guesses, waits, proposal, out, .. } = self;
-        Endings { env, scheduler, queues, guesses, waits, proposal, out }
+        let Self { env, scheduler, queues, budget, guesses, waits, proposal, out, .. } = self;
+        Endings { env, scheduler, queues, budget, guesses, waits, proposal, out }
     }
 }
 

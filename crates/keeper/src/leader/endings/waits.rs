@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, Moment, ShardId};
 
-use super::large::LargeRuns;
-use crate::leader::proposal::Proposal;
+use crate::leader::budget::{Amount, Budget, Lines, Permit};
 use crate::leader::queues::{Queues, RunId};
 use crate::leader::sends::Inbox;
+use crate::leader::until_proven::UntilProven;
 
 /// Knows which sends are still guesses.
 pub trait Guessed {
@@ -35,7 +35,12 @@ pub struct Waits {
     pub(super) resumptions: VecDeque<(Moment, Entity)>,
     /// By sender: runs that are held for the proof of a guess, in the order of those sends.
     for_proofs: Vec<(ShardId, VecDeque<Held>)>,
-    pub(super) large: LargeRuns,
+    /// Runs with large outcomes. A burst of them, logged as it came back, would put every other item
+    /// of the shard behind it.
+    pub(super) for_log: Lines<RunId>,
+    /// The permits of the large outcomes in this flush's entries, and in those that have left.
+    pub(super) logging: Vec<Permit>,
+    pub(super) logged: UntilProven<Permit>,
 }
 
 struct Held {
@@ -45,13 +50,17 @@ struct Held {
 }
 
 impl Waits {
-    pub fn next_wake(&self, now: Moment, proposal: &Proposal) -> Moment {
-        if self.large.can_release(proposal) {
+    pub fn next_wake(&self, now: Moment, budget: &Budget) -> Moment {
+        if self.for_log.next(|account, _| budget.has_room(account, Amount::NONE)).is_some() {
             return now;
         }
         let resumption = self.resumptions.front().map_or(Moment::NEVER, |(at, _)| *at);
         let first_held = self.for_proofs.iter().filter_map(|(_, held)| held.front());
         first_held.fold(resumption, |wake, held| wake.min(held.deadline))
+    }
+
+    pub fn note_proven(&mut self, entries: u64, budget: &mut Budget) {
+        self.logged.release(entries, |permit| budget.release([permit]));
     }
 
     pub(super) fn hold(&mut self, run: RunId, guess: SendId, deadline: Moment) {

@@ -1,13 +1,13 @@
 //! How sends join their entities' queues, and how a guess leaves again.
 
-use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::stream::{Epoch, SendId};
 use twinrun_proto::{Entity, Moment};
 use twinrun_shard::rows::Queued;
 
 use super::queue::{LONGEST_RUN, WaitingSend};
 use super::{Queues, name_of};
-use crate::leader::invocation::{Invocation, LARGE_BYTES, Sender};
+use crate::leader::budget::LARGE_BYTES;
+use crate::leader::invocation::{Invocation, Sender, Stage};
 use crate::leader::sends::{ArrivingSend, Guesser};
 
 /// A send is kept in memory only if it is small and will run soon. Any other is read from its row.
@@ -43,9 +43,11 @@ impl Queues {
         let mut was_open = false;
         for (_, send) in self.entities[queue].waiting_sends().flatten() {
             let (WaitingSend::Fresh(slot) | WaitingSend::Open(slot)) = *send else { continue };
-            let Invocation { request, is_away, .. } = &self.open[slot];
-            if request.send_id() == Some(id) && (!is_away || self.preludes.is_waiting(slot)) {
-                match std::mem::replace(send, WaitingSend::Stored(id)) {
+            let Invocation { request, stage, .. } = &self.open[slot];
+            if request.send_id() == Some(id)
+                && (*stage != Stage::Away || self.preludes.is_waiting(slot))
+            {
+                match std::mem::replace(send, WaitingSend::Stored(id, request.kind())) {
                     WaitingSend::Fresh(_) => self.open.discard(slot),
                     _ => was_open = true,
                 }
@@ -66,7 +68,7 @@ impl Queues {
     fn would_run_soon(&self, send: &ArrivingSend) -> bool {
         let queue = || self.entities.find((&send.to).into());
         !send.sender.is_repair
-            && self.starved[send.sender.class as usize].is_empty()
+            && (self.lines.is_empty() || !self.lines.has_line(send.sender.class.of(send.kind())))
             && queue().is_none_or(|queue| self.entities[queue].sends.len() < FRESH_SENDS)
     }
 
@@ -79,7 +81,7 @@ impl Queues {
 
     fn add_row(&mut self, send: &ArrivingSend) {
         let ArrivingSend { id, sender, ref to, .. } = *send;
-        self.entities.wake(to.into()).add_send(sender, WaitingSend::Stored(id));
+        self.entities.wake(to.into()).add_send(sender, WaitingSend::Stored(id, send.kind()));
     }
 }
 
@@ -88,11 +90,11 @@ impl Guesser for Queues {
     fn may_guess(&self, send: &ArrivingSend) -> bool {
         self.layout.owns(&send.to)
             && self.would_run_soon(send)
-            && !self.preludes.is_expected(|| EncodedRequest::kind_of(&send.to, send.handler))
+            && !self.preludes.is_expected(|| send.kind())
     }
 
     fn add_guess(&mut self, now: Moment, send: ArrivingSend) {
-        self.add_in_memory(Invocation { is_guess: true, ..Invocation::of_send(send, now) });
+        self.add_in_memory(Invocation { stage: Stage::Guessed, ..Invocation::of_send(send, now) });
     }
 
     fn withdraw_guess(&mut self, send: SendId, to: &Entity) {
@@ -102,7 +104,7 @@ impl Guesser for Queues {
         let is_it = |(_, waiting): &(Sender, WaitingSend)| match *waiting {
             WaitingSend::Fresh(slot) => self.open[slot].request.send_id() == Some(send),
             WaitingSend::Open(slot) => Some(slot) == opened,
-            WaitingSend::Stored(_) => false,
+            WaitingSend::Stored(..) => false,
         };
         let mut lines = self.entities[queue].waiting_sends();
         let waiting = lines.find_map(|line| line.remove(line.iter().rposition(is_it)?));

@@ -1,7 +1,7 @@
 //! The invocations that a leader has open, and whose turn it is on each entity.
 //!
-//! A client's call is open from its admission. A send is opened only when its turn comes, and only so
-//! many are at the workers at once, so no number of sends can swamp a shard or take clients' room.
+//! A client's call is open from its admission. A send is opened only when its turn comes, and
+//! the budget has room for it. Queues only order work, and the budget says how much of it may start.
 //!
 //! | Module | Job |
 //! | --- | --- |
@@ -10,10 +10,9 @@
 //! | `entities`, `queue` | What waits for each entity, and which of it goes into its next run. |
 //! | `arrivals` | Queues sends, proven or guessed. |
 //! | `preludes` | Follows the invocations that look something up before their turn. |
-//! | `starting` | Hands runs to the scheduler, as far as the shard has room. |
+//! | `starting` | Hands runs to the scheduler, as far as the budget has room. |
 //! | `runs` | Follows each run until it is confirmed or void. |
-//! | `waiting` | Keeps the calls that wait long from taking the room of others. |
-//! | `slow_sends` | Does the same for sends whose runs take long. |
+//! | `slow` | Finds the work that waits long, for the budget to set aside. |
 
 mod arrivals;
 mod entities;
@@ -21,12 +20,11 @@ mod open;
 mod preludes;
 mod queue;
 mod runs;
-mod slow_sends;
+mod slow;
 mod starting;
 mod suspensions;
-mod waiting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
@@ -43,17 +41,12 @@ pub use self::open::Slot;
 use self::preludes::Preludes;
 use self::queue::WaitingSend;
 pub use self::runs::{Dependency, Remainder, RunId, Running};
-use self::slow_sends::SlowSends;
+pub use self::slow::STUCK_CALLS;
+use self::slow::SlowCalls;
 pub use self::suspensions::Suspensions;
-pub use self::waiting::Rivals;
-use self::waiting::Waiting;
-use super::invocation::Invocation;
+use super::budget::{Amount, Budget, Class, Lines};
+use super::invocation::{Invocation, Stage};
 use crate::env::Env;
-
-/// Direct sends may have one in so many of the limit on open calls at the workers.
-const DIRECT_SHARE: usize = 4;
-/// The same for sends that no client waits for.
-pub const BACKGROUND_SHARE: usize = 16;
 
 pub struct Queues {
     /// With the policies that this leader follows.
@@ -62,27 +55,15 @@ pub struct Queues {
     pub runs: SlotMap<RunId, Running>,
     entities: Entities,
     preludes: Preludes,
-    waiting: Waiting,
+    slow_calls: SlowCalls,
     /// The shard, and this leader's term.
     office: (ShardId, u64),
     /// As it was when this leader took office. A change of the shard's slots ends its term.
     layout: Layout,
-    room: Room,
-    /// By class: entities whose next send waits for room, longest first.
-    starved: [VecDeque<QueueId>; 2],
-    /// By class: how many sends the room holds when it is empty.
-    send_limits: [usize; 2],
-    slow_sends: SlowSends,
-    /// Entities with a large state that wait for the shard to have room, longest first.
-    awaiting_bytes: VecDeque<QueueId>,
-    /// What the runs on large states may write, and what is logged and not yet proven.
-    running_bytes: usize,
-    unproven_bytes: usize,
+    /// The entities that wait for the budget.
+    lines: Lines<QueueId>,
     /// Calls that a dispatch found paused. The leader turns them away.
     pub paused_calls: Vec<InvocationId>,
-    /// The same for the runs that have proved slow, and when others are next checked for that.
-    slow_bytes: usize,
-    check_runs_at: Moment,
     /// Entities whose sends are to be searched for one that can go.
     searches: BTreeSet<(Moment, Entity)>,
     with_paused_sends: Vec<QueueId>,
@@ -92,46 +73,24 @@ pub struct Queues {
     job_steps: Vec<JobStep>,
 }
 
-/// By class: how many more sends may be in runs. The brake may leave it overdrawn.
-struct Room([isize; 2]);
-
-impl Room {
-    #[inline]
-    fn give_back(&mut self, sends: [u16; 2]) {
-        self.0.iter_mut().zip(sends).for_each(|(room, sends)| *room += sends as isize);
-    }
-}
-
 impl Queues {
-    /// Resumes every suspended invocation, whether or not its client comes back. `limit` is how many
-    /// of clients' calls the shard may have open.
+    /// Resumes every suspended invocation, whether or not its client comes back.
     pub fn load(
         env: &Env,
         tables: &mut Tables,
         office: (ShardId, u64),
-        limit: usize,
+        budget: &mut Budget,
         Suspensions { open, calls, ready, .. }: Suspensions,
     ) -> Result<Self, Damaged> {
         let mut this = Self {
             open,
             runs: SlotMap::default(),
             entities: Entities::default(),
-            preludes: Preludes::new(
-                office,
-                [DIRECT_SHARE, BACKGROUND_SHARE].map(|it| limit.div_ceil(it)),
-            ),
-            waiting: Waiting::default(),
+            preludes: Preludes::new(office),
+            slow_calls: SlowCalls::default(),
             office,
             layout: Layout::clone(&*tables.layout()?),
-            room: Room([limit.div_ceil(DIRECT_SHARE) as isize, 0]),
-            starved: Default::default(),
-            send_limits: [limit.div_ceil(DIRECT_SHARE), 0],
-            slow_sends: SlowSends::default(),
-            awaiting_bytes: VecDeque::new(),
-            running_bytes: 0,
-            unproven_bytes: 0,
-            slow_bytes: 0,
-            check_runs_at: Moment::default(),
+            lines: Lines::default(),
             searches: BTreeSet::new(),
             view: env.view.clone(),
             paused_calls: Vec::new(),
@@ -139,7 +98,12 @@ impl Queues {
             keeping_place: Vec::new(),
             job_steps: Vec::new(),
         };
-        calls.into_iter().for_each(|call| this.note_waiting(call));
+        for slot in calls {
+            let call = &mut this.open[slot];
+            let account = Class::Call.of(call.request.kind());
+            call.permit = Some(budget.issue(account, None, Amount::of_call(&call.request)));
+            call.set_aside(budget);
+        }
         ready.into_iter().for_each(|entity| this.wake(entity));
         Ok(this)
     }
@@ -148,15 +112,15 @@ impl Queues {
     #[inline]
     pub fn admit(&mut self, scheduler: &mut Scheduler, call: Invocation) {
         let slot = self.open.insert(call);
-        self.waiting.note_admitted(slot);
+        self.slow_calls.note_admitted(slot);
         self.go_on(scheduler, slot);
     }
 
-    /// Closes an invocation whose end is logged.
+    /// Closes an invocation whose end is logged. Whoever closes a call must release its permit.
     #[inline]
     pub fn close(&mut self, id: InvocationId) -> Option<Invocation> {
         let (slot, invocation) = self.open.remove(id)?;
-        if invocation.is_away {
+        if invocation.stage == Stage::Away {
             let sends = &mut self.entities.wake(name_of(&invocation)).sends;
             sends.retain(|(_, send)| *send != WaitingSend::Open(slot));
         }
@@ -176,7 +140,7 @@ impl Queues {
     /// an inline effect must go on, and stays.
     pub fn withdraw(&mut self, id: InvocationId) -> Option<Invocation> {
         self.open.strikes.remove(&id);
-        let slot = self.open.find(id).filter(|slot| !self.open[*slot].is_suspended)?;
+        let slot = self.open.find(id).filter(|slot| !self.open[*slot].is_suspended())?;
         let invocation = self.close(id)?;
         let queue = self.entities.wake(name_of(&invocation));
         queue.calls.retain(|waiting| *waiting != slot);
@@ -215,7 +179,7 @@ impl Queues {
     /// Puts an invocation in line, unless it has kept its place.
     fn come_back(&mut self, slot: Slot) {
         let invocation = &mut self.open[slot];
-        let has_place = std::mem::take(&mut invocation.is_away);
+        let has_place = std::mem::replace(&mut invocation.stage, Stage::InTurn) == Stage::Away;
         let queue = self.entities.wake(name_of(invocation));
         if !has_place {
             queue.calls.push_back(slot);

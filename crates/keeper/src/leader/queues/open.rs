@@ -11,7 +11,7 @@ use twinrun_proto::InvocationId;
 use twinrun_proto::outcome::Crew;
 
 use crate::Map;
-use crate::leader::invocation::{Invocation, large_bytes};
+use crate::leader::invocation::Invocation;
 
 slotmap::new_key_type! {
     pub struct Slot;
@@ -23,11 +23,6 @@ pub struct Open {
     /// It also holds the sends that wait in memory for their turn, which are not open yet.
     slab: SlotMap<Slot, Invocation>,
     by_id: HashTable<(InvocationId, Slot)>,
-    /// How many open ones take up the room of clients' calls, and the size of their large bodies.
-    calls: usize,
-    large_bytes: usize,
-    /// How many open calls have left that room, as they have waited long.
-    waiting: usize,
     /// Logged divergences of invocations that are not open.
     pub(super) strikes: Map<InvocationId, Vec<Crew>>,
 }
@@ -35,19 +30,6 @@ pub struct Open {
 impl Open {
     pub fn len(&self) -> usize {
         self.by_id.len()
-    }
-
-    /// How many are clients' calls that have not waited long.
-    pub fn calls(&self) -> usize {
-        self.calls
-    }
-
-    pub fn waiting(&self) -> usize {
-        self.waiting
-    }
-
-    pub fn large_bytes(&self) -> usize {
-        self.large_bytes
     }
 
     pub fn contains(&self, id: InvocationId) -> bool {
@@ -65,7 +47,7 @@ impl Open {
 
     #[cfg(test)]
     pub(super) fn is_vacant(&self) -> bool {
-        self.slab.is_empty() && self.by_id.is_empty() && self.calls == 0
+        self.slab.is_empty() && self.by_id.is_empty()
     }
 
     /// Keeps an invocation that is not open until it [enters](Self::enter).
@@ -87,11 +69,6 @@ impl Open {
         {
             invocation.rare().past.diverged = crews;
         }
-        self.waiting += usize::from(invocation.is_waiting);
-        if invocation.takes_room() {
-            self.calls += 1;
-            self.large_bytes += large_bytes(&invocation.request);
-        }
         self.by_id.entry(hash(id), |(it, _)| *it == id, |(it, _)| hash(*it)).insert((id, slot));
     }
 
@@ -105,28 +82,7 @@ impl Open {
     #[inline]
     pub(super) fn remove(&mut self, id: InvocationId) -> Option<(Slot, Invocation)> {
         let ((_, slot), _) = self.by_id.find_entry(hash(id), |(it, _)| *it == id).ok()?.remove();
-        self.free_room_of(slot);
-        let invocation = self.slab.remove(slot)?;
-        self.waiting -= usize::from(invocation.is_waiting);
-        Some((slot, invocation))
-    }
-
-    /// Returns false unless it is an open call that was not marked before.
-    pub(super) fn mark_waiting(&mut self, slot: Slot) -> bool {
-        let had_room = self.free_room_of(slot);
-        if had_room {
-            self.slab[slot].is_waiting = true;
-            self.waiting += 1;
-        }
-        had_room
-    }
-
-    #[inline]
-    fn free_room_of(&mut self, slot: Slot) -> bool {
-        let Some(call) = self.slab.get(slot).filter(|it| it.takes_room()) else { return false };
-        self.calls -= 1;
-        self.large_bytes -= large_bytes(&call.request);
-        true
+        Some((slot, self.slab.remove(slot)?))
     }
 
     /// Shrinks the index after a burst, or each use of it would miss the cache. The slab reuses the

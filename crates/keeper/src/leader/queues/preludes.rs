@@ -1,9 +1,5 @@
 //! The invocations whose preludes are at a worker, and the handlers that are known to have one.
-//!
-//! Each handler has its own room for the preludes of sends, so one whose lookups are slow holds up
-//! no other.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use twinrun_proto::outcome::Member;
@@ -13,38 +9,27 @@ use twinrun_proto::{BuildId, Moment, Seal, ShardId};
 use twinrun_scheduler::{Prelude, Recording, Scheduler, Ticket};
 
 use super::open::Open;
-use super::queue::LONGEST_RUN;
 use super::{Queues, Slot};
-use crate::leader::invocation::Class;
+use crate::leader::budget::{Account, Amount, Budget, Class, Lines, Permit};
+use crate::leader::invocation::Stage;
 use crate::{Map, Set};
-
-/// A handler, and the class of its sends. Clients' calls have none.
-type LineId = (Seal, Option<Class>);
 
 pub struct Preludes {
     office: (ShardId, u64),
-    /// By class: how many sends of one handler may be in their preludes.
-    limits: [usize; 2],
-    /// By the number of their tickets.
-    pub(super) running: Map<u64, (Slot, LineId)>,
-    lines: BTreeMap<LineId, Line>,
+    /// By the number of their tickets. A call has its own permit already.
+    pub(super) running: Map<u64, (Slot, Option<Box<Permit>>)>,
+    /// Sends that wait for the budget, or for their handler to be resumed. Some may have been closed.
+    waiting: Lines<Slot>,
     started: u64,
     /// Handlers whose last invocation had a prelude. Their next one starts with it, and so saves the
     /// round trip in which a crew would find that out.
     kinds: Set<Seal>,
 }
 
-#[derive(Default)]
-struct Line {
-    running: usize,
-    /// Sends that wait for room, or for their handler to be resumed. Some may have been closed.
-    waiting: VecDeque<Slot>,
-}
-
 impl Preludes {
-    pub fn new(office: (ShardId, u64), limits: [usize; 2]) -> Self {
-        let (running, lines, started, kinds) = Default::default();
-        Self { office, limits, running, lines, started, kinds }
+    pub fn new(office: (ShardId, u64)) -> Self {
+        let (running, waiting, started, kinds) = Default::default();
+        Self { office, running, waiting, started, kinds }
     }
 
     /// Whether invocations of this [kind](twinrun_proto::encoded_request::EncodedRequest::kind)
@@ -54,75 +39,72 @@ impl Preludes {
         !self.kinds.is_empty() && self.kinds.contains(&kind())
     }
 
-    /// How many calls of this kind are in their preludes, or 0 if the shard has few preludes.
-    #[inline]
-    pub fn crowd(&self, kind: impl FnOnce() -> Seal) -> usize {
-        let line = (self.running.len() > LONGEST_RUN).then(|| self.lines.get(&(kind(), None)));
-        line.flatten().map_or(0, |line| line.running)
-    }
-
     /// Whether an invocation's prelude is yet to be given to the scheduler.
     pub(super) fn is_waiting(&self, slot: Slot) -> bool {
-        self.lines.values().any(|line| line.waiting.contains(&slot))
+        self.waiting.iter().any(|it| *it == slot)
     }
 
-    pub(super) fn start(
+    /// A call's starts at once, and a send's in [`Self::start_waiting`].
+    pub(super) fn start(&mut self, slot: Slot, open: &mut Open, scheduler: &mut Scheduler) {
+        let invocation = &mut open[slot];
+        let Some(sender) = invocation.sender else { return self.run(slot, None, open, scheduler) };
+        invocation.stage = Stage::Away;
+        // A batch must not hold up the sends to the same handler that a client waits for.
+        let owner = invocation.request.kind().then(Seal(sender.class as u64));
+        self.waiting.push(Class::Prelude.of(owner), slot);
+    }
+
+    pub(super) fn has_ready(&self, open: &Open, view: &View, budget: &Budget) -> bool {
+        self.waiting.next(may_start(open, view, budget)).is_some()
+    }
+
+    pub(super) fn start_waiting(
         &mut self,
-        slot: Slot,
-        open: &mut Open,
+        open: &Open,
         view: &View,
+        budget: &mut Budget,
         scheduler: &mut Scheduler,
     ) {
-        let invocation = &mut open[slot];
-        let class = invocation.sender.map(|sender| sender.class);
-        invocation.is_away = class.is_some();
-        let id = (invocation.request.kind(), class);
-        self.lines.entry(id).or_default().waiting.push_back(slot);
-        self.advance(id, open, view, scheduler);
-    }
-
-    /// Starts those whose handler has been resumed.
-    pub(super) fn advance_all(&mut self, open: &Open, view: &View, scheduler: &mut Scheduler) {
-        let waiting = self.lines.iter().filter(|(_, line)| !line.waiting.is_empty());
-        for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.advance(id, open, view, scheduler);
+        while let Some((account, slot)) = { self.waiting.pop(may_start(open, view, budget)) } {
+            if open.get(slot).is_some() {
+                let permit = budget.issue(account, None, Amount::ONE);
+                self.run(slot, Some(Box::new(permit)), open, scheduler);
+            }
         }
     }
 
-    fn advance(&mut self, id: LineId, open: &Open, view: &View, scheduler: &mut Scheduler) {
-        let Some(line) = self.lines.get_mut(&id) else { return };
-        let (shard, term) = self.office;
-        let limit = id.1.map_or(usize::MAX, |class| self.limits[class as usize]);
-        let may_go = |slot: &mut Slot| {
-            !open.get(*slot).is_some_and(|it| it.sender.is_some() && it.is_paused(view))
-        };
-        while line.running < limit
-            && let Some(slot) = line.waiting.pop_front_if(may_go)
-        {
-            let Some(invocation) = open.get(slot) else { continue };
-            self.started += 1;
-            line.running += 1;
-            let (ticket, request) =
-                (Ticket { shard, term, number: self.started }, invocation.request.clone());
-            scheduler.run_prelude(Prelude { ticket, request, past: invocation.past() });
-            self.running.insert(ticket.number, (slot, id));
-        }
-        if line.running == 0 && line.waiting.is_empty() {
-            self.lines.remove(&id);
-        }
+    fn run(
+        &mut self,
+        slot: Slot,
+        permit: Option<Box<Permit>>,
+        open: &Open,
+        scheduler: &mut Scheduler,
+    ) {
+        self.started += 1;
+        let ((shard, term), invocation) = (self.office, &open[slot]);
+        let (ticket, request) =
+            (Ticket { shard, term, number: self.started }, invocation.request.clone());
+        scheduler.run_prelude(Prelude { ticket, request, past: invocation.past() });
+        self.running.insert(ticket.number, (slot, permit));
+    }
+}
+
+fn may_start(open: &Open, view: &View, budget: &Budget) -> impl Fn(Account, &Slot) -> bool {
+    |account, slot| {
+        budget.has_room(account, Amount::NONE)
+            && !open.get(*slot).is_some_and(|send| send.is_paused(view))
     }
 }
 
 impl Queues {
     pub fn start_prelude(&mut self, scheduler: &mut Scheduler, slot: Slot) {
-        self.preludes.start(slot, &mut self.open, &self.view, scheduler);
+        self.preludes.start(slot, &mut self.open, scheduler);
     }
 
     /// `None` if its invocation has been closed meanwhile.
-    pub fn take_prelude(&mut self, scheduler: &mut Scheduler, ticket: Ticket) -> Option<Slot> {
-        let (slot, id) = self.preludes.running.remove(&ticket.number)?;
-        self.preludes.lines.entry(id).and_modify(|line| line.running -= 1);
-        self.preludes.advance(id, &self.open, &self.view, scheduler);
+    pub fn take_prelude(&mut self, ticket: Ticket, budget: &mut Budget) -> Option<Slot> {
+        let (slot, permit) = self.preludes.running.remove(&ticket.number)?;
+        budget.release(permit.map(|it| *it));
         self.open.get(slot).map(|_| slot)
     }
 

@@ -9,7 +9,8 @@ use twinrun_proto::{Entity, Moment, Seal, limits};
 
 use super::{RunId, Slot};
 use crate::Set;
-use crate::leader::invocation::{Class, Invocation, Sender};
+use crate::leader::budget::Account;
+use crate::leader::invocation::{Invocation, Sender, Stage};
 use crate::leader::timing::REST_FOR_EACH_SEARCHED;
 
 /// The most steps in one run. It bounds how long a run keeps a worker's thread.
@@ -35,12 +36,10 @@ pub struct Queue {
     pub running: SmallVec<[RunId; 2]>,
     /// It is listed as perhaps able to start a run.
     pub is_ready: bool,
-    /// It waits in line for the shard to have room for its next send.
-    pub is_starved: bool,
+    /// The accounts in whose lines it waits for the budget.
+    pub awaits: Vec<Account>,
     /// The most steps in its next run. It shrinks when copies stop runs early.
     pub stride: usize,
-    /// It waits in line for the shard to have room for a run on a large state.
-    pub awaits_bytes: bool,
     /// The size of the entity's state when it was last read.
     pub state_bytes: usize,
     pub paused: Option<Box<Paused>>,
@@ -60,8 +59,8 @@ pub struct Paused {
 pub enum WaitingSend {
     /// Straight from its batch, which may not be logged yet.
     Fresh(Slot),
-    /// It is read from its row when its turn comes.
-    Stored(SendId),
+    /// It is read from its row when its turn comes. The seal is the kind of its handler.
+    Stored(SendId, Seal),
     Open(Slot),
 }
 
@@ -78,25 +77,27 @@ pub trait Opener {
     /// The same for a client's call.
     fn is_call_paused(&self, call: Slot) -> bool;
 
-    /// How many more sends of this class may be at the workers.
-    fn room(&self, class: Class) -> usize;
+    fn room_for(&mut self, sender: Sender, send: &WaitingSend) -> Room;
 
-    /// Whether this send's handler has too many slow runs for another. Its entity is woken later.
-    fn holds_back(&mut self, _send: Slot) -> bool {
-        false
-    }
+    /// Charges the budget for a send that has joined the run.
+    fn charge(&mut self, sender: Sender, send: Slot);
 
     fn now(&self) -> Moment;
+}
+
+/// What the budget says to one more send in an entity's run.
+pub enum Room {
+    Free,
+    /// The entity has its share. It is woken when one of its runs ends.
+    EntityIsFull,
+    /// Other entities have the handler's share. This one is woken when its turn comes.
+    HandlerIsFull,
 }
 
 /// A run as it is put together.
 #[derive(Default)]
 pub struct Steps {
     pub slots: Slots,
-    /// How many are sends, by class.
-    pub sends: [u16; 2],
-    /// The class of a send that the shard had no room for.
-    pub starved: Option<Class>,
     /// How many sends were set aside as paused. At [`LONGEST_RUN`], there may be more.
     pub paused: usize,
     /// Calls that have left the queue, as their handler was paused while they waited.
@@ -118,9 +119,8 @@ impl Queue {
             sends: VecDeque::new(),
             running: SmallVec::new(),
             is_ready: false,
-            is_starved: false,
+            awaits: Vec::new(),
             stride: LONGEST_RUN,
-            awaits_bytes: false,
             state_bytes: 0,
             paused: None,
             search_at: Moment::default(),
@@ -139,7 +139,7 @@ impl Queue {
 
     /// Nothing waits or runs, and no list names it.
     pub fn is_idle(&self) -> bool {
-        let is_listed = self.is_ready || self.is_starved || self.awaits_bytes;
+        let is_listed = self.is_ready || !self.awaits.is_empty();
         self.is_empty() && self.running.is_empty() && !is_listed
     }
 
@@ -224,6 +224,9 @@ impl Queue {
         open: &mut impl Opener,
     ) -> Result<(), Damaged> {
         let (mut passed, mut blocked) = (Vec::new(), Set::default());
+        // The senders of sends that lack room. No later send of theirs is opened or set aside as
+        // paused, since either could put it ahead.
+        let mut without_room = Set::default();
         // How many more sends may be opened beyond the lookahead.
         let may_search = open.now() >= self.search_at;
         let mut openings = if may_search { LONGEST_RUN } else { 0 };
@@ -233,12 +236,12 @@ impl Queue {
             && steps.paused < LONGEST_RUN
             && let Some((sender, send)) = self.sends.pop_front()
         {
-            if passed.len() >= LOOKAHEAD {
-                if blocked.contains(&sender.entity) {
-                    passed.push((sender, send));
-                    continue;
-                }
-                openings -= usize::from(!matches!(send, WaitingSend::Open(_)));
+            let is_searching = passed.len() >= LOOKAHEAD;
+            if without_room.contains(&sender.entity)
+                || is_searching && blocked.contains(&sender.entity)
+            {
+                passed.push((sender, send));
+                continue;
             }
             if sender.is_repair && open.is_paused(&send)? {
                 self.await_resume();
@@ -264,16 +267,22 @@ impl Queue {
                 steps.paused += 1;
                 continue;
             }
-            // A run leaves half of the room to others, so that a few slow entities cannot use it up.
-            let class = sender.class;
-            if usize::from(steps.sends[class as usize]) >= open.room(class).div_ceil(2) {
-                steps.starved = Some(class);
-                passed.push((sender, send));
-                break;
+            match open.room_for(sender, &send) {
+                Room::Free => {}
+                Room::EntityIsFull => {
+                    passed.push((sender, send));
+                    break;
+                }
+                Room::HandlerIsFull => {
+                    without_room.insert(sender.entity);
+                    passed.push((sender, send));
+                    continue;
+                }
             }
+            openings -= usize::from(is_searching && !matches!(send, WaitingSend::Open(_)));
             let Some(slot) = open.open(send)? else { continue };
             let is_blocked = blocked.contains(&sender.entity);
-            if is_blocked || open.get(slot).is_away || open.holds_back(slot) {
+            if is_blocked || open.get(slot).stage == Stage::Away {
                 blocked.insert(sender.entity);
                 passed.push((sender, WaitingSend::Open(slot)));
             } else if open.get(slot).request.is_timer() && !self.running.is_empty() {
@@ -281,7 +290,7 @@ impl Queue {
                 passed.push((sender, WaitingSend::Open(slot)));
                 steps.is_closed = true;
             } else if steps.add(slot, open.get(slot)) {
-                steps.sends[class as usize] += 1;
+                open.charge(sender, slot);
             } else {
                 passed.push((sender, WaitingSend::Open(slot)));
                 break;
@@ -326,14 +335,16 @@ mod tests {
     use twinrun_proto::request::{Origin, Request};
 
     use super::*;
+    use crate::leader::budget::Class;
 
     /// A step is named by its sender and its number, such as `a1`. `c` is a client, and `r` a repair.
-    /// A final `?` makes it wait for a prelude, and `!` is for a paused handler.
+    /// A final `?` makes it wait for a prelude, `!` is for a paused handler, and `#` for one with no room.
     #[derive(Default)]
     struct Script {
         open: SlotMap<Slot, Invocation>,
         is_resumed: bool,
         room: usize,
+        taken: usize,
     }
 
     impl Script {
@@ -342,7 +353,7 @@ mod tests {
             let request = Request::new(queue.entity.clone(), origin, name.into(), "".into());
             let mut step = Invocation::new(EncodedRequest::new(&request), None, Moment(0));
             let (entity, is_repair) = (name.as_bytes()[0].into(), name.starts_with('r'));
-            let sender = Sender { entity, class: Class::Direct, is_repair };
+            let sender = Sender { entity, class: Class::DirectSend, is_repair };
             step.sender = Some(sender);
             let slot = self.open.insert(step);
             match name.starts_with('c') {
@@ -365,11 +376,13 @@ mod tests {
         fn open(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged> {
             Ok(match send {
                 WaitingSend::Fresh(slot) => {
-                    self.open[slot].is_away = self.open[slot].request.handler().ends_with('?');
+                    if self.open[slot].request.handler().ends_with('?') {
+                        self.open[slot].stage = Stage::Away;
+                    }
                     Some(slot)
                 }
                 WaitingSend::Open(slot) => Some(slot),
-                WaitingSend::Stored(_) => None,
+                WaitingSend::Stored(..) => None,
             })
         }
 
@@ -382,8 +395,19 @@ mod tests {
             false
         }
 
-        fn room(&self, _: Class) -> usize {
-            self.room
+        fn room_for(&mut self, _: Sender, send: &WaitingSend) -> Room {
+            let is_full = |slot: Slot| self.open[slot].request.handler().ends_with('#');
+            match *send {
+                WaitingSend::Fresh(slot) if is_full(slot) && !self.is_resumed => {
+                    Room::HandlerIsFull
+                }
+                _ if 2 * self.taken >= self.room => Room::EntityIsFull,
+                _ => Room::Free,
+            }
+        }
+
+        fn charge(&mut self, _: Sender, _: Slot) {
+            self.taken += 1;
         }
 
         fn now(&self) -> Moment {
@@ -401,6 +425,8 @@ mod tests {
             ("a1? a2! a3", 8, 8, ["", "a1? a2! a3"]),
             ("a1 a2 a3 a4 c1 c2 c3", 4, 8, ["a1 a2 c1 c2", "c3 a3 a4"]),
             ("a1 a2 a3", 8, 4, ["a1 a2", "a3"]),
+            ("a1# a2 b1", 8, 8, ["b1", "a1# a2"]),
+            ("a1# a2! b1 a3", 8, 8, ["b1", "a1# a2! a3"]),
             ("a1 r1!", 8, 8, ["a1", "r1!"]),
             ("a1 c1", 8, 0, ["c1", ""]),
         ] {
@@ -412,8 +438,8 @@ mod tests {
             for expected in runs {
                 let slots = queue.take_run(&mut script).unwrap().slots;
                 assert_eq!(script.names(&slots), expected, "{waiting}");
-                script.open.values_mut().for_each(|step| step.is_away = false);
-                script.is_resumed = true;
+                script.open.values_mut().for_each(|step| step.stage = Stage::InTurn);
+                (script.is_resumed, script.taken) = (true, 0);
                 queue.resume();
             }
         }
@@ -452,7 +478,7 @@ mod tests {
                     name => open.add(&mut queue, name),
                 }
             }
-            open.open.values_mut().for_each(|step| step.is_away = false);
+            open.open.values_mut().for_each(|step| step.stage = Stage::InTurn);
             open.is_resumed = true;
             let slots = queue.take_run(&mut open).unwrap().slots;
             assert_eq!(open.names(&slots), last_run, "{script}");

@@ -18,8 +18,9 @@ use twinrun_scheduler::{RunEnded, Scheduler, Stop, Ticket};
 
 use super::entities::QueueId;
 use super::queue::{LONGEST_RUN, Slots};
-use super::slow_sends::SlowRun;
 use super::{Queues, Slot};
+use crate::leader::budget::{Amount, Budget, Class, LARGE_BYTES, Permit, Permits};
+use crate::leader::invocation::Stage;
 
 /// Enough for one run in each flush of two round trips.
 const MOST_RUNS: usize = 32;
@@ -36,14 +37,8 @@ pub struct Running {
     pub logged: usize,
     /// The first step that was a withdrawn guess, or is cancelled or paused. What the crew did from there on is void.
     pub void_from: Option<usize>,
-    /// How many sends of each class it has in the common room.
-    pub sends: [u16; 2],
-    /// Set once they have left that room.
-    pub slow: Option<SlowRun>,
-    /// How much its outcomes may hold, if its entity's state is large.
-    pub bytes: usize,
-    /// The same in its place, once the run has proved slow.
-    pub slow_bytes: usize,
+    /// For its sends, and for its state if that is large.
+    pub permits: Permits,
     /// It may stop early, or its replicas may not write what its crew did, so no run may follow it.
     pub is_closed: bool,
     /// `None` while it is at its crew.
@@ -92,6 +87,14 @@ impl RunId {
 }
 
 impl Running {
+    /// The size of the outcomes that it has come back with and has yet to log, if they are large.
+    #[inline]
+    pub fn large_outcomes(&self) -> Option<Amount> {
+        let steps = self.back.as_ref()?.agreed.get(self.logged..)?;
+        let bytes = steps.iter().map(|step| step.outcome.len()).sum();
+        (bytes > LARGE_BYTES * steps.len()).then_some(Amount::bytes(bytes))
+    }
+
     /// Whether a run that started from it would probably be void.
     fn is_doubtful(&self) -> bool {
         let is_short =
@@ -112,7 +115,8 @@ impl Queues {
             return Some(Dependency::EarlierRun);
         }
         (run.logged..run.void_from.unwrap_or(run.steps.len())).find_map(|step| {
-            let guess = Some(&self.open[run.steps[step]]).filter(|it| it.is_guess)?;
+            let guess =
+                Some(&self.open[run.steps[step]]).filter(|it| it.stage == Stage::Guessed)?;
             let send = guess.request.send_id()?;
             Some(Dependency::Proof { step, send, deadline: deadline(send)? })
         })
@@ -150,19 +154,16 @@ impl Queues {
     }
 
     #[inline]
-    pub fn take_run(&mut self, id: RunId) -> Option<Running> {
-        let run = self.runs.remove(id)?;
-        self.running_bytes -= run.bytes;
-        self.slow_bytes -= run.slow_bytes;
-        self.room.give_back(run.sends);
-        run.slow.into_iter().for_each(|slow| self.slow_sends.note_ended(slow));
+    pub fn take_run(&mut self, id: RunId, budget: &mut Budget) -> Option<Running> {
+        let mut run = self.runs.remove(id)?;
+        budget.release(std::iter::from_fn(|| run.permits.pop()));
         Some(run)
     }
 
     /// A step of the run that is ending will run again later. If it is a send, it keeps its place.
     pub fn keep_place(&mut self, slot: Slot) {
         if self.open[slot].sender.is_some() {
-            self.open[slot].is_away = true;
+            self.open[slot].stage = Stage::Away;
             self.keeping_place.push(slot);
         }
     }
@@ -173,7 +174,12 @@ impl Queues {
     }
 
     /// Ends an entity's first run, once that has been taken. Returns the run that this confirms.
-    pub fn end_run(&mut self, id: QueueId, remainder: Remainder) -> Option<RunId> {
+    pub fn end_run(
+        &mut self,
+        id: QueueId,
+        remainder: Remainder,
+        budget: &mut Budget,
+    ) -> Option<RunId> {
         let Remainder { untried, stopped_after, is_whole } = remainder;
         let queue = &mut self.entities[id];
         queue.running.remove(0);
@@ -183,12 +189,12 @@ impl Queues {
         if !is_whole {
             for later in std::mem::take(&mut queue.running) {
                 tracing::debug!("a run is void, as the one before did not end whole");
-                again.extend(self.take_run(later).into_iter().flat_map(|run| run.steps));
+                again.extend(self.take_run(later, budget).into_iter().flat_map(|run| run.steps));
             }
         }
         let queue = &mut self.entities[id];
         for slot in again.into_iter().rev() {
-            match self.open.get(slot).filter(|it| !it.is_suspended).map(|it| it.sender) {
+            match self.open.get(slot).filter(|it| !it.is_suspended()).map(|it| it.sender) {
                 Some(Some(sender)) => queue.put_back(sender, slot),
                 Some(None) => queue.calls.push_front(slot),
                 None => {}
@@ -203,6 +209,13 @@ impl Queues {
         next
     }
 
+    /// How much of a class an entity's runs hold.
+    #[inline]
+    pub(super) fn held_by(&self, id: QueueId, class: Class) -> Amount {
+        let permits = self.entities[id].running.iter().flat_map(|run| &self.runs[*run].permits);
+        permits.filter(|it| it.account().class == class).map(Permit::amount).sum()
+    }
+
     /// `None` if the entity's next run must wait.
     pub(super) fn start_of_next(&self, id: QueueId, scheduler: &Scheduler) -> Option<Start> {
         let queue = &self.entities[id];
@@ -211,18 +224,15 @@ impl Queues {
         if queue.is_empty() || queue.running.len() >= MOST_RUNS || queue.stride < LONGEST_RUN {
             return None;
         }
-        let (mut steps, mut sends) = (0, [0, 0]);
+        let mut steps = 0;
         for run in queue.running.iter().map(|id| &self.runs[*id]) {
             // A run behind a slow one would only wait, and take room meanwhile.
-            if run.is_doubtful() || run.slow.is_some() {
+            if run.is_doubtful() || run.permits.iter().any(Permit::is_aside) {
                 return None;
             }
             steps += run.steps.len();
-            sends = [0, 1].map(|class| sends[class] + run.sends[class] as isize);
         }
-        // However slow an entity is, it leaves most of the room to others.
-        let has_room = |class: usize| 2 * sends[class] <= self.room.0[class].max(0);
-        if !(steps < MOST_STEPS && has_room(0) && has_room(1)) {
+        if steps >= MOST_STEPS {
             return None;
         }
         match self.runs[last].back {

@@ -1,12 +1,12 @@
-//! Starts a run on each entity that can have one, as far as the shard has room.
+//! Starts a run on each entity that can have one, as far as the budget has room.
 
 use std::sync::Arc;
 
-use twinrun_proto::Moment;
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::view::View;
+use twinrun_proto::{Moment, Seal};
 use twinrun_scheduler::{Input, Job, JobStep, Past, Recording, Scheduler};
 use twinrun_shard::rows::{
     InterventionKey, Parked, Queued, QueuedKey, Retry, StrikesKey, Suspended,
@@ -16,71 +16,42 @@ use twinrun_shard::{Tables, WARM_KEYS};
 use super::entities::QueueId;
 use super::open::Open;
 use super::preludes::Preludes;
-use super::queue::{LONGEST_RUN, Opener, Queue, Steps, WaitingSend};
+use super::queue::{LONGEST_RUN, Opener, Queue, Room, Steps, WaitingSend};
 use super::runs::{RunId, Running, Start};
-use super::slow_sends::SlowSends;
-use super::{Queues, Room, Slot};
+use super::{Queues, Slot};
 use crate::env::Env;
-use crate::leader::invocation::{Class, Invocation, LARGE_BYTES};
+use crate::leader::budget::{Account, Amount, Budget, Class, LARGE_BYTES, Lines, Permits};
+use crate::leader::invocation::{Invocation, Sender, Stage};
 use crate::leader::sends::ArrivingSend;
-use crate::leader::timing::{SLOW_RUN, SWEEP_WAITS_EVERY};
 
-/// No run on a large state starts while this much is at the workers or on its way to the replicas, so
-/// that small calls never queue behind more.
-const BYTES_IN_FLIGHT: usize = 2 * BATCH_BYTES;
-/// How much slow runs may hold besides, which bounds the memory that they take at the workers.
-const SLOW_BYTES: usize = 64 * BATCH_BYTES;
 /// How many waiting entities one flush looks at, which bounds how long it keeps the lane.
-const STARVED_AT_A_TIME: usize = 4096;
+const SERVED_AT_A_TIME: usize = 4096;
 
 impl Queues {
-    pub fn has_ready(&self) -> bool {
-        let can_go_on = |class: usize| self.room.0[class] > 0 && !self.starved[class].is_empty();
+    pub fn has_ready(&self, budget: &Budget) -> bool {
         !self.entities.ready.is_empty()
-            || can_go_on(0)
-            || can_go_on(1)
-            || self.slow_sends.has_ready(self.send_limits)
+            || self.lines.next(|account, _| budget.has_room(account, Amount::NONE)).is_some()
+            || self.preludes.has_ready(&self.open, &self.view, budget)
     }
 
-    /// Lets this many background sends be at the workers.
-    pub fn limit_background(&mut self, limit: usize) {
-        let before = std::mem::replace(&mut self.send_limits[Class::Background as usize], limit);
-        self.room.0[Class::Background as usize] += limit as isize - before as isize;
-    }
-
-    /// `unproven_bytes` is how much of the log is on its way to the replicas.
     pub fn dispatch(
         &mut self,
         env: &Env,
-        unproven_bytes: usize,
+        budget: &mut Budget,
         scheduler: &mut Scheduler,
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
-        self.unproven_bytes = unproven_bytes;
-        self.preludes.advance_all(&self.open, &self.view, scheduler);
         let now = env.now.moment;
         while self.searches.first().is_some_and(|(at, _)| *at <= now)
             && let Some((_, entity)) = self.searches.pop_first()
         {
             self.wake(entity);
         }
-        if now >= self.check_runs_at {
-            self.make_room(now, scheduler);
-        }
-        self.wake_held_back();
-        while self.has_room_for_bytes()
-            && let Some(queue) = self.awaiting_bytes.pop_front()
-        {
-            self.entities[queue].awaits_bytes = false;
-            self.start_run(env, scheduler, tables, queue)?;
-        }
-        for class in [Class::Direct, Class::Background].map(|class| class as usize) {
-            for _ in 0..STARVED_AT_A_TIME {
-                let has_room = self.room.0[class] > 0;
-                let Some(queue) = self.starved[class].pop_front_if(|_| has_room) else { break };
-                self.entities[queue].is_starved = false;
-                self.start_run(env, scheduler, tables, queue)?;
-            }
+        for _ in 0..SERVED_AT_A_TIME {
+            let next = self.lines.pop(|account, _| budget.has_room(account, Amount::NONE));
+            let Some((account, queue)) = next else { break };
+            self.entities[queue].awaits.retain(|it| *it != account);
+            self.start_run(env, budget, scheduler, tables, queue)?;
         }
         let count = self.entities.ready.len();
         for first in (0..count).step_by(WARM_KEYS) {
@@ -90,10 +61,11 @@ impl Queues {
             for at in chunk {
                 let queue = self.entities.ready[at];
                 self.entities[queue].is_ready = false;
-                self.start_run(env, scheduler, tables, queue)?;
+                self.start_run(env, budget, scheduler, tables, queue)?;
             }
         }
         self.entities.ready.drain(..count);
+        self.preludes.start_waiting(&self.open, &self.view, budget, scheduler);
         self.entities.tighten();
         self.open.tighten();
         crate::tighten(&mut self.preludes.running);
@@ -113,101 +85,67 @@ impl Queues {
     fn resume_all(&mut self) {
         for queue in std::mem::take(&mut self.with_paused_sends) {
             self.entities[queue].resume();
-            self.starve(queue, Class::Background);
+            let account = Class::BackgroundSend.of(Seal::default());
+            get_in_line(&mut self.lines, account, (queue, &mut self.entities[queue]));
         }
     }
 
-    fn starve(&mut self, queue: QueueId, class: Class) {
-        if !std::mem::replace(&mut self.entities[queue].is_starved, true) {
-            self.starved[class as usize].push_back(queue);
-        }
-    }
-
-    /// Looks for slow runs, if anything waits for the room that they take.
-    fn make_room(&mut self, now: Moment, scheduler: &Scheduler) {
-        let lacks_bytes = !self.awaiting_bytes.is_empty();
-        let lacks_places = self.starved.iter().any(|line| !line.is_empty());
-        if lacks_bytes {
-            self.excuse_slow_runs(now, scheduler);
-        }
-        if lacks_places {
-            self.excuse_slow_sends(now);
-        }
-        if lacks_bytes || lacks_places {
-            self.check_runs_at = now + SWEEP_WAITS_EVERY;
-        }
-    }
-
-    /// A run whose handler waits or computes has nothing on its way, so it need not hold up others.
-    fn excuse_slow_runs(&mut self, now: Moment, scheduler: &Scheduler) {
-        for (id, run) in &mut self.runs {
-            let is_slow = || {
-                let first = run.steps.first().and_then(|slot| self.open.get(*slot));
-                first.is_some_and(|it| now - it.started >= SLOW_RUN)
-                    || scheduler.is_waiting(id.ticket(self.office))
-            };
-            if run.bytes > 0
-                && run.back.is_none()
-                && self.slow_bytes + run.bytes <= SLOW_BYTES
-                && is_slow()
-            {
-                run.slow_bytes = std::mem::take(&mut run.bytes);
-                self.running_bytes -= run.slow_bytes;
-                self.slow_bytes += run.slow_bytes;
-            }
-        }
-    }
-
-    fn has_room_for_bytes(&self) -> bool {
-        self.running_bytes + self.unproven_bytes < BYTES_IN_FLIGHT
+    /// Whom an entity's next run is charged to, if its state is large.
+    #[inline]
+    fn account_for_state(&self, id: QueueId) -> Account {
+        let Queue { calls, sends, .. } = &self.entities[id];
+        let call = calls.front().map(|call| self.open[*call].request.kind());
+        let first = call.or_else(|| sends.front().map(|(_, send)| kind_of(send, &self.open)));
+        Class::State.of(first.unwrap_or_default())
     }
 
     fn start_run(
         &mut self,
         env: &Env,
+        budget: &mut Budget,
         scheduler: &mut Scheduler,
         tables: &mut Tables,
         id: QueueId,
     ) -> Result<(), Damaged> {
-        let has_room_for_bytes = self.has_room_for_bytes();
-        let queue = &mut self.entities[id];
-        if !queue.awaits_bytes
-            && !has_room_for_bytes
-            && tables.state_size(&queue.entity)? > LARGE_BYTES
+        let Some(start) = self.start_of_next(id, scheduler) else { return Ok(()) };
+        let for_state = self.account_for_state(id);
+        if budget.in_use(Class::State) + budget.aside(Class::State) != Amount::NONE
+            && !budget.has_room(for_state, Amount::NONE)
+            && tables.state_size(&self.entities[id].entity)? > LARGE_BYTES
         {
-            queue.awaits_bytes = true;
-            self.awaiting_bytes.push_back(id);
-        }
-        if queue.awaits_bytes {
+            get_in_line(&mut self.lines, for_state, (id, &mut self.entities[id]));
             return Ok(());
         }
-        let Some(start) = self.start_of_next(id, scheduler) else { return Ok(()) };
-        let Self { open, preludes, room, entities, view, slow_sends, send_limits, .. } = self;
+        let held = [Class::DirectSend, Class::BackgroundSend].map(|it| self.held_by(id, it));
+        let Self { open, preludes, entities, view, .. } = self;
         let queue = &mut entities[id];
         let hold = tables.hold(&queue.entity)?;
         if hold.is_some() && !queue.running.is_empty() {
             return Ok(());
         }
+        let (permits, lacking) = Default::default();
         let mut opener = Opening {
             open,
             preludes,
-            room,
-            slow_sends,
-            send_limits: *send_limits,
+            budget,
+            held,
+            permits,
+            lacking,
             scheduler,
             env,
             view,
             tables,
         };
         let (had_paused, mut resumed) = (queue.paused.is_some(), None);
-        let Steps { slots, sends, starved, paused, paused_calls, is_closed, needs_search, .. } =
-            match hold {
-                None => queue.take_run(&mut opener)?,
-                Some(hold) => Steps::only(match hold.suspended {
-                    None => opener.take_repair(queue)?,
-                    Some(suspended) => opener.resume(resumed.insert(suspended))?,
-                }),
-            };
+        let Steps { slots, paused, paused_calls, is_closed, needs_search, .. } = match hold {
+            None => queue.take_run(&mut opener)?,
+            Some(hold) => Steps::only(match hold.suspended {
+                None => opener.take_repair(queue)?,
+                Some(suspended) => opener.resume(resumed.insert(suspended))?,
+            }),
+        };
+        let Opening { permits, lacking, .. } = opener;
+        lacking.into_iter().for_each(|account| get_in_line(&mut self.lines, account, (id, queue)));
         self.paused_calls.extend(paused_calls.iter().map(|call| self.open[*call].request.id()));
         if needs_search {
             self.searches.insert((queue.search_at, queue.entity.clone()));
@@ -216,30 +154,20 @@ impl Queues {
             self.with_paused_sends.push(id);
         }
         if slots.is_empty() {
-            match starved {
-                _ if paused == LONGEST_RUN => self.entities.list_as_ready(id),
-                Some(class) => self.starve(id, class),
-                None => self.entities.release_if_idle(id),
+            match paused {
+                LONGEST_RUN => self.entities.list_as_ready(id),
+                _ => self.entities.release_if_idle(id),
             }
             return Ok(());
         }
-        self.room.0.iter_mut().zip(sends).for_each(|(room, sends)| *room -= sends as isize);
-        let (logged, void_from, slow, bytes, slow_bytes, back) = Default::default();
-        let run = self.runs.insert(Running {
-            queue: id,
-            steps: slots,
-            logged,
-            void_from,
-            sends,
-            slow,
-            bytes,
-            slow_bytes,
-            is_closed,
-            back,
-        });
+        let (steps, (logged, void_from, back)) = (slots, Default::default());
+        let run = Running { queue: id, steps, logged, void_from, permits, is_closed, back };
+        let run = self.runs.insert(run);
         self.entities[id].running.push(run);
         let state_bytes = self.hand_in(env.now.moment, run, start, resumed, scheduler, tables)?;
-        self.charge_bytes(env.now.moment, run, state_bytes);
+        if let Some(bytes) = self.foresee_bytes(env.now.moment, run, state_bytes) {
+            budget.extend(&mut self.runs[run].permits, for_state, bytes);
+        }
         Ok(())
     }
 
@@ -284,18 +212,33 @@ impl Queues {
         })
     }
 
-    /// Counts what a run on a large state may write.
-    fn charge_bytes(&mut self, now: Moment, id: RunId, state_bytes: Option<usize>) {
-        let run = &mut self.runs[id];
-        let queue = &mut self.entities[run.queue];
-        queue.state_bytes = state_bytes.unwrap_or(queue.state_bytes);
-        if queue.state_bytes > LARGE_BYTES {
-            // Each step writes the whole state, and copies stop a run once its outcomes fill a batch.
-            run.bytes = (queue.state_bytes * run.steps.len()).min(queue.state_bytes + BATCH_BYTES);
-            self.running_bytes += run.bytes;
-            // They have waited for bytes and not for the shard, so they must not lower others' limit.
-            run.steps.iter().for_each(|slot| self.open[*slot].queued = now);
+    /// What a run may write, if its state is large.
+    fn foresee_bytes(&mut self, now: Moment, id: RunId, read: Option<usize>) -> Option<Amount> {
+        let run = &self.runs[id];
+        let state = &mut self.entities[run.queue].state_bytes;
+        *state = read.unwrap_or(*state);
+        if *state <= LARGE_BYTES {
+            return None;
         }
+        // They have waited for bytes and not for the shard, so they must not lower others' limit.
+        run.steps.iter().for_each(|slot| self.open[*slot].queued = now);
+        // Each step writes the whole state, and copies stop a run once its outcomes fill a batch.
+        Some(Amount::bytes((*state * run.steps.len()).min(*state + BATCH_BYTES)))
+    }
+}
+
+fn get_in_line(lines: &mut Lines<QueueId>, account: Account, (id, queue): (QueueId, &mut Queue)) {
+    if !queue.awaits.contains(&account) {
+        queue.awaits.push(account);
+        lines.push(account, id);
+    }
+}
+
+#[inline]
+fn kind_of(send: &WaitingSend, open: &Open) -> Seal {
+    match *send {
+        WaitingSend::Fresh(slot) | WaitingSend::Open(slot) => open[slot].request.kind(),
+        WaitingSend::Stored(_, kind) => kind,
     }
 }
 
@@ -303,9 +246,12 @@ impl Queues {
 struct Opening<'a> {
     open: &'a mut Open,
     preludes: &'a mut Preludes,
-    room: &'a Room,
-    slow_sends: &'a mut SlowSends,
-    send_limits: [usize; 2],
+    budget: &'a mut Budget,
+    /// The entity's direct and background sends in runs, this one included.
+    held: [Amount; 2],
+    permits: Permits,
+    /// The accounts that had no room for a send.
+    lacking: Vec<Account>,
     scheduler: &'a mut Scheduler,
     env: &'a Env,
     view: &'a View,
@@ -318,8 +264,8 @@ impl Opening<'_> {
             WaitingSend::Open(slot) => return Ok(Some(slot)),
             WaitingSend::Fresh(slot) => slot,
             // It was suspended when this leader took office, or it was queued for a retry twice.
-            WaitingSend::Stored(id) if self.open.contains(id.invocation()) => return Ok(None),
-            WaitingSend::Stored(id) => match self.tables.get(&QueuedKey(id))? {
+            WaitingSend::Stored(id, _) if self.open.contains(id.invocation()) => return Ok(None),
+            WaitingSend::Stored(id, _) => match self.tables.get(&QueuedKey(id))? {
                 None
                 | Some(Queued {
                     parked: Some(Parked { retry: Retry::Never | Retry::OnRequest, .. }),
@@ -347,8 +293,10 @@ impl Opening<'_> {
         };
         self.open.enter(slot);
         let invocation = &self.open[slot];
-        if !invocation.is_guess && self.preludes.is_expected(|| invocation.request.kind()) {
-            self.preludes.start(slot, self.open, self.view, self.scheduler);
+        if invocation.stage != Stage::Guessed
+            && self.preludes.is_expected(|| invocation.request.kind())
+        {
+            self.preludes.start(slot, self.open, self.scheduler);
         }
         Ok(Some(slot))
     }
@@ -366,7 +314,7 @@ impl Opening<'_> {
                 continue;
             }
             let Some(slot) = self.open(send)? else { continue };
-            if !self.get(slot).is_away {
+            if self.get(slot).stage != Stage::Away {
                 return Ok(Some(slot));
             }
             queue.sends.insert(at, (sender, WaitingSend::Open(slot)));
@@ -410,7 +358,7 @@ impl Opener for Opening<'_> {
         Ok(match *send {
             _ if view.paused_handlers.is_empty() => false,
             WaitingSend::Fresh(slot) | WaitingSend::Open(slot) => self.open[slot].is_paused(view),
-            WaitingSend::Stored(id) => self
+            WaitingSend::Stored(id, _) => self
                 .tables
                 .get(&QueuedKey(id))?
                 .is_some_and(|it| view.is_paused(&it.send.to, &it.send.handler)),
@@ -421,12 +369,27 @@ impl Opener for Opening<'_> {
         self.open[call].is_paused(self.view)
     }
 
-    fn room(&self, class: Class) -> usize {
-        self.room.0[class as usize].max(0) as usize
+    #[inline]
+    fn room_for(&mut self, Sender { class, .. }: Sender, send: &WaitingSend) -> Room {
+        let account = class.of(kind_of(send, self.open));
+        let held = self.held[usize::from(class == Class::BackgroundSend)];
+        if self.budget.has_room(account, held) {
+            Room::Free
+        } else if held != Amount::NONE {
+            Room::EntityIsFull
+        } else {
+            if !self.lacking.contains(&account) {
+                self.lacking.push(account);
+            }
+            Room::HandlerIsFull
+        }
     }
 
-    fn holds_back(&mut self, send: Slot) -> bool {
-        self.slow_sends.holds_back(&self.open[send], self.send_limits)
+    #[inline]
+    fn charge(&mut self, Sender { class, .. }: Sender, send: Slot) {
+        self.held[usize::from(class == Class::BackgroundSend)].count += 1;
+        let account = class.of(self.open[send].request.kind());
+        self.budget.extend(&mut self.permits, account, Amount::ONE);
     }
 
     fn now(&self) -> Moment {

@@ -13,7 +13,7 @@ use twinrun_shard::rows::{HoldKey, StrikesKey};
 
 use super::open::{Open, Slot};
 use crate::env::Env;
-use crate::leader::invocation::{Invocation, Sender};
+use crate::leader::invocation::{Invocation, Sender, Stage};
 
 /// A portion has one in so many of the limit on open calls.
 const PORTION_SHARE: usize = 4;
@@ -47,7 +47,7 @@ impl Suspensions {
             let sender = purpose.map(|purpose| Sender::new("", false, purpose));
             let invocation =
                 Invocation::new(EncodedRequest::new(&suspended.request), sender, env.now.moment);
-            let slot = self.open.insert(Invocation { is_suspended: true, ..invocation });
+            let slot = self.open.insert(Invocation { stage: Stage::Suspended, ..invocation });
             if sender.is_none() {
                 self.calls.push(slot);
             }

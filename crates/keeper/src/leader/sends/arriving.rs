@@ -1,9 +1,10 @@
 //! A send on its way into its entity's queue.
 
-use twinrun_proto::Entity;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{Batch, PendingSend, SendId};
+use twinrun_proto::{Entity, Seal};
 use twinrun_shard::sends::BatchRef;
 
 use crate::leader::invocation::Sender;
@@ -23,6 +24,10 @@ impl<'a> ArrivingSend<'a> {
         let PendingSend { from, to, handler, body, purpose, is_direct, .. } = send;
         let sender = Sender::new(from.as_str(), *is_direct, *purpose);
         Self { id, sender, to: to.clone(), handler, body, purpose: *purpose }
+    }
+
+    pub fn kind(&self) -> Seal {
+        EncodedRequest::kind_of(&self.to, self.handler)
     }
 
     #[inline]

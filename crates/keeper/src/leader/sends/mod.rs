@@ -39,8 +39,7 @@ use self::messages::StreamMessage;
 pub use self::outbox::Outbox;
 pub use self::replies::Owed;
 use self::replies::{Known, Replies};
-use super::brake::Brake;
-use super::load::Load;
+use super::budget::Budget;
 use super::proposal::Proposal;
 use super::queues::Queues;
 use super::until_proven::UntilProven;
@@ -89,7 +88,7 @@ impl Sends {
         env: &Env,
         (keeper, Envelope { from, message, .. }): (NodeId, Envelope),
         tables: &mut Tables,
-        (queues, load, brake, proposal): (&mut Queues, &mut Load, &mut Brake, &mut Proposal),
+        (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
         use StreamMessage::*;
@@ -136,7 +135,7 @@ impl Sends {
                         now,
                         committed,
                         Some((&receipt, &told)),
-                        (load, proposal),
+                        (budget, proposal),
                         out,
                     );
                 }
@@ -144,7 +143,7 @@ impl Sends {
             Report(report) if report.is_valid(report.proof.place.shard) => {
                 outbox.handle_report(report, proposal)
             }
-            Flooded => brake.note_flooded_receiver(now),
+            Flooded => budget.brake.note_flooded_receiver(now),
             Gap => outbox.handle_gap(from, outgoing),
             Receipt(..) | Report(_) => {
                 tracing::warn!(shard = %self.shard, "a receipt fails its proof")
@@ -231,11 +230,11 @@ impl Sends {
         &mut self,
         env: &Env,
         tables: &mut Tables,
-        (queues, proposal): (&mut Queues, &mut Proposal),
+        (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
         let now = env.now.moment;
-        self.replies.poll(now);
+        self.replies.poll(now, budget);
         self.outbox.probe_forgotten_streams(&env.view, proposal);
         self.outbox.poll(now, proposal);
         self.inquiries.poll(now, &env.view.slots, tables, &mut self.outgoing)?;

@@ -22,7 +22,7 @@ use twinrun_shard::sends::sends_of;
 
 use super::awaited::Awaited;
 use super::messages::Waiters;
-use crate::leader::load::Load;
+use crate::leader::budget::{Budget, Permit};
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{FORGET_REPLY_AFTER, SWEEP_REPLIES_EVERY, WAITING_REPLY_COUNTS_FOR};
 use crate::out::{Asker, Caller, Out};
@@ -58,14 +58,14 @@ struct Waiting {
     /// A send has ended with no receipt to show for it.
     needs_recall: bool,
     since: Moment,
-    is_counted: bool,
+    /// The call's, which it keeps for a while so that a slow receiver slows its senders.
+    permit: Option<Permit>,
 }
 
 pub struct Replies {
     waiting: Map<InvocationId, Waiting>,
     /// By receiver.
     awaited: Map<ShardId, Awaited<(InvocationId, Option<Caller>)>>,
-    counted: usize,
     sweep_at: Moment,
     /// What the entry that is being acted on has to say.
     bundler: Bundler<ClientId>,
@@ -74,12 +74,18 @@ pub struct Replies {
 
 impl Replies {
     pub fn new(faults: Faults) -> Self {
-        let (waiting, awaited, counted, sweep_at, bundler) = Default::default();
-        Self { waiting, awaited, counted, sweep_at, bundler, faults }
+        let (waiting, awaited, sweep_at, bundler) = Default::default();
+        Self { waiting, awaited, sweep_at, bundler, faults }
     }
 
-    /// For an invocation that has just ended.
-    pub fn conclude(&mut self, now: Moment, owed: Owed, out: &mut Out) {
+    /// For an invocation that has just ended. It takes the permit if the caller has sends to wait for.
+    pub fn conclude(
+        &mut self,
+        now: Moment,
+        owed: Owed,
+        permit: &mut Option<Permit>,
+        out: &mut Out,
+    ) {
         let Owed { outcome, entity, askers } = owed;
         let Concluded { id, ref conclusion, ref sends } = outcome.0;
         if *sends != Sends::Pending {
@@ -87,14 +93,13 @@ impl Replies {
         }
         let caller = askers.first().and_then(|asker| out.callers.name(*asker));
         let mut waiting =
-            Waiting { is_named: true, is_counted: true, ..Waiting::new(now, entity, askers) };
+            Waiting { is_named: true, permit: permit.take(), ..Waiting::new(now, entity, askers) };
         for OutstandingKey { to, position } in sends_of(conclusion) {
             self.awaited.entry(to).or_default().insert(position, (id, caller));
             waiting.sends_left += 1;
         }
         self.give(outcome, &waiting.entity, &waiting.askers);
         self.waiting.insert(id, waiting);
-        self.counted += 1;
     }
 
     /// For an invocation that had ended before.
@@ -179,7 +184,7 @@ impl Replies {
         now: Moment,
         (to, positions): (ShardId, &Positions),
         receipt: Option<(&Proven<Receipt>, &Positions)>,
-        (load, proposal): (&mut Load, &mut Proposal),
+        (budget, proposal): (&mut Budget, &mut Proposal),
         out: &mut Out,
     ) {
         let Some(awaited) = self.awaited.get_mut(&to) else { return };
@@ -196,9 +201,9 @@ impl Replies {
             }
             waiting.sends_left -= 1;
             if waiting.sends_left == 0 {
-                if waiting.is_counted {
-                    self.counted -= 1;
-                    load.note_finished(now - waiting.since);
+                if let Some(permit) = waiting.permit.take() {
+                    budget.release([permit]);
+                    budget.load.note_finished(now - waiting.since);
                 }
                 entry.remove().finish(id, proposal);
             }
@@ -208,7 +213,7 @@ impl Replies {
         }
     }
 
-    pub fn poll(&mut self, now: Moment) {
+    pub fn poll(&mut self, now: Moment, budget: &mut Budget) {
         if now < self.sweep_at {
             return;
         }
@@ -217,7 +222,7 @@ impl Replies {
         let before = self.waiting.len();
         self.waiting.retain(|_, waiting| {
             if now - waiting.since > WAITING_REPLY_COUNTS_FOR {
-                self.counted -= usize::from(std::mem::take(&mut waiting.is_counted));
+                budget.release(waiting.permit.take());
             }
             now - waiting.since < FORGET_REPLY_AFTER
         });
@@ -226,11 +231,6 @@ impl Replies {
                 awaited.retain(|(id, _)| self.waiting.contains_key(id));
             }
         }
-    }
-
-    /// How many replies count as work in hand.
-    pub fn counted(&self) -> usize {
-        self.counted
     }
 
     pub fn is_empty(&self) -> bool {
@@ -286,7 +286,7 @@ impl Waiting {
             sends_left: 0,
             needs_recall: false,
             since,
-            is_counted: false,
+            permit: None,
         }
     }
 

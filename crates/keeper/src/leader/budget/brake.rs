@@ -17,8 +17,8 @@
 use twinrun_proto::Moment;
 use twinrun_shard::sends::Offspring;
 
-use super::invocation::LARGE_BYTES;
-use super::timing::BRAKE_WINDOW;
+use super::permit::LARGE_BYTES;
+use crate::leader::timing::BRAKE_WINDOW;
 
 /// For how many windows a receiver's word holds. It repeats it in each.
 const WARNING_WINDOWS: u32 = 4;

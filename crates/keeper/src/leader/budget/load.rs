@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use twinrun_proto::Moment;
 
-use super::timing::{LATE, LOAD_WINDOW, OVERLOAD_AFTER};
+use crate::leader::timing::{LATE, LOAD_WINDOW, OVERLOAD_AFTER};
 
 /// The network's share is this many times the quickest wait. A send takes more round trips than that
 /// did, and they are slower under load.
@@ -68,9 +68,10 @@ impl Load {
         self.window.very_late += u32::from(waited > 4 * late);
     }
 
-    pub fn poll(&mut self, now: Moment, open: usize) {
+    /// Returns whether a window has ended.
+    pub fn poll(&mut self, now: Moment, open: usize) -> bool {
         if now < self.window.ends {
-            return;
+            return false;
         }
         let next = Window { ends: now + LOAD_WINDOW, ..Window::default() };
         let Window { finished, late, very_late, .. } = mem::replace(&mut self.window, next);
@@ -92,6 +93,7 @@ impl Load {
             self.limit *= 2;
         }
         self.limit = self.limit.min(self.ceiling);
+        true
     }
 }
 

@@ -1,0 +1,154 @@
+//! Decides how much work of each class a shard has in hand, and whose it is.
+//!
+//! Work holds a [`Permit`] for a count and for bytes, which is charged to its *owners*: its handler,
+//! its entity and, for a call, its caller. One rule shares every class:
+//!
+//! > Work may start while what its owners hold adds up to less than what is free.
+//!
+//! So whoever asks for more and more stops while there is still room for anyone who differs from
+//! them in any owner. Switches share their buffers in this way, under the name of dynamic thresholds.
+//!
+//! Work that waits for something of its own, such as a bank, costs the shard only memory. Its permit
+//! is [set aside](Budget::set_aside), and then counts only against a limit on that one account.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `pool` | Keeps the accounts of one class, and applies the rule. |
+//! | `lines` | Holds what waits for a permit, and gives the accounts turns. |
+//! | `load` | Shrinks the pool of calls while the shard is overloaded. |
+//! | `brake` | Shrinks the pool of background sends while they multiply. |
+
+mod brake;
+mod lines;
+mod load;
+mod permit;
+mod pool;
+#[cfg(test)]
+mod tests;
+
+use twinrun_proto::limits::BATCH_BYTES;
+use twinrun_proto::{Moment, Seal};
+
+use self::brake::Brake;
+pub use self::lines::Lines;
+use self::load::Load;
+pub use self::permit::{Account, Amount, Class, LARGE_BYTES, Permit, Permits};
+use self::pool::Pool;
+use crate::{ClientId, Tuning};
+
+/// A backlog of sends is large at this many times the limit on open calls.
+const BACKLOG_FACTOR: usize = 2;
+
+pub struct Budget {
+    pools: [Pool; Class::ALL.len()],
+    pub load: Load,
+    pub brake: Brake,
+}
+
+/// What one account may hold of a class while nobody else wants any, and how much it may set aside.
+fn limits(class: Class, tuning: &Tuning) -> (Amount, Amount) {
+    let share = |divisor| Amount::count(tuning.open_invocations.div_ceil(divisor));
+    let calls = Amount { count: tuning.open_invocations, bytes: tuning.open_bytes };
+    match class {
+        Class::Call => (calls, calls),
+        Class::DirectSend => (share(4), share(4)),
+        Class::BackgroundSend => (share(16), share(16)),
+        Class::Prelude => (share(8), share(8)),
+        // Small calls queue behind these bytes on the links, and what is set aside takes workers' memory.
+        Class::State => (Amount::bytes(BATCH_BYTES), Amount::bytes(64 * BATCH_BYTES)),
+        Class::Outcome => (Amount::bytes(BATCH_BYTES), Amount::bytes(BATCH_BYTES)),
+    }
+}
+
+impl Budget {
+    pub fn new(tuning: &Tuning) -> Self {
+        let (calls, (background, _)) =
+            (tuning.open_invocations, limits(Class::BackgroundSend, tuning));
+        Self {
+            pools: Class::ALL.map(|class| Pool::new(class, limits(class, tuning))),
+            load: Load::new(calls),
+            brake: Brake::new(background.count, BACKLOG_FACTOR * calls),
+        }
+    }
+
+    /// Whether an account may start more work for an entity that holds so much of the class already.
+    #[inline]
+    pub fn has_room(&self, account: Account, entity: Amount) -> bool {
+        self.pool(account.class).admits((account.owner, None, entity), account.class.unit())
+    }
+
+    /// The same for a call of this size.
+    #[inline]
+    pub fn admits_call(&self, owners: (Seal, Option<ClientId>, Amount), size: Amount) -> bool {
+        self.pool(Class::Call).admits(owners, size)
+    }
+
+    /// Whether an account may set aside more work of this size, for an entity that holds so much.
+    pub fn has_room_aside(&self, account: Account, entity: Amount, size: Amount) -> bool {
+        self.pool(account.class).admits_aside(account.owner, entity, size)
+    }
+
+    /// Issues a permit whether or not there is room, as some sizes are known only once work has started.
+    #[inline]
+    pub fn issue(&mut self, account: Account, caller: Option<ClientId>, amount: Amount) -> Permit {
+        let permit = Permit { account, caller, amount, is_aside: false };
+        self.pool_mut(account.class).charge(&permit);
+        permit
+    }
+
+    /// Adds to the permits of a run that is being put together.
+    #[inline]
+    pub fn extend(&mut self, permits: &mut Permits, account: Account, amount: Amount) {
+        let more = self.issue(account, None, amount);
+        match permits.iter_mut().find(|permit| permit.account == account) {
+            Some(permit) => permit.amount = permit.amount + amount,
+            None => permits.push(more),
+        }
+    }
+
+    #[inline]
+    pub fn release(&mut self, permits: impl IntoIterator<Item = Permit>) {
+        permits.into_iter().for_each(|it| self.pool_mut(it.account.class).refund(&it));
+    }
+
+    /// Charges a permit to `owner` alone. A run then counts as one, as only one of its steps is waiting.
+    pub fn set_aside(&mut self, permit: &mut Permit, owner: Seal) {
+        let pool = self.pool_mut(permit.account.class);
+        pool.refund(permit);
+        (permit.account.owner, permit.is_aside) = (owner, true);
+        permit.amount.count = permit.amount.count.min(1);
+        pool.charge(permit);
+    }
+
+    /// How much of a class is in use, without what is set aside.
+    #[inline]
+    pub fn in_use(&self, class: Class) -> Amount {
+        self.pool(class).total.in_use
+    }
+
+    pub fn aside(&self, class: Class) -> Amount {
+        self.pool(class).total.aside
+    }
+
+    /// Resizes the pools. Returns whether the shards that send to this one are to be told that it is
+    /// flooded. `backlog` counts the sends that wait.
+    pub fn poll(&mut self, now: Moment, backlog: impl FnOnce() -> usize) -> bool {
+        if self.load.poll(now, self.in_use(Class::Call).count) {
+            self.pools.iter_mut().for_each(Pool::close_empty_accounts);
+        }
+        let is_flooded = self.brake.poll(now, backlog);
+        self.pools[Class::Call as usize].resize(self.load.limit());
+        self.pools[Class::BackgroundSend as usize].resize(self.brake.limit());
+        is_flooded
+    }
+
+    #[inline]
+    fn pool(&self, class: Class) -> &Pool {
+        &self.pools[class as usize]
+    }
+
+    #[inline]
+    fn pool_mut(&mut self, class: Class) -> &mut Pool {
+        &mut self.pools[class as usize]
+    }
+}
