@@ -140,6 +140,27 @@ paths:
           description: A page. `next` is null after the last commit
           content: {application/json: {schema: {$ref: '#/components/schemas/Commits'}}}
         default: *problem
+  /v1/batch:
+    post:
+      operationId: batch
+      summary: Make up to 10,000 calls about entities, whose answers stream back as they end
+      description: >-
+        The calls are independent, and run in any order. Each needs the scope that it would need alone.
+        The outcome of a call that gets no line is unknown, so send it again under the same key.
+      parameters:
+        - $ref: '#/components/parameters/prefer'
+        - {name: traceparent, in: header, schema: {type: string}}
+      requestBody:
+        required: true
+        description: Up to 4 MiB. The schema is that of each line
+        content: {application/jsonl: {schema: {$ref: '#/components/schemas/BatchCall'}}}
+      responses:
+        '200':
+          description: >-
+            A line for each call, in the order in which they end. The schema is that of each line, whose
+            `digest` takes the place of a `Content-Digest`
+          content: {application/jsonl: {schema: {$ref: '#/components/schemas/BatchAnswer'}}}
+        default: *problem
   /v1/changes:
     get:
       operationId: changes
@@ -698,6 +719,29 @@ components:
         copies: *copies
         attempts: {type: integer, minimum: 1}
         sends: {type: string, enum: [pending]}
+    BatchCall:
+      type: object
+      required: [method, path]
+      additionalProperties: false
+      properties:
+        method: {type: string, enum: [GET, POST]}
+        path: {type: string, description: 'As in a request line, with any query string'}
+        key: {$ref: '#/components/schemas/Key', description: The idempotency key of an invocation}
+        body: {description: The request's body}
+        body_text: {type: string, description: 'In place of `body`, its JSON as text'}
+        wait: {type: number, minimum: 0, description: Seconds. It overrides the batch's `Prefer`}
+        traceparent: {type: string, description: It overrides the batch's}
+    BatchAnswer:
+      type: object
+      required: [line, status, answer, digest]
+      additionalProperties: false
+      properties:
+        line: {type: integer, minimum: 1, description: The number of the call's line}
+        status: {type: integer, description: The status that the call would have got alone}
+        answer: {type: object, description: The body that it would have got}
+        digest:
+          type: string
+          description: Over the batch's `Twinrun-Request-Digest`, a newline, and this line's text before `,"digest"`
     Commits:
       type: object
       required: [commits, next, more]

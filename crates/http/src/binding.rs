@@ -10,18 +10,19 @@
 //! The request's digest is over the decoded target, so it does not notice a proxy that turns a key's
 //! `%2F` into a slash, although the path then names something else. A [`PATH_DIGEST`] does.
 
+use std::borrow::Cow;
+
 use hyper::header::{AsHeaderName, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
 use percent_encoding::percent_decode_str;
-use twinrun_proto::digest::{CONTENT_DIGEST, content_digest};
+use twinrun_proto::digest::Sha256Field;
 
 use crate::Problem;
-use crate::response::Response;
+use crate::response::{DIGEST, Response};
 use crate::route::Route;
 
 pub(crate) const REQUEST_DIGEST: HeaderName = HeaderName::from_static("twinrun-request-digest");
-const ANSWER_DIGEST: HeaderName = HeaderName::from_static("twinrun-answer-digest");
 const PATH_DIGEST: HeaderName = HeaderName::from_static("twinrun-path-digest");
 const NONCE: HeaderName = HeaderName::from_static("twinrun-nonce");
 
@@ -34,39 +35,40 @@ pub(crate) fn check_request(head: &Parts, trailers: &HeaderMap) -> Result<(), Pr
         return Err(Problem::bad_request(why));
     }
     match head.headers.get(REQUEST_DIGEST) {
-        Some(stated) if *stated != request_digest(head) => {
+        Some(stated) if stated != request_digest(head).text().as_str() => {
             Err(Problem::bad_request("the request does not match its Twinrun-Request-Digest"))
         }
         _ => Ok(()),
     }
 }
 
-/// An answer that is bound already is left so, as a new digest would cover any damage done since.
+/// Empty if the caller sent none.
+pub(crate) fn stated_digest(head: &Parts) -> &[u8] {
+    field(&head.headers, REQUEST_DIGEST)
+}
+
+/// Takes those of the answer's digests that it does not have yet.
 pub(crate) fn bind_answer(head: &Parts, response: &mut Response) {
-    let is_bound = response.headers().contains_key(ANSWER_DIGEST);
+    let (status, body) = (response.status, response.content_digest());
+    let is_bound = response.answer_digest.is_some();
     if is_bound || !head.headers.contains_key(REQUEST_DIGEST) || is_path_changed(head) {
         return;
     }
     // A caller that sent no path digest would take this 404 for "the key has not run".
-    if response.status() == StatusCode::NOT_FOUND && may_be_split_key(head) {
+    if status == StatusCode::NOT_FOUND && may_be_split_key(head) {
         return;
     }
-    let (request, status) = (request_digest(head), response.status());
-    let body = field(response.headers(), CONTENT_DIGEST);
-    let digest = digest_lines(&[request.as_bytes(), status.as_str().as_bytes(), body]);
-    response.headers_mut().insert(ANSWER_DIGEST, digest);
-}
-
-/// For an answer whose body has been replaced.
-pub(crate) fn unbind_answer(response: &mut Response) {
-    response.headers_mut().remove(ANSWER_DIGEST);
+    let (request, body) = (request_digest(head).text(), body.text());
+    let lines = [request.as_str(), status.as_str(), body.as_str()].map(str::as_bytes);
+    response.answer_digest = Some(digest_lines(&lines));
 }
 
 fn is_path_changed(head: &Parts) -> bool {
     head.headers.get(PATH_DIGEST).is_some_and(|stated| {
         let segments = head.uri.path().split('/').skip(1);
         let decoded: Vec<Vec<u8>> = segments.map(|it| percent_decode_str(it).collect()).collect();
-        *stated != digest_lines(&decoded.iter().map(Vec::as_slice).collect::<Vec<_>>())
+        stated
+            != digest_lines(&decoded.iter().map(Vec::as_slice).collect::<Vec<_>>()).text().as_str()
     })
 }
 
@@ -76,13 +78,13 @@ fn may_be_split_key(head: &Parts) -> bool {
 }
 
 /// The target is decoded, because a proxy may spell its escapes differently.
-fn request_digest(head: &Parts) -> HeaderValue {
+fn request_digest(head: &Parts) -> Sha256Field {
     let target = head.uri.path_and_query().map_or("", |target| target.as_str());
     let lines = [
         head.method.as_str().as_bytes(),
-        &percent_decode_str(target).collect::<Vec<_>>(),
+        &Cow::from(percent_decode_str(target)),
         field(&head.headers, "idempotency-key"),
-        field(&head.headers, CONTENT_DIGEST),
+        field(&head.headers, DIGEST),
         field(&head.headers, NONCE),
     ];
     let has_nonce = head.headers.contains_key(NONCE);
@@ -93,6 +95,6 @@ fn field(headers: &HeaderMap, name: impl AsHeaderName) -> &[u8] {
     headers.get(name).map_or(&[], HeaderValue::as_bytes)
 }
 
-fn digest_lines(lines: &[&[u8]]) -> HeaderValue {
-    HeaderValue::try_from(content_digest(&lines.join(&b'\n'))).expect("a digest is ASCII")
+fn digest_lines(lines: &[&[u8]]) -> Sha256Field {
+    Sha256Field::of(&lines.join(&b'\n'))
 }

@@ -15,19 +15,23 @@ const LARGE_BYTES: usize = 128 << 20;
 /// A connection serves one request at a time, so the limit on connections bounds these.
 pub(crate) const SMALL_BYTES: usize = 4 << 10;
 
+/// Of all batches together, from when they are read until their answers have been sent.
+const BATCHED_CALLS: usize = 65_536;
+
 /// The budgets of one HTTP port, shared by its threads.
 pub struct Budgets {
     strangers: Budget,
     talking: Budget,
     bytes: Budget,
+    calls: Budget,
 }
 
 impl Budgets {
     /// Half of the port's connections are kept for callers that have shown a valid token.
     pub fn new(connections: usize) -> Self {
-        let [strangers, talking, bytes] =
-            [connections / 2, TALKING_STRANGERS, LARGE_BYTES].map(Budget::new);
-        Self { strangers, talking, bytes }
+        let [strangers, talking, bytes, calls] =
+            [connections / 2, TALKING_STRANGERS, LARGE_BYTES, BATCHED_CALLS].map(Budget::new);
+        Self { strangers, talking, bytes, calls }
     }
 
     /// Waits until there is room for a new connection.
@@ -35,8 +39,9 @@ impl Budgets {
         let (abort, registration) = AbortHandle::new_pair();
         let evict: Evict = Arc::new(move || abort.abort());
         let as_stranger = Mutex::new([Some(self.strangers.lease(1, &evict).await), None]);
-        let (talking, bytes) = (self.talking.clone(), self.bytes.clone());
-        let caller = Caller { evict, is_known: false.into(), as_stranger, talking, bytes };
+        let room = Room { evict, bytes: self.bytes.clone(), calls: self.calls.clone() };
+        let caller =
+            Caller { is_known: false.into(), as_stranger, talking: self.talking.clone(), room };
         (caller, Eviction(registration))
     }
 }
@@ -53,12 +58,19 @@ impl Eviction {
 
 /// One connection's standing with the budgets.
 pub struct Caller {
-    evict: Evict,
     is_known: AtomicBool,
     /// Its leases as a stranger, and as one that is talking.
     as_stranger: Mutex<[Option<Lease>; 2]>,
     talking: Budget,
+    pub(crate) room: Room,
+}
+
+/// The budgets from which one connection's requests and answers take room.
+#[derive(Clone)]
+pub(crate) struct Room {
+    evict: Evict,
     bytes: Budget,
+    calls: Budget,
 }
 
 /// The budget is used up, by callers that are not stalling.
@@ -67,7 +79,7 @@ pub(crate) struct NoRoom;
 impl Caller {
     /// Waits until there is room to read what the caller has begun to send.
     pub async fn begin_talking(&self) {
-        let lease = self.talking.lease(1, &self.evict).await;
+        let lease = self.talking.lease(1, &self.room.evict).await;
         self.as_stranger.lock()[1] = Some(lease);
     }
 
@@ -85,6 +97,20 @@ impl Caller {
             self.is_known.store(true, Relaxed);
             *self.as_stranger.lock() = [None, None];
         }
+    }
+}
+
+impl Room {
+    /// Places for calls that wait for the keeper, so the connection is not closed to free them.
+    pub(crate) fn reserve_calls(&self, count: usize) -> Result<Lease, NoRoom> {
+        let mut places = self.calls.try_lease(count, &self.evict).ok_or(NoRoom)?;
+        places.keep();
+        Ok(places)
+    }
+
+    /// A part of a lease, for which the keeper now waits for the caller.
+    pub(crate) fn split(&self, lease: &mut Lease, amount: usize) -> Lease {
+        lease.split_off(amount, &self.evict)
     }
 
     /// Room for a body or an answer. A small one needs no lease.

@@ -9,15 +9,15 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::exchange::respond;
 use crate::hang_up::Watched;
+use crate::request::HEAD_BYTES;
 use crate::response::Response;
 use crate::{Api, Caller, Code, Problem, binding};
 
 /// A connection that brings no whole request head for this long is closed. It is longer than the
 /// idle time of common pools and load balancers, so that they close first.
 pub const IDLE_TIME: Duration = Duration::from_secs(120);
-/// The longest request line and headers, and about the most that a connection buffers each way.
-const HEAD_BYTES: usize = 16 << 10;
 /// How long a refused upload is read and discarded.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -31,7 +31,7 @@ pub async fn serve_until<'a>(
 ) {
     let io = Watched::new(io);
     let service = service_fn(|request| async {
-        Ok::<_, Infallible>(api().respond(caller, request, io.hung_up()).await)
+        Ok::<_, Infallible>(respond(api(), caller, request, io.hung_up()).await)
     });
     let served = {
         let connection = http1::Builder::new()
@@ -65,7 +65,7 @@ pub async fn refuse(mut io: impl AsyncRead + AsyncWrite + Unpin, reason: &str) {
     let service = service_fn(|request: hyper::Request<_>| {
         let mut response = Response::from(Problem::new(Code::Unavailable, reason));
         binding::bind_answer(&request.into_parts().0, &mut response);
-        std::future::ready(Ok::<_, Infallible>(response))
+        std::future::ready(Ok::<_, Infallible>(response.into_message(None)))
     });
     let mut server = http1::Builder::new();
     server.keep_alive(false).max_buf_size(HEAD_BYTES);

@@ -47,7 +47,7 @@ impl File {
 
     pub fn serve(self) -> Response {
         let mut response = response::bytes(StatusCode::OK, self.kind, self.text.into());
-        response.headers_mut().insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));
+        response.headers.push((CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY)));
         response
     }
 }

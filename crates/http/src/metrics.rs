@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use prometheus::proto::{
     Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType,
@@ -47,12 +46,12 @@ pub struct Vitals {
     pub vain_reads: u64,
 }
 
-pub(crate) fn count_response(request: &Parts, status: StatusCode) {
-    let is_call = request.uri.path().starts_with("/v1/entities/");
+pub(crate) fn count_response(method: &Method, path: &str, status: StatusCode) {
+    let is_call = path.starts_with("/v1/entities/");
     if is_call && status.is_server_error() {
         FAILED_CALLS.fetch_add(1, Relaxed);
     }
-    let is_invocation = is_call && request.method == Method::POST;
+    let is_invocation = is_call && method == Method::POST;
     let counts = if is_invocation { &INVOCATION_ANSWERS } else { &OTHER_ANSWERS };
     counts[usize::from(status.as_u16())].fetch_add(1, Relaxed);
 }

@@ -23,17 +23,13 @@ pub(crate) fn check_before_running(head: &Parts) -> Result<(), Problem> {
 
 /// Only the answer to a read shows whether its resource exists. An error takes precedence.
 pub(crate) fn apply_to_read(head: &Parts, answer: Response) -> Result<Response, Problem> {
-    if !head.method.is_safe() || !answer.status().is_success() {
+    if !head.method.is_safe() || !answer.status.is_success() {
         return Ok(answer);
     }
     match false_condition(head, || true) {
         None => Ok(answer),
         Some(IF_MATCH) => Err(failed(&IF_MATCH)),
-        Some(_) => {
-            let mut unchanged = response::bytes(StatusCode::NOT_MODIFIED, "", Bytes::new());
-            unchanged.headers_mut().remove(hyper::header::CONTENT_TYPE);
-            Ok(unchanged)
-        }
+        Some(_) => Ok(response::bytes(StatusCode::NOT_MODIFIED, "", Bytes::new())),
     }
 }
 

@@ -109,6 +109,10 @@ impl Problem {
         )
     }
 
+    pub(crate) fn no_token() -> Self {
+        Self::new(Code::Unauthorized, "send the header `Authorization: Bearer TOKEN`")
+    }
+
     pub(crate) fn invalid_token() -> Self {
         Self::new(Code::Unauthorized, INVALID_TOKEN)
     }
@@ -220,7 +224,7 @@ impl From<Problem> for Response {
             _ => None,
         };
         if let Some((name, value)) = header {
-            response.headers_mut().insert(name, HeaderValue::from_str(value).expect("it is ASCII"));
+            response.headers.push((name, HeaderValue::from_str(value).expect("it is ASCII")));
         }
         response
     }
@@ -252,7 +256,7 @@ mod tests {
     #[test]
     fn overload_says_when_to_come_back() {
         let response = Response::from(Problem::from(Error::Overloaded));
-        assert_eq!(response.status(), StatusCode::TOO_MANY_REQUESTS);
-        assert_eq!(response.headers()[RETRY_AFTER], "1");
+        assert_eq!(response.status, StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(response.headers, [(RETRY_AFTER, 1.into())]);
     }
 }

@@ -92,23 +92,25 @@ fn confirm(question: &Question, request: &Request) -> Result<Topic, Problem> {
     if is_same && request.check_digests().is_ok() {
         return Ok(topic);
     }
-    Err(Problem::new(Code::Unavailable, "this keeper damaged the request, and did not run it"))
+    Err(damaged_request())
 }
 
-/// The headers hold the digests of the body and the status. Damage before those are taken makes the
-/// two writings differ, or fails `is_source_intact`. The caller sees any later damage.
+/// Damage before the answer's digests are taken makes the two writings differ, or fails
+/// `is_source_intact`. The caller sees any later damage.
 pub(crate) fn write_twice(
     request: &Request,
     write: impl Fn() -> Result<Response, Problem>,
     is_source_intact: impl FnOnce() -> bool,
 ) -> Result<Response, Problem> {
-    let [first, second] = [(); 2].map(|()| {
-        let mut response = write().unwrap_or_else(Response::from);
-        request.bind_answer(&mut response);
-        response
-    });
-    let is_same = (first.status(), first.headers()) == (second.status(), second.headers());
+    let mut first = write().unwrap_or_else(Response::from);
+    request.bind_answer(&mut first);
+    let second = write().unwrap_or_else(Response::from);
+    let is_same = (first.status, &first.body) == (second.status, &second.body);
     if is_same && is_source_intact() { Ok(first) } else { Err(damaged()) }
+}
+
+pub(crate) fn damaged_request() -> Problem {
+    Problem::new(Code::Unavailable, "this keeper damaged the request, and did not run it")
 }
 
 pub(crate) fn damaged() -> Problem {

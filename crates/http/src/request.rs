@@ -13,12 +13,13 @@ use hyper::http::request::Parts;
 use hyper::http::uri::Authority;
 use hyper::{HeaderMap, Version};
 use serde::de::DeserializeOwned;
+use twinrun_net::TokenDigest;
 use twinrun_net::budget::Lease;
 use twinrun_proto::digest::check_content_digest;
-use twinrun_proto::limits::BODY_BYTES;
 
 use crate::binding::REQUEST_DIGEST;
 use crate::budget::{NoRoom, SMALL_BYTES};
+use crate::line::{Line, Shared};
 use crate::response::{DIGEST, Response};
 use crate::route::Route;
 use crate::{Caller, Code, Problem};
@@ -33,10 +34,13 @@ const KEY_PADDING: HeaderName = HeaderName::from_static("twinrun-key-padding");
 const PREFER: HeaderName = HeaderName::from_static("prefer");
 const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 
-pub(crate) struct Request<'a> {
-    head: &'a Parts,
-    body: Bytes,
-    trailers: HeaderMap,
+/// The longest request line and headers, and about the most that a connection buffers each way.
+pub(crate) const HEAD_BYTES: usize = 16 << 10;
+
+/// A request, however it came.
+pub(crate) enum Request<'a> {
+    Whole(&'a Parts, Content),
+    Line(&'a Line, &'a Shared),
 }
 
 /// What follows a request's head. A caller that streams its body sends the digest as a trailer.
@@ -50,13 +54,14 @@ pub(crate) struct Content {
 pub(crate) async fn read_body(
     head: &Parts,
     body: &mut Incoming,
+    limit: usize,
     caller: &Caller,
 ) -> Result<(Content, Option<Lease>), Problem> {
     check_coding(head)?;
-    let announced = body.size_hint().exact().map_or(Ok(BODY_BYTES), check_length)?;
-    let mut lease = caller.reserve(announced).map_err(|NoRoom| Problem::no_room_for_body())?;
+    let announced = body.size_hint().exact().map_or(Ok(limit), |it| check_length(it, limit))?;
+    let mut lease = caller.room.reserve(announced).map_err(|NoRoom| Problem::no_room_for_body())?;
     let late = |_| Problem::new(Code::RequestTimeout, format!("the body took over {BODY_TIME:?}"));
-    let content = tokio::time::timeout(BODY_TIME, collect(body)).await.map_err(late)??;
+    let content = tokio::time::timeout(BODY_TIME, collect(body, limit)).await.map_err(late)??;
     // A body that came in chunks was given room for the largest.
     lease.take_if(|_| content.body.len() <= SMALL_BYTES);
     lease.iter_mut().for_each(|lease| lease.keep_only(content.body.len()));
@@ -64,7 +69,7 @@ pub(crate) async fn read_body(
 }
 
 /// Copies each piece as it comes, because a piece keeps its whole read buffer alive.
-async fn collect(body: &mut Incoming) -> Result<Content, Problem> {
+async fn collect(body: &mut Incoming, limit: usize) -> Result<Content, Problem> {
     let (mut whole, mut trailers) = (Vec::new(), HeaderMap::new());
     while let Some(frame) = body.frame().await {
         let broken = |error| Problem::bad_request(format!("the body broke off: {error}"));
@@ -75,7 +80,7 @@ async fn collect(body: &mut Incoming) -> Result<Content, Problem> {
         if whole.is_empty() && body.is_end_stream() {
             return Ok(Content { body: piece, trailers });
         }
-        check_length((whole.len() + piece.len()) as u64)?;
+        check_length((whole.len() + piece.len()) as u64, limit)?;
         whole.extend_from_slice(&piece);
     }
     Ok(Content { body: whole.into_boxed_slice().into(), trailers })
@@ -104,40 +109,42 @@ pub(crate) fn check_host(head: &Parts) -> Result<(), Problem> {
     is_valid.then_some(()).ok_or_else(|| Problem::bad_request("send exactly one valid Host header"))
 }
 
-fn check_length(bytes: u64) -> Result<usize, Problem> {
-    usize::try_from(bytes).ok().filter(|bytes| *bytes <= BODY_BYTES).ok_or_else(|| {
-        Problem::new(Code::TooLarge, format!("the body is over the limit of {BODY_BYTES} bytes"))
+fn check_length(bytes: u64, limit: usize) -> Result<usize, Problem> {
+    usize::try_from(bytes).ok().filter(|bytes| *bytes <= limit).ok_or_else(|| {
+        Problem::new(Code::TooLarge, format!("the body is over the limit of {limit} bytes"))
     })
 }
 
-pub(crate) fn bearer_token(head: &Parts) -> Result<&str, Problem> {
-    let field = head.headers.get(AUTHORIZATION).and_then(|field| field.to_str().ok());
-    match field.and_then(|field| field.split_at_checked("bearer ".len())) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer ") => Ok(token.trim()),
-        _ => Err(Problem::new(Code::Unauthorized, "send the header `Authorization: Bearer TOKEN`")),
-    }
+pub(crate) fn bearer_token(head: &Parts) -> Option<TokenDigest> {
+    let field = head.headers.get(AUTHORIZATION)?.to_str().ok()?;
+    let (scheme, token) = field.split_at_checked("bearer ".len())?;
+    scheme.eq_ignore_ascii_case("bearer ").then(|| TokenDigest::of(token.trim()))
 }
 
 impl<'a> Request<'a> {
-    pub fn new(head: &'a Parts, Content { body, trailers }: Content) -> Result<Self, Problem> {
-        let request = Self { head, body, trailers };
+    pub fn new(head: &'a Parts, content: Content) -> Result<Self, Problem> {
+        let request = Self::Whole(head, content);
         request.check_digests().map(|()| request)
     }
 
     #[cfg(test)]
     pub fn unchecked(head: &'a Parts, body: &'static str) -> Self {
-        Self { head, body: body.into(), trailers: HeaderMap::new() }
+        Self::Whole(head, Content { body: body.into(), trailers: HeaderMap::new() })
     }
 
     pub fn has_digest(&self) -> bool {
-        let Self { head, trailers, .. } = self;
+        let Self::Whole(head, Content { trailers, .. }) = self else { return true };
         head.headers.contains_key(DIGEST)
             || trailers.contains_key(DIGEST)
             || head.headers.contains_key(REQUEST_DIGEST)
     }
 
     pub fn check_digests(&self) -> Result<(), Problem> {
-        let Self { head, body, trailers } = self;
+        let (head, Content { body, trailers }) = match self {
+            Self::Whole(head, content) => (head, content),
+            Self::Line(line, _) if line.is_intact() => return Ok(()),
+            Self::Line(..) => return Err(Problem::new(Code::Unavailable, "the line is damaged")),
+        };
         for field in head.headers.get_all(DIGEST).iter().chain(trailers.get_all(DIGEST)) {
             // Any other field is malformed, and so is the stand-in.
             let field = str::from_utf8(field.as_bytes()).unwrap_or("\u{fffd}");
@@ -147,18 +154,35 @@ impl<'a> Request<'a> {
     }
 
     pub fn bind_answer(&self, response: &mut Response) {
-        crate::binding::bind_answer(self.head, response);
+        match self {
+            Self::Whole(head, _) => crate::binding::bind_answer(head, response),
+            Self::Line(line, shared) => _ = line.bind_answer(shared, response),
+        }
     }
 
     pub fn route(&self) -> Result<Route, Problem> {
-        Route::parse(&self.head.method, self.head.uri.path())
+        match self {
+            Self::Whole(head, _) => Route::parse(&head.method, head.uri.path()),
+            Self::Line(line, _) => Route::parse(&line.method(), line.path_and_query().0),
+        }
+    }
+
+    fn query_string(&self) -> Option<&'a str> {
+        match self {
+            Self::Whole(head, _) => head.uri.query(),
+            Self::Line(line, _) => line.path_and_query().1,
+        }
     }
 
     pub fn body(&self) -> Result<&[u8], Problem> {
-        if self.body.is_empty() {
+        let body = match self {
+            Self::Whole(_, content) => &content.body,
+            Self::Line(line, _) => line.body()?,
+        };
+        if body.is_empty() {
             return Err(Problem::bad_request("the body is empty, and must be JSON"));
         }
-        Ok(&self.body)
+        Ok(body)
     }
 
     pub fn json<T: DeserializeOwned>(&self) -> Result<T, Problem> {
@@ -168,8 +192,15 @@ impl<'a> Request<'a> {
 
     /// With the spaces that [`KEY_PADDING`] says it had, as release 0.1 may have stored it with them.
     pub fn idempotency_key(&self) -> Result<Cow<'a, str>, Problem> {
-        let key = self.bare_idempotency_key()?;
-        let Some(padding) = self.head.headers.get(KEY_PADDING) else { return Ok(key.into()) };
+        let head = match self {
+            Self::Whole(head, _) => head,
+            Self::Line(line, _) => {
+                let key = line.fields.key.as_deref().map(Cow::from);
+                return key.ok_or_else(|| Problem::bad_request("the idempotency `key` is missing"));
+            }
+        };
+        let key = bare_idempotency_key(head)?;
+        let Some(padding) = head.headers.get(KEY_PADDING) else { return Ok(key.into()) };
         let count = |text: &str| text.parse::<u8>().ok().map(usize::from);
         let counts = padding.to_str().ok().and_then(|it| it.split_once(' '));
         match counts.and_then(|(before, after)| count(before).zip(count(after))) {
@@ -178,34 +209,36 @@ impl<'a> Request<'a> {
         }
     }
 
-    fn bare_idempotency_key(&self) -> Result<&'a str, Problem> {
-        let mut fields = self.head.headers.get_all(IDEMPOTENCY_KEY).iter();
-        match (fields.next(), fields.next()) {
-            (Some(field), None) => std::str::from_utf8(field.as_bytes())
-                .map_err(|_| Problem::bad_request("the Idempotency-Key header is not UTF-8")),
-            (None, _) => Err(Problem::bad_request("the Idempotency-Key header is missing")),
-            _ => Err(Problem::bad_request("there is more than one Idempotency-Key header")),
-        }
-    }
-
     pub fn wait(&self) -> Duration {
         self.preferred_wait().unwrap_or(DEFAULT_WAIT)
     }
 
     pub fn preferred_wait(&self) -> Option<Duration> {
-        let fields = self.head.headers.get_all(PREFER).iter();
-        fields.filter_map(|field| field.to_str().ok()).find_map(wait)
+        match self {
+            Self::Whole(head, _) => {
+                let fields = head.headers.get_all(PREFER).iter();
+                fields.filter_map(|field| field.to_str().ok()).find_map(wait)
+            }
+            Self::Line(line, shared) => line.fields.wait.and_then(bounded_wait).or(shared.wait),
+        }
     }
 
     /// W3C Trace Context takes more than one for none.
     pub fn traceparent(&self) -> Option<&'a str> {
-        let mut fields = self.head.headers.get_all(TRACEPARENT).iter();
-        fields.next().filter(|_| fields.next().is_none())?.to_str().ok()
+        match self {
+            Self::Whole(head, _) => {
+                let mut fields = head.headers.get_all(TRACEPARENT).iter();
+                fields.next().filter(|_| fields.next().is_none())?.to_str().ok()
+            }
+            Self::Line(line, shared) => {
+                line.fields.traceparent.as_deref().or(shared.traceparent.as_deref())
+            }
+        }
     }
 
     /// Ignoring a misspelt, repeated or empty parameter would answer another question than the caller's.
     pub fn check_parameters(&self, known: &[&str]) -> Result<(), Problem> {
-        let Some(query) = self.head.uri.query() else { return Ok(()) };
+        let Some(query) = self.query_string() else { return Ok(()) };
         let mut seen = Vec::new();
         for (name, value) in form_urlencoded::parse(query.as_bytes()) {
             if !known.contains(&&*name) {
@@ -224,10 +257,20 @@ impl<'a> Request<'a> {
     }
 
     pub fn query<T: FromStr<Err: Display>>(&self, name: &str) -> Result<Option<T>, Problem> {
-        let query = self.head.uri.query().unwrap_or_default();
+        let query = self.query_string().unwrap_or_default();
         let value = form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == name);
         let parsed = value.filter(|(_, value)| !value.is_empty()).map(|(_, value)| value.parse());
         parsed.transpose().map_err(|why| Problem::bad_request(format!("`{name}`: {why}")))
+    }
+}
+
+fn bare_idempotency_key(head: &Parts) -> Result<&str, Problem> {
+    let mut fields = head.headers.get_all(IDEMPOTENCY_KEY).iter();
+    match (fields.next(), fields.next()) {
+        (Some(field), None) => std::str::from_utf8(field.as_bytes())
+            .map_err(|_| Problem::bad_request("the Idempotency-Key header is not UTF-8")),
+        (None, _) => Err(Problem::bad_request("the Idempotency-Key header is missing")),
+        _ => Err(Problem::bad_request("there is more than one Idempotency-Key header")),
     }
 }
 
@@ -240,9 +283,12 @@ fn wait(field: &str) -> Option<Duration> {
         }
         let (name, value) = preference.split_once('=')?;
         let seconds: f64 = value.trim().trim_matches('"').parse().ok()?;
-        let is_wait = name.trim().eq_ignore_ascii_case("wait") && seconds >= 0.0;
-        is_wait.then(|| Duration::from_secs_f64(seconds.min(LONGEST_WAIT.as_secs_f64())))
+        bounded_wait(seconds).filter(|_| name.trim().eq_ignore_ascii_case("wait"))
     })
+}
+
+fn bounded_wait(seconds: f64) -> Option<Duration> {
+    (seconds >= 0.0).then(|| Duration::from_secs_f64(seconds.min(LONGEST_WAIT.as_secs_f64())))
 }
 
 #[cfg(test)]

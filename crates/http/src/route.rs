@@ -11,11 +11,14 @@ use twinrun_net::Scope;
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::divergence::DivergenceId;
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, Name};
 
 use crate::dashboard::File;
 use crate::{Code, Problem};
+
+const BATCH_BYTES: usize = 4 << 20;
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Route {
@@ -26,6 +29,7 @@ pub(crate) enum Route {
     Cancel(Entity, Name),
     History(Entity),
     Changes { is_posted: bool },
+    Batch,
     Operator(Command),
     OpenApi,
     Metrics,
@@ -97,6 +101,7 @@ impl Route {
             }
             ("GET", ["v1", "entities", kind, key, "history"]) => Self::History(entity(kind, key)?),
             ("GET" | "POST", ["v1", "changes"]) => Self::Changes { is_posted: method == "POST" },
+            ("POST", ["v1", "batch"]) => Self::Batch,
             ("GET", ["v1", "openapi.json"]) => Self::OpenApi,
             ("GET", ["metrics"]) => Self::Metrics,
             ("GET", ["healthz"]) => Self::Health,
@@ -114,10 +119,25 @@ impl Route {
             Self::Read(_) | Self::Query(..) | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
             Self::Metrics => Some(Scope::Metrics),
             Self::History(_) => Some(Scope::Read),
+            // Each of its calls needs its own scope besides.
+            Self::Batch => Some(Scope::Read),
             Self::Changes { .. } => Some(Scope::Feed),
             Self::Invoke(..) | Self::Cancel(..) => Some(Scope::Invoke),
             Self::Operator(command) => Some(command.scope()),
         }
+    }
+
+    /// Whether a line of a batch may ask for it.
+    pub fn is_batchable(&self) -> bool {
+        use Route::*;
+        !matches!(
+            self,
+            Batch | Changes { .. } | Operator(_) | OpenApi | Metrics | Health | Dashboard(_)
+        )
+    }
+
+    pub fn body_limit(&self) -> usize {
+        if matches!(self, Self::Batch) { BATCH_BYTES } else { BODY_BYTES }
     }
 
     /// What its query string may hold.

@@ -69,10 +69,15 @@ impl Budget {
             leases.free += oldest.amount;
             (oldest.evict)();
         }
+        leases.free -= amount;
+        Some(self.grant(&mut leases, Waiting { amount, since: now, evict: evict.clone() }))
+    }
+
+    fn grant(&self, leases: &mut Leases, waiting: Waiting) -> Lease {
         let number = leases.granted;
-        (leases.free, leases.granted) = (leases.free - amount, number + 1);
-        leases.waiting.insert(number, Waiting { amount, since: now, evict: evict.clone() });
-        Some(Lease { budget: self.clone(), number, kept: 0 })
+        leases.granted += 1;
+        leases.waiting.insert(number, waiting);
+        Lease { budget: self.clone(), number, kept: 0 }
     }
 }
 
@@ -81,6 +86,14 @@ impl Lease {
     pub fn keep(&mut self) {
         let waiting = self.budget.0.lock().waiting.remove(&self.number);
         self.kept += waiting.map_or(0, |waiting| waiting.amount);
+    }
+
+    /// Moves a part of what is kept to a lease of its own, which lasts until the caller reads.
+    pub fn split_off(&mut self, amount: usize, evict: &Evict) -> Self {
+        let amount = amount.min(self.kept);
+        self.kept -= amount;
+        let waiting = Waiting { amount, since: Instant::now(), evict: evict.clone() };
+        self.budget.grant(&mut self.budget.0.lock(), waiting)
     }
 
     /// As [`keep`](Self::keep), and gives back all but this much.

@@ -325,8 +325,8 @@ impl Node {
     }
 
     /// What a client's token allows at this moment, if anything.
-    pub fn scope_of(&self, token: &str) -> Option<Scope> {
-        self.0.access.borrow().scope_of(TokenDigest::of(token))
+    pub fn scope_of(&self, token: TokenDigest) -> Option<Scope> {
+        self.0.access.borrow().scope_of(token)
     }
 
     /// Ask again for each connection, as the certificate can be replaced.

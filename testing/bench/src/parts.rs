@@ -58,6 +58,7 @@ struct Saved {
     part: Part,
     workload: Workload,
     http: bool,
+    batches: bool,
     measured: Measured,
     bank_logs: Vec<(String, usize)>,
     books: Extract,
@@ -68,6 +69,7 @@ pub fn save(bench: &Bench, measured: &Measured, path: &Path) -> anyhow::Result<(
         part: bench.options.part,
         workload: bench.options.workload.clone(),
         http: bench.options.http,
+        batches: bench.options.batches,
         measured: measured.clone(),
         bank_logs: bench.banks.logs.clone(),
         books: bench.books.extract(),
@@ -91,9 +93,9 @@ pub async fn merge(site: Site, paths: &[PathBuf]) -> anyhow::Result<(Bench, Meas
     let mut parts = paths.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
     parts.sort_by_key(|saved| saved.part.index);
     check_whole(&parts)?;
-    let (workload, http) = (parts[0].workload.clone(), parts[0].http);
+    let (workload, http, batches) = (parts[0].workload.clone(), parts[0].http, parts[0].batches);
     let (mut measured, mut logs) = (parts[0].measured.clone(), parts[0].bank_logs.clone());
-    let options = Options { opening: Opening::Assume, http, ..Options::new(workload) };
+    let options = Options { opening: Opening::Assume, http, batches, ..Options::new(workload) };
     let mut bench =
         Bench::open(site.with_banks(logs.iter().map(|(url, _)| url.clone())), options).await?;
     for saved in parts {
@@ -125,6 +127,7 @@ fn check_whole(parts: &[Saved]) -> anyhow::Result<()> {
             saved.workload.clone(),
             saved.measured.schedule.clone(),
             saved.http,
+            saved.batches,
             banks,
         )
     };

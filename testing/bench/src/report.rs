@@ -119,6 +119,7 @@ pub struct Report {
     pub accounts: u32,
     pub seed: u64,
     pub http: bool,
+    pub batches: bool,
     pub copies: u8,
     /// A run that fails its audit has none.
     #[serde(flatten)]
@@ -149,6 +150,7 @@ impl Report {
             accounts: workload.accounts.count(),
             seed: workload.seed,
             http: bench.options.http,
+            batches: bench.options.batches,
             copies: bench.client.view().shape.copies,
             figures: passed.then(|| figures(sweep::headline(stages))),
             stages: stages.iter().filter(|_| passed && stages.len() > 1).map(figures).collect(),

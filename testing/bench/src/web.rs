@@ -1,4 +1,4 @@
-//! An HTTP/1.1 client for the keepers and the bank, which both state the length of every answer.
+//! An HTTP/1.1 client for the keepers and the bank. Only the answer to a batch may come in chunks.
 //!
 //! The generator shares its cores with the cluster that it measures, so a request costs one write
 //! and one read here, and no task or channel of its own.
@@ -93,13 +93,33 @@ impl Web {
 
     /// Sends the request once. Dropping the future closes its connection.
     pub async fn send(&self, request: &Request<'_>) -> anyhow::Result<Answer> {
-        let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(Connection::is_open);
-        let connection = match idle {
-            Some(connection) => connection,
-            // Boxed, or every request would have room for a TLS handshake.
-            None => Box::pin(self.connect()).await?,
+        self.send_on(self.take_connection().await?, request).await
+    }
+
+    /// For a request whose 200 is a stream of lines. Gives any other answer whole.
+    pub async fn send_for_lines(
+        &self,
+        request: &Request<'_>,
+        headers: &str,
+        on_line: impl FnMut(&str) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Option<Answer>> {
+        let (mut connection, bytes) =
+            (self.take_connection().await?, self.encode(request, headers));
+        let answer = match &mut connection {
+            Connection::Plain(stream) => exchange_for_lines(stream, bytes, on_line).await?,
+            Connection::Secure(stream) => exchange_for_lines(stream, bytes, on_line).await?,
         };
-        self.send_on(connection, request).await
+        self.idle.lock().push(connection);
+        Ok(answer)
+    }
+
+    async fn take_connection(&self) -> anyhow::Result<Connection> {
+        let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(Connection::is_open);
+        match idle {
+            Some(connection) => Ok(connection),
+            // Boxed, or every request would have room for a TLS handshake.
+            None => Box::pin(self.connect()).await,
+        }
     }
 
     async fn send_on(
@@ -107,7 +127,7 @@ impl Web {
         mut connection: Connection,
         request: &Request<'_>,
     ) -> anyhow::Result<Answer> {
-        let bytes = self.encode(request);
+        let bytes = self.encode(request, "");
         let answer = match &mut connection {
             Connection::Plain(stream) => exchange(stream, bytes).await?,
             Connection::Secure(stream) => exchange(stream, bytes).await?,
@@ -127,12 +147,16 @@ impl Web {
         })
     }
 
-    fn encode(&self, Request { method, path, idempotency_key, body }: &Request) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    fn encode(
+        &self,
+        Request { method, path, idempotency_key, body }: &Request,
+        headers: &str,
+    ) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(USUAL_BYTES + body.len());
         let mut put = |parts: &[&str]| parts.iter().for_each(|it| bytes.extend(it.as_bytes()));
         put(&[method, " ", &self.prefix]);
         put(path);
-        put(&[" HTTP/1.1\r\n", &self.headers]);
+        put(&[" HTTP/1.1\r\n", &self.headers, headers]);
         if let Some(key) = idempotency_key {
             put(&["idempotency-key: ", key, "\r\n"]);
         }
@@ -182,34 +206,94 @@ async fn exchange(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     mut bytes: Vec<u8>,
 ) -> anyhow::Result<Answer> {
-    stream.write_all(&bytes).await?;
-    stream.flush().await?;
-    bytes.clear();
-    let mut head = None;
+    let head = ask(stream, &mut bytes).await?;
+    read_whole(stream, bytes, head).await
+}
+
+async fn exchange_for_lines(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    mut bytes: Vec<u8>,
+    mut on_line: impl FnMut(&str) -> anyhow::Result<()>,
+) -> anyhow::Result<Option<Answer>> {
+    let head = ask(stream, &mut bytes).await?;
+    if head.length.is_some() {
+        return read_whole(stream, bytes, head).await.map(Some);
+    }
+    let (mut used, mut lines) = (head.end, Vec::new());
     loop {
-        ensure!(stream.read_buf(&mut bytes).await? > 0, "the server closed the connection");
-        if head.is_none() {
-            head = parse_head(&bytes)?;
-        }
-        if let Some((status, body)) = head.take_if(|(_, body)| body.end <= bytes.len()) {
-            ensure!(body.end == bytes.len(), "the answer is longer than it says");
-            return Ok(Answer { status, bytes, body });
+        bytes.drain(..std::mem::take(&mut used));
+        let size = httparse::parse_chunk_size(&bytes).ok().context("a chunk has no size")?;
+        match size {
+            httparse::Status::Complete((start, size))
+                if size.saturating_add(2) <= (bytes.len() - start) as u64 =>
+            {
+                if size == 0 {
+                    return Ok(None);
+                }
+                used = start + size as usize + 2;
+                lines.extend_from_slice(&bytes[start..used - 2]);
+                let whole = lines.iter().rposition(|byte| *byte == b'\n').map_or(0, |at| at + 1);
+                str::from_utf8(&lines[..whole])?.lines().try_for_each(&mut on_line)?;
+                lines.drain(..whole);
+            }
+            _ => read_more(stream, &mut bytes).await?,
         }
     }
 }
 
-/// The status, and where the body will be, once the whole head is there.
-fn parse_head(bytes: &[u8]) -> anyhow::Result<Option<(u16, Range<usize>)>> {
-    let mut headers = [httparse::EMPTY_HEADER; HEADERS];
-    let mut head = httparse::Response::new(&mut headers);
-    let httparse::Status::Complete(start) = head.parse(bytes)? else {
-        ensure!(bytes.len() <= ANSWER_BYTES, "the answer is over {ANSWER_BYTES} bytes");
-        return Ok(None);
-    };
-    let length = value_of(&head, "content-length").and_then(|length| length.parse::<usize>().ok());
+struct Head {
+    status: u16,
+    end: usize,
+    /// Of the body.
+    length: Option<usize>,
+}
+
+/// Sends the buffer, and reads into it until it has the answer's head.
+async fn ask(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    bytes: &mut Vec<u8>,
+) -> anyhow::Result<Head> {
+    stream.write_all(bytes).await?;
+    stream.flush().await?;
+    bytes.clear();
+    loop {
+        read_more(stream, bytes).await?;
+        if let Some(head) = parse_head(bytes)? {
+            return Ok(head);
+        }
+    }
+}
+
+async fn read_whole(
+    stream: &mut (impl AsyncRead + Unpin),
+    mut bytes: Vec<u8>,
+    Head { status, end, length }: Head,
+) -> anyhow::Result<Answer> {
     let length = length.context("the answer has no Content-Length")?;
     ensure!(length <= ANSWER_BYTES, "the answer is over {ANSWER_BYTES} bytes");
-    Ok(head.code.map(|status| (status, start..start + length)))
+    while bytes.len() < end + length {
+        read_more(stream, &mut bytes).await?;
+    }
+    ensure!(bytes.len() == end + length, "the answer is longer than it says");
+    Ok(Answer { status, bytes, body: end..end + length })
+}
+
+async fn read_more(
+    stream: &mut (impl AsyncRead + Unpin),
+    bytes: &mut Vec<u8>,
+) -> anyhow::Result<()> {
+    ensure!(bytes.len() <= ANSWER_BYTES, "the answer is over {ANSWER_BYTES} bytes");
+    ensure!(stream.read_buf(bytes).await? > 0, "the server closed the connection");
+    Ok(())
+}
+
+/// `None` until the whole head is there.
+fn parse_head(bytes: &[u8]) -> anyhow::Result<Option<Head>> {
+    let mut headers = [httparse::EMPTY_HEADER; HEADERS];
+    let mut head = httparse::Response::new(&mut headers);
+    let httparse::Status::Complete(end) = head.parse(bytes)? else { return Ok(None) };
+    let length = value_of(&head, "content-length").and_then(|length| length.parse().ok());
+    Ok(head.code.map(|status| Head { status, end, length }))
 }
 
 fn value_of<'a>(head: &httparse::Response<'_, 'a>, name: &str) -> Option<&'a str> {

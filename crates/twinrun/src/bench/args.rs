@@ -52,6 +52,9 @@ pub struct Run {
     /// Send the load over HTTP, in place of the Rust client
     #[arg(long)]
     pub http: bool,
+    /// With --http, send the calls of each millisecond as one batch
+    #[arg(long, requires = "http")]
+    pub batches: bool,
     /// Search from --rate for the highest rate with p99 within 20 ms
     #[arg(long, conflicts_with = "scenario")]
     pub sweep: bool,
@@ -187,11 +190,18 @@ impl Population {
 
 impl Run {
     pub fn options(&self) -> anyhow::Result<Options> {
-        let Self { mix, keys, house_share, opening, http, threads, .. } = *self;
+        let Self { mix, keys, house_share, opening, http, batches, threads, .. } = *self;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let workload =
             Workload { mix, keys, house_share, seed, accounts: self.accounts.accounts()? };
-        Ok(Options { workload, opening, http, threads, part: self.part.unwrap_or(Part::WHOLE) })
+        Ok(Options {
+            workload,
+            opening,
+            http,
+            batches,
+            threads,
+            part: self.part.unwrap_or(Part::WHOLE),
+        })
     }
 }
 

@@ -39,7 +39,7 @@ fn status(mut socket: TcpStream) -> String {
     text.split(' ').nth(1).unwrap_or("none").to_owned()
 }
 
-fn withdraw(rig: &Rig, token: &str) {
+pub fn withdraw(rig: &Rig, token: &str) {
     let folder = Folder::at(rig.dir().join("config"));
     let mut config = folder.config().unwrap();
     config.tokens.retain(|grant| grant.sha256 != TokenDigest::of(token));

@@ -2,6 +2,7 @@
 
 mod access;
 mod bad_requests;
+mod batches;
 mod cancel;
 mod cli;
 mod digests;

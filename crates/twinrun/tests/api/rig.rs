@@ -22,7 +22,7 @@ pub struct Rig {
     /// Requests go to these in turn.
     pub keepers: Vec<String>,
     turn: AtomicUsize,
-    agent: ureq::Agent,
+    pub agent: ureq::Agent,
     dir: TempDir,
 }
 

@@ -91,6 +91,7 @@ async fn every_mix_passes_on_a_cluster_that_has_balances_already() {
     for options in [
         "--mix halvard",
         "--mix halvard --http",
+        "--mix halvard --http --batches",
         "--mix deposit --opening read",
         "--mix hot --opening read",
         "--mix transfer --keys uniform",

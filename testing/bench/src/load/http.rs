@@ -1,5 +1,6 @@
 //! Calls the ledger as a plain HTTP caller would: any keeper, and another if that one fails.
 
+use std::mem::take;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -11,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use uuid::Uuid;
 
 use super::WAIT;
+use super::batch::{self, Batch};
 use crate::Site;
 use crate::reply::Reply;
 use crate::web::{Answer, Request, Web};
@@ -75,15 +77,64 @@ impl Http {
     }
 
     pub(crate) async fn perform(&self, operation: &Operation, accounts: &Accounts) -> Reply {
+        let first = rand::random_range(0..self.keepers.len());
+        self.perform_from(first, 0, Instant::now() + WAIT, operation, accounts).await
+    }
+
+    /// Sends the operations as one batch, and gives each reply to `finish` as it comes. Those that
+    /// are left in doubt go on singly.
+    pub(crate) async fn perform_batch<T: Sync>(
+        &self,
+        operations: &[(T, Operation)],
+        accounts: &Accounts,
+        finish: impl Fn(&(T, Operation), Reply),
+    ) {
+        let (first, deadline) = (rand::random_range(0..self.keepers.len()), Instant::now() + WAIT);
+        let (web, connections) = &self.keepers[first];
+        let mut open: Vec<_> = operations.iter().map(Some).collect();
+        let mut answer = |index: usize, status, body: &[u8]| {
+            let Some(operation) = open.get_mut(index).and_then(Option::take) else { return };
+            match read(operation.1.kind, status, body) {
+                Reply::InDoubt(_) => open[index] = Some(operation),
+                reply => finish(operation, reply),
+            }
+        };
+        if let Ok(_connection) = timeout_at(deadline, connections.acquire()).await {
+            let mut batch = Batch::of(operations.iter().map(|(_, it)| it), accounts);
+            let (body, headers) = (take(&mut batch.body), take(&mut batch.headers));
+            let request = Request { method: "POST", body: &body, ..Request::get(&[batch::PATH]) };
+            let sent = web.send_for_lines(&request, &headers, |line| {
+                batch.read(line).map(|(index, status, body)| answer(index, status, body.as_bytes()))
+            });
+            if let Ok(Ok(Some(refusal))) = timeout(TRY, sent).await
+                && refusal.status >= 400
+            {
+                (0..operations.len()).for_each(|it| answer(it, refusal.status, refusal.body()));
+            }
+        }
+        let repeats = open.into_iter().flatten().map(async |operation| {
+            finish(operation, self.perform_from(first, 1, deadline, &operation.1, accounts).await);
+        });
+        join_all(repeats.collect::<Vec<_>>()).await;
+    }
+
+    /// `failed` tries have been made already, of which the earliest went to the keeper `first`.
+    async fn perform_from(
+        &self,
+        first: usize,
+        failed: usize,
+        deadline: Instant,
+        operation: &Operation,
+        accounts: &Accounts,
+    ) -> Reply {
         let (name, body) = (accounts.name(operation.account), operation.body(accounts));
         let mut key = Uuid::encode_buffer();
         let key = operation.key.hyphenated().encode_lower(&mut key);
         let post = Post { handler: operation.kind.name(), key, body: &body };
         let post = (operation.kind != Kind::Read).then_some(post);
-        let (first, deadline) = (rand::random_range(0..self.keepers.len()), Instant::now() + WAIT);
-        for tried in 0.. {
+        for tried in failed.. {
             if let Ok(answer) = self.try_until(deadline, first + tried, &name, post).await {
-                match read(operation.kind, &answer) {
+                match read(operation.kind, answer.status, answer.body()) {
                     Reply::InDoubt(_) => {}
                     // An earlier try may have started it, whatever this one did not.
                     Reply::Overloaded | Reply::NotRun(_) if tried > 0 => {}
@@ -137,8 +188,7 @@ async fn send(web: &Web, account: &str, post: Option<Post<'_>>) -> anyhow::Resul
     web.send(&request).await
 }
 
-fn read(kind: Kind, answer: &Answer) -> Reply {
-    let (status, body) = (answer.status, answer.body());
+fn read(kind: Kind, status: u16, body: &[u8]) -> Reply {
     let reply = match status {
         200 if kind == Kind::Read => Ok(Reply::Read),
         200 => serde_json::from_slice(body)

@@ -1,5 +1,6 @@
 //! Sends requests: on a schedule for the measured load, and as fast as they are taken for the rest.
 
+mod batch;
 mod http;
 mod lanes;
 mod pacer;

@@ -22,6 +22,9 @@ const BURST: usize = 256;
 /// The system would overshoot a shorter sleep by too much.
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
 
+/// A batch costs as much as several calls, whatever its size.
+const BATCH_TURN: Duration = Duration::from_millis(1);
+
 pub struct Pacer {
     /// When the warm-up starts.
     pub start: Instant,
@@ -30,6 +33,12 @@ pub struct Pacer {
     pub client: Client,
     /// If set, used in place of `client`.
     pub http: Option<Arc<Http>>,
+    /// Whether all that is due in one turn goes over HTTP as one batch.
+    pub batches: bool,
+}
+
+fn too_many_open() -> Reply {
+    Reply::NotRun("too many open".into())
 }
 
 impl Pacer {
@@ -38,6 +47,7 @@ impl Pacer {
         // A write to a socket costs as much as several requests, so a busy thread lets some gather.
         // Their wait counts as latency. A turn is 0.5 ms at 60,000 a second, and 1 ms at 250,000.
         let turn = Duration::from_micros(2 * rate.sqrt() as u64);
+        let turn = if self.batches { turn.max(BATCH_TURN) } else { turn };
         let (mut alarm, mut arrivals) = (Alarm::new()?, arrivals.peekable());
         let room = Arc::new(Semaphore::new(MAX_OPEN as usize));
         let mut woke = Instant::now();
@@ -55,13 +65,19 @@ impl Pacer {
             }
             woke = Instant::now();
             let now = woke - self.start;
+            let mut batch = Vec::new();
             for (due, operation) in
                 std::iter::from_fn(|| arrivals.next_if(|(due, _)| *due <= now)).take(BURST)
             {
                 self.tally.lock().send_lag.record(now - due);
-                if let Err(refusal) = self.send(operation, due, &room) {
+                if self.batches {
+                    batch.push((due, operation));
+                } else if let Err(refusal) = self.send(operation, due, &room) {
                     self.finish(&operation, due, &refusal);
                 }
+            }
+            if !batch.is_empty() {
+                self.send_batch(batch, &room);
             }
         }
         drop(room.acquire_many(MAX_OPEN).await);
@@ -77,7 +93,7 @@ impl Pacer {
     ) -> Result<(), Reply> {
         let open = || {
             let slot = room.clone().try_acquire_owned();
-            Ok((self.clone(), slot.map_err(|_| Reply::NotRun("too many open".into()))?))
+            Ok((self.clone(), slot.map_err(|_| too_many_open())?))
         };
         if self.http.is_some() {
             let (pacer, slot) = open()?;
@@ -106,6 +122,19 @@ impl Pacer {
             drop(slot);
         });
         Ok(())
+    }
+
+    fn send_batch(self: &Arc<Self>, batch: Vec<(Duration, Operation)>, room: &Arc<Semaphore>) {
+        let Ok(slots) = room.clone().try_acquire_many_owned(batch.len() as u32) else {
+            return batch.iter().for_each(|(due, it)| self.finish(it, *due, &too_many_open()));
+        };
+        let pacer = self.clone();
+        tokio::spawn(async move {
+            let http = pacer.http.as_ref().expect("batches go over HTTP");
+            let finish = |(due, it): &(Duration, Operation), reply| pacer.finish(it, *due, &reply);
+            http.perform_batch(&batch, &pacer.books.accounts, finish).await;
+            drop(slots);
+        });
     }
 
     fn finish(&self, operation: &Operation, due: Duration, reply: &Reply) {

@@ -1,0 +1,90 @@
+//! Hands each request to the code for its route.
+
+use std::sync::Arc;
+
+use hyper::StatusCode;
+use serde_json::json;
+use twinrun_client::Client;
+use twinrun_net::{Scope, TokenDigest};
+use twinrun_proto::NodeId;
+
+use crate::metrics::{self, Vitals};
+use crate::request::Request;
+use crate::response::{self, Response};
+use crate::route::Route;
+use crate::{Code, Problem, commits, entities, openapi, operator};
+
+/// What the API needs to know of the keeper that serves it.
+pub struct Host {
+    pub keeper: NodeId,
+    pub allows_faults: bool,
+    /// What an operator should know about its disk, which does not keep it from serving.
+    pub disk_caveat: Option<&'static str>,
+    /// Its running time must reveal nothing about the valid tokens.
+    pub scope_of: Box<ScopeOf>,
+    pub is_ready: Box<dyn Fn() -> bool + Send + Sync>,
+    pub vitals: Box<dyn Fn() -> Vitals + Send + Sync>,
+}
+
+type ScopeOf = dyn Fn(TokenDigest) -> Option<Scope> + Send + Sync;
+
+/// One thread's way to the cluster. Give each accepted connection to [`serve_until`](crate::serve_until).
+#[derive(Clone)]
+pub struct Api {
+    pub(crate) client: Client,
+    host: Arc<Host>,
+}
+
+impl Api {
+    /// `client` must be allowed everything. The API checks each request's own token.
+    pub fn new(client: Client, host: Host) -> Self {
+        Self { client, host: host.into() }
+    }
+
+    pub(crate) fn scope_of(&self, token: TokenDigest) -> Result<Scope, Problem> {
+        (self.host.scope_of)(token).ok_or_else(Problem::invalid_token)
+    }
+
+    pub(crate) async fn answer(
+        &self,
+        route: Route,
+        request: Request<'_>,
+        hung_up: impl Future<Output = ()>,
+    ) -> Result<Response, Problem> {
+        let client = &self.client;
+        match route {
+            Route::Invoke(entity, handler) => {
+                entities::invoke(client, entity, &handler, request).await
+            }
+            Route::Query(entity, name) => entities::query(client, entity, &name, request).await,
+            Route::Read(entity) => entities::read(client, &entity, request).await,
+            Route::Cancel(entity, key) => entities::cancel(client, &entity, &key, request).await,
+            Route::Recall(entity, key) => entities::recall(client, &entity, &key, request).await,
+            Route::Batch => unreachable!("its answer is a stream, which `respond` starts"),
+            Route::Health => self.health(),
+            Route::Dashboard(file) => Ok(file.serve()),
+            // Boxed, so that the rare requests do not enlarge the future of every request.
+            Route::History(entity) => Box::pin(commits::history(client, &entity, request)).await,
+            Route::Changes { is_posted } => {
+                Box::pin(commits::changes(client, is_posted, request, hung_up)).await
+            }
+            Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
+            Route::OpenApi => Box::pin(openapi::serve(client)).await,
+            Route::Operator(command) => {
+                Box::pin(operator::run(client, &self.host, command, request)).await
+            }
+        }
+    }
+
+    fn health(&self) -> Result<Response, Problem> {
+        if !(self.host.is_ready)() {
+            let why = "this keeper is recovering, stopping, or has a shard with no leader";
+            return Err(Problem::new(Code::Unavailable, why));
+        }
+        let mut health = json!({"status": "ready"});
+        if let Some(caveat) = self.host.disk_caveat {
+            health["disk"] = caveat.into();
+        }
+        Ok(response::json(StatusCode::OK, &health))
+    }
+}
