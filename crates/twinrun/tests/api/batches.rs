@@ -52,7 +52,8 @@ fn get(target: &str) -> Value {
 #[test]
 fn a_batch_is_served_as_its_calls_would_be() {
     let rig = Rig::start(|_| {});
-    rig.fund("a%2Fb", u64::from(u32::MAX) << 30);
+    rig.fund("a%2Fb", 5);
+    rig.fund("gus", 5);
     each_call_gets_the_answer_of_a_single_request(&rig);
     each_call_needs_its_own_scope(&rig);
     a_batch_that_is_refused_runs_nothing(&rig);
@@ -63,7 +64,7 @@ fn each_call_gets_the_answer_of_a_single_request(rig: &Rig) {
     let calls = [
         (post("account/ann/deposit", "k", json!({"amount": (1_u64 << 53) + 1})), 200),
         (post("account/bob/withdraw", "k", json!({"amount": 1})), 409),
-        (post("account/a%2Fb/deposit", "funds", json!({"amount": 2})), 422),
+        (post("account/gus/deposit", "funds", json!({"amount": 2})), 422),
         (post("account/cy/deposit", "k", json!("x".repeat(300_000))), 413),
         (post("account/cy/invocations/c/cancel", "", Value::Null), 200),
         (get("account/a%2Fb"), 200),
