@@ -2,8 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use http_body_util::Full;
-use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
+use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER, UPGRADE};
 use hyper::{Response, StatusCode};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
@@ -23,13 +22,14 @@ pub struct Answer {
     digest: HeaderValue,
     retry_after_s: Option<u64>,
     is_lost: bool,
+    offers_http2: bool,
 }
 
 impl Answer {
     pub fn new(status: StatusCode, value: &impl Serialize) -> Self {
         let body = Bytes::from(serde_json::to_vec(value).expect("answers have only string keys"));
         let digest = content_digest(&body).try_into().expect("base64 is fit for a header");
-        Self { status, body, digest, retry_after_s: None, is_lost: false }
+        Self { status, body, digest, retry_after_s: None, is_lost: false, offers_http2: false }
     }
 
     pub fn ok(value: &impl Serialize) -> Self {
@@ -49,16 +49,24 @@ impl Answer {
         Self { is_lost, ..self }
     }
 
-    pub fn into_response(self) -> Result<Response<Full<Bytes>>, &'static str> {
+    pub fn offering_http2(self) -> Self {
+        Self { offers_http2: true, ..self }
+    }
+
+    pub fn into_response(self) -> Result<Response<Bytes>, &'static str> {
         if self.is_lost {
             return Err("the answer is lost on purpose");
         }
-        let mut response = Response::new(Full::new(self.body));
+        let mut response = Response::new(self.body);
         *response.status_mut() = self.status;
         let headers = response.headers_mut();
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         headers.insert(CONTENT_DIGEST, self.digest);
         headers.extend(self.retry_after_s.map(|seconds| (RETRY_AFTER, seconds.into())));
+        if self.offers_http2 {
+            headers.insert(UPGRADE, HeaderValue::from_static("h2c"));
+            headers.insert(CONNECTION, HeaderValue::from_static("upgrade"));
+        }
         Ok(response)
     }
 }

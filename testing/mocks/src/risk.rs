@@ -9,12 +9,16 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use futures_util::FutureExt;
+use h2::server::SendResponse;
 use hyper::body::Incoming;
 use hyper::{Method, Request, StatusCode};
 use serde::Deserialize;
 use serde_json::json;
+use tokio::net::TcpStream;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::answer::Answer;
@@ -29,7 +33,7 @@ pub fn start(address: SocketAddr, threads: NonZeroUsize) -> io::Result<Server> {
     let lookups = Arc::new(AtomicU64::new(0));
     Server::start("risk", address, threads, || {
         let scores = (0..100).map(|score| Answer::ok(&json!({ "score": score }))).collect();
-        Ok(Risk { scores, delay: DelayLine::start(DELAY), lookups: lookups.clone() })
+        Ok(Risk { scores, delay: DelayLine::start(DELAY)?, lookups: lookups.clone() })
     })
 }
 
@@ -63,11 +67,42 @@ pub fn is_risky(merchant: &str, query: &str) -> bool {
 
 impl Service for Risk {
     async fn answer(&self, request: Request<Incoming>) -> Answer {
+        let (arrived, answer) = (Instant::now(), self.decide(&request));
+        self.delay.pass(arrived).await;
+        answer.offering_http2()
+    }
+
+    /// Requests that came in one read wait together, so their answers leave in one write.
+    async fn multiplex(self: Arc<Self>, stream: TcpStream) -> Result<(), h2::Error> {
+        let mut connection = h2::server::handshake(stream).await?;
+        while let Some(first) = connection.accept().await {
+            let (arrived, risk) = (Instant::now(), self.clone());
+            let rest = std::iter::from_fn(|| connection.accept().now_or_never().flatten());
+            let decide = |(request, caller)| (self.decide(&request), caller);
+            let batch = [first].into_iter().chain(rest).map(|accepted| accepted.map(decide));
+            let batch: Vec<_> = batch.collect::<Result<_, _>>()?;
+            tokio::spawn(async move {
+                risk.delay.pass(arrived).await;
+                batch.into_iter().for_each(|(answer, caller)| _ = respond(answer, caller));
+            });
+        }
+        Ok(())
+    }
+}
+
+/// Gives `None` if the caller has given up.
+fn respond(answer: Answer, mut caller: SendResponse<Bytes>) -> Option<()> {
+    let mut body = Bytes::new();
+    let head = answer.into_response().ok()?.map(|it| body = it);
+    caller.send_response(head, false).ok()?.send_data(body, true).ok()
+}
+
+impl Risk {
+    fn decide<B>(&self, request: &Request<B>) -> Answer {
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/score") => match score(request.uri().query().unwrap_or_default()) {
                 Ok(score) => {
                     self.lookups.fetch_add(1, Ordering::Relaxed);
-                    self.delay.pass().await;
                     self.scores[score].clone()
                 }
                 Err(error) => Answer::error(StatusCode::BAD_REQUEST, error),

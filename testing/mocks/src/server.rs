@@ -1,4 +1,4 @@
-//! An HTTP/1.1 server whose threads share nothing but the listener.
+//! An HTTP server whose threads share nothing but the listener.
 //!
 //! A connection stays on one thread for life, as waking another costs more than a whole request.
 
@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use http_body_util::Full;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -25,6 +26,14 @@ const BACKLOG: u32 = 8192;
 
 pub(crate) trait Service: Send + Sync + 'static {
     fn answer(&self, request: Request<Incoming>) -> impl Future<Output = Answer> + Send;
+
+    /// Serves a caller that speaks HTTP/2. By default it is turned away.
+    fn multiplex(
+        self: Arc<Self>,
+        _: TcpStream,
+    ) -> impl Future<Output = Result<(), h2::Error>> + Send {
+        async { Ok(()) }
+    }
 }
 
 /// A running mock. Dropping it closes its port and its connections.
@@ -104,10 +113,16 @@ async fn deal<S: Service>(listener: TcpListener, lanes: Vec<(Handle, Arc<S>)>) {
 }
 
 async fn converse<S: Service>(stream: std::net::TcpStream, service: Arc<S>) -> io::Result<()> {
-    let stream = TokioIo::new(TcpStream::from_std(stream)?);
-    let answer = service_fn(|request| async { service.answer(request).await.into_response() });
+    let (stream, mut start) = (TcpStream::from_std(stream)?, [0; 3]);
+    // HTTP/2 opens with this method, which no request may have.
+    if stream.peek(&mut start).await? == start.len() && start == *b"PRI" {
+        return service.multiplex(stream).await.map_err(io::Error::other);
+    }
+    let answer = service_fn(|request| async {
+        service.answer(request).await.into_response().map(|it| it.map(Full::new))
+    });
     // A request that has arrived is served even if its caller is gone, as a real bank's would be.
     let mut http = http1::Builder::new();
     http.half_close(true).writev(false).auto_date_header(false);
-    http.serve_connection(stream, answer).await.map_err(io::Error::other)
+    http.serve_connection(TokioIo::new(stream), answer).await.map_err(io::Error::other)
 }

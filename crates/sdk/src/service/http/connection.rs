@@ -2,55 +2,41 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::http::response::Parts;
 use hyper_util::rt::TokioIo;
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout_at};
-use twinrun_handler::Wire;
 use twinrun_handler::http::{HEAD_BYTES, HttpResponse};
-use twinrun_net::resolver::{connect_to_any, resolve};
-use twinrun_net::{ServiceSockets, SocketPermit};
-use twinrun_proto::effect::{Setback, TRANSMIT_TIME};
-use twinrun_proto::{Timestamp, limits};
+use twinrun_net::SocketPermit;
+use twinrun_proto::limits;
 
+use super::endpoint::Endpoint;
+#[cfg(test)]
+use super::endpoint::KEEPALIVE;
 use super::fenced::{Fence, Fenced};
 use super::message::{self, Outgoing};
 use super::tls::{Tls, is_certificate_alert};
 use crate::service::{Call, Failure};
-
-/// A connection that waits long for an answer is probed, so that no firewall forgets it.
-const KEEPALIVE: Duration = Duration::from_secs(60);
-
-pub struct Endpoint {
-    pub host: String,
-    pub port: u16,
-    pub tls: Option<Arc<Tls>>,
-    pub sockets: ServiceSockets,
-}
 
 pub struct Connection {
     sender: SendRequest<Full<Bytes>>,
     socket: Socket,
     fence: Fence,
     has_answered: bool,
+    /// Whether its latest answer said that the server also speaks HTTP/2 without TLS.
+    pub offers_http2: bool,
     _permit: Option<SocketPermit>,
 }
 
 pub enum Exchange {
     Answered(HttpResponse),
     /// The connection turned out to be closed before any of this request was written.
-    Closed(Outgoing),
+    Closed,
 }
 
 /// hyper's reading and writing, or `None` once that has ended.
@@ -58,26 +44,9 @@ struct Socket(Option<BoxFuture<'static, hyper::Result<()>>>);
 
 impl Connection {
     pub async fn open(endpoint: &Endpoint, patience: Duration) -> io::Result<Self> {
-        let deadline = Instant::now() + patience;
-        let permit = endpoint.sockets.permit().ok_or_else(|| {
-            io::Error::other("it has all the sockets that the limit on open files allows")
-        })?;
-        let addresses = timeout_at(deadline, resolve(&endpoint.host, endpoint.port)).await;
-        let addresses =
-            addresses.map_err(|_| io::Error::other("no name server has answered yet"))??;
-        let opened = connect_to_any(&addresses, deadline, |at| Self::open_at(endpoint, at)).await?;
+        let start = |stream| Self::over(stream, endpoint.tls.as_deref());
+        let (opened, permit) = endpoint.connect(patience, start).await?;
         Ok(Self { _permit: Some(permit), ..opened })
-    }
-
-    async fn open_at(endpoint: &Endpoint, address: SocketAddr) -> io::Result<Self> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        // The kernel would otherwise go on trying to deliver a request for minutes, after a close or
-        // while this process is frozen. By then its effect may be settled as not performed.
-        stream.set_zero_linger()?;
-        SockRef::from(&stream).set_tcp_user_timeout(Some(TRANSMIT_TIME))?;
-        SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        Self::over(stream, endpoint.tls.as_deref()).await
     }
 
     /// The fence goes below TLS, which keeps what the socket has not taken and writes it at a later flush.
@@ -106,6 +75,7 @@ impl Connection {
             socket: Socket(Some(Box::pin(socket))),
             fence,
             has_answered: false,
+            offers_http2: false,
             _permit: None,
         })
     }
@@ -115,25 +85,28 @@ impl Connection {
     }
 
     pub async fn exchange(&mut self, request: Outgoing, call: &Call) -> Result<Exchange, Failure> {
-        let Self { sender, socket, fence, has_answered, .. } = self;
+        let Self { sender, socket, fence, has_answered, offers_http2, .. } = self;
         fence.lock().clone_from(&call.claim);
         let exchange = async {
             // The socket is polled before this, and so has seen any close that came while it idled.
             if sender.ready().await.is_err() {
-                return Ok(Exchange::Closed(request));
+                return Ok(Exchange::Closed);
             }
             call.check_claim()?;
-            let (head, body) = match sender.try_send_request(request).await {
+            let (head, body) = match sender.try_send_request(request.map(Full::new)).await {
                 Ok(response) => response.into_parts(),
                 Err(mut error) => {
-                    let unwritten = error.take_message().map(Exchange::Closed);
+                    let unwritten = error.take_message().map(|_| Exchange::Closed);
                     return unwritten.ok_or_else(|| unanswered(error.into_error(), *has_answered));
                 }
             };
-            *has_answered = true;
+            (*has_answered, *offers_http2) = (true, message::offers_http2(&head));
             let body = Limited::new(body, limits::BODY_BYTES).collect().await;
-            let body = body.map_err(|error| incomplete(&head, error))?;
-            Ok(Exchange::Answered(message::answer(&head, body)))
+            let body = body.map_err(|error| {
+                message::incomplete(&head, Some(error).filter(|it| !it.is::<LengthLimitError>()))
+            })?;
+            let trailers = body.trailers().cloned();
+            Ok(Exchange::Answered(message::answer(&head, body.to_bytes(), trailers.as_ref())))
         };
         socket.drive(exchange).await
     }
@@ -159,31 +132,8 @@ fn unanswered(error: hyper::Error, has_answered: bool) -> Failure {
             Failure::Unsent(format!("{:#}", anyhow::Error::new(error)))
         }
         () if error.is_parse() => Failure::unreadable(error),
-        () => broken(error.into()),
+        () => message::broken(error.into()),
     }
-}
-
-fn broken(error: Box<dyn std::error::Error + Send + Sync>) -> Failure {
-    Failure::Unknown(format!("{:#}", anyhow::Error::from_boxed(error)))
-}
-
-/// Without its body an answer proves nothing, but its head still says whether and when to try again.
-fn incomplete(head: &Parts, error: Box<dyn std::error::Error + Send + Sync>) -> Failure {
-    let is_too_large = error.is::<LengthLimitError>();
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let setback = match message::answer(head, Default::default()).setback(Timestamp(0) + now) {
-        Setback::Persistent | Setback::PersistentWithPause(_) if is_too_large => {
-            Setback::Unreadable
-        }
-        Setback::Persistent => Setback::Transient,
-        Setback::PersistentWithPause(pause) => Setback::Busy(pause),
-        setback => setback,
-    };
-    let cause = match is_too_large {
-        true => format!("it is over {} bytes", limits::BODY_BYTES),
-        false => format!("its body was cut: {}", broken(error)),
-    };
-    Failure::advised(setback, format_args!("status {}: {cause}", head.status.as_u16()))
 }
 
 #[tokio::test]
@@ -222,7 +172,7 @@ async fn a_certificate_alert_proves_nothing_once_the_server_has_answered() {
         let mut connection =
             Connection::over(tokio::io::join(Revoked(reader), writer), None).await.unwrap();
         let call =
-            Call::effect("0".repeat(36).parse().unwrap(), (Instant::now() + KEEPALIVE).into());
+            Call::effect("0".repeat(36).parse().unwrap(), std::time::Instant::now() + KEEPALIVE);
         for _ in 0..answers {
             assert!(connection.exchange(Outgoing::default(), &call).await.is_ok());
         }
@@ -234,7 +184,7 @@ async fn a_certificate_alert_proves_nothing_once_the_server_has_answered() {
 #[tokio::test]
 async fn a_cut_or_oversize_answer_keeps_its_status_and_its_pause() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use twinrun_proto::effect::Fate;
+    use twinrun_proto::effect::{Fate, Setback};
 
     let (cut, whole) = (5, limits::BODY_BYTES + 1);
     let busy = |seconds| Setback::Busy(Duration::from_secs(seconds));
@@ -266,6 +216,7 @@ async fn a_cut_or_oversize_answer_keeps_its_status_and_its_pause() {
 #[tokio::test(start_paused = true)]
 #[allow(deprecated, reason = "ring is the provider that the service uses")]
 async fn what_tls_has_buffered_does_not_leave_once_the_claim_has_expired() {
+    use std::sync::Arc;
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
     use tokio::io::AsyncReadExt;

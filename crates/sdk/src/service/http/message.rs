@@ -1,15 +1,19 @@
 //! Between the requests and answers on a tape and those on a connection.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use bytes::Bytes;
-use http_body_util::{Collected, Full};
 use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use hyper::http::response::Parts;
 use hyper::{Method, Request};
+use twinrun_handler::Wire;
 use twinrun_handler::http::{HttpRequest, HttpResponse};
+use twinrun_proto::effect::Setback;
+use twinrun_proto::{Timestamp, limits};
 
-use crate::service::Call;
+use crate::service::{Call, Failure};
 
-pub type Outgoing = Request<Full<Bytes>>;
+pub type Outgoing = Request<Bytes>;
 
 const USER_AGENT: &str = concat!("twinrun/", env!("CARGO_PKG_VERSION"));
 
@@ -18,7 +22,7 @@ const FRAMING: [&str; 6] =
     ["connection", "content-length", "expect", "keep-alive", "transfer-encoding", "upgrade"];
 
 pub fn outgoing(
-    request: HttpRequest,
+    request: &HttpRequest,
     call: &Call,
     prefix: &str,
     service_headers: &HeaderMap,
@@ -35,11 +39,11 @@ pub fn outgoing(
     let needs_length = matches!(method, Method::POST | Method::PUT | Method::PATCH);
     let length = request.body.len();
 
-    let mut outgoing = Request::new(Full::new(request.body));
+    let mut outgoing = Request::new(request.body.clone());
     *outgoing.method_mut() = method;
     *outgoing.uri_mut() = [prefix, &request.path].concat().try_into()?;
     let headers = outgoing.headers_mut();
-    for (name, value) in request.headers {
+    for (name, value) in &request.headers {
         let name = HeaderName::from_bytes(name.as_bytes())?;
         anyhow::ensure!(!FRAMING.contains(&name.as_str()), "a handler may not set {name}");
         headers.try_append(name, value.try_into()?)?;
@@ -68,12 +72,45 @@ pub fn outgoing(
 ///
 /// A service that streams its answer sends the digest as a trailer (RFC 9530). It joins the headers,
 /// where every copy checks it. No other trailer may pass for a header.
-pub fn answer(head: &Parts, body: Collected<Bytes>) -> HttpResponse {
-    let trailers = body.trailers().into_iter().flatten();
+pub fn answer(head: &Parts, body: Bytes, trailers: Option<&HeaderMap>) -> HttpResponse {
+    let trailers = trailers.into_iter().flatten();
     let headers = (head.headers.iter())
         .chain(trailers.filter(|(name, _)| *name == "content-digest"))
         .filter(|(name, _)| *name != header::SET_COOKIE && !FRAMING.contains(&name.as_str()))
         .map(|(name, value)| (name.as_str().into(), String::from_utf8_lossy(value.as_ref()).into()))
         .collect();
-    HttpResponse { status: head.status.as_u16(), headers, body: body.to_bytes() }
+    HttpResponse { status: head.status.as_u16(), headers, body }
+}
+
+/// A server may name the protocols that it supports in any answer (RFC 9110, section 7.8). Proxies
+/// drop that header, so it speaks of the very server at the other end of the socket.
+pub fn offers_http2(head: &Parts) -> bool {
+    let lists = head.headers.get_all(header::UPGRADE).iter().flat_map(HeaderValue::to_str);
+    lists.flat_map(|list| list.split(',')).any(|protocol| protocol.trim() == "h2c")
+}
+
+pub fn broken(error: Box<dyn std::error::Error + Send + Sync>) -> Failure {
+    Failure::Unknown(format!("{:#}", anyhow::Error::from_boxed(error)))
+}
+
+/// Without its body an answer proves nothing, but its head still says whether and when to try again.
+/// With no `error`, the body was too large.
+pub fn incomplete(
+    head: &Parts,
+    error: Option<Box<dyn std::error::Error + Send + Sync>>,
+) -> Failure {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let setback = match answer(head, Bytes::new(), None).setback(Timestamp(0) + now) {
+        Setback::Persistent | Setback::PersistentWithPause(_) if error.is_none() => {
+            Setback::Unreadable
+        }
+        Setback::Persistent => Setback::Transient,
+        Setback::PersistentWithPause(pause) => Setback::Busy(pause),
+        setback => setback,
+    };
+    let cause = match error {
+        None => format!("it is over {} bytes", limits::BODY_BYTES),
+        Some(error) => format!("its body was cut: {}", broken(error)),
+    };
+    Failure::advised(setback, format_args!("status {}: {cause}", head.status.as_u16()))
 }

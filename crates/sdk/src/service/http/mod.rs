@@ -4,8 +4,10 @@
 //! of its own, which may go on writing after its caller has given up, and so cannot be fenced.
 
 mod connection;
+mod endpoint;
 mod fenced;
 mod message;
+mod multiplexed;
 mod pool;
 mod tls;
 
@@ -15,18 +17,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hyper::Uri;
-use hyper::header::{HeaderMap, HeaderName, HeaderValue};
+use hyper::header::{HOST, HeaderMap, HeaderName, HeaderValue};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use twinrun_handler::http::{HttpRequest, HttpResponse};
 use twinrun_net::files;
 
-use self::connection::{Connection, Endpoint, Exchange};
+use self::connection::{Connection, Exchange};
+use self::endpoint::{CONNECT_TIME, Endpoint};
+use self::multiplexed::Multiplexer;
 use self::pool::Pool;
 use self::tls::Tls;
 use super::{Call, Failure, Service};
 
-const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// A request that crosses a server's closing of an idle connection has an unknown outcome. Common
 /// servers wait 2 seconds or more before they close one, so effects stay clear of that.
 const EFFECT_IDLE_MAX: Duration = Duration::from_secs(1);
@@ -34,17 +37,19 @@ const EFFECT_IDLE_MAX: Duration = Duration::from_secs(1);
 /// Gives the text of a file.
 pub(crate) type ReadFile<'a> = &'a dyn Fn(&Path) -> anyhow::Result<String>;
 
-/// An HTTP/1.1 server behind one URL. A request is written once, and redirects are not followed.
+/// An HTTP server behind one URL. It is given each request once, and redirects are not followed.
+/// Lookups use HTTP/2 if the server offers it, and all else uses HTTP/1.1.
 ///
 /// Effects carry their key as `Idempotency-Key`. To sign requests, wrap this in a [`Service`] of
 /// your own that adds a header and passes the call on.
 pub struct Http {
-    endpoint: Endpoint,
+    endpoint: Arc<Endpoint>,
     /// The URL's path, with no slash at its end.
     prefix: String,
     /// `Host` and the credentials, which replace any that a handler set.
     headers: HeaderMap,
     pool: Pool,
+    multiplexer: Multiplexer,
 }
 
 /// Never quotes a URL or a header's value, as either may hold a secret.
@@ -154,10 +159,11 @@ impl Http {
         let name = ServerName::try_from(host.clone()).map_err(bad)?;
         let tls = if secure { Some(Arc::new(Tls::new(name, authorities()?)?)) } else { None };
         let http = Self {
-            endpoint: Endpoint { host, port, tls, sockets: Default::default() },
+            endpoint: Endpoint { host, port, tls, sockets: Default::default() }.into(),
             prefix: uri.path().trim_end_matches('/').to_owned(),
             headers: HeaderMap::new(),
             pool: Pool::default(),
+            multiplexer: Multiplexer::default(),
         };
         http.header("host", authority.as_str())
     }
@@ -213,9 +219,29 @@ impl Service for Http {
     type Answer = HttpResponse;
 
     async fn call(&self, request: HttpRequest, call: &Call) -> Result<HttpResponse, Failure> {
-        let mut request = message::outgoing(request, call, &self.prefix, &self.headers)
-            .map_err(Failure::unsendable)?;
+        if call.effect.is_none()
+            && let Some(stream) = self.multiplexer.send(|| self.outgoing(&request, call).ok())
+            && let Some(answer) = stream.answer().await
+        {
+            return answer;
+        }
+        // Boxed, because this future is many times as large as a multiplexed lookup's.
+        Box::pin(self.call_over_http1(&request, call)).await
+    }
+}
+
+impl Http {
+    fn outgoing(&self, request: &HttpRequest, call: &Call) -> Result<message::Outgoing, Failure> {
+        message::outgoing(request, call, &self.prefix, &self.headers).map_err(Failure::unsendable)
+    }
+
+    async fn call_over_http1(
+        &self,
+        request: &HttpRequest,
+        call: &Call,
+    ) -> Result<HttpResponse, Failure> {
         loop {
+            let request = self.outgoing(request, call)?;
             let (pooled, lease) = match call.effect {
                 Some(_) => (self.pool.take(EFFECT_IDLE_MAX), None),
                 None => {
@@ -230,12 +256,17 @@ impl Service for Http {
             };
             match connection.exchange(request, call).await? {
                 Exchange::Answered(answer) => {
+                    // Over TLS, only a handshake can tell whether the server speaks HTTP/2.
+                    let may_multiplex = connection.offers_http2 || self.endpoint.tls.is_some();
+                    if may_multiplex && call.effect.is_none() {
+                        self.multiplexer.open(&self.endpoint, self.headers[HOST].as_bytes());
+                    }
                     self.pool.put(connection, lease);
                     return Ok(answer);
                 }
                 // Not a retry: hyper gives a request back only if it never began to encode it.
-                Exchange::Closed(unwritten) if reused => request = unwritten,
-                Exchange::Closed(_) => {
+                Exchange::Closed if reused => {}
+                Exchange::Closed => {
                     return Err(Failure::Unsent("the server closed the connection".into()));
                 }
             }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::Connection;
 
-const IDLE_MAX: Duration = Duration::from_secs(20);
+pub const IDLE_MAX: Duration = Duration::from_secs(20);
 
 /// After a burst of so many, a thread adds one connection for lookups in each such time. A service
 /// that falls behind would otherwise be sent thousands, and fall further behind accepting them.

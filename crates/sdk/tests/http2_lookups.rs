@@ -1,0 +1,159 @@
+//! Lookups over HTTP/2, and their way back to HTTP/1.1.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use h2::server::SendResponse;
+use h2::{Reason, RecvStream};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{HeaderMap, Request, Response};
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use twinrun_proto::{InvocationId, ShardId, limits};
+use twinrun_sdk::http::{HttpRequest, HttpResponse};
+use twinrun_sdk::service::{Call, EffectKey, Failure, Http, Service};
+
+const STREAMS: u32 = 8;
+
+/// Over HTTP/1.1 it answers "old" to everything. Over HTTP/2 it does what the path says.
+async fn serve(tls: Option<TlsAcceptor>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    let url = format!("{scheme}://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        loop {
+            let (stream, _) = listener.accept().await.unwrap();
+            stream.set_nodelay(true).unwrap();
+            match &tls {
+                Some(tls) => tokio::spawn(converse(tls.accept(stream).await.unwrap(), "none")),
+                None => tokio::spawn(converse(stream, "h2, h2c")),
+            };
+        }
+    });
+    url
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, upgrade: &'static str) {
+    let mut stream = BufReader::new(stream);
+    if !stream.fill_buf().await.is_ok_and(|start| start.starts_with(b"PRI")) {
+        let old = Response::builder().header("upgrade", upgrade).body("old".to_owned()).unwrap();
+        let answer = service_fn(|_| std::future::ready(Ok::<_, Infallible>(old.clone())));
+        return drop(http1::Builder::new().serve_connection(TokioIo::new(stream), answer).await);
+    }
+    let handshake = h2::server::Builder::new().max_concurrent_streams(STREAMS).handshake(stream);
+    let mut connection = handshake.await.unwrap();
+    while let Some(Ok((request, caller))) = connection.accept().await {
+        match request.uri().path() {
+            "/freeze" => std::future::pending().await,
+            "/close" => return,
+            "/leave" => connection.graceful_shutdown(),
+            _ => {}
+        }
+        tokio::spawn(respond(request, caller));
+    }
+}
+
+async fn respond(mut request: Request<RecvStream>, mut caller: SendResponse<Bytes>) {
+    let body = match request.uri().path() {
+        "/refuse" => return caller.send_reset(Reason::REFUSED_STREAM),
+        "/fail" => return caller.send_reset(Reason::INTERNAL_ERROR),
+        "/bytes" => "x".repeat(request.uri().query().unwrap().parse().unwrap()),
+        "/echo" => {
+            let body = request.body_mut().data().await.unwrap().unwrap();
+            format!("{} {:?} {body:?}", request.uri(), request.headers()["authorization"].to_str())
+        }
+        _ => "new".into(),
+    };
+    let mut answer = caller.send_response(Response::new(()), false).unwrap();
+    answer.send_data(body.into(), false).unwrap();
+    let digest = ("content-digest".parse().unwrap(), "late".parse().unwrap());
+    answer.send_trailers(HeaderMap::from_iter([digest])).unwrap();
+}
+
+async fn get(http: &Http, path: &str) -> Result<HttpResponse, Failure> {
+    http.call(HttpRequest::get(path), &Call::lookup()).await
+}
+
+async fn multiplexing(http: Http) -> Http {
+    let switch = async {
+        while get(&http, "/").await.unwrap().body == "old" {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), switch).await.expect("lookups stay on HTTP/1.1");
+    http
+}
+
+async fn plain() -> Http {
+    multiplexing(Http::new(&serve(None).await).unwrap()).await
+}
+
+#[tokio::test]
+#[allow(deprecated, reason = "ring is the provider that the service uses")]
+async fn over_tls_a_lookup_keeps_its_host_credentials_body_and_digest() {
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let authority = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&authority, identity.cert.pem()).unwrap();
+    let (chain, key) = (vec![identity.cert.der().clone()], identity.signing_key.into());
+    let config = rustls::ServerConfig::builder().with_no_client_auth();
+    let mut config = config.with_single_cert(chain, key).unwrap();
+    config.alpn_protocols = vec![b"h2".into()];
+    let url = serve(Some(Arc::new(config).into())).await;
+    let http = Http::trusting(&url, authority.path()).unwrap().header("host", "risk.test").unwrap();
+    let http = multiplexing(http.header("authorization", "secret").unwrap()).await;
+
+    let answer = http.call(HttpRequest::post("/echo?a=1").json(&5), &Call::lookup()).await.unwrap();
+    assert_eq!(answer.body, r#"https://risk.test/echo?a=1 Ok("secret") b"5""#);
+    assert_eq!(answer.header("content-digest"), Some("late"));
+}
+
+#[tokio::test]
+async fn an_effect_shares_no_connection() {
+    let key = EffectKey::new(ShardId(1), InvocationId([2; 16]), 0);
+    let call = Call::effect(key, Instant::now() + Duration::from_secs(60));
+    assert_eq!(plain().await.call(HttpRequest::post("/"), &call).await.unwrap().body, "old");
+}
+
+#[tokio::test]
+async fn lookups_past_the_servers_limit_wait_for_no_stream() {
+    let http = plain().await;
+    let answers = join_all((0..3 * STREAMS).map(|_| get(&http, "/"))).await;
+    let multiplexed = answers.into_iter().map(Result::unwrap).filter(|it| it.body == "new");
+    assert_eq!(multiplexed.count(), STREAMS as usize);
+}
+
+#[tokio::test]
+async fn only_a_request_that_was_not_processed_is_sent_again() {
+    assert_eq!(get(&plain().await, "/refuse").await.unwrap().body, "old");
+    assert!(matches!(get(&plain().await, "/fail").await, Err(Failure::Unknown(_))));
+}
+
+#[tokio::test]
+async fn a_connection_that_ends_or_falls_silent_is_replaced() {
+    let recover_from = async |path| {
+        let http = plain().await;
+        let _ = timeout(Duration::from_millis(200), get(&http, path)).await;
+        // A lookup that crosses a graceful end may still be answered on the old connection.
+        while get(&http, "/").await.unwrap().body == "new" {}
+        multiplexing(http).await
+    };
+    let all = join_all(["/freeze", "/close", "/leave"].map(recover_from));
+    timeout(Duration::from_secs(60), all).await.expect("a lookup went to a dead connection");
+}
+
+#[tokio::test]
+async fn answers_have_their_limit_and_use_up_no_window() {
+    let (http, most) = (plain().await, limits::BODY_BYTES);
+    for _ in 0..20 {
+        assert_eq!(get(&http, &format!("/bytes?{most}")).await.unwrap().body.len(), most);
+        let failure = get(&http, &format!("/bytes?{}", 2 * most)).await.unwrap_err();
+        assert!(failure.to_string().contains("it is over"), "{failure}");
+    }
+}
