@@ -393,6 +393,37 @@ paths:
       security: *admin
       parameters: *pausable
       responses: *pausedHandlers
+  /v1/retention:
+    get:
+      operationId: getRetention
+      summary: How long idempotency keys are kept
+      responses: &retention
+        '200':
+          description: The policy
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keep_keys_s, refuse_undated_keys]
+                additionalProperties: false
+                properties: &retentionSettings
+                  keep_keys_s:
+                    type: integer
+                    description: A dated key is kept for this many seconds after its date, and then gets 410 `key_expired`
+                  refuse_undated_keys: {type: boolean, description: Whether a new undated key gets 400}
+        default: *problem
+    post:
+      operationId: setRetention
+      summary: Change how long idempotency keys are kept. A setting that is left out keeps its value
+      security: *admin
+      parameters:
+        - $ref: '#/components/parameters/revision'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: *retentionSettings}
+      responses: *retention
   /v1/revision:
     get:
       operationId: getRevision
@@ -684,7 +715,7 @@ components:
           type: string
           enum: [bounced, cancelled, declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
                  not_found, unknown_type, unknown_handler, unknown_name, method_not_allowed, conflict, too_large,
-                 overloaded, unavailable, cursor_expired, precondition_failed, request_timeout, unsupported_encoding]
+                 overloaded, unavailable, cursor_expired, key_expired, precondition_failed, request_timeout, unsupported_encoding]
         reason: {type: string, description: With declined}
         attempts: {type: integer, description: With diverged and bounced}
         crews: {type: array, items: *names, description: With diverged}

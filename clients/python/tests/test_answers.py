@@ -52,6 +52,19 @@ def test_a_decline_gives_its_reason(client: Client, account: str) -> None:
         client.invoke(account, "withdraw", {"amount": 2}, key="k")
 
 
+def test_a_new_key_has_the_present_date_and_an_old_one_has_expired(
+    client: Client, account: str
+) -> None:
+    key = twinrun.new_key()
+    assert client.invoke(account, "deposit", {"amount": 1}, key=key) == client.recall(account, key)
+    old = key.replace("dated_01", "dated_00")
+    with pytest.raises(twinrun.KeyExpired):
+        client.invoke(account, "deposit", {"amount": 1}, key=old)
+    for ask in (client.recall, client.cancel):
+        with pytest.raises(twinrun.KeyExpired):
+            ask(account, old)
+
+
 def test_a_key_is_cancelled_unless_it_has_run(client: Client, account: str) -> None:
     paid = client.invoke(account, "deposit", {"amount": 1}, key="ran")
     assert [client.cancel(account, key) for key in ("ran", "a/b", "a/b")] == [False, True, True]

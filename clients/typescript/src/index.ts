@@ -1,5 +1,6 @@
 export { Client, type CallOptions, type ChangesOptions, type HistoryOptions, type InvokeOptions, type Options } from './client.js';
 export { LosslessNumber } from 'lossless-json';
+export { newKey } from './keys.js';
 export type { Invocation } from './operations.js';
 export * from './errors.js';
 export type * from './results.js';

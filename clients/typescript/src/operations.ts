@@ -1,7 +1,7 @@
 // Each request of the API, and what its answer means.
 
 import type { ChangesOptions, HistoryOptions } from './client.js';
-import { Bounced, Cancelled, CursorExpired, Declined, HandlerFailed, KeyReused, Pending, Refused, Rejected, type TwinrunError } from './errors.js';
+import { Bounced, Cancelled, CursorExpired, Declined, HandlerFailed, KeyExpired, KeyReused, Pending, Refused, Rejected, type TwinrunError } from './errors.js';
 import { encode, memberText } from './json.js';
 import type { BouncedSend, Commit, Committed, State } from './results.js';
 
@@ -179,6 +179,8 @@ function error({ code, detail, reason, attempts, effects = [] }: Problem): Twinr
       return new HandlerFailed(detail, effects);
     case 'cancelled':
       return new Cancelled(detail);
+    case 'key_expired':
+      return new KeyExpired(detail);
     case 'key_reused':
       return new KeyReused(detail);
     case 'cursor_expired':

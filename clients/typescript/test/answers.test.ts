@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { Bounced, Cancelled, Client, Declined, type Invocation, KeyReused, LosslessNumber, Pending, Refused, Rejected } from 'twinrun';
+import { Bounced, Cancelled, Client, Declined, type Invocation, KeyExpired, KeyReused, LosslessNumber, newKey, Pending, Refused, Rejected } from 'twinrun';
 
 import { admin, client, newAccount, token, urls } from './cluster.js';
 import { answerWith, type Fault, faulty } from './proxy.js';
@@ -84,6 +84,15 @@ test('a decline gives its reason', async () => {
   const isDecline = (error: unknown) => error instanceof Declined && error.reason === 'insufficient_funds';
   await assert.rejects(client.invoke(account, 'withdraw', { amount: 1 }, { key }), isDecline);
   await assert.rejects(client.invoke(account, 'withdraw', { amount: 2 }, { key }), KeyReused);
+});
+
+test('a new key has the present date, and an old one has expired', async () => {
+  const [account, key] = [newAccount(), newKey()];
+  assert.deepEqual(await client.invoke(account, 'deposit', { amount: 1 }, { key }), await client.recall(account, key));
+  const old = key.replace('dated_01', 'dated_00');
+  await assert.rejects(client.invoke(account, 'deposit', { amount: 1 }, { key: old }), KeyExpired);
+  await assert.rejects(client.recall(account, old), KeyExpired);
+  await assert.rejects(client.cancel(account, old), KeyExpired);
 });
 
 test('a key is cancelled unless it has run', async () => {

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinrun_net::files;
 use twinrun_proto::effect::Salt;
+use twinrun_proto::retention::Retention;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{Name, Seal, ShardId, TimelineId, Timestamp};
@@ -39,6 +40,9 @@ pub struct Manifest {
     /// Whether its data may go back to release 0.1. Formats 1 to 4 do not say.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_have_padded_keys: bool,
+    /// Formats 1 to 4 have none.
+    #[serde(default, skip_serializing_if = "Retention::is_default")]
+    pub retention: Retention,
     /// The seal of each shard's head. One more than `slots` has is that of a started child or a spare.
     pub heads: Vec<Seal>,
 }
@@ -113,6 +117,7 @@ impl From<Format1> for Manifest {
             salt: None,
             may_have_padded_keys: true,
             paused_handlers: BTreeSet::new(),
+            retention: Retention::default(),
             taken,
             copies: shape.copies,
             slots,

@@ -102,6 +102,7 @@ impl Backup {
             Beginning::of_restore(Seal::of(&self.manifest), kind, salt, may_have_padded_keys);
         view.place_restored(self.manifest.shards());
         view.paused_handlers = self.manifest.paused_handlers.clone();
+        view.inherit_retention(self.manifest.retention);
         view.services = self.manifest.services.clone();
         view.services.entry(OTHER_SERVICES.into()).or_default();
         view.services

@@ -103,7 +103,7 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     cut.check_handovers(&view.slots, split)?;
     // The view may be of any age, but every shard has logged each change that was confirmed.
     let logged = cut.surveys().iter().filter_map(|survey| survey.policies.as_ref());
-    let Policies { services, paused_handlers, .. } =
+    let Policies { services, paused_handlers, retention, .. } =
         logged.fold(Policies::of(&view), Policies::merged_with);
 
     let manifest = Manifest {
@@ -111,6 +111,7 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
         history: Some(view.history),
         salt: view.beginning.salt(),
         may_have_padded_keys: view.beginning.may_have_padded_keys(),
+        retention,
         taken,
         copies: view.shape.copies,
         slots: view.slots.clone(),

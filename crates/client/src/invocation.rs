@@ -2,12 +2,23 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use twinrun_proto::Timestamp;
+use twinrun_proto::dated::dated_key;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::names::{check_identifier, check_key};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::{Entity, json, limits};
 
 use crate::{Error, Question};
+
+/// A new idempotency key that carries the present time. The cluster keeps it for a set time, three days
+/// by default, and then answers it with [`Error::KeyExpired`].
+///
+/// Make one for each payment, save it with the payment, and use it for every repeat.
+pub fn new_key() -> String {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    dated_key(Timestamp::default() + now, rand::random()).into()
+}
 
 /// A sealed request to run a handler. However often it is sent, it commits at most once.
 ///

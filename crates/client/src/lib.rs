@@ -41,7 +41,7 @@ pub use connect::{Access, ConnectError, announce};
 pub use ended::{BouncedSend, Cancel, Committed, Ended, Progress, Queried, State};
 pub use error::Error;
 pub use found::FoundError;
-pub use invocation::Invocation;
+pub use invocation::{Invocation, new_key};
 pub use query::Query;
 pub use twinrun_proto as proto;
 pub use twinrun_proto::Entity;

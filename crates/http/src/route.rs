@@ -49,6 +49,8 @@ pub(crate) enum Command {
     Timers,
     PausedHandlers,
     PauseHandler(String, bool),
+    Retention,
+    SetRetention,
     Revision,
     Services,
     SetService(Name),
@@ -179,6 +181,8 @@ impl Command {
                     *action == "pause",
                 )
             }
+            ("GET", ["retention"]) => Self::Retention,
+            ("POST", ["retention"]) => Self::SetRetention,
             ("GET", ["revision"]) => Self::Revision,
             ("GET", ["services"]) => Self::Services,
             ("POST", ["services", service]) => Self::SetService(name(service)?),
@@ -207,6 +211,7 @@ impl Command {
         matches!(
             self,
             PauseHandler(..)
+                | SetRetention
                 | SetService(_)
                 | Quarantine(_)
                 | Release(_)
@@ -222,10 +227,10 @@ impl Command {
         match self {
             Placement(_) | Cluster | Effects | Effect(_) | Sends | Timers | PausedHandlers
             | Services | Divergences | Divergence(_) | SavedDivergence(_) | Machines
-            | Machine(_) | Builds => Scope::Read,
+            | Machine(_) | Builds | Retention => Scope::Read,
             Settle(_) | Intervene(..) | PauseHandler(..) | SetService(_) | Quarantine(_)
             | Release(_) | ClearAlarm | Activate(_) | Try(_) | RollBack(_) | Faults | Inject
-            | ClearFaults | Revision => Scope::Admin,
+            | ClearFaults | Revision | SetRetention => Scope::Admin,
         }
     }
 }

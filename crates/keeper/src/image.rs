@@ -77,8 +77,9 @@ impl Content {
                 let record = twinrun_shard::decode_state(&entity, value)?;
                 Ok(Self::Entity(entity, record))
             }
-            Table::Ids => {
-                let id = key[..].try_into().map_err(|_| damaged("is not an ID"))?;
+            Table::Ids | Table::DatedIds => {
+                let id = &key[table.date_of(key).map_or(0, |date| size_of_val(&date))..];
+                let id = id.try_into().map_err(|_| damaged("is not an ID"))?;
                 Ok(Self::Id(InvocationId(id)))
             }
             Table::History => Ok(Self::Other),

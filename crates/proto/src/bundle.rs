@@ -9,7 +9,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::proof::{Concluded, EntryProof, Proof, Proven, Reading, Statement, Underway, Unused};
+use crate::proof::{
+    Concluded, EntryProof, Expired, Proof, Proven, Reading, Statement, Underway, Unused,
+};
 use crate::stream::Receipt;
 use crate::{Seal, codec};
 
@@ -35,6 +37,7 @@ pub enum ClientStatement {
     Reading(Reading),
     Unused(Unused),
     Underway(Underway),
+    Expired(Expired),
     /// Shows that a send of each of its calls has committed. It may come from any keeper.
     Receipt(Receipt),
 }
@@ -78,6 +81,7 @@ impl ClientStatement {
             Reading::TAG => codec::decode(fields).map(Self::Reading).ok(),
             Unused::TAG => codec::decode(fields).map(Self::Unused).ok(),
             Underway::TAG => codec::decode(fields).map(Self::Underway).ok(),
+            Expired::TAG => codec::decode(fields).map(Self::Expired).ok(),
             Receipt::TAG => codec::decode(fields).map(Self::Receipt).ok(),
             _ => None,
         }

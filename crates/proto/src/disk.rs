@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ShardId;
+use crate::time::Date;
 
 /// Stored bytes failed their checksum, or are known to be gone. The keeper repairs from its peers.
 /// An error from the system is never this, as the data behind it may be whole.
@@ -165,11 +166,39 @@ pub enum Table {
     Metadata,
     /// Pages of past commits. They are written once and seldom read, and stay on the disk.
     History,
+    /// As `Ids`, for dated idempotency keys. It is a [dated table](Table::is_dated).
+    DatedIds,
 }
 
 impl Table {
     /// In the order of their discriminants, which index the arrays that have an item for each.
-    pub const ALL: [Self; 4] = [Self::State, Self::Ids, Self::Metadata, Self::History];
+    pub const ALL: [Self; 5] =
+        [Self::State, Self::Ids, Self::Metadata, Self::History, Self::DatedIds];
+
+    /// Whether each key begins with a big-endian [`Date`], by which its row [expires](Store::expire).
+    /// Most rows must be written at about that date, since only whole files are dropped.
+    pub fn is_dated(self) -> bool {
+        self == Self::DatedIds
+    }
+
+    /// The date of a row, if this table is dated.
+    #[inline]
+    pub fn date_of(self, key: &[u8]) -> Option<Date> {
+        key.first_chunk().filter(|_| self.is_dated()).map(|it| Date(u32::from_be_bytes(*it)))
+    }
+
+    /// Whether each half of a split sheds the other's rows. Dated rows are left to expire.
+    pub fn is_divided(self) -> bool {
+        matches!(self, Self::State | Self::Ids | Self::Metadata)
+    }
+}
+
+/// Which rows of a [dated table](Table::is_dated) a store may drop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Expiry {
+    pub before: Date,
+    /// Rows that were written further apart than about this are not merged into one file.
+    pub period_s: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -271,7 +300,8 @@ pub trait Store: Send {
     /// Keeps the rows as they are now for [`Disk::stage_fork`], and copies none.
     fn fork(&mut self) -> StoreFork;
 
-    /// Adds up a number for each row as it is now, with wrapping. [`Table::History`] is left out.
+    /// Adds up a number for each row as it is now, with wrapping, in the [divided](Table::is_divided)
+    /// tables.
     fn add_up(&mut self, term: RowFn<u64>) -> Box<dyn Task<u64>> {
         Box::new(ScannedSum { scan: self.scan(), term, sum: 0 })
     }
@@ -279,6 +309,9 @@ pub trait Store: Send {
     /// Lets the store drop the rows that `is_unwanted` picks, whenever it likes. Until it has, reads
     /// and scans still find them. A checkpoint that was begun earlier keeps them all.
     fn shed(&mut self, _is_unwanted: RowFn<bool>) {}
+
+    /// As [`Store::shed`], for the old rows of a dated table. None is read or written again.
+    fn expire(&mut self, _table: Table, _expiry: Expiry) {}
 
     /// Frees the memory of a few rows that were shed. Returns whether there may be more.
     fn evict(&mut self) -> bool {
@@ -318,7 +351,7 @@ struct ScannedSum {
 impl Task<u64> for ScannedSum {
     fn poll(&mut self) -> Result<Option<u64>, Damaged> {
         let Some(rows) = self.scan.next(1 << 20)? else { return Ok(Some(self.sum)) };
-        for Row { table, key, value } in rows.iter().filter(|row| row.table != Table::History) {
+        for Row { table, key, value } in rows.iter().filter(|row| row.table.is_divided()) {
             self.sum = self.sum.wrapping_add((self.term)(*table, key, value));
         }
         Ok(None)

@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::cursor::{Cursor, Put};
+use crate::dated::{KeyId, date_of};
 use crate::request::{Origin, Purpose, Request};
 use crate::stream::{SendId, StreamId};
 use crate::{Entity, InvocationId, Seal, codec};
@@ -265,6 +266,11 @@ impl EncodedRequest {
         let mut rest = Cursor(self.subject());
         let _entity = rest.bytes()?;
         rest.skip(CLIENT).then(|| rest.text())?
+    }
+
+    #[inline]
+    pub fn key_id(&self) -> KeyId {
+        KeyId { id: self.id(), date: self.idempotency_key().and_then(date_of) }
     }
 
     pub fn handler(&self) -> &str {

@@ -5,6 +5,7 @@
 //! | [`names`], [`time`], [`limits`] | the vocabulary |
 //! | [`seal`], [`codec`], [`json`], [`digest`] | how values become bytes and hashes |
 //! | [`request`], [`tape`], [`outcome`], [`effect`] | a handler's inputs and outputs |
+//! | [`dated`], [`retention`] | keys that carry their date, and how long they are kept |
 //! | [`proof`] | what two replicas vouch for |
 //! | [`stream`] | how sends travel between shards |
 //! | [`client`], [`admin`], [`activity`], [`commits`], [`worker`] | messages to and from keepers |
@@ -25,6 +26,7 @@ pub mod client;
 pub mod codec;
 pub mod commits;
 pub mod cursor;
+pub mod dated;
 pub mod difference;
 pub mod digest;
 pub mod disk;
@@ -44,6 +46,7 @@ pub mod outcome;
 pub mod positions;
 pub mod proof;
 pub mod request;
+pub mod retention;
 pub mod sample;
 pub mod seal;
 pub mod slots;

@@ -39,6 +39,9 @@ pub const BUSY_TIME: Duration = Duration::from_secs(5);
 pub const RETRIES: usize = 3;
 /// How far a recorded clock reading may be from the clock of a machine that checks it.
 pub const CLOCK_SKEW: Duration = Duration::from_secs(5);
+/// How far a new key's date may be ahead of the cluster's time. A restored cluster must refuse every
+/// date that the old one could have taken, so this is short.
+pub const KEY_LEAD: Duration = CLOCK_SKEW;
 /// Senders stop adding to a batch of any kind once it is this large.
 pub const BATCH_BYTES: usize = 1 << 20;
 /// One message on a link.

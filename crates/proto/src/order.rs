@@ -35,6 +35,7 @@ pub enum Subject {
     Alarm,
     Builds,
     Splits,
+    Retention,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,7 +70,14 @@ pub struct ServiceEdit {
 impl Subject {
     /// Whether it is part of the [`Policies`].
     pub fn is_of_policy(&self) -> bool {
-        matches!(self, Self::Service(..) | Self::Handler(_) | Self::Machine(_) | Self::Builds)
+        matches!(
+            self,
+            Self::Service(..)
+                | Self::Handler(_)
+                | Self::Machine(_)
+                | Self::Builds
+                | Self::Retention
+        )
     }
 }
 
@@ -118,6 +126,7 @@ impl Change {
                 | Self::ActivateBuild(_)
                 | Self::TryBuild(_)
                 | Self::RollBack(_)
+                | Self::EditRetention(_)
         )
     }
 }
@@ -131,6 +140,7 @@ impl fmt::Display for Subject {
             Self::Machine(_) => f.write_str("the machine's quarantine"),
             Self::Alarm => f.write_str("the alarm"),
             Self::Builds => f.write_str("the choice of builds"),
+            Self::Retention => f.write_str("the retention policy"),
             Self::Splits => f.write_str("the order to split"),
         }
     }

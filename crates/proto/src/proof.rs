@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::client::Sends;
+use crate::dated::KeyId;
 use crate::effect::{Claim, EffectKey};
 use crate::request::Record;
 use crate::stream::{Batch, Receipt, Report};
@@ -187,6 +188,12 @@ pub struct Underway {
     pub id: InvocationId,
 }
 
+/// A dated key is too old to run, now or later. If it has ever run, its outcome is forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expired {
+    pub key: KeyId,
+}
+
 /// An entity's state, or its absence, when the question with this nonce was put.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reading {
@@ -203,5 +210,5 @@ macro_rules! statements {
 
 statements! {
     1 => Concluded, 2 => Unused, 3 => Reading, 4 => Batch, 5 => Receipt, 6 => Claim,
-    7 => crate::view::View, 8 => Report, 9 => Underway,
+    7 => crate::view::View, 8 => Report, 9 => Underway, 20 => Expired,
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::dated::{KeyId, date_of};
 use crate::effect::EffectKey;
 use crate::stream::{Epoch, SendId, StreamId};
 use crate::timer::TimerId;
@@ -117,6 +118,10 @@ impl Cancellation {
     pub fn id(&self) -> InvocationId {
         InvocationId::of(&self.entity, &self.key)
     }
+
+    pub fn key_id(&self) -> KeyId {
+        KeyId::of(&self.entity, &self.key)
+    }
 }
 
 /// The input of a bounce handler.
@@ -168,6 +173,10 @@ impl Subject {
             }
             Origin::Query { nonce } => InvocationId::of_query(self.entity.as_str(), *nonce),
         }
+    }
+
+    pub fn key_id(&self) -> KeyId {
+        KeyId { id: self.id(), date: self.idempotency_key().and_then(|key| date_of(key)) }
     }
 
     pub fn send_id(&self) -> Option<SendId> {

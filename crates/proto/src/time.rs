@@ -20,6 +20,30 @@ impl Timestamp {
     }
 }
 
+/// A wall-clock time in whole seconds since the Unix epoch, by which stored rows expire.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Date(pub u32);
+
+impl Date {
+    pub const MAX: Self = Self(u32::MAX);
+
+    pub fn of(time: Timestamp) -> Self {
+        Self((time.0 / 1_000_000).try_into().unwrap_or(u32::MAX))
+    }
+
+    #[must_use]
+    pub fn plus(self, seconds: u32) -> Self {
+        Self(self.0.saturating_add(seconds))
+    }
+
+    #[must_use]
+    pub fn minus(self, seconds: u32) -> Self {
+        Self(self.0.saturating_sub(seconds))
+    }
+}
+
 /// What one machine's wall clock once read, sealed by a worker on that machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockReading {

@@ -76,6 +76,8 @@ impl Version {
     pub const RISING_TIMER_BASES: Self = Self::RELEASE_0_5;
     /// A split's child starts from a fork of its parent's store.
     pub const FORKED_SPLITS: Self = Self::RELEASE_0_5;
+    /// The row of a dated key is stored under its date, and expires.
+    pub const DATED_KEYS: Self = Self::RELEASE_0_5;
     /// A salvage marks a gap in the parent's feed if the child has kept its own rows.
     pub const FEED_GAPS: Self = Self::RELEASE_0_5;
 }

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::effect::Salt;
 use crate::evidence::Evidence;
-use crate::order::{Order, Policies, Revisions, ServiceEdit};
+use crate::order::{Order, Policies, Revisions, ServiceEdit, Subject};
 use crate::outcome::AttemptId;
+use crate::retention::{Retention, RetentionEdit};
 use crate::slots::{Cancellation, SlotMap, Split, SplitOrder};
 use crate::timeline::{Beginning, RestoreId};
 use crate::version::{Version, Versions};
@@ -58,6 +59,9 @@ pub struct View {
     /// The `encoding` module writes it after the other fields.
     #[serde(skip)]
     pub added: Added,
+    /// The `encoding` module writes it last, and only if it has a revision.
+    #[serde(skip)]
+    pub retention: Retention,
 }
 
 /// The fields that a view has from [`Version::ADDED_VIEW_FIELDS`] on. In an earlier one they are the defaults.
@@ -341,6 +345,7 @@ pub enum Change {
     Reinstate(Box<Sealed<(Seal, Policies)>>),
     /// From the leader of this split's child, which has other slots from a split that the view has lost.
     DropSplit(Split),
+    EditRetention(RetentionEdit),
 }
 
 impl ServicePolicy {
@@ -385,7 +390,14 @@ impl View {
         Self::dealt(shape.copies, SlotMap::unsplit(shape.shards), None, keepers)
     }
 
-    /// The same for shards that may have split already, as those of a backup.
+    /// Gives a restored cluster's first view the retention of the cluster that was backed up.
+    pub fn inherit_retention(&mut self, retention: Retention) {
+        self.retention = retention;
+        // Policies carry their retention only if they list it as changed.
+        self.added.revisions.recent.insert(Subject::Retention, 0);
+    }
+
+    /// As [`View::founding`], for shards that may have split already, as those of a backup.
     pub fn dealt(copies: u8, slots: SlotMap, split: Option<Split>, keepers: Vec<Node>) -> Self {
         let ids: Vec<NodeId> = keepers.iter().map(Node::id).collect();
         let shards =
@@ -397,6 +409,7 @@ impl View {
         Self {
             history: TimelineId::default(),
             beginning: Beginning::Empty,
+            retention: Retention::default(),
             version: 0,
             protocol: Versions::OF_THIS_BUILD.newest,
             shape: Shape { copies, shards: slots.roots() },

@@ -1,7 +1,9 @@
 //! Keys that are hashed once, for the overlay, the sums and the store.
 
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::{Hasher, Key, Table};
 use twinrun_proto::slots::Slot;
+use twinrun_proto::time::Date;
 use twinrun_proto::{Entity, InvocationId, Seal};
 
 use crate::sum::key_seal;
@@ -58,17 +60,35 @@ impl<'a> EntityRef<'a> {
 #[derive(Clone, Copy)]
 pub struct IdRef {
     pub id: InvocationId,
+    pub date: Option<Date>,
     pub hash: u64,
+    /// The date, and then the ID.
+    bytes: [u8; DATE_BYTES + size_of::<InvocationId>()],
 }
+
+const DATE_BYTES: usize = size_of::<Date>();
 
 impl IdRef {
     #[inline]
-    pub fn new(id: InvocationId, hasher: Hasher) -> Self {
-        Self { id, hash: hasher.key(&id.0).hash }
+    pub fn new(KeyId { id, date }: KeyId, hasher: Hasher) -> Self {
+        let mut this = Self { id, date, hash: 0, bytes: [0; _] };
+        this.bytes[..DATE_BYTES].copy_from_slice(&date.unwrap_or_default().0.to_be_bytes());
+        this.bytes[DATE_BYTES..].copy_from_slice(&id.0);
+        Self { hash: hasher.key(this.key().bytes).hash, ..this }
+    }
+
+    #[inline]
+    pub fn key_id(&self) -> KeyId {
+        KeyId { id: self.id, date: self.date }
+    }
+
+    #[inline]
+    pub fn table(&self) -> Table {
+        if self.date.is_some() { Table::DatedIds } else { Table::Ids }
     }
 
     #[inline]
     pub fn key(&self) -> Key<'_> {
-        Key { hash: self.hash, bytes: &self.id.0 }
+        Key { hash: self.hash, bytes: if self.date.is_some() { &self.bytes } else { &self.id.0 } }
     }
 }

@@ -4,6 +4,7 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use twinrun_proto::Seal;
 use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::proof::{Reading, Statement};
 
@@ -11,7 +12,7 @@ use crate::address::EntityRef;
 use crate::context::{Context, Halt, ensure};
 use crate::directory::ViewRow;
 use crate::effects::Effects;
-use crate::entry::{Attestors, Item, Receiving};
+use crate::entry::{Attestors, Item, KeyStep, Receiving};
 use crate::in_place::{ContentRef, ItemRef, TurnRef};
 use crate::output::{Answer, AnyStatement};
 use crate::sends::{self, Cursors, Inbox, Outbox, Timers};
@@ -48,13 +49,14 @@ pub fn apply<'e>(
 
 /// Fetches the rows of the whole entry at once, so that the cache misses overlap.
 fn warm(cx: &mut Context, arena: &Bump, items: &[ItemRef]) {
-    let [mut states, mut ids] = [(); 2].map(|()| ArenaVec::with_capacity_in(64, arena));
+    let mut states = ArenaVec::with_capacity_in(64, arena);
+    let mut ids = ArenaVec::with_capacity_in(64, arena);
     for item in items {
         match item {
             ItemRef::Turns(_, turns) => {
                 for TurnRef { subject, .. } in *turns {
                     states.push(subject.entity.hash);
-                    subject.idempotency_key().inspect(|_| ids.push(subject.id.hash));
+                    subject.idempotency_key().inspect(|_| ids.push(&subject.id));
                 }
             }
             ItemRef::Read { entity, .. } => states.push(entity.hash),
@@ -62,7 +64,7 @@ fn warm(cx: &mut Context, arena: &Bump, items: &[ItemRef]) {
         }
     }
     cx.tables.store.warm(Table::State, &states);
-    cx.tables.store.warm(Table::Ids, &ids);
+    cx.tables.warm_ids(ids.into_iter().copied());
 }
 
 struct Parts<'a, 'e> {
@@ -127,7 +129,15 @@ impl<'e> Parts<'_, 'e> {
             }
             Item::Recall { entity, id, nonce } => {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
-                keys::recall(cx, entity, id, nonce)?
+                keys::recall(cx, entity, KeyId { id, date: None }, nonce)?
+            }
+            Item::Keys(KeyStep::Recall { entity, key, nonce }) => {
+                ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
+                keys::recall(cx, entity, key, nonce)?
+            }
+            Item::Keys(KeyStep::Expire { floor, time }) => keys::expire(cx, floor, time)?,
+            Item::Keys(KeyStep::RefuseLost { timeline, time }) => {
+                keys::refuse_lost(cx, timeline, time)?
             }
             Item::RecallPadded { entity, padded } => {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
@@ -187,6 +197,7 @@ impl<'e> Parts<'_, 'e> {
         self.inbox.finish_lines(self.cx)?;
         self.inbox.finish_entry(self.cx);
         self.logs.history.flush(self.cx);
+        self.cx.tables.finish_dated_rows(self.cx.entry.at)?;
         self.split.finish_entry(self.cx, self.outbox)?;
         self.view.finish_entry(self.cx);
         Ok(self.voided)

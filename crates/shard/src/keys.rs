@@ -1,13 +1,16 @@
 //! Items about an idempotency key that run no handler.
 
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::proof::{Concluded, Conclusion, End, Underway, Unused};
+use twinrun_proto::limits::{CLOCK_SKEW, KEY_LEAD};
+use twinrun_proto::proof::{Concluded, Conclusion, End, Expired, Underway, Unused};
 use twinrun_proto::request::{Cancellation, Origin, Request};
-use twinrun_proto::{Entity, InvocationId, Name, Seal};
+use twinrun_proto::time::{Date, WitnessedTime};
+use twinrun_proto::{Entity, InvocationId, Name, Seal, TimelineId, Timestamp};
 
 use crate::context::{Context, Halt, ensure};
 use crate::output::Answer;
-use crate::rows::{Uncancelled, UncancelledKey};
+use crate::rows::{KeyWindow, Uncancelled, UncancelledKey};
 use crate::sends;
 use crate::tables::Tables;
 
@@ -33,20 +36,18 @@ impl Tables {
         let entity = &subject.entity;
         let seal =
             || Request::seal_of(entity, &Origin::Client { key: padded.clone() }, handler, body);
-        let found = self.conclusion(entity, InvocationId::of(entity, padded))?;
+        let found = self.conclusion(entity, KeyId::of(entity, padded))?;
         Ok(found.filter(|it| it.request == seal()))
     }
 }
 
-pub fn recall(
-    cx: &mut Context,
-    entity: Entity,
-    id: InvocationId,
-    nonce: Seal,
-) -> Result<(), Damaged> {
-    let answer = match cx.tables.conclusion(&entity, id)? {
-        Some(conclusion) => concluded(cx, entity, id, conclusion)?,
-        None => Answer::Unused(Unused { id, nonce }),
+pub fn recall(cx: &mut Context, entity: Entity, key: KeyId, nonce: Seal) -> Result<(), Damaged> {
+    let answer = match cx.tables.conclusion(&entity, key)? {
+        Some(conclusion) => concluded(cx, entity, key, conclusion)?,
+        None if cx.tables.has_expired(key)? && !is_suspended(cx, &entity, key.id)? => {
+            Answer::Expired(Expired { key })
+        }
+        None => Answer::Unused(Unused { id: key.id, nonce: key.nonce_of_answer(nonce) }),
     };
     cx.output.answer(answer);
     Ok(())
@@ -54,10 +55,10 @@ pub fn recall(
 
 /// Answers a recall or a cancellation with the outcome that its key has under the spelling `padded`.
 pub fn recall_padded(cx: &mut Context, entity: Entity, padded: &Name) -> Result<(), Halt> {
-    let stored = cx.tables.conclusion(&entity, InvocationId::of(&entity, padded))?;
+    let stored = cx.tables.conclusion(&entity, KeyId::of(&entity, padded))?;
     let stored = stored.ok_or(Halt::Void("a recall of no padded key"))?;
-    let id = InvocationId::of(&entity, padded.trim_matches(' '));
-    let answer = concluded(cx, entity, id, stored)?;
+    let key = KeyId::of(&entity, padded.trim_matches(' '));
+    let answer = concluded(cx, entity, key, stored)?;
     cx.output.answer(answer);
     Ok(())
 }
@@ -65,19 +66,19 @@ pub fn recall_padded(cx: &mut Context, entity: Entity, padded: &Name) -> Result<
 fn concluded(
     cx: &mut Context,
     entity: Entity,
-    id: InvocationId,
+    KeyId { id, date }: KeyId,
     conclusion: Conclusion,
 ) -> Result<Answer, Damaged> {
     let root = entity.shard(cx.entry.shape.shards);
     let sends = sends::progress(cx.tables, root, &conclusion)?;
-    Ok(Answer::Concluded(entity, Concluded { id, conclusion, sends }))
+    Ok(Answer::Concluded(entity, date, Concluded { id, conclusion, sends }))
 }
 
 /// A cancelled key has an ID row like any other, so whatever keeps an ID from running twice keeps
 /// this one from running at all: through failovers, splits, backups and restores.
 pub fn cancel(cx: &mut Context, cancellation: Cancellation) -> Result<(), Halt> {
     ensure(cancellation.is_intact(), "a damaged cancellation")?;
-    let (id, entity) = (cancellation.id(), cancellation.entity);
+    let (key @ KeyId { id, .. }, entity) = (cancellation.key_id(), cancellation.entity);
     ensure(cx.layout().owns(&entity), "another shard's entity")?;
     if is_suspended(cx, &entity, id)? {
         let slot = cx.tables.open(&UncancelledKey(&entity))?;
@@ -85,12 +86,12 @@ pub fn cancel(cx: &mut Context, cancellation: Cancellation) -> Result<(), Halt> 
         cx.output.answer(Answer::Underway(Underway { id }));
         return Ok(());
     }
-    if cx.tables.conclusion(&entity, id)?.is_none() {
+    if cx.tables.conclusion(&entity, key)?.is_none() && !cx.tables.has_expired(key)? {
         let (attempts, (request, orphans)) = (cx.tables.clear_strikes(id)?, Default::default());
         let conclusion = Conclusion { request, attempts, end: End::Cancelled, orphans };
-        cx.tables.insert_conclusion(&entity, id, &conclusion);
+        cx.tables.insert_conclusion(cx.entry.version, (&entity, key), &conclusion)?;
     }
-    Ok(recall(cx, entity, id, Seal::default())?)
+    Ok(recall(cx, entity, key, Seal::default())?)
 }
 
 pub fn unpad(cx: &mut Context, request: &Request, padded: &Name) -> Result<(), Halt> {
@@ -100,11 +101,43 @@ pub fn unpad(cx: &mut Context, request: &Request, padded: &Name) -> Result<(), H
     ensure(cx.layout().owns(&subject.entity), "another shard's entity")?;
     let stored = cx.tables.conclusion_under(padded, request)?;
     let stored = stored.ok_or(Halt::Void("a repeat of no invocation"))?;
-    let (entity, id) = (&subject.entity, subject.id());
-    if cx.tables.conclusion(entity, id)?.is_none() && !is_suspended(cx, entity, id)? {
-        cx.tables.insert_conclusion(entity, id, &Conclusion { request: subject.seal, ..stored });
+    let (entity, key) = (&subject.entity, subject.key_id());
+    if cx.tables.conclusion(entity, key)?.is_none() && !is_suspended(cx, entity, key.id)? {
+        let conclusion = Conclusion { request: subject.seal, ..stored };
+        cx.tables.insert_conclusion(cx.entry.version, (entity, key), &conclusion)?;
     }
     Ok(())
+}
+
+/// The time is that of two machines, and the policy is the replica's own. So nothing that is wrong with
+/// the leader can expire a key early.
+pub fn expire(cx: &mut Context, floor: Date, time: WitnessedTime) -> Result<(), Halt> {
+    let keep_s = cx.tables.key_window()?.keep_s;
+    let is_due = time.get().is_some_and(|now| floor <= Date::of(now).minus(keep_s));
+    ensure(is_due, "keys that have time left")?;
+    Ok(cx.tables.expire_keys(floor)?)
+}
+
+/// The rows that the backup has stay for their time, and go on answering repeats.
+pub fn refuse_lost(
+    cx: &mut Context,
+    timeline: TimelineId,
+    time: WitnessedTime,
+) -> Result<(), Halt> {
+    let now = time.get().filter(|_| cx.entry.is_restored);
+    let now = now.ok_or(Halt::Void("a refusal of keys that no restore has lost"))?;
+    let window = cx.tables.key_window()?;
+    if window.restored_as != Some(timeline) {
+        let floor = window.floor.max(floor_after_restore(now));
+        cx.tables.set_key_window(KeyWindow { floor, restored_as: Some(timeline), ..window })?;
+    }
+    Ok(())
+}
+
+/// A date after that of every key which a cluster can have taken before `now`. That cluster's time may
+/// have been ahead of the true one, and `now` may be behind it.
+pub fn floor_after_restore(now: Timestamp) -> Date {
+    Date::of(now + KEY_LEAD + 2 * CLOCK_SKEW).plus(1)
 }
 
 fn is_suspended(cx: &mut Context, entity: &Entity, id: InvocationId) -> Result<bool, Damaged> {

@@ -44,11 +44,11 @@ pub use effects::{check_closing, check_settlement, no_such_effect};
 use head::Basis;
 pub use head::Head;
 use in_place::{Decoded, EntryRef, ItemRef};
-pub use keys::paddings_of;
+pub use keys::{floor_after_restore, paddings_of};
 use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
 pub use sum::Sum;
-pub use tables::{Portion, Tables, WARM_KEYS, decode_state};
+pub use tables::{Portion, Tables, WARM_KEYS, decode_state, due_buckets};
 pub use tally::{Tally, TermEnds};
 use twinrun_proto::disk::{Damaged, LogId, Store, StoreFork};
 use twinrun_proto::effect::Salt;
@@ -109,6 +109,7 @@ impl ShardState {
         let mut tables =
             Tables::new(store, head.sum, split::Layout::unsplit(shard, shape.shards), faults);
         tables.let_store_shed();
+        tables.let_store_expire();
         let (salt, is_restored, pending, cached, counting, fork) = Default::default();
         Self { shard, shape, salt, is_restored, tables, head, pending, cached, counting, fork }
     }

@@ -6,8 +6,9 @@ use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::effect::{Claim, EffectKey, Token};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::positions::Positions;
-use twinrun_proto::proof::{Concluded, Reading, Statement, Underway, Unused};
+use twinrun_proto::proof::{Concluded, Expired, Reading, Statement, Underway, Unused};
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId};
+use twinrun_proto::time::Date;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
 
@@ -91,9 +92,11 @@ pub enum AnyStatement {
 #[derive(Debug)]
 pub enum Answer {
     Reading(Reading),
-    Concluded(Entity, Concluded),
+    /// With the date of its key.
+    Concluded(Entity, Option<Date>, Concluded),
     Unused(Unused),
     Underway(Underway),
+    Expired(Expired),
     Admin(Box<AdminAnswer>),
 }
 
@@ -196,7 +199,7 @@ pub enum AttemptResult {
 impl AnyStatement {
     pub fn seal(&self) -> Seal {
         match self {
-            Self::Concluded(concluded) | Self::Answer(Answer::Concluded(_, concluded)) => {
+            Self::Concluded(concluded) | Self::Answer(Answer::Concluded(.., concluded)) => {
                 concluded.seal()
             }
             Self::Refused { id, why, message } => Seal::of(&(id, why, message)),
@@ -209,6 +212,7 @@ impl AnyStatement {
             Self::Answer(Answer::Reading(reading)) => reading.seal(),
             Self::Answer(Answer::Unused(unused)) => unused.seal(),
             Self::Answer(Answer::Underway(underway)) => underway.seal(),
+            Self::Answer(Answer::Expired(expired)) => expired.seal(),
             Self::Answer(Answer::Admin(answer)) => Seal::of(answer),
         }
     }

@@ -150,7 +150,7 @@ mod tests {
 
     fn is_rejected(rig: &mut Rig) -> bool {
         let subject = subject("k");
-        rig.state.tables.conclusion(&subject.entity, subject.id()).unwrap().is_some()
+        rig.state.tables.conclusion(&subject.entity, subject.key_id()).unwrap().is_some()
     }
 
     #[test]

@@ -94,6 +94,8 @@ impl<'e> Turns<'_, 'e> {
         if cx.tables.may_have_holds()? {
             admitted.hold = cx.tables.hold(&entity.to_entity())?.map(Box::new);
         }
+        let has_expired = cx.tables.has_expired(subject.id.key_id())?;
+        ensure(!has_expired || admitted.suspended().is_some(), "the key has expired")?;
         Ok(admitted)
     }
 
@@ -145,9 +147,9 @@ impl<'e> Turns<'_, 'e> {
         }
         let (attempts, result) = (self.clear_strikes(admitted)? + 1, commit.result);
         let ended = Committed { request: subject.seal, attempts, result, version, crew, sends };
-        let Context { tables, output, .. } = self.cx;
-        let encoded =
-            tables.insert_conclusion_with(subject.entity, &subject.id, |it| ended.put(it));
+        let Context { entry, tables, output, .. } = self.cx;
+        let of = (subject.entity, &subject.id);
+        let encoded = tables.insert_conclusion_with(entry.version, of, |it| ended.put(it))?;
         output.declare_sealed(ended.seal_concluded(subject.id.id, encoded), || {
             AnyStatement::Concluded(ended.to_concluded(subject.id.id))
         });
@@ -273,7 +275,8 @@ impl<'e> Turns<'_, 'e> {
         }
         let (id, sends) = (admitted.subject.id.id, Sends::Committed);
         if !admitted.subject.is_query() {
-            self.cx.tables.insert_conclusion(&admitted.entity(), id, &conclusion);
+            let of = (&admitted.entity(), admitted.subject.id.key_id());
+            self.cx.tables.insert_conclusion(self.cx.entry.version, of, &conclusion)?;
         }
         self.cx.output.declare(AnyStatement::Concluded(Concluded { id, conclusion, sends }));
         Ok(())

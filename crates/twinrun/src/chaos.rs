@@ -29,6 +29,9 @@ pub struct Args {
     /// Which faults, separated by commas [default: all]
     #[arg(long, value_name = "SETS", value_delimiter = ',')]
     faults: Vec<FaultSet>,
+    /// Add deposits whose dated keys expire during the run, and repeat each until it is refused
+    #[arg(long)]
+    dated_keys: bool,
     /// End with one line of JSON
     #[arg(long)]
     json: bool,
@@ -37,7 +40,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { rate, seconds, accounts, seed, mut faults, json, cluster } = args;
+    let Args { rate, seconds, accounts, seed, mut faults, dated_keys, json, cluster } = args;
     ensure!(
         cluster.workers.is_none_or(|workers| workers >= FEWEST_WORKERS),
         "--workers must be at least {FEWEST_WORKERS}"
@@ -51,7 +54,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         faults = FaultSet::value_variants().into();
     }
     let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let options = Options { rate, duration: Duration::from_secs(seconds), accounts, seed, faults };
+    let options = Options {
+        rate,
+        duration: Duration::from_secs(seconds),
+        accounts,
+        seed,
+        faults,
+        dated_keys,
+    };
     until_interrupted(async {
         eprintln!("seed {seed}");
         let prepare = |options: &mut twinrun_local::Options| {

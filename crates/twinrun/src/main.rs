@@ -15,6 +15,7 @@ mod remote;
 mod replay;
 mod worker;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -51,6 +52,8 @@ enum Command {
     Chaos(chaos::Args),
     /// Serve the example ledger's `risk` and `bank` services
     Mocks(mocks::Args),
+    /// Print a new dated idempotency key
+    Key,
     #[command(flatten)]
     Remote(remote::Command),
     /// Save one consistent cut of a running cluster in a new folder
@@ -86,6 +89,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::New(args) => new::run(args),
         Command::Replay(args) => replay::run(args),
         Command::Mocks(args) => mocks::run(args),
+        Command::Key => Ok(writeln!(std::io::stdout(), "{}", twinrun_client::new_key())?),
         Command::Remote(command) => remote::run(command),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),

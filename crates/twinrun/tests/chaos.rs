@@ -77,3 +77,11 @@ fn every_promise_holds_while_a_keeper_runs_twice() {
     let (passed, report) = finish(start(dir.path(), "--seconds 12 --faults twin"));
     assert!(passed && total(&report["process_faults"]) >= 1, "{report:#}");
 }
+
+#[test]
+fn dated_keys_expire_and_never_run_twice_under_faults() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "--seconds 8 --dated-keys --faults kill,skew,split";
+    let (passed, report) = finish(start(dir.path(), flags));
+    assert!(passed, "{report:#}");
+}

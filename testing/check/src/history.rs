@@ -96,6 +96,8 @@ pub enum Answer {
     /// A cancellation came too late, and the invocation had yet to end.
     Underway,
     KeyReused,
+    /// The key is too old to run, and any outcome that it had is forgotten.
+    Expired,
     /// Refused or overloaded: this call started nothing.
     NotRun,
     /// A recall found no outcome.
@@ -229,7 +231,12 @@ impl Answer {
     pub fn is_final(&self) -> bool {
         !matches!(
             self,
-            Self::KeyReused | Self::NotRun | Self::Unused | Self::Underway | Self::Unknown
+            Self::KeyReused
+                | Self::Expired
+                | Self::NotRun
+                | Self::Unused
+                | Self::Underway
+                | Self::Unknown
         )
     }
 }

@@ -53,6 +53,7 @@ fn contradicts(call: &Call, first: &Call) -> bool {
     let same_request = call.operation == first.operation;
     match (&call.answer, &first.answer) {
         (Answer::NotRun | Answer::Unknown, _) => false,
+        (Answer::Expired, _) => first.sent > call.answered,
         (Answer::Unused, _) => call.sent > first.answered,
         (Answer::Underway, outcome) => *outcome == Answer::Cancelled || call.sent > first.answered,
         // No request has used a cancelled key, so all get the same answer.

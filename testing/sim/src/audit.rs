@@ -54,12 +54,13 @@ impl Cluster {
         self.await_calls();
         self.open_doors();
         self.end_pauses();
-        let steps: [Step; 6] = [
+        let steps: [Step; _] = [
             Self::recover,
             Self::finish_splits,
             Self::conclude_invocations,
             Self::conclude_errands,
             Self::check_diaries,
+            Self::check_tickets,
             Self::close_books,
         ];
         steps.into_iter().try_for_each(|step| self.persist(deadline, step))?;
@@ -120,7 +121,9 @@ impl Cluster {
         for call in &self.record.history.calls {
             let is_pending = matches!(call.answer, Noted::Committed { delivered: false, .. });
             let first = open.entry(&call.key).or_insert(Some(call));
-            first.take_if(|_| call.answer.is_final() && !is_pending);
+            first.take_if(|_| {
+                call.answer.is_final() && !is_pending || call.answer == Noted::Expired
+            });
         }
         open.into_values().flatten().cloned().collect()
     }

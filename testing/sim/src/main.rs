@@ -34,6 +34,9 @@ struct Arguments {
     /// Add queries and cancelled timers to the workload.
     #[arg(long)]
     diaries: bool,
+    /// Add dated keys that expire to the workload.
+    #[arg(long)]
+    tickets: bool,
     /// Add keepers that boot on copies of their disks to the troubles.
     #[arg(long)]
     copied_disks: bool,
@@ -155,6 +158,9 @@ fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Fail
     }
     if arguments.diaries {
         plan = plan.with_diaries();
+    }
+    if arguments.tickets {
+        plan = plan.with_tickets();
     }
     if !arguments.troubles.is_empty() {
         plan.troubles.clone_from(&arguments.troubles);

@@ -62,6 +62,7 @@ fn matter(change: &Change) -> Option<Name> {
         Change::ActivateBuild(_) | Change::TryBuild(_) | Change::RollBack(_) => {
             Some("builds".into())
         }
+        Change::EditRetention(_) => Some("retention".into()),
         _ => None,
     }
 }
@@ -90,6 +91,9 @@ impl Cluster {
                 }
                 Change::Quarantine { machine, .. } => {
                     view.is_quarantined(self.machine_named(machine))
+                }
+                Change::EditRetention(edit) => {
+                    edit.applied_to(view.retention) == Ok(view.retention)
                 }
                 _ => true,
             };

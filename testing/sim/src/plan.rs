@@ -41,6 +41,8 @@ pub struct Plan {
     pub has_spare: bool,
     /// Clients also run queries, and set and cancel timers.
     pub has_diaries: bool,
+    /// Clients also use dated keys, which expire.
+    pub has_tickets: bool,
     pub tuning: Tuning,
     /// A message's way from one machine to another.
     pub latency: Duration,
@@ -82,6 +84,7 @@ impl Plan {
             loses_commits: false,
             has_spare: false,
             has_diaries: false,
+            has_tickets: false,
             // Scripts get a replica to copy a snapshot by keeping it away.
             tuning: Tuning { log_hold_time: Duration::ZERO, ..Tuning::default() },
             latency: Duration::from_micros(500),
@@ -144,6 +147,12 @@ impl Plan {
     #[must_use]
     pub fn with_diaries(self) -> Self {
         Self { has_diaries: true, loses_commits: false, ..self }
+    }
+
+    /// Adds dated keys to the workload. Their checks allow for no lost commit.
+    #[must_use]
+    pub fn with_tickets(self) -> Self {
+        Self { has_tickets: true, loses_commits: false, ..self }
     }
 
     /// Adds that trouble to those which the seed has drawn.

@@ -22,6 +22,7 @@ pub(crate) struct Record {
     pub history: History,
     pub errands: Vec<Errand>,
     pub diaries: Vec<DiaryCall>,
+    pub tickets: Vec<crate::tickets::Ticket>,
     pub awaited: Vec<Option<Result<Answer, Error>>>,
     pub open_calls: usize,
     /// How many idempotency keys have been given out.
@@ -83,6 +84,7 @@ impl Record {
             (Purpose::Diary(nth), Ok(Answer::Concluded(outcome))) => {
                 self.diaries[nth].end = Some((Moment(sent), now, outcome.conclusion.end));
             }
+            (Purpose::Ticket(nth), result) => self.tickets[nth].note(Moment(sent), now, result),
             (Purpose::Awaited(nth), result) => self.awaited[nth] = Some(result),
             (
                 Purpose::Read(_)
@@ -104,6 +106,7 @@ impl Record {
             Ok(Answer::Unused) => Some(Noted::Unused),
             Ok(Answer::Underway) => Some(Noted::Underway),
             Err(Error::KeyReused) => Some(Noted::KeyReused),
+            Err(Error::KeyExpired) => Some(Noted::Expired),
             Err(Error::Overloaded) => Some(Noted::NotRun),
             Err(Error::Unavailable(_)) => Some(Noted::Unknown),
             Ok(_) | Err(_) => None,
@@ -133,6 +136,7 @@ fn describe(answer: &Noted) -> &'static str {
         Noted::Cancelled => "cancelled",
         Noted::Underway => "too late to cancel",
         Noted::KeyReused => "key reused",
+        Noted::Expired => "key expired",
         Noted::NotRun => "overloaded",
         Noted::Unused => "recalled nothing",
         Noted::Unknown => "unavailable",

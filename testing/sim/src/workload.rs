@@ -88,8 +88,12 @@ impl Cluster {
     /// Starts an invocation, and returns its idempotency key.
     pub fn invoke(&mut self, account: &str, operation: Operation) -> Name {
         let key = self.new_key();
-        self.submit(Duration::ZERO, invoke(account, &key, operation, PATIENT));
+        self.invoke_with_key(account, &key, operation);
         key
+    }
+
+    pub fn invoke_with_key(&mut self, account: &str, key: &str, operation: Operation) {
+        self.submit(Duration::ZERO, invoke(account, key, operation, PATIENT));
     }
 
     /// Sends the request of the latest call again.
@@ -131,6 +135,9 @@ impl Cluster {
     pub fn load(&mut self, count: usize, from: Duration, to: Duration) {
         if self.plan.has_diaries {
             self.write_diaries(count, from, to);
+        }
+        if self.plan.has_tickets {
+            self.show_tickets(count, from, to);
         }
         for _ in 0..count {
             let after = from + (to - from).mul_f32(self.world.dice.random());

@@ -21,6 +21,15 @@ fn queries_are_linearizable_and_cancelled_timers_never_commit() {
 }
 
 #[test]
+fn dated_keys_expire_and_never_run_twice() {
+    for seed in 0..20 {
+        if let (_, Err(failure)) = run(Plan::random(seed).with_tickets()) {
+            panic!("seed {seed} with --tickets fails {failure}");
+        }
+    }
+}
+
+#[test]
 fn copies_of_the_disks_confirm_nothing() {
     for seed in 0..15 {
         if let (_, Err(failure)) = run(Plan::random(seed).with_copied_disks()) {

@@ -9,6 +9,7 @@ from ._errors import (
     Declined,
     HandlerFailed,
     HistoryCut,
+    KeyExpired,
     KeyReused,
     Misconfigured,
     Pending,
@@ -20,6 +21,7 @@ from ._errors import (
 )
 from ._handler import Handler
 from ._invocation import Invocation
+from ._keys import new_key
 from ._results import BouncedSend, Changes, Commit, Committed, Queried, State
 
 __all__ = [
@@ -38,6 +40,7 @@ __all__ = [
     "HandlerFailed",
     "HistoryCut",
     "Invocation",
+    "KeyExpired",
     "KeyReused",
     "Misconfigured",
     "Pending",
@@ -48,4 +51,5 @@ __all__ = [
     "TwinrunError",
     "Unavailable",
     "UnexpectedResult",
+    "new_key",
 ]

@@ -21,7 +21,15 @@ LATEST_HEDGE_S = 2.0
 FIRST_BACKOFF_S = 0.05
 LONGEST_BACKOFF_S = 2.0
 # The problems that hold for a key whatever other attempts do. Any other speaks for one attempt.
-FINAL_CODES = ("bounced", "cancelled", "declined", "diverged", "handler_failed", "key_reused")
+FINAL_CODES = (
+    "bounced",
+    "cancelled",
+    "declined",
+    "diverged",
+    "handler_failed",
+    "key_expired",
+    "key_reused",
+)
 
 
 class Call(Generic[T]):

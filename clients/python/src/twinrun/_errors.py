@@ -57,6 +57,10 @@ class Cancelled(TwinrunError):
     """The idempotency key was cancelled before it had run, and it never will."""
 
 
+class KeyExpired(TwinrunError):
+    """The dated key is too old, and never runs from now on. An earlier call may have committed."""
+
+
 class KeyReused(TwinrunError):
     """The idempotency key belongs to a different request, which may have committed."""
 

@@ -17,6 +17,7 @@ from ._errors import (
     Declined,
     HandlerFailed,
     HistoryCut,
+    KeyExpired,
     KeyReused,
     Pending,
     Refused,
@@ -299,6 +300,8 @@ def _error(problem: Answer) -> TwinrunError:
             return HandlerFailed(detail, effects)
         case "cancelled":
             return Cancelled(detail)
+        case "key_expired":
+            return KeyExpired(detail)
         case "key_reused":
             return KeyReused(detail)
         case "cursor_expired":

@@ -16,6 +16,7 @@ mod machines;
 mod nodes;
 mod orders;
 mod paging;
+mod retention;
 mod sample;
 mod sends;
 mod services;
@@ -30,6 +31,7 @@ use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk}
 use twinrun_proto::names::check_policy_name;
 use twinrun_proto::order::Revision;
 pub use twinrun_proto::order::ServiceEdit;
+pub use twinrun_proto::retention::{Retention, RetentionEdit};
 use twinrun_proto::view::{Change, OTHER_SERVICES, Role, ServicePolicy, View};
 use twinrun_proto::{Name, NodeId, ShardId, Timestamp};
 

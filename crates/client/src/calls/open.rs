@@ -171,6 +171,10 @@ impl<T> Open<T> {
         if !verify::statement(&self.call.ask, &statement) {
             return self.distrust();
         }
+        // The key has expired while this call, which has the proof of its commit, waited for the sends.
+        if self.pending.is_some() && matches!(statement, ClientStatement::Expired(_)) {
+            return Next::Finish(self.give_up());
+        }
         self.evidence.iter_mut().for_each(|it| it.keep_statement(source));
         let answer = match statement {
             ClientStatement::Concluded(Concluded { conclusion, sends, .. }) => {
@@ -179,6 +183,7 @@ impl<T> Open<T> {
             ClientStatement::Reading(it) => Answer::State(it.record),
             ClientStatement::Unused(_) => Answer::Unused,
             ClientStatement::Underway(_) => Answer::Underway,
+            ClientStatement::Expired(_) => return Next::Finish(Err(Error::KeyExpired)),
             ClientStatement::Receipt(_) => return self.distrust(),
         };
         Next::Finish(Ok(answer))

@@ -2,6 +2,7 @@
 
 use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::Ask;
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::proof::{Concluded, Conclusion, End, Reading, Underway, Unused};
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::{InvocationId, ShardId};
@@ -13,6 +14,7 @@ pub(super) fn statement(ask: &Ask, statement: &ClientStatement) -> bool {
         ClientStatement::Reading(it) => reading(ask, it),
         ClientStatement::Unused(it) => unused(ask, it),
         ClientStatement::Underway(it) => underway(ask, it),
+        ClientStatement::Expired(it) => key_of(ask) == Some(it.key),
         ClientStatement::Receipt(_) => false,
     }
 }
@@ -47,7 +49,17 @@ fn reading(ask: &Ask, reading: &Reading) -> bool {
 
 fn unused(ask: &Ask, unused: &Unused) -> bool {
     let Ask::Recall { entity, key, nonce } = ask else { return false };
-    *unused == Unused { id: InvocationId::of(entity, key), nonce: *nonce }
+    let key = KeyId::of(entity, key);
+    *unused == Unused { id: key.id, nonce: key.nonce_of_answer(*nonce) }
+}
+
+fn key_of(ask: &Ask) -> Option<KeyId> {
+    match ask {
+        Ask::Invoke(request) => Some(request.key_id()),
+        Ask::Recall { entity, key, .. } => Some(KeyId::of(entity, key)),
+        Ask::Cancel(cancellation) => Some(cancellation.key_id()),
+        _ => None,
+    }
 }
 
 fn underway(ask: &Ask, underway: &Underway) -> bool {

@@ -100,7 +100,7 @@ impl Evidence {
     pub fn vouch(self, ask: Ask, result: Result<Answer, Error>) -> Result<Answer, Error> {
         let are_sends_pending = match result {
             Ok(Answer::Concluded(outcome)) => outcome.sends == Sends::Pending,
-            Ok(_) | Err(Error::KeyReused) => false,
+            Ok(_) | Err(Error::KeyReused | Error::KeyExpired) => false,
             Err(error) => return Err(error),
         };
         let Self { topic, statement, receipts } = self;
@@ -149,6 +149,7 @@ impl Vouched {
             Some(ClientStatement::Reading(it)) => Ok(Answer::State(it.record)),
             Some(ClientStatement::Unused(_)) => Ok(Answer::Unused),
             Some(ClientStatement::Underway(_)) => Ok(Answer::Underway),
+            Some(ClientStatement::Expired(_)) => Err(Error::KeyExpired),
             Some(ClientStatement::Receipt(_)) | None => Err(damaged()),
         }
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use twinrun_proto::client::Reply;
-use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::dated::{KeyId, date_of};
+use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::request::Cancellation;
@@ -18,6 +19,7 @@ use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::budget::{Amount, Budget, Class, Permit};
 use super::invocation::Invocation;
+use super::key_expiry::{KeyExpiry, too_early};
 use super::padded_keys;
 use super::proposal::Proposal;
 use super::questions::disk_is_full;
@@ -54,11 +56,13 @@ pub struct Admission {
     took_office: Moment,
     /// Requests that are yet to be admitted or refused.
     arrivals: Vec<(Asker, EncodedRequest)>,
+    expiry: KeyExpiry,
 }
 
 impl Admission {
-    pub fn new(took_office: Moment) -> Self {
-        Self { took_office, arrivals: Vec::new() }
+    pub fn load(env: &Env, tables: &mut Tables) -> Result<Self, Damaged> {
+        let expiry = KeyExpiry::load(env, tables)?;
+        Ok(Self { took_office: env.now.moment, arrivals: Vec::new(), expiry })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -75,9 +79,17 @@ impl Admission {
     ) -> Result<(), Damaged> {
         if let EntityAsk::Recall { entity, key, .. }
         | EntityAsk::Cancel(Cancellation { entity, key, .. }) = &ask
-            && padded_keys::answer(env, asker, (entity, key), (queues, tables), proposal, out)?
         {
-            return Ok(());
+            if padded_keys::answer(env, asker, (entity, key), (queues, tables), proposal, out)? {
+                return Ok(());
+            }
+            let date = date_of(key);
+            if let Some(doubt) = self.expiry.doubt(date) {
+                out.reply(asker, doubt);
+                return Ok(());
+            }
+            self.expiry.refuses(env, (date, queues.view.retention), tables, proposal)?;
+            self.withdraw_expired(env, tables, (queues, budget, proposal), out)?;
         }
         match ask {
             EntityAsk::Invoke(request) => match check(&request) {
@@ -91,30 +103,30 @@ impl Admission {
                 }
             }
             EntityAsk::Recall { entity, key, nonce } => {
-                let id = InvocationId::of(&entity, &key);
+                let key @ KeyId { id, .. } = KeyId::of(&entity, &key);
                 if queues.open.contains(id) || self.arrivals.iter().any(|(_, it)| it.id() == id) {
                     out.reply(asker, still_running());
                 } else {
                     proposal.ask(
                         env,
-                        (asker, recall_bytes(tables, id)?),
-                        Item::Recall { entity, id, nonce },
+                        (asker, recall_bytes(tables, key)?),
+                        Item::recall(entity, key, nonce),
                         out,
                     );
                 }
             }
             EntityAsk::Cancel(cancellation) => {
-                let id = cancellation.id();
-                if proposal.questions.admit(env, asker, recall_bytes(tables, id)?, out) {
+                let key = cancellation.key_id();
+                if let Some(reply) = too_early(env, key.date)
+                    && !queues.open.contains(key.id)
+                    && tables.conclusion(&cancellation.entity, key)?.is_none()
+                {
+                    out.reply(asker, reply);
+                } else if proposal.questions.admit(env, asker, recall_bytes(tables, key)?, out) {
                     let entity = cancellation.entity.clone();
                     proposal.push(Item::Cancel(cancellation));
-                    proposal.ending.insert(id);
-                    let Some(call) = queues.withdraw(id) else { return Ok(()) };
-                    budget.release(call.permit);
-                    // Its end may be logged already, so only the log can say what its callers hear.
-                    for (asker, _) in call.askers {
-                        repeat(env, asker, (entity.clone(), id), tables, proposal, out)?;
-                    }
+                    proposal.ending.insert(key.id);
+                    withdraw(env, (entity, key), tables, (queues, budget, proposal), out)?;
                 }
             }
         }
@@ -129,14 +141,16 @@ impl Admission {
         (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
+        let retention = queues.view.retention;
+        self.expiry.poll(env, retention, tables, proposal)?;
         let count = portion(env.now.moment - self.took_office, self.arrivals.len());
         let mut rest = self.arrivals.drain(..count);
         while rest.len() > 0 {
             let chunk = rest.as_slice().iter().take(WARM_KEYS);
-            let ids: SmallVec<[_; WARM_KEYS]> = chunk.map(|(_, request)| request.id()).collect();
-            tables.warm(Table::Ids, ids.iter().map(|id| &id.0[..]));
-            for (asker, request) in rest.by_ref().take(WARM_KEYS) {
-                let (id, seal) = (request.id(), request.seal());
+            let keys: SmallVec<[_; WARM_KEYS]> = chunk.map(|(_, it)| it.key_id()).collect();
+            tables.warm_conclusions(keys.iter().copied());
+            for (key, (asker, request)) in keys.into_iter().zip(rest.by_ref()) {
+                let (id, seal) = (key.id, request.seal());
                 if let Some(slot) = queues.open.find(id) {
                     let open = &mut queues.open[slot];
                     if open.askers.len() >= ASKERS {
@@ -147,9 +161,10 @@ impl Admission {
                         open.askers.push((asker, seal));
                     }
                 } else if proposal.ending.contains(&id)
-                    || tables.conclusion(request.entity(), id)?.is_some()
+                    || tables.conclusion(request.entity(), key)?.is_some()
+                    || self.expiry.refuses(env, (key.date, retention), tables, proposal)?
                 {
-                    repeat(env, asker, (request.entity().clone(), id), tables, proposal, out)?;
+                    repeat(env, asker, (request.entity().clone(), key), tables, proposal, out)?;
                 } else if let Some(padded) = padded_keys::of_request(env, &request, queues, tables)?
                 {
                     let entity = request.entity().clone();
@@ -160,7 +175,11 @@ impl Admission {
                     let (bytes, request) = (request.body_bytes(), request.decode().into());
                     proposal.push_sized(Item::Unpad { request, padded }, bytes);
                     proposal.ending.insert(id);
-                    repeat(env, asker, (entity, id), tables, proposal, out)?;
+                    repeat(env, asker, (entity, key), tables, proposal, out)?;
+                } else if let Some(objection) = self.expiry.objection(env, key.date, retention)
+                    && !request.is_query()
+                {
+                    proposal.refuse_once_proven(asker, seal, objection, out);
                 } else {
                     match permit(env, (asker, &request), queues, budget) {
                         Ok(permit) => {
@@ -178,21 +197,55 @@ impl Admission {
                 }
             }
         }
+        drop(rest);
+        self.withdraw_expired(env, tables, (queues, budget, proposal), out)
+    }
+
+    /// Ends the open calls that the floor has passed, since a turn of theirs would be void.
+    fn withdraw_expired(
+        &mut self,
+        env: &Env,
+        tables: &mut Tables,
+        (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
+        out: &mut Out,
+    ) -> Result<(), Damaged> {
+        let Some(floor) = self.expiry.take_risen_floor() else { return Ok(()) };
+        let keys = queues.open.requests().map(|request| (request.entity(), request.key_id()));
+        let expired = keys.filter(|(_, key)| key.date.is_some_and(|date| date < floor));
+        for call in Vec::from_iter(expired.map(|(entity, key)| (entity.clone(), key))) {
+            withdraw(env, call, tables, (queues, budget, proposal), out)?;
+        }
         Ok(())
     }
 }
 
-/// Has the log answer a caller whose ID is used.
+/// Closes a call unless it is suspended. Its end may be logged already, so only the log can say what its
+/// callers hear.
+fn withdraw(
+    env: &Env,
+    (entity, key): (Entity, KeyId),
+    tables: &mut Tables,
+    (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
+    out: &mut Out,
+) -> Result<(), Damaged> {
+    let Some(call) = queues.withdraw(key.id) else { return Ok(()) };
+    budget.release(call.permit);
+    let mut askers = call.askers.into_iter();
+    askers
+        .try_for_each(|(asker, _)| repeat(env, asker, (entity.clone(), key), tables, proposal, out))
+}
+
+/// Has the log answer a caller whose key is used or has expired.
 fn repeat(
     env: &Env,
     asker: Asker,
-    (entity, id): (Entity, InvocationId),
+    (entity, key): (Entity, KeyId),
     tables: &mut Tables,
     proposal: &mut Proposal,
     out: &mut Out,
 ) -> Result<(), Damaged> {
-    let recall = Item::Recall { entity, id, nonce: Seal::default() };
-    proposal.ask(env, (asker, recall_bytes(tables, id)?), recall, out);
+    let recall = Item::recall(entity, key, Seal::default());
+    proposal.ask(env, (asker, recall_bytes(tables, key)?), recall, out);
     Ok(())
 }
 

@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `budget` | Says how much work of each class may be in hand, and whose. |
-//! | `admission` | Lets clients' calls in, or refuses them. |
+//! | `admission` | Lets clients' calls in, or refuses them. `key_expiry` says which keys are too old. |
 //! | `queues` | Keeps the open invocations, and starts each entity's runs. |
 //! | `endings` | Turns what comes back from a crew into log items. |
 //! | `proposal` | Gathers log items into entries. `until_proven` holds the answers that wait for one. |
@@ -22,6 +22,7 @@ mod effects;
 mod endings;
 mod feed_watchers;
 mod invocation;
+mod key_expiry;
 mod listing;
 mod operator;
 mod padded_keys;
@@ -126,7 +127,7 @@ impl Leader {
             proposal.push(publication(env, term));
         }
         let mut leader = Self {
-            admission: Admission::new(now),
+            admission: Admission::load(env, tables)?,
             queues: Queues::load(env, tables, (shard, term), &mut budget, suspensions)?,
             budget,
             waits: Waits::default(),
@@ -445,11 +446,19 @@ impl Leader {
                         self.proposal.ending.remove(&statement.id);
                         sends.replies.answer(asker.call(), &statement, seal)
                     }
+                    Answer::Expired(statement) => {
+                        self.proposal.ending.remove(&statement.key.id);
+                        sends.replies.answer(asker.call(), &statement, seal)
+                    }
                     Answer::Admin(answer) => out.reply_admin(asker, *held.unwrap_or(answer)),
-                    Answer::Concluded(entity, statement) => {
+                    Answer::Concluded(entity, date, statement) => {
                         self.proposal.ending.remove(&statement.id);
-                        let owed =
-                            Owed { outcome: (statement, seal), entity, askers: [asker].into() };
+                        let owed = Owed {
+                            outcome: (statement, seal),
+                            entity,
+                            date,
+                            askers: [asker].into(),
+                        };
                         sends.repeat(now, owed, tables, &mut self.proposal, out)?;
                     }
                 }
@@ -471,7 +480,7 @@ impl Leader {
         out.meter.record_ending(now, self.proposal.shard, &entity);
         self.sends.replies.conclude(
             now,
-            Owed { outcome, entity, askers },
+            Owed { outcome, entity, date: invocation.request.key_id().date, askers },
             &mut invocation.permit,
             out,
         );

@@ -1,6 +1,7 @@
 //! Finds what release 0.1 stored under an idempotency key with spaces round it, which every
 //! interface now drops. Invoking, recalling and cancelling all look under the same spellings.
 
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::{Entity, InvocationId, Name};
@@ -42,14 +43,14 @@ pub fn answer(
     proposal: &mut Proposal,
     out: &mut Out,
 ) -> Result<bool, Damaged> {
-    let plain = InvocationId::of(entity, key);
+    let plain = KeyId::of(entity, key);
     for padded in spellings(env, key) {
-        let id = InvocationId::of(entity, &padded);
+        let spelt @ KeyId { id, .. } = KeyId::of(entity, &padded);
         let is_open = queues.open.contains(id);
-        if !is_open && tables.conclusion(entity, id)?.is_none() {
+        if !is_open && tables.conclusion(entity, spelt)?.is_none() {
             continue;
         }
-        if queues.open.contains(plain) || tables.conclusion(entity, plain)?.is_some() {
+        if queues.open.contains(plain.id) || tables.conclusion(entity, plain)?.is_some() {
             break;
         } else if is_open {
             out.reply(asker, still_running());

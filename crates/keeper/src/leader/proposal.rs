@@ -132,9 +132,16 @@ impl Proposal {
 
     /// Turns a call away. Overload is told only once the log has shown that this leader still leads.
     pub fn refuse(&mut self, asker: Asker, request: Seal, reply: Reply, out: &mut Out) {
-        if !matches!(reply, Reply::Full | Reply::Overloaded) {
+        if matches!(reply, Reply::Full | Reply::Overloaded) {
+            self.refuse_once_proven(asker, request, reply, out);
+        } else {
             out.refuse(asker, request, reply);
-        } else if self.overloaded.len() < HELD_REFUSALS {
+        }
+    }
+
+    /// For a reply which says that the call's key is unused. A deposed leader cannot know that.
+    pub fn refuse_once_proven(&mut self, asker: Asker, request: Seal, reply: Reply, out: &mut Out) {
+        if self.overloaded.len() < HELD_REFUSALS {
             let entry = self.next_entry();
             self.overloaded.hold(entry, (asker, request, reply));
         } else {

@@ -89,3 +89,6 @@ pub const ASK_FOR_SALVAGE_EVERY: Duration = ms(1000);
 pub const REST_AFTER_CANCELLED_SPLIT: Duration = ms(3_600_000);
 /// Clients reach a new shard only once the directory has heard that it has adopted its slots.
 pub const FINISH_SPLIT_AGAIN: Backoff = Backoff::new(ms(20), ms(200));
+
+/// How often a leader looks for dated keys that are due to go. Their dates are whole seconds.
+pub const EXPIRE_KEYS_EVERY: Duration = Duration::from_secs(1);

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use twinrun_proto::Moment;
-use twinrun_proto::disk::{Damaged, Scan, Table};
+use twinrun_proto::disk::{Damaged, Scan};
 use twinrun_proto::slots::SlotRange;
 use twinrun_replication::{Log, Replicator};
 use twinrun_shard::split::KeptKey;
@@ -90,6 +90,8 @@ impl Upkeep {
             && let Some(membership) = log.membership_at(head.index())
         {
             let lineage = replicator.lineage_through(head.last_entry());
+            // Only a checkpoint frees files.
+            state.tables.let_store_expire();
             state.tables.store.checkpoint(super::stored_head(&head, membership, &lineage));
             self.checkpointed = head.index();
             self.jitter = local.rng.random_range(0.75..1.0);
@@ -115,8 +117,7 @@ impl Upkeep {
         match scrub.scan.next(env.config.tuning.chunk_bytes / PIECES)? {
             Some(rows) => {
                 scrub.found.add_rows(&rows);
-                // Both halves of a split keep the history.
-                let divisible = rows.iter().filter(|row| row.table != Table::History);
+                let divisible = rows.iter().filter(|row| row.table.is_divided());
                 let bytes: usize = divisible.map(|row| row.key.len() + row.value.len()).sum();
                 scrub.divisible_bytes = scrub.divisible_bytes.map(|sum| sum + bytes as u64);
             }

@@ -1,10 +1,13 @@
 //! What operators have decided about the work that leaders may start.
 
+mod encoding;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Revision, Setting, Subject};
+use crate::retention::Retention;
 use crate::view::{Builds, OTHER_SERVICES, ServicePolicy, Trust, View};
 use crate::{BuildId, MachineId, Name, TimelineId};
 
@@ -14,6 +17,7 @@ use crate::{BuildId, MachineId, Name, TimelineId};
 /// Two copies are merged subject by subject. After a forced recovery of the directory, a shard's may
 /// hold changes that the directory has lost, and lack those that it has made since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Policies {
     /// A restored shard holds those of the cluster that was backed up, and must not follow them.
     pub history: TimelineId,
@@ -26,6 +30,9 @@ pub struct Policies {
     pub withdrawn_build: Option<BuildId>,
     pub rolled_back_builds: BTreeSet<BuildId>,
     pub machines: BTreeMap<MachineId, Trust>,
+    /// It is encoded last, and only if `changed` lists it, which no earlier release's policies do.
+    #[serde(skip)]
+    pub retention: Retention,
 }
 
 impl Policies {
@@ -41,6 +48,7 @@ impl Policies {
             withdrawn_build: view.added.withdrawn_build,
             rolled_back_builds: view.added.rolled_back_builds.clone(),
             machines: view.machines.iter().map(|(id, it)| (*id, it.trust.clone())).collect(),
+            retention: view.retention,
         }
     }
 
@@ -54,6 +62,7 @@ impl Policies {
         view.builds.registered.append(&mut registered);
         view.added.withdrawn_build = self.withdrawn_build;
         view.added.rolled_back_builds = self.rolled_back_builds.clone();
+        view.retention = self.retention;
         for (machine, trust) in &self.machines {
             view.machines.entry(*machine).or_default().trust = trust.clone();
         }
@@ -143,6 +152,7 @@ impl Policies {
                 (self.builds, self.withdrawn_build) = (from.builds.clone(), from.withdrawn_build);
                 self.rolled_back_builds = from.rolled_back_builds.clone();
             }
+            Subject::Retention => self.retention = from.retention,
             Subject::Node(_) | Subject::Alarm | Subject::Splits => {}
         }
     }

@@ -8,10 +8,11 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::View;
+use crate::order::Subject;
 use crate::version::Version;
 
-/// The original fields, the added ones, and those added to each placement.
-const PARTS: usize = 3;
+/// The original fields, the added ones, those added to each placement, and the retention.
+const PARTS: usize = 4;
 
 #[derive(Serialize)]
 struct OriginalFieldsOf<'a>(#[serde(with = "View")] &'a View);
@@ -23,16 +24,24 @@ impl View {
     fn stores_added(&self) -> bool {
         self.protocol >= Version::ADDED_VIEW_FIELDS
     }
+
+    fn stores_retention(&self) -> bool {
+        self.stores_added() && self.added.revisions.recent.contains_key(&Subject::Retention)
+    }
 }
 
 impl Serialize for View {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut parts = serializer.serialize_tuple(if self.stores_added() { PARTS } else { 1 })?;
+        let count = 1 + 2 * usize::from(self.stores_added()) + usize::from(self.stores_retention());
+        let mut parts = serializer.serialize_tuple(count)?;
         parts.serialize_element(&OriginalFieldsOf(self))?;
         if self.stores_added() {
             parts.serialize_element(&self.added)?;
             let joined: Vec<_> = self.placement.values().map(|it| &it.joined).collect();
             parts.serialize_element(&joined)?;
+        }
+        if self.stores_retention() {
+            parts.serialize_element(&self.retention)?;
         }
         parts.end()
     }
@@ -61,6 +70,10 @@ impl<'de> Visitor<'de> for Parts {
             let joined: Vec<_> =
                 parts.next_element()?.ok_or_else(|| Error::invalid_length(2, &self))?;
             view.placement.values_mut().zip(joined).for_each(|(it, joined)| it.joined = joined);
+        }
+        if view.stores_retention() {
+            view.retention =
+                parts.next_element()?.ok_or_else(|| Error::invalid_length(3, &self))?;
         }
         Ok(view)
     }

@@ -38,6 +38,9 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
         Change::EditService(name, edit) => {
             apply(view, &Change::SetService(name.clone(), edit.applied_to(view.policy(name))), at)
         }
+        Change::EditRetention(edit) => {
+            edit.applied_to(view.retention).map(|it| view.retention = it)
+        }
         Change::Order(_) | Change::Nothing => Err("this is no change to the view".into()),
         Change::Reinstate(sealed) => orders::reinstate(view, sealed),
         Change::PauseHandler { name, is_paused: true } => {

@@ -139,6 +139,7 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         Quarantine { machine, .. } | Release { machine } => {
             Vec::from_iter(quarantine::find_machine(view, machine).map(Subject::Machine))
         }
+        EditRetention(_) => vec![Subject::Retention],
         ClearAlarm => vec![Subject::Alarm],
         ActivateBuild(_) | TryBuild(_) | RollBack(_) => vec![Subject::Builds],
         Split { .. } | CancelSplit(_) => vec![Subject::Splits],

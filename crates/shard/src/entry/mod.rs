@@ -8,15 +8,16 @@ mod writer;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::Intervention;
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement, Token};
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{AttemptId, Crew};
 use twinrun_proto::request::{Cancellation, Request, Subject};
-use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::time::{Date, WitnessedTime};
 use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, Timestamp, codec};
+use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, TimelineId, Timestamp, codec};
 
 pub use self::sends::{Receiving, Sending};
 pub use self::writer::{EncodedTurn, EntryWriter};
@@ -130,6 +131,28 @@ pub enum Item {
     /// A report that came while too few workers were up to bear out a time.
     UndatedReport(ClaimReport),
     Policies(Box<twinrun_proto::Sealed<twinrun_proto::order::Policies>>),
+    Keys(KeyStep),
+}
+
+/// The items about dated idempotency keys.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum KeyStep {
+    Recall {
+        entity: Entity,
+        key: KeyId,
+        nonce: Seal,
+    },
+    /// Raises the floor, and drops the buckets below it. The logged policy must allow that at this time.
+    Expire {
+        floor: Date,
+        time: WitnessedTime,
+    },
+    /// Raises the floor over every key that the cluster which was backed up can have taken by this
+    /// time. It does so once for each restored timeline.
+    RefuseLost {
+        timeline: TimelineId,
+        time: WitnessedTime,
+    },
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +179,13 @@ pub struct Deduplication {
 }
 
 impl Item {
+    pub fn recall(entity: Entity, key: KeyId, nonce: Seal) -> Self {
+        match key.date {
+            None => Self::Recall { entity, id: key.id, nonce },
+            Some(_) => Self::Keys(KeyStep::Recall { entity, key, nonce }),
+        }
+    }
+
     /// The invocation that this item ends or charges, unless it holds turns.
     pub fn candidate(&self) -> Option<&Candidate> {
         match self {

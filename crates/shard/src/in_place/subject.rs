@@ -1,6 +1,7 @@
 //! The invocation that a turn is about.
 
 use bumpalo::Bump;
+use twinrun_proto::dated::{KeyId, date_of};
 use twinrun_proto::disk::Hasher;
 use twinrun_proto::request::{Origin, Purpose, Subject};
 use twinrun_proto::stream::SendId;
@@ -42,7 +43,8 @@ impl<'a> SubjectRef<'a> {
             OriginRef::Send(id, _) => id.invocation(),
             OriginRef::Query(nonce) => InvocationId::of_query(entity.name, nonce),
         };
-        let (seal, id) = (Seal(rest.word()?), IdRef::new(id, hasher));
+        let date = if let OriginRef::Client(key) = origin { date_of(key) } else { None };
+        let (seal, id) = (Seal(rest.word()?), IdRef::new(KeyId { id, date }, hasher));
         Some(Self { encoded: rest.since(start), entity, origin, seal, id })
     }
 

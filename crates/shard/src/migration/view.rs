@@ -32,6 +32,7 @@ pub fn view(old: released::View) -> View {
         remands: each(old.remands, attempt),
         alarm: old.alarm.map(|released::Alarm { since, message }| Alarm { since, message }),
         builds: builds(old.builds),
+        retention: Default::default(),
         added: Default::default(),
     }
 }

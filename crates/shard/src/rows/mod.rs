@@ -26,7 +26,7 @@ pub use self::effects::{
 };
 pub use self::history::{Links, OpenPage, PageId};
 pub use self::home::Home;
-pub use self::ids::IdRow;
+pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey};
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::sends::*;
@@ -74,6 +74,7 @@ book! {
         b'G' KeptKey => twinrun_proto::slots::SlotRange,
         b'H' OpenPageKey => OpenPage,
         b'I' InboundKey => Inbound,
+        b'K' BucketKey => Bucket,
         b'L' LossesKey => Losses,
         b'M' LayoutKey => Layout,
         b'O' OutboundKey => Outbound,
@@ -89,6 +90,7 @@ book! {
     }
     is_copied {
         b'd' StrikesKey => Strikes,
+        b'k' KeyWindowKey => KeyWindow,
         b'p' PoliciesKey => twinrun_proto::order::Policies,
     }
     moves {
@@ -113,7 +115,7 @@ impl Home {
                 let entity = str::from_utf8(key).map_err(|error| Damaged(error.to_string()))?;
                 Self::Slot(Slot::of_name(entity, roots).offset)
             }
-            Table::Ids => {
+            Table::Ids | Table::DatedIds => {
                 value.and_then(|it| IdRow::offset(key, it)).map_or(Self::Both, Self::Slot)
             }
             Table::History => Self::Both,

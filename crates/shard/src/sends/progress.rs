@@ -1,6 +1,7 @@
 //! What a sending shard's rows say of an invocation's direct sends.
 
 use twinrun_proto::client::Sends;
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::stream::Undelivered;
@@ -26,9 +27,9 @@ pub fn is_pending(tables: &mut Tables, send: OutstandingKey) -> Result<bool, Dam
 }
 
 /// About how large the answer to a recall is. Its sends' bounces can far outweigh its result.
-pub fn recall_bytes(tables: &mut Tables, id: InvocationId) -> Result<usize, Damaged> {
-    let mut bytes = tables.size_of(&id)?;
-    for send in tables.get(&id)?.iter().flat_map(sends_of) {
+pub fn recall_bytes(tables: &mut Tables, key: KeyId) -> Result<usize, Damaged> {
+    let Some((conclusion, mut bytes)) = tables.sized_conclusion(key)? else { return Ok(0) };
+    for send in sends_of(&conclusion) {
         bytes += tables.size_of(&UndeliveredKey(send))?;
     }
     Ok(bytes)

@@ -8,8 +8,8 @@ use twinrun_proto::slots::SlotMap;
 use crate::context::Context;
 use crate::output::{Lost, Note};
 use crate::rows::{
-    BookKey, Home, Inheritance, InheritanceKey, KeptKey, Layout, LossesKey, Queued, QueuedKey,
-    STAYING_PREFIXES, decode,
+    BookKey, BucketKey, Home, Inheritance, InheritanceKey, KeptKey, Layout, LossesKey, Queued,
+    QueuedKey, STAYING_PREFIXES, decode,
 };
 use crate::tables::Tables;
 
@@ -17,8 +17,10 @@ use crate::tables::Tables;
 /// that the child's first entry does, so the overlay is empty.
 pub(crate) fn leave_parent(tables: &mut Tables) -> Result<(), Damaged> {
     let routes = tables.layout()?.routes.clone();
-    // The files that the child shares may still hold rows that the parent has shed.
-    for &prefix in STAYING_PREFIXES.iter().filter(|prefix| **prefix != KeptKey::PREFIX) {
+    // The files that the child shares may still hold rows that the parent has shed. They hold all its
+    // dated rows, too.
+    let of_files = [KeptKey::PREFIX, BucketKey::PREFIX];
+    for &prefix in STAYING_PREFIXES.iter().filter(|prefix| !of_files.contains(prefix)) {
         let rows = tables.store.book(&[prefix][..]..&[prefix + 1][..], usize::MAX)?;
         for Row { table, key, value } in rows {
             tables.replace_bytes(table, &key, Some(&value), None);

@@ -86,10 +86,9 @@ impl Tables {
 
     /// Every agreed row. They add up to [`Tables::stored_sum`].
     pub fn scan(&mut self) -> Box<dyn Scan> {
-        match self.shed_rows().transpose() {
-            None => self.store.scan(),
-            Some(is_shed) => Box::new(KeptRows { all: self.store.scan(), is_shed }),
-        }
+        let left_out = [self.shed_rows(), self.dropped_rows()].map(Result::transpose);
+        let leave_out = |all, is_shed| Box::new(KeptRows { all, is_shed }) as _;
+        left_out.into_iter().flatten().fold(self.store.scan(), leave_out)
     }
 
     /// Tells the store which rows it may drop. One that cannot read that fails its next scan.
@@ -110,6 +109,9 @@ impl Tables {
 
 /// A malformed row is kept, so that the scrub finds it.
 fn owner(table: Table, key: &[u8], value: &[u8], roots: u16) -> Home {
+    if !table.is_divided() {
+        return Home::Both;
+    }
     Home::of(table, key, Some(value), roots).unwrap_or(Home::Shard)
 }
 

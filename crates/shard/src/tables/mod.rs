@@ -1,5 +1,7 @@
 //! A shard's rows: a store that holds only what two replicas agree on, and an overlay above it.
 
+mod conclusions;
+mod expiry;
 mod overlay;
 mod state;
 
@@ -10,15 +12,17 @@ use bytes::Bytes;
 use serde::Serialize;
 use smallvec::SmallVec;
 use twinrun_proto::disk::{self, Damaged, Hasher, Row, Store, Table};
-use twinrun_proto::fault::{FaultKind, Faults};
-use twinrun_proto::proof::Conclusion;
+use twinrun_proto::fault::Faults;
 use twinrun_proto::{Entity, InvocationId, Seal, codec};
 
+use self::expiry::DatedChanges;
+pub use self::expiry::due_buckets;
 use self::overlay::Overlay;
 pub use self::state::{State, decode_state};
-use crate::address::{Address, EntityRef, IdRef};
+use crate::address::{Address, EntityRef};
 use crate::rows::{
-    BookKey, Hold, HoldKey, IdRow, Key, Layout, LayoutKey, RawKey, StrikesKey, decode,
+    BookKey, Hold, HoldKey, Key, KeyWindow, KeyWindowKey, Layout, LayoutKey, RawKey, StrikesKey,
+    decode,
 };
 use crate::sum::{Sum, row_digest};
 
@@ -77,6 +81,9 @@ pub struct Tables {
     layout: Option<Arc<Layout>>,
     /// What a shard's layout is while it has no such row.
     unsplit: Arc<Layout>,
+    /// As the overlay shows it. `None` until it has been read.
+    key_window: Option<KeyWindow>,
+    dated_changes: DatedChanges,
     /// `None` until the store has been asked.
     may_have_holds: Option<bool>,
     faults: Faults,
@@ -96,6 +103,8 @@ impl Tables {
             divisible_bytes: 0,
             layout: None,
             unsplit: unsplit.into(),
+            key_window: None,
+            dated_changes: DatedChanges::new(),
             may_have_holds: None,
             faults,
             earlier: Map::default(),
@@ -130,7 +139,7 @@ impl Tables {
     /// Forgets the changes of entries after `index`, which left the rows with this sum.
     pub(crate) fn roll_back(&mut self, index: u64, sum: Sum) {
         self.overlay.roll_back(index);
-        (self.sum, self.layout) = (sum, None);
+        (self.sum, self.layout, self.key_window) = (sum, None, None);
     }
 
     /// The rows that the entry being applied has changed so far, in the order of their last changes.
@@ -255,21 +264,6 @@ impl Tables {
     pub(crate) fn open_hold(&mut self, entity: &Entity) -> Result<Slot<Hold>, Damaged> {
         self.may_have_holds = Some(true);
         self.open(&HoldKey(entity))
-    }
-
-    pub fn conclusion(
-        &mut self,
-        entity: &Entity,
-        id: InvocationId,
-    ) -> Result<Option<Conclusion>, Damaged> {
-        let found = self.get(&id)?;
-        Ok(found.filter(|_| self.faults.chance(FaultKind::ForgetId, Some(entity)).is_none()))
-    }
-
-    #[inline]
-    pub(crate) fn is_concluded(&mut self, entity: EntityRef, id: &IdRef) -> Result<bool, Damaged> {
-        Ok(self.read(Table::Ids, id.key(), |value| value.is_some())?
-            && self.conclusion(&entity.to_entity(), id.id)?.is_some())
     }
 
     /// Fetches rows into the processor's cache together, which is far quicker than one by one.
@@ -400,40 +394,17 @@ impl Tables {
         key: &[u8],
         value: Option<&[u8]>,
     ) -> Result<(), Damaged> {
-        let old = self.get_raw(table, key)?;
-        if old.as_deref() != value {
+        if (table, key) == (Table::Metadata, &[KeyWindowKey::PREFIX]) {
+            return value.map_or(Ok(()), |parents| self.inherit_key_window(decode(parents)?));
+        }
+        let (old, sum_before) = (self.get_raw(table, key)?, self.sum);
+        if old.as_deref() != value && !self.is_dropped(table, key)? {
             self.replace_bytes(table, key, old.as_deref(), value);
+            if let Some(date) = table.date_of(key) {
+                self.dated_changes.note(date, sum_before.0, self.sum.0);
+            }
         }
         Ok(())
-    }
-
-    /// Writes the row of a client's invocation that has ended.
-    pub(crate) fn insert_conclusion(
-        &mut self,
-        entity: &Entity,
-        id: InvocationId,
-        conclusion: &Conclusion,
-    ) {
-        let id = IdRef::new(id, self.hasher);
-        self.insert_conclusion_with(self.locate(entity), &id, |out| {
-            codec::encode_into(conclusion, out)
-        });
-    }
-
-    /// The same, for a conclusion whose encoding `write` appends. Returns that encoding.
-    #[inline]
-    pub(crate) fn insert_conclusion_with(
-        &mut self,
-        entity: EntityRef,
-        id: &IdRef,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) -> &[u8] {
-        let tail = IdRow::tail(entity.slot(self.roots()));
-        let (row, _) = self.write(Address::new(Table::Ids, id.key()), 0, |out| {
-            write(out);
-            out.extend_from_slice(&tail);
-        });
-        &row[..row.len() - tail.len()]
     }
 
     fn unless_foreign<K: Key>(&mut self, row: Option<K::Row>) -> Result<Option<K::Row>, Damaged> {
@@ -489,6 +460,9 @@ impl Tables {
         key: disk::Key,
         look: impl FnOnce(Option<&[u8]>) -> T,
     ) -> Result<T, Damaged> {
+        if self.is_dropped(table, key.bytes)? {
+            return Ok(look(None));
+        }
         let stored;
         Ok(look(match self.overlay.get(table, key) {
             Some(value) => value,

@@ -93,7 +93,7 @@ fn summary(applied: &Applied) -> String {
         AnyStatement::Concluded(it) => {
             format!("{} in {}", end(&it.conclusion.end), it.conclusion.attempts)
         }
-        AnyStatement::Answer(Answer::Concluded(_, it)) => {
+        AnyStatement::Answer(Answer::Concluded(.., it)) => {
             format!("recalls {}", end(&it.conclusion.end))
         }
         AnyStatement::Answer(Answer::Unused(_)) => "unused".into(),

@@ -1,5 +1,6 @@
 //! Whole entries, applied to a replica in memory. Effects, history and the directory have their own.
 
+mod dated_keys;
 mod items;
 mod queries;
 mod released_logs;

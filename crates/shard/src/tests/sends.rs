@@ -3,6 +3,7 @@
 use twinrun_proto::admin::{AdminAnswer, Intervention, Mark, SendAction};
 use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Token};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{Commit, Ending, Outgoing, dated_input_seal, input_seal};
@@ -371,7 +372,7 @@ fn a_repeat_calls_a_send_committed_only_once_the_log_has_proof_of_that() {
         let (entity, nonce) = (account("ann"), Default::default());
         let id = request(&entity, "one").subject.id();
         match rig.apply(vec![Item::Recall { entity, id, nonce }]).statements.pop() {
-            Some(AnyStatement::Answer(Answer::Concluded(_, concluded))) => concluded.sends,
+            Some(AnyStatement::Answer(Answer::Concluded(.., concluded))) => concluded.sends,
             other => panic!("{other:?}"),
         }
     };
@@ -402,7 +403,7 @@ fn the_size_of_a_recall_includes_the_reasons_of_its_bounces() {
     let mut rig = Rig::new();
     let (batch, subject) = pay(&mut rig, "one");
     let id = request(&account("ann"), "one").subject.id();
-    assert!(recall_bytes(&mut rig.state.tables, id).unwrap() < 1000);
+    assert!(recall_bytes(&mut rig.state.tables, KeyId { id, date: None }).unwrap() < 1000);
     let decline = rig.turn(&subject, Ending::Decline { reason: "x".repeat(1000) });
     for statement in rig.apply(vec![accept(prove(batch)), decline]).statements {
         match statement {
@@ -416,7 +417,7 @@ fn the_size_of_a_recall_includes_the_reasons_of_its_bounces() {
             _ => {}
         }
     }
-    assert!(recall_bytes(&mut rig.state.tables, id).unwrap() > 1000);
+    assert!(recall_bytes(&mut rig.state.tables, KeyId { id, date: None }).unwrap() > 1000);
 }
 
 #[test]

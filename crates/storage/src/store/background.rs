@@ -54,8 +54,9 @@ impl<T: Send + 'static> Drop for Background<T> {
 
 /// See [`Store::add_up`](twinrun_proto::disk::Store::add_up).
 pub fn add_up(shared: &Arc<Shared>, layers: &Layers, term: RowFn<u64>) -> Background<u64> {
-    let tables = [Table::State, Table::Ids, Table::Metadata];
-    let (tables, hasher) = (tables.map(|it| (it, Layer::sources(&layers.of(it)))), layers.hasher);
+    let tables = Table::ALL.into_iter().filter(|table| table.is_divided());
+    let tables = Vec::from_iter(tables.map(|it| (it, Layer::sources(&layers.of(it)))));
+    let hasher = layers.hasher;
     Background::start(shared, layers.shard, move |is_unwanted| {
         let mut sum = 0u64;
         for (table, sources) in &tables {

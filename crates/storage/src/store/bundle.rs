@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use twinrun_proto::disk::{Damaged, Key};
 
+use super::dates::Dates;
 use super::locator::Locator;
 use super::run::{BlockStart, Run, RunInfo};
 use super::run_writer::{MERGED_MARGIN_BITS, SPILLED_PREFIX_BITS};
@@ -48,6 +49,8 @@ pub struct Bundle {
     /// Oldest first. There are several only if they were spilled.
     pub runs: Vec<Arc<Run>>,
     guide: Guide,
+    /// Of all its runs, if their table is dated.
+    pub dates: Option<Dates>,
 }
 
 /// What decides the memory that a bundle's locator and block indexes take.
@@ -92,7 +95,7 @@ impl Footprint {
 
 impl Bundle {
     pub fn of_one(run: Run, guide: Guide) -> Self {
-        Self { runs: vec![Arc::new(run)], guide }
+        Self { dates: run.dates, runs: vec![Arc::new(run)], guide }
     }
 
     /// `parts` are adjacent, oldest first, and spilled.
@@ -102,7 +105,8 @@ impl Bundle {
             _ => unreachable!("only spilled runs are bundled"),
         });
         let guide = Guide::Spilled(Locator::merge(&locators.collect::<Vec<_>>(), u32::MAX));
-        Self { runs: parts.iter().flat_map(|part| part.runs.clone()).collect(), guide }
+        let dates = parts.iter().filter_map(|part| part.dates).reduce(Dates::union);
+        Self { runs: parts.iter().flat_map(|part| part.runs.clone()).collect(), guide, dates }
     }
 
     pub fn footprint(&self) -> Footprint {
@@ -134,7 +138,7 @@ impl Bundle {
         let locator = Locator::merge(&[(finer, self.runs.len())], bits);
         let guide =
             if self.is_spilled() { Guide::Spilled(locator) } else { Guide::Merged(locator) };
-        Some(Self { runs: self.runs.clone(), guide })
+        Some(Self { runs: self.runs.clone(), guide, dates: self.dates })
     }
 
     fn locator(&self) -> Option<&Locator> {

@@ -50,9 +50,9 @@ impl Manifest {
     }
 
     pub fn parse(bytes: &[u8], shard: ShardId) -> Option<Self> {
-        // Format 2 ends before the list of history runs, and formats 3 to 5 before the salts. A zero
-        // is an empty list.
-        let body = [frame::parse(bytes, Self::place(shard))?, &[0, 0]].concat();
+        // Format 2 ends before the list of history runs, and formats 3 to 5 before that of dated
+        // IDs. A zero is an empty list.
+        let body = [frame::parse(bytes, Self::place(shard))?, &[0; 3]].concat();
         let manifest: Self = postcard::from_bytes(&body).ok()?;
         (OLDEST_FORMAT..=FORMAT).contains(&manifest.format).then_some(manifest)
     }
@@ -286,7 +286,9 @@ fn open_runs(
     let mut layers = Vec::new();
     for some in runs.chunks(RUNS_JOINED_AT_THE_START) {
         let bundles = some.iter().map(open).collect::<Result<Vec<_>, Damaged>>()?;
-        for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled()) {
+        // Only the bundler knows which of a dated table's runs belong together.
+        for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled() && !table.is_dated())
+        {
             layers.push(Layer::Saved(match alike {
                 [alone] => alone.clone(),
                 several => Arc::new(Bundle::join(several)),

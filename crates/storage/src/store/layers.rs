@@ -1,14 +1,15 @@
 //! The immutable part of a store, which its lane shares with the background threads.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Hasher, Key, RowFn, Table};
+use twinrun_proto::disk::{Damaged, Expiry, Hasher, Key, RowFn, Table};
 
 use super::bundle::Bundle;
 use super::changes::Changes;
+use super::dates::{Dates, by_period};
 use super::merge::Source;
 use super::run::Run;
 use crate::damage;
@@ -36,6 +37,11 @@ impl Layer {
             Self::Saved(bundle) => bundle.runs.iter().cloned().map(Source::Run).collect(),
         };
         layers.iter().flat_map(of_one).collect()
+    }
+
+    #[inline]
+    fn dates(&self) -> Option<Dates> {
+        if let Self::Saved(bundle) = self { bundle.dates } else { None }
     }
 
     fn is(&self, other: &Self) -> bool {
@@ -70,6 +76,8 @@ pub struct Layers {
     pub is_abandoned: AtomicBool,
     /// Picks the rows that merges leave out.
     pub is_unwanted: Mutex<Option<RowFn<bool>>>,
+    /// For each table, [`Expiry::period_s`].
+    periods_s: PerTable<AtomicU32>,
     damage: OnceLock<Damaged>,
 }
 
@@ -84,6 +92,7 @@ impl Layers {
             is_saving: AtomicBool::new(false),
             is_abandoned: AtomicBool::new(false),
             is_unwanted: Mutex::default(),
+            periods_s: Table::ALL.map(|_| u32::MAX.into()),
             damage: OnceLock::new(),
         }
     }
@@ -109,15 +118,29 @@ impl Layers {
     }
 
     /// Puts `bundle` in the place of the adjacent layers that it was made from, unless it is empty.
+    /// It is dropped if any of them has expired, or has been combined with others, in the meantime.
     pub fn replace(&self, table: Table, sources: &[Layer], bundle: Bundle) {
         let mut layers = self.tables[table as usize].lock();
-        let start = layers.iter().position(|layer| layer.is(&sources[0]));
-        let start = start.expect("a layer is replaced by one thread only");
+        let are_sources = |some: &[Layer]| some.iter().zip(sources).all(|(a, b)| a.is(b));
+        let Some(start) = layers.windows(sources.len()).position(are_sources) else { return };
         let bundle = Arc::new(bundle);
         let new = (bundle.rows() > 0).then(|| Layer::Saved(bundle.clone()));
         let _freed_after_the_lock: Vec<_> =
             layers.splice(start..start + sources.len(), new).collect();
         drop(layers);
+    }
+
+    /// Divides a table's bundles into the groups that may be combined.
+    pub fn by_period<'a>(&self, table: Table, all: &'a [Arc<Bundle>]) -> Vec<&'a [Arc<Bundle>]> {
+        by_period(all, |it| it.dates, self.periods_s[table as usize].load(Ordering::Relaxed))
+    }
+
+    /// Drops the bundles whose rows have all expired.
+    pub fn expire(&self, table: Table, Expiry { before, period_s }: Expiry) {
+        self.periods_s[table as usize].store(period_s.max(1), Ordering::Relaxed);
+        let has_expired = |layer: &mut Layer| layer.dates().is_some_and(|it| it.newest < before);
+        let _freed_after_the_lock: Vec<_> =
+            self.tables[table as usize].lock().extract_if(.., has_expired).collect();
     }
 
     /// Puts `bundle` in the place of the one with the same runs, unless a merge has taken that.
@@ -131,7 +154,10 @@ impl Layers {
 
     pub fn get(&self, table: Table, key: Key) -> Result<Option<Vec<u8>>, Damaged> {
         let layers = self.tables[table as usize].lock();
-        let newest = layers.iter().rev().find_map(|layer| layer.get(key).transpose());
+        let date = table.date_of(key.bytes);
+        let has_date = |it: &&Layer| date.zip(it.dates()).is_none_or(|(one, all)| all.contain(one));
+        let newest =
+            layers.iter().rev().filter(has_date).find_map(|layer| layer.get(key).transpose());
         Ok(newest.transpose()?.flatten())
     }
 
@@ -139,6 +165,8 @@ impl Layers {
         for layer in self.tables[table as usize].lock().iter() {
             match layer {
                 Layer::Frozen(changes) => changes.warm(hashes),
+                // Nearly all lookups are for new dates, which no merged run has.
+                Layer::Saved(bundle) if table.is_dated() && !bundle.is_spilled() => {}
                 Layer::Saved(bundle) => bundle.warm(hashes),
             }
         }

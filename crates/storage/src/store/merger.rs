@@ -56,7 +56,9 @@ impl Mergers {
         };
         let (of_ids, cache) = (spawn_merger()?, cache.clone());
         let bundler = spawn("store-bundler", move |layers, table| {
-            while let Some(parts) = due_to_join(&layers.bundles(table)) {
+            while let Some(parts) =
+                layers.by_period(table, &layers.bundles(table)).into_iter().find_map(due_to_join)
+            {
                 layers.replace(table, &as_layers(parts), Bundle::join(parts));
             }
             cache.fit();
@@ -109,7 +111,7 @@ impl Merger {
             recycler: &self.recycler,
             dir: &folder(&self.stores, layers.shard),
             urgency: Urgency::Optional,
-            is_searched: !is_resident(table),
+            table,
             keeps_deletions: !is_oldest,
             leaves_out: &|key, value| is_unwanted.as_ref().is_some_and(|it| it(table, key, value)),
         };
@@ -123,7 +125,38 @@ impl Merger {
     /// The layers to merge, and whether they include the table's oldest.
     fn choose(&self, layers: &Layers, table: Table) -> Option<(Vec<Layer>, bool)> {
         let bundles = layers.bundles(table);
-        let (settled, _) = split_settled(&bundles);
+        let mut first = 0;
+        layers.by_period(table, &bundles).into_iter().find_map(|group| {
+            let is_oldest = first == 0;
+            first += group.len();
+            let range = match first < bundles.len() {
+                true => self.due_in_ended_period(layers, table, group),
+                false => self.due_among(layers, table, split_settled(group).0),
+            }?;
+            Some((as_layers(&group[range.clone()]), is_oldest && range.start == 0))
+        })
+    }
+
+    /// No more runs will come to fill this period's bundles, so they are merged as they are.
+    fn due_in_ended_period(
+        &self,
+        layers: &Layers,
+        table: Table,
+        group: &[Arc<Bundle>],
+    ) -> Option<Range<usize>> {
+        let (settled, growing) = split_settled(group);
+        let runs: usize = growing.iter().map(|bundle| bundle.runs.len()).sum();
+        let fits = self.volume.can_spare(growing.iter().map(|bundle| bundle.bytes()).sum());
+        let unfilled = (runs >= RUNS_PER_MERGE_MIN && fits).then_some(settled.len()..group.len());
+        unfilled.or_else(|| self.due_among(layers, table, settled))
+    }
+
+    fn due_among(
+        &self,
+        layers: &Layers,
+        table: Table,
+        settled: &[Arc<Bundle>],
+    ) -> Option<Range<usize>> {
         let sizes: Vec<u64> = settled.iter().map(|bundle| bundle.bytes()).collect();
         let fits = |bytes| bytes <= MERGE_BYTES_MAX && self.volume.can_spare(bytes);
         let start = if is_stale(layers, table, settled) && fits(sizes.iter().sum()) {
@@ -131,12 +164,12 @@ impl Merger {
         } else {
             let is_within_cache =
                 |bytes| is_resident(table) || bytes <= self.cache.merged_bytes_max();
-            first_of_full_tier(&sizes, table == Table::Ids, |it| is_within_cache(it) && fits(it))
+            let is_searched_often = matches!(table, Table::Ids | Table::DatedIds);
+            first_of_full_tier(&sizes, is_searched_often, |it| is_within_cache(it) && fits(it))
         };
         let full_bundle =
             (0..settled.len()).find(|&at| settled[at].is_spilled() && fits(sizes[at]));
-        let range = start.map(|start| start..settled.len()).or(full_bundle.map(|at| at..at + 1))?;
-        Some((as_layers(&settled[range.clone()]), range.start == 0))
+        start.map(|start| start..settled.len()).or(full_bundle.map(|at| at..at + 1))
     }
 }
 
@@ -145,7 +178,7 @@ fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
         Table::State => layers.state_bytes.load(Ordering::Relaxed),
         // What was live when it was last rewritten.
         Table::Metadata => bundles.first().map_or(0, |oldest| oldest.row_bytes()),
-        Table::Ids | Table::History => return false,
+        Table::Ids | Table::History | Table::DatedIds => return false,
     };
     let stored: u64 = bundles.iter().map(|bundle| bundle.row_bytes()).sum();
     let Range { start, end } = STORED_PER_LIVE;

@@ -12,6 +12,7 @@ mod bits;
 mod book;
 mod bundle;
 mod changes;
+mod dates;
 mod fork;
 mod home;
 mod index_cache;

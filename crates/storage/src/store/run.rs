@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Key};
 
 use super::bundle::{Bundle, Guide};
+use super::dates::Dates;
 use super::index_cache::note_vain_read;
 use super::recycler::Recycler;
 use super::row;
@@ -156,14 +157,19 @@ pub struct Run {
     pub blocks: Box<[BlockStart]>,
     pub stride: u64,
     pub trailer: Trailer,
+    /// Only in a dated table. They follow the trailer.
+    pub dates: Option<Dates>,
 }
 
 impl Run {
     pub fn open(file: Arc<RunFile>, info: RunInfo) -> Result<Bundle, Damaged> {
         let body = file.body(&file.read(info.footer.clone())?, info.footer.start)?;
-        let (Footer { blocks, guide }, trailer) =
-            postcard::from_bytes(&body).map_err(|error| file.damaged(error))?;
-        Ok(Bundle::of_one(Self { file, info, blocks, stride: 1, trailer }, guide))
+        let ((Footer { blocks, guide }, trailer), rest) =
+            postcard::take_from_bytes(&body).map_err(|error| file.damaged(error))?;
+        // Formats 2 to 5 end with the trailer.
+        let dates = if rest.is_empty() { Ok(None) } else { postcard::from_bytes(rest) };
+        let dates = dates.map_err(|error| file.damaged(error))?;
+        Ok(Bundle::of_one(Self { file, info, blocks, stride: 1, trailer, dates }, guide))
     }
 
     pub fn bytes(&self) -> u64 {

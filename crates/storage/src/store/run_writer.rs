@@ -4,10 +4,11 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use twinrun_proto::disk::{Damaged, Hasher, Key};
+use twinrun_proto::disk::{Damaged, Hasher, Key, Table};
 
 use super::bundle::{Bundle, Guide};
-use super::layers::Layer;
+use super::dates::Dates;
+use super::layers::{Layer, is_resident};
 use super::locator;
 use super::merge::{Source, merge};
 use super::recycler::Recycler;
@@ -56,7 +57,7 @@ pub struct RunPlan<'a> {
     pub recycler: &'a Arc<Recycler>,
     pub dir: &'a Path,
     pub urgency: Urgency,
-    pub is_searched: bool,
+    pub table: Table,
     /// False when there are no older rows left for a deletion to hide.
     pub keeps_deletions: bool,
     /// Picks rows by their key and value. It must pick every version of a row, or none.
@@ -76,12 +77,14 @@ impl RunPlan<'_> {
         let mut writer = RunWriter {
             plan: self,
             file: self.attempt(|| RunFile::create(self.dir, bytes, self.recycler))?,
-            locator: self.is_searched.then(|| locator::Builder::new(rows_max, 1, prefix_bits)),
+            locator: (!is_resident(self.table))
+                .then(|| locator::Builder::new(rows_max, 1, prefix_bits)),
             blocks: Vec::new(),
             block: Vec::new(),
             last_hash: 0,
             rows: 0,
             row_bytes: 0,
+            dates: None,
             unwritten: Vec::new(),
             written: 0,
         };
@@ -119,6 +122,7 @@ struct RunWriter<'a> {
     last_hash: u64,
     rows: u64,
     row_bytes: u64,
+    dates: Option<Dates>,
     unwritten: Vec<u8>,
     written: u64,
 }
@@ -139,6 +143,9 @@ impl RunWriter<'_> {
             locator.push(key.hash, 0);
         }
         self.last_hash = key.hash;
+        if let Some(own) = self.plan.table.date_of(key.bytes).map(Dates::of_one) {
+            self.dates = Some(self.dates.map_or(own, |others| others.union(own)));
+        }
         self.rows += 1;
         self.row_bytes += (key.bytes.len() + value.map_or(0, <[u8]>::len)) as u64;
         Ok(())
@@ -182,7 +189,7 @@ impl RunWriter<'_> {
         frame::append(
             &mut self.unwritten,
             self.file.place(self.written),
-            &(&footer, &trailer),
+            &(&footer, &trailer, self.dates),
             &[],
         );
         self.write_out()?;
@@ -192,8 +199,14 @@ impl RunWriter<'_> {
         }
         let info =
             RunInfo { id: self.file.id, rows: self.rows, footer: footer_start..self.written };
-        let run =
-            Run { file: Arc::new(self.file), info, blocks: footer.blocks, stride: 1, trailer };
+        let run = Run {
+            file: Arc::new(self.file),
+            info,
+            blocks: footer.blocks,
+            stride: 1,
+            trailer,
+            dates: self.dates,
+        };
         Ok(Bundle::of_one(run, footer.guide))
     }
 }

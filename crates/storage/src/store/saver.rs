@@ -11,12 +11,12 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, RowFn, Table};
+use twinrun_proto::disk::{Damaged, Expiry, RowFn, Table};
 
 use super::changes::Changes;
 use super::home::{Home, Loaded};
 use super::index_cache::IndexCache;
-use super::layers::{Layer, Layers, is_resident};
+use super::layers::{Layer, Layers};
 use super::merger::Mergers;
 use super::recycler::Recycler;
 use super::run_writer::{Failure, RunPlan, Urgency};
@@ -43,6 +43,8 @@ pub enum Job {
     },
     /// Lets merges drop these rows. It waits its turn, so that no earlier checkpoint lacks them.
     Shed(Arc<Layers>, RowFn<bool>),
+    /// Drops expired runs. It waits its turn too.
+    Expire(Arc<Layers>, Table, Expiry),
     Load(ShardId, Sender<Loaded>),
     Remove(ShardId),
     /// Checks this store's saved checkpoint, which no other job can replace meanwhile.
@@ -95,6 +97,10 @@ impl Saver {
                 wake();
             }
             Job::Shed(layers, is_unwanted) => *layers.is_unwanted.lock() = Some(is_unwanted),
+            Job::Expire(layers, table, expiry) => {
+                layers.expire(table, expiry);
+                self.mergers.consider(&layers, table);
+            }
             Job::Load(shard, reply) => {
                 let cache = self.cache.clone();
                 _ = reply.send(self.home(shard).load(&cache));
@@ -152,7 +158,7 @@ impl Saver {
             recycler: &recycler,
             dir: self.home(layers.shard).prepare(&volume)?,
             urgency,
-            is_searched: !is_resident(table),
+            table,
             keeps_deletions: true,
             leaves_out: &|_, _| false,
         };

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{
-    Damaged, Hasher, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
+    Damaged, Expiry, Hasher, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
 };
 
 use super::background::add_up;
@@ -177,6 +177,10 @@ impl Store for ShardStore {
     fn shed(&mut self, is_unwanted: RowFn<bool>) {
         self.queue(Job::Shed(self.layers.clone(), is_unwanted.clone()));
         self.tables.shed(is_unwanted);
+    }
+
+    fn expire(&mut self, table: Table, expiry: Expiry) {
+        self.queue(Job::Expire(self.layers.clone(), table, expiry));
     }
 
     fn evict(&mut self) -> bool {

@@ -61,7 +61,7 @@ impl Tables {
     pub fn get(&self, table: Table, key: Key) -> Option<Option<&[u8]>> {
         match table {
             Table::State => Some(self.state.get(key)),
-            Table::Ids | Table::History => self.changes[table as usize].get(key),
+            Table::Ids | Table::History | Table::DatedIds => self.changes[table as usize].get(key),
             Table::Metadata => Some(self.book.get(key)),
         }
     }
@@ -80,7 +80,7 @@ impl Tables {
             (Table::Metadata, None) => return self.book.remove(key, changes),
             (Table::State, Some(value)) => self.state.put(key, value),
             (Table::State, None) => self.state.remove(key),
-            (Table::Ids | Table::History, _) => {}
+            (Table::Ids | Table::History | Table::DatedIds, _) => {}
         }
         changes.push(key, value);
     }

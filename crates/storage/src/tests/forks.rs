@@ -20,7 +20,7 @@ fn staged(disk: &mut dyn Disk, fork: &StoreFork) -> Box<dyn Store> {
 }
 
 fn is_odd() -> RowFn<bool> {
-    Arc::new(|table, key, _| table != Table::History && key[0] % 2 == 1)
+    Arc::new(|table, key, _| table.is_divided() && key[0] % 2 == 1)
 }
 
 #[test]

@@ -12,7 +12,7 @@ fn a_directory_of_format_2_opens_whole_and_grows() {
     let mut rows: Rows = numbered_rows(0..40).collect();
     let deleted = filler(0, 16);
     rows.remove(&(Table::Ids, deleted.clone()));
-    rows.retain(|(table, _), _| *table != Table::History);
+    rows.retain(|(table, _), _| *table < Table::History);
 
     let mut head = "format 2";
     for keys in [40..100, 100..200, 200..6000, 6000..6001] {

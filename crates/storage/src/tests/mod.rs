@@ -2,6 +2,7 @@
 
 mod access;
 mod damage;
+mod expiry;
 mod forks;
 mod formats;
 mod full_disk;

@@ -55,6 +55,9 @@ pub struct Run {
     /// With --http, send the calls of each millisecond as one batch
     #[arg(long, requires = "http")]
     pub batches: bool,
+    /// Send dated idempotency keys, which expire, in place of random UUIDs
+    #[arg(long)]
+    pub dated_keys: bool,
     /// Search from --rate for the highest rate with p99 within 20 ms
     #[arg(long, conflicts_with = "scenario")]
     pub sweep: bool,
@@ -192,8 +195,14 @@ impl Run {
     pub fn options(&self) -> anyhow::Result<Options> {
         let Self { mix, keys, house_share, opening, http, batches, threads, .. } = *self;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        let workload =
-            Workload { mix, keys, house_share, seed, accounts: self.accounts.accounts()? };
+        let workload = Workload {
+            mix,
+            keys,
+            house_share,
+            seed,
+            has_dated_keys: self.dated_keys,
+            accounts: self.accounts.accounts()?,
+        };
         Ok(Options {
             workload,
             opening,

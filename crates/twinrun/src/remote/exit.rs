@@ -17,6 +17,7 @@ const BOUNCED: i32 = 7;
 const PENDING: i32 = 8;
 const CANCELLED: i32 = 9;
 const TOO_LATE: i32 = 10;
+const KEY_EXPIRED: i32 = 11;
 /// `EX_TEMPFAIL`.
 const TRY_AGAIN: i32 = 75;
 
@@ -40,6 +41,7 @@ pub fn report(error: anyhow::Error, output: Output) -> i32 {
     match problem.code {
         Code::Bounced => BOUNCED,
         Code::Cancelled => CANCELLED,
+        Code::KeyExpired => KEY_EXPIRED,
         Code::Declined => DECLINED,
         Code::Diverged | Code::HandlerFailed => REJECTED,
         Code::NotFound | Code::CursorExpired | Code::UnknownName => NOT_FOUND,

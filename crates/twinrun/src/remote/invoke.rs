@@ -17,7 +17,7 @@ pub struct Args {
     /// The handler's input as JSON, or - to read it from standard input
     #[arg(default_value = "null", allow_negative_numbers = true)]
     body: String,
-    /// The idempotency key. Without it, a new one is drawn and printed on standard error
+    /// The idempotency key. Without it, a new dated one is made and printed on standard error
     #[arg(long, short)]
     key: Option<String>,
 }
@@ -29,7 +29,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         std::io::stdin().take(BODY_BYTES as u64 + 1).read_to_end(&mut body)?;
     }
     let key = args.key.unwrap_or_else(|| {
-        let key = format!("cli-{:032x}", rand::random::<u128>());
+        let key = twinrun_client::new_key();
         // Before it is sent, so that a command that is cut short can be repeated safely.
         remark(&format!("to repeat this invocation, add --key {key}"));
         key

@@ -17,6 +17,7 @@ mod node;
 mod output;
 mod query;
 mod recover;
+mod retention;
 mod sends;
 mod service;
 mod settlements;
@@ -62,6 +63,8 @@ pub enum Command {
     Handler(Remote<handler::Args>),
     /// Pause or resume an outside service, or declare that it deduplicates
     Service(Remote<service::Args>),
+    /// Show or change how long idempotency keys are kept
+    Retention(Remote<retention::Args>),
     /// List divergences, or show one side by side
     Divergences(Remote<divergences::Args>),
     /// Quarantine, inspect and release machines
@@ -111,6 +114,7 @@ pub fn run(command: Command) -> ! {
         Command::Timers(remote) => remote.run(sends::list_timers),
         Command::Handler(remote) => remote.run(handler::run),
         Command::Service(remote) => remote.run(service::run),
+        Command::Retention(remote) => remote.run(retention::run),
         Command::Divergences(remote) => remote.run(divergences::run),
         Command::Machine(remote) => remote.run(machine::run),
         Command::Node(remote) => remote.run_within_wait(node::run),

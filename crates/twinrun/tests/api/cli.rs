@@ -35,7 +35,7 @@ fn each_ending_has_its_exit_status_and_the_json_of_the_http_api() {
     assert_eq!(deposit, rig.get("/v1/entities/account/alice/invocations/d").ok());
     assert_eq!(json(&rig, 0, "get account/alice --key d"), deposit);
     assert_eq!(json(&rig, 0, "get account/alice"), rig.get("/v1/entities/account/alice").ok());
-    assert!(run(&rig, 0, r#"invoke account/alice deposit {"amount":5}"#).contains("--key cli-"));
+    assert!(run(&rig, 0, r#"invoke account/alice deposit {"amount":5}"#).contains("--key dated_"));
     assert!(run(&rig, 0, "get account/alice").contains(r#"{"balance":10}"#));
     assert!(json(&rig, 0, "get account/alice --placement")["leader"].is_string());
 

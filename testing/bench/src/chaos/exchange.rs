@@ -139,6 +139,7 @@ impl Exchange {
             Ok(Some(Outcome { sends: Sends::Bounced(sends), .. })) => bail!("bounced: {sends:?}"),
             Ok(Some(it)) => Answer::of(&it.conclusion, it.sends != Sends::Pending)?,
             Ok(None) => Answer::Unused,
+            Err(Error::KeyExpired) => Answer::Expired,
             Err(Error::KeyReused) => Answer::KeyReused,
             Err(Error::Overloaded) => Answer::NotRun,
             Err(Error::Unavailable(_)) => Answer::Unknown,
@@ -222,6 +223,7 @@ fn answer_of(status: u16, body: &[u8], verb: Verb) -> anyhow::Result<Answer> {
         }
         (500, "handler_failed") => Answer::Failed,
         (410, "cancelled") => Answer::Cancelled,
+        (410, "key_expired") => Answer::Expired,
         (422, "key_reused") => Answer::KeyReused,
         (404, "not_found") if verb == Verb::Recall => Answer::Unused,
         (429, "overloaded") => Answer::NotRun,

@@ -7,6 +7,7 @@
 mod caller;
 mod closing;
 mod exchange;
+mod expiry;
 mod findings;
 mod nemesis;
 mod report;
@@ -46,6 +47,8 @@ pub struct Options {
     /// Fixes the requests and each sequence of faults. The operating system still picks the timing.
     pub seed: u64,
     pub faults: Vec<FaultSet>,
+    /// Whether to add deposits whose keys expire during the run.
+    pub dated_keys: bool,
 }
 
 /// `site` must be a new cluster of our own that allows faults.
@@ -53,6 +56,10 @@ pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
     let (access, findings) = (site.access(), Arc::new(Findings::default()));
     let lanes = Lanes::start(site, options.rate.div_ceil(RATE_PER_THREAD) as usize).await?;
     let banks = Banks::from_now(&access.ca, site.banks()?).await?;
+    let dated = Exchange::new(lanes.0[0].client.clone(), Http::new(site)?, findings.clone());
+    if options.dated_keys {
+        expiry::shorten_retention(&dated).await?;
+    }
     let wall_start = twinrun_client::admin::wall_clock();
     let (start, mut callers, mut offering) = (Instant::now(), Vec::new(), Vec::new());
     for (number, lane) in lanes.0.iter().enumerate() {
@@ -79,7 +86,16 @@ pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
         try_join_all(offering).await?;
         anyhow::Ok(harm)
     };
-    let harm = showing(status, troubled).await?;
+    let expiring = async {
+        if options.dated_keys {
+            match expiry::run(&dated, options.duration, &findings).await {
+                0 => findings.note("no dated key was seen to commit and then to expire".into()),
+                count => eprintln!("{count} dated keys committed, and then expired"),
+            }
+        }
+        Ok(())
+    };
+    let (harm, ()) = tokio::try_join!(showing(status, troubled), expiring)?;
 
     let view = lanes.0[0].client.view();
     let machines = view.with_role(Role::Worker).map(|(id, node)| (id, node.machine_id())).collect();

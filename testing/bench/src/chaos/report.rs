@@ -67,6 +67,7 @@ fn kind(answer: &Answer) -> &'static str {
         Answer::Failed => "handler_failed",
         Answer::Cancelled => "cancelled",
         Answer::Underway => "too_late_to_cancel",
+        Answer::Expired => "key_expired",
         Answer::KeyReused => "key_reused",
         Answer::NotRun => "overloaded",
         Answer::Unused => "not_found",

@@ -2,9 +2,8 @@
 
 use anyhow::{Context, ensure};
 use twinrun_client::proto::digest::Sha256Field;
-use uuid::Uuid;
 
-use crate::workload::{Accounts, Kind, Operation};
+use crate::workload::{Accounts, Key, Kind, Operation};
 
 pub const PATH: &str = "/v1/batch";
 /// What ends each line of an answer: `,"digest":"sha-256=:…:"}`.
@@ -56,8 +55,8 @@ fn write_line(operation: &Operation, accounts: &Accounts, out: &mut Vec<u8>) {
     if operation.kind == Kind::Read {
         return put(&[r#"{"method":"GET","path":"/v1/entities/account/"#, &name, "\"}\n"]);
     }
-    let mut key = Uuid::encode_buffer();
-    let key = operation.key.hyphenated().encode_lower(&mut key);
+    let mut key = Key::BUFFER;
+    let key = operation.key.text(&mut key);
     put(&[r#"{"method":"POST","path":"/v1/entities/account/"#, &name, "/", operation.kind.name()]);
     put(&[r#"","key":""#, key, r#"","body":"#]);
     out.extend_from_slice(&operation.body(accounts));

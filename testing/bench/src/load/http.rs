@@ -9,14 +9,13 @@ use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use uuid::Uuid;
 
 use super::WAIT;
 use super::batch::{self, Batch};
 use crate::Site;
 use crate::reply::Reply;
 use crate::web::{Answer, Request, Web};
-use crate::workload::{Accounts, Kind, Operation};
+use crate::workload::{Accounts, Key, Kind, Operation};
 
 /// To each keeper. Each open request holds one. Others wait, and their wait counts as latency.
 const CONNECTIONS: usize = 384;
@@ -128,8 +127,8 @@ impl Http {
         accounts: &Accounts,
     ) -> Reply {
         let (name, body) = (accounts.name(operation.account), operation.body(accounts));
-        let mut key = Uuid::encode_buffer();
-        let key = operation.key.hyphenated().encode_lower(&mut key);
+        let mut key = Key::BUFFER;
+        let key = operation.key.text(&mut key);
         let post = Post { handler: operation.kind.name(), key, body: &body };
         let post = (operation.kind != Kind::Read).then_some(post);
         for tried in failed.. {

@@ -37,6 +37,7 @@ pub struct Workload {
     /// The share of the `halvard` mix's credits that go to the house account.
     pub house_share: f64,
     pub seed: u64,
+    pub has_dated_keys: bool,
 }
 
 /// More than any account holds.
@@ -44,7 +45,7 @@ const OVERDRAFT: i64 = 1 << 60;
 
 impl Workload {
     pub fn new(mix: Mix, accounts: Accounts, seed: u64) -> Self {
-        Self { mix, keys: Keys::Zipf, accounts, house_share: 0.2, seed }
+        Self { mix, keys: Keys::Zipf, accounts, house_share: 0.2, seed, has_dated_keys: false }
     }
 
     /// Reads come on top of the rate that is asked for.
@@ -61,11 +62,12 @@ pub(super) struct Dealer {
     house: Account,
     house_share: f64,
     read_share: f64,
+    has_dated_keys: bool,
 }
 
 impl Dealer {
     pub fn new(workload: &Workload) -> Self {
-        let Workload { mix, keys, ref accounts, house_share, seed } = *workload;
+        let Workload { mix, keys, ref accounts, house_share, seed, has_dated_keys } = *workload;
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let house = rng.random_range(0..accounts.count());
         let uniform = keys == Keys::Uniform && mix != Mix::Halvard;
@@ -75,10 +77,27 @@ impl Dealer {
             _ => payees.clone(),
         };
         let reads = workload.reads_per_invocation();
-        Self { mix, payers, payees, house, house_share, read_share: reads / (1.0 + reads) }
+        Self {
+            mix,
+            payers,
+            payees,
+            house,
+            house_share,
+            read_share: reads / (1.0 + reads),
+            has_dated_keys,
+        }
     }
 
     pub fn deal(&self, rng: &mut impl Rng) -> Operation {
+        let operation = self.draw(rng);
+        if self.has_dated_keys {
+            Operation { key: operation.key.dated(), ..operation }
+        } else {
+            operation
+        }
+    }
+
+    fn draw(&self, rng: &mut impl Rng) -> Operation {
         let amount = rng.random_range(1..=10_000);
         let (kind, account, payee) = match self.mix {
             Mix::Halvard => return self.halvard(amount, rng),

@@ -2,9 +2,11 @@
 
 mod accounts;
 mod arrivals;
+mod key;
 mod mix;
 mod operation;
 
+pub use self::key::Key;
 pub use accounts::{Account, Accounts};
 pub use arrivals::{Arrivals, Schedule};
 pub use mix::{Keys, Mix, Workload};

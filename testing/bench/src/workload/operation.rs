@@ -4,9 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_client::{Entity, Invocation};
 use twinrun_mocks::bank::REFUSED_PREFIX;
-use uuid::Uuid;
 
-use super::{Account, Accounts};
+use super::{Account, Accounts, Key};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
@@ -41,15 +40,12 @@ pub struct Operation {
     /// Who is credited, for a transfer or an authorization.
     pub payee: Option<Account>,
     pub amount: i64,
-    /// The idempotency key. It is never seeded, or a second run would only replay the first.
-    pub key: Uuid,
+    pub key: Key,
 }
 
 impl Operation {
     pub fn new(kind: Kind, account: Account, payee: Option<Account>, amount: i64) -> Self {
-        let key =
-            uuid::Builder::from_random_bytes(rand::random::<u128>().to_ne_bytes()).into_uuid();
-        Self { kind, account, payee, amount, key }
+        Self { kind, account, payee, amount, key: Key::random() }
     }
 
     /// Where a payout goes. The bank refuses one in twenty, so that refunds are audited too.
@@ -77,8 +73,8 @@ impl Operation {
 
     /// For a caller that has this operation's entity already.
     pub fn invocation_of(&self, entity: Entity, accounts: &Accounts) -> Invocation {
-        let mut key = Uuid::encode_buffer();
-        let key = self.key.hyphenated().encode_lower(&mut key);
+        let mut key = Key::BUFFER;
+        let key = self.key.text(&mut key);
         Invocation::from_canonical_json(entity, self.kind.name(), key, self.body(accounts))
             .expect("generated requests are within the limits")
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use twinrun_proto::disk::{
-    Damaged, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
+    Damaged, Expiry, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
 };
 use twinrun_proto::fault::{Hit, Pattern};
 use twinrun_proto::{Seal, ShardId};
@@ -162,6 +162,15 @@ impl Store for VirtualStore {
 
     fn shed(&mut self, is_unwanted: RowFn<bool>) {
         (self.is_unwanted, self.must_evict) = (Some(is_unwanted), true);
+    }
+
+    /// Real files hold rows of many dates, so each replica keeps others of the expired ones.
+    fn expire(&mut self, table: Table, expiry: Expiry) {
+        let salt = self.drive.lock().salt();
+        self.rows.0[table as usize].retain(|key, _| {
+            Seal::of_bytes(key).then(salt).0.is_multiple_of(3)
+                || table.date_of(key) >= Some(expiry.before)
+        });
     }
 
     /// Real merges drop rows at times of their own, so each replica keeps others of them.

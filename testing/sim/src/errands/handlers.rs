@@ -61,7 +61,7 @@ pub fn app(worker: Host) -> App {
     let whim = move |cx: Context<Desk>, slip: Slip| async move {
         stamp(&cx, "Whim", &slip).await.map(|()| answer)
     };
-    let app = crate::diaries::register(twinrun_ledger::app());
+    let app = crate::diaries::register(crate::tickets::register(twinrun_ledger::app()));
     super::floods::register(super::order::register(super::slow::register(app)))
         .public("Timer", timer)
         .public("Offer", offer)

@@ -33,6 +33,7 @@ pub enum Purpose {
     Read(Name),
     Errand(usize),
     Diary(usize),
+    Ticket(usize),
     /// The simulator itself waits for it, under this number.
     Awaited(usize),
     /// A worker's report on a claim, which the worker forgets once it is committed.

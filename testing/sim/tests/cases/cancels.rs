@@ -4,16 +4,9 @@ use twinrun_check::{Answer, Operation};
 use twinrun_proto::ShardId;
 use twinrun_sim::{Cluster, Failure};
 
-use super::{SECOND, balance, count, script};
+use super::{SECOND, answers, balance, count, script};
 
 const DEPOSIT: Operation = Operation::Deposit { amount: 10 };
-
-/// What each call with this key was told, in order.
-fn answers(cluster: &mut Cluster, key: &str) -> Vec<Answer> {
-    cluster.await_calls();
-    let calls = cluster.history().calls.iter().filter(|call| call.key == key);
-    calls.map(|call| call.answer.clone()).collect()
-}
 
 #[test]
 fn a_call_that_waits_for_its_crew_is_cancelled_and_its_neighbours_commit() -> Result<(), Failure> {

@@ -4,6 +4,7 @@ mod cancels;
 mod clocks;
 mod copied_disks;
 mod counters;
+mod dated_keys;
 mod directory_restarts;
 mod effects;
 mod elections;
@@ -70,6 +71,13 @@ fn deposit(cluster: &mut Cluster, amount: i64) -> Option<i64> {
 /// How often a line has been logged.
 fn count(cluster: &Cluster, mark: &str) -> u64 {
     cluster.tally().marks.get(mark).copied().unwrap_or(0)
+}
+
+/// What each call with this key was told, in order.
+fn answers(cluster: &mut Cluster, key: &str) -> Vec<Answer> {
+    cluster.await_calls();
+    let calls = cluster.history().calls.iter().filter(|call| call.key == key);
+    calls.map(|call| call.answer.clone()).collect()
 }
 
 fn slow_disk(ms: i64) -> Fault {

@@ -8,6 +8,7 @@ use std::ops::{Index, IndexMut};
 use hashbrown::HashTable;
 use slotmap::SlotMap;
 use twinrun_proto::InvocationId;
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::Crew;
 
 use crate::Map;
@@ -43,6 +44,11 @@ impl Open {
 
     pub fn get(&self, slot: Slot) -> Option<&Invocation> {
         self.slab.get(slot)
+    }
+
+    /// Of the open ones, in no special order.
+    pub fn requests(&self) -> impl Iterator<Item = &EncodedRequest> {
+        self.by_id.iter().map(|(_, slot)| &self.slab[*slot].request)
     }
 
     #[cfg(test)]

@@ -10,11 +10,13 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use twinrun_proto::bundle::Bundler;
 use twinrun_proto::client::{Reply, Sends, ToClient};
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Concluded, End, EntryProof, Proven, Reading, Statement};
 use twinrun_proto::stream::Receipt;
+use twinrun_proto::time::Date;
 use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId};
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::OutstandingKey;
@@ -35,6 +37,8 @@ pub struct Owed {
     /// With the seal that it was given when its entry was applied.
     pub outcome: (Concluded, Seal),
     pub entity: Entity,
+    /// Of its idempotency key.
+    pub date: Option<Date>,
     pub askers: Askers,
 }
 
@@ -49,6 +53,7 @@ pub enum Known<'a> {
 /// Callers that have an outcome whose sends are pending.
 struct Waiting {
     entity: Entity,
+    date: Option<Date>,
     askers: Askers,
     /// Whether the first asker is the one that the offers name, whom the receivers tell.
     is_named: bool,
@@ -86,14 +91,17 @@ impl Replies {
         permit: &mut Option<Permit>,
         out: &mut Out,
     ) {
-        let Owed { outcome, entity, askers } = owed;
+        let Owed { outcome, entity, date, askers } = owed;
         let Concluded { id, ref conclusion, ref sends } = outcome.0;
         if *sends != Sends::Pending {
             return self.give(outcome, &entity, &askers);
         }
         let caller = askers.first().and_then(|asker| out.callers.name(*asker));
-        let mut waiting =
-            Waiting { is_named: true, permit: permit.take(), ..Waiting::new(now, entity, askers) };
+        let mut waiting = Waiting {
+            is_named: true,
+            permit: permit.take(),
+            ..Waiting::new(now, entity, date, askers)
+        };
         for OutstandingKey { to, position } in sends_of(conclusion) {
             self.awaited.entry(to).or_default().insert(position, (id, caller));
             waiting.sends_left += 1;
@@ -106,7 +114,7 @@ impl Replies {
     pub fn repeat<'a>(
         &mut self,
         now: Moment,
-        Owed { outcome, entity, askers }: Owed,
+        Owed { outcome, entity, date, askers }: Owed,
         mut known: impl FnMut(OutstandingKey) -> Result<Known<'a>, Damaged>,
         proposal: &mut Proposal,
         out: &mut Out,
@@ -121,7 +129,7 @@ impl Replies {
         // This goes out ahead of the outcome, which waits for the entry's bundle.
         askers.iter().for_each(|asker| out.reply(*asker, Reply::Repeated));
         let repeats = askers.iter().map(|asker| (now, *asker)).collect();
-        let mut waiting = Waiting { repeats, ..Waiting::new(now, entity, askers) };
+        let mut waiting = Waiting { repeats, ..Waiting::new(now, entity, date, askers) };
         let (mut pending, mut given) = (Vec::new(), Vec::new());
         for send in sends {
             match known(send)? {
@@ -277,9 +285,10 @@ impl Replies {
 }
 
 impl Waiting {
-    fn new(since: Moment, entity: Entity, askers: Askers) -> Self {
+    fn new(since: Moment, entity: Entity, date: Option<Date>, askers: Askers) -> Self {
         Self {
             entity,
+            date,
             askers,
             is_named: false,
             repeats: Vec::new(),
@@ -293,7 +302,8 @@ impl Waiting {
     fn finish(self, id: InvocationId, proposal: &mut Proposal) {
         for asker in self.askers.into_iter().filter(|_| self.needs_recall) {
             proposal.questions.push(asker, 0);
-            proposal.push(Item::Recall { entity: self.entity.clone(), id, nonce: Seal::default() });
+            let key = KeyId { id, date: self.date };
+            proposal.push(Item::recall(self.entity.clone(), key, Seal::default()));
         }
     }
 }

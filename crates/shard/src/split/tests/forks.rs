@@ -236,3 +236,34 @@ fn a_salvaged_child_keeps_no_key_of_a_commit_that_its_parent_has_lost() {
     assert_eq!(shards.rig(CHILD).record(&moves).unwrap().version, 1);
     assert_eq!(["kept", "lost"].map(|key| shards.has_id(CHILD, &moves, key)), [true, false]);
 }
+
+#[test]
+fn both_halves_drop_dated_keys_and_the_child_refuses_what_its_parent_dropped() {
+    use twinrun_proto::Timestamp;
+    use twinrun_proto::time::{Date, WitnessedTime};
+
+    let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
+    shards.rigs.iter_mut().for_each(|rig| rig.version = Version::DATED_KEYS);
+    let day = |number: u32| Timestamp::default() + number * Duration::from_secs(24 * 3600);
+    let key = |number| twinrun_proto::dated::dated_key(day(number), 0);
+    let expire_before = |number| {
+        let (floor, time) = (Date::of(day(number)), WitnessedTime::agreed(day(9)));
+        Item::Keys(crate::entry::KeyStep::Expire { floor, time })
+    };
+    assert!(shards.commit(PARENT, &moves, &key(3), vec![]));
+    shards.begin();
+    assert!(shards.commit(PARENT, &moves, &key(4), vec![]));
+    assert!(shards.apply(PARENT, expire_before(2)));
+    shards.finish();
+    assert!([1, 3, 4].iter().all(|day| !shards.commit(CHILD, &moves, &key(*day), vec![])));
+    for shard in [PARENT, CHILD] {
+        // The rig checks that no row is taken out of the sum twice.
+        let reports = [1, 2].map(|node| shards.shed_report(shard, node));
+        assert!(shards.apply(shard, expire_before(4)) && shards.shed(shard, reports));
+        assert!(shards.apply(shard, expire_before(5)));
+        assert_eq!(
+            shards.rig(shard).state.tables.all::<crate::rows::BucketKey>().unwrap().count(),
+            0
+        );
+    }
+}

@@ -1,0 +1,132 @@
+//! Raises the floor below which a shard refuses dated keys.
+//!
+//! The floor goes no higher than it must: over the buckets that are due, or over a key that has come
+//! too late. It does not follow the time. So if every clock in the cluster jumps a year ahead, new keys
+//! work again as soon as the clocks are right.
+
+use twinrun_proto::Moment;
+use twinrun_proto::client::Reply;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::limits::KEY_LEAD;
+use twinrun_proto::outcome::Refusal;
+use twinrun_proto::retention::Retention;
+use twinrun_proto::time::{Date, WitnessedTime};
+use twinrun_proto::timeline::Beginning;
+use twinrun_shard::entry::{Item, KeyStep};
+use twinrun_shard::rows::{BucketKey, KeyWindow};
+use twinrun_shard::{Tables, due_buckets, floor_after_restore};
+
+use super::proposal::Proposal;
+use super::timing::EXPIRE_KEYS_EVERY;
+use crate::env::Env;
+
+pub struct KeyExpiry {
+    /// As it will be once all that this leader has proposed is applied.
+    floor: Date,
+    /// Whether that has risen since the open calls were last compared with it.
+    has_risen: bool,
+    /// The shard is restored from a backup, and has yet to refuse the keys that came after that.
+    may_have_lost_keys: bool,
+    sweep_at: Moment,
+}
+
+impl KeyExpiry {
+    pub fn load(env: &Env, tables: &mut Tables) -> Result<Self, Damaged> {
+        let KeyWindow { floor, restored_as, .. } = tables.key_window()?;
+        let may_have_lost_keys = matches!(env.view.beginning, Beginning::Restore { .. })
+            && restored_as != Some(env.view.history);
+        // A split's child follows its parent's floor until it has its slots, and then has a new leader.
+        let sweep_at =
+            if tables.layout()?.owned.is_some() { env.now.moment } else { Moment::NEVER };
+        Ok(Self { floor, has_risen: false, may_have_lost_keys, sweep_at })
+    }
+
+    pub fn poll(
+        &mut self,
+        env: &Env,
+        retention: Retention,
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+    ) -> Result<(), Damaged> {
+        let Some(time) = env.witnessed.filter(|_| env.now.moment >= self.sweep_at) else {
+            return Ok(());
+        };
+        self.sweep_at = env.now.moment + EXPIRE_KEYS_EVERY;
+        if std::mem::take(&mut self.may_have_lost_keys) {
+            proposal.push(Item::Keys(KeyStep::RefuseLost { timeline: env.view.history, time }));
+            self.floor = self.floor.max(floor_after_restore(time.at));
+        }
+        let buckets = Vec::from_iter(tables.all::<BucketKey>()?);
+        if let Some((_, floor)) = due_buckets(&buckets, oldest_kept(time, retention, tables)?) {
+            self.raise(floor, time, proposal);
+        }
+        Ok(())
+    }
+
+    /// Whether a key of this date is too old to start. If so, any item that is logged from now on
+    /// finds it so too.
+    #[inline]
+    pub fn refuses(
+        &mut self,
+        env: &Env,
+        (date, retention): (Option<Date>, Retention),
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+    ) -> Result<bool, Damaged> {
+        let Some(date) = date else { return Ok(false) };
+        if let Some(time) = env.witnessed
+            && (self.floor..oldest_kept(time, retention, tables)?).contains(&date)
+        {
+            self.raise(date.plus(1), time, proposal);
+        }
+        Ok(date < self.floor)
+    }
+
+    /// The floor, if it has risen since the last call.
+    pub fn take_risen_floor(&mut self) -> Option<Date> {
+        std::mem::take(&mut self.has_risen).then_some(self.floor)
+    }
+
+    /// Why nothing can be said yet of an unknown key with this date, if that is so.
+    pub fn doubt(&self, date: Option<Date>) -> Option<Reply> {
+        let message = "a restored shard takes dated keys once two workers have told it the time";
+        (self.may_have_lost_keys && date.is_some())
+            .then(|| Reply::Unavailable { message: message.into() })
+    }
+
+    /// Why a key that is neither used nor expired is not started, if it is not.
+    #[inline]
+    pub fn objection(&self, env: &Env, date: Option<Date>, retention: Retention) -> Option<Reply> {
+        if date.is_none() && retention.refuse_undated_keys {
+            let message = "this cluster takes only dated idempotency keys: make one with the \
+                           client's `new_key`, or write `dated_` and a UUIDv7";
+            return Some(Reply::refused(Refusal::BadRequest, message.into()));
+        }
+        too_early(env, date).or_else(|| self.doubt(date))
+    }
+
+    fn raise(&mut self, floor: Date, time: WitnessedTime, proposal: &mut Proposal) {
+        proposal.push(Item::Keys(KeyStep::Expire { floor, time }));
+        self.has_risen |= floor > self.floor;
+        self.floor = self.floor.max(floor);
+    }
+}
+
+/// Puts off an unused key whose date has yet to come, since its row would keep a file until then. This is
+/// no final answer, as a copy of the request may still arrive in time.
+#[inline]
+pub fn too_early(env: &Env, date: Option<Date>) -> Option<Reply> {
+    let message = "the idempotency key's date is in the future: check the caller's clock";
+    (date? > Date::of(env.witnessed.map_or(env.now.wall, |time| time.at) + KEY_LEAD))
+        .then(|| Reply::Unavailable { message: message.into() })
+}
+
+/// A change of policy reaches the view and the shard's log at different times, and the longer one holds.
+#[inline]
+fn oldest_kept(
+    time: WitnessedTime,
+    retention: Retention,
+    tables: &mut Tables,
+) -> Result<Date, Damaged> {
+    Ok(Date::of(time.at).minus(retention.keep_keys_s.max(tables.key_window()?.keep_s)))
+}

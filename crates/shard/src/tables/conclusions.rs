@@ -1,0 +1,119 @@
+//! The rows that say how clients' invocations ended.
+//!
+//! A dated key's row is in [`Table::DatedIds`], with two exceptions that are in [`Table::Ids`] for good:
+//! an earlier release wrote it, or its invocation was suspended until the key had expired.
+
+use smallvec::SmallVec;
+use twinrun_proto::dated::KeyId;
+use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::fault::FaultKind;
+use twinrun_proto::proof::Conclusion;
+use twinrun_proto::version::Version;
+use twinrun_proto::{Entity, InvocationId, codec};
+
+use super::{Tables, WARM_KEYS};
+use crate::address::{Address, EntityRef, IdRef};
+use crate::rows::{IdRow, Key, KeyWindow};
+use crate::sum::row_digest;
+
+impl Tables {
+    pub fn conclusion(
+        &mut self,
+        entity: &Entity,
+        key: KeyId,
+    ) -> Result<Option<Conclusion>, Damaged> {
+        let found = self.sized_conclusion(key)?.map(|(conclusion, _)| conclusion);
+        Ok(found.filter(|_| self.faults.chance(FaultKind::ForgetId, Some(entity)).is_none()))
+    }
+
+    /// A key's conclusion, with the length of its row.
+    pub(crate) fn sized_conclusion(
+        &mut self,
+        key: KeyId,
+    ) -> Result<Option<(Conclusion, usize)>, Damaged> {
+        let read = |row: &[u8]| Ok((InvocationId::decode(row)?, row.len()));
+        self.read_id_row(&IdRef::new(key, self.hasher), read)?.transpose()
+    }
+
+    #[inline]
+    pub(crate) fn is_concluded(&mut self, entity: EntityRef, id: &IdRef) -> Result<bool, Damaged> {
+        Ok(self.read_id_row(id, |_| ())?.is_some()
+            && self.conclusion(&entity.to_entity(), id.key_id())?.is_some())
+    }
+
+    /// Fetches these keys' rows into the processor's cache together.
+    pub fn warm_conclusions(&mut self, keys: impl Iterator<Item = KeyId>) {
+        let hasher = self.hasher;
+        self.warm_ids(keys.map(|key| IdRef::new(key, hasher)));
+    }
+
+    pub(crate) fn warm_ids(&mut self, ids: impl Iterator<Item = IdRef>) {
+        let [mut undated, mut dated] = <[SmallVec<[u64; 2 * WARM_KEYS]>; 2]>::default();
+        ids.for_each(|id| if id.date.is_some() { &mut dated } else { &mut undated }.push(id.hash));
+        for (table, hashes) in [(Table::Ids, &undated), (Table::DatedIds, &dated)] {
+            if !hashes.is_empty() {
+                self.store.warm(table, hashes);
+            }
+        }
+    }
+
+    /// Writes the row of a client's invocation that has ended, in an entry of this version.
+    pub(crate) fn insert_conclusion(
+        &mut self,
+        version: Version,
+        (entity, key): (&Entity, KeyId),
+        conclusion: &Conclusion,
+    ) -> Result<(), Damaged> {
+        let of = (self.locate(entity), &IdRef::new(key, self.hasher));
+        self.insert_conclusion_with(version, of, |out| codec::encode_into(conclusion, out))?;
+        Ok(())
+    }
+
+    /// The same, for a conclusion whose encoding `write` appends. Returns that encoding.
+    #[inline]
+    pub(crate) fn insert_conclusion_with(
+        &mut self,
+        version: Version,
+        (entity, id): (EntityRef, &IdRef),
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<&[u8], Damaged> {
+        let is_kept_for_good = id.date.is_some()
+            && (version < Version::DATED_KEYS || self.has_expired(id.key_id())?);
+        let id = if is_kept_for_good { &self.without_date(id) } else { id };
+        let tail = IdRow::tail(entity.slot(self.roots()));
+        let Address { table, key, seal } = Address::new(id.table(), id.key());
+        let row = self.overlay.put(table, key, |out| {
+            write(out);
+            out.extend_from_slice(&tail);
+        });
+        let digest = row_digest(seal, Some(row));
+        self.sum.replace(0, digest);
+        id.date.inspect(|date| self.dated_changes.note(*date, 0, digest));
+        Ok(&row[..row.len() - tail.len()])
+    }
+
+    #[inline]
+    fn read_id_row<T>(
+        &mut self,
+        id: &IdRef,
+        look: impl Fn(&[u8]) -> T,
+    ) -> Result<Option<T>, Damaged> {
+        let found = self.read(id.table(), id.key(), |row| row.map(&look))?;
+        if found.is_some() || !self.may_be_kept_for_good(id)? {
+            return Ok(found);
+        }
+        self.read(Table::Ids, self.without_date(id).key(), |row| row.map(look))
+    }
+
+    /// Whether this is a dated key whose row may be among the undated ones.
+    #[inline]
+    fn may_be_kept_for_good(&mut self, id: &IdRef) -> Result<bool, Damaged> {
+        let Some(date) = id.date else { return Ok(false) };
+        let KeyWindow { floor, undated_before, .. } = self.key_window()?;
+        Ok(date < floor.max(undated_before))
+    }
+
+    fn without_date(&self, id: &IdRef) -> IdRef {
+        IdRef::new(KeyId { id: id.id, date: None }, self.hasher)
+    }
+}

@@ -1,0 +1,42 @@
+//! `twinrun retention`
+
+use std::time::Duration;
+
+use twinrun_client::Client;
+use twinrun_client::admin::RetentionEdit;
+
+use super::output::{Output, fields};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How long after its date a dated key can be repeated, such as 90s, 72h or 30d
+    #[arg(long, value_name = "TIME", value_parser = whole_seconds)]
+    keep_keys: Option<u32>,
+    /// What to do with a new key that has no date. Those that are accepted are kept for ever
+    #[arg(long, value_name = "ACTION")]
+    undated_keys: Option<Undated>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Undated {
+    Accept,
+    Refuse,
+}
+
+pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
+    let refuse_undated_keys = args.undated_keys.map(|it| it == Undated::Refuse);
+    let edit = RetentionEdit { keep_keys_s: args.keep_keys, refuse_undated_keys };
+    let retention = match edit == RetentionEdit::default() {
+        true => client.admin().retention().await?,
+        false => client.admin().set_retention(edit).await?,
+    };
+    output.show(&retention, || {
+        let time = humantime::format_duration(Duration::from_secs(retention.keep_keys_s.into()));
+        let undated = if retention.refuse_undated_keys { "refused" } else { "kept for ever" };
+        fields([("dated keys", format!("kept for {time}")), ("undated keys", undated.into())])
+    })
+}
+
+fn whole_seconds(text: &str) -> Result<u32, humantime::DurationError> {
+    Ok(humantime::parse_duration(text)?.as_secs().try_into().unwrap_or(u32::MAX))
+}
