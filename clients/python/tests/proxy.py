@@ -78,4 +78,8 @@ class Proxies(contextlib.ExitStack):
 def _written(response: httpx.Response) -> Iterator[bytes]:
     fields = "".join(f"{name}: {value}\r\n" for name, value in response.headers.items())
     yield f"HTTP/1.1 {response.status_code} \r\n{fields}\r\n".encode()
-    yield from response.iter_bytes()
+    if "transfer-encoding" not in response.headers:
+        yield from response.iter_bytes()
+        return
+    for piece in itertools.chain(filter(None, response.iter_bytes()), [b""]):
+        yield b"%x\r\n%s\r\n" % (len(piece), piece)

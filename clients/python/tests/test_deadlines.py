@@ -13,8 +13,8 @@ from cluster import KEEPERS, TOKEN, URLS
 from proxy import Fault, Proxies, direct
 
 from twinrun import AsyncClient, Client, State, Unavailable
-from twinrun._attempt import GRACE_S
 from twinrun._call import WAIT_S
+from twinrun._request import GRACE_S
 
 # How late a busy host may make a call.
 SLACK_S = 2
@@ -93,7 +93,7 @@ def test_cancelled_calls_leave_the_client_whole(
 ) -> None:
     # An attempt that has lost may finish until its answer is overdue. Nothing else may linger.
     allowance = WAIT_S + GRACE_S if may_losers_finish else 0
-    monkeypatch.setattr("twinrun._attempt.GRACE_S", allowance - WAIT_S)
+    monkeypatch.setattr("twinrun._request.GRACE_S", allowance - WAIT_S)
 
     async def cancel_many() -> None:
         async with AsyncClient(URLS[0], TOKEN) as client:

@@ -2,10 +2,10 @@
 
 import { addAbortListener, setMaxListeners } from 'node:events';
 
-import { Attempt, type Ending, type Failure, GRACE_MS } from './attempt.js';
+import { Attempt, type Ending, type Failure, type Owner } from './attempt.js';
 import { Misconfigured, Unavailable } from './errors.js';
-import type { Keeper, Keepers } from './keepers.js';
-import type { Guest } from './lobby.js';
+import type { Keeper } from './keeper.js';
+import type { Keepers } from './keepers.js';
 import type { Answer, Operation } from './operations.js';
 
 /** How long a keeper may hold a request. A resend joins an invocation that is still running. */
@@ -23,13 +23,11 @@ const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const FINAL_CODES = ['bounced', 'cancelled', 'declined', 'diverged', 'handler_failed', 'key_expired', 'key_reused'];
 
 /** One operation's attempts, of which several may be open at once. The first answer counts. */
-export class Call implements Guest {
-  readonly kind: string;
-  readonly staleAt: number;
+export class Call implements Owner {
   readonly #deadline: number;
   readonly #silenceMs: number;
   readonly #latestHedgeMs: number;
-  #first: Keeper;
+  readonly #first: Keeper;
   #next: Keeper;
   #open: Attempt[] = [];
   #timer?: NodeJS.Timeout;
@@ -42,9 +40,7 @@ export class Call implements Guest {
 
   constructor(private readonly operation: Operation, private readonly keepers: Keepers, private readonly timeoutMs: number) {
     if (!(timeoutMs > 0)) throw new RangeError(`a timeout is a positive number of milliseconds, and not ${timeoutMs}`);
-    this.kind = operation.kind;
     this.#deadline = performance.now() + timeoutMs;
-    this.staleAt = this.#deadline - timeoutMs / 2;
     this.#silenceMs = Math.min(SILENCE_MS, timeoutMs / 4);
     this.#latestHedgeMs = Math.min(LATEST_HEDGE_MS, timeoutMs / 2);
     this.#first = this.#next = keepers.current;
@@ -58,54 +54,50 @@ export class Call implements Guest {
     const listener = signal && addAbortListener(signal, () => this.#end());
     await new Promise<void>((resolve) => {
       this.#onEnd = resolve;
-      this.#start();
+      this.#send();
     });
     listener?.[Symbol.dispose]();
     if (this.#answer) return this.#answer;
     signal?.throwIfAborted();
-    const causes = [...(this.#failures ?? [])].map(([{ url }, { why }]) => `${url}: ${why}`).join('; ') || 'too many other calls waited for a connection';
+    const causes = [...(this.#failures ?? [])].map(([{ url }, { why }]) => `${url}: ${why}`).join('; ') || 'its time was up before it could be sent';
     if (this.#hasOnlyWrongUrls() && this.#mayHaveRun === 0) throw new Misconfigured(`no URL leads to a keeper that is trusted: ${causes}`);
     throw new Unavailable(`${this.#mayHaveRun > 0 ? 'the outcome is unknown' : 'this call started nothing'}: ${causes}`);
   }
 
-  sendFirst(): void {
-    this.#first = this.#next = this.keepers.current;
-    this.#send();
+  noteDeparture(attempt: Attempt, now: number): number {
+    // The keeper's wait ends before the deadline, so that it can still say what it knows. A poll
+    // leaves time for polls of other keepers.
+    const { isPoll } = this.operation;
+    const waitMs = Math.min(WAIT_MS, Math.max(this.#deadline - now, 0) * (isPoll ? 0.3 : 0.9));
+    attempt.since = isPoll ? now + waitMs : now;
+    if (this.#open.length > 1) {
+      // Of the attempts that wait in outboxes together, only the first to leave is sent.
+      for (const other of this.#open.filter((it) => it.isQueued)) {
+        other.withdraw();
+        this.#mayHaveRun -= 1;
+      }
+      this.#open = this.#open.filter((it) => !it.isQueued);
+      this.#wake(attempt.since + this.#silenceMs, now, () => this.#hedge(attempt));
+    }
+    return waitMs;
   }
 
-  #start(): void {
-    const [{ lobby }, now] = [this.keepers, performance.now()];
-    // A caller that repeats at once must leave the client time for other calls.
-    if (lobby.isTooSlowFor(this.kind, this.timeoutMs)) this.#wake(now + FIRST_BACKOFF_MS, now, () => this.#end());
-    else if (lobby.enter(this)) this.sendFirst();
-    else this.#awaitDeadline();
+  noteEnding(attempt: Attempt, ending: Ending): void {
+    this.#open = this.#open.length > 1 ? this.#open.filter((other) => other !== attempt) : [];
+    if ('why' in ending) this.#noteFailure(attempt.keeper, ending);
+    else if (this.operation.isWrite && ending.answer.code && !FINAL_CODES.includes(ending.answer.code)) this.#noteRefusal(attempt.keeper, ending.answer);
+    else this.#noteAnswer(attempt.keeper, ending.answer);
   }
 
   #send(): void {
     const [now, keeper] = [performance.now(), this.#freeKeeper()];
     if (!keeper || now >= this.#deadline) return this.#awaitDeadline();
-    const attempt: Attempt = new Attempt(keeper, this.kind, this.staleAt, () => this.#begin(attempt), (ending) => this.#note(attempt, ending));
+    const attempt = new Attempt(this, this.operation, keeper, now);
     this.#mayHaveRun += 1;
     this.#next = this.keepers.after(keeper);
-    this.#open.push(attempt);
-    keeper.connections.enqueue(attempt);
-    if (attempt.isQueued && !attempt.isWithdrawn) this.#hedgeFromQueue(keeper, now, now);
-  }
-
-  #begin(attempt: Attempt): void {
-    this.keepers.lobby.leave(this);
-    // Of the attempts that queue together, only the first to get a connection is sent.
-    for (const other of this.#open.filter((it) => it.isQueued)) {
-      other.withdraw();
-      this.#mayHaveRun -= 1;
-    }
-    this.#open = this.#open.filter((it) => !it.isQueued);
-    // The keeper's wait ends before the deadline, so that it can still say what it knows. A poll
-    // leaves time for polls of other keepers.
-    const [now, { isPoll }] = [performance.now(), this.operation];
-    const waitMs = Math.min(WAIT_MS, Math.max(this.#deadline - now, 0) * (isPoll ? 0.3 : 0.9));
-    this.#hedgeLater(attempt.keeper, isPoll ? now + waitMs : now, now);
-    attempt.send(this.operation, this.keepers.authorization, waitMs);
+    this.#open = this.#open.length > 0 ? [...this.#open, attempt] : [attempt];
+    this.#wake(now + this.#silenceMs, now, () => this.#hedge(attempt));
+    this.keepers.outboxes.get(keeper)?.add(attempt);
   }
 
   #freeKeeper(): Keeper | undefined {
@@ -117,28 +109,13 @@ export class Call implements Guest {
     return this.#open.length === 1 ? keeper : undefined;
   }
 
-  /** Time in the client's own queue is no reason to pass a keeper that answers other calls. */
-  #hedgeFromQueue(keeper: Keeper, queuedAt: number, now: number): void {
-    const at = Math.max(queuedAt, keeper.heardAt) + this.#silenceMs;
-    if (at <= now) return this.#send();
-    // The checks grow rarer, or those of a long queue would take all the client's time.
-    const checkAt = Math.max(at, now + Math.min(now - queuedAt, this.#latestHedgeMs));
-    this.#wake(checkAt, now, () => this.#hedgeFromQueue(keeper, queuedAt, performance.now()));
-  }
-
-  #hedgeLater(keeper: Keeper, dueAt: number, now: number): void {
-    // While calls queue for connections, hedges of slow calls would only make more calls slow.
-    const latest = dueAt + (keeper.connections.hasBacklog ? WAIT_MS + GRACE_MS : this.#latestHedgeMs);
-    const at = Math.min(Math.max(dueAt, keeper.heardAt) + this.#silenceMs, latest);
+  /** Asks another keeper too, once this attempt has waited long enough. */
+  #hedge(attempt: Attempt): void {
+    const [now, { since, keeper, isQueued }] = [performance.now(), attempt];
+    // Time in the client's own outbox is no reason to pass a keeper that answers other calls.
+    const at = Math.min(Math.max(since, keeper.heardAt) + this.#silenceMs, isQueued ? Infinity : since + this.#latestHedgeMs);
     if (at <= now) this.#send();
-    else this.#wake(at, now, () => this.#hedgeLater(keeper, dueAt, performance.now()));
-  }
-
-  #note(attempt: Attempt, ending: Ending): void {
-    this.#open = this.#open.filter((other) => other !== attempt);
-    if ('why' in ending) this.#noteFailure(attempt.keeper, ending);
-    else if (this.operation.isWrite && ending.answer.code && !FINAL_CODES.includes(ending.answer.code)) this.#noteRefusal(attempt.keeper, ending.answer);
-    else this.#noteAnswer(attempt.keeper, ending.answer);
+    else this.#wake(at, now, () => this.#hedge(attempt));
   }
 
   #noteAnswer(keeper: Keeper, answer: Answer): void {
@@ -198,9 +175,8 @@ export class Call implements Guest {
   }
 
   #end(): void {
-    this.keepers.lobby.leave(this);
     clearTimeout(this.#timer);
-    for (const attempt of this.#open.splice(0)) {
+    for (let attempt; (attempt = this.#open.shift()); ) {
       attempt.withdraw();
       if (!this.#failures?.has(attempt.keeper)) this.#record(attempt.keeper, { why: 'no answer in time', mayHaveRun: true });
     }

@@ -73,7 +73,7 @@ export class Client {
 
   /** Runs a handler, or gives the outcome that the idempotency `key` already has. */
   async invoke<Result = unknown>(entity: string, handler: string, body: unknown, options: InvokeOptions): Promise<Committed<Exact<Result>>> {
-    return this.submit<Result>(this.prepare(entity, handler, body, options), options);
+    return operations.committed(await this.#call(operations.invoke(entity, handler, body, options.key), options));
   }
 
   /** Checks and serializes a request, and sends nothing. Store it, and then `submit` it. */

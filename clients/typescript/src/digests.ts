@@ -8,10 +8,15 @@ import type { Operation } from './operations.js';
 const digest = (content: string | Buffer) => `sha-256=:${hash('sha256', content, 'base64')}:`;
 
 /** Without the nonce, the answer to an earlier read would pass for that to a later one. */
-export function requestHeaders({ method, target, key = '', body = '' }: Operation, nonce: string = randomUUID()): Record<string, string> {
+export function requestHeaders({ method, target, key: padded, body = '' }: Operation, nonce: string = randomUUID()): Record<string, string> {
+  const [, before = '', key = '', after = ''] = /^( *)(.*?)( *)$/s.exec(padded ?? '') ?? [];
   const content = digest(body);
   const request = digest(`${method}\n${decodeURIComponent(target)}\n${key}\n${content}\n${nonce}`);
   const headers: Record<string, string> = { 'content-digest': content, 'twinrun-nonce': nonce, 'twinrun-request-digest': request };
+  // Each character of a header is written as one byte, and a key is UTF-8.
+  if (padded !== undefined) headers['idempotency-key'] = Buffer.from(key).toString('latin1');
+  // A header cannot carry the spaces round its value, so they are counted.
+  if (before || after) headers['twinrun-key-padding'] = `${before.length} ${after.length}`;
   const [path = ''] = target.split('?', 1);
   // A proxy that decodes an escape may move the borders between the path's segments.
   if (path.includes('%')) headers['twinrun-path-digest'] = digest(path.split('/').slice(1).map(decodeURIComponent).join('\n'));
@@ -23,4 +28,9 @@ export function isAnswerTo(sent: Record<string, string>, status: number, headers
   const content = digest(body);
   const answer = digest(`${sent['twinrun-request-digest']}\n${status}\n${content}`);
   return headers['content-digest'] === content && headers['twinrun-answer-digest'] === answer;
+}
+
+/** Whether a line is intact, and answers this batch. `covered` is all before its digest. */
+export function isLineOf(requestDigest: string, covered: string, line: string): boolean {
+  return line.endsWith(hash('sha256', `${requestDigest}\n${covered}`, 'base64'), line.length - ':"}'.length);
 }

@@ -4,8 +4,7 @@ import { compareNumber, isInteger, LosslessNumber, parse, stringify } from 'loss
 
 /** Every number that a `number` cannot hold has this many digits, or an exponent of this many. */
 const LONG_NUMBER = /[\d.]{16}|\de[+-]?\d{3}/i;
-/** A string, or a character that gives JSON its structure. */
-const TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}:,]/g;
+const [QUOTE, BACKSLASH, COLON, COMMA, OPEN_OBJECT, OPEN_ARRAY, CLOSE_OBJECT, CLOSE_ARRAY] = Buffer.from('"\\:,{[}]');
 
 export function decode(text: string): unknown {
   return LONG_NUMBER.test(text) ? parse(text, null, exactNumber) : JSON.parse(text);
@@ -19,13 +18,15 @@ function exactNumber(digits: string): number | bigint | LosslessNumber {
 
 /** The value of one member of a JSON object, exactly as `text` has it. */
 export function memberText(text: string, name: string): string {
-  let [depth, start, previous] = [0, 0, ''];
-  for (const { 0: token, index } of text.matchAll(TOKEN)) {
-    if (depth === 1 && start > 0 && (token === ',' || token === '}')) return text.slice(start, index).trim();
-    if (depth === 1 && token === ':' && previous === `"${name}"`) start = index + 1;
-    if (token === '{' || token === '[') depth += 1;
-    if (token === '}' || token === ']') depth -= 1;
-    previous = token;
+  let depth = 0, start = 0, lastString = 0;
+  for (let at = 0; at < text.length; at++) {
+    const code = text.charCodeAt(at);
+    if (code === QUOTE) {
+      for (lastString = at++; at < text.length && text.charCodeAt(at) !== QUOTE; ) at += text.charCodeAt(at) === BACKSLASH ? 2 : 1;
+    } else if (depth === 1 && start > 0 && (code === COMMA || code === CLOSE_OBJECT)) return text.slice(start, at).trim();
+    else if (depth === 1 && code === COLON && text.startsWith(`"${name}"`, lastString)) start = at + 1;
+    else if (code === OPEN_OBJECT || code === OPEN_ARRAY) depth += 1;
+    else if (code === CLOSE_OBJECT || code === CLOSE_ARRAY) depth -= 1;
   }
   throw new RangeError(`the answer has no ${name}`);
 }

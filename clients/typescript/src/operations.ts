@@ -9,21 +9,20 @@ const PAGE_SIZE = 1000;
 const KEY_BYTES = 256;
 /** A keeper takes 16 KiB for the request line and the headers together. */
 const TARGET_BYTES = 15 * 1024;
+const PLAIN_NAME = /^[\w-]+$/;
 
 export interface Operation {
-  /** Calls of one kind tend to be slow together, so they share a queue for connections. */
-  kind: string;
   method: 'GET' | 'POST';
   target: string;
   key?: string;
-  /** Counts the spaces round the key, which its header cannot carry. */
-  keyPadding?: string;
   body?: string;
   /** The keeper is not asked to wait for news. */
   isImmediate?: boolean;
   /** A sound keeper may be silent for the whole wait. */
   isPoll?: boolean;
   isWrite?: boolean;
+  /** A batch cannot carry it. */
+  goesAlone?: boolean;
 }
 
 /** The body of any answer, with the fields that decide whether to ask again. Only a problem has a `code`. */
@@ -70,37 +69,35 @@ export function prepare(entity: string, handler: string, body: unknown, key: str
   return { entity, handler, key: idempotencyKey(key), body: encode(body) };
 }
 
+/** The same as `prepare` and then `submit`, which would check the names twice. */
+export const invoke = (entity: string, handler: string, body: unknown, key: string) => submit({ entity, handler, key, body: encode(body) });
+
 export function submit({ entity, handler, key, body }: Invocation): Operation {
   if (typeof body !== 'string') throw new TypeError("an invocation's body is a text of JSON, as `prepare` gives it");
-  const target = handlerPath(entity, handler);
-  const padded = idempotencyKey(key);
-  const [bare, before] = [withoutSpaces(padded), padded.search(/[^ ]/)];
-  const keyPadding = bare === padded ? undefined : `${before} ${padded.length - bare.length - before}`;
-  const kind = `${entity.slice(0, entity.indexOf('/'))}/${handler}`;
-  return { kind, method: 'POST', target, key: bare, keyPadding, body, isWrite: true };
+  return { method: 'POST', target: handlerPath(entity, handler), key: idempotencyKey(key), body, isWrite: true };
 }
 
 export function recall(entity: string, key: string): Operation {
-  return { kind: 'recall', method: 'GET', target: invocationPath(entity, key) };
+  return { method: 'GET', target: invocationPath(entity, key) };
 }
 
 export function cancel(entity: string, key: string): Operation {
-  return { kind: 'cancel', method: 'POST', target: `${invocationPath(entity, key)}/cancel`, isWrite: true };
+  return { method: 'POST', target: `${invocationPath(entity, key)}/cancel`, isWrite: true };
 }
 
 export function get(entity: string): Operation {
-  return { kind: 'get', method: 'GET', target: entityPath(entity) };
+  return { method: 'GET', target: entityPath(entity) };
 }
 
 export function runQuery(entity: string, name: string, input: unknown): Operation {
   const target = `${entityPath(entity)}/queries/${segment('query', name)}?${query({ input: encode(input) })}`;
   if (target.length > TARGET_BYTES) throw new Refused(`the query's input makes its URL over ${TARGET_BYTES} bytes`, 'too_large');
-  return { kind: `${entity.slice(0, entity.indexOf('/'))}/${name}`, method: 'GET', target };
+  return { method: 'GET', target };
 }
 
 export function history(entity: string, { after, before, order, pageSize = PAGE_SIZE }: HistoryOptions, cursor: string | undefined): Operation {
   const selection = query({ after: time(after), before: time(before), order, cursor, limit: pageSize });
-  return { kind: 'history', method: 'GET', target: `${entityPath(entity)}/history?${selection}` };
+  return { method: 'GET', target: `${entityPath(entity)}/history?${selection}` };
 }
 
 export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZE }: ChangesOptions, cursor: string | undefined): Operation {
@@ -108,7 +105,7 @@ export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZ
   // Until the client has a cursor, a resend would start the feed at a later "now".
   const isPoll = follow && Boolean(cursor);
   // The cursor of a cluster with thousands of shards does not fit in a URL.
-  return { kind: 'changes', method: 'POST', target, body: encode({ cursor: cursor || null }), isImmediate: !isPoll, isPoll };
+  return { method: 'POST', target, body: encode({ cursor: cursor || null }), isImmediate: !isPoll, isPoll, goesAlone: true };
 }
 
 const time = (at: Date | string | undefined) => (at instanceof Date ? at.toISOString() : at);
@@ -124,10 +121,11 @@ function checked(what: string, name: string): string {
   return name;
 }
 
-const segment = (what: string, name: string) => encodeURIComponent(checked(what, name));
+const segment = (what: string, name: string) => (PLAIN_NAME.test(name) ? name : encodeURIComponent(checked(what, name)));
 
 function idempotencyKey(key: unknown): string {
   if (typeof key !== 'string') throw new TypeError(`an idempotency key is a string, and not of the type ${typeof key}`);
+  if (PLAIN_NAME.test(key)) return key;
   const bare = checked('idempotency key', withoutSpaces(key));
   // A keeper drops the spaces, unless release 0.1 stored the key with them.
   return Buffer.byteLength(key) <= KEY_BYTES ? key : bare;

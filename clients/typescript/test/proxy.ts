@@ -37,12 +37,31 @@ export function faulty(t: TestContext, faults: Fault[], tls?: https.ServerOption
   }));
 }
 
+const digest = (text: string) => `sha-256=:${hash('sha256', text, 'base64')}:`;
+
 /** Answers as a keeper would, with sound digests. */
-export const answerWith = (body: string): Fault => ({ headers }) => {
-  const digest = (text: string) => `sha-256=:${hash('sha256', text, 'base64')}:`;
-  const bound = digest(`${headers.get('twinrun-request-digest')}\n200\n${digest(body)}`);
-  return Promise.resolve(new Response(body, { headers: { 'content-digest': digest(body), 'twinrun-answer-digest': bound } }));
+export const answerWith = (body: string, status = 200): Fault => ({ headers }) => {
+  const bound = digest(`${headers.get('twinrun-request-digest')}\n${status}\n${digest(body)}`);
+  return Promise.resolve(new Response(body, { status, headers: { 'content-digest': digest(body), 'twinrun-answer-digest': bound } }));
 };
+
+/** Stands in for a keeper at which only some calls of batches end. Without `ends`, it does not even confirm that a batch has come. */
+export async function holding(t: TestContext, ends?: (key: string) => boolean) {
+  const keeper = { url: '', requests: 0, keys: [] as string[] };
+  const serve = async (incoming: http.IncomingMessage, outgoing: http.ServerResponse) => {
+    keeper.requests += 1;
+    if (incoming.url !== '/v1/batch') return;
+    const keys = (await buffer(incoming)).toString().trim().split('\n').map((call) => (JSON.parse(call) as { key: string }).key);
+    keeper.keys.push(...keys);
+    if (ends) outgoing.flushHeaders();
+    for (const [index, key] of keys.entries()) {
+      const line = `{"line":${index + 1},"status":200,"answer":{"result":1}`;
+      if (ends?.(key)) outgoing.write(`${line},"digest":"${digest(`${String(incoming.headers['twinrun-request-digest'])}\n${line}`)}"}\n`);
+    }
+  };
+  keeper.url = `http://${await listen(t, http.createServer((incoming, outgoing) => void serve(incoming, outgoing).catch(() => null)))}`;
+  return keeper;
+}
 
 /** As with a paused keeper, connections are taken and never read. */
 export const paused = async (t: TestContext) => `http://${await listen(t, net.createServer({ pauseOnConnect: true }))}`;

@@ -7,10 +7,12 @@ from collections.abc import Callable
 from time import monotonic
 from typing import Generic
 
-from ._attempt import GRACE_S, NO_ANSWER, Attempt, Failure
+from ._attempt import NO_ANSWER, Attempt, Failure
 from ._errors import Misconfigured, Unavailable
-from ._keepers import Keeper, Keepers
+from ._keeper import Keeper
+from ._keepers import Keepers
 from ._operations import Answer, Operation, T
+from ._timers import TICK_S, Tick
 
 # How long a keeper may hold a request. A resend joins an invocation that is still running.
 WAIT_S = 3.0
@@ -45,11 +47,11 @@ class Call(Generic[T]):
         if not 0 < timeout < math.inf:
             raise ValueError(f"a timeout is a positive number of seconds, and not {timeout!r}")
         self._operation, self._keepers, self._on_end = operation, keepers, on_end
-        self._timeout, self._made_at = timeout, monotonic()
+        # A timer may run a tick late.
+        self._timeout, self._deadline = timeout, monotonic() + max(timeout - TICK_S, timeout / 2)
         self._silence = min(SILENCE_S, timeout / 4)
-        self._latest_hedge = min(LATEST_HEDGE_S, timeout / 2)
         self._open: list[Attempt] = []
-        self._timer: asyncio.TimerHandle | None = None
+        self._tick: Tick | None = None
         self._backoff = FIRST_BACKOFF_S
         self._may_have_run = 0
         """How many attempts may have started the operation."""
@@ -58,72 +60,64 @@ class Call(Generic[T]):
 
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._deadline = self._loop.time() + self._timeout - (monotonic() - self._made_at)
-        self._stale_at = self._deadline - self._timeout / 2
-        self._lobby = self._keepers.pool(self._loop).lobby
-        if self._lobby.is_too_slow_for(self._operation.kind, self._timeout):
-            # A caller that repeats at once must leave the client time for other calls. To keep
-            # every caller waiting would give the garbage collector most of that time.
-            if self._lobby.turn_away(asyncio.current_task()):
-                self._wake(self._loop.time() + FIRST_BACKOFF_S, self._end)
-            else:
-                self._end()
-        elif self._lobby.enter(self, self._operation.kind, self._stale_at, self._send_first):
-            self._send_first()
-        else:
-            self._wake(self._deadline, self._end)
+        self._first = self._next = self._keepers.current
+        self._send()
 
     def stop(self) -> None:
-        self._lobby.leave(self, self._operation.kind)
-        if self._timer is not None:
-            self._timer.cancel()
+        if self._tick is not None:
+            self._tick.pop(self, None)
         while self._open:
-            self._open.pop().withdraw()
+            self._open.pop().owner = None
 
     def result(self) -> T:
         if self._answer is not None:
             return self._operation.decode(self._answer)
         causes = "; ".join(f"{keeper.url}: {it.why}" for keeper, it in self._failures.items())
-        causes = causes or "too many other calls waited for a connection"
+        causes = causes or "its time was up before it could be sent"
         if self._has_only_wrong_urls() and not self._may_have_run:
             raise Misconfigured(f"no URL leads to a keeper that is trusted: {causes}")
         outcome = "the outcome is unknown" if self._may_have_run else "this call started nothing"
         raise Unavailable(f"{outcome}: {causes}")
 
-    def _send_first(self) -> None:
-        self._first = self._next = self._keepers.current
-        self._send()
-
-    def _send(self) -> None:
-        now = self._loop.time()
-        if now >= self._deadline:
-            return self._end()
-        keeper = self._free_keeper() if self._open else self._next
-        if keeper is None:
-            return self._make_room()
-        self._may_have_run += 1
-        self._next = self._keepers.after(keeper)
-        pool = self._keepers.pool(self._loop)
-        attempt = Attempt(keeper, pool, self._operation.kind, self._stale_at, self._begin)
-        self._open.append(attempt)
-        attempt.enqueue()
-        if attempt.is_queued:
-            self._hedge_from_queue(keeper, queued_at=now)
-
-    def _begin(self, attempt: Attempt) -> None:
-        self._lobby.leave(self, self._operation.kind)
-        # Of the attempts that queue together, only the first to get a connection is sent.
-        for other in [it for it in self._open if it.is_queued and it is not attempt]:
-            self._open.remove(other)
-            other.withdraw()
-            self._may_have_run -= 1
+    def note_departure(self, attempt: Attempt, now: float) -> float:
         # The keeper's wait ends before the deadline, so that it can still say what it knows. A
         # poll leaves time for polls of other keepers.
-        now, is_poll = self._loop.time(), self._operation.is_poll
+        is_poll = self._operation.is_poll
         wait = min(WAIT_S, max(self._deadline - now, 0) * (0.3 if is_poll else 0.9))
-        attempt.start(self._operation, wait, self._note)
-        due_at = now + wait if is_poll else now
-        self._wake(due_at + self._silence, lambda: self._hedge_later(attempt.keeper, due_at))
+        attempt.since = now + wait if is_poll else now
+        if len(self._open) > 1:
+            # Of the attempts that wait in outboxes together, only the first to leave is sent.
+            for other in [it for it in self._open if it.wait is None and it is not attempt]:
+                self._open.remove(other)
+                other.owner = None
+                self._may_have_run -= 1
+            self._wake(attempt.since + self._silence, self._hedge)
+        return wait
+
+    def note_outcome(self, attempt: Attempt, outcome: Answer | Failure) -> None:
+        self._open.remove(attempt)
+        keeper = attempt.keeper
+        if isinstance(outcome, Failure):
+            self._note_failure(keeper, outcome)
+        elif "code" not in outcome or self._operation.is_read or outcome["code"] in FINAL_CODES:
+            self._note_answer(keeper, outcome)
+        else:
+            self._note_refusal(keeper, outcome)
+
+    def _send(self) -> None:
+        now = monotonic()
+        if now >= self._deadline:
+            return self._end()
+        self._timers = self._keepers.pool(self._loop).timers
+        keeper = self._free_keeper() if self._open else self._next
+        if keeper is None:
+            return self._wake(self._deadline, self._end)
+        self._may_have_run += 1
+        self._next = self._keepers.after(keeper)
+        attempt = Attempt(self, self._operation, keeper, now)
+        self._open.append(attempt)
+        self._keepers.outboxes[keeper].add(attempt)
+        self._wake(now + self._silence, self._hedge)
 
     def _free_keeper(self) -> Keeper | None:
         keeper = self._next
@@ -134,43 +128,17 @@ class Call(Generic[T]):
         # A lone URL may be a load balancer, which gives a second connection to another keeper.
         return keeper if len(self._open) == 1 else None
 
-    def _make_room(self) -> None:
-        latest = min(self._open, key=lambda attempt: attempt.due_at)
-        if self._loop.time() < latest.due_at + GRACE_S:
-            return self._wake(latest.due_at + GRACE_S, self._send)
-        self._open.remove(latest)
-        latest.withdraw()
-        self._failures[latest.keeper] = NO_ANSWER
-        self._send()
-
-    def _hedge_from_queue(self, keeper: Keeper, queued_at: float) -> None:
-        """Time in the client's own queue is no reason to pass a keeper that answers other calls."""
-        now, at = self._loop.time(), max(queued_at, keeper.heard_at) + self._silence
-        if at <= now:
-            return self._send()
-        # The checks grow rarer, or those of a long queue would take all the client's time.
-        at = max(at, now + min(now - queued_at, self._latest_hedge))
-        self._wake(at, lambda: self._hedge_from_queue(keeper, queued_at))
-
-    def _hedge_later(self, keeper: Keeper, due_at: float) -> None:
-        # While calls queue for connections, hedges of slow calls would only make more calls slow.
-        has_backlog = self._keepers.pool(self._loop).connections[keeper.url].has_backlog
-        latest = due_at + (WAIT_S + GRACE_S if has_backlog else self._latest_hedge)
-        at = min(max(due_at, keeper.heard_at) + self._silence, latest)
-        if at <= self._loop.time():
+    def _hedge(self) -> None:
+        """Asks another keeper too, once the newest attempt has waited long enough."""
+        attempt = self._open[-1]
+        at = max(attempt.since, attempt.keeper.heard_at) + self._silence
+        # Time in the client's own outbox is no reason to pass a keeper that answers other calls.
+        if attempt.wait is not None:
+            at = min(at, attempt.since + min(LATEST_HEDGE_S, self._timeout / 2))
+        if at <= monotonic():
             self._send()
         else:
-            self._wake(at, lambda: self._hedge_later(keeper, due_at))
-
-    def _note(self, attempt: Attempt, outcome: Answer | Failure) -> None:
-        self._open.remove(attempt)
-        keeper = attempt.keeper
-        if isinstance(outcome, Failure):
-            self._note_failure(keeper, outcome)
-        elif self._operation.is_read or outcome.get("code") in (None, *FINAL_CODES):
-            self._note_answer(keeper, outcome)
-        else:
-            self._note_refusal(keeper, outcome)
+            self._wake(at, self._hedge)
 
     def _note_answer(self, keeper: Keeper, answer: Answer) -> None:
         self._keepers.move(self._first, keeper)
@@ -209,7 +177,7 @@ class Call(Generic[T]):
         return sum(it.is_wrong_url for it in self._failures.values()) == len(self._keepers.all)
 
     def _send_later(self, least_pause: float) -> None:
-        earliest, latest = self._loop.time() + least_pause, self._deadline - self._silence
+        earliest, latest = monotonic() + least_pause, self._deadline - self._silence
         pause = random.uniform(0, self._backoff)
         self._backoff = min(2 * self._backoff, LONGEST_BACKOFF_S)
         if earliest < latest:
@@ -221,11 +189,12 @@ class Call(Generic[T]):
 
     def _wake(self, at: float, action: Callable[[], None]) -> None:
         """The call has one timer, which never goes past the deadline."""
-        if self._timer is not None:
-            self._timer.cancel()
+        if self._tick is not None:
+            self._tick.pop(self, None)
         if at >= self._deadline:
             at, action = self._deadline, self._end
-        self._timer = self._loop.call_at(at, action)
+        self._tick = self._timers.after(at)
+        self._tick[self] = action
 
     def _end(self) -> None:
         for attempt in self._open:

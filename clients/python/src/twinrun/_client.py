@@ -80,8 +80,7 @@ class Client(_BaseClient):
         timeout: float | None = None,
     ) -> Committed:
         """Runs a handler, or gives the outcome that the idempotency `key` already has."""
-        invocation = _operations.prepare(entity, handler, body, key)
-        return self._run(_operations.submit(invocation, handler), timeout)
+        return self._run(_operations.invoke(entity, handler, body, key), timeout)
 
     @overload
     def submit(self, invocation: Invocation, *, timeout: float | None = None) -> Committed: ...
@@ -184,7 +183,7 @@ class Client(_BaseClient):
                 return
 
     def close(self) -> None:
-        asyncio.run_coroutine_threadsafe(self._keepers.close(), _background.loop()).result()
+        asyncio.run_coroutine_threadsafe(self._keepers.close(), _background.current().loop).result()
 
     def __enter__(self) -> Self:
         return self
@@ -194,16 +193,16 @@ class Client(_BaseClient):
 
     def _run(self, operation: Operation[T], timeout: float | None) -> T:
         # A bare lock is the cheapest way for one thread to wait for another.
-        loop, running = _background.loop(), threading.Lock()
+        background, running = _background.current(), threading.Lock()
         running.acquire()
         timeout = self._timeout_or_default(timeout)
         call = Call(operation, self._keepers, timeout, running.release)
-        loop.call_soon_threadsafe(call.start)
+        background.run_soon(call.start)
         try:
             if not running.acquire(timeout=min(timeout + STALL_S, threading.TIMEOUT_MAX)):
                 raise Unavailable("the outcome is unknown: the client's thread has stalled")
         except BaseException:
-            loop.call_soon_threadsafe(call.stop)
+            background.run_soon(call.stop)
             raise
         return call.result()
 
@@ -234,8 +233,7 @@ class AsyncClient(_BaseClient):
         key: Key,
         timeout: float | None = None,
     ) -> Committed:
-        invocation = _operations.prepare(entity, handler, body, key)
-        return await self._run(_operations.submit(invocation, handler), timeout)
+        return await self._run(_operations.invoke(entity, handler, body, key), timeout)
 
     @overload
     async def submit(
@@ -348,6 +346,7 @@ class AsyncClient(_BaseClient):
         call.start()
         try:
             await ended
-        finally:
+        except BaseException:
             call.stop()
+            raise
         return call.result()

@@ -16,9 +16,16 @@ def digest(content: bytes) -> str:
 def request_headers(operation: Operation[object], nonce: str) -> dict[str, str]:
     """Without the nonce, the answer to an earlier read would pass for that to a later one."""
     content = digest(operation.body)
-    parts = [operation.method, unquote(operation.target), operation.key or "", content, nonce]
+    key = (operation.key or "").strip(" ")
+    parts = [operation.method, unquote(operation.target), key, content, nonce]
     request = digest("\n".join(parts).encode())
     headers = {"content-digest": content, "twinrun-nonce": nonce, "twinrun-request-digest": request}
+    if operation.key is not None:
+        headers["idempotency-key"] = key
+        # A header cannot carry the spaces round its value, so they are counted.
+        if key != operation.key:
+            before, _, after = operation.key.partition(key)
+            headers["twinrun-key-padding"] = f"{len(before)} {len(after)}"
     # A proxy that decodes an escape may move the borders between the path's segments.
     if "%" in (path := operation.target.partition("?")[0]):
         segments = map(unquote, path.split("/")[1:])
@@ -44,3 +51,9 @@ def is_answer_to(
         content,
         answer,
     )
+
+
+def is_line_of(request_digest: bytes, covered: bytes, line: bytes) -> bool:
+    """Whether a line is intact, and answers this batch. `covered` is all before its digest."""
+    bound = b2a_base64(sha256(request_digest + b"\n" + covered).digest(), newline=False)
+    return line.endswith(bound + b':"}')

@@ -54,7 +54,7 @@ def _decoder(fraction: Callable[[str], object]) -> Callable[[str], Any]:
 
     def decode(text: str) -> Any:
         try:
-            return usual.decode(text)
+            return usual.raw_decode(text)[0]
         except ValueError:
             # `int` refuses a text of over 4,300 digits.
             return unbounded.decode(text)
@@ -68,6 +68,8 @@ decode_keeping_zeros = _decoder(_float_if_same_digits)
 
 def member_text(text: str, name: str) -> str:
     """The value of one member of a JSON object, exactly as `text` has it."""
+    if text.startswith(first := f'{{"{name}":') and text[len(first)] > " ":
+        return text[len(first) : _SKIP_VALUE(text, len(first))[1]]
     end, pieces = 0, list[str]()
     while gap := _PUNCTUATION.match(text, end):
         end = _SKIP_VALUE(text, gap.end())[1]

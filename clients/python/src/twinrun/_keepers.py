@@ -4,25 +4,17 @@ import asyncio
 import random
 import re
 from collections.abc import Sequence
-from dataclasses import dataclass
 from os import PathLike
 
 from yarl import URL
 
+from ._keeper import Keeper
+from ._outbox import Outbox
 from ._pool import Pool
 from ._trust import Trust
 
 # Some editors begin a file with it.
 BYTE_ORDER_MARK = "\ufeff"
-
-
-@dataclass(eq=False)
-class Keeper:
-    url: str
-    heard_at: float = 0.0
-    """When it last sent anything to any call, by the event loop's clock."""
-    has_answered: bool = False
-    """Whether a keeper's answer has ever come from this URL."""
 
 
 class Keepers:
@@ -41,6 +33,8 @@ class Keepers:
         uses_tls = any(url.startswith("https:") for url in distinct)
         self._trust = Trust(ca) if uses_tls or ca is not None else None
         self._pool: Pool | None = None
+        self.outboxes: dict[Keeper, Outbox] = {}
+        """Those of the last pool that was asked for."""
 
     def after(self, keeper: Keeper) -> Keeper:
         return self.all[(self.all.index(keeper) + 1) % len(self.all)]
@@ -54,11 +48,14 @@ class Keepers:
         """A forked process has a new event loop, and so it never uses its parent's sockets."""
         if self._pool is None or self._pool.loop is not loop:
             self._pool = Pool(loop, self._token, self._trust.context() if self._trust else None)
+            self.outboxes = {keeper: Outbox(self._pool, keeper) for keeper in self.all}
         return self._pool
 
     async def close(self) -> None:
         pool, self._pool = self._pool, None
         if pool is not None and pool.loop is asyncio.get_running_loop():
+            for outbox in self.outboxes.values():
+                outbox.close()
             await pool.close()
 
 

@@ -38,6 +38,7 @@ _KEY_BYTES = 256
 # A keeper takes 16 KiB for the request line and the headers together.
 _TARGET_BYTES = 15 * 1024
 _PLAIN_NAME = re.compile("[A-Za-z0-9_-]+")
+_PLAIN_CALL = re.compile(f"{_PLAIN_NAME.pattern}/{_PLAIN_NAME.pattern} {_PLAIN_NAME.pattern}")
 # A URL drops the segments "." and "..", so that the request would name something else.
 _BAD_NAME = re.compile(r"\A\.{0,2}\Z|[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
@@ -54,8 +55,6 @@ class Answer(dict[str, Any]):
 
 @dataclass(slots=True)
 class Operation(Generic[T]):
-    kind: str
-    """Calls of one kind tend to be slow together, so they share a queue for connections."""
     method: str
     target: str
     decode: Callable[[Answer], T]
@@ -66,8 +65,7 @@ class Operation(Generic[T]):
     is_poll: bool = False
     """Whether a sound keeper may be silent for that whole wait."""
     is_read: bool = True
-    key_padding: str | None = None
-    """Counts the spaces round the key, which its header cannot carry."""
+    is_batchable: bool = True
 
 
 def prepare(entity: str, handler: str | Handler[Any, Any], body: object, key: Key) -> Invocation:
@@ -83,33 +81,38 @@ def _input_text(handler: str | Handler[Any, Any], body: object) -> str:
     return _json.encode(body) if isinstance(handler, str) else handler.encode(body)
 
 
-def submit(invocation: Invocation, handler: str | Handler[Any, Any] | None) -> Operation[Committed]:
-    """A `Handler` gives the result its type."""
+def invoke(
+    entity: str, handler: str | Handler[Any, Any], body: object, key: Key
+) -> Operation[Committed]:
+    """The same as `prepare` and then `submit`, which would check the names twice."""
+    target = _handler_path(entity, handler if isinstance(handler, str) else handler.name)
+    return _invocation(target, _idempotency_key(key), _input_text(handler, body), handler)
 
-    def decode(answer: Answer) -> Committed:
-        committed = _committed(answer)
-        return handler.decode(committed) if isinstance(handler, Handler) else committed
 
-    if isinstance(handler, Handler) and handler.name != invocation.handler:
+def submit(invocation: Invocation, handler: Handler[Any, Any] | None) -> Operation[Committed]:
+    if handler is not None and handler.name != invocation.handler:
         raise ValueError(f"this invocation is of {invocation.handler}, and not of {handler.name}")
     target = _handler_path(invocation.entity, invocation.handler)
-    key = _idempotency_key(invocation.key)
-    bare, before = key.strip(" "), len(key) - len(key.lstrip(" "))
-    padding = None if bare == key else f"{before} {len(key) - len(bare) - before}"
-    content = invocation.body.encode()
-    kind = f"{invocation.entity.partition('/')[0]}/{invocation.handler}"
-    return Operation(
-        kind, "POST", target, decode, bare, content, is_read=False, key_padding=padding
-    )
+    return _invocation(target, _idempotency_key(invocation.key), invocation.body, handler)
+
+
+def _invocation(
+    target: str, key: str, body: str, handler: str | Handler[Any, Any] | None
+) -> Operation[Committed]:
+    """A `Handler` gives the result its type."""
+    operation = Operation("POST", target, _committed, key, body.encode(), is_read=False)
+    if isinstance(handler, Handler):
+        operation.decode = lambda answer: handler.decode(_committed(answer))
+    return operation
 
 
 def recall(entity: str, key: Key) -> Operation[Committed | None]:
-    return Operation("recall", "GET", _invocation_path(entity, key), _unless_absent(_committed))
+    return Operation("GET", _invocation_path(entity, key), _unless_absent(_committed))
 
 
 def cancel(entity: str, key: Key) -> Operation[bool]:
     return Operation(
-        "cancel", "POST", f"{_invocation_path(entity, key)}/cancel", _is_cancelled, is_read=False
+        "POST", f"{_invocation_path(entity, key)}/cancel", _is_cancelled, is_read=False
     )
 
 
@@ -123,15 +126,14 @@ def query(entity: str, handler: str | Handler[Any, Any], body: object) -> Operat
 
     name = handler if isinstance(handler, str) else handler.name
     path = f"{_entity_path(entity)}/queries/{_segment('query', name)}"
-    kind = f"{entity.partition('/')[0]}/{name}"
     target = f"{path}?{_query(input=_input_text(handler, body))}"
     if len(target) > _TARGET_BYTES:
         raise Refused(f"the query's input makes its URL over {_TARGET_BYTES} bytes", "too_large")
-    return Operation(kind, "GET", target, decode)
+    return Operation("GET", target, decode)
 
 
 def get(entity: str) -> Operation[State | None]:
-    return Operation("get", "GET", _entity_path(entity), _unless_absent(_state))
+    return Operation("GET", _entity_path(entity), _unless_absent(_state))
 
 
 @dataclass(frozen=True)
@@ -157,7 +159,7 @@ def history(
 
     def at(cursor: str | None) -> Operation[HistoryPage]:
         query = _query(after=after, before=before, order=order, cursor=cursor, limit=limit)
-        return Operation("history", "GET", f"{path}/history?{query}", decode)
+        return Operation("GET", f"{path}/history?{query}", decode)
 
     return at
 
@@ -176,7 +178,9 @@ def changes(
         body = _json.encode({"cursor": cursor or None}).encode()
         # Until the client has a cursor, a resend would start the feed at a later "now".
         waits = follow and bool(cursor)
-        return Operation("changes", "POST", target, decode, body=body, waits=waits, is_poll=waits)
+        return Operation(
+            "POST", target, decode, body=body, waits=waits, is_poll=waits, is_batchable=False
+        )
 
     return at
 
@@ -223,6 +227,8 @@ def _entity_path(entity: str) -> str:
 
 
 def _handler_path(entity: str, handler: str) -> str:
+    if type(entity) is type(handler) is str and _PLAIN_CALL.fullmatch(f"{entity} {handler}"):
+        return f"/v1/entities/{entity}/{handler}"
     return f"{_entity_path(entity)}/{_segment('handler', handler)}"
 
 

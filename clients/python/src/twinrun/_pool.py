@@ -6,44 +6,35 @@ import itertools
 import secrets
 import ssl
 import weakref
-from collections import defaultdict
+from collections.abc import Callable, Coroutine
 from contextvars import ContextVar
 from typing import Any
 
 import aiohttp
-from aiohttp.client_proto import ResponseHandler
 from aiohttp.connector import Connection
 
 from . import _process
-from ._connections import Connections, Ticket
-from ._lobby import Lobby
 from ._resolver import Resolver
+from ._timers import Timers
 
 # It is below the idle time of keepers and of common load balancers.
 IDLE_S = 30.0
 
-# That of the attempt which the current task makes.
-current_ticket: ContextVar[Ticket] = ContextVar("ticket")
+# Whether every call in the current task's request still waits for it.
+is_still_wanted: ContextVar[Callable[[], bool]] = ContextVar("is_still_wanted")
 
 
 class Withdrawn(Exception):
-    """The call ended while its attempt was connecting. The connection is kept for the next one."""
+    """A call ended while its request was connecting. The connection is kept for the next one."""
 
 
 class _Connector(aiohttp.TCPConnector):
     async def connect(self, *args: Any, **options: Any) -> Connection:
         connection = await super().connect(*args, **options)
-        ticket = current_ticket.get()
-        ticket.connections.end_handshake(ticket)
-        if ticket.is_withdrawn:
+        if not is_still_wanted.get()():
             connection.release()
             raise Withdrawn
         return connection
-
-    async def _create_connection(self, *args: Any, **options: Any) -> ResponseHandler:
-        ticket = current_ticket.get()
-        ticket.connections.begin_handshake(ticket)
-        return await super()._create_connection(*args, **options)
 
 
 class Pool:
@@ -51,11 +42,9 @@ class Pool:
         self, loop: asyncio.AbstractEventLoop, token: str, trust: ssl.SSLContext | None
     ) -> None:
         self.loop = loop
-        self.connections: dict[str, Connections] = defaultdict(lambda: Connections(loop))
-        """By the keeper's URL."""
-        self.lobby = Lobby(loop)
-        self.tasks: set[asyncio.Task[None]] = set()
-        """Those of all attempts, some of which outlive their calls."""
+        self.timers = Timers(loop)
+        self._tasks: set[asyncio.Task[None]] = set()
+        """Those of all requests, some of which outlive their calls."""
         # A session ignores `HTTP_PROXY` by default, so the token goes only to the given URLs.
         self.session = aiohttp.ClientSession(
             connector=_Connector(
@@ -83,14 +72,16 @@ class Pool:
     def nonce(self) -> str:
         return f"{self._name}-{next(self._requests)}"
 
+    def start(self, request: Coroutine[Any, Any, None]) -> None:
+        task = self.loop.create_task(request)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
     async def close(self) -> None:
-        self.lobby.close()
-        for connections in self.connections.values():
-            connections.close()
-        for task in self.tasks:
+        for task in self._tasks:
             task.cancel()
         await self.session.close()
-        await asyncio.gather(*self.tasks, return_exceptions=True)
+        await asyncio.gather(*self._tasks, return_exceptions=True)
 
 
 def _release(
