@@ -22,6 +22,7 @@ mod sends;
 mod service;
 mod settlements;
 mod shard;
+mod sheet;
 mod status;
 mod target;
 mod upgrade;
@@ -100,11 +101,13 @@ pub fn run(command: Command) -> ! {
         Command::Found(Remote { output, target, .. }) => {
             finish(found::run(&target, output), output)
         }
-        Command::Invoke(remote) => remote.run_about(|args| Some(&args.entity), invoke::run),
-        Command::Cancel(remote) => remote.run_about(|args| Some(&args.entity), cancel::run),
-        Command::Get(remote) => remote.run_about(|args| Some(&args.entity), get::run),
-        Command::Query(remote) => remote.run_about(|args| Some(&args.entity), query::run),
-        Command::History(remote) => remote.run_about(|args| Some(&args.entity), history::run),
+        Command::Invoke(remote) => remote.run_about(invoke::Args::only_entity, invoke::run),
+        Command::Cancel(remote) => remote.run_about(|args| Some(args.entity.clone()), cancel::run),
+        Command::Get(remote) => remote.run_about(|args| Some(args.entity.clone()), get::run),
+        Command::Query(remote) => remote.run_about(|args| Some(args.entity.clone()), query::run),
+        Command::History(remote) => {
+            remote.run_about(|args| Some(args.entity.clone()), history::run)
+        }
         Command::Changes(Remote { args, output, target }) => {
             finish(changes::run(args, &target), output)
         }
@@ -148,12 +151,12 @@ impl<A: clap::Args> Remote<A> {
 
     fn run_about(
         self,
-        entity: fn(&A) -> Option<&Entity>,
+        entity: fn(&A) -> Option<Entity>,
         command: impl AsyncFnOnce(A, Client, Output) -> anyhow::Result<()>,
     ) -> i32 {
         let Self { args, output, target } = self;
         let connected = async {
-            let client = target.connect(entity(&args)).await?;
+            let client = target.connect(entity(&args).as_ref()).await?;
             command(args, client, output).await
         };
         finish(connected, output)

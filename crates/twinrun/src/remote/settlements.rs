@@ -9,14 +9,14 @@ use serde::Deserialize;
 use serde_json::Value;
 use twinrun_proto::effect::EffectKey;
 
+use super::sheet::{self, line};
+
 #[derive(Debug, PartialEq)]
 pub struct Row {
     pub key: EffectKey,
     pub performed: bool,
     pub note: String,
 }
-
-const LAST_ROW: &str = "end";
 
 /// A row, and the number of the line on which it starts.
 type Numbered = (u64, Row);
@@ -30,15 +30,11 @@ struct JsonRow {
 }
 
 pub fn read(path: &Path) -> anyhow::Result<Vec<Row>> {
-    let bytes = std::fs::read(path)?;
-    let (text, _, is_damaged) = encoding_rs::UTF_8.decode(&bytes);
-    ensure!(!is_damaged, "it is not Unicode text: save it as UTF-8");
-    parse(&text)
+    parse(&sheet::read_text(path)?)
 }
 
 fn parse(text: &str) -> anyhow::Result<Vec<Row>> {
-    let is_json = text.trim_start().starts_with(['{', '[']);
-    let rows = if is_json { json_lines(text)? } else { delimited(text)? };
+    let rows = if sheet::is_json(text) { json_lines(text)? } else { delimited(text)? };
     let mut seen = HashMap::new();
     for (line, row) in &rows {
         if let Some(first) = seen.insert(row.key, line) {
@@ -55,22 +51,13 @@ fn json_lines(text: &str) -> anyhow::Result<Vec<Numbered>> {
         let performed = performed.as_str().map_or_else(|| performed.to_string(), Into::into);
         Row::new(&key, &performed, &note.unwrap_or_default())
     };
-    let lines = (1..).zip(text.lines()).filter(|(_, text)| !text.trim().is_empty());
-    lines.map(|(line, text)| numbered(line, row(text))).collect()
+    sheet::filled_lines(text).map(|(line, text)| numbered(line, row(text))).collect()
 }
 
 /// The header is the first row that names both columns, so a title above it does no harm.
 fn delimited(text: &str) -> anyhow::Result<Vec<Numbered>> {
-    let line = |record: &StringRecord| record.position().map_or(0, csv::Position::line);
-    for delimiter in *b",;\t|" {
-        let mut format = csv::ReaderBuilder::new();
-        format.delimiter(delimiter).has_headers(false).flexible(true);
-        // The reader lets the text's end close a quote. An open one swallows this extra row too.
-        let text = format!("{text}\n{LAST_ROW}");
-        let records = format.from_reader(text.as_bytes()).into_records();
-        let mut records = records.collect::<Result<Vec<_>, _>>()?;
-        let is_closed =
-            records.pop_if(|last| last.as_slice() == LAST_ROW && last.len() == 1).is_some();
+    for delimiter in sheet::DELIMITERS {
+        let (mut records, is_closed) = sheet::records(text, delimiter)?;
         // Trimming would hide a line break at the start of a cell.
         let swallowing = records.iter().position(swallows_a_row);
         let open = swallowing.or(records.len().checked_sub(1).filter(|_| !is_closed));
@@ -124,16 +111,7 @@ impl Columns {
     }
 
     fn row(&self, record: &StringRecord) -> anyhow::Result<Row> {
-        // Even an empty one may have been pushed out by a stray separator, which shifts `performed`.
-        ensure!(
-            record.len() <= self.width,
-            "it has more cells than the header: put a cell that holds the separator in double quotes"
-        );
-        // A lost cell shifts it too, and would hide a stray separator.
-        ensure!(
-            record.len() == self.width,
-            "it has fewer cells than the header: keep the empty ones"
-        );
+        sheet::check_width(record, self.width)?;
         let cell = |at| record.get(at).unwrap_or_default();
         Row::new(cell(self.key), cell(self.performed), self.note.map_or("", cell))
     }

@@ -7,6 +7,7 @@ mod cancel;
 mod cli;
 mod digests;
 mod faults;
+mod files;
 mod history;
 mod http_semantics;
 mod keys;

@@ -1,42 +1,10 @@
-//! `twinrun invoke`
-
-use std::io::Read;
+//! Shows how an invocation has ended.
 
 use serde_json::value::RawValue;
-use twinrun_client::{Client, Committed, Ended, Entity, Error, Invocation};
+use twinrun_client::{Committed, Ended, Error};
 use twinrun_http::Problem;
-use twinrun_proto::limits::BODY_BYTES;
 
-use super::output::{Output, fields, or_blank, remark};
-
-#[derive(clap::Args)]
-pub struct Args {
-    /// Such as account/alice
-    pub entity: Entity,
-    handler: String,
-    /// The handler's input as JSON, or - to read it from standard input
-    #[arg(default_value = "null", allow_negative_numbers = true)]
-    body: String,
-    /// The idempotency key. Without it, a new dated one is made and printed on standard error
-    #[arg(long, short)]
-    key: Option<String>,
-}
-
-pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
-    let mut body = args.body.into_bytes();
-    if body == b"-" {
-        body.clear();
-        std::io::stdin().take(BODY_BYTES as u64 + 1).read_to_end(&mut body)?;
-    }
-    let key = args.key.unwrap_or_else(|| {
-        let key = twinrun_client::new_key();
-        // Before it is sent, so that a command that is cut short can be repeated safely.
-        remark(&format!("to repeat this invocation, add --key {key}"));
-        key
-    });
-    let invocation = Invocation::from_json(args.entity, &args.handler, &key, &body)?;
-    show(client.invoke(invocation).await, output)
-}
+use crate::remote::output::{Output, fields, or_blank, remark};
 
 /// A commit is shown even if its sends make it a failure.
 pub fn show(ended: Result<Ended<Box<RawValue>>, Error>, output: Output) -> anyhow::Result<()> {
