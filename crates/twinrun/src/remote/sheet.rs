@@ -13,7 +13,11 @@ pub fn read_text(path: &Path) -> anyhow::Result<String> {
     let bytes = std::fs::read(path)?;
     let (text, _, is_damaged) = encoding_rs::UTF_8.decode(&bytes);
     ensure!(!is_damaged && !text.contains('\0'), "it is not Unicode text: save it as UTF-8");
-    Ok(text.into())
+    Ok(unify_line_ends(&text))
+}
+
+fn unify_line_ends(text: &str) -> String {
+    text.replace("\r\n", "\n").replace('\r', "\n")
 }
 
 pub fn is_json(text: &str) -> bool {
@@ -30,7 +34,7 @@ pub fn records(text: &str, delimiter: u8) -> anyhow::Result<(Vec<StringRecord>, 
     let mut format = csv::ReaderBuilder::new();
     format.delimiter(delimiter).has_headers(false).flexible(true);
     // The reader lets the text's end close a quote. An open one swallows this extra row too.
-    let text = text.replace("\r\n", "\n").replace('\r', "\n") + "\n" + LAST_ROW;
+    let text = unify_line_ends(text) + "\n" + LAST_ROW;
     let records = format.from_reader(text.as_bytes()).into_records();
     let mut records = records.collect::<Result<Vec<_>, _>>()?;
     let is_closed = records.pop_if(|last| last.as_slice() == LAST_ROW && last.len() == 1).is_some();

@@ -201,6 +201,10 @@ impl Fields<'_> {
                 None => (name, Kind::Undeclared),
             };
             let json = match value {
+                Value::Json("null") if !input.required.iter().any(|it| it == name) => "null".into(),
+                Value::Json(json) if declared == Kind::Integer => declared
+                    .json(json.trim_matches('"'), false)
+                    .with_context(|| format!("`{column}` is {json:.60}"))?,
                 Value::Json(json) => json.into(),
                 Value::Cell { text, kind, has_decimal_comma } => (kind.unwrap_or(declared))
                     .json(text, has_decimal_comma)
@@ -281,6 +285,7 @@ mod tests {
             ("key,amount,Amount\nk,1,2", "line 2: `amount` is given twice"),
             ("key,entity,amount\nk,account/eve,1", "line 2: `entity` is \"account/eve\""),
             ("j,2\nkey,amount\nk,1", "line 1: a row stands above"),
+            (r#"{"key":"k","amount":12.5}"#, "line 1: `amount` is 12.5"),
             (r#"{"key":null,"amount":1}"#, "line 1: `key` is null"),
             (r#"{"key":"k","amount":1,"amount":2}"#, "line 1: expected one JSON object"),
         ] {
