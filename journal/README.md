@@ -59,6 +59,7 @@ Each file is named after its symptom.
 - [A home for each disk](design/home-of-a-disk.md)
 - [Conditional requests, without entity tags](design/http-conditions.md)
 - [HTTP at the peak](design/http.md)
+- [Batches over HTTP, in the clients and from files](design/batches.md)
 - [Bounding the memory for IDs](design/id-cache.md)
 - [Where a keeper's time goes](design/keeper-speed.md)
 - [What a leader spends on a commit](design/leader-speed.md)

@@ -203,8 +203,8 @@ def test_large_calls_are_not_sent_again_while_a_slow_link_still_carries_them() -
                 client.invoke("till/a", "pay", "x" * 100_000, key=f"{it}") for it in range(150)
             ]
             ended = asyncio.gather(*calls, return_exceptions=True)
-            # Each keeper is sent about 1 MiB, the second one once the first has seemed silent.
-            while len(keys) < 24:
+            # Each keeper is sent about 256 KiB, the second one once the first has seemed silent.
+            while len(keys) < 6:
                 await asyncio.sleep(0.05)
             assert len(keys) == len(set(keys)) < 150
             gate.set()

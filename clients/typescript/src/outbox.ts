@@ -11,11 +11,13 @@ import { Request } from './request.js';
 const GAP_PER_OPEN_REQUEST_MS = 1;
 /** A keeper holds a request for 3 s at most, so this leaves under 400 open. */
 const LONGEST_GAP_MS = 8;
-const BATCH_SIZE = 256 << 10;
+const BATCH_SIZE = 64 << 10;
+/** A keeper's limit. A body that is far over it would have its whole batch refused. */
+const BODY_SIZE = 256 << 10;
 /** What a call adds to a batch besides its target and its body, roughly. */
 const LINE_SIZE = 100;
 /** Calls stay here while a slow link still carries this much, so that their hedges cost it nothing. */
-const UNRECEIVED_SIZE = 1 << 20;
+const UNRECEIVED_SIZE = 256 << 10;
 /** A larger call goes as a batch even if it is alone, as a keeper confirms only a batch's receipt. */
 const PLAIN_SIZE = 16 << 10;
 
@@ -35,8 +37,7 @@ export class Outbox {
 
   add(attempt: Attempt): void {
     const { operation } = attempt;
-    // A body that is over a keeper's limit could have its whole batch refused.
-    if (operation.goesAlone || (operation.body?.length ?? 0) > BATCH_SIZE) {
+    if (operation.goesAlone || (operation.body?.length ?? 0) > BODY_SIZE) {
       attempt.depart(performance.now());
       return new Request(this.keeper, [attempt], operation).send();
     }

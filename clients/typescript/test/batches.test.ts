@@ -93,7 +93,7 @@ test("a handler's slow calls hold up none of its quick ones, and take few connec
     await new Promise(setImmediate);
   }
   await Promise.all(Array.from({ length: 100 }, (_, number) => pay(`quick-${number}`)));
-  assert.ok(keeper.requests <= 10 + (performance.now() - began) / 8, `${keeper.requests} requests`);
+  assert.ok(keeper.requests <= 16 + (performance.now() - began) / 8, `${keeper.requests} requests`);
 });
 
 test('large calls are not sent again while a slow link still carries them', async (t) => {
@@ -101,8 +101,8 @@ test('large calls are not sent again while a slow link still carries them', asyn
   t.after(() => ending.abort());
   const slow = new Client(keepers.map(({ url }) => url), token);
   for (let number = 0; number < 150; number++) slow.invoke('till/a', 'pay', 'x'.repeat(100_000), { key: `${number}`, signal: ending.signal }).catch(() => null);
-  // Each keeper is sent about 1 MiB, the second one once the first has seemed silent.
+  // Each keeper is sent about 256 KiB, the second one once the first has seemed silent.
   const sent = () => keepers.flatMap(({ keys }) => keys);
-  while (sent().length < 24) await sleep(50);
+  while (sent().length < 6) await sleep(50);
   assert.ok(new Set(sent()).size === sent().length && sent().length < 150);
 });

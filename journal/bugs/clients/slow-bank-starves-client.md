@@ -30,3 +30,5 @@ A pace for each handler is the likely cure, and was not tried. `test_a_burst_of_
 
 **Tests.** `test_calls_that_wait_for_a_slow_handler_leave_a_connection_for_another`, and the test of that name in TypeScript. `test_a_later_handler_gets_only_a_few_connections_ahead_of_its_turn`,
 `test_a_later_handler_gets_only_a_few_places_ahead_of_its_turn` and its like in TypeScript fail with equal shares. `test_a_handlers_slow_calls_leave_a_connection_for_its_quick_one` is expected to fail.
+
+**Closed** by [batches](../../design/batches.md), which replace the queues and the lobby. `test_a_handlers_slow_calls_hold_up_none_of_its_quick_ones` and its like in TypeScript replace those tests.

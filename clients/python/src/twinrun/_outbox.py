@@ -18,11 +18,13 @@ from ._request import Request
 GAP_PER_OPEN_REQUEST_S = 0.001
 # A keeper holds a request for 3 s at most, so this leaves under 400 open.
 LONGEST_GAP_S = 0.008
-BATCH_BYTES = 256 << 10
+BATCH_BYTES = 64 << 10
+# A keeper's limit. A body that is far over it would have its whole batch refused.
+BODY_BYTES = 256 << 10
 # What a call adds to a batch besides its target and its body, roughly.
 LINE_BYTES = 100
 # Calls stay here while a slow link still carries this much, so that their hedges cost it nothing.
-UNRECEIVED_BYTES = 1 << 20
+UNRECEIVED_BYTES = 256 << 10
 # A larger call goes as a batch even if it is alone, as a keeper confirms only a batch's receipt.
 PLAIN_BYTES = 16 << 10
 
@@ -38,8 +40,7 @@ class Outbox:
 
     def add(self, attempt: Attempt) -> None:
         operation = attempt.operation
-        # A body that is over a keeper's limit could have its whole batch refused.
-        if not operation.is_batchable or len(operation.body) > BATCH_BYTES:
+        if not operation.is_batchable or len(operation.body) > BODY_BYTES:
             return self._pool.start(self._send([attempt], batch_bytes=0))
         size = LINE_BYTES + len(operation.target) + len(operation.body)
         self._queue.append((attempt, size))

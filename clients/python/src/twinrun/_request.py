@@ -17,7 +17,10 @@ from ._pool import Pool, Withdrawn, is_still_wanted
 # What a web server that is no keeper answers to the API's paths.
 STRANGERS_STATUSES = (301, 302, 303, 307, 308, 404, 405, 501)
 # A request that is silent for this long, beyond the wait that was asked for, is given up.
+OVERDUE_S = 2.0
+# One that nobody waits for has this long to finish, as ending it would cost its connection.
 GRACE_S = 2.0
+RECHECK_S = 0.02
 # A keeper's `Retry-After`, which the lines of a batch do not repeat.
 RETRY_AFTER_S = 1.0
 
@@ -50,11 +53,12 @@ class Request:
                     attempt.end(unanswered)
 
     def _end_if_overdue(self, task: asyncio.Task[object] | None) -> None:
-        """One that nobody waits for may finish, as ending it would cost its connection."""
-        is_wanted = any(attempt.owner for attempt in self._attempts)
-        left = (self._heard_at if is_wanted else self._sent_at) + self._wait + GRACE_S - monotonic()
-        if left > 0:
-            self._watch = self._pool.loop.call_later(left, self._end_if_overdue, task)
+        now = monotonic()
+        grace = self._sent_at + self._wait + GRACE_S - now
+        is_overdue = now > self._heard_at + self._wait + OVERDUE_S
+        if not is_overdue and (grace > 0 or any(attempt.owner for attempt in self._attempts)):
+            later = self._pool.loop.call_later
+            self._watch = later(max(grace, RECHECK_S), self._end_if_overdue, task)
         elif task is not None:
             task.cancel()
 
