@@ -47,3 +47,17 @@ With copies only on the one faulty keeper, 800 seeds passed. Disks that an opera
 
 Copies that keep their serial numbers, that predate 0.5, or that an operator calls moved, start. Without the deleted checks they harm production more easily than before.
 The originals of disks that an operator calls moved can still start as old disks. If both voters restart and one lacks their election, the shard still waits.
+
+## Addresses
+
+Defaults reached the first two of those. On real processes, copies of release 0.4's disks started at other addresses under this build, and confirmed a deposit for production's token. That is the
+usual way to rehearse this very upgrade. And the virtual disk of the test machine gives the fixed word `overlayblk` as its serial number.
+
+| Option | Verdict |
+| --- | --- |
+| A directory with no home waits for an operator | Rejected. It adds a step to every upgrade, and does nothing for serial numbers. |
+| Every start first looks for its original | Rejected. Each restart would wait for silent peers, and copies that start out of reach would pass. |
+| The address is part of the home | Rejected. A new address would count as a replaced disk, and release 0.4 recorded none. |
+| A keeper whose address differs from its saved view's starts only beside a running keeper | Chosen. Every release has saved that address. The same copies now answer 503. |
+
+Copies at production's own addresses still start, but those addresses then lead them to each other, and not to production. The port of a loopback address is left out for `twinrun dev`.

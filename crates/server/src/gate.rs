@@ -49,6 +49,9 @@ pub(crate) async fn pass(
 ) -> anyhow::Result<Passage> {
     let (machine, is_away) = (node.machine().clone(), whereabouts.away.is_some());
     let mut arrival = Arrival::new(node.id(), machine.clone(), view.clone(), is_away);
+    if whereabouts.has_timeline {
+        arrival = arrival.returning_at(node.address());
+    }
     let unasked = arrival.judge(&[]);
     let (history, cluster) = (view.history, whereabouts.owner.cluster.clone());
     let gate = Arc::new(Gate {
@@ -105,7 +108,8 @@ impl Gate {
         let (dialer, mut addresses) = (self.node.dialer(), self.arrival.lock().addresses());
         addresses.extend(self.node.contacts());
         let direct = addresses.iter().map(|it| survey::tell(&dialer, it));
-        let relays = addresses.iter().filter(|_| self.whereabouts.away.is_some());
+        let may_be_copy = self.arrival.lock().may_be_copy();
+        let relays = addresses.iter().filter(|_| may_be_copy);
         let relayed = relays.map(|it| survey::find_namesake(&dialer, it));
         let (direct, relayed) = join(join_all(direct), join_all(relayed)).await;
         let direct = direct.into_iter().flatten().map(|it| (it.keeper, it.standing));
@@ -136,6 +140,10 @@ impl Gate {
                  disks that are not: if the original will never run again, run {command}; for a \
                  rehearsal, see `twinrun disk copied --help`",
                 peers.join(", ")
+            ),
+            (Admission::AwaitsCluster, _) => format!(
+                "it has a new address, as a copy of it would, and no other keeper runs: start one \
+                 at its old address, or if the original will never run again, run {command}"
             ),
             (Admission::Awaits(peers), None) => format!(
                 "it has moved to machine {machine}, and waits to hear that {} will not vote there: \

@@ -25,6 +25,8 @@ pub(crate) struct Whereabouts {
     machine: Option<Seal>,
     /// Why the directory is taken for a copy, if it is.
     pub away: Option<&'static str>,
+    /// Whether the directory belonged to a timeline before this start.
+    pub has_timeline: bool,
     /// Whose data the directory must hold. A copy may be opened with another cluster's credentials.
     pub owner: Identity,
     /// Set while the directory is away, and its new home has not been recorded.
@@ -51,12 +53,12 @@ impl Whereabouts {
             args.data_dir.display()
         );
         let probation = Arc::new(away.is_some().into());
-        Ok(Self { data_dir: data_dir.clone(), machine, away, owner, probation })
+        Ok(Self { data_dir: data_dir.clone(), machine, away, has_timeline: true, owner, probation })
     }
 
     /// For a directory that belongs to no timeline, and so has nothing that a copy could fork.
     pub fn disregard_home(&mut self) {
-        (self.away, self.probation) = (None, Arc::default());
+        (self.has_timeline, self.away, self.probation) = (false, None, Arc::default());
     }
 
     /// Makes the present place the directory's home. It writes only if that is news.

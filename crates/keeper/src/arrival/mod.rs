@@ -5,12 +5,17 @@
 //! with one wrong disk in each shard. A disk that is away from its [`Home`] is therefore admitted
 //! only on evidence that it is the only such disk: all its peers answer, and each is at home.
 //! Silence admits nothing, as the silent peer may be another copy.
+//!
+//! Some copies pass for being at home: those of an earlier release, and those of a volume that has no
+//! serial number of its own. But a second cluster within reach of the first needs other addresses. So
+//! a keeper at a new address starts only beside one that already runs, and never beside its original.
 
 mod home;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use twinrun_proto::timeline::Affiliation;
@@ -27,6 +32,7 @@ pub struct Arrival {
     /// The newest that a peer has shown in the last round of answers.
     heard_view: Option<Arc<View>>,
     is_away: bool,
+    has_new_address: bool,
     /// This is never unset. Copies that wait within reach of their cluster would otherwise replace
     /// its keepers one by one, during a rolling restart.
     has_met_original: bool,
@@ -39,6 +45,8 @@ pub enum Admission {
     OriginalRuns,
     /// These keepers have yet to answer, from their own homes if this disk is away.
     Awaits(Vec<String>),
+    /// It has a new address, and no other keeper runs.
+    AwaitsCluster,
     /// This peer runs on the same machine, so their two replicas could confirm writes that no other
     /// machine holds.
     SharesMachine(String),
@@ -47,7 +55,20 @@ pub enum Admission {
 impl Arrival {
     /// `is_away` if the disk is not in its recorded home.
     pub fn new(keeper: NodeId, machine: Name, saved_view: Arc<View>, is_away: bool) -> Self {
-        Self { keeper, machine, saved_view, heard_view: None, is_away, has_met_original: false }
+        let (heard_view, has_new_address, has_met_original) = Default::default();
+        Self { keeper, machine, saved_view, heard_view, is_away, has_new_address, has_met_original }
+    }
+
+    /// For a keeper that has run on this disk before, and now has this address.
+    #[must_use]
+    pub fn returning_at(self, address: &str) -> Self {
+        let listed = self.saved_view.nodes.get(&self.keeper);
+        let has_new_address = listed.is_some_and(|it| !is_same_place(&it.address, address));
+        Self { has_new_address, ..self }
+    }
+
+    pub fn may_be_copy(&self) -> bool {
+        self.is_away || self.has_new_address
     }
 
     /// Where to ask in the next round.
@@ -66,7 +87,7 @@ impl Arrival {
 
     /// Takes one round of answers. With none, it admits a keeper that is where it was.
     pub fn judge(&mut self, answers: &[(NodeId, Affiliation)]) -> Admission {
-        self.has_met_original |= self.is_away && self.finds_original(answers);
+        self.has_met_original |= self.may_be_copy() && self.finds_original(answers);
         let views = self.of_this_timeline(answers).filter_map(|(_, answer)| match answer {
             Affiliation::Member { view, .. } => Some(view),
             _ => None,
@@ -107,7 +128,13 @@ impl Arrival {
         }
         let mut names: Vec<_> = awaited.into_iter().map(|keeper| view.name_of(keeper)).collect();
         names.sort();
-        if names.is_empty() { Admission::Granted } else { Admission::Awaits(names) }
+        if !names.is_empty() {
+            Admission::Awaits(names)
+        } else if self.has_new_address && self.heard_view.is_none() {
+            Admission::AwaitsCluster
+        } else {
+            Admission::Granted
+        }
     }
 
     /// A keeper with an empty disk counts too. It may be waiting for this one's view, as at a founding.
@@ -117,5 +144,13 @@ impl Arrival {
     ) -> impl Iterator<Item = &'a (NodeId, Affiliation)> + use<'a> {
         let timeline = self.saved_view.history;
         answers.iter().filter(move |(_, answer)| answer.history().is_none_or(|it| it == timeline))
+    }
+}
+
+/// The port of a loopback address does not count, as `twinrun dev` may choose others at each start.
+fn is_same_place(listed: &str, address: &str) -> bool {
+    match [listed, address].map(str::parse::<SocketAddr>) {
+        [Ok(listed), Ok(address)] if listed.ip().is_loopback() => listed.ip() == address.ip(),
+        _ => listed == address,
     }
 }

@@ -89,6 +89,24 @@ fn a_keeper_on_a_new_machine_starts_once_no_peer_can_be_voting_there() {
 }
 
 #[test]
+fn a_keeper_at_a_new_address_starts_only_beside_another_that_runs() {
+    for (listed, address, answers, admission) in [
+        ("a:1", "a:1", vec![], Granted),
+        ("127.0.0.1:1", "127.0.0.1:2", vec![], Granted),
+        ("10.0.0.1:1", "10.0.0.1:2", vec![], AwaitsCluster),
+        ("a:1", "new:1", vec![arriving("b", "b", false), empty("c")], AwaitsCluster),
+        ("a:1", "new:1", vec![at_home("c")], Granted),
+        ("a:1", "new:1", vec![at_home("a"), at_home("c")], OriginalRuns),
+    ] {
+        let (keeper, mut view) = (NodeId::of("a"), View::clone(&view()));
+        view.nodes.get_mut(&keeper).unwrap().address = listed.into();
+        let mut arrival =
+            Arrival::new(keeper, "a".into(), view.into(), false).returning_at(address);
+        assert_eq!(arrival.judge(&answers), admission, "{address}: {answers:?}");
+    }
+}
+
+#[test]
 fn a_directory_is_at_home_while_every_recorded_fact_holds() {
     let serials = |all: &[&str]| all.iter().map(ToString::to_string).collect();
     let (inode, born, machine) = (Some(2), Some(Duration::from_secs(1)), Some(Seal(1)));

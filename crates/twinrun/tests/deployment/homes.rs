@@ -8,7 +8,8 @@ use twinrun_local::{Cluster, Options};
 
 use crate::copies::{KEEPERS, deposit_everywhere, restart_keepers};
 use crate::support::{
-    Http, TWINRUN, Traffic, copy_folder, data_dir, eventually, small_cluster, twinrun,
+    Http, TWINRUN, Traffic, copy_folder, copy_unnoticed, data_dir, eventually, free_address,
+    run_with, small_cluster, twinrun,
 };
 
 /// Puts a copy in the place of a keeper's data directory, and returns where the original now is.
@@ -173,6 +174,42 @@ fn no_keeper_starts_if_each_machine_id_file_has_changed() {
     fs::write(&file, "another").unwrap();
     restart_keepers(&mut cluster);
     assert_none_starts(&cluster, "--machine-id-file has changed");
+}
+
+/// These copies have no home, like those of release 0.4.
+#[test]
+#[cfg(target_os = "linux")]
+fn copies_that_pass_for_the_originals_start_no_cluster_at_other_addresses() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let manifest = cluster.manifest().clone();
+    KEEPERS.iter().for_each(|keeper| cluster.kill(keeper).unwrap());
+    let addresses = KEEPERS.map(|_| free_address().replace("127.0.0.1", "127.0.0.2"));
+    let start = |(keeper, address): (&str, &String)| {
+        let (copy, http) = (dir.path().join(format!("copy-of-{keeper}")), free_address());
+        copy_unnoticed(&data_dir(&cluster, keeper), &copy);
+        let flags = [
+            ("--data-dir", copy.to_str().unwrap()),
+            ("--listen", address),
+            ("--advertise", address),
+            ("--http", &http),
+            ("--seed", &addresses.join(",")),
+        ];
+        let process = run_with(manifest.node(keeper).unwrap(), &flags);
+        (process, Http::of(&manifest, keeper).at(&format!("http://{http}")))
+    };
+    let copies: Vec<_> = KEEPERS.into_iter().zip(&addresses).map(start).collect();
+    copies.iter().for_each(|(_, http)| await_refusal(http, "it has a new address"));
+
+    let moved = ["disk", "moved", "keeper-0", "--cluster", ".", "--seed", &addresses[0]];
+    cluster.restart("keeper-0").unwrap();
+    await_refusal(&copies[0].1, "the original keeper-0 has answered");
+    assert!(twinrun(dir.path(), &moved).is_err());
+    cluster.kill("keeper-0").unwrap();
+    twinrun(dir.path(), &moved).unwrap();
+    for (_, http) in &copies {
+        eventually("it starts", || !http.get("/healthz").1.to_string().contains("has not started"));
+    }
 }
 
 /// A file system image on a loop device, until this is dropped.
