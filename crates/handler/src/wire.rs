@@ -48,6 +48,12 @@ pub trait Wire: PartialEq + Sized + 'static {
         Ok(bytes)
     }
 
+    /// Reads a lookup's answer, which its service may have written in another type.
+    #[doc(hidden)]
+    fn from_part_of(bytes: &Bytes) -> Result<Self, BadWire> {
+        Self::from_bytes(bytes)
+    }
+
     /// Checks stored bytes. Gives those to read in their place, if a hook had to rewrite them.
     #[doc(hidden)]
     fn upgraded(bytes: &Bytes, _: &Upgrades) -> Result<Option<Bytes>, BadWire> {
@@ -169,6 +175,10 @@ impl<T: Serialize + DeserializeOwned + PartialEq + 'static> Wire for Json<T> {
 
     fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {
         json::decode(bytes).map(Self).map_err(BadWire::new)
+    }
+
+    fn from_part_of(bytes: &Bytes) -> Result<Self, BadWire> {
+        lossless::read_part(bytes).map(Self).map_err(BadWire::new)
     }
 
     fn check_stored(bytes: &Bytes) -> Result<(), BadWire> {

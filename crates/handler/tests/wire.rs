@@ -259,6 +259,35 @@ fn a_lookup_may_read_only_a_part_of_what_its_own_service_answers() {
 }
 
 #[test]
+fn a_lookup_reads_no_value_that_its_service_did_not_give() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Part {
+        #[serde(default, alias = "cost")]
+        fee: f32,
+        note: Option<String>,
+    }
+    impl Receipt for Part {
+        fn is_paid(&self) -> bool {
+            self.fee > 0.0
+        }
+    }
+    for (answer, read) in [
+        (r#"{"fee":7,"payment":1}"#, Some(true)),
+        (r#"{"cost":7,"payment":1}"#, Some(true)),
+        (r#"{"note":"free"}"#, Some(false)),
+        (r#"{"charge":7}"#, None),
+        (r#"{"fee":16777217}"#, None),
+    ] {
+        let mut kit = TestKit::new(build::<Part>());
+        kit.service("bank", move |_: Json<()>| Reply::Now(Bytes::from(answer)));
+        match kit.invoke("wallet/w", "ask", ()) {
+            Ok(result) => assert_eq!(result.as_bool(), read, "{answer}"),
+            Err(why) => assert!(read.is_none() && format!("{why:?}").contains("`fee`"), "{why:?}"),
+        }
+    }
+}
+
+#[test]
 fn a_build_reads_whatever_it_writes() {
     #[derive(Default, PartialEq, Serialize, Deserialize)]
     struct Odd {

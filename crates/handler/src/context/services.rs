@@ -36,7 +36,7 @@ impl<S: State> Context<S> {
             };
             let interpret = |observed| match observed {
                 Observed::Answer(raw) => {
-                    L::Answer::from_bytes(&raw).map_err(Unavailable::from).and_then(L::interpret)
+                    L::Answer::from_part_of(&raw).map_err(Unavailable::from).and_then(L::interpret)
                 }
                 Observed::NoAnswer(why) | Observed::NotSent(why) => Err(Unavailable::new(why)),
                 _ => Err(Unavailable::new("no answer")),

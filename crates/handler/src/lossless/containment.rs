@@ -26,11 +26,14 @@ pub(super) fn check<T: Serialize + DeserializeOwned>(
     stored: &[u8],
     rewritten: &[u8],
 ) -> Result<(), Loss> {
-    let (old, old_names) = with_names::<T>(stored);
-    let (new, new_names) = with_names::<T>(rewritten);
-    let fields_named = &|name: &str| Notes::fields_named::<T>(stored, name);
-    let comparison = Comparison { old_names, new_names, fields_named, skipped: RefCell::default() };
+    let (comparison, old, new) = Comparison::of::<T>(stored, rewritten);
     comparison.values(&old, &new, &json::outline(value)?, "")
+}
+
+/// Fails unless `whole` has every value of `part`. A null says only that a value is absent.
+pub(super) fn check_part<T: DeserializeOwned>(part: &[u8], whole: &[u8]) -> Result<(), Loss> {
+    let (comparison, whole, part) = Comparison::of::<T>(whole, part);
+    comparison.part(&whole, &part, "")
 }
 
 /// The text that was decoded, which may have its keys in another order, and the names in it. A text
@@ -47,19 +50,50 @@ fn with_names<T: DeserializeOwned>(text: &[u8]) -> (String, Names) {
 struct Comparison<'a> {
     old_names: Names,
     new_names: Names,
-    fields_named: &'a dyn Fn(&str) -> Vec<Meaning>,
+    stored: &'a [u8],
+    fields_named: fn(&[u8], &str) -> Vec<Meaning>,
     /// Caches `fields_named`, which decodes the whole text.
     skipped: RefCell<HashMap<String, Vec<Meaning>>>,
 }
 
-impl Comparison<'_> {
-    /// `outline` is the [outline](json::outline) of `new`.
-    fn values(&self, old: &str, new: &str, outline: &str, path: &str) -> Result<(), Loss> {
+impl<'s> Comparison<'s> {
+    /// Also gives the two texts as they were decoded.
+    fn of<T: DeserializeOwned>(stored: &'s [u8], rewritten: &[u8]) -> (Self, String, String) {
+        let (old, old_names) = with_names::<T>(stored);
+        let (new, new_names) = with_names::<T>(rewritten);
+        let (fields_named, skipped) = (Notes::fields_named::<T>, RefCell::default());
+        (Self { old_names, new_names, stored, fields_named, skipped }, old, new)
+    }
+
+    fn is_same(&self, old: &str, new: &str) -> bool {
         let unquoted = old.strip_prefix('"').zip(new.strip_prefix('"'));
-        if old == new
+        old == new
             || is_same_number(old, new)
             || unquoted.is_some_and(|(old, new)| self.is_alias(old, new))
-        {
+    }
+
+    fn part(&self, old: &str, new: &str, path: &str) -> Result<(), Loss> {
+        if new == "null" || self.is_same(old, new) {
+            return Ok(());
+        }
+        match (Parts::of(old)?, Parts::of(new)?) {
+            (Parts::Object(old), Parts::Object(new)) => new.iter().try_for_each(|(key, value)| {
+                let aliased = || old.iter().find(|(it, _)| self.is_alias(&it.0, &key.0));
+                let found = old.get(key).or_else(|| aliased().map(|(_, it)| it));
+                let path = format!("{path}.{}", key.0);
+                self.part(found.map_or("null", |it| it.get()), value.get(), &path)
+            }),
+            (Parts::Array(old), Parts::Array(new)) if old.len() == new.len() => (0..old.len())
+                .try_for_each(|at| {
+                    self.part(old[at].get(), new[at].get(), &format!("{path}[{at}]"))
+                }),
+            _ => Err(Loss::at(path, "would be read as a value that the answer does not have")),
+        }
+    }
+
+    /// `outline` is the [outline](json::outline) of `new`.
+    fn values(&self, old: &str, new: &str, outline: &str, path: &str) -> Result<(), Loss> {
+        if self.is_same(old, new) {
             return Ok(());
         }
         match (Parts::of(old)?, Parts::of(new)?, Parts::of(outline)?) {
@@ -126,7 +160,8 @@ impl Comparison<'_> {
     /// empty. A skipped field's own name is in neither text, so the type is asked for it.
     fn is_name_of_skipped(&self, old: &str, field: &str) -> bool {
         let Some(meaning) = self.old_names.meaning_of(old) else { return false };
-        let (mut skipped, ask) = (self.skipped.borrow_mut(), || (self.fields_named)(field));
+        let (mut skipped, ask) =
+            (self.skipped.borrow_mut(), || (self.fields_named)(self.stored, field));
         old == field || skipped.entry(field.into()).or_insert_with(ask).contains(&meaning)
     }
 

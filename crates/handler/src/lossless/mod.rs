@@ -105,6 +105,18 @@ pub(crate) fn read<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<T, 
     read_checking(stored, |_, _| Ok(()))
 }
 
+/// Decodes all of a text, or a true part of it. A type that both leaves a field unread and fills in a
+/// default may have that very field under another name.
+pub(crate) fn read_part<T: Serialize + DeserializeOwned>(whole: &[u8]) -> Result<T, Loss> {
+    let value: T = json::decode(whole).map_err(|_| locate::<T>(whole))?;
+    let part = json::encode(&value)?;
+    if part != whole {
+        containment::check_part::<T>(&part, whole)
+            .or_else(|loss| containment::check(&value, whole, &part).map_err(|_| loss))?;
+    }
+    Ok(value)
+}
+
 /// Like [`read`], for a value that will be stored again. A build that could not do that refuses it
 /// here, where a corrected build can still take over.
 pub(crate) fn read_state<T: Serialize + DeserializeOwned + PartialEq>(

@@ -32,6 +32,8 @@ impl<S: Service> Erased for S {
 
     fn call<'a>(&'a self, request: &'a Bytes, call: &'a Call) -> Answering<'a> {
         Box::pin(async move {
+            // A lookup may have written its request in another type than the service's.
+            S::Request::check_stored(request).map_err(Failure::unsendable)?;
             let request = S::Request::from_bytes(request).map_err(Failure::unsendable)?;
             let answer = Service::call(self, request, call).await?;
             let answer = answer.to_checked_bytes().map_err(Failure::unreadable)?;
@@ -203,6 +205,15 @@ mod tests {
         assert!(check(r#"{"cents":5,"details":{"currency":"JPY"}}"#).is_err());
         assert!(check(r#"{"amount":5}"#).unwrap_err().contains("missing field"));
         assert_eq!(check(r#"{"cents":5}"#), Ok(()));
+    }
+
+    #[tokio::test]
+    async fn a_service_is_not_asked_a_part_of_a_lookup() {
+        let mut services = Services::default();
+        services.insert("bank".into(), Bank).unwrap();
+        let in_yen = r#"{"cents":5,"currency":"JPY"}"#.into();
+        let failure = services.call("bank", &in_yen, &Call::lookup()).await.unwrap_err();
+        assert!(failure.to_string().contains("`currency`"), "{failure}");
     }
 
     #[tokio::test]
