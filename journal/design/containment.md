@@ -56,3 +56,15 @@ The p99 of the 10 s round the check was 96 ms, against 41 and 55 ms in two runs 
 
 A skipped field was matched to its stored key by the serializer's name alone. So a stored `"cap": 0` became the default of 100 if the field was renamed only for reading, and
 a field that was both aliased and skipped was refused. The decoder must now show that it took the key for that field. Behind a buffer it cannot, so there a skipped value needs a hook.
+
+## What 38 changed builds found
+
+On real processes, builds dropped, renamed or retyped a field in each kind of stored data, or lacked a handler. No forced build misread stored data, and all the work ran after the rollback.
+
+| Found | Fix |
+| --- | --- |
+| A lookup whose own `Answer` named a field otherwise than its service read a fee of 16,777,217 as 0, and one with an `f32` rounded it. | A `Json<T>` must hold all of the answer, or the answer all of it. One type for each service would be simpler, but the manual allows reading a part. |
+| A service dropped a field of a lookup's request, and answered another question. | It must read a lookup's request whole, like an effect's. |
+| The sample passed a build that lacked a pending bounce or repair handler, or could not read a bounce. | Each text is sampled for every handler that may get it. |
+
+A misnamed `Option` still reads as `None`, which cannot be told from a field that is rightly absent. A tape's lookups are not sampled, as a tape does not name their services.

@@ -12,7 +12,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Notice};
 use twinrun_proto::request::{Bounce, Purpose};
 use twinrun_proto::sample::{StoredAs, StoredValue};
-use twinrun_proto::{Entity, codec};
+use twinrun_proto::{Entity, Name, codec};
 
 use crate::in_place;
 use crate::rows::{BookKey, EffectRow, Queued, QueuedKey, Timer, TimerKey};
@@ -138,8 +138,9 @@ impl Sampler {
         Ok(portion.next)
     }
 
-    fn timer(&mut self, Timer { send, .. }: Timer) {
-        self.offer(&send.to, StoredAs::Input { handler: send.handler }, &send.body);
+    fn timer(&mut self, Timer { from, send, .. }: Timer) {
+        self.input(&send.to, [send.handler], &send.body);
+        self.input(&from, send.bounce, &send.body);
     }
 
     fn send(&mut self, Queued { send, .. }: Queued) {
@@ -151,7 +152,8 @@ impl Sampler {
             }
         };
         if let Ok(text) = text {
-            self.offer(&send.to, StoredAs::Input { handler: send.handler }, &text);
+            self.input(&send.to, [send.handler], &text);
+            self.input(&send.from, send.bounce, &text);
         }
     }
 
@@ -162,8 +164,16 @@ impl Sampler {
         }
         // A settled effect's row is kept only as a record.
         if stage.settlement().is_none() {
-            self.offer(&entity, StoredAs::Input { handler: effect.on_outcome }, &effect.memo);
+            self.input(&entity, [effect.on_outcome], &effect.memo);
+            self.input(&entity, effect.on_orphan, &effect.memo);
             self.offer(&entity, StoredAs::Request { service }, &effect.request);
+        }
+    }
+
+    /// Offers the text for each handler that may yet be given it.
+    fn input(&mut self, entity: &Entity, handlers: impl IntoIterator<Item = Name>, text: &[u8]) {
+        for handler in handlers {
+            self.offer(entity, StoredAs::Input { handler }, text);
         }
     }
 
@@ -220,7 +230,8 @@ mod tests {
         }
         let (to, handler) = ("card/c".parse().unwrap(), "expire".into());
         let delay = Some(Duration::from_secs(3600));
-        let timer = Outgoing { to, handler, body: "7".into(), delay, bounce: None };
+        let timer =
+            Outgoing { to, handler, body: "7".into(), delay, bounce: Some("refund".into()) };
         store(&mut rig, "account/old", 1, "{}", vec![]);
         store(&mut rig, "merchant/m", 2, "{}", vec![timer]);
         let sample = pages(&mut rig).concat();
@@ -230,6 +241,7 @@ mod tests {
             ("account/old", StoredAs::State { schema: 1 }),
             ("merchant/m", StoredAs::State { schema: 2 }),
             ("card/c", StoredAs::Input { handler: "expire".into() }),
+            ("merchant/m", StoredAs::Input { handler: "refund".into() }),
         ];
         assert_eq!(Vec::from_iter(rare), expected);
     }
