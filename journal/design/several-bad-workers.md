@@ -62,3 +62,5 @@ With 3 of 6 workers at that rate for 20 s, 415 reports blamed the handler and on
 The same run then had 2 such reports, and all three were quarantined. At 1% in the scheduler's rig, the last of the three was still not quarantined after an hour of light load.
 
 **An analysis could replay for ever.** If one of two witnesses died, no evidence could pass its check, and the wrong outcomes kept the analysis open. It now ends undecided.
+
+The test of a bad batch no longer expects stuck machines past the cap to be quarantined, as that would contradict the rule above. It requires instead that no crew diverges once they are found.

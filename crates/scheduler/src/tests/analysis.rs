@@ -99,12 +99,18 @@ fn a_bad_batch_of_machines_is_found_whole() {
             let causes = Vec::from_iter(rig.reports().into_iter().map(|report| report.cause));
             let context = format!("{copies} copies of {workers}, {rate}, {pattern:?}: {causes:?}");
             assert!(are_found(&rig), "{context}");
+            assert!(rig.quarantined().iter().all(|host| *host < bad), "{context}");
             assert!(cap == bad || rig.view.alarm.is_some(), "{context}");
             assert_eq!(rig.view.machines.len(), bad, "{context}: nobody else has a strike");
 
             let earlier = rig.leader.invocations.len();
             rig.load(&["add"], ms(50));
             rig.run_for(ms(50));
+            // A machine that the cap leaves out of quarantine must be out of the crews all the same.
+            let divergences = rig.divergences();
+            rig.load(&["add"], ms(200));
+            rig.run_for(ms(50));
+            assert_eq!(rig.divergences(), divergences, "{context}");
             let later = &rig.leader.invocations[earlier..];
             assert!(later.iter().all(|it| it.end == Some(End::Committed)), "{context}");
         }

@@ -1,5 +1,7 @@
 //! Which logs an operator's forced recovery does without.
 
+use std::time::Duration;
+
 use twinrun_keeper::recovery::{ORDER_LASTS, Refusal};
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Host, Plan};
@@ -101,10 +103,11 @@ fn an_order_that_has_lapsed_does_without_nobody() -> Result<(), Failure> {
     })
 }
 
-/// The election waits for the keeper that is cut off, as it has answered the roll call.
+/// The election waits for the keeper that is cut off, as it has answered the roll call. With the later
+/// seeds, the first order lapses meanwhile.
 #[test]
 fn a_recovery_over_a_broken_link_takes_the_only_whole_log() {
-    for seed in 0..6 {
+    for seed in 0..12 {
         let mut cluster = funded(seed, 3);
         let mut keepers: [_; 3] = cluster.keepers().try_into().unwrap();
         keepers.rotate_left(seed as usize % 3);
@@ -112,12 +115,17 @@ fn a_recovery_over_a_broken_link_takes_the_only_whole_log() {
         let disk = cluster.rejoined_disk();
         emptied.iter().for_each(|keeper| cluster.cut_power(*keeper));
         emptied.iter().for_each(|keeper| cluster.swap_disk(*keeper, disk.clone()));
-        let cut_off = emptied[seed as usize / 3];
+        let cut_off = emptied[seed as usize / 3 % 2];
         cluster.sever([whole, cut_off]);
         emptied.iter().for_each(|keeper| cluster.restart(*keeper));
         cluster.run_for(5 * SECOND);
         cluster.recover_all().unwrap();
         cluster.run_for(10 * SECOND);
+        if seed >= 6 {
+            cluster.run_for(ORDER_LASTS);
+            assert!(matches!(balance(&mut cluster), None | Some(100)), "seed {seed}");
+            cluster.recover_all().unwrap();
+        }
         cluster.heal();
         cluster.run_for(10 * SECOND);
         assert_eq!(balance(&mut cluster), Some(100), "seed {seed}");
@@ -228,21 +236,40 @@ fn a_recovery_does_without_a_disk_that_an_earlier_one_gave_up_once_it_is_named()
     assert_eq!(balance(&mut cluster), Some(101));
 }
 
-/// The first keeper has the only disk.
-fn with_two_disks_lost() -> (Cluster, [Host; 3]) {
+/// The first keeper has the only disk. The others start on empty ones after the `pause`.
+fn with_two_disks_lost(pause: Duration) -> (Cluster, [Host; 3]) {
     let mut cluster = funded(0, 3);
     let keepers @ [_, emptied @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
     emptied.iter().for_each(|keeper| cluster.swap_disk(*keeper, cluster.rejoined_disk()));
-    // Until it steps down, the leader would send its log to the new disks.
-    cluster.run_for(SECOND);
+    cluster.run_for(pause);
     emptied.iter().for_each(|keeper| cluster.restart(*keeper));
     cluster.run_for(5 * SECOND);
     (cluster, keepers)
 }
 
+/// The leader may still send its log to the new disks, so a plan without it need not be refused.
+#[test]
+fn a_recovery_just_after_two_disks_are_lost_never_goes_on_from_nothing() {
+    for pause in [0, 10, 100, 300, 1000] {
+        let (mut cluster, [whole, ..]) = with_two_disks_lost(SECOND / 1000 * pause);
+        cluster.pause(whole);
+        match cluster.plan_recovery(&BOTH, &[whole]) {
+            Ok(plan) => cluster.order_recovery(&plan),
+            Err(refusal) => {
+                assert_eq!(refusal, Refusal::EmptySource(SHARD), "after {pause} ms");
+                cluster.resume(whole);
+                cluster.run_for(3 * SECOND);
+                cluster.recover_all().unwrap();
+            }
+        }
+        assert_eq!(balance(&mut cluster), Some(100), "after {pause} ms");
+    }
+}
+
 #[test]
 fn a_keeper_is_done_without_only_if_it_is_both_silent_and_named() {
-    let (mut cluster, [whole, ..]) = with_two_disks_lost();
+    // Until it steps down, the leader would send its log to the new disks.
+    let (mut cluster, [whole, ..]) = with_two_disks_lost(SECOND);
     let name = cluster.name(whole).clone();
     assert_eq!(cluster.plan_recovery(&BOTH, &[whole]).unwrap_err(), Refusal::NotGone(name.clone()));
     cluster.pause(whole);
