@@ -80,6 +80,8 @@ impl Version {
     pub const DATED_KEYS: Self = Self::RELEASE_0_5;
     /// A salvage marks a gap in the parent's feed if the child has kept its own rows.
     pub const FEED_GAPS: Self = Self::RELEASE_0_5;
+    /// A child that has no slots yet runs all that its parent forwards, effects' outcomes included.
+    pub const SALVAGED_SENDS: Self = Self::RELEASE_0_5;
 }
 
 impl Default for Version {

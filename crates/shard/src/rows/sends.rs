@@ -233,8 +233,9 @@ pub enum Side {
     Sender,
     /// The sender has forgotten sends on the strength of receipts whose commits are gone.
     Receiver,
-    /// The shard has gone back to before a split, and the child has kept its side of the sends between
-    /// the halves. Nobody knows their positions any more.
+    /// The shard has gone back to before a split, and the child has kept its own rows. Those have their
+    /// side of the sends between the halves. They lack any last entry of the recovered log that had not
+    /// been committed, whose sends now go out. Nobody knows the positions of either.
     Parent,
 }
 
@@ -256,8 +257,8 @@ impl Loss {
             }
             Side::Receiver => format!("shard {to} lost commits, and with them {sends}"),
             Side::Parent => format!(
-                "shard {to} lost commits that a child of its split has kept, so any send between \
-                 their entities in those commits may have only one half"
+                "shard {to} lost commits that a child of its split has kept, so any send of \
+                 that time from or to the child's entities may have only one half"
             ),
         }
     }

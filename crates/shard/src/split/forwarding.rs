@@ -3,6 +3,7 @@
 //! If only the sender has lost commits, it has forgotten the split, and the send is new. If this shard
 //! has, it may have taken the send before, and the entity's new owner may have run it. The send keeps
 //! its ID, so that the owner knows one that it still has, and can tell the sender how it ends.
+//! A child that has no slots yet has run nothing, and gets its rows as they were before the send came.
 //!
 //! The owner cannot tell such a send that has yet to arrive from one that it has inherited and committed.
 //! So before it reports on either, it sends a *trace* along the way that the send would take.
@@ -32,8 +33,7 @@ pub fn forward(
     if cx.entry.version < Version::TRACED_SENDS {
         return outbox.post(cx, &PendingSend { is_direct: false, ..send }).map(drop);
     }
-    // It tells of a row that this shard has given away. The owner tells its entity from its own.
-    if send.purpose.effect().is_some() {
+    if send.purpose.effect().is_some() && cx.entry.version < Version::SALVAGED_SENDS {
         return Ok(());
     }
     let parked = (cx.entry.term >= TERMS_PER_RECOVERY)
@@ -44,11 +44,17 @@ pub fn forward(
 pub(super) fn take(
     cx: &mut Context,
     outbox: &mut Outbox,
-    queued: Box<Queued>,
+    mut queued: Box<Queued>,
 ) -> Result<(), Damaged> {
     let (id, layout) = (queued.id, cx.layout());
     if layout.owned.is_some() && !layout.owns(&queued.send.to) {
         return pass_on(cx, outbox, queued);
+    }
+    if layout.owned.is_none() && cx.entry.version >= Version::SALVAGED_SENDS {
+        queued.parked = None;
+    } else if queued.send.purpose.effect().is_some() {
+        // This shard has kept its own row of the effect, and tells the entity from that.
+        return Ok(());
     }
     // A send that has committed leaves no row. One that was refused leaves its conclusion.
     if cx.tables.size_of(&QueuedKey(id))? == 0 && cx.tables.size_of(&id.invocation())? == 0 {

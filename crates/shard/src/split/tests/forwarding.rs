@@ -1,6 +1,9 @@
 //! Sends that reach a shard after their entity has left it.
 
+use twinrun_proto::effect::EffectId;
+
 use super::*;
+use crate::rig::payout;
 
 /// The split has ended, and the other shard sends to a moved entity as if it had not heard of that.
 fn with_a_misrouted_send() -> (Shards, TrackedSend) {
@@ -92,4 +95,28 @@ fn a_parent_that_lost_its_split_does_not_have_the_child_run_a_send_again() {
         shards.deliver_but(None);
         assert_eq!(shards.parked_in_child(), [has_run.then_some(Retry::OnRequest)]);
     }
+}
+
+#[test]
+fn a_salvaged_child_runs_the_sends_and_outcomes_that_were_on_their_way() {
+    let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
+    shards.rigs.iter_mut().for_each(|rig| rig.version = Version::SALVAGED_SENDS);
+    let fork = shards.fork();
+    assert!(shards.report(&[Some(fork); 2]));
+    let parent = shards.rig(PARENT);
+    parent.term = TERMS_PER_RECOVERY;
+    let mut pays = parent.commit(&moves);
+    (pays.effects, pays.sends) = (vec![payout()], vec![send(&moves, 1, None)]);
+    let turn = parent.turn(&request(&moves, "pay").subject, Ending::Commit(pays));
+    assert!(shards.apply(PARENT, turn));
+    let parent = shards.rig(PARENT);
+    let mut settles = parent.commit(&moves);
+    settles.findings.settled.push((EffectId::new(InvocationId::of(&moves, "pay"), 0), true));
+    let turn = parent.turn(&request(&moves, "settle").subject, Ending::Commit(settles));
+    assert!(shards.apply(PARENT, turn));
+
+    let routes = SlotMap::unsplit(SHAPE.shards).with_split(Some(SPLIT));
+    assert!(shards.step(Step::Salvage(SalvageStep::Begin(Sealed::new(routes)))));
+    shards.end_salvage();
+    assert_eq!(shards.parked_in_child(), [None, None]);
 }
