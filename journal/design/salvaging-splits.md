@@ -29,3 +29,23 @@ It cuts off the surviving disk at 90 points of a split.
 
 A seed of the disk-heavy plan (28010047) showed a related loss with no split. A forced election waited for the three keepers that a shard was moving to, and
 not for the one that it was leaving, so three empty disks beat the only log. It now waits for every holder that answers.
+
+## Exact checks
+
+The simulator took one listed line for any number of half transfers in a family of shards, and any salvage for a gap in any feed. It now reads from the roll call which parent went back to before a split whose
+child had its slots. Only that parent may list the line or have a gap. The line covers only transfers of that child's accounts, and commits may be missing only at the gap.
+Random seeds seldom came there, so `--lost-split` begins each seed with such a loss. It found two things, both when the surviving keeper was a leader that had been cut off, whose last entries the recovery commits:
+
+- The child keeps its own rows, so it lacks the debits in those entries, but their credits still go out to third shards. Seed 48 had three more half transfers than were listed. The line now covers all sends of the child's entities.
+  Holding the parent's streams until the child has answered would prevent those credits, and was not built.
+- The feed gives those debits just before its gap. Every such reader's cursor then expires, and the manual now says so.
+
+## A lost outcome
+
+Seed 1503 of `--spare` left a paid effect pending for good. The parent dropped an outcome that was on its way to a moved entity, trusting the child to tell the entity from its own row.
+But a salvaged child takes the parent's row, which says that the entity has been told. A refund would have been lost in the same way, also in a split by fork.
+A child that has no slots yet has run nothing, so it now takes all that is forwarded, unparked. That also ends seed 815, whose sends were parked for no reason.
+
+Seed 2479 is a refusal by design, as no disk has the child's rows. In seed 119 of `--spare --troubles Split` nothing is recovered. Its sends were still being declined 58 s before the deadline, and were not tried again in time.
+
+On real processes, 32 recoveries under load killed the survivor before, during and after a split. Ten were salvaged. None lost an earlier commit, ran a debit twice or skipped a commit in the feed.

@@ -4,7 +4,7 @@
 //! the disks show that it may have been on none but the lost ones, and the cluster no longer has it.
 //! A transfer that keeps one half must be listed as a lost send.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use crate::workload::{self, Kind, PATIENT};
 use crate::{Cluster, Failure, Host, Image};
 
 const SECOND: Duration = Duration::from_secs(1);
+const UNDONE_SPLIT: &str = "may have only one half";
 
 /// What a recovery may lose.
 struct Exposure {
@@ -35,18 +36,27 @@ struct Exposure {
 }
 
 impl Exposure {
+    fn spans(&self, call: &Call) -> bool {
+        (self.since..=self.until).contains(&call.sent)
+    }
+
     fn may_lose(&self, call: &Call, account: &str) -> bool {
         let owner = self.view.shard_of(&Cluster::account(account));
         // A split's child takes commits before the view says so.
         let child = self.view.split().filter(|it| it.parent == owner).map(|it| it.child);
-        (self.since..=self.until).contains(&call.sent)
+        self.spans(call)
             && child.into_iter().chain([owner]).any(|shard| self.shards.contains(&shard))
     }
 }
 
-/// How many transfers between two families of shards have only one half. Shards may split before
-/// the loss is listed.
-type Halves = BTreeMap<[ShardId; 2], u64>;
+/// A transfer that has only one half.
+#[derive(Debug)]
+struct Half {
+    /// Those of the payer and the payee. Shards may split before the loss is listed.
+    families: [ShardId; 2],
+    /// The shard that lost the missing half along with a split, if that split moved either account.
+    undone_by: Option<ShardId>,
+}
 
 impl Cluster {
     pub fn lose_commits(&mut self) -> Result<(), Failure> {
@@ -88,13 +98,20 @@ impl Cluster {
         self.load(10, Duration::ZERO, SECOND / 50);
         let head_start = (SECOND / 50).mul_f32(self.world.dice.random());
         self.run_for(head_start);
-        self.cut_power(behind);
+        match self.plan.loses_split {
+            true => self.split_without(shard, behind),
+            false => self.cut_power(behind),
+        }
         self.load(40, Duration::ZERO, SECOND / 5);
         let lag = SECOND.mul_f32(pick(&mut self.world.dice, &[0.1, 0.3, 1.0]));
         self.run_for(lag);
         self.leave_consumers(shard);
 
         info!("fault: a shard loses commits");
+        if self.plan.loses_split {
+            self.cut_power(behind);
+            self.world.network.tampering = None;
+        }
         let view = self.newest_view();
         let shards = view.shards().chain([ShardId::DIRECTORY]);
         let shards = shards.filter(|it| self.is_exposed(*it, lost)).collect();
@@ -102,6 +119,17 @@ impl Cluster {
         lost.into_iter().for_each(|keeper| self.swap_disk(keeper, Image::default()));
         holders.into_iter().for_each(|keeper| self.restart(keeper));
         exposure
+    }
+
+    /// The keeper misses the parent's part of a split under load, and gets the child's.
+    fn split_without(&mut self, shard: ShardId, keeper: Host) {
+        let slots = self.newest_view().slots.clone();
+        self.withhold_log(shard, keeper);
+        self.load(40, Duration::ZERO, SECOND / 5);
+        self.run_for(SECOND / 10);
+        self.split(shard, slots.range_of(shard).expect("it is in the map").middle());
+        self.run_until(5 * SECOND, |it| it.shard_count() > slots.count());
+        self.run_for(SECOND);
     }
 
     /// A commit is on two disks, so it is lost only if both of those are.
@@ -134,15 +162,24 @@ impl Cluster {
     }
 
     /// The audit finds any other loss, as the record still has it.
-    fn strike_out_losses(&mut self, exposure: &Exposure) -> Result<Halves, Failure> {
-        let mut halves = Halves::new();
+    fn strike_out_losses(&mut self, exposure: &Exposure) -> Result<Vec<Half>, Failure> {
+        let mut halves = Vec::new();
+        // A child can have its slots before the view says so.
+        let had_slots = |child| self.record.undone_splits.iter().any(|[_, it]| *it == child);
+        let ended = exposure.view.split().filter(|it| had_slots(it.child));
+        let slots = exposure.view.slots.clone().with_split(ended);
         for nth in 0..self.record.history.calls.len() {
             let call = self.record.history.calls[nth].clone();
             let Operation::Transfer { to, .. } = &call.operation else { continue };
+            self.record.exposed_keys.extend(exposure.spans(&call).then(|| call.key.clone()));
             let accounts = [&call.account, to];
             let [may_lose_debit, may_lose_credit] = accounts.map(|it| exposure.may_lose(&call, it));
             let families = accounts.map(|account| self.root_of(self.shard_of(account)));
-            if !may_lose_debit && !may_lose_credit {
+            let [payer, payee] = accounts.map(|account| slots.shard_of(&Self::account(account)));
+            // The child keeps its own debits, and the parent's recovered log may have others.
+            let undone = self.record.undone_splits.iter().find(|[_, child]| *child == payer);
+            let payers_parent = undone.map(|[parent, _]| *parent).filter(|_| exposure.spans(&call));
+            if !may_lose_debit && !may_lose_credit && payers_parent.is_none() {
                 continue;
             }
             let (outcome, credits) = (self.recall(&call)?, self.credits(to, &call.key)?);
@@ -161,16 +198,20 @@ impl Cluster {
                 _ => {}
             }
             let debits = usize::from(matches!(outcome, Noted::Committed { .. }));
-            if may_lose_debit && credits > debits {
+            let parent_in =
+                |split| self.record.undone_splits.get(&split).map(|[parent, _]| *parent);
+            let undone_by = if (may_lose_debit || payers_parent.is_some()) && credits > debits {
                 info!("a recovery has lost a debit, and kept its credit");
                 history.lost_debits.push(call);
+                parent_in([payer, payee]).or(payers_parent)
             } else if may_lose_credit && credits < debits {
                 info!("a recovery has lost a credit, and kept its debit");
                 history.lost_credits.push((call.account, call.key));
+                parent_in([payee, payer])
             } else {
                 continue;
-            }
-            *halves.entry(families).or_default() += 1;
+            };
+            halves.push(Half { families, undone_by });
         }
         Ok(halves)
     }
@@ -199,29 +240,35 @@ impl Cluster {
     fn discard_lost_sends(
         &mut self,
         exposure: &Exposure,
-        mut halves: Halves,
+        mut halves: Vec<Half>,
     ) -> Result<(), Failure> {
         let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
-        for range in listed.into_iter().filter(|it| it.send.is_none()) {
+        let mut ranges: Vec<_> = listed.into_iter().filter(|it| it.send.is_none()).collect();
+        // A range's size must not be spent on the halves that a parent's own line covers.
+        ranges.sort_by_key(|it| !it.reason.contains(UNDONE_SPLIT));
+        for range in ranges {
             let (from, to) = (range.id.stream.from, range.id.stream.to);
             let loser = if range.reason.contains("which then lost") { from } else { to };
-            if !exposure.shards.contains(&loser) {
-                return Err(Failure::new("Losses", format!("{loser} lost nothing, yet {range:?}")));
+            let is_of_split = range.reason.contains(UNDONE_SPLIT);
+            if !exposure.shards.contains(&loser) || is_of_split && !self.has_undone_split(loser) {
+                return Err(Failure::new(
+                    "Losses",
+                    format!("{loser} had no such loss as {range:?}"),
+                ));
             }
-            let size = range.reason.split("up to ").nth(1).and_then(|it| it.split(' ').next());
-            let unbounded = range.reason.contains("may have only one half").then_some(u64::MAX);
-            let size = size.and_then(|it| it.parse().ok()).or(unbounded);
-            let size = size.expect("a range gives its size");
-            let families = [from, to].map(|shard| self.root_of(shard));
-            halves.entry(families).and_modify(|left| *left = left.saturating_sub(size));
+            if is_of_split {
+                halves.retain(|it| it.undone_by != Some(loser));
+            } else {
+                let size = range.reason.split("up to ").nth(1).and_then(|it| it.split(' ').next());
+                let size = size.and_then(|it| it.parse().ok()).expect("a range gives its size");
+                let families = [from, to].map(|shard| self.root_of(shard));
+                halves.extract_if(.., |it| it.families == families).take(size).for_each(drop);
+            }
             self.intervene(range.id, SendAction::Discard);
         }
-        match halves.into_iter().find(|(_, left)| *left > 0) {
-            Some(([from, to], left)) => {
-                let detail = format!("{left} lost sends from {from} to {to} are not listed");
-                Err(Failure::new("Losses", detail))
-            }
-            None => Ok(()),
+        match halves.is_empty() {
+            true => Ok(()),
+            false => Err(Failure::new("Losses", format!("lost sends are not listed: {halves:?}"))),
         }
     }
 }

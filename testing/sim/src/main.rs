@@ -43,6 +43,9 @@ struct Arguments {
     /// Begin with a spare shard of release 0.4, so that the first split copies its rows.
     #[arg(long)]
     spare: bool,
+    /// Begin with a recovery that takes a shard back to before a split.
+    #[arg(long, conflicts_with = "diaries")]
+    lost_split: bool,
     /// Print how often each logged path was reached.
     #[arg(long)]
     marks: bool,
@@ -155,6 +158,9 @@ fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Fail
     }
     if arguments.spare {
         plan = plan.with_spare();
+    }
+    if arguments.lost_split {
+        plan = plan.with_lost_split();
     }
     if arguments.diaries {
         plan = plan.with_diaries();

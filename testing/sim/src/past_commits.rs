@@ -10,7 +10,12 @@ use crate::audit::unfinished;
 use crate::workload::PATIENT;
 use crate::{Cluster, Failure};
 
-const SALVAGED: &str = "a split has lost commits, and is salvaged";
+/// All that one shard feeds.
+struct Feed {
+    commits: Vec<PastCommit>,
+    /// How many commits come before its gap, if it has one.
+    gap: Option<usize>,
+}
 
 /// A consumer of one shard's feed.
 #[derive(Clone, Debug)]
@@ -30,21 +35,27 @@ impl Consumer {
 impl Cluster {
     pub(crate) fn check_past_commits(&mut self) -> Result<(), Failure> {
         // A shard's number is higher than its parent's, so this is each entity's order.
-        let (mut feed, mut with_gaps) = (Vec::new(), Vec::new());
+        let mut feeds = Vec::new();
         for shard in (0..self.shard_count()).map(ShardId) {
-            let (commits, has_gap) = self.read_feed(shard)?;
-            self.check_resumption(shard, &commits, has_gap)?;
-            feed.extend(commits);
-            with_gaps.extend(has_gap.then_some(shard));
+            let feed = self.read_feed(shard)?;
+            self.check_resumption(shard, &feed)?;
+            feeds.push((shard, feed));
         }
         let view = self.newest_view();
         let parent = |shard: &ShardId| view.slots.origin_of(*shard).map(|(parent, _)| parent);
         for (account, closing) in self.record.history.closing.clone() {
             let entity = Self::account(&account);
-            let fed: Vec<_> = feed.iter().filter(|it| it.entity == entity.as_str()).collect();
             // A reader comes to a shard only through the feeds of those that it has split off.
-            let is_told = std::iter::successors(parent(&view.shard_of(&entity)), parent)
-                .any(|it| with_gaps.contains(&it));
+            let ancestors = std::iter::successors(parent(&view.shard_of(&entity)), parent);
+            let (mut fed, mut before_gap) = (Vec::new(), None);
+            for (shard, Feed { commits, gap }) in &feeds {
+                let is_its = |commit: &&PastCommit| commit.entity == entity.as_str();
+                if let Some(gap) = gap.filter(|_| ancestors.clone().any(|it| it == *shard)) {
+                    before_gap
+                        .get_or_insert(fed.len() + commits[..gap].iter().filter(is_its).count());
+                }
+                fed.extend(commits.iter().filter(is_its));
+            }
             let history = self.history_of(entity)?;
             let versions = history.iter().map(|commit| commit.version);
             if !versions.eq((1..=closing.version).rev())
@@ -53,9 +64,12 @@ impl Cluster {
                 let detail = format!("account {account} is at {closing:?}, after {history:?}");
                 return Err(Failure::new("History", detail));
             }
-            let mut unfed = history.iter().rev();
-            let is_in_order = fed.iter().all(|commit| unfed.any(|it| it == *commit));
-            if !is_in_order || !is_told && fed.len() != history.len() {
+            let oldest_first: Vec<_> = history.iter().rev().collect();
+            let is_sound = match before_gap {
+                Some(at) => self.differs_only_at_gap(fed.split_at(at), &oldest_first),
+                None => fed == oldest_first,
+            };
+            if !is_sound {
                 let versions: Vec<_> = fed.iter().map(|commit| commit.version).collect();
                 let detail = format!("the feed has versions {versions:?} of {history:?}");
                 return Err(Failure::new("History", detail));
@@ -64,33 +78,49 @@ impl Cluster {
         Ok(())
     }
 
-    /// Whether the cursor of a reader who starts at the shard's oldest commit expires on the way.
-    pub fn feed_has_gap(&mut self, shard: ShardId) -> Result<bool, Failure> {
-        Ok(self.read_feed(shard)?.1)
+    /// Commits may be missing only at the very place where a reader is refused. The last ones before it
+    /// may be those that the recovery committed in the parent, and then lost to the child's rows.
+    fn differs_only_at_gap(
+        &self,
+        (before, after): (&[&PastCommit], &[&PastCommit]),
+        history: &[&PastCommit],
+    ) -> bool {
+        let Some(earlier) = history.strip_suffix(after) else { return false };
+        let kept = before.iter().zip(earlier).take_while(|(fed, it)| fed == it).count();
+        before[kept..].iter().all(|lost| {
+            let mut causes = lost.cause.iter().flat_map(|it| it.lines());
+            causes.any(|key| self.record.exposed_keys.contains(key))
+        })
     }
 
-    /// Gives all of the shard's commits, and whether it had to step over a gap, as no client can.
-    fn read_feed(&mut self, shard: ShardId) -> Result<(Vec<PastCommit>, bool), Failure> {
-        let (mut consumer, mut has_gap) = (Consumer::of(shard), false);
+    /// Whether the cursor of a reader who starts at the shard's oldest commit expires on the way.
+    pub fn feed_has_gap(&mut self, shard: ShardId) -> Result<bool, Failure> {
+        Ok(self.read_feed(shard)?.gap.is_some())
+    }
+
+    /// Steps over a gap, as no client can. A run loses commits once, so a feed has at most one.
+    fn read_feed(&mut self, shard: ShardId) -> Result<Feed, Failure> {
+        let (mut consumer, mut gap) = (Consumer::of(shard), None);
         loop {
             match self.consume(&mut consumer, 50)? {
                 Some(true) => break,
                 Some(false) => {}
-                None if !self.tally().marks.contains_key(SALVAGED) => {
+                None if gap.is_some() || !self.has_undone_split(shard) => {
                     return Err(expired(&consumer));
                 }
                 None => {
                     let from = FeedPosition { page: consumer.position.page + 1, read: 0 };
                     let ask = FeedAsk { from, filter: FeedFilter::default(), limit: 0 };
                     let part = self.feed_part(shard, ask)?.ok_or_else(|| expired(&consumer))?;
-                    (consumer.position, consumer.mark, has_gap) = (from, part.from_mark, true);
+                    (consumer.position, consumer.mark) = (from, part.from_mark);
+                    gap = Some(consumer.commits.len());
                 }
             }
         }
-        if has_gap {
+        if gap.is_some() {
             self.check_start_at_now(shard)?;
         }
-        Ok((consumer.commits, has_gap))
+        Ok(Feed { commits: consumer.commits, gap })
     }
 
     fn check_start_at_now(&mut self, shard: ShardId) -> Result<(), Failure> {
@@ -114,19 +144,20 @@ impl Cluster {
         }
     }
 
-    /// A consumer may go on exactly if the shard still has all that it read, and has no gap. It then
-    /// misses nothing.
-    fn check_resumption(
-        &mut self,
-        shard: ShardId,
-        feed: &[PastCommit],
-        has_gap: bool,
-    ) -> Result<(), Failure> {
-        for mut consumer in self.record.consumers.clone().into_iter().filter(|it| it.shard == shard)
-        {
+    /// A consumer may go on exactly if the shard still has all that it read. It then misses nothing.
+    /// A gap excuses only one that had read every commit that the shard has kept.
+    fn check_resumption(&mut self, shard: ShardId, feed: &Feed) -> Result<(), Failure> {
+        let Feed { commits: feed, gap } = feed;
+        let mut consumers = self.record.consumers.clone();
+        consumers.retain(|it| it.shard == shard);
+        let kept_of =
+            |it: &Consumer| it.commits.iter().zip(feed).take_while(|(a, b)| a == b).count();
+        let kept = consumers.iter().map(kept_of).max();
+        for mut consumer in consumers {
             let is_kept = feed.starts_with(&consumer.commits);
+            let is_at_loss = gap.is_some() && Some(consumer.commits.len()) == kept;
             match self.consume(&mut consumer, 5)? {
-                None if is_kept && !has_gap => return Err(expired(&consumer)),
+                None if is_kept && !is_at_loss => return Err(expired(&consumer)),
                 Some(_) if !feed.starts_with(&consumer.commits) => {
                     let detail = format!("the feed skips commits for {consumer:?}");
                     return Err(Failure::new("History", detail));

@@ -37,6 +37,8 @@ pub struct Plan {
     pub bank_deduplicates: bool,
     /// Before its troubles, a shard loses commits and an operator recovers it.
     pub loses_commits: bool,
+    /// That shard splits in the commits that it loses, and the child loses none.
+    pub loses_split: bool,
     /// It begins with a spare shard, as a split that release 0.4 cancelled has left. Its first split copies.
     pub has_spare: bool,
     /// Clients also run queries, and set and cancel timers.
@@ -82,6 +84,7 @@ impl Plan {
             accounts: 4,
             bank_deduplicates: false,
             loses_commits: false,
+            loses_split: false,
             has_spare: false,
             has_diaries: false,
             has_tickets: false,
@@ -161,6 +164,11 @@ impl Plan {
         let share = self.troubles.len().div_ceil(4);
         self.troubles.extend(std::iter::repeat_n(Trouble::CopiedDisks, share));
         self
+    }
+
+    #[must_use]
+    pub fn with_lost_split(self) -> Self {
+        Self { loses_commits: true, loses_split: true, ..self }
     }
 
     /// Adds a spare shard, and splits to fill it.

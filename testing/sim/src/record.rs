@@ -42,6 +42,10 @@ pub(crate) struct Record {
     pub has_emptied_disk: bool,
     /// Of the feed, as they stood before a shard lost commits.
     pub consumers: Vec<crate::past_commits::Consumer>,
+    /// The keys of the calls that were sent while the keeper that survived was behind.
+    pub exposed_keys: BTreeSet<Name>,
+    /// Each shard that a recovery took back to before a split, with a child that already had its slots.
+    pub undone_splits: BTreeSet<[twinrun_proto::ShardId; 2]>,
     /// The first thing that was wrong on its face.
     pub failure: Option<Failure>,
 }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Answer, Question};
-use twinrun_keeper::recovery::{self, Presence, Refusal, RollCall};
+use twinrun_keeper::recovery::{self, Presence, Refusal, ReplicaReport, RollCall, ShardPlan};
 use twinrun_proto::admin::{AdminAsk, LaneAsk};
+use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{NodeId, ShardId};
 
 use crate::{Cluster, Host};
@@ -41,7 +42,30 @@ impl Cluster {
                 roll.present.extend(Presence::from_answer(*answer).map(|it| (keeper, it)));
             }
         }
-        recovery::Plan::new(&roll, |shard| shards.contains(&shard))
+        let plan = recovery::Plan::new(&roll, |shard| shards.contains(&shard))?;
+        self.note_undone_splits(&roll, &plan);
+        Ok(plan)
+    }
+
+    /// The disks alone show this, so the audit need not take the salvage's word for it.
+    fn note_undone_splits(&mut self, roll: &RollCall, plan: &recovery::Plan) {
+        let owned = |replica: &ReplicaReport| replica.layout.as_ref()?.owned;
+        for ShardPlan { source, order } in &plan.shards {
+            let Some(regained) = owned(&roll.present[source].replicas[&order.shard]) else {
+                continue;
+            };
+            for (child, replica) in roll.present.values().flat_map(|it| &it.replicas) {
+                let overlaps =
+                    |it: SlotRange| it.root == regained.root && regained.has_offset(it.first);
+                if *child > order.shard && owned(replica).is_some_and(overlaps) {
+                    self.record.undone_splits.insert([order.shard, *child]);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn has_undone_split(&self, shard: ShardId) -> bool {
+        self.record.undone_splits.iter().any(|[parent, _]| *parent == shard)
     }
 
     pub fn order_recovery(&mut self, plan: &recovery::Plan) {

@@ -159,6 +159,17 @@ impl Cluster {
         self.world.network.tampering = Some(Box::new(change));
     }
 
+    /// Keeps one shard's log from this keeper, until the next `tamper`.
+    pub fn withhold_log(&mut self, shard: ShardId, keeper: Host) {
+        self.tamper(move |from, to, message| {
+            let is_its_log = message.pointer("/Replica/0") == Some(&shard.0.into())
+                && message.pointer("/Replica/1/Log").is_some();
+            if is_its_log && [from, to].contains(&keeper) {
+                *message = "Pong".into();
+            }
+        });
+    }
+
     /// Sets the time that a message takes from one machine to another.
     pub fn set_latency(&mut self, latency: Duration) {
         self.world.network.latency = latency;

@@ -48,6 +48,13 @@ fn a_split_that_copies_its_rows_to_a_spare_keeps_every_promise() {
 }
 
 #[test]
+fn a_recovery_to_before_a_split_lists_all_that_it_loses() {
+    for seed in 0..4 {
+        assert_eq!(run(Plan::random(seed).with_lost_split()).1, Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     for seed in 0..15 {
         let elsewhere = std::thread::spawn(move || run(Plan::random(seed)));

@@ -27,16 +27,6 @@ fn lose_all_disks_but_the_first(cluster: &mut Cluster, holders: &[Host]) {
     cluster.run_for(2 * SECOND);
 }
 
-fn withhold_log(cluster: &mut Cluster, shard: ShardId, keeper: Host) {
-    cluster.tamper(move |from, to, message| {
-        let is_its_log = message.pointer("/Replica/0") == Some(&shard.0.into())
-            && message.pointer("/Replica/1/Log").is_some();
-        if is_its_log && [from, to].contains(&keeper) {
-            *message = "Pong".into();
-        }
-    });
-}
-
 /// The one disk that survives is cut off a little later with each seed, from before the order to the
 /// end of the split. With odd seeds, a fourth keeper has a newer view than that disk.
 #[test]
@@ -80,7 +70,7 @@ fn a_recovery_that_loses_any_part_of_a_split_keeps_the_accounts_from_before_it()
 fn a_recovery_is_refused_if_the_parent_has_shed_the_rows_that_the_child_has_lost() {
     let (mut cluster, holders) = splitting(0, 3);
     let survivor = holders[0];
-    withhold_log(&mut cluster, ShardId(1), survivor);
+    cluster.withhold_log(ShardId(1), survivor);
     let has_shed = |it: &Cluster| count(it, SHEDS) >= 5;
     assert!(cluster.run_until(60 * SECOND, has_shed));
     cluster.cut_power(survivor);
@@ -104,7 +94,7 @@ fn a_cursor_expires_at_the_commits_that_a_parent_has_lost_and_its_child_has_kept
     let mut cluster = funded(|_| {});
     let mut holders = cluster.keepers();
     holders.sort_by_key(|it| *it == crate::leader(&cluster));
-    withhold_log(&mut cluster, ShardId(0), holders[0]);
+    cluster.withhold_log(ShardId(0), holders[0]);
     assert_eq!(deposit(&mut cluster, 1), Some(1001));
     cluster.split(ShardId(0), 1);
     assert!(cluster.run_until(60 * SECOND, |it| count(it, SHEDS) >= 5));
