@@ -49,3 +49,8 @@ A child that has no slots yet has run nothing, so it now takes all that is forwa
 Seed 2479 is a refusal by design, as no disk has the child's rows. In seed 119 of `--spare --troubles Split` nothing is recovered. Its sends were still being declined 58 s before the deadline, and were not tried again in time.
 
 On real processes, 32 recoveries under load killed the survivor before, during and after a split. Ten were salvaged. None lost an earlier commit, ran a debit twice or skipped a commit in the feed.
+
+## Seeds that still fail
+
+Of seeds 0 to 399 of `--lost-split`, six fail. In 181 and 303 the child's only log has no store, which is [a known stop](splits-by-fork.md#what-is-left).
+In 124, 126, 191 and 224 the recovered leader logs a send ahead of an earlier one between the same entities. The replicas void it and the books balance, but the simulator allows no void item among sound machines. The cause is not known.

@@ -239,7 +239,9 @@ Each was run for 60 s at 500 invocations a second, and the last for 20 s at 1,00
 | `12bbb9b8` | Its 62 planted bugs | All were caught, the rarest within 1,000 seeds |
 
 With `--spare`, which sends a split through the copy that earlier releases' children need, three seeds fail `Progress` after a forced recovery. In 815 a later salvage parks a send as "may have run already", and the
-simulated operator does not come back for it. In 2479 `recover` refuses, as the child's slots are lost. In 1503 an effect stays pending, which is not diagnosed.
+simulated operator does not come back for it. In 2479 `recover` refuses, as the child's slots are lost. In 1503 an effect stays pending. That and 815 have since been [fixed](salvaging-splits.md#a-lost-outcome).
 
 The rules against losses were expected to shrink the product. The search of stored data, Python's predictions, the hearsay and the watchdog's excuses did go. But with splits by fork, queries and the other features,
 the source outside files of tests gained 13,400 lines and lost 7,100 since release 0.4.
+
+The four `salvage-` bugs were each caught within 46 seeds of `--lost-split`.

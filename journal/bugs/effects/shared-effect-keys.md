@@ -27,6 +27,8 @@ It has the old key if it ran before the moment, and the salted one otherwise. A 
 | Derive it from the cluster's identity, which backups do have | The backup still does not say which calls came before the switch. |
 | Switch at the cut of the next backup | That backup is safe, and every older one is not. Those are what is left when the newest is damaged, or holds the mistake that is being undone. |
 | Salt only entities that are created after the switch | The backup does not say when a later entity was created. |
+| Draw a salt at the upgrade, and refuse `--replaces` for a backup that has none | The backup that the upgrade begins with is the likeliest to be needed. |
+| Refuse to send an unsalted cluster's effects until it is copied | It stops the payouts of every old cluster, though few share a service. |
 | Send both keys | A service takes one. |
 
 Each would bring double payments to every old cluster that is restored, to spare those that share one deduplicating account with another old cluster.
