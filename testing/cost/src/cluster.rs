@@ -1,6 +1,6 @@
 //! Three keepers, some workers and a client, which each take one pass in every tick.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,11 +27,11 @@ use twinrun_proto::{BuildId, Entity, Incarnation, Moment, NodeId, Now, ShardId, 
 use twinrun_storage::Storage;
 
 use crate::disk::{Log, TickingDisk};
-use crate::meter::{Role, as_role};
+use crate::meter::{Role, as_role, thread_time};
 use crate::mix::Operation;
 use crate::wire::{Kind, Port, Traffic};
 
-pub const SHARDS: u16 = 9;
+pub const SHARDS: u16 = 6;
 const KEEPERS: usize = 3;
 /// One for each shard, and one for the directory.
 const LANES: usize = SHARDS as usize + 1;
@@ -53,6 +53,8 @@ pub struct Cluster {
     pub finished: Vec<Result<Answer, Error>>,
     /// The sum of the leaders' counters, as of the last inspection.
     pub commits: u64,
+    /// The processor time of each pass, by the lane's role, its keeper and its number.
+    pub passes: BTreeMap<(Role, usize, usize), Vec<Duration>>,
     _dir: tempfile::TempDir,
 }
 
@@ -147,8 +149,8 @@ impl Cluster {
             client: Port::default(),
         };
         let workers = nodes.iter().map(Worker::new).collect();
-        let (tick, traffic, entries, finished, commits) = Default::default();
-        Self { tick, keepers, workers, calls, net, traffic, entries, finished, commits, _dir: dir }
+        let (tick, traffic, entries, finished, commits, passes) = Default::default();
+        Self { tick, keepers, workers, calls, net, traffic, entries, finished, commits, passes, _dir: dir }
     }
 
     pub fn ask(&mut self, question: Question) {
@@ -227,6 +229,7 @@ impl Cluster {
                 Role::Follower => Role::FollowerReader,
                 other => other,
             };
+            let began = thread_time();
             as_role(reader, || {
                 for (kind, from, frame) in net.lanes[nth][number].arrived.iter() {
                     inputs[number].push(match kind {
@@ -242,6 +245,7 @@ impl Cluster {
                 lane.flush(now, outputs);
                 send_outputs((nth, own, number), outputs, (inputs, dispatch, &mut answers), net);
             });
+            self.passes.entry((*role, nth, number)).or_default().push(thread_time() - began);
         }
         for answer in answers {
             let ToClient::Reply { reply: Reply::Admin(answer), .. } = answer else { continue };

@@ -2,7 +2,8 @@
 //!
 //! The real lanes, stores, engines and client run on one thread in virtual time, and every message
 //! is encoded and decoded. Sockets, TLS, the log's files and the threads' hand-overs are left out.
-//! Run alone, it counts allocations and traffic. The script `count` adds instructions and cache misses.
+//! Run alone, it counts allocations and traffic, and times each lane. The script `count` adds
+//! instructions and cache misses.
 
 mod cluster;
 mod disk;
@@ -11,6 +12,7 @@ mod mix;
 mod wire;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use clap::Parser;
 use rand::SeedableRng;
@@ -44,6 +46,7 @@ struct Args {
 
 fn main() {
     let Args { per_entry, warmup, ticks, workers, lone_reads } = Args::parse();
+    twinrun_sdk::Allocator::keep_headroom().unwrap();
     let mut cluster = Cluster::new(workers);
     for nth in 0..workers {
         let join = AdminAsk::Directory(Change::Join(cluster::node(Role::Worker, nth)));
@@ -78,7 +81,7 @@ fn main() {
         run(&mut cluster, tick);
     }
     let before = cluster.commits;
-    (cluster.entries, cluster.traffic) = Default::default();
+    (cluster.entries, cluster.traffic, cluster.passes) = Default::default();
     meter::start();
     (warmup..warmup + ticks).for_each(|tick| run(&mut cluster, tick));
     let counts = meter::stop();
@@ -100,6 +103,26 @@ fn main() {
     }
     for (kind, (count, bytes)) in traffic {
         println!("{kind:24}{:8.3} messages{:8.1} bytes", each(count), each(bytes));
+    }
+    print_times(&cluster, rate * (ticks + 1) as f64);
+}
+
+/// Unlike the counts, these depend on the host, and mean nothing under valgrind.
+fn print_times(cluster: &Cluster, invocations: f64) {
+    let of = |role| cluster.passes.iter().filter(move |(it, _)| it.0 == role).map(|(_, it)| it);
+    let busiest = of(meter::Role::Leader).max_by_key(|it| it.iter().sum::<Duration>());
+    let groups: [(_, Vec<_>); 3] = [
+        ("busiest leader", busiest.into_iter().flatten().copied().collect()),
+        ("all leaders", of(meter::Role::Leader).flatten().copied().collect()),
+        ("all followers", of(meter::Role::Follower).flatten().copied().collect()),
+    ];
+    println!("microseconds     an invocation  median pass     p99 pass longest pass");
+    for (name, mut passes) in groups {
+        passes.sort();
+        let at = |percent| passes[(passes.len() - 1) * percent / 100];
+        let each = passes.iter().sum::<Duration>().div_f64(invocations.max(1.0));
+        let cell = |time: Duration| format!("{:13.2}", time.as_secs_f64() * 1e6);
+        println!("{name:17}{}", [each, at(50), at(99), at(100)].map(cell).concat());
     }
 }
 

@@ -4,6 +4,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::time::Duration;
 
 use twinrun_sdk::Allocator;
 
@@ -76,6 +77,13 @@ pub fn as_role(role: Role, mut work: impl FnMut()) {
     let mut all = BY_ROLE.get();
     all[role as usize].iter_mut().zip(spent).for_each(|(sum, spent)| *sum += spent);
     BY_ROLE.set(all);
+}
+
+pub fn thread_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it writes only to `time`. The safe call of `rustix` crashes under valgrind.
+    assert_eq!(unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) }, 0);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 pub fn start() {
