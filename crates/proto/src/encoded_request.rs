@@ -213,6 +213,11 @@ impl EncodedRequest {
         &self.0.bytes
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        crate::prefetch(&*self.0);
+    }
+
     /// The encoding of its subject.
     #[inline]
     pub fn subject(&self) -> &[u8] {

@@ -63,7 +63,7 @@ fn warm(cx: &mut Context, arena: &Bump, items: &[ItemRef]) {
             ItemRef::Accept(_) | ItemRef::Decoded(_) => {}
         }
     }
-    cx.tables.store.warm(Table::State, &states);
+    cx.tables.warm_hashed(Table::State, &states);
     cx.tables.warm_ids(ids.into_iter().copied());
 }
 

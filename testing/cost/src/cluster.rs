@@ -150,7 +150,19 @@ impl Cluster {
         };
         let workers = nodes.iter().map(Worker::new).collect();
         let (tick, traffic, entries, finished, commits, passes) = Default::default();
-        Self { tick, keepers, workers, calls, net, traffic, entries, finished, commits, passes, _dir: dir }
+        Self {
+            tick,
+            keepers,
+            workers,
+            calls,
+            net,
+            traffic,
+            entries,
+            finished,
+            commits,
+            passes,
+            _dir: dir,
+        }
     }
 
     pub fn ask(&mut self, question: Question) {

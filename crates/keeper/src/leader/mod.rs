@@ -46,11 +46,11 @@ use twinrun_proto::admin::{ServiceQueue, ShardAsk};
 use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::effect::ClaimReport;
-use twinrun_proto::proof::{Concluded, EntryProof, Proven};
+use twinrun_proto::proof::{Concluded, End, EntryProof, Proven};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::ToWorker;
-use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec};
+use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec, prefetch};
 use twinrun_scheduler::{Ended, Scheduler};
 use twinrun_shard::entry::{EntryWriter, Item};
 use twinrun_shard::sends::SendNote;
@@ -65,8 +65,8 @@ use self::endings::{Endings, Waits, turn_away};
 use self::feed_watchers::FeedWatchers;
 use self::policies::ShardPolicies;
 use self::proposal::Proposal;
-use self::queues::Queues;
 pub use self::queues::Suspensions;
+use self::queues::{Queues, RunId};
 pub use self::sends::Envelope;
 use self::sends::{Inbox, Owed, Sends};
 use self::splitter::{Splitter, Surroundings};
@@ -228,6 +228,12 @@ impl Leader {
             let bytes = codec::with_encoded(&change, <[u8]>::len);
             self.proposal.push_sized(Item::Change(Box::new(change)), bytes);
         }
+    }
+
+    /// Makes [`Leader::handle_ended`] quicker for these.
+    pub fn prefetch_ended(&self, ended: &[Ended]) {
+        let runs = ended.iter().filter(|it| matches!(it, Ended::Run(_))).map(Ended::ticket);
+        self.queues.prefetch_runs(runs.filter(|it| it.shard == self.proposal.shard).map(RunId::of));
     }
 
     pub fn handle_ended(
@@ -393,6 +399,7 @@ impl Leader {
         self.proposal.note_proven(out);
         self.waits.note_proven(self.proposal.proven(), &mut self.budget);
         self.sends.release_answers(&self.proposal);
+        self.prefetch_closing(&proofs);
         for sealed in proofs.statements.into_iter().zip(proofs.seals) {
             self.let_out(env, sealed, &proofs.proof, tables, out)?;
         }
@@ -402,6 +409,21 @@ impl Leader {
         }
         self.sends.flush(out);
         Ok(())
+    }
+
+    fn prefetch_closing(&self, Proofs { statements, notes, .. }: &Proofs) {
+        let calls = statements.iter().filter_map(|statement| {
+            let AnyStatement::Concluded(call) = statement else { return None };
+            if let End::Committed { result, .. } = &call.conclusion.end {
+                prefetch(&result[..]);
+            }
+            Some(call.id)
+        });
+        let sends = notes.iter().filter_map(|note| match note {
+            Note::Send(SendNote::Ended(send)) => Some(send.invocation()),
+            _ => None,
+        });
+        self.queues.prefetch_open(calls.chain(sends));
     }
 
     fn let_out(

@@ -11,7 +11,7 @@ use twinrun_proto::limits::TAPE_BYTES;
 use twinrun_proto::outcome::{AttemptId, Member};
 use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Dispatch, Events, FromWorker, ReportHead, RunReports, Runs, ToWorker};
-use twinrun_proto::{BuildId, NodeId, Seal, Sealed, ShardId};
+use twinrun_proto::{BuildId, NodeId, Seal, Sealed, ShardId, prefetch};
 
 use super::open_run::{FirstReport, OpenRun, Reported};
 use super::{Age, Assignment, Presence, Setback};
@@ -249,6 +249,8 @@ impl CrewAttempt {
             is_needed = true;
             if run.reports.len() >= cx.pool.copies() {
                 complete.push(index as u32);
+                self.steps[run.steps()].iter().for_each(|step| step.request.prefetch());
+                run.record(&self.dispatch.runs.encoded).into_iter().for_each(prefetch);
             }
         }
         if is_needed {

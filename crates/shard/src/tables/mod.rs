@@ -269,7 +269,12 @@ impl Tables {
     /// Fetches rows into the processor's cache together, which is far quicker than one by one.
     pub fn warm<'a>(&mut self, table: Table, keys: impl Iterator<Item = &'a [u8]>) {
         let hashes: SmallVec<[_; WARM_KEYS]> = keys.map(|key| self.hasher.key(key).hash).collect();
-        self.store.warm(table, &hashes);
+        self.warm_hashed(table, &hashes);
+    }
+
+    pub(crate) fn warm_hashed(&mut self, table: Table, hashes: &[u64]) {
+        self.overlay.prefetch(hashes);
+        self.store.warm(table, hashes);
     }
 
     /// Agreed rows of one kind whose raw keys come after `after`, in key order, with those keys.

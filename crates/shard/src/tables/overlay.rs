@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use twinrun_proto::disk::{Key, Store, Table};
+use twinrun_proto::prefetch;
 
 /// How many stored layers are kept for reuse, and the largest that is.
 const SPARES: usize = 8;
@@ -82,6 +83,10 @@ impl Overlay {
         let (layer, change) = self.find(table, key)?;
         let layer = &self.layers[layer];
         Some(layer.value(&layer.changes[change]))
+    }
+
+    pub fn prefetch(&self, hashes: &[u64]) {
+        hashes.iter().for_each(|hash| prefetch(&self.buckets[bucket_of(*hash, &self.buckets)]));
     }
 
     /// Every change to one table, oldest first.

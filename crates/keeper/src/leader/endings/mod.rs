@@ -63,7 +63,9 @@ impl<G: Guessed> Endings<'_, G> {
         while let Some((_, entity)) = self.waits.resumptions.pop_front_if(|(at, _)| *at <= now) {
             self.queues.wake(entity);
         }
-        self.waits.release(now, self.guesses).into_iter().try_for_each(|run| self.settle(run))?;
+        let released = self.waits.release(now, self.guesses);
+        self.queues.prefetch_runs(released.iter().copied());
+        released.into_iter().try_for_each(|run| self.settle(run))?;
         while let Some((_, id)) =
             self.waits.for_log.pop(|account, _| self.budget.has_room(account, Amount::NONE))
         {

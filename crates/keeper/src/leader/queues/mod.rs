@@ -17,6 +17,7 @@
 mod arrivals;
 mod entities;
 mod open;
+mod prefetch;
 mod preludes;
 mod queue;
 mod runs;

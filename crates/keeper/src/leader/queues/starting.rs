@@ -56,6 +56,7 @@ impl Queues {
         let count = self.entities.ready.len();
         for first in (0..count).step_by(WARM_KEYS) {
             let (entities, chunk) = (&self.entities, first..count.min(first + WARM_KEYS));
+            self.prefetch_queues(&entities.ready[chunk.clone()]);
             let queues = entities.ready[chunk.clone()].iter().map(|queue| &entities[*queue]);
             tables.warm(Table::State, queues.map(|queue| queue.entity.as_str().as_bytes()));
             for at in chunk {

@@ -45,7 +45,14 @@ impl<T> Awaited<T> {
         while self.0.pop_front_if(|(_, waiter)| is_stale(waiter)).is_some() {}
     }
 
+    /// Positions seldom have gaps, so this first tries where it would be without any.
     fn place(&self, position: u64) -> usize {
+        let distance = self.0.front().map_or(0, |(first, _)| position.saturating_sub(*first));
+        let guess = distance.min(self.0.len() as u64) as usize;
+        let is_before = |place: usize| self.0.get(place).is_some_and(|(it, _)| *it < position);
+        if guess == 0 || is_before(guess - 1) && !is_before(guess) {
+            return guess;
+        }
         self.0.partition_point(|(it, _)| *it < position)
     }
 }

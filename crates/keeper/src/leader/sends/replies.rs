@@ -17,7 +17,7 @@ use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Concluded, End, EntryProof, Proven, Reading, Statement};
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::time::Date;
-use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId};
+use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId, prefetch};
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::OutstandingKey;
 use twinrun_shard::sends::sends_of;
@@ -196,6 +196,9 @@ impl Replies {
         out: &mut Out,
     ) {
         let Some(awaited) = self.awaited.get_mut(&to) else { return };
+        for (_, (id, _)) in positions.ranges().iter().flat_map(|it| awaited.within(it.clone())) {
+            self.waiting.get(id).into_iter().for_each(prefetch);
+        }
         let mut untold = SmallVec::new();
         awaited.take(positions, |position, (id, _)| {
             let Entry::Occupied(mut entry) = self.waiting.entry(id) else { return };
