@@ -167,3 +167,21 @@ fn a_search_for_a_time_skips_no_commit_however_many_late_ones_follow() {
         assert_eq!(found.page, first - first % BLOCK_PAGES);
     }
 }
+
+#[test]
+fn a_replica_that_reads_a_block_again_indexes_it_as_one_that_remembers_it() {
+    let sum = |forgets: bool| {
+        let mut rig = Rig::new();
+        for page in 0..200 {
+            // Each block's latest commit has another place in it.
+            fill_page(&mut rig, page, Timestamp(if page % 31 == 2 { 1000 + page } else { page }));
+            if forgets {
+                let kept = rig.state.applied();
+                rig.propose(Vec::new());
+                rig.state.roll_back(kept);
+            }
+        }
+        rig.state.tables.sum
+    };
+    assert_eq!(sum(true), sum(false));
+}

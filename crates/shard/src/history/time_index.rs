@@ -18,11 +18,28 @@ pub const BLOCK_PAGES: u64 = 32;
 /// Earlier releases wrote no index, so each new block also makes up for some of theirs.
 const BLOCKS_AT_ONCE: usize = 4;
 
+/// The latest time in the block that is being written, if this has been told of every commit in it.
+/// That spares reading the block again. After a restart or a rollback, the next block is the first known.
+#[derive(Default)]
+pub struct OpenBlock(Option<Timestamp>);
+
+impl OpenBlock {
+    #[inline]
+    pub fn note_commit(&mut self, at: Timestamp) {
+        self.0 = self.0.map(|latest| latest.max(at));
+    }
+}
+
 /// Is told of each page that has become full.
-pub fn extend(tables: &mut Tables, PageId { shard, number }: PageId) -> Result<(), Damaged> {
+pub fn extend(
+    tables: &mut Tables,
+    PageId { shard, number }: PageId,
+    open: &mut OpenBlock,
+) -> Result<(), Damaged> {
     if !(number + 1).is_multiple_of(BLOCK_PAGES) {
         return Ok(());
     }
+    let known = open.0.replace(Timestamp::default());
     let newest = number / BLOCK_PAGES;
     let mut time_before = |block: u64| match block.checked_sub(1) {
         Some(before) => latest_time(tables, shard, before),
@@ -34,16 +51,23 @@ pub fn extend(tables: &mut Tables, PageId { shard, number }: PageId) -> Result<(
     };
     let mut latest = time_before(first)?.unwrap_or_default();
     for block in (first..=newest).take(BLOCKS_AT_ONCE) {
-        for number in block * BLOCK_PAGES..(block + 1) * BLOCK_PAGES {
-            let of_page =
-                |commits: &[Commit]| commits.iter().map(|it| it.at).fold(latest, Ord::max);
-            latest = page(tables, PageId { shard, number }, of_page)?
-                .ok_or_else(|| Damaged("a page of history is missing".into()))?;
-        }
+        latest = latest.max(match known.filter(|_| block == newest) {
+            Some(known) => known,
+            None => read_latest_in(tables, shard, block)?,
+        });
         let row = codec::encode(&latest);
         tables.replace_bytes(Table::History, &key(shard, block), None, Some(&row));
     }
     Ok(())
+}
+
+fn read_latest_in(tables: &mut Tables, shard: ShardId, block: u64) -> Result<Timestamp, Damaged> {
+    let mut numbers = block * BLOCK_PAGES..(block + 1) * BLOCK_PAGES;
+    numbers.try_fold(Timestamp::default(), |latest, number| {
+        let of_page = |commits: &[Commit]| commits.iter().map(|it| it.at).fold(latest, Ord::max);
+        page(tables, PageId { shard, number }, of_page)?
+            .ok_or_else(|| Damaged("a page of history is missing".into()))
+    })
 }
 
 /// A place that lies before every commit from this time on.

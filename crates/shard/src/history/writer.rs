@@ -7,7 +7,7 @@ use twinrun_proto::request::RecordRef;
 use twinrun_proto::version::Version;
 
 use super::page::{Commit, LEVEL_BITS, PAGE_BYTES};
-use super::time_index;
+use super::time_index::{self, OpenBlock};
 use crate::context::Context;
 use crate::in_place::{CommitRef, Put, put_links};
 use crate::rows::{Links, OpenPage, OpenPageKey, PageId};
@@ -18,6 +18,7 @@ use crate::tables::Slot;
 pub struct Writer {
     open: Option<Slot<OpenPage>>,
     is_changed: bool,
+    block: OpenBlock,
 }
 
 impl Writer {
@@ -31,6 +32,7 @@ impl Writer {
         commit: &CommitRef,
         links: &mut Links,
     ) -> Result<(), Damaged> {
+        self.block.note_commit(commit.record.at);
         let page = self.open_page(cx)?;
         let (out, RecordRef { version, at, .. }) = (&mut page.commits, commit.record);
         let levels = 1 + (version.trailing_zeros() / LEVEL_BITS) as usize;
@@ -61,6 +63,7 @@ impl Writer {
 
     /// Adds a gap, and closes its page so that a reader who starts now is past it.
     pub fn mark_gap(&mut self, cx: &mut Context) -> Result<(), Damaged> {
+        self.block.note_commit(cx.entry.at);
         let gap = codec::encode(&Commit::gap(cx.entry.at));
         self.open_page(cx)?.commits.extend_from_slice(&gap);
         self.close_page(cx)
@@ -73,10 +76,13 @@ impl Writer {
             cx.tables.replace_bytes(Table::History, &page.id.key(), None, Some(&page.commits));
             page.commits.clear();
             page.commits.shrink_to(4 * PAGE_BYTES);
-            if cx.entry.version >= Version::TIME_INDEX {
-                time_index::extend(cx.tables, page.id)?;
-            }
+            let closed = page.id;
             page.id.number += 1;
+            if cx.entry.version >= Version::TIME_INDEX {
+                time_index::extend(cx.tables, closed, &mut self.block)?;
+            } else {
+                self.block = OpenBlock::default();
+            }
         }
         Ok(())
     }
