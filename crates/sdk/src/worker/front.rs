@@ -133,14 +133,14 @@ impl Front {
         self.frontend.flush(now, backlog.unwrap_or_default());
         self.obey(now);
         let writes = self.keepers.values_mut().filter_map(|keeper| keeper.batcher.finish());
-        Calls { writes: writes.collect(), ..self.staff(now) }
+        Calls { writes: writes.collect(), ..self.staff() }
     }
 
     /// Wakes the threads that have something to do.
-    pub fn staff(&mut self, now: Moment) -> Calls {
+    pub fn staff(&mut self) -> Calls {
         let mut calls = Calls::default();
         for pool in 0..self.pools.len() {
-            while let Some(thread) = self.pools[pool].rouse(now) {
+            while let Some(thread) = self.pools[pool].rouse() {
                 self.wake(thread, &mut calls);
             }
         }
@@ -153,7 +153,7 @@ impl Front {
         self.is_watched |= needs_watching;
         calls.wakes_main = needs_watching
             || !self.tasks.is_empty()
-            || self.pools.iter().any(|pool| pool.vacancy(now).is_some());
+            || self.pools.iter().any(|pool| pool.vacancy().is_some());
         calls
     }
 

@@ -2,11 +2,11 @@
 //!
 //! Waking a thread costs more than a cheap handler does, so one thread serves for as long as it keeps
 //! up. Others join it, up to one for each core, when handlers are costly or much work is queued. A
-//! thread that one run has held for [`SLOW`] does not count, so the runs behind it go to another and
-//! the kernel shares the core between them.
+//! thread whose run is slow does not count, so the runs behind it go to another and the kernel shares
+//! the core between them.
 //!
-//! Cost is measured in processor time. By the wall clock, a thread that waits for a core would look
-//! like a costly handler, and waking more threads would make each wait longer still.
+//! Cost and slowness are measured in processor time. By the wall clock, a thread that waits for a core
+//! would look like a slow handler, and waking more threads would make each wait longer still.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,12 +22,14 @@ use super::watchdog::Pulse;
 
 /// A run that takes this long is worth another thread's waking for the next.
 const COSTLY: Duration = Duration::from_micros(100);
-/// Threads that share cheap runs contend for the queue, so each must have this much of them to do.
+/// Threads that share cheap runs contend for the queue, so each must have this much of them to do,
 const WORK_PER_THREAD: Duration = Duration::from_millis(10);
+/// and a run must take this long for each thread besides the first.
+const COST_PER_THREAD: Duration = Duration::from_micros(10);
+/// A run is slow if it computes for this long, or blocks.
 const SLOW: Duration = Duration::from_millis(2);
-/// While no handler has been slow, a run that seems so has far more likely lost its core for a time
-/// slice. It is then given this long.
-const SURELY_SLOW: Duration = Duration::from_millis(12);
+/// The kernel is asked about a thread that has been in one run for this long.
+const SUSPECT: Duration = Duration::from_millis(1);
 /// For how long one slow run makes the pool expect more.
 const WARY_FOR: Duration = Duration::from_secs(60);
 /// How many threads slow runs may hold before other work has to wait for one.
@@ -52,8 +54,24 @@ struct Slot {
     thread: Thread,
     pulse: Arc<Pulse>,
     notices: VecDeque<Notice>,
-    /// Since when it has been in the user's code, and for which run.
-    running: Option<(Moment, Option<RunId>)>,
+    running: Option<Running>,
+}
+
+/// A thread's stay in the user's code.
+#[derive(Clone, Copy)]
+struct Running {
+    since: Moment,
+    run: Option<RunId>,
+    /// The thread's processor time when this run was first suspected of being slow.
+    used_before: Option<Duration>,
+    is_slow: bool,
+}
+
+/// A thread whose run may be slow, or which may only be waiting for a core.
+pub struct Suspect {
+    pub executor: ExecutorId,
+    pub pulse: Arc<Pulse>,
+    since: Moment,
 }
 
 /// A thread that has been in one run for a while.
@@ -107,9 +125,10 @@ impl Pool {
     }
 
     /// The next run and whether it is the last of its batch, unless enough threads are at work.
-    pub fn take_work(&mut self, now: Moment) -> Option<(Work, bool)> {
-        let wanted = threads_for(self.queued_runs, self.cost, self.cores);
-        if self.threads.len() - self.asleep.len() > wanted && self.active(now) > wanted {
+    #[inline]
+    pub fn take_work(&mut self) -> Option<(Work, bool)> {
+        let wanted = || threads_for(self.queued_runs, self.cost, self.cores);
+        if self.threads.len() - self.asleep.len() > 1 && self.active() > wanted() {
             return None;
         }
         let (_, batch) = self.queue.front_mut()?;
@@ -122,21 +141,38 @@ impl Pool {
     }
 
     pub fn note_running(&mut self, executor: ExecutorId, now: Moment, run: Option<RunId>) {
-        self.slot(executor).running = Some((now, run));
+        self.slot(executor).running =
+            Some(Running { since: now, run, used_before: None, is_slow: false });
     }
 
     pub fn note_returned(&mut self, executor: ExecutorId, now: Moment, spent: Spent) {
-        let took = self.slot(executor).running.take().map(|(since, _)| now - since);
+        self.slot(executor).running = None;
         self.cost = spent.mean.unwrap_or(self.cost);
-        // A thread that was merely kept from its core is rarely away for twice as long again.
-        if spent.last >= SLOW || took >= Some(2 * SURELY_SLOW) {
+        if spent.last >= SLOW {
+            self.wary_until = now + WARY_FOR;
+        }
+    }
+
+    pub fn suspects(&self, now: Moment) -> impl Iterator<Item = Suspect> {
+        self.running().filter(move |(.., it)| !it.is_slow && now - it.since >= SUSPECT).map(
+            |(executor, slot, it)| Suspect { executor, pulse: slot.pulse.clone(), since: it.since },
+        )
+    }
+
+    /// `used` is the thread's processor time, or `None` if it is blocked.
+    pub fn judge(&mut self, now: Moment, suspect: &Suspect, used: Option<Duration>) {
+        let running = self.slot(suspect.executor).running.as_mut();
+        let Some(running) = running.filter(|it| it.since == suspect.since) else { return };
+        running.is_slow = used
+            .is_none_or(|used| used + SUSPECT >= *running.used_before.get_or_insert(used) + SLOW);
+        if running.is_slow {
             self.wary_until = now + WARY_FOR;
         }
     }
 
     /// Whether a run may well hold its thread for long.
     pub fn expects_slow_runs(&self, now: Moment) -> bool {
-        now < self.wary_until || self.is_costly() || self.held(now, SURELY_SLOW).next().is_some()
+        now < self.wary_until || self.is_costly() || self.slow() > 0
     }
 
     pub fn note_asleep(&mut self, executor: ExecutorId) {
@@ -162,20 +198,20 @@ impl Pool {
 
     /// The threads that have been in one run since before `limit`.
     pub fn held(&self, now: Moment, limit: Duration) -> impl Iterator<Item = Held> {
-        (self.first..).zip(&self.threads).filter_map(move |(id, slot)| {
-            let (since, by) = slot.running.filter(|(since, _)| now - *since >= limit)?;
+        let held = self.running().filter(move |(.., it)| now - it.since >= limit);
+        held.map(|(executor, slot, Running { since, run, .. })| {
             let (is_hung, has_notices) = (slot.pulse.is_hung(), !slot.notices.is_empty());
-            Some(Held { executor: ExecutorId(id), by, is_hung, since, has_notices })
+            Held { executor, by: run, is_hung, since, has_notices }
         })
     }
 
     /// A sleeping thread that has notices or that the queue needs, which from now on counts as awake.
     /// The caller wakes it.
-    pub fn rouse(&mut self, now: Moment) -> Option<(ExecutorId, Thread)> {
+    pub fn rouse(&mut self) -> Option<(ExecutorId, Thread)> {
         let has_notices = |id: &ExecutorId| !self.threads[self.index(*id)].notices.is_empty();
         match self.asleep.iter().position(has_notices) {
             Some(at) => Some(self.rouse_at(at)),
-            None if self.needs_help(now) => self.rouse_any(),
+            None if self.needs_help() => self.rouse_any(),
             None => None,
         }
     }
@@ -185,11 +221,10 @@ impl Pool {
     }
 
     /// The ID for another thread, if the pool needs one more than it has.
-    pub fn vacancy(&self, now: Moment) -> Option<ExecutorId> {
+    pub fn vacancy(&self) -> Option<ExecutorId> {
         let count = self.threads.len();
         // With costly handlers, one thread more than the cores waits for what arrives.
-        let needs_more =
-            count == 0 || self.needs_help(now) || self.is_costly() && count <= self.cores;
+        let needs_more = count == 0 || self.needs_help() || self.is_costly() && count <= self.cores;
         (self.asleep.is_empty() && needs_more && count < self.cores + SLOW_THREADS)
             .then_some(ExecutorId(self.first + count as u16))
     }
@@ -204,9 +239,9 @@ impl Pool {
         (executor, self.slot(executor).thread.clone())
     }
 
-    fn needs_help(&self, now: Moment) -> bool {
+    fn needs_help(&self) -> bool {
         self.queued_runs > 0
-            && self.active(now) < threads_for(self.queued_runs, self.cost, self.cores)
+            && self.active() < threads_for(self.queued_runs, self.cost, self.cores)
             && self.queued_runs > self.free()
     }
 
@@ -216,9 +251,17 @@ impl Pool {
     }
 
     /// How many threads are awake, and not held by a slow run.
-    fn active(&self, now: Moment) -> usize {
-        let slow = if now < self.wary_until || self.is_costly() { SLOW } else { SURELY_SLOW };
-        self.threads.len() - self.asleep.len() - self.held(now, slow).count()
+    fn active(&self) -> usize {
+        self.threads.len() - self.asleep.len() - self.slow()
+    }
+
+    fn slow(&self) -> usize {
+        self.running().filter(|(.., it)| it.is_slow).count()
+    }
+
+    fn running(&self) -> impl Iterator<Item = (ExecutorId, &Slot, Running)> {
+        let slots = (self.first..).map(ExecutorId).zip(&self.threads);
+        slots.filter_map(|(executor, slot)| Some((executor, slot, slot.running?)))
     }
 
     fn index(&self, executor: ExecutorId) -> usize {
@@ -236,17 +279,38 @@ fn threads_for(runs: usize, cost: Duration, cores: usize) -> usize {
     if cost >= COSTLY {
         return cores;
     }
-    let work = cost.as_nanos() * runs as u128;
-    cores.min(1 + (work / WORK_PER_THREAD.as_nanos()) as usize)
+    let needed = (cost * runs as u32).div_duration_f32(WORK_PER_THREAD);
+    cores.min(1 + needed.min(cost.div_duration_f32(COST_PER_THREAD)) as usize)
 }
 
 #[test]
 fn threads_follow_the_work_that_is_queued() {
-    let (cheap, costly) = (Duration::from_micros(5), Duration::from_millis(1));
+    let (cheap, costly) = (Duration::from_micros(50), Duration::from_millis(1));
+    assert_eq!(threads_for(1_000_000, cheap / 10, 32), 1);
     assert_eq!(threads_for(100, cheap, 32), 1);
-    assert_eq!(threads_for(5000, cheap, 32), 3);
-    assert_eq!(threads_for(5000, cheap, 2), 2);
+    assert_eq!(threads_for(500, cheap, 32), 3);
+    assert_eq!(threads_for(500, cheap, 2), 2);
     assert_eq!(threads_for(1, costly, 32), 32);
+}
+
+#[test]
+fn a_run_is_slow_if_it_computes_or_blocks_and_not_if_it_waits_for_a_core() {
+    let used = |us| Some(Duration::from_micros(us));
+    for (readings, is_slow) in [
+        ([used(9000), used(9050)], false),
+        ([used(9000), used(10_000)], true),
+        ([used(9000), None], true),
+    ] {
+        let (mut pool, watchdog) = (Pool::new(0, 1), super::watchdog::Watchdog::new(0));
+        pool.add(std::thread::current(), watchdog.watch(Duration::MAX));
+        pool.note_running(ExecutorId(0), Moment(0), None);
+        let now = Moment(0) + 100 * SLOW;
+        for used in readings {
+            let suspect = pool.suspects(now).next().unwrap();
+            pool.judge(now, &suspect, used);
+        }
+        assert_eq!((pool.active() == 0, pool.expects_slow_runs(now)), (is_slow, is_slow));
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use parking_lot::MutexGuard;
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::timeout;
@@ -126,11 +127,12 @@ impl Runner {
                     next_inspection = now + HELD / 4;
                     front.give_up_on_held_threads(now);
                 }
+                find_slow_runs(front, now);
                 if front.is_deaf(now, TICK) {
                     self.shared.read(front, Duration::ZERO);
                 }
                 let calls = front.flush(now);
-                self.start_threads(front, now);
+                self.start_threads(front);
                 std::mem::swap(&mut front.tasks, &mut tasks);
                 let is_at_rest = front.pools.iter().all(Pool::is_at_rest);
                 busy_at = if is_at_rest { busy_at.max(front.read_at) } else { now };
@@ -148,9 +150,9 @@ impl Runner {
         }
     }
 
-    fn start_threads(&self, front: &mut Front, now: Moment) {
+    fn start_threads(&self, front: &mut Front) {
         for pool in &mut front.pools {
-            let Some(id) = pool.vacancy(now) else { continue };
+            let Some(id) = pool.vacancy() else { continue };
             let (shared, setting) = (self.shared.clone(), &self.shared.setting);
             let pulse = setting.watchdog.watch(setting.hang_limit);
             let serve = {
@@ -203,6 +205,19 @@ impl Runner {
             runner.notify(task, Notice::Finished(task, observed));
         });
         self.tasks.borrow_mut().insert(task, running.abort_handle());
+    }
+}
+
+/// Asks the kernel what the threads that have been long in one run are doing.
+fn find_slow_runs(front: &mut MutexGuard<Front>, now: Moment) {
+    for suspect in Vec::from_iter(front.pools.iter().flat_map(|pool| pool.suspects(now))) {
+        // Outside the user's code, a thread may be blocked on the very lock that is let go here.
+        let (was_running, used) = MutexGuard::unlocked(front, || {
+            (suspect.pulse.is_running(), suspect.pulse.used_if_runnable())
+        });
+        if was_running && suspect.pulse.is_running() {
+            front.pool(suspect.executor).judge(now, &suspect, used);
+        }
     }
 }
 

@@ -83,7 +83,7 @@ impl Shared {
             let pool = front.pool(id);
             let (run, job, ends_batch) = match pool.take_notice(id).or_else(|| executor.due(now)) {
                 Some(notice) => (executor.run_of(&notice), Job::Handle(notice), true),
-                None => match pool.take_work(now.moment) {
+                None => match pool.take_work() {
                     Some((work, is_last)) => (Some(work.id), Job::Start(work), is_last),
                     None => {
                         self.sleep(front, id, executor.next_wake() - now.moment);
@@ -94,7 +94,7 @@ impl Shared {
             };
             let (began, is_costly) = (now, pool.is_costly());
             pool.note_running(id, began.moment, run);
-            let calls = is_costly.then(|| front.staff(began.moment));
+            let calls = is_costly.then(|| front.staff());
             let spent = MutexGuard::unlocked(front, || {
                 calls.into_iter().for_each(|calls| self.make(calls));
                 if running_since.is_none() {

@@ -12,9 +12,19 @@ pub fn current_thread() -> i32 {
 /// The processor time that a thread has used so far, or `None` unless it wants a core right now.
 #[cfg(target_os = "linux")]
 pub fn used_if_runnable(thread: i32) -> Option<Duration> {
-    let stat = stat(thread)?;
-    let ms = (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second();
-    (stat.state == 'R').then(|| Duration::from_millis(ms))
+    stat(thread).filter(|stat| stat.state == 'R').and_then(|_| used(thread))
+}
+
+/// The times in `/proc` count only whole ticks of 10 ms.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "rustix has no clock for another thread")]
+fn used(thread: i32) -> Option<Duration> {
+    // This is the kernel's encoding, which `pthread_getcpuclockid` gives too.
+    const THREAD_SCHEDULING_CLOCK: i32 = 6;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the pointer is valid, and a clock that does not exist gives an error.
+    let status = unsafe { libc::clock_gettime(!thread << 3 | THREAD_SCHEDULING_CLOCK, &mut time) };
+    (status == 0).then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 
 /// The fresh memory that a thread has touched so far. A huge page counts as an ordinary one.

@@ -301,7 +301,12 @@ impl Pulse {
         thread_time::bytes_touched(self.thread.load(Relaxed))
     }
 
-    fn is_running(&self) -> bool {
+    /// See [`thread_time::used_if_runnable`].
+    pub fn used_if_runnable(&self) -> Option<Duration> {
+        thread_time::used_if_runnable(self.thread.load(Relaxed))
+    }
+
+    pub fn is_running(&self) -> bool {
         self.read() % 2 == 1
     }
 
