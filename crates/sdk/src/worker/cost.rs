@@ -3,22 +3,28 @@
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
+use twinrun_proto::Moment;
 
-/// Reading a thread's processor time is a system call, so it is only done once runs have taken this long.
-const READ_EVERY: Duration = Duration::from_micros(250);
+/// Reading a thread's processor time is a system call. A run that took less than this by the wall clock
+/// needs none, as so short a time cannot hide a wait for a core that would matter.
+const QUICK: Duration = Duration::from_micros(100);
+/// A longer run needs a reading from before it too, and one of this age will do. The work on sockets
+/// since then is too little to make a run that waited for a core look slow.
+const READING_LASTS: Duration = Duration::from_millis(4);
 /// Less than this says too little: one run that finds the caches cold would pass for costly.
 const LEAST_SAMPLE: Duration = Duration::from_micros(900);
 
 /// Belongs to the thread that started it.
 #[derive(Default)]
 pub struct CostMeter {
-    /// The runs of this sample, and what those that are accounted for have cost.
+    /// The runs of this sample, and what they have cost.
     runs: u32,
     used: Duration,
     /// The thread's processor time at the last reading, and how long runs have taken by the wall
     /// clock since then.
     read: Duration,
     unread: Duration,
+    next_reading: Moment,
 }
 
 pub struct Spent {
@@ -30,22 +36,24 @@ pub struct Spent {
 
 impl CostMeter {
     /// Call this before runs, whenever the thread has done other work, such as on sockets.
-    pub fn resume(&mut self) {
-        // So short a time cannot hide a wait for a core that would matter.
-        self.used += std::mem::take(&mut self.unread);
-        self.read = processor_time();
+    pub fn resume(&mut self, now: Moment) {
+        if now >= self.next_reading {
+            (self.read, self.unread) = (processor_time(), Duration::ZERO);
+            self.next_reading = now + READING_LASTS;
+        }
     }
 
+    #[inline]
     pub fn count_run(&mut self, elapsed: Duration) -> Spent {
-        self.runs += 1;
-        self.unread += elapsed;
-        let mut last = elapsed;
-        if self.unread >= READ_EVERY {
+        let last = if elapsed < QUICK {
+            self.unread += elapsed;
+            elapsed
+        } else {
             let before = std::mem::replace(&mut self.read, processor_time());
-            let used = self.read.saturating_sub(before).min(std::mem::take(&mut self.unread));
-            self.used += used;
-            last = last.min(used);
-        }
+            self.read.saturating_sub(before + std::mem::take(&mut self.unread)).min(elapsed)
+        };
+        self.runs += 1;
+        self.used += last;
         let mean = (self.used >= LEAST_SAMPLE)
             .then(|| std::mem::take(&mut self.used) / std::mem::take(&mut self.runs));
         Spent { last, mean }
@@ -63,13 +71,13 @@ fn only_a_runs_own_time_on_a_processor_counts() {
         let began = processor_time();
         while processor_time() - began < 2 * LEAST_SAMPLE {}
     };
-    meter.resume();
+    meter.resume(Moment(0));
     std::thread::sleep(away);
     assert!(meter.count_run(away).mean.is_none_or(|cost| cost < away / 4));
 
     let mut meter = CostMeter::default();
     compute();
-    meter.resume();
+    meter.resume(Moment(0));
     assert_eq!(meter.count_run(away).mean, None, "the work between runs was counted");
     compute();
     assert!(meter.count_run(away).mean.unwrap() >= LEAST_SAMPLE);

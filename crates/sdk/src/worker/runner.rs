@@ -5,6 +5,7 @@
 //! finished reports however long they compute.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use foldhash::HashMap;
 use parking_lot::MutexGuard;
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep};
 use twinrun_handler::boundary::{Boundary, Links};
 use twinrun_handler::engine::{Notice, Output, TaskId};
 use twinrun_net::{Connection, LINK_FLAGS, outbox};
@@ -29,8 +30,12 @@ use super::threads::{WorkPool, boundary, spawn_confined};
 use super::turns::count_lookups;
 use crate::service::Call;
 
-/// How often the handler threads are looked at, and how long the links may go unread.
+/// How often the handler threads are looked at while runs may be slow, and how long the links may then
+/// go unread.
 const TICK: Duration = Duration::from_millis(1);
+/// The same while all runs have been quick. Each look costs as much as ten cheap handlers. The first slow
+/// run delays a pong by this much, which is well under the time after which a keeper repeats lookups.
+const CALM_TICK: Duration = Duration::from_millis(8);
 /// Ticks go on for this long after the last work, so that steady work never has to start them.
 const WATCH_AFTER_WORK: Duration = Duration::from_millis(20);
 
@@ -115,9 +120,10 @@ impl Runner {
 
     async fn watch(self: Rc<Self>) {
         let (mut tasks, mut next_inspection, mut busy_at) = (Vec::new(), Moment(0), Moment(0));
+        let mut timer = pin!(sleep(TICK));
         loop {
             let now = self.shared.now().moment;
-            let (calls, is_watched) = {
+            let (calls, tick) = {
                 let front = &mut self.shared.front.lock();
                 for (task, notice) in self.notices.borrow_mut().drain(..) {
                     let executor = task.executor();
@@ -128,7 +134,11 @@ impl Runner {
                     front.give_up_on_held_threads(now);
                 }
                 find_slow_runs(front, now);
-                if front.is_deaf(now, TICK) {
+                let is_alert = |pool: &Pool| {
+                    pool.expects_slow_runs(now) || pool.suspects(now).next().is_some()
+                };
+                let tick = if front.pools.iter().any(is_alert) { TICK } else { CALM_TICK };
+                if front.is_deaf(now, tick) {
                     self.shared.read(front, Duration::ZERO);
                 }
                 let calls = front.flush(now);
@@ -137,15 +147,20 @@ impl Runner {
                 let is_at_rest = front.pools.iter().all(Pool::is_at_rest);
                 busy_at = if is_at_rest { busy_at.max(front.read_at) } else { now };
                 front.is_watched = now - busy_at < WATCH_AFTER_WORK;
-                (calls, front.is_watched)
+                (calls, front.is_watched.then_some(tick))
             };
             self.shared.make(Calls { wakes_main: false, ..calls });
             count_lookups(tasks.len());
             tasks.drain(..).for_each(|task| self.perform(task));
-            if is_watched {
-                let _ = timeout(TICK, self.shared.bell.notified()).await;
-            } else {
-                self.shared.bell.notified().await;
+            // Lookups ring the bell far more often than it ticks, so the timer is kept from look to look.
+            let due = tick.map(|tick| Instant::now() + tick);
+            if let Some(due) = due.filter(|due| timer.is_elapsed() || *due < timer.deadline()) {
+                timer.as_mut().reset(due);
+            }
+            tokio::select! {
+                biased;
+                () = self.shared.bell.notified() => {}
+                () = &mut timer, if tick.is_some() => {}
             }
         }
     }

@@ -98,7 +98,7 @@ impl Shared {
             let spent = MutexGuard::unlocked(front, || {
                 calls.into_iter().for_each(|calls| self.make(calls));
                 if running_since.is_none() {
-                    meter.resume();
+                    meter.resume(began.moment);
                 }
                 pulse.during(|| match job {
                     Job::Start(work) => executor.start(began, work),
