@@ -48,9 +48,6 @@ pub struct Links {
 #[cfg(target_os = "linux")]
 impl Boundary {
     pub fn new(exemptions: &Exemptions) -> io::Result<Self> {
-        // The first backtrace loads the program's symbols, which would hold up a handler's thread.
-        static SYMBOLS: std::sync::Once = std::sync::Once::new();
-        SYMBOLS.call_once(|| drop(std::backtrace::Backtrace::capture().to_string()));
         trap::install()?;
         Ok(Self { filter: filter::compile(exemptions).map_err(io::Error::other)?.into() })
     }

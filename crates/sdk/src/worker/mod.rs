@@ -8,6 +8,7 @@
 //! | effects | claimed effects, so that a handler that hangs cannot lose a bank's answer |
 
 mod args;
+mod backtraces;
 mod bequest;
 mod cost;
 mod crashes;

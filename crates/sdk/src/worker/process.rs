@@ -23,7 +23,7 @@ use super::sample::{TakeoverCheck, install_reader};
 use super::serving::Setting;
 use super::threads::runtime;
 use super::watchdog::{Alarm, Watchdog};
-use super::{crashes, halt, last_resort};
+use super::{backtraces, crashes, halt, last_resort};
 use crate::service::Services;
 
 /// A worker that no keeper has dialled joins again this often, in case the directory was restored.
@@ -60,6 +60,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
     halt::install();
     let program = Program::current()?;
     runtime()?.block_on(async {
+        backtraces::prepare();
         let mut stop = pin!(shutdown_signal());
         let node = Node::start_or_resume(args.node, Role::Worker, &FilesOf::Node)?;
         let description = node.describe(Some(program.build));

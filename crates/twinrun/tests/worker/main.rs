@@ -152,6 +152,32 @@ async fn a_handler_that_crashes_while_it_prints_costs_only_a_restart() {
     assert_eq!(rig.link().await.hello.incident.map(|incident| incident.request), Some(culprit));
 }
 
+#[tokio::test]
+async fn the_first_panics_backtrace_is_printed_by_another_thread() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    let mut rig = Rig::start(&[]).await;
+    rig.cluster.kill(WORKER).unwrap();
+    let argv = &rig.cluster.manifest().node(WORKER).unwrap().argv;
+    let mut command = tokio::process::Command::new(&argv[0]);
+    command.args(&argv[1..]).env("RUST_BACKTRACE", "1").stderr(std::process::Stdio::piped());
+    let mut worker = command.kill_on_drop(true).spawn().unwrap();
+    let mut log = BufReader::new(worker.stderr.take().unwrap()).lines();
+    let mut await_line = async |text: &str| {
+        while !eventually(log.next_line()).await.unwrap().unwrap().contains(text) {}
+    };
+    let link = rig.link().await;
+    rig.dispatch(&link, "panic");
+    for text in ["a handler panicked at", "of the first handler that panicked", "twinrun_handler::"]
+    {
+        await_line(text).await;
+    }
+    rig.dispatch(&link, "panic");
+    for text in ["panicked at", "stack backtrace:", "twinrun_handler::"] {
+        await_line(text).await;
+    }
+}
+
 /// Starts the worker again with a full log, which nobody reads.
 async fn restart_with_a_full_log(rig: &mut Rig) -> (tokio::process::Child, Link, UnixStream) {
     rig.cluster.kill(WORKER).unwrap();
