@@ -102,7 +102,7 @@ pub fn malformed(what: &str) -> Damaged {
 /// times the cost of this one, and a commit has seven of them.
 #[inline]
 #[allow(unsafe_code)]
-fn as_text(bytes: &[u8]) -> Option<&str> {
+pub fn as_text(bytes: &[u8]) -> Option<&str> {
     const HIGH_BITS: u64 = u64::from_le_bytes([0x80; 8]);
     let suspect = match (bytes.last_chunk(), bytes.first_chunk().zip(bytes.last_chunk())) {
         (Some(last), _) => {

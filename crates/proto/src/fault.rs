@@ -177,9 +177,11 @@ impl Faults {
 
     #[inline]
     fn fire(&self, applies: impl Fn(&Fault) -> bool) -> Option<Hit> {
-        if !self.0.any.load(Ordering::Relaxed) {
-            return None;
-        }
+        if self.0.any.load(Ordering::Relaxed) { self.fire_armed(applies) } else { None }
+    }
+
+    #[cold]
+    fn fire_armed(&self, applies: impl Fn(&Fault) -> bool) -> Option<Hit> {
         let Armed { faults, rng, stuck } = &mut *self.0.armed.lock();
         let FiredFault { fault, fired } =
             faults.iter_mut().find(|FiredFault { fault, fired }| {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use compact_str::{CompactString, CompactStringExt};
+use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,6 +21,7 @@ pub struct BadName {
 }
 
 /// Checks the name of an entity type, handler, service or node.
+#[inline]
 pub fn check_identifier(what: &'static str, name: &str) -> Result<(), BadName> {
     let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
     if (1..=limits::IDENTIFIER_BYTES).contains(&name.len()) && name.bytes().all(allowed) {
@@ -84,10 +85,13 @@ pub fn is_portable_key(key: &str) -> bool {
 pub struct Entity(Name);
 
 impl Entity {
+    #[inline]
     pub fn new(kind: &str, key: &str) -> Result<Self, BadName> {
         check_identifier("entity type", kind)?;
         check_key("entity key", key)?;
-        Ok(Self([kind, "/", key].concat_compact()))
+        let mut name = Name::with_capacity(kind.len() + 1 + key.len());
+        name.extend([kind, "/", key]);
+        Ok(Self(name))
     }
 
     /// For a name that was encoded as an entity. Like decoding, this does not validate it.

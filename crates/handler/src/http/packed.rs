@@ -4,7 +4,7 @@
 //! forms. An answer reads back with the very headers that it had, in their order.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 use twinrun_proto::codec::{self, Malformed};
 use twinrun_proto::digest::{CONTENT_DIGEST, Sha256Field};
@@ -22,7 +22,12 @@ struct Packed<'a> {
     status: u16,
     #[serde(borrow)]
     headers: SmallVec<[Header<'a>; 4]>,
-    body: Bytes,
+    #[serde(serialize_with = "as_bytes")]
+    body: &'a [u8],
+}
+
+fn as_bytes<S: Serializer>(body: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(body)
 }
 
 /// Tapes are logged, so add variants only at the end.
@@ -46,10 +51,10 @@ impl<'a> Header<'a> {
 
 pub(super) fn encode(HttpResponse { status, headers, body }: &HttpResponse) -> Bytes {
     let headers = headers.iter().map(|(name, value)| Header::of(name, value)).collect();
-    codec::encode(&(MARK, Packed { status: *status, headers, body: body.clone() }))
+    codec::encode(&(MARK, Packed { status: *status, headers, body }))
 }
 
-pub(super) fn decode(bytes: &[u8]) -> Result<HttpResponse, Malformed> {
+pub(super) fn decode(bytes: &Bytes) -> Result<HttpResponse, Malformed> {
     let Some(packed) = bytes.strip_prefix(&<[u8; 2]>::from(MARK)) else {
         return codec::decode(bytes);
     };
@@ -59,7 +64,11 @@ pub(super) fn decode(bytes: &[u8]) -> Result<HttpResponse, Malformed> {
         Header::Json => (CONTENT_TYPE.into(), JSON.into()),
         Header::Sha256(digest) => (CONTENT_DIGEST.into(), digest.text().as_str().into()),
     };
-    Ok(HttpResponse { status, headers: headers.iter().map(unpack).collect(), body })
+    Ok(HttpResponse {
+        status,
+        headers: headers.iter().map(unpack).collect(),
+        body: bytes.slice_ref(body),
+    })
 }
 
 #[cfg(test)]

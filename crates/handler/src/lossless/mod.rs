@@ -6,7 +6,7 @@
 //! | Check | On every invocation | Only if that finds something |
 //! | --- | --- | --- |
 //! | [`check_stored`] | decodes the text, and compares the two values with `==` and by their [`fingerprint`]s, with the [`variants`] of any untagged enums | builds their [`tree`]s, to name the field |
-//! | [`read`], and [`check_stored`] too | encodes the value again, and compares the bytes | applies the rule of [`containment`], and then any of the [`upgrades`] |
+//! | [`read`], and [`check_stored`] if the text has a list | encodes the value again, and compares the bytes | applies the rule of [`containment`], and then any of the [`upgrades`] |
 
 mod containment;
 mod fingerprint;
@@ -64,8 +64,13 @@ pub(crate) fn check_stored<T: Serialize + DeserializeOwned + PartialEq>(
     value: &T,
     text: &[u8],
 ) -> Result<(), Loss> {
-    // An equal value may have its elements in another order, which `read` takes for a loss.
-    rewrite_checking(&checked_copy(value, text)?, text).map(drop)
+    let read_back = checked_copy(value, text)?;
+    // An equal value may have its elements in another order, which `read` takes for a loss. That is
+    // the only way in which two values with one fingerprint can differ in their text.
+    if text.contains(&b'[') {
+        rewrite_checking(&read_back, text)?;
+    }
+    Ok(())
 }
 
 /// Decodes a value from its encoding, unless that gives another.

@@ -11,6 +11,7 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 use smallvec::SmallVec;
+use twinrun_proto::cursor::as_text;
 use twinrun_proto::json;
 
 use super::names::{Meaning, Names};
@@ -55,7 +56,9 @@ impl Notes {
     pub fn decode<T: DeserializeOwned>(&self, text: &[u8]) -> serde_json::Result<T> {
         json::decode_with(text, |text| {
             // Checking the UTF-8 once costs less than checking it for each key.
-            self.decode_in_place(str::from_utf8(text).map_err(serde_json::Error::custom)?)
+            self.decode_in_place(
+                as_text(text).ok_or_else(|| serde_json::Error::custom("invalid UTF-8"))?,
+            )
         })
     }
 

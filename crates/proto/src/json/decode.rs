@@ -9,10 +9,18 @@ use std::fmt::Display;
 use serde::de::DeserializeOwned;
 
 use super::rewrite::{Order, rewrite};
+use crate::cursor::as_text;
 
 #[inline]
 pub fn decode<T: DeserializeOwned>(text: &[u8]) -> serde_json::Result<T> {
-    decode_with(text, |text| serde_json::from_slice(text))
+    // Checking the UTF-8 once costs less than checking it for each string.
+    decode_with(text, |text| as_text(text).map_or_else(|| decode_bytes(text), serde_json::from_str))
+}
+
+/// This says where the bad bytes are, and accepts them in a string that is ignored.
+#[cold]
+fn decode_bytes<T: DeserializeOwned>(text: &[u8]) -> serde_json::Result<T> {
+    serde_json::from_slice(text)
 }
 
 /// Like [`decode`], by a deserializer of the caller's own.
