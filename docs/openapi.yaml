@@ -161,6 +161,41 @@ paths:
             `digest` takes the place of a `Content-Digest`
           content: {application/jsonl: {schema: {$ref: '#/components/schemas/BatchAnswer'}}}
         default: *problem
+  /v1/reads:
+    post:
+      operationId: readAll
+      summary: Read several entities as of one instant
+      description: It shows all or none of each atomic call. The states may have 2 MiB in all. Name a fee account, or else the busiest entity, first.
+      parameters:
+        - $ref: '#/components/parameters/prefer'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [entities]
+              additionalProperties: false
+              properties:
+                entities: {type: array, maxItems: 1000, items: {type: string, examples: [account/alice]}}
+      responses:
+        '200':
+          description: In the order given. One that was never written has version 0, schema 0 and a null state.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entities]
+                additionalProperties: false
+                properties:
+                  entities:
+                    type: array
+                    items:
+                      type: object
+                      required: [entity, version, schema, state]
+                      additionalProperties: false
+                      properties: {entity: {type: string}, version: {type: integer, minimum: 0}, schema: {type: integer, minimum: 0}, state: {}}
+        default: *problem
   /v1/changes:
     get:
       operationId: changes

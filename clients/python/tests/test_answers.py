@@ -177,3 +177,24 @@ def test_a_query_that_no_keeper_would_read_is_refused(
     with pytest.raises(twinrun.Refused) as refusal:
         client.query("account/a", "covers", "x" * length)
     assert refusal.value.code == code
+
+
+def test_several_entities_are_read_in_the_order_given(client: twinrun.Client, account: str) -> None:
+    amount, payee = 2**53 + 1, f"{account} é/?"
+    client.invoke(account, "deposit", {"amount": amount}, key="funds")
+    leg = {"to": payee.removeprefix("account/"), "amount": amount}
+    client.invoke(account, "pay", {"legs": [leg]}, key="k")
+    entities = [payee, "account/nobody", account]
+    states = [State(1, {"balance": amount}, 1), None, State(2, {"balance": 0}, 1)]
+    assert (client.get_all(entities), client.get_all([])) == (states, [])
+
+    async def read() -> list[State | None]:
+        async with twinrun.AsyncClient(URLS, TOKEN) as reader:
+            return await reader.get_all(iter(entities))
+
+    assert asyncio.run(read()) == states
+    with pytest.raises(TypeError, match="several"):
+        client.get_all(account)
+    for bad in (["alice"], ["acount/alice"], [account] * 1001):
+        with pytest.raises(twinrun.Refused):
+            client.get_all(bad)

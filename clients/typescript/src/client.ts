@@ -103,6 +103,12 @@ export class Client {
     return answer.code === 'not_found' ? null : operations.state(answer);
   }
 
+  /** Reads up to 1,000 entities as of one instant, and gives what `get` would for each. */
+  async getAll<Value = unknown>(entities: readonly string[], options: CallOptions = {}): Promise<(State<Exact<Value>> | null)[]> {
+    const read = operations.unlessProblem<{ entities: State<Exact<Value>>[] }>(await this.#call(operations.getAll(entities), options));
+    return read.entities.map(({ version, schema, state }) => (version === 0 ? null : { version, schema, state }));
+  }
+
   /** Runs a read-only handler on an entity's latest state. */
   async query<Result = unknown>(entity: string, name: string, input: unknown = null, options: CallOptions = {}): Promise<Queried<Exact<Result>>> {
     const { result, version } = operations.unlessProblem<Queried<Exact<Result>>>(await this.#call(operations.runQuery(entity, name, input), options));

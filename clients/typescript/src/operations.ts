@@ -89,6 +89,10 @@ export function get(entity: string): Operation {
   return { method: 'GET', target: entityPath(entity) };
 }
 
+export function getAll(entities: readonly string[]): Operation {
+  return { kind: 'getAll', method: 'POST', target: '/v1/reads', body: encode({ entities }) };
+}
+
 export function runQuery(entity: string, name: string, input: unknown): Operation {
   const target = `${entityPath(entity)}/queries/${segment('query', name)}?${query({ input: encode(input) })}`;
   if (target.length > TARGET_BYTES) throw new Refused(`the query's input makes its URL over ${TARGET_BYTES} bytes`, 'too_large');

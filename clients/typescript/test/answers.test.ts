@@ -180,3 +180,12 @@ test('a query that no keeper would read is refused', async () => {
   await assert.rejects(client.query('account/a', 'covers', 'x'.repeat(15_200)), { code: 'bad_request' });
   await assert.rejects(client.query('account/a', 'covers', 'x'.repeat(17_000)), { code: 'too_large' });
 });
+
+test('several entities are read in the order given', async () => {
+  const [payer, payee, amount] = [newAccount(), `${newAccount()} é/?`, 9007199254740993n];
+  await client.invoke(payer, 'deposit', { amount }, { key: 'funds' });
+  await client.invoke(payer, 'pay', { legs: [{ to: payee.slice('account/'.length), amount }] }, { key });
+  const states = [{ version: 1, schema: 1, state: { balance: amount } }, null, { version: 2, schema: 1, state: { balance: 0 } }];
+  assert.deepEqual([await client.getAll([payee, newAccount(), payer]), await client.getAll([])], [states, []]);
+  for (const bad of [['alice'], ['acount/alice'], Array<string>(1001).fill(payer)]) await assert.rejects(client.getAll(bad), Refused);
+});

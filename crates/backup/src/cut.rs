@@ -8,12 +8,16 @@
 //!
 //! Each slot must also have exactly one owner, which it has not at the handover of a split.
 
+use std::collections::BTreeMap;
+
 use twinrun_keeper::image::first_position;
-use twinrun_proto::ShardId;
 use twinrun_proto::positions::Positions;
+use twinrun_proto::request::Record;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::stream::Epoch;
+use twinrun_proto::{Entity, ShardId};
 
+use crate::parts::{self, Decided};
 use crate::survey::{Received, Survey};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,6 +94,23 @@ impl Cut {
         }
     }
 
+    /// The parts of atomic calls that have yet to reach their entities.
+    pub(crate) fn decided(&self) -> impl Iterator<Item = &Decided> {
+        self.0.iter().flat_map(move |shard| {
+            let sent =
+                shard.sent.iter().flat_map(|(to, it)| it.decided.iter().map(|part| (*to, part)));
+            let untaken = sent.filter(move |(to, (at, _))| {
+                self.progress((shard.shard, *to), *at) != SendStage::Taken
+            });
+            untaken.map(|(_, (_, part))| part).chain(&shard.held().decided)
+        })
+    }
+
+    /// The states that are newer than their entities' rows, as an atomic call has written them.
+    pub fn newest_states(&self) -> BTreeMap<Entity, Record> {
+        parts::newest_states(self.decided())
+    }
+
     pub fn sends_in_flight(&self) -> u64 {
         let of_shard = |shard: &Survey| {
             let sends = shard.sent.iter().flat_map(|(to, it)| it.sends.iter().map(|at| (*to, *at)));
@@ -152,7 +173,7 @@ mod tests {
     fn cut(is_released: bool, next: u64, sends: &[u64]) -> Result<Cut, Inconsistent> {
         let [mut sender, mut receiver] =
             [FROM, TO].map(|it| Survey::new(it, &SlotMap::unsplit(2), None, Head::default()));
-        sender.sent.insert(TO, Sent { next, sends: sends.to_vec(), others: Vec::new() });
+        sender.sent.insert(TO, Sent { next, sends: sends.to_vec(), ..Sent::default() });
         let received = receiver.received.entry(FROM).or_default();
         if is_released {
             received.released.insert_range(0..256);

@@ -84,17 +84,24 @@ impl Backup {
         let ends = self.cut.surveys().iter().map(|it| (it.shard, it.feed_end.found()));
         let cursor = self.manifest.history.map(|it| FeedCursor::after_cut(it, ends).to_string());
         write(Line::Cut { format: FORMAT, summary: self.summary(), cursor })?;
+        let newest = self.cut.newest_states();
         for shard in self.manifest.shards() {
             let survey = &self.cut.surveys()[usize::from(shard.0)];
             self.read_shard(shard)?.for_each_current(|rows| {
                 for row in rows {
                     let content = Content::of(row)?;
-                    if survey.holds(row, &content)? {
+                    let is_outdated =
+                        matches!(&content, Content::Entity(it, _) if newest.contains_key(it));
+                    if survey.holds(row, &content)? && !is_outdated {
                         self.lines(content)?.into_iter().try_for_each(&mut write)?;
                     }
                 }
                 Ok(())
             })?;
+        }
+        let states = newest.into_iter().map(|(entity, record)| Content::Entity(entity, record));
+        for content in states.chain(self.issued_by_parts()) {
+            self.lines(content)?.into_iter().try_for_each(&mut write)?;
         }
         write(Line::End)?;
         Ok(out.flush()?)
@@ -112,14 +119,14 @@ impl Backup {
                         SendStage::Taken => Ok(None),
                         progress => {
                             send_line(send, progress == SendStage::Declined, parked.clone())
-                                .map(Some)
                         }
                     }
                 };
                 return batch.sends().filter_map(|send| line(send).transpose()).collect();
             }
             Content::Queued(queued) => {
-                send_line(queued.send, false, queued.parked.map(|it| it.reason))?
+                let line = send_line(queued.send, false, queued.parked.map(|it| it.reason))?;
+                return Ok(line.into_iter().collect());
             }
             Content::Timer(Timer {
                 key, from, send: Outgoing { to, handler, body, .. }, ..
@@ -133,15 +140,25 @@ impl Backup {
     }
 }
 
-fn send_line(send: PendingSend, declined: bool, parked: Option<String>) -> anyhow::Result<Line> {
+/// The steps of atomic calls have none, unless one is parked.
+fn send_line(
+    send: PendingSend,
+    declined: bool,
+    parked: Option<String>,
+) -> anyhow::Result<Option<Line>> {
     let PendingSend { from, to, handler, body, purpose, .. } = send;
     let (kind, input, effect) = match purpose {
-        Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) => ("send", Some(body), None),
+        Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) | Purpose::Posting => {
+            ("send", Some(body), None)
+        }
         Purpose::Bounce => ("bounce", Some(codec::decode::<Bounce>(&body)?.body), None),
         Purpose::Outcome(key) => ("outcome", None, Some(key.to_string())),
         Purpose::Repair(key) => ("repair", None, Some(key.to_string())),
+        Purpose::Loan if parked.is_some() => ("part", None, None),
+        Purpose::Hosted | Purpose::Loan => return Ok(None),
     };
-    Ok(Line::Send { kind, from, to, handler, input: input.map(Json), effect, declined, parked })
+    let input = input.map(Json);
+    Ok(Some(Line::Send { kind, from, to, handler, input, effect, declined, parked }))
 }
 
 fn effect_line(effect: EffectInfo) -> Line {

@@ -15,6 +15,7 @@ mod cut;
 mod damage;
 mod export;
 mod manifest;
+mod parts;
 mod restore;
 mod shard_file;
 mod survey;
@@ -27,6 +28,7 @@ use anyhow::ensure;
 use rayon::prelude::*;
 use serde::Serialize;
 use twinrun_client::admin::rfc3339;
+use twinrun_keeper::image::Content;
 use twinrun_proto::{Name, ShardId};
 
 pub use self::cut::{Cut, Inconsistent};
@@ -83,7 +85,7 @@ impl Backup {
     pub fn summary(&self) -> Summary {
         let Manifest { cluster, history, taken, slots, .. } = &self.manifest;
         let total = |count: fn(&Survey) -> u64| self.cut.surveys().iter().map(count).sum();
-        Summary {
+        let mut summary = Summary {
             cluster: cluster.clone(),
             history: history.map(|it| it.to_string()),
             taken: rfc3339(*taken),
@@ -94,7 +96,21 @@ impl Backup {
             timers: total(|survey| survey.held().timers),
             effects: total(|survey| survey.held().effects.len() as u64),
             bytes: total(|survey| survey.bytes),
+        };
+        summary.entities += self.cut.decided().filter(|part| part.creates_entity()).count() as u64;
+        for issued in self.issued_by_parts() {
+            match issued {
+                Content::Timer(_) => summary.timers += 1,
+                Content::Effect(_) => summary.effects += 1,
+                _ => summary.sends_in_flight += 1,
+            }
         }
+        summary
+    }
+
+    fn issued_by_parts(&self) -> impl Iterator<Item = Content> {
+        let (salt, roots) = (self.manifest.salt.unwrap_or_default(), self.manifest.slots.roots());
+        self.cut.decided().flat_map(move |part| part.issues(salt, roots))
     }
 
     fn read_shard(&self, shard: ShardId) -> anyhow::Result<Reader> {

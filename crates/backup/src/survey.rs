@@ -9,10 +9,12 @@ use twinrun_proto::effect::EffectKey;
 use twinrun_proto::order::Policies;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange, Split};
-use twinrun_proto::stream::{Batch, Epoch};
+use twinrun_proto::stream::{Batch, Epoch, SendId};
 use twinrun_proto::{Entity, ShardId};
 use twinrun_shard::history::FeedEnd;
 use twinrun_shard::split::Home;
+
+use crate::parts::Decided;
 
 pub struct Survey {
     pub shard: ShardId,
@@ -47,6 +49,8 @@ pub struct Holdings {
     pub slots: Option<SlotRange>,
     /// How many sends it has taken and not ended.
     pub queued: u64,
+    /// The parts of atomic calls that it has taken and not stored.
+    pub decided: Vec<Decided>,
     pub effects: Vec<EffectKey>,
     /// The entities that a suspended invocation holds.
     pub suspended: Vec<Entity>,
@@ -64,16 +68,22 @@ impl Holdings {
         }
     }
 
-    fn add(&mut self, content: &Content) {
+    fn add(&mut self, content: &Content) -> anyhow::Result<()> {
         match content {
             Content::Entity(..) => self.entities += 1,
             Content::Id(_) => self.ids += 1,
+            // One that is parked follows a commit that is lost, and will never be stored.
+            Content::Queued(queued) if queued.send.purpose.is_step_of_call() => {
+                let part = Decided::in_send(&queued.send)?;
+                self.decided.extend(part.filter(|_| queued.parked.is_none()))
+            }
             Content::Queued(_) => self.queued += 1,
             Content::Suspended(entity) => self.suspended.push(entity.clone()),
             Content::Timer(_) => self.timers += 1,
             Content::Effect(effect) => self.effects.push(effect.key),
             _ => {}
         }
+        Ok(())
     }
 }
 
@@ -83,8 +93,10 @@ pub struct Sent {
     pub next: u64,
     /// The positions of the sends in its unacknowledged batches.
     pub sends: Vec<u64>,
-    /// The positions of its unacknowledged batches that hold no sends.
+    /// The other positions in those batches.
     pub others: Vec<u64>,
+    /// The parts of atomic calls among them.
+    pub decided: Vec<(u64, Decided)>,
 }
 
 /// A receiver's rows about one sender.
@@ -97,11 +109,14 @@ pub struct Received {
 
 impl Sent {
     fn add(&mut self, batch: &Batch) -> anyhow::Result<()> {
-        let before = self.sends.len();
         for send in batch.sends() {
-            self.sends.push(send?.0.position);
+            let (SendId { position, .. }, send) = send?;
+            let list =
+                if send.purpose.is_step_of_call() { &mut self.others } else { &mut self.sends };
+            list.push(position);
+            self.decided.extend(Decided::in_send(&send)?.map(|part| (position, part)));
         }
-        if self.sends.len() == before {
+        if batch.sends().next().is_none() {
             self.others.push(batch.first);
         }
         Ok(())
@@ -157,8 +172,9 @@ impl Survey {
             self.bytes += (row.key.len() + row.value.len()) as u64;
             self.feed_end.note(row)?;
             let (home, content) = (self.home(row)?, Content::of(row)?);
-            let sides = self.sides.iter_mut().filter(|it| it.includes(self.shard, home, &content));
-            sides.for_each(|side| side.add(&content));
+            let mut sides =
+                self.sides.iter_mut().filter(|it| it.includes(self.shard, home, &content));
+            sides.try_for_each(|side| side.add(&content))?;
             match content {
                 Content::Entity(entity, _) => {
                     let root = Slot::of(&entity, self.shards).root;

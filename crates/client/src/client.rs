@@ -93,6 +93,28 @@ impl Client {
         }
     }
 
+    /// The states of up to 1,000 entities as of one instant, in the order given. It shows all or none of
+    /// each atomic call, and every commit that was acknowledged before this call.
+    ///
+    /// The first entity has taken every posting that the others have made to it.
+    pub async fn get_all<S: DeserializeOwned>(
+        &self,
+        entities: &[Entity],
+    ) -> Result<Vec<Option<State<S>>>, Error> {
+        let records = self.get_all_raw(entities).await?;
+        records.iter().map(|record| record.as_ref().map(State::decode).transpose()).collect()
+    }
+
+    pub async fn get_all_raw(&self, entities: &[Entity]) -> Result<Vec<Option<Record>>, Error> {
+        if entities.is_empty() {
+            return Ok(Vec::new());
+        }
+        match self.ask(Question::read_all(entities)?).await? {
+            Answer::States(states) => Ok(states.into_iter().map(|state| state.record).collect()),
+            other => Err(unexpected(&other)),
+        }
+    }
+
     /// How the invocation with this idempotency key ended, without starting anything.
     ///
     /// `None` means "not yet": a request may still be on its way. To make sure, [cancel](Self::cancel).
@@ -132,7 +154,7 @@ impl Client {
         let entity = match &question {
             Question::Invoke(request) => request.entity(),
             Question::Query(query) => query.entity(),
-            Question::Read(entity) => entity,
+            Question::Read(entity) | Question::ReadAll { first: entity, .. } => entity,
             Question::Recall { entity, key } | Question::Cancel { entity, key } => {
                 check_key("idempotency key", key).map(|()| entity)?
             }

@@ -130,7 +130,7 @@ pub struct State<S> {
 }
 
 impl<S: DeserializeOwned> State<S> {
-    pub(crate) fn decode(record: &Record) -> Result<Self, Error> {
+    pub fn decode(record: &Record) -> Result<Self, Error> {
         let Record { version, schema, ref value, .. } = *record;
         let state = twinrun_proto::json::decode(value)
             .map_err(|why| Error::shape(format_args!("{why}; the state has schema {schema}")))?;

@@ -73,6 +73,19 @@ impl<E: std::error::Error + 'static> From<E> for Error {
     }
 }
 
+/// A called handler has declined, and has written nothing. `?` makes it the caller's decline.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{reason}")]
+pub struct Declined {
+    pub reason: String,
+}
+
+impl Declined {
+    pub(crate) fn new(reason: impl Display) -> Self {
+        Self { reason: message(reason) }
+    }
+}
+
 /// A lookup gave no usable answer, or a timeout passed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]

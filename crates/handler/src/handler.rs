@@ -37,6 +37,38 @@ where
     }
 }
 
+/// An `async fn(Context<S>, I)`. It returns nothing, and so cannot decline.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not a posting",
+    note = "a posting is an `async fn(cx: Context<S>, input: I)` that returns nothing"
+)]
+pub trait Posting<S, I>: Clone + Send + Sync + 'static {
+    fn call(self, cx: Context<S>, input: I) -> impl Future<Output = ()>;
+}
+
+impl<S, I, F, Fut> Posting<S, I> for F
+where
+    F: FnOnce(Context<S>, I) -> Fut + Clone + Send + Sync + 'static,
+    Fut: Future<Output = ()>,
+{
+    fn call(self, cx: Context<S>, input: I) -> impl Future<Output = ()> {
+        self(cx, input)
+    }
+}
+
+/// A [`Posting`] as a handler.
+#[derive(Clone)]
+pub(crate) struct Infallible<H>(pub H);
+
+impl<S, I, H: Posting<S, I>> Handler<S, I> for Infallible<H> {
+    type Output = ();
+
+    async fn call(self, cx: Context<S>, input: I) -> Result<()> {
+        self.0.call(cx, input).await;
+        Ok(())
+    }
+}
+
 /// The input of a bounce handler: a send that its receiver declined.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bounced<I> {

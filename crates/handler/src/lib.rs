@@ -31,15 +31,15 @@ mod wire;
 /// All that a handler's author uses. The SDK re-exports it.
 pub mod author {
     pub use bytes::Bytes;
-    pub use futures_util::future::{join, join_all};
+    pub use futures_util::future::{join, join_all, try_join, try_join_all};
     pub use twinrun_proto::effect::{EffectId, EffectKey, Setback};
     pub use twinrun_proto::timer::TimerId;
     pub use twinrun_proto::{Entity, Timestamp, limits};
 
     pub use crate::app::App;
     pub use crate::context::{Context, DAY, HOUR, MINUTE, SECOND, Sent, race};
-    pub use crate::error::{Error, Result, Unavailable};
-    pub use crate::handler::{Bounced, Handler};
+    pub use crate::error::{Declined, Error, Result, Unavailable};
+    pub use crate::handler::{Bounced, Handler, Posting};
     pub use crate::key::Key;
     pub use crate::outside::{Effect, Finding, Lookup, Outcome};
     pub use crate::state::{State, StateGuard};

@@ -19,7 +19,8 @@ impl Need {
     pub fn of(method: &Method, route: &Result<Route, Problem>) -> Self {
         Self {
             scope: route.as_ref().map_or(Some(Scope::Metrics), Route::scope),
-            is_write: !method.is_safe() && !matches!(route, Ok(Route::Changes { .. })),
+            is_write: !method.is_safe()
+                && !matches!(route, Ok(Route::Changes { .. } | Route::ReadAll)),
         }
     }
 

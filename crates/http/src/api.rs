@@ -12,7 +12,7 @@ use crate::metrics::{self, Vitals};
 use crate::request::Request;
 use crate::response::{self, Response};
 use crate::route::Route;
-use crate::{Code, Problem, commits, entities, openapi, operator};
+use crate::{Code, Problem, commits, entities, openapi, operator, reads};
 
 /// What the API needs to know of the keeper that serves it.
 pub struct Host {
@@ -68,6 +68,7 @@ impl Api {
             Route::Changes { is_posted } => {
                 Box::pin(commits::changes(client, is_posted, request, hung_up)).await
             }
+            Route::ReadAll => Box::pin(reads::read_all(client, request)).await,
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
             Route::OpenApi => Box::pin(openapi::serve(client)).await,
             Route::Operator(command) => {

@@ -27,11 +27,26 @@ pub(crate) fn query(entity: Entity, name: &str, request: &Request) -> Result<Que
     Ok(Query::from_json(entity, name, input.as_deref().unwrap_or("null").as_bytes())?.into())
 }
 
+/// `None` if it names no entity.
+pub(crate) fn read_all(request: &Request) -> Result<Option<Question>, Problem> {
+    #[derive(serde::Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Asked {
+        entities: Vec<String>,
+    }
+    let parse = |(at, name): (usize, &String)| {
+        name.parse().map_err(|error| Problem::bad_request(format_args!("entities[{at}]: {error}")))
+    };
+    let names = request.json::<Asked>()?.entities;
+    let entities: Vec<_> = names.iter().enumerate().map(parse).collect::<Result<_, _>>()?;
+    Ok((!entities.is_empty()).then(|| Question::read_all(&entities)).transpose()?)
+}
+
 /// A proven answer that is yet to be written.
 pub(crate) struct Relayed<'a> {
     client: &'a Client,
     request: &'a Request<'a>,
-    vouched: Vouched,
+    pub vouched: Vouched,
 }
 
 impl<'a> Relayed<'a> {
@@ -81,6 +96,7 @@ fn confirm(question: &Question, request: &Request) -> Result<Topic, Problem> {
         Route::Invoke(entity, handler) => invocation(entity, &handler, request).ok(),
         Route::Query(entity, name) => query(entity, &name, request).ok(),
         Route::Read(entity) => Some(Question::Read(entity)),
+        Route::ReadAll => read_all(request).ok().flatten(),
         Route::Recall(entity, key) => Some(Question::Recall { entity, key }),
         Route::Cancel(entity, key) => Some(Question::Cancel { entity, key }),
         _ => None,

@@ -24,6 +24,7 @@ const BATCH_BYTES: usize = 4 << 20;
 pub(crate) enum Route {
     Invoke(Entity, Name),
     Read(Entity),
+    ReadAll,
     Query(Entity, Name),
     Recall(Entity, Name),
     Cancel(Entity, Name),
@@ -102,6 +103,7 @@ impl Route {
                 Self::Cancel(entity(kind, key)?, name(id)?)
             }
             ("GET", ["v1", "entities", kind, key, "history"]) => Self::History(entity(kind, key)?),
+            ("POST", ["v1", "reads"]) => Self::ReadAll,
             ("GET" | "POST", ["v1", "changes"]) => Self::Changes { is_posted: method == "POST" },
             ("POST", ["v1", "batch"]) => Self::Batch,
             ("GET", ["v1", "openapi.json"]) => Self::OpenApi,
@@ -120,7 +122,7 @@ impl Route {
             Self::Health | Self::Dashboard(_) => None,
             Self::Read(_) | Self::Query(..) | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
             Self::Metrics => Some(Scope::Metrics),
-            Self::History(_) => Some(Scope::Read),
+            Self::History(_) | Self::ReadAll => Some(Scope::Read),
             // Each of its calls needs its own scope besides.
             Self::Batch => Some(Scope::Read),
             Self::Changes { .. } => Some(Scope::Feed),

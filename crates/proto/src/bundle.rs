@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::proof::{
-    Concluded, EntryProof, Expired, Proof, Proven, Reading, Statement, Underway, Unused,
+    Concluded, EntryProof, Expired, Proof, Proven, Reading, Readings, Statement, Underway, Unused,
 };
 use crate::stream::Receipt;
 use crate::{Seal, codec};
@@ -35,6 +35,7 @@ pub enum ClientStatement {
     /// If its sends are pending, receipts or another conclusion will follow.
     Concluded(Concluded),
     Reading(Reading),
+    Readings(Readings),
     Unused(Unused),
     Underway(Underway),
     Expired(Expired),
@@ -79,6 +80,7 @@ impl ClientStatement {
         match *tag {
             Concluded::TAG => codec::decode(fields).map(Self::Concluded).ok(),
             Reading::TAG => codec::decode(fields).map(Self::Reading).ok(),
+            Readings::TAG => codec::decode(fields).map(Self::Readings).ok(),
             Unused::TAG => codec::decode(fields).map(Self::Unused).ok(),
             Underway::TAG => codec::decode(fields).map(Self::Underway).ok(),
             Expired::TAG => codec::decode(fields).map(Self::Expired).ok(),

@@ -49,6 +49,12 @@ pub enum Ask {
     /// What a keeper makes of `Distrust` from a caller whose word is not enough. The leader checks its
     /// own replies for a while, and hands over if one fails. Not answered.
     Doubt(ShardId),
+    /// Reads several entities as of one instant. It goes to the leader of the first one's shard.
+    ReadAll {
+        first: Entity,
+        others: Vec<Entity>,
+        nonce: Seal,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -71,6 +71,15 @@ fn describe(encoded: &[u8]) -> Vec<(&'static str, Value)> {
     };
     let mut parts = match &ending {
         Ending::Commit(commit) => describe_commit(commit),
+        Ending::Joint(joint) => {
+            let parts = joint.all_parts().map(|part| {
+                let entity = ("entity", json!(part.subject.entity));
+                // Its encoding sorts before its state, and would hide where that differs.
+                let outcome = describe(&part.outcome).into_iter().rev().skip(2);
+                outcome.chain([entity]).collect::<Value>()
+            });
+            vec![("ending", json!("atomic call")), ("parts", parts.collect())]
+        }
         Ending::Suspend { effect, .. } => {
             vec![("ending", json!("inline effect")), ("effect", describe_effect(effect))]
         }

@@ -4,6 +4,7 @@
 //! a slice. An empty slice stands for an entity that was never written.
 
 use crate::Seal;
+use crate::atomic::JOINT_TAG;
 use crate::cursor::Cursor;
 
 /// As [`Record::seal_of`](crate::request::Record::seal_of).
@@ -12,10 +13,11 @@ pub fn seal_of(record: &[u8]) -> Seal {
     record.last_chunk().map_or(Seal::default(), |seal| Seal(u64::from_le_bytes(*seal)))
 }
 
-/// The record in an encoded [`Outcome`](crate::outcome::Outcome), if that is a commit.
+/// The record in an encoded [`Outcome`](crate::outcome::Outcome), if that writes to the entity whose run it is in.
 #[inline]
 pub fn written_by(outcome: &[u8]) -> Option<&[u8]> {
-    let start = Cursor(outcome.strip_prefix(&[0])?);
+    let ([0, start @ ..] | [JOINT_TAG, 1, start @ ..]) = outcome else { return None };
+    let start = Cursor(start);
     let mut rest = start;
     let (_version, _schema, _at) = (rest.varint()?, rest.varint()?, rest.word()?);
     let (_value, _seal) = (rest.bytes()?, rest.word()?);

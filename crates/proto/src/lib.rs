@@ -19,6 +19,7 @@
 
 pub mod activity;
 pub mod admin;
+pub mod atomic;
 mod backoff;
 pub mod bundle;
 pub mod catalog;

@@ -20,6 +20,14 @@ pub const MESSAGE_BYTES: usize = 1024;
 pub const CALLS: u32 = 10_000;
 /// Sends and effects, together, in one handler.
 pub const SENDS: usize = 1000;
+/// Atomic calls in one invocation, those of its callees included.
+pub const PARTS: u32 = 64;
+/// How many atomic calls may be nested.
+pub const CALL_DEPTH: usize = 8;
+/// The states of the other entities in one atomic call or one read of several, together.
+pub const BORROWED_BYTES: usize = 2 << 20;
+/// Entities in one read of several.
+pub const READ_ENTITIES: usize = 1000;
 /// The events that one handler emits, together.
 pub const EVENT_BYTES: usize = 256 << 10;
 /// The answers that one handler receives from outside, together.
@@ -49,6 +57,6 @@ pub const FRAME_BYTES: usize = 16 << 20;
 
 const _: () = assert!(STATE_BYTES + BODY_BYTES < OUTCOME_BYTES, "the largest state must commit");
 const _: () = assert!(
-    2 * (BATCH_BYTES + OUTCOME_BYTES + TAPE_BYTES) < FRAME_BYTES,
+    2 * (BATCH_BYTES + OUTCOME_BYTES + TAPE_BYTES + BORROWED_BYTES) < FRAME_BYTES,
     "a full batch, plus the item that filled it, must fit in a frame"
 );

@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::cursor::Put;
+use crate::atomic::{JOINT_TAG, Joint, Wanted};
+use crate::cursor::{Cursor, Put};
 use crate::effect::{Effect, Findings, Ruling};
-use crate::request::{Record, RecordRef, Subject};
+use crate::request::{Purpose, Record, RecordRef, Subject};
 use crate::tape::Tape;
 use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp, codec};
 
@@ -68,6 +69,10 @@ pub enum Ending {
     Answer {
         result: Bytes,
     },
+    /// The handler has called an entity that is not on its tape.
+    Borrow(Box<Wanted>),
+    /// The handler has made calls, and has committed, declined or failed.
+    Joint(Box<Joint>),
 }
 
 /// Starts the message of an [`Ending::Fail`] that a forbidden system call caused. The runtime writes
@@ -154,7 +159,7 @@ impl Outcome {
     /// turn "try again" into a final `diverged`.
     #[inline]
     pub fn comparable(encoded: &[u8]) -> Cow<'_, [u8]> {
-        if let [COMMIT_TAG, ..] = encoded {
+        if let [COMMIT_TAG | JOINT_TAG, ..] = encoded {
             Cow::Borrowed(encoded)
         } else {
             Self::without_hint(encoded)
@@ -177,6 +182,14 @@ impl Outcome {
         Self::record(encoded).map(|record| record.seal)
     }
 
+    /// If `encoded` is a commit, its handler's result.
+    pub fn result(encoded: &[u8]) -> Option<&[u8]> {
+        let record = crate::encoded_record::written_by(encoded)?;
+        let mut rest = Cursor(&encoded.strip_prefix(&[COMMIT_TAG])?[record.len()..]);
+        let (_handler, _events) = (rest.bytes()?, rest.bytes()?);
+        rest.bytes()
+    }
+
     /// If `encoded` is a commit, its record. Far quicker than decoding it.
     #[inline]
     pub fn record(encoded: &[u8]) -> Option<RecordRef<'_>> {
@@ -196,6 +209,21 @@ pub struct Outgoing {
     pub delay: Option<Duration>,
     /// The sender's handler that is invoked if the send is declined.
     pub bounce: Option<Name>,
+}
+
+impl Outgoing {
+    /// Stands for the bounce handler of a [posting](Purpose::Posting). No handler can have this name.
+    pub const POSTING: &str = "(posting)";
+
+    /// The purpose of a send that names this bounce handler, and the handler that it really has.
+    #[inline]
+    pub fn purpose_of(bounce: Option<&str>) -> (Purpose, Option<&str>) {
+        match bounce {
+            None => (Purpose::Plain, None),
+            Some(Self::POSTING) => (Purpose::Posting, None),
+            Some(_) => (Purpose::Bouncing, bounce),
+        }
+    }
 }
 
 /// One dispatch of work to one crew. Never reused: a term has one leader, which counts.

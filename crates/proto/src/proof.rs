@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::atomic::EntityState;
 use crate::client::Sends;
 use crate::dated::KeyId;
 use crate::effect::{Claim, EffectKey};
@@ -202,6 +203,13 @@ pub struct Reading {
     pub record: Option<Record>,
 }
 
+/// The states of several entities at one instant, after the question with this nonce was put.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Readings {
+    pub nonce: Seal,
+    pub states: Vec<EntityState>,
+}
+
 macro_rules! statements {
     ($($tag:literal => $statement:ty),* $(,)?) => {
         $(impl Statement for $statement { const TAG: u8 = $tag; })*
@@ -210,5 +218,5 @@ macro_rules! statements {
 
 statements! {
     1 => Concluded, 2 => Unused, 3 => Reading, 4 => Batch, 5 => Receipt, 6 => Claim,
-    7 => crate::view::View, 8 => Report, 9 => Underway, 20 => Expired,
+    7 => crate::view::View, 8 => Report, 9 => Underway, 20 => Expired, 21 => Readings,
 }

@@ -55,6 +55,13 @@ pub enum Purpose {
     Repair(EffectKey),
     /// An entity's own timer has fired. It is as `Plain`, but the entity can still cancel it.
     Timer(TimerId),
+    /// A handler's send that its receiver cannot decline and that no operator can discard.
+    Posting,
+    /// A client's invocation that a busy entity runs among its own. The body is an encoded
+    /// [`Hosted`](crate::atomic::Hosted).
+    Hosted,
+    /// An encoded [`LoanStep`](crate::atomic::loan::LoanStep), which the shard takes by itself. No handler runs.
+    Loan,
 }
 
 /// Each of these names every variant, so that a new kind of send must decide on each property.
@@ -63,16 +70,16 @@ impl Purpose {
     #[inline]
     pub fn is_ordered(self) -> bool {
         match self {
-            Self::Plain | Self::Bouncing | Self::Timer(_) => true,
-            Self::Bounce | Self::Outcome(_) | Self::Repair(_) => false,
+            Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Posting => true,
+            Self::Bounce | Self::Outcome(_) | Self::Repair(_) | Self::Hosted | Self::Loan => false,
         }
     }
 
     /// Whether a handler chose its receiver and its input. The runtime makes the other kinds.
     pub fn is_from_handler(self) -> bool {
         match self {
-            Self::Plain | Self::Bouncing | Self::Timer(_) => true,
-            Self::Bounce | Self::Outcome(_) | Self::Repair(_) => false,
+            Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Posting => true,
+            Self::Bounce | Self::Outcome(_) | Self::Repair(_) | Self::Hosted | Self::Loan => false,
         }
     }
 
@@ -82,6 +89,7 @@ impl Purpose {
         match self {
             Self::Outcome(key) | Self::Repair(key) => Some(key),
             Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Bounce => None,
+            Self::Posting | Self::Hosted | Self::Loan => None,
         }
     }
 
@@ -90,9 +98,20 @@ impl Purpose {
     pub fn is_repair(self) -> bool {
         match self {
             Self::Repair(_) => true,
+            Self::Posting | Self::Hosted | Self::Loan => false,
             Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Bounce | Self::Outcome(_) => {
                 false
             }
+        }
+    }
+
+    /// Whether it is a message of the protocol of atomic calls, and names no handler of its receiver.
+    #[inline]
+    pub fn is_step_of_call(self) -> bool {
+        match self {
+            Self::Hosted | Self::Loan => true,
+            Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Posting => false,
+            Self::Bounce | Self::Outcome(_) | Self::Repair(_) => false,
         }
     }
 }

@@ -51,6 +51,8 @@ pub enum Observed {
     Attempt { answer: Bytes, is_sole: bool },
     /// The last answer to an inline effect that may or may not have happened.
     Inconclusive(Bytes),
+    /// Encoded [`Loans`](crate::atomic::Loans), which come with the entity's turn.
+    Lent(Bytes),
 }
 
 impl Tape {
@@ -67,6 +69,10 @@ impl Tape {
             *last = Event::new(last.call, last.asked, now, last.observed.clone());
         }
         self
+    }
+
+    pub fn prelude_len(&self) -> usize {
+        self.prelude.unwrap_or(0) as usize
     }
 
     /// The latest clock reading that a handler is given before its turn.
@@ -90,6 +96,7 @@ impl Event {
         32 + match &self.observed {
             Observed::Answer(answer)
             | Observed::Attempt { answer, .. }
+            | Observed::Lent(answer)
             | Observed::Inconclusive(answer) => answer.len(),
             Observed::NoAnswer(text) | Observed::NotSent(text) => text.len(),
             Observed::Done => 0,

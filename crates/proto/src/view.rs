@@ -361,6 +361,11 @@ impl ServicePolicy {
     }
 }
 
+/// Whether `name`, which has the form `type/handler`, names this handler of this entity.
+pub fn is_handler_of(name: &str, entity: &Entity, handler: &str) -> bool {
+    name.split_once('/') == Some((entity.kind(), handler))
+}
+
 impl Trial {
     pub fn covers(self, entity: &Entity) -> bool {
         Seal::of(&(self.build, entity)).0 % 100 < u64::from(self.percent)
@@ -540,7 +545,7 @@ impl View {
     }
 
     pub fn is_paused(&self, entity: &Entity, handler: &str) -> bool {
-        self.paused_handlers.iter().any(|it| it.split_once('/') == Some((entity.kind(), handler)))
+        self.paused_handlers.iter().any(|it| is_handler_of(it, entity, handler))
     }
 
     pub fn policy(&self, service: &str) -> ServicePolicy {

@@ -201,6 +201,10 @@ impl Stamp {
         let StepSpec { request, tape, resumed } = spec;
         let tape = match tape {
             Some(logged) if resumed => logged.resumed_at(self.clock),
+            // It has only a seed and loans.
+            Some(tape) if tape.prelude.is_none() => {
+                Tape { began: self.clock, turn: self.clock, ..*tape }
+            }
             Some(prelude)
                 if prelude.latest_reading() <= self.clock + CLOCK_SKEW
                     || !prelude.events.iter().all(Event::is_intact) =>

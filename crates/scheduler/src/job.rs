@@ -68,12 +68,23 @@ pub enum Recording {
     },
     /// The logged one of a suspended invocation.
     Resumed(Tape),
+    /// Borrowed states, after the events of any prelude, which this worker of this build has run.
+    Lent { tape: Tape, prelude: Option<(Member, BuildId)> },
 }
 
 impl Recording {
     pub fn tape(&self) -> &Tape {
-        let (Self::Prelude { tape, .. } | Self::Resumed(tape)) = self;
+        let (Self::Prelude { tape, .. } | Self::Resumed(tape) | Self::Lent { tape, .. }) = self;
         tape
+    }
+
+    /// The worker that ran the prelude, and its build.
+    pub fn recorder(&self) -> Option<(Member, BuildId)> {
+        match *self {
+            Self::Prelude { by, build, .. } => Some((by, build)),
+            Self::Lent { prelude, .. } => prelude,
+            Self::Resumed(_) => None,
+        }
     }
 }
 
@@ -101,14 +112,12 @@ impl JobStep {
     }
 
     pub(crate) fn recorder(&self) -> Option<Member> {
-        let Recording::Prelude { by, .. } = self.recording.as_deref()? else { return None };
-        Some(*by)
+        self.recording.as_deref()?.recorder().map(|(by, _)| by)
     }
 
     /// The build that recorded its prelude.
     pub(crate) fn taped_by(&self) -> Option<BuildId> {
-        let Recording::Prelude { build, .. } = self.recording.as_deref()? else { return None };
-        Some(*build)
+        self.recording.as_deref()?.recorder().map(|(_, build)| build)
     }
 
     /// As a worker reads it.
@@ -133,7 +142,8 @@ pub struct Past {
     pub recorder: Option<MachineId>,
     /// How many times it ended in [`Stop::Casualty`] or [`PreludeEnd::Casualty`].
     pub casualties: u8,
-    /// The build that suspended it on an inline effect, which should resume it if it still runs.
+    /// The build that suspended it on an inline effect, which should resume it if it still runs. Or the
+    /// active one, if it calls an entity that is outside a trial.
     pub build: Option<BuildId>,
 }
 
@@ -203,7 +213,7 @@ impl Agreed {
 pub struct Agreed {
     /// The encoded outcome, as attested. It shares the bytes of the message that brought it.
     pub outcome: Bytes,
-    /// `None` for a commit, which only the replicas need to decode.
+    /// `None` if it writes to the entity of its run. That is a commit or a joint outcome, which only the replicas need to decode.
     pub uncommitted: Option<Box<Ending>>,
     /// The sum of those that the copies sent.
     pub attestations: Seal,

@@ -61,7 +61,7 @@ pub(crate) fn weigh_complaint(caller: &Peer, ask: &mut Ask) {
 fn scope_needed(ask: &Ask) -> Scope {
     match ask {
         Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe | Ask::Introduce(_) => Scope::Read,
-        Ask::Doubt(_) => Scope::Read,
+        Ask::ReadAll { .. } | Ask::Doubt(_) => Scope::Read,
         Ask::Invoke(request) if request.is_query() => Scope::Read,
         Ask::Invoke(_) | Ask::Cancel(_) => Scope::Invoke,
         Ask::Distrust(_) => Scope::Admin,

@@ -15,11 +15,20 @@ pub struct Admitted<'e> {
     pub subject: &'e SubjectRef<'e>,
     /// As it was before this item.
     pub hold: Option<Box<Hold>>,
+    pub is_lent: bool,
+    /// It is one part of the hosted invocation that `send` has brought, and does not end that.
+    pub is_call_to_host: bool,
     pub retried: bool,
     pub send: Option<Received<'e>>,
 }
 
 impl<'e> Admitted<'e> {
+    /// For an invocation whose entity is neither held nor lent, or whose end does not depend on that.
+    #[inline]
+    pub fn new(subject: &'e SubjectRef<'e>, retried: bool, send: Option<Received<'e>>) -> Self {
+        Self { subject, hold: None, is_lent: false, is_call_to_host: false, retried, send }
+    }
+
     pub fn entity(&self) -> Entity {
         self.subject.entity.to_entity()
     }
@@ -43,7 +52,8 @@ impl<'e> Admitted<'e> {
 
     #[inline]
     pub fn is_blocked(&self) -> bool {
-        self.hold.as_ref().is_some_and(|hold| !hold.admits(&self.subject.to_subject()))
+        self.is_lent
+            || self.hold.as_ref().is_some_and(|hold| !hold.admits(&self.subject.to_subject()))
     }
 
     /// What was logged of this invocation, if it has been suspended.

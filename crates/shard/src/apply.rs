@@ -113,7 +113,8 @@ impl<'e> Parts<'_, 'e> {
 
     #[inline(never)]
     fn decoded_item(&mut self, item: Item) -> Result<(), Halt> {
-        let Self { cx, inbox, outbox, arena, logs: CommitLogs { history, .. }, .. } = self;
+        let Self { cx, inbox, outbox, arena, logs, .. } = self;
+        let history = &mut *logs.history;
         match item {
             Item::Turns { .. } | Item::Read { .. } | Item::Receiving(Receiving::Accept(_)) => {
                 return Err(Halt::Void("an item whose tag no leader writes so"));
@@ -150,7 +151,10 @@ impl<'e> Parts<'_, 'e> {
             Item::Sending(item) => outbox.apply(cx, item)?,
             Item::Receiving(Receiving::Reacknowledge(stream)) => inbox.reacknowledge(cx, stream)?,
             Item::Receiving(Receiving::Report(send)) => inbox.report_again(cx, outbox, *send)?,
-            Item::Receiving(Receiving::Park { send, reason }) => inbox.put_off(cx, send, reason)?,
+            Item::Receiving(Receiving::Park { send, reason }) => {
+                Turns { cx, inbox, outbox, arena }.put_off(send, reason)?
+            }
+            Item::Atomic(item) => Turns { cx, inbox, outbox, arena }.atomic_item(logs, item)?,
             Item::Fire { timers, time } => sends::fire(cx, outbox, &timers, time)?,
             Item::Intervene(order) => answer(cx, |cx| match order.open() {
                 Some(order) => sends::intervene(cx, inbox, outbox, order),
@@ -227,6 +231,7 @@ const FOREIGN_QUESTION: &str = "a question about another shard's entity";
 /// `question` is the encoded entity and nonce, with which a [`Reading`] begins too.
 fn read(cx: &mut Context, entity: EntityRef, question: &[u8], nonce: Seal) -> Result<(), Halt> {
     ensure(cx.owns(entity), FOREIGN_QUESTION)?;
+    ensure(!cx.tables.is_lent(entity.name)?, "a read of an entity that is lent")?;
     let Context { tables, output, .. } = cx;
     Ok(tables.with_state_row(entity, |row| {
         let record = row.as_ref().map_or(&[][..], |row| row.encoded_record);

@@ -10,7 +10,7 @@ use twinrun_proto::{Entity, InvocationId, Name, Seal, TimelineId, Timestamp};
 
 use crate::context::{Context, Halt, ensure};
 use crate::output::Answer;
-use crate::rows::{KeyWindow, Uncancelled, UncancelledKey};
+use crate::rows::{DelegationKey, KeyWindow, Uncancelled, UncancelledKey};
 use crate::sends;
 use crate::tables::Tables;
 
@@ -44,7 +44,10 @@ impl Tables {
 pub fn recall(cx: &mut Context, entity: Entity, key: KeyId, nonce: Seal) -> Result<(), Damaged> {
     let answer = match cx.tables.conclusion(&entity, key)? {
         Some(conclusion) => concluded(cx, entity, key, conclusion)?,
-        None if cx.tables.has_expired(key)? && !is_suspended(cx, &entity, key.id)? => {
+        None if cx.tables.has_expired(key)?
+            && !is_suspended(cx, &entity, key.id)?
+            && cx.tables.size_of(&DelegationKey(key.id))? == 0 =>
+        {
             Answer::Expired(Expired { key })
         }
         None => Answer::Unused(Unused { id: key.id, nonce: key.nonce_of_answer(nonce) }),
@@ -86,6 +89,14 @@ pub fn cancel(cx: &mut Context, cancellation: Cancellation) -> Result<(), Halt> 
         cx.output.answer(Answer::Underway(Underway { id }));
         return Ok(());
     }
+    let mut delegation = cx.tables.open(&DelegationKey(id))?;
+    if let Some(row) = &mut delegation.row {
+        row.is_uncancelled = true;
+        cx.tables.save(&delegation);
+        cx.output.answer(Answer::Underway(Underway { id }));
+        return Ok(());
+    }
+
     if cx.tables.conclusion(&entity, key)?.is_none() && !cx.tables.has_expired(key)? {
         let (attempts, (request, orphans)) = (cx.tables.clear_strikes(id)?, Default::default());
         let conclusion = Conclusion { request, attempts, end: End::Cancelled, orphans };

@@ -9,6 +9,7 @@ mod address;
 mod admitted;
 mod apply;
 mod arena;
+mod atomic;
 mod context;
 pub mod directory;
 mod effects;

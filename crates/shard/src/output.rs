@@ -6,7 +6,7 @@ use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::effect::{Claim, EffectKey, Token};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::positions::Positions;
-use twinrun_proto::proof::{Concluded, Expired, Reading, Statement, Underway, Unused};
+use twinrun_proto::proof::{Concluded, Expired, Reading, Readings, Statement, Underway, Unused};
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId};
 use twinrun_proto::time::Date;
 use twinrun_proto::view::View;
@@ -92,6 +92,7 @@ pub enum AnyStatement {
 #[derive(Debug)]
 pub enum Answer {
     Reading(Reading),
+    Readings(Readings),
     /// With the date of its key.
     Concluded(Entity, Option<Date>, Concluded),
     Unused(Unused),
@@ -210,6 +211,7 @@ impl AnyStatement {
             Self::View(view) => view.seal(),
             Self::Charter(charter) => charter.seal(),
             Self::Answer(Answer::Reading(reading)) => reading.seal(),
+            Self::Answer(Answer::Readings(readings)) => readings.seal(),
             Self::Answer(Answer::Unused(unused)) => unused.seal(),
             Self::Answer(Answer::Underway(underway)) => underway.seal(),
             Self::Answer(Answer::Expired(expired)) => expired.seal(),

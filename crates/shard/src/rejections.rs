@@ -106,8 +106,7 @@ impl<'e> Turns<'_, 'e> {
             Some(send) => self.inbox.park(self.cx, send, reason)?,
             None if self.cx.tables.size_of(&uncancelled)? > 0 => {
                 self.cx.tables.remove(&uncancelled)?;
-                let (subject, hold, send) = (self.borrow(&subject), None, None);
-                let admitted = Admitted { subject, hold, retried: true, send };
+                let admitted = Admitted::new(self.borrow(&subject), true, None);
                 self.reject(&admitted, End::Failed { message: reason })?;
             }
             None => self.cx.output.note(Note::Withdrawn { id: subject.id(), reason }),
@@ -115,7 +114,7 @@ impl<'e> Turns<'_, 'e> {
         Ok(())
     }
 
-    fn borrow(&self, subject: &Subject) -> &'e SubjectRef<'e> {
+    pub fn borrow(&self, subject: &Subject) -> &'e SubjectRef<'e> {
         SubjectRef::of(subject, self.cx.tables.hasher(), self.arena)
     }
 }

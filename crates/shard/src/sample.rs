@@ -145,7 +145,10 @@ impl Sampler {
 
     fn send(&mut self, Queued { send, .. }: Queued) {
         let text = match send.purpose {
-            Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) => Ok(send.body),
+            Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) | Purpose::Posting => {
+                Ok(send.body)
+            }
+            Purpose::Hosted | Purpose::Loan => return,
             Purpose::Bounce => codec::decode(&send.body).map(|it: Bounce| it.body),
             Purpose::Outcome(_) | Purpose::Repair(_) => {
                 codec::decode(&send.body).map(|it: Notice| it.memo)

@@ -5,6 +5,7 @@
 
 use bumpalo::Bump;
 use smallvec::SmallVec;
+use twinrun_proto::atomic::loan::HostedEnd;
 use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
@@ -15,7 +16,7 @@ use twinrun_proto::request::Purpose;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
-use twinrun_proto::{Entity, Seal, ShardId, codec};
+use twinrun_proto::{BuildId, Entity, Seal, ShardId, codec};
 
 use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
@@ -24,6 +25,7 @@ use crate::entry::Attestors;
 use crate::history;
 use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
 use crate::output::{AnyStatement, Offspring, SendNote};
+use crate::rows::DelegationKey;
 use crate::rows::decode;
 use crate::sends::{Inbox, Outbox, Timers, refusal, timers};
 use crate::tables::State;
@@ -54,7 +56,7 @@ impl<'e> Turns<'_, 'e> {
         turn: &'e TurnRef<'e>,
     ) -> Result<(), Halt> {
         let admitted = &self.admit(&turn.subject, turn.retried)?;
-        ensure(!admitted.is_blocked(), "the entity is held by another invocation")?;
+        ensure(!admitted.is_blocked(), "the entity is held or lent")?;
         if let Some(send) = &admitted.send {
             self.inbox.check_order(self.cx, send)?;
         }
@@ -73,8 +75,10 @@ impl<'e> Turns<'_, 'e> {
             return Ok(self.end_send(admitted)?);
         }
         match &mut CommitRef::of(turn.outcome, self.arena) {
-            Some(commit) => self.commit(logs, admitted, state, commit, attestors),
-            None => self.end_without_commit(admitted, state.version, attestors, turn),
+            Some(commit) => {
+                self.commit(logs, admitted, state, commit, (attestors.build, &attestors.crew))
+            }
+            None => self.end_without_commit(logs, admitted, state.version, attestors, turn),
         }
     }
 
@@ -86,12 +90,16 @@ impl<'e> Turns<'_, 'e> {
     ) -> Result<Admitted<'e>, Halt> {
         let (cx, entity) = (&mut *self.cx, subject.entity);
         ensure(cx.owns(entity), "another shard's entity")?;
-        let mut admitted = Admitted { subject, hold: None, retried, send: None };
+        let mut admitted = Admitted::new(subject, retried, None);
         match subject.send_id() {
             Some(id) => admitted.send = Some(self.inbox.find_send(cx, id, subject)?),
             None => ensure(!cx.tables.is_concluded(entity, &subject.id)?, "the ID is used")?,
         }
-        if cx.tables.may_have_holds()? {
+        if cx.tables.may_have_locks()? {
+            let is_delegated =
+                admitted.send.is_none() && cx.tables.size_of(&DelegationKey(subject.id.id))? > 0;
+            ensure(!is_delegated, "the invocation is delegated")?;
+            admitted.is_lent = cx.tables.is_lent(entity.name)?;
             admitted.hold = cx.tables.hold(&entity.to_entity())?.map(Box::new);
         }
         let has_expired = cx.tables.has_expired(subject.id.key_id())?;
@@ -101,6 +109,9 @@ impl<'e> Turns<'_, 'e> {
 
     /// Ends an invocation that wrote nothing.
     pub fn reject(&mut self, admitted: &Admitted, end: End) -> Result<(), Damaged> {
+        if admitted.subject.purpose() == Some(Purpose::Hosted) {
+            return self.end_hosted(admitted, HostedEnd::Rejected(end));
+        }
         // A query that declines has turned no payment down.
         if !(admitted.subject.is_query() && matches!(end, End::Declined { .. })) {
             self.cx.output.tally.count(&end);
@@ -121,14 +132,14 @@ impl<'e> Turns<'_, 'e> {
         }
     }
 
-    #[inline]
-    fn commit(
+    #[inline(always)]
+    pub fn commit(
         &mut self,
         logs: &mut CommitLogs,
         admitted: &Admitted,
         state: &mut State,
         commit: &mut CommitRef,
-        Attestors { build, crew, .. }: &Attestors,
+        (build, crew): (BuildId, &[Member]),
     ) -> Result<(), Halt> {
         let (subject, version) = (admitted.subject, commit.record.version);
         ensure(!subject.is_query(), "a query that writes")?;
@@ -139,11 +150,11 @@ impl<'e> Turns<'_, 'e> {
         self.cx.tables.replace_state(subject.entity, state, commit.encoded_record);
 
         let sends = &self.post_sends(&mut logs.timers, admitted, cause, commit)?;
-        self.effects().committed(admitted, *build, commit.effects_and_findings.take())?;
+        self.effects().committed(admitted, build, commit.effects_and_findings.take())?;
         self.cx.output.tally.committed += 1;
         // A send that commits leaves no conclusion.
         if admitted.send.is_some() {
-            return Ok(self.end_send(admitted)?);
+            return if admitted.is_call_to_host { Ok(()) } else { Ok(self.end_send(admitted)?) };
         }
         let (attempts, result) = (self.clear_strikes(admitted)? + 1, commit.result);
         let ended = Committed { request: subject.seal, attempts, result, version, crew, sends };
@@ -202,7 +213,8 @@ impl<'e> Turns<'_, 'e> {
     #[cold]
     fn end_without_commit(
         &mut self,
-        admitted: &Admitted,
+        logs: &mut CommitLogs,
+        admitted: &Admitted<'e>,
         version: u64,
         attestors: &Attestors,
         turn: &TurnRef,
@@ -228,6 +240,7 @@ impl<'e> Turns<'_, 'e> {
             }
             // A void item deposes its leader, so every ending that a query's caller can cause is above.
             _ if admitted.subject.is_query() => Err(Halt::Void("a query with an effect")),
+            Ending::Joint(joint) => self.decide(logs, (admitted, version), &joint, attestors),
             Ending::Rule(ruling) => self.rule(admitted, ruling),
             Ending::Suspend { call, asked, ruling: Some(ruling), .. } => {
                 self.effects().keep_waiting(admitted, (call, asked), ruling)

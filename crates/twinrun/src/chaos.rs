@@ -32,6 +32,9 @@ pub struct Args {
     /// Add deposits whose dated keys expire during the run, and repeat each until it is refused
     #[arg(long)]
     dated_keys: bool,
+    /// Also make atomic payments, and check that the whole record is strictly serializable
+    #[arg(long)]
+    atomic: bool,
     /// End with one line of JSON
     #[arg(long)]
     json: bool,
@@ -40,7 +43,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { rate, seconds, accounts, seed, mut faults, dated_keys, json, cluster } = args;
+    let Args { rate, seconds, accounts, seed, mut faults, dated_keys, atomic, json, cluster } =
+        args;
     ensure!(
         cluster.workers.is_none_or(|workers| workers >= FEWEST_WORKERS),
         "--workers must be at least {FEWEST_WORKERS}"
@@ -61,6 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         seed,
         faults,
         dated_keys,
+        atomic,
     };
     until_interrupted(async {
         eprintln!("seed {seed}");
@@ -69,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             options.sharing_workers = if options.workers > FEWEST_WORKERS { 2 } else { 1 };
         };
         let site = cluster.start(prepare).await?;
-        let report = chaos::run(&site, options).await?;
+        let report = chaos::run(&site, &std::env::current_exe()?, options).await?;
         println!("{report}");
         if json {
             println!("{}", serde_json::to_string(&report)?);

@@ -38,6 +38,16 @@ fn every_promise_holds_under_faults() {
 }
 
 #[test]
+fn atomic_payments_are_strictly_serializable_under_faults() {
+    let dir = tempfile::tempdir().unwrap();
+    let (passed, report) = finish(start(dir.path(), "--seconds 10 --atomic"));
+    assert!(passed && total(&report["process_faults"]) > 0, "{report:#}");
+    for count in ["atomic_payments", "reads_of_several", "feed_commits"] {
+        assert!(report[count].as_u64() > Some(0), "{report:#}");
+    }
+}
+
+#[test]
 fn a_commit_that_no_caller_asked_for_is_a_violation() {
     let dir = tempfile::tempdir().unwrap();
     let run = start(dir.path(), "--seconds 6 --faults skew");

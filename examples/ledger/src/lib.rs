@@ -3,6 +3,7 @@
 mod account;
 mod authorize;
 mod cost;
+mod pay;
 mod payout;
 mod transfer;
 
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 pub use account::{Account, Amount, Balance, Change, Close, Posting, Refusal};
 pub use authorize::{Authorization, Authorize, Currency, Score};
+pub use pay::{FeeAccount, Purchase};
 pub use payout::{BankPayout, PaidOut, Payout, PayoutStatus};
 pub use transfer::{Split, Transfer};
 use twinrun_sdk::App;
@@ -29,11 +31,14 @@ pub fn app_with_cost(time: Duration, one_in: u64) -> App {
         .public_with_schema("close", account::close)
         .public_with_schema("transfer", move |cx, body| transfer::transfer(cx, body, cost))
         .public_with_schema("split", transfer::split)
+        .public_with_schema("pay", pay::pay)
+        .public_with_schema("purchase", pay::purchase)
         .public_with_schema("authorize", move |cx, body| authorize::authorize(cx, body, cost))
         .public_with_schema("payout", move |cx, body| payout::payout(cx, body, cost))
         .public_with_schema("payout_now", payout::payout_now)
         .query_with_schema("covers", account::covers)
         .internal("credit", transfer::credit)
+        .posting("collect", pay::collect)
         .bounce("refund", transfer::refund)
         .outcome("payout_settled", payout::payout_settled)
         .repair("payout_orphaned", payout::payout_orphaned)

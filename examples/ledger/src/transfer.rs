@@ -21,6 +21,20 @@ pub struct Split {
     pub legs: Vec<Transfer>,
 }
 
+impl Split {
+    pub(crate) fn total(&self, most_legs: usize) -> Result<Amount> {
+        if !(1..=most_legs).contains(&self.legs.len()) {
+            return Err(Error::bad_request(format!("a split has 1 to {most_legs} legs")));
+        }
+        Ok(sum(self.legs.iter().map(|leg| leg.amount))?)
+    }
+}
+
+pub(crate) fn sum(amounts: impl IntoIterator<Item = Amount>) -> Result<Amount, Refusal> {
+    let sum = amounts.into_iter().try_fold(0u64, |sum, amount| sum.checked_add(amount.get()));
+    sum.and_then(|sum| Amount::try_from(sum).ok()).ok_or(Refusal::Overflow)
+}
+
 pub(crate) async fn transfer(
     cx: Context<Account>,
     transfer: Transfer,
@@ -31,14 +45,9 @@ pub(crate) async fn transfer(
     Ok(balance)
 }
 
-pub(crate) async fn split(cx: Context<Account>, Split { legs }: Split) -> Result<Balance> {
-    if !(1..=limits::SENDS).contains(&legs.len()) {
-        return Err(Error::bad_request(format!("a split has 1 to {} legs", limits::SENDS)));
-    }
-    let sum = legs.iter().try_fold(0u64, |sum, leg| sum.checked_add(leg.amount.get()));
-    let sum = sum.and_then(|sum| Amount::try_from(sum).ok()).ok_or(Refusal::Overflow)?;
-    let balance = post(&cx, Account::debit, sum).await?;
-    for leg in &legs {
+pub(crate) async fn split(cx: Context<Account>, split: Split) -> Result<Balance> {
+    let balance = post(&cx, Account::debit, split.total(limits::SENDS)?).await?;
+    for leg in &split.legs {
         send_credit(&cx, &leg.to, leg.amount);
     }
     Ok(balance)

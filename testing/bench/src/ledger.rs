@@ -22,3 +22,13 @@ pub async fn fund(client: &Client, accounts: &Accounts, account: Account) -> any
         end => bail!("the deposit to {} ended as {end:?}", accounts.name(account)),
     }
 }
+
+/// Closes the account that the atomic mixes cannot pay, unless an earlier run has.
+pub async fn close(client: &Client, accounts: &Accounts) -> anyhow::Result<()> {
+    let close = Operation::new(Kind::Close, accounts.closed(), None, 0);
+    match insist(|| client.invoke_raw(close.invocation(accounts))).await?.conclusion.end {
+        End::Committed { .. } => Ok(()),
+        End::Declined { reason } if reason == "account_closed" => Ok(()),
+        end => bail!("closing {} ended as {end:?}", accounts.name(accounts.closed())),
+    }
+}

@@ -19,7 +19,7 @@ pub type Micros = u64;
 /// The ledger's 30 s, less the 5 s by which a leader's clock may be off.
 const PAYOUT_TIMEOUT: Micros = 25_000_000;
 
-/// Accounts are named by their key, such as `alice`. No list needs to be in any order.
+/// Accounts are named by their key, such as `alice`. Only the feed needs to be in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     /// How many copies the cluster runs.
@@ -30,6 +30,14 @@ pub struct History {
     pub opening: Vec<(Name, State)>,
     pub calls: Vec<Call>,
     pub reads: Vec<Read>,
+    #[serde(default)]
+    pub snapshots: Vec<Snapshot>,
+    /// Groups of accounts whose money moves only among themselves, and only by atomic payments.
+    #[serde(default)]
+    pub circles: Vec<Vec<Name>>,
+    /// All that a consumer got from the change feed, from its start to its end, if there was one.
+    #[serde(default)]
+    pub feed: Option<Vec<FeedCommit>>,
     /// Every request that reached the bank.
     pub bank: Vec<BankRequest>,
     /// The operator's settlements that the cluster accepted.
@@ -68,13 +76,35 @@ pub struct Call {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
-    Deposit { amount: i64 },
-    Withdraw { amount: i64 },
-    Transfer { to: Name, amount: i64 },
-    Split { legs: Vec<(Name, i64)> },
-    Authorize { merchant: Name, amount: i64 },
-    Payout { destination: Name, amount: i64 },
-    PayoutNow { destination: Name, amount: i64 },
+    Deposit {
+        amount: i64,
+    },
+    Withdraw {
+        amount: i64,
+    },
+    Transfer {
+        to: Name,
+        amount: i64,
+    },
+    Split {
+        legs: Vec<(Name, i64)>,
+    },
+    /// No leg goes to the payer.
+    Pay {
+        legs: Vec<(Name, i64)>,
+    },
+    Authorize {
+        merchant: Name,
+        amount: i64,
+    },
+    Payout {
+        destination: Name,
+        amount: i64,
+    },
+    PayoutNow {
+        destination: Name,
+        amount: i64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +162,31 @@ pub struct Read {
     pub sent: Micros,
     pub answered: Micros,
     pub state: State,
+}
+
+/// A read of several accounts as of one instant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub sent: Micros,
+    pub answered: Micros,
+    pub states: Vec<(Name, State)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FeedCommit {
+    pub account: Name,
+    pub version: u64,
+    /// The account on which a client began the invocation that led to it.
+    pub origin: Option<Name>,
+    pub idempotency_key: Option<Name>,
+    pub events: SmallVec<[Posting; 1]>,
+}
+
+/// The ledger's event.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Posting {
+    pub amount: i64,
+    pub balance: i64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -198,6 +253,13 @@ impl State {
     }
 }
 
+impl FeedCommit {
+    /// The ID of the invocation that led to it.
+    pub fn cause(&self) -> Option<(&str, &str)> {
+        self.origin.as_deref().zip(self.idempotency_key.as_deref())
+    }
+}
+
 impl Committed {
     /// `result` is the handler's result as JSON.
     pub fn new(
@@ -249,6 +311,7 @@ impl Operation {
             Self::Withdraw { .. } => "withdraw",
             Self::Transfer { .. } => "transfer",
             Self::Split { .. } => "split",
+            Self::Pay { .. } => "pay",
             Self::Authorize { .. } => "authorize",
             Self::Payout { .. } => "payout",
             Self::PayoutNow { .. } => "payout_now",
@@ -261,7 +324,7 @@ impl Operation {
         match self {
             Self::Deposit { amount } | Self::Withdraw { amount } => json!({"amount": amount}),
             Self::Transfer { to, amount } => json!({"to": to, "amount": amount}),
-            Self::Split { legs } => {
+            Self::Split { legs } | Self::Pay { legs } => {
                 let legs = legs.iter().map(|(to, amount)| json!({"to": to, "amount": amount}));
                 json!({"legs": legs.collect::<Vec<_>>()})
             }
@@ -278,7 +341,9 @@ impl Operation {
     pub fn debit(&self) -> i64 {
         match self {
             Self::Deposit { amount } => -amount,
-            Self::Split { legs } => legs.iter().map(|(_, amount)| amount).sum(),
+            Self::Split { legs } | Self::Pay { legs } => {
+                legs.iter().map(|(_, amount)| amount).sum()
+            }
             Self::Withdraw { amount }
             | Self::Transfer { amount, .. }
             | Self::Authorize { amount, .. }
@@ -287,13 +352,15 @@ impl Operation {
         }
     }
 
-    /// The credits that it sends.
+    /// The credits that it sends, or makes by atomic calls.
     pub fn credits(&self) -> SmallVec<[(&Name, i64); 1]> {
         match self {
             Self::Transfer { to, amount } | Self::Authorize { merchant: to, amount } => {
                 [(to, *amount)].into()
             }
-            Self::Split { legs } => legs.iter().map(|(to, amount)| (to, *amount)).collect(),
+            Self::Split { legs } | Self::Pay { legs } => {
+                legs.iter().map(|(to, amount)| (to, *amount)).collect()
+            }
             _ => SmallVec::new(),
         }
     }

@@ -12,20 +12,27 @@
 //! | [`Check::Balances`] | 3, 4, 6 | every balance and decline fits that order |
 //! | [`Check::Books`] | 1, 3, 7 | final balances are what the replies imply, so money is conserved |
 //! | [`Check::Payouts`] | 2, 6, 7 | no payout is sent twice, altered, invented or dropped |
+//! | [`Check::Feed`] | | the change feed rebuilds every balance that a client saw |
+//! | [`Check::Atomicity`] | | an atomic payment has all its legs or none |
+//! | [`Check::Totals`] | | a read of all the accounts of a circle adds up to their funds |
+//! | [`Check::Serializability`] | 4 | all commits and reads have one order, which follows real time |
 //! | [`Check::Finished`] | | the history is complete enough to judge |
 //!
 //! Time and memory are near-linear, because each reply's version says where it belongs in the order.
 
 mod account;
+mod atomicity;
 mod balances;
 mod books;
 mod copies;
+mod feed;
 mod history;
 mod order;
 mod payouts;
 mod repeats;
 mod report;
 mod retries;
+mod serializability;
 
 pub use history::*;
 pub use report::{Check, Report, Violation};
@@ -45,6 +52,13 @@ pub fn check(history: &History) -> Report {
         if order::check(account, &mut report) && !account.in_doubt {
             balances::check(account, &mut report);
             books::check(account, &mut report);
+        }
+    }
+    atomicity::check_totals(history, &mut report);
+    if let Some(feed) = &history.feed {
+        atomicity::check_legs(&invocations, feed, &mut report);
+        if let Some(rebuilt) = feed::check(history, feed, &mut report) {
+            serializability::check(history, &invocations, feed, &rebuilt, &mut report);
         }
     }
     report

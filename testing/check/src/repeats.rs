@@ -1,6 +1,6 @@
 //! An ID has one outcome, and every call that repeats the ID gets it.
 
-use crate::{Answer, Call, Check, History, Micros, Report};
+use crate::{Answer, Call, Check, History, Micros, Operation, Report};
 
 /// All the calls that share an ID, as the one thing that happened.
 pub struct Invocation<'a> {
@@ -17,6 +17,10 @@ pub struct Invocation<'a> {
 impl Invocation<'_> {
     pub fn id(&self) -> (&str, &str) {
         (&self.call.account, &self.call.key)
+    }
+
+    pub fn is_payment(&self) -> bool {
+        matches!(self.call.operation, Operation::Pay { .. })
     }
 }
 

@@ -18,6 +18,10 @@ pub enum Check {
     Balances,
     Books,
     Payouts,
+    Feed,
+    Atomicity,
+    Totals,
+    Serializability,
     Finished,
 }
 

@@ -45,12 +45,15 @@ pub struct Cluster {
     tick: u64,
     keepers: Vec<Keeper>,
     workers: Vec<Worker>,
-    pub calls: Calls<()>,
+    pub calls: Calls<u64>,
     net: Net,
     pub traffic: Traffic,
     /// Written by the shards' leaders.
     pub entries: u64,
     pub finished: Vec<Result<Answer, Error>>,
+    /// How many ticks each call has taken.
+    pub latencies: Vec<u64>,
+
     /// The sum of the leaders' counters, as of the last inspection.
     pub commits: u64,
     /// The processor time of each pass, by the lane's role, its keeper and its number.
@@ -149,7 +152,7 @@ impl Cluster {
             client: Port::default(),
         };
         let workers = nodes.iter().map(Worker::new).collect();
-        let (tick, traffic, entries, finished, commits, passes) = Default::default();
+        let (tick, traffic, entries, finished, latencies, commits, passes) = Default::default();
         Self {
             tick,
             keepers,
@@ -159,6 +162,7 @@ impl Cluster {
             traffic,
             entries,
             finished,
+            latencies,
             commits,
             passes,
             _dir: dir,
@@ -166,7 +170,7 @@ impl Cluster {
     }
 
     pub fn ask(&mut self, question: Question) {
-        self.calls.submit(time(self.tick).moment, question, Patience::default(), ());
+        self.calls.submit(time(self.tick).moment, question, Patience::default(), self.tick);
     }
 
     /// In the next tick, has each lane say what it has committed so far and whether it leads.
@@ -191,17 +195,22 @@ impl Cluster {
     }
 
     fn run_client(&mut self, operations: &[Operation]) {
-        let (now, Self { calls, net, finished, .. }) = (time(self.tick).moment, self);
+        let (now, Self { calls, net, finished, latencies, tick, .. }) =
+            (time(self.tick).moment, self);
         let prepare = |it: &Operation| {
             let entity = Entity::new("account", &format!("acct-{}", it.account)).unwrap();
             (entity, Bytes::copy_from_slice(it.body.as_bytes()))
         };
         let mut prepared: Vec<_> = operations.iter().map(prepare).collect();
         finished.reserve(1 << 12);
+        latencies.reserve(1 << 12);
         as_role(Role::Client, || {
             for (_, from, frame) in net.client.arrived.iter() {
                 calls.handle_message(now, net.keepers[from].0, codec::decode(frame).unwrap());
-                finished.extend(std::iter::from_fn(|| Some(calls.poll_finished()?.1)));
+                while let Some((sent, result)) = calls.poll_finished() {
+                    finished.push(result);
+                    latencies.push(*tick - sent);
+                }
             }
             calls.handle_timeout(now);
             for (Operation { handler, key, .. }, (entity, body)) in
@@ -213,7 +222,7 @@ impl Cluster {
                     }
                     None => Question::Read(entity),
                 };
-                calls.submit(now, question, Patience::default(), ());
+                calls.submit(now, question, Patience::default(), *tick);
             }
             calls.drain_sends(|to, call| {
                 let to = net.keepers.iter().position(|(id, _)| *id == to).unwrap();

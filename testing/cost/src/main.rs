@@ -1,4 +1,4 @@
-//! Counts what each role spends on a commit of the `halvard` mix. No count depends on the host's load.
+//! Counts what each role spends on a commit of a mix. No count depends on the host's load.
 //!
 //! The real lanes, stores, engines and client run on one thread in virtual time, and every message
 //! is encoded and decoded. Sockets, TLS, the log's files and the threads' hand-overs are left out.
@@ -23,13 +23,16 @@ use twinrun_proto::view::{Change, Role};
 use twinrun_proto::{Entity, ShardId};
 
 use self::cluster::{Cluster, SHARDS};
-use self::mix::Operation;
+use self::mix::{Mix, Operation};
 
 /// Most invocations of the mix send a message, whose handler commits too.
 const COMMITS_PER_INVOCATION: f64 = 1.8;
 
 #[derive(Parser)]
 struct Args {
+    /// One of the benchmark's mixes
+    #[arg(long, value_enum, default_value_t = Mix::Halvard)]
+    mix: Mix,
     /// Roughly how many commits a log entry holds. Each leader writes one entry in each tick of 1 ms
     #[arg(long, default_value_t = 30.0)]
     per_entry: f64,
@@ -45,7 +48,7 @@ struct Args {
 }
 
 fn main() {
-    let Args { per_entry, warmup, ticks, workers, lone_reads } = Args::parse();
+    let Args { mix, per_entry, warmup, ticks, workers, lone_reads } = Args::parse();
     twinrun_sdk::Allocator::keep_headroom().unwrap();
     let mut cluster = Cluster::new(workers);
     for nth in 0..workers {
@@ -56,7 +59,7 @@ fn main() {
     assert_eq!(cluster.finished.drain(..).filter(Result::is_ok).count(), workers);
 
     let rate = per_entry * f64::from(SHARDS) / COMMITS_PER_INVOCATION;
-    let mut operations = mix::deal(rate, warmup + ticks + 1);
+    let mut operations = mix::deal(mix, rate, warmup + ticks + 1);
     fund(&mut cluster, &operations);
     if lone_reads {
         for shard in 0..SHARDS {
@@ -81,10 +84,11 @@ fn main() {
         run(&mut cluster, tick);
     }
     let before = cluster.commits;
-    (cluster.entries, cluster.traffic, cluster.passes) = Default::default();
+    (cluster.entries, cluster.traffic, cluster.passes, cluster.latencies) = Default::default();
     meter::start();
     (warmup..warmup + ticks).for_each(|tick| run(&mut cluster, tick));
     let counts = meter::stop();
+
     let (entries, traffic) = (cluster.entries, std::mem::take(&mut cluster.traffic));
     cluster.inspect();
     run(&mut cluster, warmup + ticks);
@@ -104,6 +108,10 @@ fn main() {
     for (kind, (count, bytes)) in traffic {
         println!("{kind:24}{:8.3} messages{:8.1} bytes", each(count), each(bytes));
     }
+    cluster.latencies.sort_unstable();
+    let calls = cluster.latencies.len();
+    let [p50, p99] = [50, 99].map(|it| cluster.latencies.get(calls * it / 100).unwrap_or(&0));
+    println!("{calls} calls took {p50} ticks at the median, and {p99} at the 99th percentile");
     print_times(&cluster, rate * (ticks + 1) as f64);
 }
 

@@ -15,7 +15,7 @@ use crate::{Cluster, marks};
 
 /// How long a healthy cluster has for all that is left. It covers an effect's timeout, the window
 /// for its late answer, an attempt's deadline, and the backoff of a parked send.
-const TIME_TO_FINISH: Duration = Duration::from_secs(300);
+pub(crate) const TIME_TO_FINISH: Duration = Duration::from_secs(300);
 /// How long the books must stay right, so that a late second delivery shows.
 const AFTERGLOW: Duration = Duration::from_millis(600);
 
@@ -61,6 +61,7 @@ impl Cluster {
             Self::conclude_errands,
             Self::check_diaries,
             Self::check_tickets,
+            Self::close_purses,
             Self::close_books,
         ];
         steps.into_iter().try_for_each(|step| self.persist(deadline, step))?;
@@ -68,6 +69,7 @@ impl Cluster {
             return Err(unfinished(TIME_TO_FINISH, "everything ended, but not within"));
         }
         self.run_for(AFTERGLOW);
+        self.persist(deadline, Self::close_purses)?;
         self.persist(deadline, Self::close_books)?;
         self.persist(deadline, Self::check_past_commits)?;
         self.persist(deadline, Self::recover)?;
@@ -79,7 +81,7 @@ impl Cluster {
     }
 
     /// Repeats a step until it passes. What is still wrong at the deadline is the failure.
-    fn persist(&mut self, deadline: Moment, step: Step) -> Result<(), Failure> {
+    pub(crate) fn persist(&mut self, deadline: Moment, step: Step) -> Result<(), Failure> {
         let mut pause = Duration::from_millis(20);
         loop {
             self.correct_builds();

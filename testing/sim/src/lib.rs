@@ -8,7 +8,7 @@
 //! | `hosts`, `cluster` | processes around the production cores, and the loop that runs them |
 //! | `arrivals` | keepers that wait to be admitted on copies of disks |
 //! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
-//! | `workload`, `errands`, `diaries`, `tickets`, `operator` | what clients and an operator ask |
+//! | `workload`, `errands`, `diaries`, `tickets`, `purses`, `operator` | what clients and an operator ask |
 //! | `audit` | everything must finish, and the record must pass every check |
 //! | `excuses`, `runbook`, `lost_commits` | what the audit lets pass, and after which fault |
 //! | [`fuzz`] | what the fuzz targets run |
@@ -39,6 +39,7 @@ mod orders;
 mod outside;
 mod past_commits;
 mod plan;
+mod purses;
 mod record;
 mod recoveries;
 mod rehearsals;

@@ -66,6 +66,7 @@ impl Cluster {
         self.audit()?;
 
         let kinds = std::mem::replace(&mut self.plan.kinds, vec![Kind::Transfer]);
+        self.record.purses.may_be_torn = true;
         let exposure = self.lose_two_disks();
         self.load(20, Duration::ZERO, 3 * SECOND);
         self.run_for(SECOND);
@@ -81,6 +82,7 @@ impl Cluster {
         self.await_calls();
         // For the sends that were on their way.
         self.run_for(5 * SECOND);
+        self.abandon_purses()?;
         self.resolve_forwarded_sends()?;
         let halves = self.strike_out_losses(&exposure)?;
         self.discard_lost_sends(&exposure, halves)

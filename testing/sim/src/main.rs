@@ -37,6 +37,9 @@ struct Arguments {
     /// Add dated keys that expire to the workload.
     #[arg(long)]
     tickets: bool,
+    /// Add atomic calls, postings and reads of several entities to the workload.
+    #[arg(long)]
+    purses: bool,
     /// Add keepers that boot on copies of their disks to the troubles.
     #[arg(long)]
     copied_disks: bool,
@@ -161,6 +164,9 @@ fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Fail
     }
     if arguments.lost_split {
         plan = plan.with_lost_split();
+    }
+    if arguments.purses {
+        plan = plan.with_purses();
     }
     if arguments.diaries {
         plan = plan.with_diaries();

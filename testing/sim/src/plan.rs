@@ -45,6 +45,8 @@ pub struct Plan {
     pub has_diaries: bool,
     /// Clients also use dated keys, which expire.
     pub has_tickets: bool,
+    /// Clients also make atomic calls, and read several entities at once.
+    pub has_purses: bool,
     pub tuning: Tuning,
     /// A message's way from one machine to another.
     pub latency: Duration,
@@ -88,6 +90,7 @@ impl Plan {
             has_spare: false,
             has_diaries: false,
             has_tickets: false,
+            has_purses: false,
             // Scripts get a replica to copy a snapshot by keeping it away.
             tuning: Tuning { log_hold_time: Duration::ZERO, ..Tuning::default() },
             latency: Duration::from_micros(500),
@@ -156,6 +159,12 @@ impl Plan {
     #[must_use]
     pub fn with_tickets(self) -> Self {
         Self { has_tickets: true, loses_commits: false, ..self }
+    }
+
+    /// Adds the purses to the workload.
+    #[must_use]
+    pub fn with_purses(self) -> Self {
+        Self { has_purses: true, ..self }
     }
 
     /// Adds that trouble to those which the seed has drawn.

@@ -15,6 +15,7 @@ use crate::Failure;
 use crate::diaries::DiaryCall;
 use crate::errands::Errand;
 use crate::hosts::{Finished, Purpose};
+use crate::purses::Purses;
 use crate::world::EPOCH;
 
 #[derive(Default)]
@@ -23,6 +24,7 @@ pub(crate) struct Record {
     pub errands: Vec<Errand>,
     pub diaries: Vec<DiaryCall>,
     pub tickets: Vec<crate::tickets::Ticket>,
+    pub purses: Purses,
     pub awaited: Vec<Option<Result<Answer, Error>>>,
     pub open_calls: usize,
     /// How many idempotency keys have been given out.
@@ -84,6 +86,14 @@ impl Record {
                     let detail = format!("one ID had two outcomes: {first:?} and {outcome:?}");
                     self.fail("Repeats", detail);
                 }
+            }
+            (Purpose::Payment(nth), result) => {
+                let noted = self.purses.note_order(nth, (Moment(sent), now), result);
+                self.failure = self.failure.take().or(noted.err());
+            }
+            (Purpose::Purses(one), result) => {
+                let noted = self.purses.note_read(one, (Moment(sent), now), result);
+                self.failure = self.failure.take().or(noted.err());
             }
             (Purpose::Diary(nth), Ok(Answer::Concluded(outcome))) => {
                 self.diaries[nth].end = Some((Moment(sent), now, outcome.conclusion.end));

@@ -19,7 +19,7 @@ use crate::cluster::node;
 use crate::hosts::{Client, Purpose};
 use crate::orders::Step;
 use crate::world::EPOCH;
-use crate::{Cluster, Host, Image};
+use crate::{Cluster, Failure, Host, Image};
 
 /// A backup under faults may fail, and the nemesis has better things to do than to wait.
 const PATIENCE: Patience = Patience::insisting(Duration::from_secs(1));
@@ -103,6 +103,9 @@ impl Cluster {
         }
         let cut =
             Cut::check(surveys).inspect_err(|_| info!("a backup's cut is inconsistent")).ok()?;
+        if let Err(Failure { check, detail }) = self.check_purses_in(&cut, &parts) {
+            self.record.fail(&check, detail);
+        }
         Some(Backup { view, parts, cut })
     }
 

@@ -9,10 +9,10 @@ use twinrun_client::calls::Patience;
 use twinrun_client::{Invocation, Question};
 use twinrun_proto::{Entity, Name};
 
-use crate::Cluster;
 use crate::errands::Task;
 use crate::hosts::{Job, Purpose};
 use crate::plan::pick;
+use crate::{Cluster, Dice};
 
 /// The patience of a script's calls and the audit's.
 pub(crate) const PATIENT: Patience = Patience::insisting(Duration::from_secs(10));
@@ -133,6 +133,9 @@ impl Cluster {
 
     /// Has `count` random calls start at random times between these two from now.
     pub fn load(&mut self, count: usize, from: Duration, to: Duration) {
+        if self.plan.has_purses {
+            self.use_purses(count, from, to);
+        }
         if self.plan.has_diaries {
             self.write_diaries(count, from, to);
         }
@@ -144,9 +147,7 @@ impl Cluster {
             let kind = pick(&mut self.world.dice, &self.plan.kinds);
             let job = self.random_job(kind);
             if kind == Kind::Cancel {
-                let dice = &mut self.world.dice;
-                let gap =
-                    Duration::from_millis(pick(dice, &[0, 1, 4, 30, 1000])).mul_f32(dice.random());
+                let gap = random_gap(&mut self.world.dice);
                 self.submit(after + gap, cancel(&job));
             }
             self.submit(after, job);
@@ -167,8 +168,7 @@ impl Cluster {
     fn random_job(&mut self, kind: Kind) -> Job {
         let (account, other) = (self.random_account(), self.random_account());
         let dice = &mut self.world.dice;
-        let wait = Duration::from_millis(pick(dice, &[20, 500, 3000, 3000]));
-        let patience = Patience { wait, insists: dice.random() };
+        let patience = random_patience(dice);
         let amount = dice.random_range(1..2000);
         let destination = Name::from(pick(dice, &["iban", "iban", "refuse"]));
         let earlier = self.record.history.calls.rchunks(8).next().and_then(|c| c.choose(dice));
@@ -211,6 +211,16 @@ impl Cluster {
         let first = self.record.history.calls.iter().find(|first| first.key == call.key);
         first.is_some_and(|first| first.operation == call.operation)
     }
+}
+
+pub(crate) fn random_patience(dice: &mut Dice) -> Patience {
+    let wait = Duration::from_millis(pick(dice, &[20, 500, 3000, 3000]));
+    Patience { wait, insists: dice.random() }
+}
+
+/// How long after a request its cancellation comes.
+pub(crate) fn random_gap(dice: &mut Dice) -> Duration {
+    Duration::from_millis(pick(dice, &[0, 1, 4, 30, 1000])).mul_f32(dice.random())
 }
 
 fn invoke(account: &str, key: &str, operation: Operation, patience: Patience) -> Job {

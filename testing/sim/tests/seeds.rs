@@ -30,6 +30,15 @@ fn dated_keys_expire_and_never_run_twice() {
 }
 
 #[test]
+fn atomic_calls_are_strictly_serializable() {
+    for seed in 0..16 {
+        if let (_, Err(failure)) = run(Plan::random(seed).with_purses()) {
+            panic!("seed {seed} with --purses fails {failure}");
+        }
+    }
+}
+
+#[test]
 fn copies_of_the_disks_confirm_nothing() {
     for seed in 0..15 {
         if let (_, Err(failure)) = run(Plan::random(seed).with_copied_disks()) {

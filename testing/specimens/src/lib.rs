@@ -4,6 +4,7 @@
 //! | Module | Its handlers |
 //! | --- | --- |
 //! | [`sound`] | use every runtime call, and must never diverge |
+//! | [`calling`] | make atomic calls |
 //! | [`drifting`] | go around the runtime, and must be reported as nondeterministic |
 //! | [`evolving`] | belong to the type `purse`, which has two schemas |
 //! | [`harmful`] | fail, or take their worker down with them |
@@ -12,6 +13,7 @@
 //! | [`trespassing`] | use files, sockets, processes and threads of their own, and must be stopped |
 //! | [`timed`] | are of a chosen size, for benchmarks |
 
+pub mod calling;
 pub mod drifting;
 pub mod evolving;
 pub mod harmful;
@@ -43,7 +45,7 @@ impl Specimen {
 }
 
 pub fn add_to(app: App) -> App {
-    sending::add_to(lossy::add_to(app))
+    calling::add_to(sending::add_to(lossy::add_to(app)))
         .public("trespass", trespassing::trespass)
         .public("medley", sound::medley)
         .public("proclaim", sound::proclaim)

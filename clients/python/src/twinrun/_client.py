@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from os import PathLike
 from typing import Any, Self, overload
 
@@ -105,6 +105,12 @@ class Client(_BaseClient):
     def cancel(self, entity: str, key: Key, *, timeout: float | None = None) -> bool:
         """Ends a key for good, or gives `False` if it has run. `recall` then has its outcome."""
         return self._run(_operations.cancel(entity, key), timeout)
+
+    def get_all(
+        self, entities: Iterable[str], *, timeout: float | None = None
+    ) -> list[State | None]:
+        """Reads up to 1,000 entities as of one instant, and gives what `get` would for each."""
+        return self._run(_operations.get_all(entities), timeout)
 
     def get(self, entity: str, *, timeout: float | None = None) -> State | None:
         """Reads an entity's latest state, or `None` if it was never written."""
@@ -259,6 +265,11 @@ class AsyncClient(_BaseClient):
 
     async def cancel(self, entity: str, key: Key, *, timeout: float | None = None) -> bool:
         return await self._run(_operations.cancel(entity, key), timeout)
+
+    async def get_all(
+        self, entities: Iterable[str], *, timeout: float | None = None
+    ) -> list[State | None]:
+        return await self._run(_operations.get_all(entities), timeout)
 
     async def get(self, entity: str, *, timeout: float | None = None) -> State | None:
         return await self._run(_operations.get(entity), timeout)

@@ -1,7 +1,7 @@
 """Each request of the API, and what its answer means."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Generic, Literal, TypeVar
@@ -136,6 +136,13 @@ def get(entity: str) -> Operation[State | None]:
     return Operation("GET", _entity_path(entity), _unless_absent(_state))
 
 
+def get_all(entities: Iterable[str]) -> Operation[list[State | None]]:
+    if isinstance(entities, str):
+        raise TypeError(f"expected several entities, as in [{entities!r}]")
+    body = _json.encode({"entities": list(entities)}).encode()
+    return Operation("get_all", "POST", "/v1/reads", _states, body=body)
+
+
 @dataclass(frozen=True)
 class HistoryPage:
     commits: list[Commit]
@@ -248,6 +255,11 @@ def _is_cancelled(answer: Answer) -> bool:
 def _state(answer: Answer) -> State:
     _raise_if_problem(answer)
     return State(answer["version"], answer["state"], answer["schema"])
+
+
+def _states(answer: Answer) -> list[State | None]:
+    _raise_if_problem(answer)
+    return [_state(it) if it["version"] else None for it in answer["entities"]]
 
 
 def _commits(page: Answer) -> list[Commit]:

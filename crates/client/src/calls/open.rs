@@ -93,6 +93,9 @@ impl<T> Open<T> {
                 (Destination::Leader(view.shard_of(request.entity())), Ask::Invoke(request))
             }
             Question::Read(entity) => (leader(&entity), Ask::Read { entity, nonce: nonce() }),
+            Question::ReadAll { first, others } => {
+                (leader(&first), Ask::ReadAll { first, others, nonce: nonce() })
+            }
             Question::Recall { entity, key } => {
                 (leader(&entity), Ask::Recall { entity, key, nonce: nonce() })
             }
@@ -129,6 +132,7 @@ impl<T> Open<T> {
         match &self.call.ask {
             Ask::Invoke(request) => Destination::Leader(view.shard_of(request.entity())),
             Ask::Read { entity, .. }
+            | Ask::ReadAll { first: entity, .. }
             | Ask::Cancel(Cancellation { entity, .. })
             | Ask::Recall { entity, .. } => Destination::Leader(view.shard_of(entity)),
             _ => self.destination,
@@ -181,6 +185,7 @@ impl<T> Open<T> {
                 return self.conclude(now, Outcome { conclusion, sends });
             }
             ClientStatement::Reading(it) => Answer::State(it.record),
+            ClientStatement::Readings(it) => Answer::States(it.states),
             ClientStatement::Unused(_) => Answer::Unused,
             ClientStatement::Underway(_) => Answer::Underway,
             ClientStatement::Expired(_) => return Next::Finish(Err(Error::KeyExpired)),

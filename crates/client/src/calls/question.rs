@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::admin::{AdminAnswer, AdminAsk};
+use twinrun_proto::atomic::EntityState;
 use twinrun_proto::client::Sends;
 use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::limits::READ_ENTITIES;
 use twinrun_proto::proof::Conclusion;
 use twinrun_proto::request::Record;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
 use super::Vouched;
-use crate::Query;
+use crate::{Error, Query};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Destination {
@@ -29,6 +31,8 @@ pub enum Question {
     Query(Query),
     /// Answered with [`Answer::State`].
     Read(Entity),
+    /// Answered with [`Answer::States`].
+    ReadAll { first: Entity, others: Vec<Entity> },
     /// Answered with [`Answer::Concluded`] or [`Answer::Unused`].
     Recall { entity: Entity, key: Name },
     /// Answered with [`Answer::Concluded`] or [`Answer::Underway`].
@@ -37,6 +41,21 @@ pub enum Question {
     View(Destination),
     /// Answered with [`Answer::Admin`].
     Admin(Destination, Box<AdminAsk>),
+}
+
+impl Question {
+    /// A read of these entities as of one instant.
+    pub fn read_all(entities: &[Entity]) -> Result<Self, Error> {
+        match entities {
+            [first, others @ ..] if entities.len() <= READ_ENTITIES => {
+                entities.iter().try_for_each(Entity::check)?;
+                Ok(Self::ReadAll { first: first.clone(), others: others.into() })
+            }
+            _ => Err(Error::bad_request(format_args!(
+                "a read names at least one entity, and at most the limit of {READ_ENTITIES}"
+            ))),
+        }
+    }
 }
 
 impl From<Query> for Question {
@@ -51,12 +70,13 @@ pub enum Answer {
     Concluded(Outcome),
     /// `None` if the entity was never written.
     State(Option<Record>),
+    States(Vec<EntityState>),
     Unused,
     /// Too late to cancel, and not yet ended.
     Underway,
     View(Arc<View>),
     Admin(Box<AdminAnswer>),
-    /// In place of any of the first four, if the question was put with its [`Topic`](super::Topic).
+    /// In place of any of the first five, if the question was put with its [`Topic`](super::Topic).
     Vouched(Box<Vouched>),
 }
 

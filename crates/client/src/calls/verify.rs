@@ -1,9 +1,10 @@
 //! Checks that a proven statement answers the question that was put.
 
+use twinrun_proto::atomic::EntityState;
 use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::Ask;
 use twinrun_proto::dated::KeyId;
-use twinrun_proto::proof::{Concluded, Conclusion, End, Reading, Underway, Unused};
+use twinrun_proto::proof::{Concluded, Conclusion, End, Reading, Readings, Underway, Unused};
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::{InvocationId, ShardId};
 
@@ -12,6 +13,7 @@ pub(super) fn statement(ask: &Ask, statement: &ClientStatement) -> bool {
     match statement {
         ClientStatement::Concluded(it) => conclusion(ask, it),
         ClientStatement::Reading(it) => reading(ask, it),
+        ClientStatement::Readings(it) => readings(ask, it),
         ClientStatement::Unused(it) => unused(ask, it),
         ClientStatement::Underway(it) => underway(ask, it),
         ClientStatement::Expired(it) => key_of(ask) == Some(it.key),
@@ -45,6 +47,13 @@ fn reading(ask: &Ask, reading: &Reading) -> bool {
     reading.entity == *entity
         && reading.nonce == *nonce
         && reading.record.as_ref().is_none_or(|record| record.is_intact(entity))
+}
+
+fn readings(ask: &Ask, Readings { nonce, states }: &Readings) -> bool {
+    let Ask::ReadAll { first, others, nonce: asked } = ask else { return false };
+    nonce == asked
+        && states.iter().map(|state| &state.entity).eq([first].into_iter().chain(others))
+        && states.iter().all(EntityState::is_intact)
 }
 
 fn unused(ask: &Ask, unused: &Unused) -> bool {

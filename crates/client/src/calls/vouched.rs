@@ -5,6 +5,7 @@
 //! proofs until it has a digest of its own.
 
 use serde::de::DeserializeOwned;
+use twinrun_proto::atomic::EntityState;
 use twinrun_proto::bundle::{Bundle, ClientStatement};
 use twinrun_proto::client::{Ask, Sends};
 use twinrun_proto::proof::{Concluded, End};
@@ -25,6 +26,7 @@ impl Topic {
             Question::Invoke(it) => Self::new("invoke", it.entity(), it.idempotency_key()),
             Question::Query(it) => Self(it.clone().into_request(Seal::default()).seal()),
             Question::Read(entity) => Self::new("read", entity, None),
+            Question::ReadAll { first, others } => Self(Seal::of(&(first, others))),
             Question::Recall { entity, key } => Self::new("recall", entity, Some(key)),
             Question::Cancel { entity, key } => Self::new("cancel", entity, Some(key)),
             Question::View(_) | Question::Admin(..) => Self(Seal::default()),
@@ -37,6 +39,7 @@ impl Topic {
             Ask::Invoke(it) if it.is_query() => Self(it.seal()),
             Ask::Invoke(it) => Self::new("invoke", it.entity(), it.idempotency_key()),
             Ask::Read { entity, .. } => Self::new("read", entity, None),
+            Ask::ReadAll { first, others, .. } => Self(Seal::of(&(first, others))),
             Ask::Recall { entity, key, .. } => Self::new("recall", entity, Some(key)),
             Ask::Cancel(it) => Self::new("cancel", &it.entity, Some(&it.key)),
             _ => return false,
@@ -147,6 +150,7 @@ impl Vouched {
         match self.statement.statement().filter(|it| verify::statement(&self.ask, it)) {
             Some(ClientStatement::Concluded(it)) => self.outcome(it).map(Answer::Concluded),
             Some(ClientStatement::Reading(it)) => Ok(Answer::State(it.record)),
+            Some(ClientStatement::Readings(it)) => Ok(Answer::States(it.states)),
             Some(ClientStatement::Unused(_)) => Ok(Answer::Unused),
             Some(ClientStatement::Underway(_)) => Ok(Answer::Underway),
             Some(ClientStatement::Expired(_)) => Err(Error::KeyExpired),
@@ -167,6 +171,14 @@ impl Vouched {
     pub fn state<S: DeserializeOwned>(&self) -> Result<Option<State<S>>, Error> {
         match self.answer()? {
             Answer::State(record) => record.as_ref().map(State::decode).transpose(),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Of a read of several entities.
+    pub fn states(&self) -> Result<Vec<EntityState>, Error> {
+        match self.answer()? {
+            Answer::States(states) => Ok(states),
             other => Err(unexpected(&other)),
         }
     }

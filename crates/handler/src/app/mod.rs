@@ -24,7 +24,7 @@ use self::sample::{CheckInput, check_input};
 use self::services::EffectType;
 use crate::context::Context;
 use crate::error::refuse;
-use crate::handler::{self, Bounced, Decode, Handler};
+use crate::handler::{self, Bounced, Decode, Handler, Infallible, Posting};
 use crate::invocation::{Ended, Invocation};
 use crate::lossless::{Upgrade, Upgrades};
 use crate::outside::{Effect, Outcome};
@@ -81,6 +81,7 @@ pub(crate) enum Invoker {
     Outcome,
     Repair,
     Query,
+    Posting,
 }
 
 impl App {
@@ -148,7 +149,7 @@ impl App {
         self
     }
 
-    /// Adds a handler that only sends and timers may invoke.
+    /// Adds a handler that only sends, calls and timers may invoke.
     #[must_use]
     pub fn internal<S: State, I: Serialize + DeserializeOwned + 'static>(
         self,
@@ -162,6 +163,17 @@ impl App {
             (handler::json_input, check_input::<I>()),
             handler,
         )
+    }
+
+    /// Adds a handler that only [`Context::post`] may invoke.
+    #[must_use]
+    pub fn posting<S: State, I: Serialize + DeserializeOwned + 'static>(
+        self,
+        name: &'static str,
+        handler: impl Posting<S, I>,
+    ) -> Self {
+        let input = (handler::json_input as Decode<I>, check_input::<I>());
+        self.register(name, Invoker::Posting, false, input, Infallible(handler))
     }
 
     /// Adds a handler that hears that one of the entity's sends was declined.
@@ -349,6 +361,7 @@ impl App {
                 Invoker::Outcome => "outcome",
                 Invoker::Repair => "repair",
                 Invoker::Query => "query",
+                Invoker::Posting => "posting",
             };
             format!("{} is not registered: add it with App::{method}", type_name::<H>())
         })
@@ -376,6 +389,8 @@ impl Entry {
             Some(Purpose::Bounce) => self.invoker == Invoker::Bounce,
             Some(Purpose::Outcome(_)) => self.invoker == Invoker::Outcome,
             Some(Purpose::Repair(_)) => self.invoker == Invoker::Repair,
+            Some(Purpose::Posting) => self.invoker == Invoker::Posting,
+            Some(Purpose::Hosted | Purpose::Loan) => false,
         }
     }
 }

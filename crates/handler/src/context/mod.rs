@@ -1,5 +1,6 @@
 //! The runtime calls: all that a handler may do besides computing.
 
+mod calls;
 mod query;
 mod random;
 mod sends;

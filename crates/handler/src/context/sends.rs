@@ -6,13 +6,14 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::fault::FaultKind;
+use twinrun_proto::names::check_new_key;
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::timer::TimerId;
-use twinrun_proto::{Entity, Seal};
+use twinrun_proto::{Entity, Name, Seal};
 
 use super::Context;
 use crate::app::Invoker;
-use crate::handler::{Bounced, Handler};
+use crate::handler::{Bounced, Handler, Infallible, Posting};
 use crate::invocation::{Call, Invocation, text};
 use crate::state::State;
 
@@ -28,9 +29,34 @@ impl<S: State> Context<S> {
         _handler: H,
         input: I,
     ) -> Sent<'_, S, I> {
+        let to = self.invocation.require(Entity::new(T::TYPE, key));
+        self.send_to(to, self.invocation.name_of::<H>(Invoker::Send), input)
+    }
+
+    /// Like [`send`](Self::send), to a handler that cannot decline. So it commits if and only if this
+    /// handler does, and it costs a busy receiver, such as a fee account, far less than a call.
+    pub fn post<T: State, I: Serialize + DeserializeOwned + PartialEq, H: Posting<T, I>>(
+        &self,
+        key: &str,
+        _handler: H,
+        input: I,
+    ) {
+        let to = self.invocation.require(Entity::new(T::TYPE, key));
+        // Its receiver could never be created.
+        self.invocation.require(check_new_key("entity key", key));
+        let handler = self.invocation.name_of::<Infallible<H>>(Invoker::Posting);
+        let Sent { index, .. } = self.send_to(to, handler, input);
+        self.invocation.writes.borrow_mut().sends[index].bounce = Some(Outgoing::POSTING.into());
+    }
+
+    #[inline]
+    fn send_to<I: Serialize + DeserializeOwned + PartialEq>(
+        &self,
+        to: Entity,
+        handler: Name,
+        input: I,
+    ) -> Sent<'_, S, I> {
         let invocation = &*self.invocation;
-        let to = invocation.require(Entity::new(T::TYPE, key));
-        let handler = invocation.name_of::<H>(Invoker::Send);
         let mut body = invocation.encode_checked("a send's input", &input);
         if let Some(damage) = invocation.chance(FaultKind::FlipCall) {
             body = damage.json(&body);

@@ -225,7 +225,8 @@ mod tests {
             Observed::Done => Some(Observed::NotSent("c".into())),
             Observed::NotSent(_) => Some(Observed::Attempt { answer: "d".into(), is_sole: true }),
             Observed::Attempt { .. } => Some(Observed::Inconclusive("e".into())),
-            Observed::Inconclusive(_) => None,
+            Observed::Inconclusive(_) => Some(Observed::Lent("f".into())),
+            Observed::Lent(_) => None,
         })
     }
 

@@ -3,6 +3,7 @@
 use std::mem::{replace, take};
 use std::time::Duration;
 
+use twinrun_proto::atomic::Rewritten;
 use twinrun_proto::cursor::Put;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::incident::{Harm, Suspect};
@@ -26,6 +27,7 @@ pub(super) struct RunCopy {
     later_steps: Option<DispatchedSteps>,
     ran: Ran,
     reported_bytes: usize,
+    rewritten: Rewritten,
     /// A step has cancelled a timer. Replicas leave out a cancelled timer, which would void the steps
     /// after it, so the run stops before its next timer.
     has_cancelled: bool,
@@ -67,6 +69,7 @@ impl RunCopy {
             later_steps,
             ran: Ran::default(),
             reported_bytes: 0,
+            rewritten: Rewritten::default(),
             has_cancelled: false,
             lead_stops_at: None,
             early_events: Vec::new(),
@@ -117,7 +120,7 @@ impl RunCopy {
             if self.lead_stops_at.is_some_and(|step| step != window.step) {
                 self.player.close_tape();
             }
-            let Some(Played { is_suspended, needs_prelude, added, transcript }) =
+            let Some(Played { is_suspended, is_postponed, added, transcript }) =
                 self.player.play(window)
             else {
                 return false;
@@ -136,9 +139,9 @@ impl RunCopy {
             }
             self.report(attestation);
 
-            // The keeper discards the steps after a send that needs a prelude, as they may have passed it.
+            // The keeper discards the steps after a send that needs a prelude or a loan, as they may have passed it.
             let keeps_place =
-                needs_prelude && self.player.step().request.subject.send_id().is_some();
+                is_postponed && self.player.step().request.subject.send_id().is_some();
             let goes_on = added.is_empty()
                 && !is_suspended
                 && !keeps_place
@@ -147,7 +150,7 @@ impl RunCopy {
             let later = self.later_steps.as_mut().filter(|it| goes_on && !it.is_empty());
             let next =
                 later.filter(|it| it.is_fresh(window.read_clock())).and_then(DispatchedSteps::take);
-            let Some(step) = next.filter(|(step, _)| !(self.has_cancelled && is_timer(step)))
+            let Some(mut step) = next.filter(|(step, _)| !(self.has_cancelled && is_timer(step)))
             else {
                 let is_whole = self.later_steps.as_ref().is_none_or(DispatchedSteps::is_empty);
                 let ran = self.conclude(is_whole && !is_suspended, added.len());
@@ -158,6 +161,8 @@ impl RunCopy {
                 Some(written) => codec::decode(written).ok(),
                 None => self.player.record().cloned(),
             };
+            self.rewritten.note(&self.player.outcome());
+            self.rewritten.update(&mut step.0.tape);
             let next = Player::new(stage, self.role, self.salt, step, record);
             replace(&mut self.player, next).retire(stage);
             self.deadline = window.now.moment + ATTEMPT_TIME;
@@ -189,8 +194,8 @@ impl RunCopy {
         ran.left = is_whole.then(|| {
             let outcome = self.player.outcome();
             if let Some(written) = encoded_record::written_by(&outcome) {
-                // It follows the outcome's tag.
-                let start = end - outcome.len() + 1;
+                let start =
+                    end - outcome.len() + (written.as_ptr().addr() - outcome.as_ptr().addr());
                 return start..start + written.len();
             }
             self.player.record().inspect(|record| codec::encode_into(record, &mut ran.bytes));

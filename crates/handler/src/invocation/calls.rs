@@ -21,6 +21,7 @@ pub(crate) enum Call {
     Spawn,
     Settle,
     Cancel,
+    Atomic,
 }
 
 impl Call {
@@ -38,6 +39,7 @@ impl Call {
             Self::Spawn => "spawn",
             Self::Settle => "settle",
             Self::Cancel => "cancel",
+            Self::Atomic => "call",
         }
     }
 }
@@ -80,6 +82,10 @@ impl Calls {
 
     pub fn digest(&self) -> Seal {
         self.digest.get()
+    }
+
+    pub fn is_transcribed(&self) -> bool {
+        self.transcript.is_some()
     }
 
     pub fn take_transcript(&self) -> Vec<String> {

@@ -2,6 +2,8 @@
 //!
 //! [`Invocation`] is what the handler's calls act on, and [`Player`] drives it along its tape.
 
+mod call_tree;
+mod callees;
 mod calls;
 mod damage;
 mod player;
@@ -13,7 +15,7 @@ mod tasks;
 mod turn;
 mod writes;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::fmt::Display;
 use std::panic::resume_unwind;
 use std::rc::Rc;
@@ -99,6 +101,8 @@ pub(crate) struct Invocation {
     pub writes: RefCell<writes::Writes>,
     reads: RefCell<reads::Reads>,
     calls: calls::Calls,
+    /// Shared by a handler and those that it calls, from its first call on.
+    tree: OnceCell<callees::SharedTree>,
     /// Kept here, and not in the unwinding's payload, so that user code cannot swallow it.
     halted: Cell<Option<Box<Ending>>>,
 }
@@ -124,6 +128,7 @@ impl Invocation {
             writes: RefCell::default(),
             reads: RefCell::default(),
             calls,
+            tree: OnceCell::new(),
             halted: Cell::default(),
         }
     }
@@ -152,8 +157,10 @@ impl Invocation {
             tasks,
             writes,
             reads,
+            tree,
             halted,
         } = self;
+        tree.take();
         (*record, *generator.get_mut(), *halted.get_mut()) = (None, None, None);
         *rules = Rules::Current;
         turn.clear();

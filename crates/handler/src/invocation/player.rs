@@ -18,12 +18,13 @@ use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Suspect;
 use twinrun_proto::limits::{BODY_BYTES, TAPE_BYTES};
-use twinrun_proto::outcome::{Ending, Refusal};
-use twinrun_proto::request::{Record, Request};
+use twinrun_proto::outcome::{Ending, Outcome, Refusal};
+use twinrun_proto::request::{Purpose, Record, Request};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Seal, Timestamp, codec};
 
+use super::callees::unwrap_hosted;
 use super::calls::{Calls, line};
 use super::reads::{OpenRead, Question, Reads};
 use super::second_try::SecondTry;
@@ -80,6 +81,7 @@ impl Seals {
 pub(crate) struct Player {
     invocation: Rc<Invocation>,
     seals: Seals,
+    hosted: Option<Box<HostedOn>>,
     role: Role,
     /// Absent until it starts, and once it has ended.
     handler: Option<LocalBoxFuture<'static, Ended>>,
@@ -97,10 +99,17 @@ pub(crate) struct Player {
     second_try: Option<Box<SecondTry>>,
 }
 
+/// What the copies of a [hosted](Purpose::Hosted) invocation attest in place of its own request and state.
+struct HostedOn {
+    request: Seal,
+    record: Option<Record>,
+}
+
 /// What a handler that has ended leaves behind, besides its [outcome](Player::outcome).
 pub(crate) struct Played {
     pub is_suspended: bool,
-    pub needs_prelude: bool,
+    /// It has to run again, after its prelude or with the entities that it calls.
+    pub is_postponed: bool,
     /// The events that it took which were not in its dispatch.
     pub added: Vec<Event>,
     pub transcript: Vec<String>,
@@ -122,9 +131,39 @@ impl Player {
         (step, seals): (Step, Seals),
         record: Option<Record>,
     ) -> Self {
+        if matches!(step.request.subject.purpose(), Some(Purpose::Hosted)) && seals.is_intact {
+            return Self::hosting(stage, role, salt, (step, seals), record);
+        }
+        Self::of(stage.start(role, salt, step, record), role, seals)
+    }
+
+    #[cold]
+    fn hosting(
+        stage: &mut Stage,
+        role: Role,
+        salt: Salt,
+        (mut step, mut seals): (Step, Seals),
+        record: Option<Record>,
+    ) -> Self {
+        let hosted = Box::new(HostedOn { request: step.request.subject.seal, record });
+        let (tree, record) = unwrap_hosted(&mut step, hosted.record.clone()).unzip();
+        seals.is_intact = tree.is_some();
+        let invocation = stage.start(role, salt, step, record.flatten());
+        // A prelude is given no state, so it lacks none.
+        if let Some(tree) = tree.filter(|_| role != Role::Prelude) {
+            invocation.tree.get_or_init(|| Rc::new(tree.into()));
+        }
+        let mut player = Self::of(invocation, role, seals);
+        player.hosted = Some(hosted);
+        player
+    }
+
+    #[inline]
+    fn of(invocation: Rc<Invocation>, role: Role, seals: Seals) -> Self {
         Self {
-            invocation: stage.start(role, salt, step, record),
+            invocation,
             seals,
+            hosted: None,
             role,
             handler: None,
             added: Vec::new(),
@@ -145,7 +184,7 @@ impl Player {
         stage.retire(invocation);
     }
 
-    /// The encoded [`Outcome`](twinrun_proto::outcome::Outcome), once the handler has ended.
+    /// The encoded [`Outcome`], once the handler has ended.
     pub fn outcome(&self) -> Ref<'_, [u8]> {
         Ref::map(self.invocation.writes.borrow(), |writes| &*writes.outcome)
     }
@@ -168,13 +207,17 @@ impl Player {
         self.seals.subject
     }
 
+    /// The state of the entity whose run this is, before this step.
+    #[inline]
     pub fn record(&self) -> Option<&Record> {
-        self.invocation.record.as_ref()
+        self.hosted.as_ref().map_or(&self.invocation.record, |hosted| &hosted.record).as_ref()
     }
 
     pub fn suspect(&self) -> Suspect {
         let state = (self.role != Role::Prelude).then(|| Record::seal_of(self.record()));
-        Suspect { request: self.step().request.subject.seal, state }
+        let request =
+            self.hosted.as_ref().map_or(self.step().request.subject.seal, |it| it.request);
+        Suspect { request, state }
     }
 
     /// Says that this handler is the one whose code runs next.
@@ -234,13 +277,15 @@ impl Player {
             self.finished.clear();
             ended = self.play_once(outside)?;
         }
+        let ended = self.invocation.join_calls(ended);
         self.encode_outcome(&ended);
         let transcript = self.invocation.calls.take_transcript();
         self.stop(outside);
         let ending = ended.err();
         let is_suspended = matches!(ending.as_deref(), Some(Ending::Suspend { .. }));
-        let needs_prelude = matches!(ending.as_deref(), Some(Ending::NeedsPrelude));
-        Some(Played { is_suspended, needs_prelude, added: take(&mut self.added), transcript })
+        let is_postponed =
+            matches!(ending.as_deref(), Some(Ending::NeedsPrelude | Ending::Borrow(_)));
+        Some(Played { is_suspended, is_postponed, added: take(&mut self.added), transcript })
     }
 
     #[inline]
@@ -330,6 +375,9 @@ impl Player {
             if let Some(ended) = ended {
                 return Some(self.untaken_event().map_or(ended, |ending| Err(ending.into())));
             }
+            if let Some(borrow) = self.invocation.missing_loans() {
+                return Some(Err(borrow));
+            }
             match self.at_standstill(outside) {
                 AfterStandstill::Made => {}
                 AfterStandstill::Waiting => return None,
@@ -343,7 +391,11 @@ impl Player {
         let Step { request, tape, .. } = &invocation.step;
         let damaged = if !self.seals.is_intact {
             Some("the request")
-        } else if !self.record().is_none_or(|record| record.is_intact(invocation.entity())) {
+        } else if !invocation
+            .record
+            .as_ref()
+            .is_none_or(|record| record.is_intact(invocation.entity()))
+        {
             Some("the state")
         } else if self.prelude_len() > tape.events.len()
             || !tape.events.iter().all(Event::is_intact)
@@ -355,18 +407,23 @@ impl Player {
         if let Some(what) = damaged {
             return Err(Box::new(Ending::BadInput { what: what.into() }));
         }
-        let start = invocation.host.app.find(request, self.record())?;
+        invocation.check_hosted()?;
+        let start = invocation.host.app.find(request, invocation.record.as_ref())?;
         self.handler = Some(start(invocation.clone()));
         self.grant_if_due();
         Ok(())
     }
 
     fn prelude_len(&self) -> usize {
-        self.step().tape.prelude.unwrap_or(0) as usize
+        self.step().tape.prelude_len()
     }
 
-    fn grant_if_due(&self) {
+    fn grant_if_due(&mut self) {
         if self.role != Role::Prelude && self.taken == self.prelude_len() {
+            // Loans answer no call. The handler finds them on its tape when it makes one.
+            let next = self.step().tape.events.get(self.taken);
+            self.taken +=
+                usize::from(next.is_some_and(|it| matches!(it.observed, Observed::Lent(_))));
             self.invocation.grant_turn();
         }
     }
@@ -616,5 +673,10 @@ fn describe(ending: &Ending) -> String {
         Ending::NeedsPrelude => "wait for a prelude".into(),
         Ending::OffTape { call, made } => format!("off the tape, whose #{call} is not {made}"),
         Ending::BadInput { what } => format!("{what} failed its seal"),
+        Ending::Borrow(wanted) => format!("wait for {} entities", wanted.entities.len()),
+        Ending::Joint(joint) => match codec::decode::<Outcome>(&joint.own.outcome) {
+            Ok(own) => format!("{}, with {} calls", describe(&own.ending), joint.parts.len()),
+            Err(malformed) => malformed.to_string(),
+        },
     }
 }

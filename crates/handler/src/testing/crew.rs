@@ -7,12 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use twinrun_proto::atomic::Wanted;
 use twinrun_proto::difference::Difference;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::limits::ATTEMPT_TIME;
 use twinrun_proto::outcome::{AttemptId, Ending, Member, Outcome};
 use twinrun_proto::request::Record;
-use twinrun_proto::tape::{Event, Observed};
+use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::{
     Dispatch, Events, FromWorker, Preludes, Replay, Run, Stamp, Step, ToWorker,
 };
@@ -38,6 +39,8 @@ pub(super) struct Crew {
 
 pub(super) enum Attempted {
     Agreed(Ending),
+    /// The handler has called entities whose states were not on this tape.
+    Borrows(Wanted, Tape),
     /// An injected fault spoiled it.
     Diverged,
     TimedOut,
@@ -129,6 +132,7 @@ impl Crew {
                 place: format!("call #{call}, which is not the one that an earlier run recorded"),
                 values: vec![(lead, made)],
             },
+            (None, Ending::Borrow(wanted)) => return Attempted::Borrows(*wanted, step.tape),
             (None, ending) => return Attempted::Agreed(ending),
         };
 

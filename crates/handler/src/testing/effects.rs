@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinrun_proto::effect::{Effect, EffectKey, News, Notice, Ruling};
-use twinrun_proto::request::{Purpose, Request};
+use twinrun_proto::request::{Purpose, Subject};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::{Entity, Name, Timestamp, codec};
 
@@ -65,9 +65,9 @@ impl TestKit {
         self.run_until(self.now());
     }
 
-    pub(super) fn track(&mut self, request: &Request, effect: Effect) -> EffectKey {
-        let key = EffectKey::new(SHARD, request.subject.id(), effect.ordinal);
-        let entity = request.subject.entity.clone();
+    pub(super) fn track(&mut self, subject: &Subject, effect: Effect) -> EffectKey {
+        let key = EffectKey::new(SHARD, subject.id(), effect.ordinal);
+        let entity = subject.entity.clone();
         let (issued, standing) = (self.now(), EffectState::Open);
         self.effects.insert(key, Tracked { effect, entity, answer: None, issued, standing });
         key

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rand::Rng;
 use twinrun_proto::effect::{EffectKey, Findings, Ruling};
 use twinrun_proto::limits::{ATTEMPT_TIME, RESUME_TIME, RETRIES};
-use twinrun_proto::outcome::{Commit, Ending};
-use twinrun_proto::request::{Bounce, Origin, Purpose, Request};
+use twinrun_proto::outcome::{Commit, Ending, Outgoing};
+use twinrun_proto::request::{Bounce, Origin, Purpose, Request, Subject};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::{Event, Tape};
 use twinrun_proto::timer::TimerId;
@@ -93,8 +93,14 @@ impl TestKit {
         request: &Request,
         inline: &mut Vec<EffectKey>,
     ) -> Result<Done, Rejection> {
-        let rejection = match self.attempt_until_agreed(request, inline) {
-            Ok(Ending::Commit(commit)) => return Ok(self.commit(request, commit, inline)),
+        let ending = match self.attempt_until_agreed(request, inline) {
+            Ok(Ending::Joint(joint)) => Ok(self.commit_callees(*joint)),
+            other => other,
+        };
+        let rejection = match ending {
+            Ok(Ending::Commit(commit)) => {
+                return Ok(Done::Committed(self.commit(&request.subject, commit, inline)));
+            }
             Ok(Ending::Answer { result }) => return Ok(Done::Committed(result)),
             Ok(Ending::Rule(ruling)) => return Ok(Done::Ruled(ruling)),
             Ok(Ending::Decline { reason }) => Rejection::Declined(reason),
@@ -113,12 +119,12 @@ impl TestKit {
         request: &Request,
         inline: &mut Vec<EffectKey>,
     ) -> Result<Ending, Rejection> {
-        let mut logged: Option<Tape> = None;
+        let (mut logged, mut lent): (Option<Tape>, Option<Tape>) = (None, None);
         let mut retries = 0..RETRIES;
         loop {
             let (now, seed) = (self.now(), self.rng.random());
             let fresh = Tape { began: now, turn: now, seed, prelude: None, events: Vec::new() };
-            let tape = logged.clone().unwrap_or(fresh);
+            let tape = logged.clone().or(lent.take()).unwrap_or(fresh);
             let step = Step { request: request.clone(), tape, resumed: logged.is_some() };
             let record = self.records.get(&request.subject.entity);
             match self.crew.attempt(step, record, &mut self.fakes) {
@@ -128,7 +134,7 @@ impl TestKit {
                             self.keep_waiting(key, ruling, inline.len() == 1)
                         }
                         _ => {
-                            let key = self.track(request, *effect);
+                            let key = self.track(&request.subject, *effect);
                             inline.push(key);
                             Some(self.perform_inline(key))
                         }
@@ -155,6 +161,7 @@ impl TestKit {
                     }
                     self.crew.clock = self.now() + RESUME_PAUSE;
                 }
+                Attempted::Borrows(wanted, tape) => lent = Some(self.lend(wanted, tape)?),
                 Attempted::Agreed(ending) => return Ok(ending),
                 Attempted::Diverged => {
                     self.divergences += 1;
@@ -175,36 +182,38 @@ impl TestKit {
         self.parked.retain(|parked| !parked.request.as_ref().is_some_and(is_it));
     }
 
-    fn commit(&mut self, request: &Request, commit: Commit, inline: &[EffectKey]) -> Done {
+    pub(super) fn commit(
+        &mut self,
+        subject: &Subject,
+        commit: Commit,
+        inline: &[EffectKey],
+    ) -> Bytes {
         let Commit { record, events, result, sends, effects, findings, .. } = commit;
-        let (entity, at) = (&request.subject.entity, record.at);
+        let (entity, at) = (&subject.entity, record.at);
         self.records.insert(entity.clone(), record);
         if !events.is_empty() {
             let events: Vec<Value> = serde_json::from_slice(&events).expect("events are JSON");
             self.events.entry(entity.clone()).or_default().extend(events);
         }
-        let has_caller = matches!(request.subject.origin, Origin::Client { .. });
+        let has_caller = matches!(subject.origin, Origin::Client { .. });
         for (place, send) in sends.into_iter().enumerate() {
             if let Some(timer) = send.cancelled_timer() {
                 self.cancel_timer(entity, timer);
                 continue;
             }
-            let purpose = match send.bounce {
-                Some(_) => Purpose::Bouncing,
-                None if send.is_timer_of(entity) => {
-                    Purpose::Timer(TimerId::new(request.subject.seal, place))
-                }
-                None => Purpose::Plain,
+            let (purpose, bounce) = match send.is_timer_of(entity) {
+                true => (Purpose::Timer(TimerId::new(subject.seal, place)), None),
+                false => Outgoing::purpose_of(send.bounce.as_deref()),
             };
             let request = self.send(send.to, send.handler, send.body, purpose);
-            self.bounces.extend(send.bounce.map(|name| (self.serial, (entity.clone(), name))));
+            self.bounces.extend(bounce.map(|name| (self.serial, (entity.clone(), name.into()))));
             if has_caller && send.delay.is_none() {
                 self.direct_sends.add(self.serial);
             }
             self.schedule(at + send.delay.unwrap_or_default(), Due::Send(request));
         }
         for effect in effects {
-            let key = self.track(request, effect);
+            let key = self.track(subject, effect);
             self.schedule(self.now(), Due::Perform(key));
         }
         for key in inline {
@@ -212,7 +221,7 @@ impl TestKit {
                 self.resolve(*key);
             }
         }
-        if let Some(Purpose::Repair(key)) = request.subject.purpose()
+        if let Some(Purpose::Repair(key)) = subject.purpose()
             && findings.performed(Findings::NOTIFIED).is_some()
         {
             self.resolve(key);
@@ -220,6 +229,6 @@ impl TestKit {
         for (id, performed) in findings.settled {
             self.settle_from_handler(entity, EffectKey { shard: SHARD, id }, performed);
         }
-        Done::Committed(result)
+        result
     }
 }

@@ -3,6 +3,7 @@
 //! Every invocation runs as several copies on the workers' own engine. A handler that is not
 //! deterministic fails the test, with the first call at which its copies differ.
 
+mod calls;
 mod confined;
 mod crew;
 mod direct_sends;

@@ -25,6 +25,10 @@ impl Lane {
             Ask::Read { entity, nonce } => {
                 self.ask_about_entity(asker, EntityAsk::Read { entity, nonce })
             }
+            Ask::ReadAll { first, others, nonce } => {
+                let entities = [first].into_iter().chain(others).collect();
+                self.ask_about_entity(asker, EntityAsk::ReadAll { entities, nonce })
+            }
             Ask::Recall { entity, key, nonce } => {
                 self.ask_about_entity(asker, EntityAsk::Recall { entity, key, nonce })
             }

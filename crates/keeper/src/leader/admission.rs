@@ -38,6 +38,7 @@ const PORTIONS: usize = 32;
 pub enum EntityAsk {
     Invoke(EncodedRequest),
     Read { entity: Entity, nonce: Seal },
+    ReadAll { entities: Vec<Entity>, nonce: Seal },
     Recall { entity: Entity, key: Name, nonce: Seal },
     Cancel(Cancellation),
 }
@@ -47,6 +48,7 @@ impl EntityAsk {
         match self {
             Self::Invoke(request) => request.entity(),
             Self::Read { entity, .. } | Self::Recall { entity, .. } => entity,
+            Self::ReadAll { entities, .. } => &entities[0],
             Self::Cancel(cancellation) => &cancellation.entity,
         }
     }
@@ -96,6 +98,15 @@ impl Admission {
                 Ok(()) => self.arrivals.push((asker, request)),
                 Err(refusal) => out.refuse(asker, request.seal(), *refusal),
             },
+            EntityAsk::ReadAll { entities, nonce } => {
+                queues.loans.read_all(env, asker, (entities, nonce), out)
+            }
+            EntityAsk::Read { entity, nonce } if queues.loans.is_lent(&entity) => {
+                out.counters.reads += 1;
+                let (bytes, read) =
+                    (tables.state_size(&entity)?, Item::Read { entity: entity.clone(), nonce });
+                queues.loans.ask_when_back(env, entity, ((asker, bytes), read), out);
+            }
             EntityAsk::Read { entity, nonce } => {
                 if proposal.questions.admit(env, asker, tables.state_size(&entity)?, out) {
                     out.counters.reads += 1;

@@ -49,6 +49,11 @@ pub enum Stage {
     Suspended,
 }
 
+slotmap::new_key_type! {
+    /// Names the entities that one invocation or one read must have borrowed.
+    pub struct NeedId;
+}
+
 /// What few invocations have.
 #[derive(Default)]
 pub struct Rare {
@@ -62,6 +67,11 @@ pub struct Rare {
     pub refused_askers: Option<usize>,
     /// It is a timer that was cancelled after it had fired. Replicas will leave out what its crew does.
     pub is_cancelled: bool,
+    /// The entities that it calls, and the size of their states.
+    pub need: Option<NeedId>,
+    pub borrowed_bytes: usize,
+    /// Another entity runs it. It stays open here so that its callers and their repeats find it.
+    pub is_delegated: bool,
 }
 
 /// What a queue needs to know of where a send comes from.
@@ -72,14 +82,25 @@ pub struct Sender {
     pub class: Class,
     /// It may run while its entity has orphans, and has no order to keep.
     pub is_repair: bool,
+    pub is_posting: bool,
 }
 
 impl Sender {
     #[inline]
     pub fn new(entity: &str, is_direct: bool, purpose: Purpose) -> Self {
-        let entity = Seal::of_bytes(entity.as_bytes()).0 as u32;
+        let entity = Self::hash_of(entity);
         let class = if is_direct { Class::DirectSend } else { Class::BackgroundSend };
-        Self { entity, class, is_repair: purpose.is_repair() }
+        Self {
+            entity,
+            class,
+            is_repair: purpose.is_repair(),
+            is_posting: matches!(purpose, Purpose::Posting),
+        }
+    }
+
+    #[inline]
+    pub fn hash_of(entity: &str) -> u32 {
+        Seal::of_bytes(entity.as_bytes()).0 as u32
     }
 }
 
@@ -103,7 +124,7 @@ impl Invocation {
 
     #[inline]
     pub fn of_send(send: ArrivingSend, arrived: Moment) -> Self {
-        let ArrivingSend { id, sender, to, handler, body, purpose } = send;
+        let ArrivingSend { id, sender, to, handler, body, purpose, .. } = send;
         Self::new(EncodedRequest::of_send(id, purpose, to, handler, body), Some(sender), arrived)
     }
 
@@ -121,6 +142,16 @@ impl Invocation {
     #[inline]
     pub fn has_diverged(&self) -> bool {
         !self.past().diverged.is_empty()
+    }
+
+    #[inline]
+    pub fn need(&self) -> Option<NeedId> {
+        self.rare.as_ref()?.need
+    }
+
+    /// Whether it has logged a step, and so can no longer be cancelled.
+    pub fn is_underway(&self) -> bool {
+        self.is_suspended() || self.rare.as_ref().is_some_and(|rare| rare.is_delegated)
     }
 
     /// Whether an operator has paused its handler. One that has issued an inline effect must go on.
@@ -165,6 +196,7 @@ impl Invocation {
     /// What it adds to a dispatch.
     pub fn bytes(&self) -> usize {
         let events = self.prelude.iter().flat_map(|prelude| &prelude.tape().events);
-        self.request.body_bytes() + events.map(Event::size).sum::<usize>()
+        let borrowed = self.rare.as_ref().map_or(0, |rare| rare.borrowed_bytes);
+        self.request.body_bytes() + borrowed + events.map(Event::size).sum::<usize>()
     }
 }

@@ -326,6 +326,12 @@ impl Leader {
             (&mut self.queues, &mut self.budget, &mut self.proposal),
             out,
         )?;
+        self.queues.poll_loans(
+            env,
+            (scheduler, tables),
+            (&mut self.budget, &mut self.proposal),
+            out,
+        )?;
         let (view, tuning) = (&env.view, &env.config.tuning);
         let it = Surroundings { now, view, tuning, threads: env.config.router.lanes().len() };
         // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.
@@ -382,6 +388,7 @@ impl Leader {
         let wakes = [
             self.waits.next_wake(now, &self.budget),
             self.proposal.next_wake(now),
+            self.queues.loans.next_wake(now),
             self.sends.next_wake(now),
             if env.view_trust.is_trusted() { by_view } else { Moment::NEVER },
         ];
@@ -461,6 +468,9 @@ impl Leader {
                 let Some((asker, held)) = self.proposal.questions.pop() else { return Ok(()) };
                 match answer {
                     Answer::Reading(statement) => sends.replies.answer_read(asker, statement, seal),
+                    Answer::Readings(statement) => {
+                        sends.replies.answer(asker.call(), &statement, seal)
+                    }
                     Answer::Unused(statement) => {
                         sends.replies.answer(asker.call(), &statement, seal)
                     }

@@ -2,6 +2,7 @@
 
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, SendAction, ShardAsk, TimerInfo};
 use twinrun_proto::client::Reply;
+use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::request::Purpose;
@@ -54,6 +55,9 @@ pub fn handle(
             Some(order) => {
                 let queued = tables.get(&QueuedKey(order.id))?;
                 let is_final = |send: &PendingSend| match order.action {
+                    _ if send.purpose == Purpose::Posting || send.purpose.is_step_of_call() => {
+                        false
+                    }
                     SendAction::Retry => false,
                     SendAction::Bounce => send.bounce.is_some(),
                     SendAction::Discard => !matches!(send.purpose, Purpose::Outcome(_)),
@@ -111,7 +115,13 @@ pub fn handle(
         }
         ShardAsk::Past(ask) => {
             let bytes = (128 * ask.limit() as usize).min(twinrun_shard::history::ANSWER_BYTES);
-            proposal.ask(env, (asker, bytes), Item::Past(ask), out);
+            match &ask {
+                PastAsk::History(HistoryAsk { entity, .. }) if queues.loans.is_lent(entity) => {
+                    let (entity, question) = (entity.clone(), ((asker, bytes), Item::Past(ask)));
+                    queues.loans.ask_when_back(env, entity, question, out)
+                }
+                _ => proposal.ask(env, (asker, bytes), Item::Past(ask), out),
+            }
             return Ok(());
         }
         ShardAsk::WatchFeed(seen) => return watchers.add(env, asker, seen, tables, out),

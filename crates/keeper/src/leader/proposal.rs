@@ -10,7 +10,7 @@ use twinrun_proto::stream::{Batch, SendId, StreamId};
 use twinrun_proto::{InvocationId, Moment, Seal, ShardId, limits};
 use twinrun_replication::consensus::TERMS_PER_RECOVERY;
 use twinrun_scheduler::Attestors;
-use twinrun_shard::entry::{self, EncodedTurn, EntryWriter, Item};
+use twinrun_shard::entry::{self, Atomic, EncodedTurn, EntryWriter, Item};
 use twinrun_shard::sends::Receiving;
 
 use super::questions::Questions;
@@ -78,7 +78,9 @@ impl Proposal {
 
     pub fn push_sized(&mut self, item: Item, bytes: usize) {
         let send = match &item {
-            Item::Receiving(Receiving::Park { send, .. }) => Some(*send),
+            Item::Receiving(Receiving::Park { send, .. }) | Item::Atomic(Atomic::Deliver(send)) => {
+                Some(*send)
+            }
             item => item.candidate().and_then(|candidate| candidate.subject.send_id()),
         };
         send.into_iter().for_each(|send| self.accept_through(send));

@@ -92,3 +92,22 @@ pub const FINISH_SPLIT_AGAIN: Backoff = Backoff::new(ms(20), ms(200));
 
 /// How often a leader looks for dated keys that are due to go. Their dates are whole seconds.
 pub const EXPIRE_KEYS_EVERY: Duration = Duration::from_secs(1);
+
+/// A request for a loan, or a recall, is sent again after this long without effect.
+pub const SIGNAL_AGAIN: Backoff = Backoff::new(ms(50), ms(400));
+/// How often a leader looks for those, and for loans that have been kept too long.
+pub const SWEEP_LOANS_EVERY: Duration = ms(20);
+/// How long an invocation may keep a recalled entity while it waits for others, beyond the time
+/// that loans have lately taken. It doubles whenever it runs out.
+pub const KEEP_RECALLED_FOR: Backoff = Backoff::new(ms(50), ms(6400));
+/// One that has all its entities is in its host's line, and would only have to start again.
+pub const KEEP_RECALLED_IN_LINE_FOR: Duration = ms(2000);
+/// A delegated invocation's host is asked about it after this long, in case it has lost it.
+pub const INQUIRE_OF_HOST: Backoff = Backoff::new(ms(1000), ms(64_000));
+/// A loan that is still wanted back after this long is asked for through the log, as its host may
+/// have lost the commit that took it.
+pub const REMIND_AFTER: Duration = ms(1000);
+/// An entity's demand is its count of atomic calls, halved in this time.
+pub const DEMAND_HALF_LIFE: Duration = ms(100);
+/// How long invocations are delegated to an entity that has said that it is busy.
+pub const INVITATION_LASTS: Duration = ms(2000);

@@ -150,8 +150,15 @@ impl Dispute {
 /// A library may make such a call only on its first use in a process, so a worker that has just
 /// started differs from the rest with nothing wrong in its machine.
 pub fn is_forbidden_call(report: &Report) -> bool {
-    let ending = ending(&report.outcome);
-    matches!(ending, Some(Ending::Fail { message }) if message.starts_with(FORBIDDEN_CALL))
+    failed_on_forbidden_call(&report.outcome)
+}
+
+fn failed_on_forbidden_call(outcome: &[u8]) -> bool {
+    match ending(outcome) {
+        Some(Ending::Fail { message }) => message.starts_with(FORBIDDEN_CALL),
+        Some(Ending::Joint(joint)) => failed_on_forbidden_call(&joint.own.outcome),
+        _ => false,
+    }
 }
 
 fn ending(outcome: &[u8]) -> Option<Ending> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use twinrun_proto::atomic::Rewritten;
 use twinrun_proto::encoded_record;
 use twinrun_proto::outcome::input_seal;
 use twinrun_proto::worker::ToWorker;
@@ -133,6 +134,9 @@ impl CrewAttempt {
         let at = agreed.len();
         let disputed = &self.steps[run.steps()][at];
         let mut step = self.dispatch.stamp.complete(index as u32, at as u32, disputed.decode());
+        let mut rewritten = Rewritten::default();
+        agreed.iter().for_each(|earlier| rewritten.note(&earlier.outcome));
+        rewritten.update(&mut step.tape);
         step.tape.events.extend(run.events_of(at).cloned());
         let record = state_after(self.input_of(run).unwrap_or_default(), agreed);
         let mut reports = run.reports.clone();

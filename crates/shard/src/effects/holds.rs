@@ -16,7 +16,7 @@ use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
 use crate::in_place::{OriginRef, SubjectRef};
 use crate::output::{Note, SendNote};
-use crate::rows::{Awaited, Hold, QueuedKey, Suspended, UncancelledKey};
+use crate::rows::{Awaited, Hold, HoldKey, QueuedKey, Suspended, UncancelledKey};
 
 /// A suspended invocation whose only effect is proven not to have happened, which is no answer to give
 /// a handler. It holds its entity no longer.
@@ -234,7 +234,7 @@ impl Effects<'_, '_> {
         entity: &Entity,
         change: impl FnOnce(&mut Hold) -> T,
     ) -> Result<T, Damaged> {
-        let mut slot = self.cx.tables.open_hold(entity)?;
+        let mut slot = self.cx.tables.open_lock(&HoldKey(entity))?;
         let none = || Hold { entity: entity.clone(), suspended: None, orphans: Vec::new() };
         let result = change(slot.row.get_or_insert_with(none));
         slot.row.take_if(|hold| hold.suspended.is_none() && hold.orphans.is_empty());

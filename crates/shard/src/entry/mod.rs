@@ -1,5 +1,6 @@
 //! The format of a log entry.
 
+mod atomic;
 pub(crate) mod packing;
 mod sends;
 pub(crate) mod split;
@@ -19,6 +20,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, TimelineId, Timestamp, codec};
 
+pub use self::atomic::Atomic;
 pub use self::sends::{Receiving, Sending};
 pub use self::writer::{EncodedTurn, EntryWriter};
 use crate::rows::TimerKey;
@@ -132,6 +134,7 @@ pub enum Item {
     UndatedReport(ClaimReport),
     Policies(Box<twinrun_proto::Sealed<twinrun_proto::order::Policies>>),
     Keys(KeyStep),
+    Atomic(Atomic),
 }
 
 /// The items about dated idempotency keys.

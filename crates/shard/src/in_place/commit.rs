@@ -7,9 +7,12 @@ use bumpalo::collections::Vec as ArenaVec;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use twinrun_proto::client::Sends;
+use twinrun_proto::codec;
 use twinrun_proto::effect::{Effect, Findings};
 use twinrun_proto::outcome::Member;
+use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::proof::{Concluded, Conclusion, End, Statement};
+use twinrun_proto::request::Purpose;
 use twinrun_proto::request::RecordRef;
 use twinrun_proto::{InvocationId, Seal, ShardId, Timestamp};
 
@@ -29,7 +32,7 @@ pub struct CommitRef<'a> {
     pub effects_and_findings: Option<Box<(Vec<Effect>, Findings)>>,
 }
 
-/// An [`Outgoing`](twinrun_proto::outcome::Outgoing) that borrows from its encoding.
+/// An [`Outgoing`] that borrows from its encoding.
 pub struct OutgoingRef<'a> {
     pub encoded: &'a [u8],
     pub to: &'a str,
@@ -78,9 +81,12 @@ impl<'a> OutgoingRef<'a> {
     pub fn put_pending(&self, from: &str, cause: Option<&str>, is_direct: bool, out: &mut Vec<u8>) {
         out.put_bytes(from.as_bytes());
         out.extend_from_slice(self.call);
-        // Its purpose is `Plain` or `Bouncing`.
-        out.push(self.bounce.is_some().into());
-        out.put_optional(self.bounce);
+        let (purpose, bounce) = Outgoing::purpose_of(self.bounce);
+        match purpose {
+            Purpose::Plain | Purpose::Bouncing => out.push(bounce.is_some().into()),
+            _ => codec::encode_into(&purpose, out),
+        }
+        out.put_optional(bounce);
         out.put_optional(cause);
         out.push(is_direct.into());
     }

@@ -5,6 +5,7 @@ mod history;
 mod home;
 mod ids;
 mod key;
+mod loans;
 mod sends;
 mod split;
 mod timers;
@@ -29,6 +30,7 @@ pub use self::home::Home;
 pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey};
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
+pub use self::loans::{Borrowed, BorrowedKey, Delegation, DelegationKey, Loan, LoanKey};
 pub use self::sends::*;
 pub use self::split::*;
 pub use self::timers::{LiveTimer, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey};
@@ -94,6 +96,9 @@ book! {
         b'p' PoliciesKey => twinrun_proto::order::Policies,
     }
     moves {
+        b'B' BorrowedKey<'_> => Borrowed: host,
+        b'J' DelegationKey => Delegation: request.subject.entity,
+        b'o' LoanKey<'_> => Loan: entity,
         b'Q' QueuedKey => Queued: send.to,
         b'N' InLineKey<'_> => InLine: to,
         b'W' OutstandingKey => Outstanding: send.from,

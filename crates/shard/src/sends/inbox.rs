@@ -19,8 +19,8 @@ use crate::context::{Context, Halt, ensure};
 use crate::in_place::{BatchRef, ContentRef, ProvenBatchRef, SubjectRef};
 use crate::output::{AnyStatement, Lost, Note, SendNote};
 use crate::rows::{
-    Inbound, InboundKey, Loss, Losses, LossesKey, Parked, ParkedExtra, PastStreamKey, ReleasedKey,
-    Retry, Side, StrikesKey,
+    BookKey, Inbound, InboundKey, Key, Loss, Losses, LossesKey, Parked, ParkedExtra, PastStreamKey,
+    Queued, QueuedKey, ReleasedKey, Retry, Side, StrikesKey,
 };
 use crate::split;
 use crate::tables::Slot;
@@ -67,6 +67,29 @@ impl<'e> Inbox<'e> {
         let may_run = received.parked().is_none_or(|parked| parked.retry != Retry::Never);
         ensure(may_run, "a send that may have had effects")?;
         Ok(received)
+    }
+
+    pub fn find_queued(
+        &mut self,
+        cx: &mut Context,
+        id: SendId,
+    ) -> Result<Option<Received<'e>>, Damaged> {
+        self.queue.find(cx, id)
+    }
+
+    /// Whether any queued send that is not parked passes this test. It reads the whole queue.
+    pub fn has_waiting(
+        &mut self,
+        cx: &mut Context,
+        is_it: impl Fn(&PendingSend) -> bool,
+    ) -> Result<bool, Damaged> {
+        for row in cx.tables.book_under(&[QueuedKey::PREFIX])? {
+            let Queued { send, parked, .. } = QueuedKey::decode(&row.value)?;
+            if parked.is_none() && is_it(&send) {
+                return Ok(true);
+            }
+        }
+        Ok(self.queue.still_fresh().any(|(_, send)| is_it(&send.to_pending())))
     }
 
     /// Ends a send that has committed, or that had nothing to do.
@@ -313,7 +336,7 @@ impl<'e> Inbox<'e> {
         Ok(())
     }
 
-    fn set_aside(&mut self, cx: &mut Context, received: &Received, parked: Parked) {
+    pub fn set_aside(&mut self, cx: &mut Context, received: &Received, parked: Parked) {
         self.queue.mark_parked(cx, received, parked);
         cx.output.note(SendNote::Parked(received.id));
     }

@@ -16,6 +16,7 @@ use crate::effects::Effects;
 use crate::in_place::SendRef;
 use crate::output::SendNote;
 use crate::rows::{InterventionKey, LossesKey, Parked, Retry};
+use crate::split;
 
 pub fn intervene(
     cx: &mut Context,
@@ -137,6 +138,12 @@ fn objection(
         }
         (_, Purpose::Outcome(_) | Purpose::Repair(_)) => {
             Some("an effect waits for this handler; deploy a build that can run it, and retry it")
+        }
+        (_, Purpose::Posting) if !received.parked().is_some_and(split::may_have_run) => Some(
+            "a posting is part of a payment that has committed; deploy a build that can run it, and retry it",
+        ),
+        (_, Purpose::Hosted | Purpose::Loan) if received.parked().is_none() => {
+            Some("this send is a step of an atomic call, which ends by itself")
         }
         (SendAction::Bounce, _) if bounce.is_none() => Some("this send has no bounce handler"),
         // The order may have been given, or repeated, since before the send paid.

@@ -10,6 +10,7 @@
 
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
+use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId, TrackedSend};
 use twinrun_proto::version::Version;
 
@@ -24,6 +25,11 @@ const MAY_HAVE_RUN: &str = "it may have run already, as the shard that held its 
 /// The sender asks again and again, which must not fill the stream to a shard that is down.
 const UNTAKEN_BEFORE_TRACE: u64 = 1 << 14;
 
+/// Whether a send is parked because a forced recovery may have repeated it.
+pub fn may_have_run(parked: &Parked) -> bool {
+    parked.reason == MAY_HAVE_RUN
+}
+
 pub fn forward(
     cx: &mut Context,
     outbox: &mut Outbox,
@@ -36,7 +42,8 @@ pub fn forward(
     if send.purpose.effect().is_some() && cx.entry.version < Version::SALVAGED_SENDS {
         return Ok(());
     }
-    let parked = (cx.entry.term >= TERMS_PER_RECOVERY)
+    // A step of a loan names its loan and its version, so the owner can tell a repeat by itself.
+    let parked = (cx.entry.term >= TERMS_PER_RECOVERY && send.purpose != Purpose::Loan)
         .then(|| Parked::new(MAY_HAVE_RUN.into(), Retry::OnRequest));
     pass_on(cx, outbox, Box::new(Queued { id, send, since: cx.entry.at, parked }))
 }

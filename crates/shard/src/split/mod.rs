@@ -51,7 +51,7 @@ use twinrun_proto::{ShardId, codec};
 pub(crate) use self::child::leave_parent;
 use self::control::Control;
 pub use self::fork::SAVED_FORKS_MIN;
-pub(crate) use self::forwarding::{forward, trace};
+pub(crate) use self::forwarding::{forward, may_have_run, trace};
 pub(crate) use self::parent::{Parent, StoreWork};
 pub use self::salvage::heirs;
 pub use self::shed::SurplusSum;

@@ -21,8 +21,8 @@ use self::overlay::Overlay;
 pub use self::state::{State, decode_state};
 use crate::address::{Address, EntityRef};
 use crate::rows::{
-    BookKey, Hold, HoldKey, Key, KeyWindow, KeyWindowKey, Layout, LayoutKey, RawKey, StrikesKey,
-    decode,
+    BookKey, DelegationKey, Hold, HoldKey, Key, KeyWindow, KeyWindowKey, Layout, LayoutKey,
+    LoanKey, RawKey, StrikesKey, decode,
 };
 use crate::sum::{Sum, row_digest};
 
@@ -35,6 +35,9 @@ pub const WARM_KEYS: usize = 32;
 const PORTION_BYTES: usize = 4 << 20;
 /// The store copies rows before their size is known, so this bounds how far a portion overshoots.
 const COPIED_AT_A_TIME: usize = 16;
+
+/// The kinds of row that keep an invocation from its turn.
+const LOCKS: [u8; 3] = [HoldKey::PREFIX, LoanKey::PREFIX, DelegationKey::PREFIX];
 
 /// One step of a listing.
 pub struct Portion<R> {
@@ -85,7 +88,7 @@ pub struct Tables {
     key_window: Option<KeyWindow>,
     dated_changes: DatedChanges,
     /// `None` until the store has been asked.
-    may_have_holds: Option<bool>,
+    may_have_locks: Option<bool>,
     faults: Faults,
     /// Earlier records, kept only while the `stale_state` fault needs them.
     earlier: Map<Entity, Bytes>,
@@ -105,7 +108,7 @@ impl Tables {
             unsplit: unsplit.into(),
             key_window: None,
             dated_changes: DatedChanges::new(),
-            may_have_holds: None,
+            may_have_locks: None,
             faults,
             earlier: Map::default(),
         }
@@ -248,22 +251,34 @@ impl Tables {
     }
 
     pub fn hold(&mut self, entity: &Entity) -> Result<Option<Hold>, Damaged> {
-        if self.may_have_holds()? { self.get(&HoldKey(entity)) } else { Ok(None) }
+        if self.may_have_locks()? { self.get(&HoldKey(entity)) } else { Ok(None) }
     }
 
-    /// Every turn asks, and in most shards no entity is ever held.
     #[inline]
-    pub(crate) fn may_have_holds(&mut self) -> Result<bool, Damaged> {
-        if let Some(known) = self.may_have_holds {
-            return Ok(known);
-        }
-        let holds = self.store.book(&[HoldKey::PREFIX][..]..&[HoldKey::PREFIX + 1][..], 1)?;
-        Ok(*self.may_have_holds.insert(!holds.is_empty()))
+    pub(crate) fn is_lent(&mut self, entity: &str) -> Result<bool, Damaged> {
+        Ok(self.may_have_locks()? && self.size_of(&LoanKey(entity))? > 0)
     }
 
-    pub(crate) fn open_hold(&mut self, entity: &Entity) -> Result<Slot<Hold>, Damaged> {
-        self.may_have_holds = Some(true);
-        self.open(&HoldKey(entity))
+    /// Whether there may be a row of one of the kinds in [`LOCKS`]. Every turn asks, and most shards
+    /// never have one.
+    #[inline]
+    pub(crate) fn may_have_locks(&mut self) -> Result<bool, Damaged> {
+        self.may_have_locks.map_or_else(|| self.look_for_locks(), Ok)
+    }
+
+    #[cold]
+    fn look_for_locks(&mut self) -> Result<bool, Damaged> {
+        let mut is_found = false;
+        for prefix in LOCKS {
+            is_found |= !self.store.book(&[prefix][..]..&[prefix + 1][..], 1)?.is_empty();
+        }
+        Ok(*self.may_have_locks.insert(is_found))
+    }
+
+    /// Opens a row of one of the kinds in [`LOCKS`], in order to make it.
+    pub(crate) fn open_lock<K: BookKey>(&mut self, key: &K) -> Result<Slot<K::Row>, Damaged> {
+        self.may_have_locks = Some(true);
+        self.open(key)
     }
 
     /// Fetches rows into the processor's cache together, which is far quicker than one by one.
@@ -376,9 +391,9 @@ impl Tables {
         old: Option<&[u8]>,
         new: Option<&[u8]>,
     ) {
-        // `hold` asks only the store, which would not know of a hold that is written here.
-        if table == Table::Metadata && key.first() == Some(&HoldKey::PREFIX) {
-            self.may_have_holds = Some(true);
+        // `look_for_locks` asks only the store, which would not know of one that is written here.
+        if table == Table::Metadata && key.first().is_some_and(|prefix| LOCKS.contains(prefix)) {
+            self.may_have_locks = Some(true);
         }
         let address = self.address(table, key);
         let old = row_digest(address.seal, old);

@@ -16,6 +16,7 @@ mod machine;
 mod node;
 mod output;
 mod query;
+mod read;
 mod recover;
 mod retention;
 mod sends;
@@ -48,6 +49,8 @@ pub enum Command {
     Get(Remote<get::Args>),
     /// Run a read-only handler on an entity
     Query(Remote<query::Args>),
+    /// Read several entities as of one instant
+    Read(Remote<read::Args>),
     /// Write an entity's commits as JSON Lines
     History(Remote<history::Args>),
     /// Write the change feed as JSON Lines
@@ -108,6 +111,7 @@ pub fn run(command: Command) -> ! {
         Command::History(remote) => {
             remote.run_about(|args| Some(args.entity.clone()), history::run)
         }
+        Command::Read(remote) => remote.run(read::run),
         Command::Changes(Remote { args, output, target }) => {
             finish(changes::run(args, &target), output)
         }

@@ -18,6 +18,7 @@ mod openapi;
 mod operator;
 mod orders;
 mod queries;
+mod reads;
 mod rig;
 mod rust_client;
 mod schemas;

@@ -1,5 +1,6 @@
 //! `twinrun backup`, `restore` and `export`, on real clusters.
 
+mod calls;
 mod cuts;
 mod effects;
 mod fixture;

@@ -2,6 +2,7 @@
 
 mod admin;
 mod builds;
+mod calls;
 mod feed;
 mod lab;
 mod mistakes;

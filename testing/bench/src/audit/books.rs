@@ -22,6 +22,8 @@ pub struct Books {
     touched: Vec<AtomicBool>,
     payouts: Mutex<LinkedList<Payout>>,
     doubts: Mutex<Vec<Operation>>,
+    /// Payments that were declined although their merchant is open. No balance would show those.
+    wrongly_declined: Mutex<Vec<Operation>>,
 }
 
 /// The books of one generator, fit to be stored and added to another's.
@@ -31,17 +33,19 @@ pub struct Extract {
     moved: Vec<(Account, i64)>,
     payouts: Vec<Payout>,
     doubts: Vec<Operation>,
+    wrongly_declined: Vec<Operation>,
 }
 
 impl Books {
     pub fn new(accounts: Accounts) -> Self {
         Self {
-            openings: Mutex::default(),
+            openings: Mutex::new([(accounts.closed(), 0), (accounts.fees(), 0)].into()),
             // Really written, or each page's first use would pause the load.
-            moved: (0..accounts.count()).map(|_| AtomicI64::new(black_box(0))).collect(),
-            touched: (0..accounts.count()).map(|_| AtomicBool::new(black_box(false))).collect(),
+            moved: (0..=accounts.fees()).map(|_| AtomicI64::new(black_box(0))).collect(),
+            touched: (0..=accounts.fees()).map(|_| AtomicBool::new(black_box(false))).collect(),
             payouts: Mutex::default(),
             doubts: Mutex::default(),
+            wrongly_declined: Mutex::default(),
             accounts,
         }
     }
@@ -60,10 +64,9 @@ impl Books {
     }
 
     pub fn record(&self, operation: &Operation, reply: &Reply) {
-        let Operation { kind, account, payee, amount, .. } = *operation;
+        let Operation { kind, account, amount, .. } = *operation;
         // What was declined or refused must have changed nothing, so it is audited too.
-        self.touch(account);
-        payee.map(|payee| self.touch(payee));
+        operation.accounts().for_each(|named| _ = self.touch(named));
         match (kind, reply) {
             (Kind::Read, _) => {}
             (_, Reply::InDoubt(_)) => self.doubts.lock().push(*operation),
@@ -72,10 +75,15 @@ impl Books {
                     .lock()
                     .push_back(Payout { operation: *operation, told: Told::of(reply) });
             }
+            (Kind::Pay | Kind::Purchase, Reply::Declined)
+                if operation.payee != Some(self.accounts.closed()) =>
+            {
+                self.wrongly_declined.lock().push(*operation);
+            }
             (Kind::Deposit, Reply::Committed { .. }) => self.add(account, amount),
             (_, Reply::Committed { .. }) => {
                 self.add(account, -amount);
-                payee.inspect(|payee| self.add(*payee, amount));
+                operation.credits().for_each(|(payee, amount)| self.add(payee, amount));
             }
             _ => {}
         }
@@ -85,12 +93,16 @@ impl Books {
         std::mem::take(&mut self.doubts.lock())
     }
 
+    pub(super) fn wrongly_declined(&self) -> Vec<Operation> {
+        self.wrongly_declined.lock().clone()
+    }
+
     pub(super) fn payouts(&self) -> Vec<Payout> {
         self.payouts.lock().iter().cloned().collect()
     }
 
     pub(super) fn touched(&self) -> Vec<Account> {
-        (0..self.accounts.count()).filter(|a| self.touched[*a as usize].load(Relaxed)).collect()
+        (0..=self.accounts.fees()).filter(|a| self.touched[*a as usize].load(Relaxed)).collect()
     }
 
     pub(super) fn balance_before_payouts(&self, account: Account) -> i64 {
@@ -105,10 +117,12 @@ impl Books {
             moved: self.touched().into_iter().map(moved).collect(),
             payouts: self.payouts(),
             doubts: self.doubts.lock().clone(),
+            wrongly_declined: self.wrongly_declined(),
         }
     }
 
-    pub fn absorb(&self, Extract { openings, moved, payouts, doubts }: Extract) {
+    pub fn absorb(&self, extract: Extract) {
+        let Extract { openings, moved, payouts, doubts, wrongly_declined } = extract;
         self.openings.lock().extend(openings);
         for (account, amount) in moved {
             self.touch(account);
@@ -116,6 +130,7 @@ impl Books {
         }
         self.payouts.lock().extend(payouts);
         self.doubts.lock().extend(doubts);
+        self.wrongly_declined.lock().extend(wrongly_declined);
     }
 
     fn add(&self, account: Account, amount: i64) {
@@ -140,11 +155,16 @@ mod tests {
         other.record(&transfer(3), &Reply::InDoubt("unavailable".into()));
         other.record(&Operation::new(Kind::Deposit, 1, None, 20), &done);
         other.record(&Operation::new(Kind::Withdraw, 0, None, 3), &done);
+        other.record(&Operation::payment(2, 3, 1, 100), &done);
+        books.record(&Operation::payment(2, 9, 1, 100), &Reply::Declined);
+        let wrong = Operation::payment(2, 3, 1, 100);
+        other.record(&wrong, &Reply::Declined);
         books.absorb(other.extract());
 
         let balances: Vec<_> =
             books.touched().into_iter().map(|a| books.balance_before_payouts(a)).collect();
-        assert_eq!(balances, [90, Accounts::FUNDS + 27, Accounts::FUNDS, Accounts::FUNDS]);
-        assert_eq!(books.take_doubts().len(), 1);
+        let funds = Accounts::FUNDS;
+        assert_eq!(balances, [90, funds + 30, funds - 100, funds + 97, 0]);
+        assert_eq!((books.take_doubts().len(), books.wrongly_declined()), (1, vec![wrong]));
     }
 }

@@ -81,6 +81,8 @@ impl Auditor<'_> {
                 audit.payouts = bank.counts;
                 audit.findings = bank.findings;
                 audit.findings.extend(wrong.into_iter().map(|(_, finding)| finding));
+                let declined = self.books.wrongly_declined().into_iter();
+                audit.findings.extend(declined.map(|it| format!("{it:?} was declined")));
                 return Ok(());
             }
             tokio::time::sleep(POLL).await;

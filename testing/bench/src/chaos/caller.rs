@@ -5,20 +5,27 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use futures_util::future::{join, join_all};
 use parking_lot::Mutex;
 use rand::Rng;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
-use twinrun_check::{Answer, Call, History, Micros, Operation, Read};
+use twinrun_check::{Answer, Call, History, Micros, Operation, Read, Snapshot};
 use twinrun_client::Client;
 use twinrun_client::proto::Name;
 
 use super::TIME_TO_FINISH;
+use super::circles::Round;
 use super::exchange::{Exchange, Verb};
 use super::findings::Findings;
 use super::workload::{Request, Workload};
 
 /// With this many open, new requests are left unsent, so that memory has a bound.
 const MAX_OPEN: usize = 300_000;
+/// Beside so many ordinary requests comes one round of atomic payments.
+const REQUESTS_PER_ROUND: u64 = 16;
+/// Payments among a few accounts wait for each other, so a long queue of them would only age.
+const MAX_ROUNDS: usize = 200;
 const TICK: Duration = Duration::from_millis(2);
 
 pub struct Caller {
@@ -27,15 +34,18 @@ pub struct Caller {
     start: Instant,
     calls: Mutex<Vec<Call>>,
     reads: Mutex<Vec<Read>>,
+    snapshots: Mutex<Vec<Snapshot>>,
     open: AtomicUsize,
+    rounds: Arc<Semaphore>,
     /// How many requests to send all at once at the next tick.
     flood: AtomicUsize,
 }
 
 impl Caller {
     pub fn new(exchange: Exchange, start: Instant) -> Self {
-        let (calls, reads, open, flood) = Default::default();
-        Self { exchange, start, calls, reads, open, flood }
+        let (calls, reads, snapshots, open, flood) = Default::default();
+        let rounds = Arc::new(Semaphore::new(MAX_ROUNDS));
+        Self { exchange, start, calls, reads, snapshots, open, rounds, flood }
     }
 
     pub fn client(&self) -> &Client {
@@ -50,13 +60,22 @@ impl Caller {
         self.flood.store(requests, SeqCst);
     }
 
-    pub async fn offer(self: Arc<Self>, mut workload: Workload, rate: f64, duration: Duration) {
-        let mut offered = 0;
+    pub async fn offer(
+        self: Arc<Self>,
+        mut workload: Workload,
+        rate: f64,
+        duration: Duration,
+        atomic: bool,
+    ) {
+        let (mut offered, mut payments) = (0, workload.for_payments());
         while let elapsed = self.start.elapsed()
             && elapsed < duration
         {
             let due = (elapsed.as_secs_f64() * rate) as u64;
             (offered..due).for_each(|_| self.offer_one(&mut workload));
+            for _ in (offered / REQUESTS_PER_ROUND..due / REQUESTS_PER_ROUND).filter(|_| atomic) {
+                self.offer_round(Round::draw(&mut payments));
+            }
             offered = due;
             for _ in 0..self.flood.swap(0, SeqCst) {
                 let request = workload.flooding_request();
@@ -77,6 +96,7 @@ impl Caller {
         }
         history.calls.extend(std::mem::take(&mut *self.calls.lock()));
         history.reads.extend(std::mem::take(&mut *self.reads.lock()));
+        history.snapshots.extend(std::mem::take(&mut *self.snapshots.lock()));
     }
 
     fn offer_one(self: &Arc<Self>, workload: &mut Workload) {
@@ -100,6 +120,39 @@ impl Caller {
             17 => self.revisit(Verb::Invoke, Some(Operation::Deposit { amount: 1 << 20 })),
             18 => self.spawn(|this| async move { this.cancel(twin).await }),
             _ => {}
+        }
+    }
+
+    /// Sends a round's payments at once. It reads their accounts meanwhile, and again afterwards.
+    fn offer_round(self: &Arc<Self>, Round { payments, accounts }: Round) {
+        let Ok(room) = self.rounds.clone().try_acquire_owned() else { return };
+        for twin in payments.iter().cloned() {
+            match rand::random_range(0..30) {
+                0 => self.spawn(|this| async move { this.conclude(twin, false).await }),
+                1 => self.spawn(|this| async move { _ = this.ask(Verb::Recall, &twin).await }),
+                2 => self.spawn(|this| async move { this.cancel(twin).await }),
+                3 => self.spawn(|this| async move { this.read(twin.account).await }),
+                _ => {}
+            }
+        }
+        self.spawn(|this| async move {
+            let paying = join_all(payments.into_iter().map(|payment| this.pay(payment)));
+            let reading = async {
+                sleep(Duration::from_micros(rand::random_range(0..20_000))).await;
+                this.read_all(&accounts).await;
+            };
+            join(paying, reading).await;
+            this.read_all(&accounts).await;
+            drop(room);
+        });
+    }
+
+    /// A payee that is read just after the reply is likely still lent, and its own row behind.
+    async fn pay(&self, payment: Request) {
+        let payee = payment.operation.credits()[0].0.clone();
+        self.conclude(payment, false).await;
+        if rand::random_ratio(1, 3) {
+            self.read(payee).await;
         }
     }
 
@@ -164,6 +217,14 @@ impl Caller {
         let sent = self.now();
         if let Some(state) = self.exchange.read(&account).await {
             self.reads.lock().push(Read { account, sent, answered: self.now(), state });
+        }
+    }
+
+    async fn read_all(&self, accounts: &[Name]) {
+        let sent = self.now();
+        if let Some(states) = self.exchange.read_all(accounts).await {
+            let (answered, states) = (self.now(), accounts.iter().cloned().zip(states).collect());
+            self.snapshots.lock().push(Snapshot { sent, answered, states });
         }
     }
 

@@ -217,7 +217,7 @@ fn bank_request(entry: Entry) -> Result<BankRequest, String> {
 }
 
 async fn read_accounts(history: &History, lanes: &Lanes) -> anyhow::Result<Vec<(Name, State)>> {
-    let mut named = BTreeSet::new();
+    let mut named: BTreeSet<_> = history.opening.iter().map(|(account, _)| account).collect();
     for call in &history.calls {
         named.insert(&call.account);
         named.extend(call.operation.credits().into_iter().map(|(to, _)| to));

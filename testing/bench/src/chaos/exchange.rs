@@ -10,12 +10,14 @@ use tokio::sync::Semaphore;
 use twinrun_check::{Answer, Committed, Operation, State};
 use twinrun_client::proto::client::Sends;
 use twinrun_client::proto::{Name, NodeId};
-use twinrun_client::{Client, Error, Invocation, Outcome, Question};
+use twinrun_client::{Client, Entity, Error, Invocation, Outcome, Question};
 use twinrun_mocks::{content_digest, risk};
 
+use super::circles::CLOSED;
 use super::findings::Findings;
 use super::workload::{Request, entity};
 use crate::load::{Http, Post};
+use crate::reply::Balance;
 use crate::web;
 
 /// One exchange in this many goes over HTTP, while a connection is free.
@@ -93,6 +95,14 @@ impl Exchange {
         })
     }
 
+    /// `None` if the read was not answered.
+    pub async fn read_all(&self, accounts: &[Name]) -> Option<Vec<State>> {
+        self.try_read_all(accounts).await.unwrap_or_else(|error| {
+            self.findings.note(format!("a read of {accounts:?} got a wrong reply: {error:#}"));
+            None
+        })
+    }
+
     async fn try_ask(&self, verb: Verb, request: &Request) -> anyhow::Result<Answer> {
         let Request { account, key, operation } = request;
         let (handler, body) = (operation.handler(), &operation.body());
@@ -159,6 +169,23 @@ impl Exchange {
         }
     }
 
+    async fn try_read_all(&self, accounts: &[Name]) -> anyhow::Result<Option<Vec<State>>> {
+        let entities: Vec<_> = accounts.iter().map(|account| entity(account)).collect();
+        match self.carry(|keeper| self.http.read_all(keeper, &entities)).await {
+            Carried::Answered(response) => states_of(&response, &entities),
+            Carried::Lost => Ok(None),
+            Carried::NotTried => match self.client.get_all_raw(&entities).await {
+                Ok(records) => {
+                    ensure!(records.len() == entities.len(), "{records:?}");
+                    let states = records.iter().map(|record| State::of(record.as_ref()));
+                    Ok(Some(states.collect::<Result<_, _>>()?))
+                }
+                Err(Error::Overloaded | Error::Unavailable(_)) => Ok(None),
+                Err(error) => bail!("{error:?}"),
+            },
+        }
+    }
+
     /// `send` is given the number of a keeper.
     async fn carry<F>(&self, send: impl FnOnce(usize) -> F) -> Carried
     where
@@ -188,6 +215,10 @@ fn vet(answer: &Answer, Request { account, operation, .. }: &Request) -> anyhow:
     };
     match answer {
         Answer::Committed { .. } => ensure!(!is_risky(), "a risky payment was committed"),
+        Answer::Declined { reason } if reason == "account_closed" => {
+            let pays_closed = operation.credits().iter().any(|(to, _)| **to == CLOSED);
+            ensure!(pays_closed, "it was declined for {reason:?}");
+        }
         Answer::Declined { reason } => {
             let expected = if is_risky() { "risk" } else { "insufficient_funds" };
             ensure!(reason == expected, "it was declined for {reason:?}");
@@ -236,7 +267,7 @@ fn state_of(response: &web::Answer) -> anyhow::Result<Option<State>> {
     #[derive(Deserialize)]
     struct Found {
         version: u64,
-        state: crate::reply::Balance,
+        state: Balance,
     }
     let body = checked_body(response)?;
     Ok(match response.status {
@@ -248,6 +279,30 @@ fn state_of(response: &web::Answer) -> anyhow::Result<Option<State>> {
         429 | 503 => None,
         status => bail!("{status} {}", body.escape_ascii()),
     })
+}
+
+fn states_of(response: &web::Answer, asked: &[Entity]) -> anyhow::Result<Option<Vec<State>>> {
+    #[derive(Deserialize)]
+    struct Found {
+        entities: Vec<Entry>,
+    }
+    #[derive(Deserialize)]
+    struct Entry {
+        entity: String,
+        version: u64,
+        state: Option<Balance>,
+    }
+    let body = checked_body(response)?;
+    let Found { entities } = match response.status {
+        200 => serde_json::from_slice(body)?,
+        429 | 503 => return Ok(None),
+        status => bail!("{status} {}", body.escape_ascii()),
+    };
+    let is_as_asked = asked.iter().map(Entity::to_string).eq(entities.iter().map(|it| &*it.entity));
+    ensure!(is_as_asked, "{}", body.escape_ascii());
+    let state =
+        |Entry { version, state, .. }| State { version, balance: state.map_or(0, |it| it.balance) };
+    Ok(Some(entities.into_iter().map(state).collect()))
 }
 
 fn checked_body(response: &web::Answer) -> anyhow::Result<&[u8]> {

@@ -1,18 +1,23 @@
 //! Real processes under load and faults, with every answer checked against the promises.
 //!
-//! [`workload`] draws requests, each [`caller`] sends them and records what came back, the
-//! [`nemesis`] breaks things meanwhile, and [`closing`] completes the record once it has stopped.
+//! [`workload`] and [`circles`] draw requests, each [`caller`] sends them and records what came back,
+//! a [`consumer`] follows the change feed, the [`nemesis`] breaks things meanwhile, and [`closing`]
+//! completes the record once it has stopped. The [`market`] checks posted fees by itself.
 //! [`twinrun_check`] judges that record. What is wrong on its face goes straight to [`Findings`].
 
 mod caller;
+mod circles;
 mod closing;
+mod consumer;
 mod exchange;
 mod expiry;
 mod findings;
+mod market;
 mod nemesis;
 mod report;
 mod workload;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +26,7 @@ use twinrun_check::History;
 use twinrun_client::proto::view::Role;
 
 use self::caller::Caller;
+use self::consumer::Consumer;
 use self::exchange::Exchange;
 use self::findings::Findings;
 pub use self::nemesis::FaultSet;
@@ -49,16 +55,24 @@ pub struct Options {
     pub faults: Vec<FaultSet>,
     /// Whether to add deposits whose keys expire during the run.
     pub dated_keys: bool,
+    /// Adds the circles, the market and the consumer of the feed.
+    pub atomic: bool,
 }
 
-/// `site` must be a new cluster of our own that allows faults.
-pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
+/// `site` must be a new cluster of our own that allows faults. `program` is `twinrun`.
+pub async fn run(site: &Site, program: &Path, options: Options) -> anyhow::Result<Report> {
     let (access, findings) = (site.access(), Arc::new(Findings::default()));
     let lanes = Lanes::start(site, options.rate.div_ceil(RATE_PER_THREAD) as usize).await?;
     let banks = Banks::from_now(&access.ca, site.banks()?).await?;
     let dated = Exchange::new(lanes.0[0].client.clone(), Http::new(site)?, findings.clone());
     if options.dated_keys {
         expiry::shorten_retention(&dated).await?;
+    }
+    let mut history = History::default();
+    if options.atomic {
+        (history.opening, history.circles) =
+            (circles::open(&lanes.0[0].client).await?, circles::all().collect());
+        market::open(&lanes.0[0].client).await?;
     }
     let wall_start = twinrun_client::admin::wall_clock();
     let (start, mut callers, mut offering) = (Instant::now(), Vec::new(), Vec::new());
@@ -67,10 +81,24 @@ pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
         let caller = Arc::new(Caller::new(exchange, start));
         let workload = Workload::new(options.seed, number, options.accounts);
         let rate = f64::from(options.rate) / lanes.0.len() as f64;
-        offering.push(lane.runtime.spawn(caller.clone().offer(workload, rate, options.duration)));
+        offering.push(lane.runtime.spawn(caller.clone().offer(
+            workload,
+            rate,
+            options.duration,
+            options.atomic,
+        )));
         callers.push(caller);
     }
 
+    let end = (start + options.duration).into();
+    let beside = options.atomic.then(|| {
+        let consumer = Consumer::new(program.into(), site.cluster_file().into());
+        (
+            tokio::spawn(market::trade_until(lanes.0[0].client.clone(), end)),
+            tokio::spawn(consumer.follow_until(end)),
+        )
+    });
+    let (trading, consuming) = beside.unzip();
     let nemesis = Nemesis::new(site, &callers[0], &findings)?;
     let status = |elapsed: Duration| {
         let open: usize = callers.iter().map(|caller| caller.open()).sum();
@@ -95,16 +123,32 @@ pub async fn run(site: &Site, options: Options) -> anyhow::Result<Report> {
         }
         Ok(())
     };
-    let (harm, ()) = tokio::try_join!(showing(status, troubled), expiring)?;
+    let (mut harm, ()) = tokio::try_join!(showing(status, troubled), expiring)?;
 
     let view = lanes.0[0].client.view();
-    let machines = view.with_role(Role::Worker).map(|(id, node)| (id, node.machine_id())).collect();
-    let mut history = History { copies: view.shape.copies.into(), machines, ..History::default() };
+    history.machines =
+        view.with_role(Role::Worker).map(|(id, node)| (id, node.machine_id())).collect();
+    history.copies = view.shape.copies.into();
     for caller in &callers {
         caller.finish_into(&mut history, &findings).await;
     }
+    if let Some(trading) = trading
+        && let Err(error) = trading.await?
+    {
+        findings.note(format!("the market failed: {error:#}"));
+    }
     let kills = closing::Kills { start: wall_start, kills: nemesis.kills() };
     closing::complete(&mut history, &lanes, &banks, &kills, &findings).await?;
+    if let Some(consuming) = consuming {
+        let caught_up = async { consuming.await??.catch_up().await };
+        match caught_up.await {
+            Ok(Consumer { commits, kills, .. }) => {
+                harm.other_faults.insert("feed consumer killed".into(), kills);
+                history.feed = Some(commits);
+            }
+            Err(error) => findings.note(format!("the feed's consumer failed: {error:#}")),
+        }
+    }
     nemesis.look_around().await?;
     eprintln!("checking {} calls", history.calls.len());
     Ok(Report::new(&options, &history, harm, &findings))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 use serde::Serialize;
-use twinrun_check::{Answer, History};
+use twinrun_check::{Answer, History, Operation};
 
 use super::Options;
 use super::findings::Findings;
@@ -21,6 +21,10 @@ pub struct Report {
     /// Every exchange about an ID, repeats and recalls included, by its answer.
     pub answers: BTreeMap<&'static str, u64>,
     pub reads: usize,
+    /// Those that committed.
+    pub atomic_payments: usize,
+    pub reads_of_several: usize,
+    pub feed_commits: usize,
     pub bank_requests: usize,
     /// Payouts that were listed as unknown, and settled from the bank's log.
     pub settled: usize,
@@ -40,6 +44,12 @@ impl Report {
         history.calls.iter().for_each(|call| *answers.entry(kind(&call.answer)).or_default() += 1);
         let ended = history.calls.iter().filter(|call| call.answer.is_final());
         let invocations = ended.map(|call| &call.key).collect::<HashSet<_>>().len();
+        let paid = history.calls.iter().filter(|call| {
+            matches!(
+                (&call.operation, &call.answer),
+                (Operation::Pay { .. }, Answer::Committed { .. })
+            )
+        });
         Self {
             seed: options.seed,
             seconds: options.duration.as_secs(),
@@ -48,6 +58,9 @@ impl Report {
             invocations_per_s: (invocations as f64 / options.duration.as_secs_f64()) as u64,
             answers,
             reads: history.reads.len(),
+            atomic_payments: paid.map(|call| &call.key).collect::<HashSet<_>>().len(),
+            reads_of_several: history.snapshots.len(),
+            feed_commits: history.feed.as_ref().map_or(0, Vec::len),
             bank_requests: history.bank.len(),
             settled: history.settlements.len(),
             harm,
@@ -91,6 +104,9 @@ impl fmt::Display for Report {
         writeln!(f, "{invocations} invocations ended, {invocations_per_s} a second")?;
         counts(f, "answers checked", &self.answers)?;
         writeln!(f, "{} reads and {} bank requests checked", self.reads, self.bank_requests)?;
+        let Self { atomic_payments, reads_of_several, feed_commits, .. } = self;
+        writeln!(f, "{atomic_payments} atomic payments and {reads_of_several} reads of several")?;
+        writeln!(f, "{feed_commits} commits read from the change feed")?;
         writeln!(f, "{} unknown payouts settled", self.settled)?;
         counts(f, "process faults", &harm.process_faults)?;
         counts(f, "other faults", &harm.other_faults)?;

@@ -1,4 +1,4 @@
-//! The requests: every handler of the ledger, on hot, warm and cold accounts.
+//! The requests: every handler of the ledger but `pay` and `close`, on hot, warm and cold accounts.
 
 use compact_str::format_compact;
 use rand::{Rng, SeedableRng};
@@ -43,6 +43,13 @@ impl Workload {
         Self { rng, stream, accounts, drawn: 0 }
     }
 
+    /// A workload with random numbers and keys of its own.
+    pub fn for_payments(&self) -> Self {
+        let (mut rng, stream) = (self.rng.clone(), self.stream + (1 << 16));
+        rng.set_stream(stream as u64);
+        Self { rng, stream, accounts: self.accounts, drawn: 0 }
+    }
+
     pub fn account(&mut self) -> Name {
         let numbers = match self.rng.random_range(0..10) {
             0 => 0..HOT,
@@ -85,7 +92,7 @@ impl Workload {
         Request { account: account_name(0), key: self.key(), operation }
     }
 
-    fn amount(&mut self) -> i64 {
+    pub fn amount(&mut self) -> i64 {
         self.rng.random_range(1..1000)
     }
 
@@ -94,7 +101,7 @@ impl Workload {
         format_compact!("{prefix}-{}", self.rng.random::<u32>())
     }
 
-    fn key(&mut self) -> Name {
+    pub fn key(&mut self) -> Name {
         self.drawn += 1;
         format_compact!("k{}-{}", self.stream, self.drawn)
     }

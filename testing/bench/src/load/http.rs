@@ -6,9 +6,11 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::json;
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use twinrun_client::Entity;
 
 use super::WAIT;
 use super::batch::{self, Batch};
@@ -158,6 +160,15 @@ impl Http {
         let (web, connections) = &self.keepers[keeper % self.keepers.len()];
         let _connection = connections.acquire().await;
         send(web, account, post).await
+    }
+
+    /// One read of several entities, to one keeper.
+    pub async fn read_all(&self, keeper: usize, entities: &[Entity]) -> anyhow::Result<Answer> {
+        let (web, connections) = &self.keepers[keeper % self.keepers.len()];
+        let _connection = connections.acquire().await;
+        let entities: Vec<_> = entities.iter().map(Entity::to_string).collect();
+        let (path, body) = (&["/v1/reads"], &serde_json::to_vec(&json!({"entities": entities}))?);
+        web.send(&Request { method: "POST", path, idempotency_key: None, body }).await
     }
 
     /// The wait for a connection is not part of [`TRY`]. Otherwise, behind a backlog, every request

@@ -30,17 +30,32 @@ impl Accounts {
         self.count
     }
 
+    /// One more account, which is never funded. The atomic mixes close it, and then try to pay it.
+    pub fn closed(&self) -> Account {
+        self.count
+    }
+
+    /// The last account, which is of the type `fees` and starts empty.
+    pub fn fees(&self) -> Account {
+        self.count + 1
+    }
+
     pub fn name(&self, account: Account) -> CompactString {
         let mut name = CompactString::new(&self.prefix);
-        name.push_str(itoa::Buffer::new().format(account));
+        match account.checked_sub(self.count) {
+            None => name.push_str(itoa::Buffer::new().format(account)),
+            Some(0) => name.push_str("closed"),
+            Some(_) => name.push_str("house"),
+        }
         name
     }
 
     pub fn entity(&self, account: Account) -> Entity {
-        Entity::new("account", &self.name(account)).expect("the prefix was checked")
+        let kind = if account == self.fees() { "fees" } else { "account" };
+        Entity::new(kind, &self.name(account)).expect("the prefix was checked")
     }
 
-    /// The inverse of [`Self::name`].
+    /// The inverse of [`Self::name`], for the funded accounts.
     pub fn number(&self, name: &str) -> Option<Account> {
         let account = name.strip_prefix(&self.prefix)?.parse().ok()?;
         (account < self.count && self.name(account) == name).then_some(account)

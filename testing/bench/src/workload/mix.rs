@@ -18,9 +18,21 @@ pub enum Mix {
     Hot,
     /// Transfers alone
     Transfer,
+    /// Atomic payments, which each call a merchant and post a fee to the house account
+    Atomic,
+    /// The same payments, all by one payer
+    AtomicHotPayer,
+    /// As `atomic`, but each payment calls the house account too
+    AtomicCalledFee,
 }
 
-/// How the `deposit` and `transfer` mixes choose accounts.
+impl Mix {
+    pub fn is_atomic(self) -> bool {
+        matches!(self, Self::Atomic | Self::AtomicHotPayer | Self::AtomicCalledFee)
+    }
+}
+
+/// How every mix but `halvard` chooses accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Keys {
@@ -60,6 +72,8 @@ pub(super) struct Dealer {
     payers: Popularity,
     payees: Popularity,
     house: Account,
+    closed: Account,
+    fees: Account,
     house_share: f64,
     read_share: f64,
     has_dated_keys: bool,
@@ -73,7 +87,9 @@ impl Dealer {
         let uniform = keys == Keys::Uniform && mix != Mix::Halvard;
         let payees = Popularity::new(accounts, if uniform { 0.0 } else { 0.99 }, rng);
         let payers = match mix {
-            Mix::Halvard => Popularity::new(accounts, 0.8, rng),
+            Mix::Halvard | Mix::Atomic | Mix::AtomicHotPayer | Mix::AtomicCalledFee => {
+                Popularity::new(accounts, if uniform { 0.0 } else { 0.8 }, rng)
+            }
             _ => payees.clone(),
         };
         let reads = workload.reads_per_invocation();
@@ -82,6 +98,8 @@ impl Dealer {
             payers,
             payees,
             house,
+            closed: accounts.closed(),
+            fees: accounts.fees(),
             house_share,
             read_share: reads / (1.0 + reads),
             has_dated_keys,
@@ -101,12 +119,28 @@ impl Dealer {
         let amount = rng.random_range(1..=10_000);
         let (kind, account, payee) = match self.mix {
             Mix::Halvard => return self.halvard(amount, rng),
+            Mix::Atomic | Mix::AtomicHotPayer | Mix::AtomicCalledFee => {
+                return self.payment(amount + 1, rng);
+            }
             Mix::Deposit => (Kind::Deposit, self.payees.draw(rng), None),
             Mix::Hot if rng.random() => (Kind::Deposit, self.house, None),
             Mix::Hot => (Kind::Withdraw, self.house, None),
             Mix::Transfer => (Kind::Transfer, self.payers.draw(rng), Some(self.payees.draw(rng))),
         };
         Operation::new(kind, account, payee, amount)
+    }
+
+    fn payment(&self, amount: i64, rng: &mut impl Rng) -> Operation {
+        let merchant = if rng.random_ratio(1, 100) { self.closed } else { self.payees.draw(rng) };
+        let payer =
+            if self.mix == Mix::AtomicHotPayer { self.house } else { self.payers.draw(rng) };
+        match self.mix {
+            Mix::AtomicCalledFee => Operation::payment(payer, merchant, self.house, amount),
+            _ => Operation {
+                kind: Kind::Purchase,
+                ..Operation::payment(payer, merchant, self.fees, amount)
+            },
+        }
     }
 
     fn halvard(&self, amount: i64, rng: &mut impl Rng) -> Operation {
@@ -178,6 +212,21 @@ mod tests {
         assert_near(payees[1].1, 0.8 * zipf_top_share(0.99));
         let payers = operations.iter().filter(|operation| operation.kind != Kind::Deposit);
         assert_near(top(payers.map(|operation| operation.account))[0].1, zipf_top_share(0.8));
+    }
+
+    #[test]
+    fn the_atomic_mixes_have_their_stated_shape() {
+        let payments = deal(&million(Mix::Atomic, 7));
+        let merchants = || payments.iter().filter_map(|payment| payment.payee);
+        assert_near(shares(merchants())[&1_000_000], 0.01);
+        assert_near(top(merchants())[0].1, 0.99 * zipf_top_share(0.99));
+        assert_near(top(payments.iter().map(|it| it.account))[0].1, zipf_top_share(0.8));
+        let mut hot_payer = None;
+        for (payment, turned) in payments.iter().zip(deal(&million(Mix::AtomicHotPayer, 7))) {
+            assert_eq!([payment.fee_payee, turned.fee_payee], [Some(1_000_001); 2]);
+            assert_eq!(turned.account, *hot_payer.get_or_insert(turned.account));
+            assert!(payment.credits().all(|(_, amount)| amount > 0));
+        }
     }
 
     #[test]

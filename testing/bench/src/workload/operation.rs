@@ -15,6 +15,9 @@ pub enum Kind {
     Withdraw,
     Payout,
     PayoutNow,
+    Pay,
+    Purchase,
+    Close,
     Read,
 }
 
@@ -28,6 +31,9 @@ impl Kind {
             Self::Withdraw => "withdraw",
             Self::Payout => "payout",
             Self::PayoutNow => "payout_now",
+            Self::Pay => "pay",
+            Self::Purchase => "purchase",
+            Self::Close => "close",
             Self::Read => "read",
         }
     }
@@ -37,15 +43,34 @@ impl Kind {
 pub struct Operation {
     pub kind: Kind,
     pub account: Account,
-    /// Who is credited, for a transfer or an authorization.
+    /// Who is credited, for a transfer, an authorization or a payment.
     pub payee: Option<Account>,
+    /// Who gets a payment's second leg, which is a part of the amount.
+    pub fee_payee: Option<Account>,
     pub amount: i64,
     pub key: Key,
 }
 
 impl Operation {
     pub fn new(kind: Kind, account: Account, payee: Option<Account>, amount: i64) -> Self {
-        Self { kind, account, payee, amount, key: Key::random() }
+        Self { kind, account, payee, fee_payee: None, amount, key: Key::random() }
+    }
+
+    /// A `pay` with two legs. The amount is at least 2.
+    pub fn payment(payer: Account, merchant: Account, fee_payee: Account, amount: i64) -> Self {
+        Self { fee_payee: Some(fee_payee), ..Self::new(Kind::Pay, payer, Some(merchant), amount) }
+    }
+
+    /// Who is credited, and with how much. A fee is 3%, rounded up.
+    pub fn credits(&self) -> impl Iterator<Item = (Account, i64)> + use<> {
+        let fee = self.fee_payee.map(|payee| (payee, (3 * self.amount + 99) / 100));
+        let rest = self.amount - fee.map_or(0, |(_, fee)| fee);
+        self.payee.map(|payee| (payee, rest)).into_iter().chain(fee)
+    }
+
+    /// Every account that it names.
+    pub fn accounts(&self) -> impl Iterator<Item = Account> + use<> {
+        [Some(self.account), self.payee, self.fee_payee].into_iter().flatten()
     }
 
     /// Where a payout goes. The bank refuses one in twenty, so that refunds are audited too.
@@ -61,10 +86,32 @@ impl Operation {
             Kind::Transfer => [r#","to":""#, &payee, r#""}"#],
             Kind::Authorize => [r#","currency":"EUR","merchant":""#, &payee, r#""}"#],
             Kind::Payout | Kind::PayoutNow => [r#","destination":""#, self.destination(), r#""}"#],
+            Kind::Pay => return self.legs(accounts),
+            Kind::Purchase => return self.purchase(accounts),
+            Kind::Close => return Bytes::from_static(b"{}"),
             Kind::Read => return Bytes::new(),
         };
         let mut digits = itoa::Buffer::new();
         [r#"{"amount":"#, digits.format(self.amount), before, text, after].concat().into()
+    }
+
+    fn purchase(&self, accounts: &Accounts) -> Bytes {
+        let mut legs = self.credits().map(|(payee, amount)| (accounts.name(payee), amount));
+        let [(merchant, amount), (house, fee)] = [(); 2].map(|()| legs.next().unwrap_or_default());
+        format!(
+            r#"{{"amount":{amount},"fee":{fee},"fee_account":"{house}","merchant":"{merchant}"}}"#
+        )
+        .into()
+    }
+
+    fn legs(&self, accounts: &Accounts) -> Bytes {
+        let (mut body, mut digits) = (String::with_capacity(128), itoa::Buffer::new());
+        for (payee, amount) in self.credits() {
+            let before = if body.is_empty() { r#"{"legs":["# } else { "," };
+            let (amount, payee) = (digits.format(amount), accounts.name(payee));
+            body.extend([before, r#"{"amount":"#, amount, r#","to":""#, &payee, r#""}"#]);
+        }
+        (body + "]}").into()
     }
 
     pub fn invocation(&self, accounts: &Accounts) -> Invocation {
@@ -90,8 +137,13 @@ mod tests {
     #[test]
     fn bodies_are_canonical() {
         let accounts = Accounts::new("a", 9).unwrap();
-        for kind in [Kind::Transfer, Kind::Authorize, Kind::Deposit, Kind::Payout] {
-            let body = Operation::new(kind, 1, Some(2), 30).body(&accounts);
+        let kinds = [Kind::Transfer, Kind::Authorize, Kind::Deposit, Kind::Payout];
+        let operations = kinds.map(|kind| Operation::new(kind, 1, Some(2), 30));
+        let payment = Operation::payment(1, 2, 3, 30);
+        for operation in
+            operations.into_iter().chain([payment, Operation { kind: Kind::Purchase, ..payment }])
+        {
+            let body = operation.body(&accounts);
             assert_eq!(canonicalize(&body).unwrap(), body);
         }
     }

@@ -36,7 +36,7 @@ impl State for Desk {
     const TYPE: &'static str = "desk";
 }
 
-pub struct Poll(pub usize);
+pub(crate) struct Poll(pub usize);
 
 impl Lookup for Poll {
     const SERVICE: &'static str = "risk";
@@ -62,6 +62,7 @@ pub fn app(worker: Host) -> App {
         stamp(&cx, "Whim", &slip).await.map(|()| answer)
     };
     let app = crate::diaries::register(crate::tickets::register(twinrun_ledger::app()));
+    let app = crate::purses::register(app);
     super::floods::register(super::order::register(super::slow::register(app)))
         .public("Timer", timer)
         .public("Offer", offer)

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use handlers::Desk;
+pub(crate) use handlers::Poll;
 use handlers::Slip;
 pub(crate) use handlers::app;
 use rand::Rng;

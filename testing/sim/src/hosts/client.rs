@@ -8,7 +8,7 @@ use twinrun_check::Operation;
 use twinrun_client::calls::{Calls, Patience};
 use twinrun_client::{Answer, Error, Question};
 use twinrun_proto::view::View;
-use twinrun_proto::{Moment, Name, NodeId};
+use twinrun_proto::{Entity, Moment, Name, NodeId};
 
 use super::Chore;
 use crate::network::Message;
@@ -34,6 +34,10 @@ pub enum Purpose {
     Errand(usize),
     Diary(usize),
     Ticket(usize),
+    /// The order with this number among the purses.
+    Payment(usize),
+    /// A read of this purse, or of them all.
+    Purses(Option<Entity>),
     /// The simulator itself waits for it, under this number.
     Awaited(usize),
     /// A worker's report on a claim, which the worker forgets once it is committed.

@@ -6,12 +6,14 @@ mod waits;
 
 use std::sync::Arc;
 
+use twinrun_proto::atomic::Wanted;
 use twinrun_proto::client::Reply;
+use twinrun_proto::codec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Incident;
-use twinrun_proto::outcome::Ending;
+use twinrun_proto::outcome::{Ending, Outcome};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{InvocationId, limits};
 use twinrun_scheduler::{
@@ -31,6 +33,7 @@ use crate::env::Env;
 use crate::out::Out;
 
 const CANNOT_RESUME: &str = "this build cannot resume the invocation";
+const CALLS_KEEP_CHANGING: &str = "the handler calls other entities each time that it runs";
 
 pub struct Endings<'a, G> {
     pub env: &'a Env,
@@ -179,9 +182,9 @@ impl<G: Guessed> Endings<'_, G> {
         if let Some(step) = void_from {
             (agreed, stop) = (&agreed[..agreed.len().min(step - logged)], Stop::Together);
         }
-        // The steps after a send that turns out to need a prelude may have passed it, so they run again.
+        // The steps after a send that turns out to need a prelude or a loan may have passed it, so they run again.
         let is_passed = |(slot, step): (&Slot, &Agreed)| {
-            matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude))
+            matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude | Ending::Borrow(_)))
                 && self.queues.open[*slot].sender.is_some()
         };
         let passed = slots.iter().zip(agreed).position(is_passed);
@@ -249,11 +252,23 @@ impl<G: Guessed> Endings<'_, G> {
         invocation.agreed = self.env.now.moment;
         self.out.counters.early_sends += u64::from(invocation.stage == Stage::Guessed);
         self.scheduler.note_agreed(&invocation.request);
-        let mut suspended = None;
+        if let Some(Ending::Borrow(wanted)) = agreed.uncommitted.as_deref() {
+            self.borrow(slot, Wanted::clone(wanted));
+            return Ok(());
+        }
+        self.queues.release_loans(slot);
+        let (invocation, mut suspended) = (&mut self.queues.open[slot], None);
         match agreed.uncommitted.as_deref() {
             None | Some(Ending::Decline { .. }) => {}
             Some(Ending::Fail { message }) => {
                 self.out.meter.record_error(self.env.now.wall, &invocation.request, message);
+            }
+            Some(Ending::Joint(joint)) => {
+                if let Ok(Outcome { ending: Ending::Fail { message }, .. }) =
+                    codec::decode(&joint.own.outcome)
+                {
+                    self.out.meter.record_error(self.env.now.wall, &invocation.request, &message);
+                }
             }
             Some(Ending::Rule(_)) => {}
             Some(Ending::Answer { .. }) => self.out.counters.reads += 1,
@@ -295,6 +310,13 @@ impl<G: Guessed> Endings<'_, G> {
             self.queues.open[slot].set_aside(self.budget);
         }
         Ok(())
+    }
+
+    fn borrow(&mut self, slot: Slot, wanted: Wanted) {
+        match self.queues.borrow_for(self.env, slot, wanted) {
+            true => self.queues.keep_place(slot),
+            false => self.put_off(slot, CALLS_KEEP_CHANGING.into()),
+        }
     }
 
     fn expire(&mut self, slot: Slot, by: &Attestors, agreed: &Agreed, time: WitnessedTime) {

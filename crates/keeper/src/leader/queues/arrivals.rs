@@ -21,6 +21,10 @@ impl Queues {
         if !self.layout.owns(&send.to) {
             return false;
         }
+        if send.purpose.is_step_of_call() {
+            self.loans.add_send(send);
+            return true;
+        }
         let is_kept = send.body.len() <= LARGE_BYTES
             // Release 0.1 may have run it already, which the replicas find when they take the batch.
             && send.id.stream.epoch != Epoch::RELEASED
@@ -33,7 +37,10 @@ impl Queues {
     }
 
     pub fn add_stored_send(&mut self, Queued { id, send, .. }: Queued) {
-        self.add_row(&ArrivingSend::new(id, &send));
+        match ArrivingSend::new(id, &send) {
+            send if send.purpose.is_step_of_call() => self.loans.add_send(send),
+            send => self.add_row(&send),
+        }
     }
 
     /// An operator may end this send, so it must run only if its row is still there. It stays open
@@ -89,6 +96,7 @@ impl Guesser for Queues {
     /// A prelude would ask an outside service on behalf of a send that may never exist.
     fn may_guess(&self, send: &ArrivingSend) -> bool {
         self.layout.owns(&send.to)
+            && !send.purpose.is_step_of_call()
             && self.would_run_soon(send)
             && !self.preludes.is_expected(|| send.kind())
     }

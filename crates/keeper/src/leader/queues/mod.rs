@@ -10,12 +10,14 @@
 //! | `entities`, `queue` | What waits for each entity, and which of it goes into its next run. |
 //! | `arrivals` | Queues sends, proven or guessed. |
 //! | `preludes` | Follows the invocations that look something up before their turn. |
+//! | `loans` | Lends and borrows the entities of atomic calls. |
 //! | `starting` | Hands runs to the scheduler, as far as the budget has room. |
 //! | `runs` | Follows each run until it is confirmed or void. |
 //! | `slow` | Finds the work that waits long, for the budget to set aside. |
 
 mod arrivals;
 mod entities;
+mod loans;
 mod open;
 mod prefetch;
 mod preludes;
@@ -37,6 +39,7 @@ use twinrun_shard::Tables;
 use twinrun_shard::split::Layout;
 
 use self::entities::{Entities, Named, QueueId};
+use self::loans::Loans;
 use self::open::Open;
 pub use self::open::Slot;
 use self::preludes::Preludes;
@@ -54,6 +57,7 @@ pub struct Queues {
     pub view: Arc<View>,
     pub open: Open,
     pub runs: SlotMap<RunId, Running>,
+    pub loans: Loans,
     entities: Entities,
     preludes: Preludes,
     slow_calls: SlowCalls,
@@ -86,6 +90,7 @@ impl Queues {
         let mut this = Self {
             open,
             runs: SlotMap::default(),
+            loans: Loans::default(),
             entities: Entities::default(),
             preludes: Preludes::new(office),
             slow_calls: SlowCalls::default(),
@@ -99,13 +104,15 @@ impl Queues {
             keeping_place: Vec::new(),
             job_steps: Vec::new(),
         };
-        for slot in calls {
+        let delegated = this.load_loans(env.now.moment, tables)?;
+        for slot in calls.into_iter().chain(delegated) {
             let call = &mut this.open[slot];
             let account = Class::Call.of(call.request.kind());
             call.permit = Some(budget.issue(account, None, Amount::of_call(&call.request)));
             call.set_aside(budget);
         }
         ready.into_iter().for_each(|entity| this.wake(entity));
+
         Ok(this)
     }
 
@@ -121,6 +128,7 @@ impl Queues {
     #[inline]
     pub fn close(&mut self, id: InvocationId) -> Option<Invocation> {
         let (slot, invocation) = self.open.remove(id)?;
+        invocation.need().inspect(|need| self.loans.forget(*need));
         if invocation.stage == Stage::Away {
             let sends = &mut self.entities.wake(name_of(&invocation)).sends;
             sends.retain(|(_, send)| *send != WaitingSend::Open(slot));
@@ -138,10 +146,10 @@ impl Queues {
     }
 
     /// Closes a call or a send wherever it is, so that nothing more of it is logged. One that has issued
-    /// an inline effect must go on, and stays.
+    /// an inline effect, or is delegated, must go on, and stays.
     pub fn withdraw(&mut self, id: InvocationId) -> Option<Invocation> {
         self.open.strikes.remove(&id);
-        let slot = self.open.find(id).filter(|slot| !self.open[*slot].is_suspended())?;
+        let slot = self.open.find(id).filter(|slot| !self.open[*slot].is_underway())?;
         let invocation = self.close(id)?;
         let queue = self.entities.wake(name_of(&invocation));
         queue.calls.retain(|waiting| *waiting != slot);

@@ -353,7 +353,7 @@ mod tests {
             let request = Request::new(queue.entity.clone(), origin, name.into(), "".into());
             let mut step = Invocation::new(EncodedRequest::new(&request), None, Moment(0));
             let (entity, is_repair) = (name.as_bytes()[0].into(), name.starts_with('r'));
-            let sender = Sender { entity, class: Class::DirectSend, is_repair };
+            let sender = Sender { entity, class: Class::DirectSend, is_repair, is_posting: false };
             step.sender = Some(sender);
             let slot = self.open.insert(step);
             match name.starts_with('c') {

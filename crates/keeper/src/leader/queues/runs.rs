@@ -41,6 +41,9 @@ pub struct Running {
     pub permits: Permits,
     /// It may stop early, or its replicas may not write what its crew did, so no run may follow it.
     pub is_closed: bool,
+    /// It runs on borrowed states, which must not be returned meanwhile. No run may follow it, as a
+    /// crew does not keep what it writes to them.
+    pub has_loans: bool,
     /// `None` while it is at its crew.
     pub back: Option<Box<RunEnded>>,
 }
@@ -99,7 +102,10 @@ impl Running {
     fn is_doubtful(&self) -> bool {
         let is_short =
             |it: &RunEnded| it.stop != Stop::Together || it.agreed.len() != self.steps.len();
-        self.is_closed || self.void_from.is_some() || self.back.as_deref().is_some_and(is_short)
+        self.is_closed
+            || self.has_loans
+            || self.void_from.is_some()
+            || self.back.as_deref().is_some_and(is_short)
     }
 }
 
@@ -147,7 +153,11 @@ impl Queues {
     /// A run may wait for workers for any time, so a pause voids it from its first paused step on.
     pub(super) fn void_paused_steps(&mut self) {
         for run in self.runs.values_mut() {
-            let is_paused = |at: &usize| self.open[run.steps[*at]].is_paused(&self.view);
+            let is_paused = |at: &usize| {
+                let step = &self.open[run.steps[*at]];
+                // It was told of the pauses that held when it started, and may call any handler.
+                step.is_paused(&self.view) || step.need().is_some()
+            };
             let paused = (run.logged..run.void_from.unwrap_or(run.steps.len())).find(is_paused);
             run.void_from = paused.or(run.void_from);
         }

@@ -41,6 +41,7 @@ impl Queues {
         scheduler: &mut Scheduler,
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
+        self.check_loans(env.now.moment, tables)?;
         let now = env.now.moment;
         while self.searches.first().is_some_and(|(at, _)| *at <= now)
             && let Some((_, entity)) = self.searches.pop_first()
@@ -117,10 +118,14 @@ impl Queues {
             get_in_line(&mut self.lines, for_state, (id, &mut self.entities[id]));
             return Ok(());
         }
+        let hold = tables.hold(&self.entities[id].entity)?;
+        if hold.is_none() && !self.may_run_beside_loans(env, id) {
+            return Ok(());
+        }
         let held = [Class::DirectSend, Class::BackgroundSend].map(|it| self.held_by(id, it));
         let Self { open, preludes, entities, view, .. } = self;
         let queue = &mut entities[id];
-        let hold = tables.hold(&queue.entity)?;
+
         if hold.is_some() && !queue.running.is_empty() {
             return Ok(());
         }
@@ -161,8 +166,9 @@ impl Queues {
             }
             return Ok(());
         }
-        let (steps, (logged, void_from, back)) = (slots, Default::default());
-        let run = Running { queue: id, steps, logged, void_from, permits, is_closed, back };
+        let (steps, (logged, void_from, has_loans, back)) = (slots, Default::default());
+        let run =
+            Running { queue: id, steps, logged, void_from, permits, is_closed, has_loans, back };
         let run = self.runs.insert(run);
         self.entities[id].running.push(run);
         let state_bytes = self.hand_in(env.now.moment, run, start, resumed, scheduler, tables)?;
@@ -182,19 +188,28 @@ impl Queues {
         scheduler: &mut Scheduler,
         tables: &mut Tables,
     ) -> Result<Option<usize>, Damaged> {
+        let mut has_loans = false;
+        for slot in &self.runs[id].steps {
+            let invocation = &mut self.open[*slot];
+            invocation.started = now;
+            let mut recording = invocation.prelude.clone();
+            if let Some(need) = invocation.need() {
+                recording =
+                    Some(self.loans.tape_for(need, recording.as_deref(), &self.view, tables)?);
+                has_loans = true;
+            }
+            self.job_steps.push(JobStep { request: invocation.request.clone(), recording });
+        }
+        self.runs[id].has_loans = has_loans;
+        let mut build = if has_loans { self.keep_out_of_trial(id) } else { None };
         let (run, steps) = (&self.runs[id], &mut self.job_steps);
-        for slot in &run.steps {
-            let Invocation { request, prelude, started, .. } = &mut self.open[*slot];
-            *started = now;
-            steps.push(JobStep { request: request.clone(), recording: prelude.clone() });
-        }
-        let mut past = self.open[run.steps[0]].past();
-        let resuming;
         if let Some(suspended) = resumed {
-            resuming = Past { build: Some(suspended.build), ..past.clone() };
+            build = Some(suspended.build);
             steps[0].recording = Some(Arc::new(Recording::Resumed(suspended.tape)));
-            past = &resuming;
         }
+        let past = self.open[run.steps[0]].past();
+        let with_build = build.map(|_| Past { build, ..past.clone() });
+        let past = with_build.as_ref().unwrap_or(past);
         let ticket = id.ticket(self.office);
         let mut run_on = |input: Input| {
             scheduler.run(Job { ticket, input, steps, past });

@@ -13,6 +13,7 @@ use crate::leader::invocation::Sender;
 pub struct ArrivingSend<'a> {
     pub id: SendId,
     pub sender: Sender,
+    pub from: &'a str,
     pub to: Entity,
     pub handler: &'a str,
     pub body: &'a [u8],
@@ -23,7 +24,7 @@ impl<'a> ArrivingSend<'a> {
     pub fn new(id: SendId, send: &'a PendingSend) -> Self {
         let PendingSend { from, to, handler, body, purpose, is_direct, .. } = send;
         let sender = Sender::new(from.as_str(), *is_direct, *purpose);
-        Self { id, sender, to: to.clone(), handler, body, purpose: *purpose }
+        Self { id, sender, from: from.as_str(), to: to.clone(), handler, body, purpose: *purpose }
     }
 
     pub fn kind(&self) -> Seal {
@@ -36,7 +37,7 @@ impl<'a> ArrivingSend<'a> {
             let (id, send) = send?;
             let sender = Sender::new(send.from, send.is_direct, send.purpose);
             let (to, handler, body) = (Entity::decoded(send.to), send.handler, send.body);
-            Ok(Self { id, sender, to, handler, body, purpose: send.purpose })
+            Ok(Self { id, sender, from: send.from, to, handler, body, purpose: send.purpose })
         })
     }
 }

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use twinrun_proto::atomic::loan::{Parties, Signal};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Proof, Proven};
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId, TrackedSend};
-use twinrun_proto::{Seal, ShardId};
+use twinrun_proto::{Seal, Sealed, ShardId};
 
 use crate::out::Caller;
 
@@ -66,4 +67,6 @@ pub enum StreamMessage {
     Report(Box<Proven<Report>>),
     /// The sender has a large backlog of sends that multiply.
     Flooded,
+    /// Requests for loans, recalls and invitations.
+    Loans(Sealed<Vec<(Parties, Signal)>>),
 }

@@ -33,9 +33,9 @@ pub use self::arriving::ArrivingSend;
 pub use self::guesses::Guesser;
 pub use self::inbox::Inbox;
 use self::inquiries::Inquiries;
-pub use self::messages::Envelope;
 use self::messages::Outgoing;
-use self::messages::StreamMessage;
+
+pub use self::messages::{Envelope, StreamMessage};
 pub use self::outbox::Outbox;
 pub use self::replies::Owed;
 use self::replies::{Known, Replies};
@@ -143,6 +143,7 @@ impl Sends {
             Report(report) if report.is_valid(report.proof.place.shard) => {
                 outbox.handle_report(report, proposal)
             }
+            Loans(signals) => queues.loans.add_signals(signals),
             Flooded => budget.brake.note_flooded_receiver(now),
             Gap => outbox.handle_gap(from, outgoing),
             Receipt(..) | Report(_) => {

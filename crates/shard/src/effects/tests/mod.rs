@@ -267,7 +267,7 @@ impl Case {
         let tables = &mut self.rig.state.tables;
         let hold = tables.hold(&subject.entity).unwrap().map(Box::new);
         let subject = SubjectRef::of(&subject, tables.hasher(), arena);
-        Admitted { subject, hold, retried: false, send: None }
+        Admitted { hold, ..Admitted::new(subject, false, None) }
     }
 
     /// The outcome handler or the repair handler, whichever is to hear next.

@@ -1,0 +1,78 @@
+//! The parts of atomic calls that were decided before a cut, and had yet to reach their entities.
+//!
+//! A restored cluster delivers them like any send. An export counts them as stored, so that it never
+//! shows half of a call.
+
+use std::collections::BTreeMap;
+
+use anyhow::bail;
+use twinrun_keeper::image::{Content, EffectRow, Queued, Stage, Timer};
+use twinrun_proto::atomic::Part;
+use twinrun_proto::atomic::loan::LoanStep;
+use twinrun_proto::effect::{EffectKey, Salt};
+use twinrun_proto::outcome::{Commit, Ending, Outcome, Outgoing};
+use twinrun_proto::request::{Purpose, Record, Subject};
+use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
+use twinrun_proto::{Entity, codec};
+use twinrun_shard::rows::TimerKey;
+
+#[derive(Clone)]
+pub struct Decided {
+    subject: Subject,
+    commit: Commit,
+}
+
+impl Decided {
+    /// The part that this send carries, if it carries one.
+    pub fn in_send(send: &PendingSend) -> anyhow::Result<Option<Self>> {
+        if send.purpose != Purpose::Loan {
+            return Ok(None);
+        }
+        let step: LoanStep = codec::decode(&send.body)?;
+        let Some((_, Part { subject, outcome })) = step.commit() else { return Ok(None) };
+        let Ending::Commit(commit) = codec::decode::<Outcome>(outcome)?.ending else {
+            bail!("a part of an atomic call is not a commit");
+        };
+        Ok(Some(Self { subject: subject.clone(), commit }))
+    }
+
+    pub fn creates_entity(&self) -> bool {
+        self.commit.record.version == 1
+    }
+
+    /// The sends, timers and effects that it will issue, in a cluster founded with `roots` shards.
+    pub fn issues(&self, salt: Salt, roots: u16) -> impl Iterator<Item = Content> {
+        let (from, at) = (&self.subject.entity, self.commit.record.at);
+        let root = from.shard(roots);
+        let sends = self.commit.sends.iter().filter(|send| send.cancelled_timer().is_none());
+        let sends = sends.cloned().map(move |send| {
+            let (from, cause) = (from.clone(), None);
+            if let Some(delay) = send.delay {
+                let key = TimerKey { due: (at + delay).0, set: (0, 0) };
+                return Content::Timer(Timer { key, from, send, cause, id: None });
+            }
+            let Outgoing { to, handler, body, bounce, delay: _ } = send;
+            let (purpose, bounce) = Outgoing::purpose_of(bounce.as_deref());
+            let (bounce, is_direct) = (bounce.map(Into::into), false);
+            let send = PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct };
+            // It has no position yet, and an export shows none.
+            let id = StreamId { from: root, to: root, epoch: Epoch(0) }.at(0);
+            Content::Queued(Box::new(Queued { id, send, since: at, parked: None }))
+        });
+        sends.chain(self.commit.effects.iter().cloned().map(move |effect| {
+            let key = EffectKey::new(root, self.subject.id(), effect.ordinal).salted(salt);
+            let issuer = (from.clone(), self.subject.idempotency_key().cloned());
+            Content::Effect(Box::new(EffectRow::new(key, issuer, effect, Stage::Open, at)))
+        }))
+    }
+}
+
+/// The state in which these parts leave each of their entities.
+pub fn newest_states<'a>(parts: impl Iterator<Item = &'a Decided>) -> BTreeMap<Entity, Record> {
+    let mut parts: Vec<_> = parts.collect();
+    parts.sort_by_key(|part| part.commit.record.version);
+    let mut states = BTreeMap::new();
+    states
+        .extend(parts.iter().map(|part| (part.subject.entity.clone(), part.commit.record.clone())));
+    states
+}

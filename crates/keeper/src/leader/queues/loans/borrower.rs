@@ -1,0 +1,307 @@
+//! Borrows the entities that this shard's invocations call, and decides when to return them.
+//!
+//! All the invocations of one host share its loans. A loan goes back when none of them needs it, or
+//! when it is recalled and none of them has a right to keep it.
+//!
+//! Cycles are broken by age, as in wound-wait: an invocation keeps a loan only from younger ones. One
+//! that gives way has computed nothing, so it loses only time, and it keeps its age. It asks again
+//! once its other entities have come. One that has them all waits for nothing but its run, and has that first.
+//!
+//! Even the oldest gives way after a while, so that an entity which is down or held does not block
+//! those that are borrowed beside it. That while doubles each time, so in the end it is long enough.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use slotmap::SlotMap;
+use twinrun_proto::atomic::loan::{Parties, Priority, Signal};
+use twinrun_proto::{Entity, Moment};
+use twinrun_shard::entry::Atomic;
+
+use super::{Actions, Resend};
+use crate::Map;
+use crate::leader::invocation::NeedId;
+use crate::leader::timing::{KEEP_RECALLED_FOR, KEEP_RECALLED_IN_LINE_FOR};
+
+/// The average time of a loan moves by one part in so many towards each new one.
+const AVERAGED_OVER: u32 = 64;
+/// A wait of this many times that average is no sign of a blocked entity.
+const USUAL_WAITS: u32 = 4;
+/// A longer wait is for a blocked entity, and says nothing about the others.
+const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(250);
+
+/// `T` tells what each need is for.
+pub struct Borrower<T> {
+    pub needs: SlotMap<NeedId, Need<T>>,
+    loans: Map<Parties, Loan>,
+    /// The needs whose entities have all come.
+    pub met: Vec<NeedId>,
+    /// Loans that may have to be asked for, or that are no longer needed.
+    changed: Vec<Parties>,
+    /// Loans that have come and are recalled.
+    recalled: Vec<Parties>,
+    /// How long after their requests loans have lately come.
+    usual_wait: Duration,
+}
+
+/// The entities that one invocation or one read must have borrowed at the same time.
+pub struct Need<T> {
+    pub purpose: T,
+    pub host: Entity,
+    pub entities: Vec<Entity>,
+    pub priority: Priority,
+    /// How much its host is in demand, if it may be delegated.
+    pub host_demand: Option<u32>,
+
+    /// How many of the loans that it shares have yet to come.
+    awaited: usize,
+    /// It has had all its entities, and so is in its host's line or in a run.
+    is_met: bool,
+    /// How often it has had to give way for having kept a loan too long.
+    timeouts: u32,
+}
+
+#[derive(Default)]
+struct Loan {
+    needs: BTreeSet<(Priority, NeedId)>,
+    /// Those that came after its recall, and wait for the next loan.
+    next: BTreeSet<(Priority, NeedId)>,
+    asked_at: Moment,
+    is_insisting: bool,
+    /// The size of the state, once the loan has come.
+    bytes: Option<usize>,
+    request: Resend,
+    /// The oldest that waits for it elsewhere, and since when this host has both known and had it.
+    recall: Option<(Priority, Moment)>,
+}
+
+impl<T> Need<T> {
+    pub fn new(purpose: T, host: Entity, priority: Priority) -> Self {
+        let (entities, host_demand, awaited, is_met, timeouts) = Default::default();
+        Self { purpose, host, entities, priority, host_demand, awaited, is_met, timeouts }
+    }
+
+    fn parties(&self) -> impl Iterator<Item = Parties> {
+        self.entities
+            .iter()
+            .map(|entity| Parties { entity: entity.clone(), host: self.host.clone() })
+    }
+
+    /// How long after a recall with this priority it may keep the loan, if at all.
+    fn may_keep_for(
+        &self,
+        recall: Priority,
+        can_run: bool,
+        usual_wait: Duration,
+    ) -> Option<Duration> {
+        let patience = USUAL_WAITS * usual_wait + KEEP_RECALLED_FOR.pause(self.timeouts);
+        match self.is_met && can_run {
+            true => Some(patience.max(KEEP_RECALLED_IN_LINE_FOR)),
+            false => (self.priority < recall).then_some(patience),
+        }
+    }
+}
+
+impl Loan {
+    fn new(asked_at: Moment) -> Self {
+        Self { asked_at, ..Self::default() }
+    }
+}
+
+impl<T> Default for Borrower<T> {
+    fn default() -> Self {
+        let (needs, loans, met, changed, recalled, usual_wait) = Default::default();
+        Self { needs, loans, met, changed, recalled, usual_wait }
+    }
+}
+
+impl<T> Borrower<T> {
+    pub fn is_empty(&self) -> bool {
+        self.loans.is_empty()
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    /// Asks for those of a need's entities that it lacks. It is listed as met once it has them all.
+    pub fn gather(&mut self, now: Moment, id: NeedId) {
+        let need = &mut self.needs[id];
+        let mut awaited = 0;
+        for parties in need.parties() {
+            let loan = self.loans.entry(parties.clone()).or_insert_with(|| Loan::new(now));
+            if loan.bytes.is_some()
+                && loan.recall.is_some_and(|(waiting, _)| waiting <= need.priority)
+                && !loan.needs.contains(&(need.priority, id))
+            {
+                loan.next.insert((need.priority, id));
+                awaited += 1;
+                continue;
+            }
+            if loan.needs.insert((need.priority, id)) && loan.bytes.is_none() {
+                self.changed.push(parties);
+            }
+            awaited += usize::from(loan.bytes.is_none());
+        }
+        (need.awaited, need.is_met) = (awaited, awaited == 0);
+        self.met.extend(need.is_met.then_some(id));
+    }
+
+    /// The entities that a need has now, each with the size of its state.
+    pub fn borrowed(&self, id: NeedId) -> impl Iterator<Item = (Entity, usize)> {
+        let need = &self.needs[id];
+        need.parties().filter_map(move |parties| {
+            let loan = self.loans.get(&parties)?;
+            let bytes = loan.bytes.filter(|_| loan.needs.contains(&(need.priority, id)))?;
+            Some((parties.entity, bytes))
+        })
+    }
+
+    pub fn remove(&mut self, id: NeedId) -> Option<Need<T>> {
+        let need = self.needs.remove(id)?;
+        for parties in need.parties() {
+            if let Some(loan) = self.loans.get_mut(&parties)
+                && !loan.next.remove(&(need.priority, id))
+                && loan.needs.remove(&(need.priority, id))
+                && loan.needs.is_empty()
+            {
+                self.changed.push(parties);
+            }
+        }
+        Some(need)
+    }
+
+    /// The rows show this loan, whose state has so many bytes.
+    pub fn note_arrival(&mut self, now: Moment, parties: Parties, bytes: usize) {
+        let loan = self.loans.entry(parties.clone()).or_insert_with(|| Loan::new(now));
+        if loan.bytes.replace(bytes).is_some() {
+            return;
+        }
+        let took = (now - loan.asked_at).min(LONGEST_USUAL_WAIT);
+        self.usual_wait = (self.usual_wait * (AVERAGED_OVER - 1) + took) / AVERAGED_OVER;
+        let mut complete = Vec::new();
+        for (_, id) in &loan.needs {
+            self.needs[*id].awaited -= 1;
+            complete.extend((self.needs[*id].awaited == 0).then_some(*id));
+        }
+        if loan.needs.is_empty() {
+            self.changed.push(parties);
+        } else if let Some((_, since)) = &mut loan.recall {
+            *since = now;
+            self.recalled.push(parties);
+        }
+        complete.into_iter().for_each(|id| self.gather(now, id));
+    }
+
+    /// A recall may pass its loan, so it is noted for one that is only asked for too.
+    pub fn note_recall(&mut self, now: Moment, parties: Parties, priority: Priority) {
+        let Some(loan) = self.loans.get_mut(&parties) else { return };
+        if loan.recall.is_none() && loan.bytes.is_some() {
+            self.recalled.push(parties);
+        }
+        let (oldest, _) = loan.recall.get_or_insert((priority, now));
+        *oldest = priority.min(*oldest);
+    }
+
+    /// A request was answered with a loan that cannot be used.
+    pub fn ask_again(&mut self, parties: Parties) {
+        if let Some(loan) = self.loans.get_mut(&parties).filter(|loan| loan.bytes.is_none()) {
+            loan.request = Resend::default();
+            self.changed.push(parties);
+        }
+    }
+
+    /// A request was answered with an invitation. Returns the needs that wait for it. It is made again
+    /// for those that remain, and takes no second invitation.
+    pub fn insist(&mut self, parties: Parties) -> Vec<NeedId> {
+        let Some(loan) = self.loans.get_mut(&parties).filter(|loan| loan.bytes.is_none()) else {
+            return Vec::new();
+        };
+        loan.is_insisting = true;
+        let needs = loan.needs.iter().map(|(_, id)| *id).collect();
+        self.ask_again(parties);
+        needs
+    }
+
+    /// Has the next poll repeat the requests that are overdue.
+    pub fn sweep(&mut self, now: Moment) {
+        let is_overdue = |loan: &Loan| loan.bytes.is_none() && loan.request.at <= now;
+        let overdue = self.loans.iter().filter(|(_, loan)| is_overdue(loan));
+        self.changed.extend(overdue.map(|(parties, _)| parties.clone()));
+        crate::tighten(&mut self.loans);
+    }
+
+    /// `is_in_use` says whether a host has a run on borrowed states, and `can_run` whether it is not lent.
+    pub fn poll(
+        &mut self,
+        (now, term): (Moment, u64),
+        is_in_use: impl Fn(&Entity) -> bool,
+        can_run: impl Fn(&Entity) -> bool,
+        actions: &mut Actions,
+    ) {
+        for parties in std::mem::take(&mut self.changed) {
+            let Some(loan) = self.loans.get_mut(&parties) else { continue };
+            match loan.needs.first() {
+                None => self.give_back(now, parties, actions),
+                Some(&(priority, id))
+                    if loan.bytes.is_none() && loan.request.is_due(now, priority) =>
+                {
+                    let host_demand = self.needs[id].host_demand.filter(|_| !loan.is_insisting);
+                    let signal = Signal::Borrow {
+                        term,
+                        priority,
+                        host_demand,
+                        is_repeat: loan.request.repeats > 0,
+                    };
+                    actions.signals.push((parties, signal, loan.request.silences()));
+                }
+                Some(_) => {}
+            }
+        }
+        for parties in std::mem::take(&mut self.recalled) {
+            if is_in_use(&parties.host) {
+                self.recalled.push(parties);
+            } else {
+                let can_run = can_run(&parties.host);
+                self.review_recall(now, parties, can_run, actions);
+            }
+        }
+    }
+
+    fn review_recall(
+        &mut self,
+        now: Moment,
+        parties: Parties,
+        can_run: bool,
+        actions: &mut Actions,
+    ) {
+        let Some(Loan { needs, bytes: Some(_), recall: Some((recall, since)), .. }) =
+            self.loans.get(&parties)
+        else {
+            return;
+        };
+        let mut timed_out = Vec::new();
+        for &(_, id) in needs {
+            match self.needs[id].may_keep_for(*recall, can_run, self.usual_wait) {
+                Some(patience) if now - *since < patience => return self.recalled.push(parties),
+                Some(_) => timed_out.push(id),
+                None => {}
+            }
+        }
+        tracing::debug!("a loan that is still needed is given back");
+        for id in timed_out {
+            tracing::debug!("an invocation has kept a recalled loan too long");
+            self.needs[id].timeouts += 1;
+        }
+        self.give_back(now, parties, actions);
+    }
+
+    fn give_back(&mut self, now: Moment, parties: Parties, actions: &mut Actions) {
+        let Some(Loan { bytes: Some(_), next, .. }) = self.loans.remove(&parties) else { return };
+        if !next.is_empty() {
+            self.loans.insert(parties.clone(), Loan { needs: next, ..Loan::new(now) });
+            self.changed.push(parties.clone());
+        }
+        actions.items.push(Atomic::Return { entity: parties.entity, host: parties.host });
+    }
+}

@@ -1,0 +1,241 @@
+//! Takes an invocation from its first call to its run on the borrowed states.
+
+use std::sync::Arc;
+
+use twinrun_proto::atomic::loan::{Parties, Priority};
+use twinrun_proto::atomic::{self, Hosted, Wanted};
+use twinrun_proto::client::Reply;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::limits::{BORROWED_BYTES, PARTS};
+use twinrun_proto::outcome::Refusal;
+use twinrun_proto::tape::Tape;
+use twinrun_proto::view::View;
+use twinrun_proto::{BuildId, InvocationId, Moment, Timestamp, codec};
+use twinrun_scheduler::{Recording, Scheduler};
+use twinrun_shard::Tables;
+use twinrun_shard::rows::BorrowedKey;
+
+use super::borrower::Need;
+use super::{Loans, NeedId, Task};
+use crate::env::Env;
+use crate::leader::budget::Budget;
+use crate::leader::endings::turn_away;
+use crate::leader::invocation::Invocation;
+use crate::leader::proposal::Proposal;
+use crate::leader::queues::entities::QueueId;
+use crate::leader::queues::{Queues, RunId, Slot};
+use crate::out::Out;
+
+/// An invocation keeps all that any of its runs has wanted. One that gets this far names other
+/// entities in every run, as by the clock, and might never end.
+const MOST_WANTED: usize = 2 * PARTS as usize;
+
+impl Queues {
+    /// A run of this invocation has called entities that it did not have. It comes back into line once
+    /// they are borrowed. Returns false if it has wanted too many.
+    pub fn borrow_for(&mut self, env: &Env, slot: Slot, wanted: Wanted) -> bool {
+        let now = env.now.moment;
+        let id = self.add_need(slot, wanted, env.now.wall);
+        let (invocation, loans) = (&self.open[slot], &mut self.loans);
+        let need = &mut loans.borrower.needs[id];
+        if need.entities.len() > MOST_WANTED {
+            return false;
+        }
+        let demand = loans.demand.count(&need.host);
+        // A send must keep its place in line, and a retry its count of divergences.
+        let may_move = invocation.request.idempotency_key().is_some() && !invocation.has_diverged();
+
+        loans.demand.count_calls(&need.entities);
+        let host = loans.demand.host_among(&need.entities, demand, env.view.slots.count());
+        // One that renews an invitation must get it, however busy its own entity is.
+        need.host_demand = may_move.then_some(if host.is_some() { 0 } else { demand });
+        match host {
+            Some(host) if may_move && !loans.demand.should_renew(now, &host) => {
+                self.delegate(id, host)
+            }
+            _ => loans.borrower.gather(now, id),
+        }
+        true
+    }
+
+    /// Opens an invocation that another entity has delegated to one of this shard's.
+    pub(super) fn host(&mut self, env: &Env, send: EncodedRequest, scheduler: &mut Scheduler) {
+        let hosted = codec::decode::<Hosted>(&send.decode().body);
+        let has_prelude = self.preludes.is_expected(|| send.kind());
+        self.loans.demand.count(send.entity());
+        let slot = self.open.insert(Invocation::new(send, None, env.now.moment));
+
+        match hosted {
+            Ok(Hosted { request, mut wanted, since }) if !has_prelude => {
+                wanted.entities.push(request.subject.entity);
+                let id = self.add_need(slot, wanted, since);
+                self.loans.borrower.gather(env.now.moment, id);
+            }
+            // Nothing is borrowed while it waits for a lookup.
+            _ => self.go_on(scheduler, slot),
+        }
+    }
+
+    /// Delegates the invocations that asked for this entity, if they may be. It is borrowed for the rest.
+    pub(super) fn accept_invitation(&mut self, env: &Env, parties: Parties) {
+        for id in self.loans.borrower.insist(parties) {
+            let (need, shards) = (&self.loans.borrower.needs[id], env.view.slots.count());
+            let host = |callers| self.loans.demand.host_among(&need.entities, callers, shards);
+            if let Some(host) = need.host_demand.and_then(host) {
+                self.delegate(id, host);
+            }
+        }
+    }
+
+    /// A host has ended this invocation. If this shard has lost the commit that delegated it, a repeat
+    /// may be open here, and must not run.
+    pub(super) fn withdraw_unless_delegated(
+        &mut self,
+        id: InvocationId,
+        budget: &mut Budget,
+        out: &mut Out,
+    ) {
+        let Some(call) = self.withdraw(id) else { return };
+        budget.release(call.permit);
+        for (asker, _) in call.askers {
+            out.reply(
+                asker,
+                Reply::Unavailable { message: "this invocation has just ended".into() },
+            );
+        }
+    }
+
+    /// All the entities of this invocation have come.
+    pub(super) fn queue_caller(&mut self, now: Moment, id: NeedId, slot: Slot) {
+        let Loans { borrower, lender, .. } = &mut self.loans;
+        let bytes = borrower.borrowed(id).map(|(_, bytes)| bytes).sum();
+        if bytes > BORROWED_BYTES {
+            let message =
+                format!("the called entities' states pass the limit of {BORROWED_BYTES} bytes");
+            return self.refuse(slot, Reply::refused(Refusal::TooLarge, message));
+        }
+        lender.note_own_work(&borrower.needs[id].host, borrower.needs[id].priority);
+        self.open[slot].rare().borrowed_bytes = bytes;
+        // Its wait for other shards says nothing of how loaded this one is.
+        self.open[slot].queued = now;
+        self.come_back(slot);
+    }
+
+    /// Has the next poll end an invocation that is not in line, with no outcome.
+    pub(super) fn refuse(&mut self, slot: Slot, reply: Reply) {
+        self.release_loans(slot);
+        self.loans.refused.push((slot, reply));
+    }
+
+    pub(super) fn turn_away_refused(
+        &mut self,
+        budget: &mut Budget,
+        proposal: &mut Proposal,
+        out: &mut Out,
+    ) {
+        for (slot, reply) in std::mem::take(&mut self.loans.refused) {
+            let Some(id) = self.open.get(slot).map(|it| it.request.id()) else { continue };
+            let reason = match &reply {
+                Reply::Refused { message, .. } | Reply::Unavailable { message } => message.clone(),
+                _ => String::new(),
+            };
+            out.counters.overloaded += u64::from(matches!(reply, Reply::Overloaded));
+            turn_away(id, (&reply, reason), (self, budget, proposal), out);
+        }
+    }
+
+    /// Whether an entity's own work may start a run. If not, the entity is asked back.
+    #[inline]
+    pub(in crate::leader::queues) fn may_run_beside_loans(
+        &mut self,
+        env: &Env,
+        id: QueueId,
+    ) -> bool {
+        let (lender, queue) = (&mut self.loans.lender, &self.entities[id]);
+        if lender.is_empty() || lender.take_turn(&queue.entity) {
+            return true;
+        }
+        if !queue.is_empty() {
+            lender.note_own_work(&queue.entity, Priority::since(env.now.wall));
+        }
+        self.entities.release_if_idle(id);
+        false
+    }
+
+    /// This invocation needs its loans no longer, as its outcome is in the entry that is being made.
+    #[inline]
+    pub fn release_loans(&mut self, slot: Slot) {
+        if let Some(id) = self.open[slot].rare.as_mut().and_then(|rare| rare.need.take()) {
+            self.loans.borrower.remove(id);
+        }
+    }
+
+    /// The active build, if a run borrows an entity that is outside a trial's share.
+    pub(in crate::leader::queues) fn keep_out_of_trial(&mut self, run: RunId) -> Option<BuildId> {
+        let (builds, steps) = (&self.view.builds, &self.runs[run].steps);
+        let needs = steps.iter().filter_map(|slot| self.open[*slot].need());
+        let mut entities = needs.flat_map(|id| &self.loans.borrower.needs[id].entities);
+        let is_outside = builds.trial.is_some_and(|trial| entities.any(|it| !trial.covers(it)));
+        let build = builds.active.filter(|_| is_outside);
+        // If this build cannot follow the tape of the trial's prelude, it must record the next one.
+        for slot in steps {
+            if self.open[*slot].need().is_some() {
+                self.open[*slot].rare().past.build = build;
+            }
+        }
+        build
+    }
+
+    /// An invocation keeps its need, and so its age, from one run to the next.
+    fn add_need(
+        &mut self,
+        slot: Slot,
+        Wanted { entities, seed }: Wanted,
+        since: Timestamp,
+    ) -> NeedId {
+        let (invocation, needs) = (&mut self.open[slot], &mut self.loans.borrower.needs);
+        let (host, tie_breaker) = (invocation.request.entity().clone(), invocation.request.seal());
+        let new =
+            || Need::new(Task::Invocation { slot, seed }, host, Priority { since, tie_breaker });
+        let id = *invocation.rare().need.get_or_insert_with(|| needs.insert(new()));
+        let need = &mut needs[id];
+        for entity in entities {
+            if entity != need.host && !need.entities.contains(&entity) {
+                need.entities.push(entity);
+            }
+        }
+        self.loans.is_active = true;
+        id
+    }
+}
+
+impl Loans {
+    /// The tape on which an invocation that has a need runs, with those of its entities that are here.
+    pub fn tape_for(
+        &self,
+        id: NeedId,
+        prelude: Option<&Recording>,
+        view: &View,
+        tables: &mut Tables,
+    ) -> Result<Arc<Recording>, Damaged> {
+        let Need { purpose: Task::Invocation { seed, .. }, host, .. } = &self.borrower.needs[id]
+        else {
+            unreachable!("a read has no run");
+        };
+        let mut states = Vec::new();
+        for (entity, _) in self.borrower.borrowed(id) {
+            states.extend(tables.get(&BorrowedKey { host, entity: &entity })?.map(|row| row.state));
+        }
+        let blank = || Tape::blank(Timestamp::default(), *seed);
+        let mut tape = prelude.map_or_else(blank, |prelude| prelude.tape().clone());
+        atomic::Loans { states, paused: view.paused_handlers.iter().cloned().collect() }
+            .put_on(&mut tape);
+        Ok(Arc::new(Recording::Lent { tape, prelude: prelude.and_then(Recording::recorder) }))
+    }
+
+    /// The invocation with this need has been closed.
+    pub fn forget(&mut self, id: NeedId) {
+        self.borrower.remove(id);
+    }
+}

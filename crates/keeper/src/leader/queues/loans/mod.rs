@@ -1,0 +1,391 @@
+//! A leader's part in atomic calls. `twinrun_shard`'s `atomic` has the protocol and why it is safe.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `lender` | Lends this shard's entities, and recalls them. |
+//! | `borrower` | Borrows other entities, and returns them. |
+//! | `demand` | Chooses the host of an invocation that calls a busy entity. |
+//! | `delegating` | Hands invocations to that host. |
+//! | `callers` | Takes an invocation from its first call to its run on the borrowed states. |
+//! | `reads` | Reads lent entities, and several entities at once. |
+//!
+//! A loan's items are logged only in [`Queues::poll_loans`], just before the entry is taken, and their effect is
+//! read from the rows in [`Queues::check_loans`], once it is applied. So what the lender and the
+//! borrower know is never behind the log, and no step waits for a proof that it does not need.
+
+mod borrower;
+mod callers;
+mod delegating;
+mod demand;
+mod lender;
+mod reads;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::mem::take;
+
+use twinrun_proto::atomic::loan::{LoanStep, Parties, Priority, Signal};
+use twinrun_proto::client::Reply;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::SendId;
+use twinrun_proto::{Entity, InvocationId, Moment, Seal, Sealed};
+use twinrun_scheduler::Scheduler;
+use twinrun_shard::Tables;
+use twinrun_shard::entry::{Atomic, Item};
+use twinrun_shard::rows::{BorrowedKey, DelegationKey, Loan, LoanKey};
+
+use self::borrower::Borrower;
+use crate::leader::budget::Budget;
+
+use self::delegating::Delegations;
+use self::demand::{Demand, should_host};
+use self::lender::{Lender, Question};
+use super::{Queues, Slot};
+
+use crate::env::Env;
+use crate::leader::invocation::{Invocation, NeedId};
+use crate::leader::proposal::Proposal;
+use crate::leader::sends::{ArrivingSend, Envelope, StreamMessage};
+use crate::leader::timing::{SIGNAL_AGAIN, SWEEP_LOANS_EVERY};
+use crate::out::{Asker, Out};
+
+#[derive(Default)]
+pub struct Loans {
+    lender: Lender,
+    borrower: Borrower<Task>,
+    demand: Demand,
+    arrivals: Vec<Arrival>,
+    actions: Actions,
+    /// Loans that an item has touched, until their rows have been read.
+    unchecked: Vec<Unchecked>,
+    /// Reads of several entities that have had all their loans.
+    reads: Vec<NeedId>,
+    has_new_reads: bool,
+    refused: Vec<(Slot, Reply)>,
+    delegations: Delegations,
+    /// Anything above may need a poll. Most leaders never see an atomic call, and pay only for this.
+    is_active: bool,
+    sweep_at: Moment,
+}
+
+/// What entities are borrowed for.
+enum Task {
+    Invocation { slot: Slot, seed: [u8; 16] },
+    Read { asker: Asker, entities: Vec<Entity>, nonce: Seal },
+}
+
+enum Arrival {
+    Signal(Parties, Signal),
+    /// With what it means to this leader, unless it is only a commit.
+    Step(SendId, Option<Event>),
+    Hosted(EncodedRequest),
+}
+
+enum Event {
+    /// In answer to a request of this term.
+    Lent(Parties, u64),
+    Returned(Entity),
+    Reminded(Parties),
+    Concluded(InvocationId),
+}
+
+enum Unchecked {
+    Lent(Entity),
+    Borrowed(Parties),
+}
+
+/// What the next poll logs and sends.
+#[derive(Default)]
+struct Actions {
+    questions: Vec<Question>,
+    items: Vec<Atomic>,
+    /// Each with how often it has gone unanswered.
+    signals: Vec<(Parties, Signal, u32)>,
+}
+
+/// A signal that is sent again from time to time, in case it was lost.
+#[derive(Default)]
+struct Resend {
+    /// The priority that was last sent.
+    told: Option<Priority>,
+    at: Moment,
+    repeats: u32,
+}
+
+impl Resend {
+    /// Whether to send it now: for the first time, again, or with a priority that goes before the last.
+    fn is_due(&mut self, now: Moment, priority: Priority) -> bool {
+        let is_news = self.told.is_none_or(|told| priority < told);
+        if !is_news && now < self.at {
+            return false;
+        }
+        (self.told, self.repeats) = (Some(priority), if is_news { 0 } else { self.repeats + 1 });
+        self.at = now + SIGNAL_AGAIN.pause(self.repeats);
+        true
+    }
+
+    /// The first few repeats more likely mean a busy entity than a broken link.
+    fn silences(&self) -> u32 {
+        self.repeats.saturating_sub(2)
+    }
+}
+
+impl Loans {
+    pub fn add_send(&mut self, send: ArrivingSend) {
+        let ArrivingSend { id, from, to, handler, body, purpose, .. } = send;
+        if purpose == Purpose::Hosted {
+            let request = EncodedRequest::of_send(id, purpose, to, handler, body);
+            return self.add_arrival(Arrival::Hosted(request));
+        }
+        let borrowed = |host| Parties { entity: Entity::decoded(from), host };
+        let event = match handler {
+            LoanStep::LEND => {
+                LoanStep::term_of_request(body).map(|term| Event::Lent(borrowed(to), term))
+            }
+            LoanStep::RETURN => Some(Event::Returned(to)),
+            LoanStep::REMIND => Some(Event::Reminded(borrowed(to))),
+            LoanStep::CONCLUDE => LoanStep::concluded_id(body).map(Event::Concluded),
+            _ => None,
+        };
+        self.add_arrival(Arrival::Step(id, event));
+    }
+
+    pub fn add_signals(&mut self, signals: Sealed<Vec<(Parties, Signal)>>) {
+        for (parties, signal) in signals.open().unwrap_or_default() {
+            self.add_arrival(Arrival::Signal(parties, signal));
+        }
+    }
+
+    #[inline]
+    pub fn next_wake(&self, now: Moment) -> Moment {
+        if !self.is_active {
+            return Moment::NEVER;
+        }
+        let is_due = self.lender.has_changes()
+            || self.borrower.has_changes()
+            || !(self.arrivals.is_empty()
+                && self.refused.is_empty()
+                && self.actions.items.is_empty())
+            || self.has_new_reads
+            || self.delegations.has_unlogged();
+        if is_due { now } else { self.sweep_at }
+    }
+
+    fn add_arrival(&mut self, arrival: Arrival) {
+        self.arrivals.push(arrival);
+        self.is_active = true;
+    }
+
+    fn is_idle(&self) -> bool {
+        self.lender.is_empty()
+            && self.borrower.is_empty()
+            && self.borrower.needs.is_empty()
+            && self.delegations.is_empty()
+    }
+}
+
+impl Queues {
+    /// A new leader returns all that its shard has borrowed, as it does not know who else waits for it.
+    /// Gives the calls that are delegated.
+    pub(super) fn load_loans(
+        &mut self,
+        now: Moment,
+        tables: &mut Tables,
+    ) -> Result<Vec<Slot>, Damaged> {
+        let Loans { lender, actions, is_active, .. } = &mut self.loans;
+        for Loan { entity, host, .. } in tables.all::<LoanKey>()? {
+            lender.confirm(Parties { entity, host });
+        }
+        for borrowed in tables.all::<BorrowedKey>()? {
+            actions
+                .items
+                .push(Atomic::Return { entity: borrowed.state.entity, host: borrowed.host });
+        }
+        *is_active = true;
+        let mut delegated = Vec::new();
+        for delegation in tables.all::<DelegationKey>()? {
+            let request = EncodedRequest::new(&delegation.request);
+            let slot = self.open.insert(Invocation::new(request, None, now));
+            self.note_delegated(now, slot);
+            delegated.push(slot);
+        }
+        Ok(delegated)
+    }
+
+    /// Logs and sends whatever the loans need next.
+    #[inline]
+    pub fn poll_loans(
+        &mut self,
+        env: &Env,
+        (scheduler, tables): (&mut Scheduler, &mut Tables),
+        (budget, proposal): (&mut Budget, &mut Proposal),
+        out: &mut Out,
+    ) -> Result<(), Damaged> {
+        if !self.loans.is_active {
+            return Ok(());
+        }
+        let now = env.now.moment;
+        self.loans.demand.fade(now);
+        for arrival in take(&mut self.loans.arrivals) {
+            self.take_arrival(env, arrival, (scheduler, budget), out);
+        }
+        if now >= self.loans.sweep_at {
+            self.loans.sweep_at = now + SWEEP_LOANS_EVERY;
+            self.loans.lender.sweep();
+            self.loans.borrower.sweep(now);
+            self.inquire_of_hosts(now);
+        }
+
+        self.log_delegations(now);
+        self.turn_away_refused(budget, proposal, out);
+        self.log_reads(env, tables, proposal, out)?;
+
+        let Self { loans: Loans { lender, borrower, actions, .. }, entities, runs, .. } = self;
+        let running = |entity: &Entity| {
+            entities.find(entity.into()).map_or(&[][..], |queue| &entities[queue].running)
+        };
+        let is_in_use = |host: &Entity| running(host).iter().any(|run| runs[*run].has_loans);
+        borrower.poll((now, proposal.term), is_in_use, |host| !lender.is_lent(host), actions);
+        let is_busy = |it: &Entity| Ok(!running(it).is_empty() || tables.hold(it)?.is_some());
+        lender.poll(now, is_busy, actions)?;
+        self.loans.act(env, proposal, out);
+        self.loans.is_active = !(self.loans.is_idle() && self.loans.unchecked.is_empty());
+        Ok(())
+    }
+
+    /// Learns what the items of the last poll have done. Every entry must have been applied to `tables`.
+    #[inline]
+    pub(super) fn check_loans(&mut self, now: Moment, tables: &mut Tables) -> Result<(), Damaged> {
+        if !self.loans.is_active {
+            return Ok(());
+        }
+        for unchecked in take(&mut self.loans.unchecked) {
+            match unchecked {
+                Unchecked::Lent(entity) => match tables.get(&LoanKey(entity.as_str()))? {
+                    Some(Loan { entity, host, .. }) => {
+                        self.loans.lender.confirm(Parties { entity, host })
+                    }
+                    None => {
+                        let queue = self.entities.find((&entity).into());
+                        queue.inspect(|queue| self.entities.list_as_ready(*queue));
+                        self.loans.lender.note_back(entity, queue.is_some());
+                    }
+                },
+                Unchecked::Borrowed(parties) => {
+                    let key = BorrowedKey { host: &parties.host, entity: &parties.entity };
+                    if let bytes @ 1.. = tables.size_of(&key)? {
+                        self.loans.borrower.note_arrival(now, parties, bytes);
+                    }
+                }
+            }
+        }
+        for id in take(&mut self.loans.borrower.met) {
+            match self.loans.borrower.needs.get(id).map(|need| &need.purpose) {
+                Some(&Task::Invocation { slot, .. }) => self.queue_caller(now, id, slot),
+                Some(Task::Read { .. }) => {
+                    self.loans.reads.push(id);
+                    self.loans.has_new_reads = true;
+                }
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn take_arrival(
+        &mut self,
+        env: &Env,
+        arrival: Arrival,
+        (scheduler, budget): (&mut Scheduler, &mut Budget),
+        out: &mut Out,
+    ) {
+        let (now, loans) = (env.now.moment, &mut self.loans);
+        match arrival {
+            Arrival::Signal(parties, Signal::Borrow { term, priority, host_demand, is_repeat }) => {
+                if !self.layout.owns(&parties.entity) || env.is_disk_full {
+                    return;
+                }
+                if is_repeat && loans.lender.note_repeat(&parties) {
+                    return;
+                }
+                // A host that has stalled gets no new calls, and must not pass for a quiet entity.
+                let queue = self.entities.find((&parties.entity).into());
+                let in_line = queue.map_or(0, |queue| self.entities[queue].calls.len() as u32);
+                let demand = loans.demand.count(&parties.entity).saturating_add(in_line);
+                match host_demand.is_some_and(|callers| should_host(demand, callers)) {
+                    true => loans.actions.signals.push((parties, Signal::Invite { demand }, 0)),
+                    false => loans.lender.add_request(parties, priority, term),
+                }
+            }
+            Arrival::Signal(parties, Signal::Recall(priority)) => {
+                loans.borrower.note_recall(now, parties, priority)
+            }
+            Arrival::Signal(parties, Signal::Invite { demand }) => {
+                loans.demand.note_invitation(now, parties.entity.clone(), demand);
+                self.accept_invitation(env, parties);
+            }
+            Arrival::Step(send, event) => {
+                loans.actions.items.push(Atomic::Deliver(send));
+                match event {
+                    Some(Event::Lent(parties, term)) if term == self.office.1 => {
+                        loans.unchecked.push(Unchecked::Borrowed(parties))
+                    }
+                    // An earlier leader may have used and returned it, in commits that are lost.
+                    Some(Event::Lent(parties, _)) => {
+                        let Parties { entity, host } = parties.clone();
+                        loans.actions.items.push(Atomic::Return { entity, host });
+                        loans.borrower.ask_again(parties);
+                    }
+                    Some(Event::Returned(entity)) => loans.unchecked.push(Unchecked::Lent(entity)),
+                    Some(Event::Reminded(parties)) => {
+                        loans.borrower.note_recall(now, parties, Priority::since(env.now.wall))
+                    }
+                    Some(Event::Concluded(id)) => {
+                        self.withdraw_unless_delegated(id, budget, out);
+                        // Its wait for its host says nothing of how loaded this shard is.
+                        self.open.find(id).inspect(|slot| self.open[*slot].queued = now);
+                    }
+                    None => {}
+                }
+            }
+            Arrival::Hosted(request) => self.host(env, request, scheduler),
+        }
+    }
+}
+
+impl Loans {
+    fn act(&mut self, env: &Env, proposal: &mut Proposal, out: &mut Out) {
+        // Its entity may be lent again by one of the items.
+        for (asker, item) in self.actions.questions.drain(..) {
+            proposal.ask(env, asker, item, out);
+        }
+        for item in self.actions.items.drain(..) {
+            if let Atomic::Lend { entity, .. } = &item {
+                self.unchecked.push(Unchecked::Lent(entity.clone()));
+            }
+            let bytes = if let Atomic::Delegate { hosted, .. } = &item {
+                hosted.request.body.len()
+            } else {
+                0
+            };
+            proposal.push_sized(Item::Atomic(item), bytes);
+        }
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for (parties, signal, silences) in self.actions.signals.drain(..) {
+            let to =
+                if let Signal::Borrow { .. } = signal { &parties.entity } else { &parties.host };
+            by_shard.entry((env.view.shard_of(to), silences)).or_default().push((parties, signal));
+        }
+        for ((to, silences), signals) in by_shard {
+            let message = StreamMessage::Loans(Sealed::new(signals));
+            out.send_stream(None, silences, Envelope { from: proposal.shard, to, message });
+        }
+    }
+}
+
+fn too_many_waiting() -> Reply {
+    Reply::Unavailable { message: "too many calls and reads wait for other entities".into() }
+}

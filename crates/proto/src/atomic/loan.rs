@@ -1,0 +1,119 @@
+//! What an entity and the entity that borrows it tell each other.
+//!
+//! A [`LoanStep`] changes rows. It is the body of a send from one to the other. So it is proven by two replicas, is taken
+//! exactly once and in order, and follows its receiver through a split.
+//!
+//! A [`Signal`] only prompts a leader to log a step. It goes straight from one leader to the other,
+//! which saves a round of the log, and is repeated until it has had its effect.
+
+use serde::{Deserialize, Serialize};
+
+use super::Part;
+use crate::outcome::Crew;
+use crate::proof::End;
+use crate::request::Record;
+use crate::stream::SendId;
+use crate::{BuildId, Entity, InvocationId, Seal, Timestamp, codec};
+
+/// Tells one loan of an entity from its others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoanId(pub Seal);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoanStep {
+    /// To the host, which alone may change this state until it returns the loan. It answers a request
+    /// that the host's leader made in this term.
+    Lend { term: u64, loan: LoanId, record: Option<Record> },
+    /// To the host, from a lender that has waited long. A host that has no such loan returns it anyway.
+    Remind(LoanId),
+    /// To the lender: the host has decided on this commit, which this build has computed.
+    Commit(LoanId, Part, BuildId),
+    /// To the lender. It follows the commits up to this version.
+    Return { loan: LoanId, version: u64 },
+    /// To the entity of a [hosted](crate::atomic::Hosted) invocation, which has ended.
+    Conclude { id: InvocationId, diverged: Vec<Crew>, end: HostedEnd },
+    /// To the host, about an invocation that this send has brought it and that has long had no end.
+    Inquire { id: InvocationId, send: SendId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostedEnd {
+    Committed(LoanId, Part, BuildId, Crew),
+    Rejected(End),
+    /// It has no outcome and never will, for this reason. Its ID is not used up.
+    Withdrawn(String),
+    /// The answer to an inquiry: the host does not have this send. It follows any other end, so it
+    /// counts only if a forced recovery has lost the send or that end.
+    Unknown(SendId),
+}
+
+impl LoanStep {
+    pub const LEND: &str = "(lend)";
+    pub const REMIND: &str = "(remind)";
+    pub const RETURN: &str = "(return)";
+    pub const CONCLUDE: &str = "(conclude)";
+
+    /// Stands for the handler in its send, so a leader need not decode the step to follow a loan.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Lend { .. } => Self::LEND,
+            Self::Remind(_) => Self::REMIND,
+            Self::Commit(..) => "(commit)",
+            Self::Return { .. } => Self::RETURN,
+            Self::Conclude { .. } => Self::CONCLUDE,
+            Self::Inquire { .. } => "(inquire)",
+        }
+    }
+
+    /// The term in an encoded [`LoanStep::Lend`]. Far quicker than decoding it.
+    pub fn term_of_request(encoded: &[u8]) -> Option<u64> {
+        codec::decode_start::<(u32, _)>(encoded).map(|(_variant, term)| term)
+    }
+
+    /// The ID in an encoded [`LoanStep::Conclude`]. Far quicker than decoding it.
+    pub fn concluded_id(encoded: &[u8]) -> Option<InvocationId> {
+        codec::decode_start::<(u32, _)>(encoded).map(|(_variant, id)| id)
+    }
+
+    /// The commit that it brings to its receiver.
+    pub fn commit(&self) -> Option<(LoanId, &Part)> {
+        match self {
+            Self::Commit(loan, part, _)
+            | Self::Conclude { end: HostedEnd::Committed(loan, part, ..), .. } => {
+                Some((*loan, part))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Of two that want one entity, the lesser has waited longer and goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Priority {
+    pub since: Timestamp,
+    /// Two of equal age would each give way to the other for ever.
+    pub tie_breaker: Seal,
+}
+
+impl Priority {
+    pub fn since(since: Timestamp) -> Self {
+        Self { since, tie_breaker: Seal::default() }
+    }
+}
+
+/// An entity, and another that has borrowed it or wants to.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Parties {
+    pub entity: Entity,
+    pub host: Entity,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signal {
+    /// To the lender. A host that could delegate its invocation says how much it is in demand itself.
+    Borrow { term: u64, priority: Priority, host_demand: Option<u32>, is_repeat: bool },
+    /// To the host: something with this priority waits for the entity.
+    Recall(Priority),
+    /// To the host, in place of a loan: the entity is in this much demand, so delegate to it.
+    Invite { demand: u32 },
+}

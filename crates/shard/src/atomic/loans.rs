@@ -1,0 +1,154 @@
+//! Both sides of a loan, from the lending to the return.
+
+use twinrun_proto::atomic::loan::{LoanId, LoanStep};
+use twinrun_proto::atomic::{EntityState, Part};
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::proof::Readings;
+use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::{PendingSend, SendId};
+use twinrun_proto::{Entity, Seal, codec};
+
+use crate::admitted::Admitted;
+use crate::context::{Halt, ensure};
+use crate::output::Answer;
+use crate::rows::{Borrowed, BorrowedKey, Loan, LoanKey, Parked, Retry};
+
+use crate::turns::{CommitLogs, Turns};
+
+const ORPHANED_COMMIT: &str =
+    "a part of an atomic call does not follow its entity's state, as a shard has lost commits";
+
+impl<'e> Turns<'_, 'e> {
+    pub(super) fn lend(&mut self, entity: Entity, host: Entity, term: u64) -> Result<(), Halt> {
+        ensure(self.cx.layout().owns(&entity) && entity != host, "a loan of no such entity")?;
+        let slot = self.cx.tables.open_lock(&LoanKey(entity.as_str()))?;
+        ensure(slot.row.is_none(), "a loan of an entity that is lent")?;
+        // The leader cannot know of a hold that an earlier item of this entry has made.
+        if self.cx.tables.hold(&entity)?.is_some() {
+            return Ok(());
+        }
+        let entry = self.cx.entry;
+        let id = LoanId(Seal::of(&(entry.shard, entry.index, entry.at)));
+        let step = LoanStep::Lend { term, loan: id, record: self.cx.tables.record(&entity)? };
+        let loan = Loan { entity, host, id };
+        self.cx.tables.replace(&slot, Some(&loan));
+        Ok(self.post_step((loan.entity, loan.host), &step, None)?)
+    }
+
+    pub(super) fn remind(&mut self, entity: Entity) -> Result<(), Halt> {
+        let Some(Loan { host, id, .. }) = self.cx.tables.get(&LoanKey(entity.as_str()))? else {
+            return Ok(());
+        };
+        Ok(self.post_step((entity, host), &LoanStep::Remind(id), None)?)
+    }
+
+    pub(super) fn give_back(&mut self, entity: Entity, host: Entity) -> Result<(), Halt> {
+        let mut slot = self.cx.tables.open(&BorrowedKey { host: &host, entity: &entity })?;
+        let Borrowed { loan, state, .. } = slot.row.take().ok_or(Halt::Void("no such loan"))?;
+        self.cx.tables.delete(&slot);
+        let version = state.record.map_or(0, |record| record.version);
+        Ok(self.post_step((host, entity), &LoanStep::Return { loan, version }, None)?)
+    }
+
+    pub(super) fn read_all(&mut self, entities: Vec<Entity>, nonce: Seal) -> Result<(), Halt> {
+        let host = entities.first().ok_or(Halt::Void("a read of nothing"))?.clone();
+        let is_here = self.cx.layout().owns(&host) && !self.cx.tables.is_lent(host.as_str())?;
+        ensure(is_here, "a read of an entity that is elsewhere")?;
+        let mut states = Vec::with_capacity(entities.len());
+        for entity in entities {
+            states.push(if entity == host {
+                EntityState { record: self.cx.tables.record(&entity)?, entity }
+            } else {
+                let borrowed = self.cx.tables.get(&BorrowedKey { host: &host, entity: &entity })?;
+                borrowed.ok_or(Halt::Void("a read of an entity that is not borrowed"))?.state
+            });
+        }
+        self.cx.output.answer(Answer::Readings(Readings { nonce, states }));
+        Ok(())
+    }
+
+    pub(super) fn deliver(&mut self, logs: &mut CommitLogs, id: SendId) -> Result<(), Halt> {
+        let received = self.inbox.find_queued(self.cx, id)?;
+        let received = received.filter(|it| it.send.purpose == Purpose::Loan);
+        let received = received.ok_or(Halt::Void("the step of a loan is not in the queue"))?;
+        let step: LoanStep =
+            codec::decode(received.send.body).map_err(|_| Halt::Void("a malformed step"))?;
+        let (from, to) = (Entity::decoded(received.send.from), Entity::decoded(received.send.to));
+        if let Some((loan, part)) = step.commit()
+            && !self.is_next_commit(loan, part)?
+        {
+            let parked = Parked::new(ORPHANED_COMMIT.into(), Retry::Never);
+            self.inbox.set_aside(self.cx, &received, parked);
+            // The host must stop using its copy.
+            return Ok(self.post_step((to, from), &LoanStep::Remind(loan), None)?);
+        }
+        match step {
+            LoanStep::Lend { loan, record, .. } => {
+                let slot = self.cx.tables.open(&BorrowedKey { host: &to, entity: &from })?;
+                let state = EntityState { entity: from, record };
+                self.cx.tables.replace(&slot, Some(&Borrowed { host: to, loan, state }));
+            }
+            LoanStep::Remind(loan) => {
+                let borrowed = self.cx.tables.get(&BorrowedKey { host: &to, entity: &from })?;
+                if borrowed.is_none_or(|borrowed| borrowed.loan != loan) {
+                    self.post_step((to, from), &LoanStep::Return { loan, version: 0 }, None)?;
+                }
+            }
+            LoanStep::Commit(_, part, build) => {
+                let admitted = Admitted::new(self.borrow(&part.subject), false, Some(received));
+                return self.commit_part(logs, &admitted, &part, (build, &[]));
+            }
+            LoanStep::Return { loan, version } => {
+                let slot = self.cx.tables.open(&LoanKey(to.as_str()))?;
+                if slot.row.as_ref().is_some_and(|it| it.id == loan) {
+                    let stored = self.stored_version(&to)?;
+                    if version > stored {
+                        self.check_lost(&to, loan, stored + 1)?;
+                    }
+                    self.cx.tables.delete(&slot);
+                }
+            }
+            LoanStep::Inquire { id, send } => self.answer_inquiry((to, from), id, send)?,
+            LoanStep::Conclude { id, diverged, end } => {
+                self.conclude_hosted(logs, id, diverged, end)?
+            }
+        }
+        Ok(self.inbox.end_committed(self.cx, &received)?)
+    }
+
+    /// It always is, unless this shard or the host's has lost commits.
+    fn is_next_commit(&mut self, loan: LoanId, part: &Part) -> Result<bool, Halt> {
+        let entity = &part.subject.entity;
+        let is_lent =
+            self.cx.tables.get(&LoanKey(entity.as_str()))?.is_some_and(|it| it.id == loan);
+        // A host that has forgotten an invocation runs it a second time.
+        let is_repeat = part.subject.idempotency_key().is_some()
+            && self.cx.tables.size_of(&part.subject.id())? > 0;
+        if !is_lent || is_repeat {
+            return Ok(false);
+        }
+        let (version, next) =
+            (part.record().map(|it| it.version), self.stored_version(entity)? + 1);
+        if version > Some(next) {
+            self.check_lost(entity, loan, next)?;
+        }
+        Ok(version == Some(next))
+    }
+
+    /// A step has passed the commit with this version. That is the leader's mistake if the commit is
+    /// still in the queue. Otherwise a forced recovery has lost it.
+    fn check_lost(&mut self, entity: &Entity, loan: LoanId, version: u64) -> Result<(), Halt> {
+        let is_it = |send: &PendingSend| {
+            let step = (send.purpose == Purpose::Loan && send.to == *entity)
+                .then(|| codec::decode::<LoanStep>(&send.body).ok());
+            step.flatten().as_ref().and_then(LoanStep::commit).is_some_and(|(of, part)| {
+                of == loan && part.record().is_some_and(|it| it.version == version)
+            })
+        };
+        ensure(!self.inbox.has_waiting(self.cx, is_it)?, "a step of a loan out of turn")
+    }
+
+    fn stored_version(&mut self, entity: &Entity) -> Result<u64, Damaged> {
+        Ok(self.cx.tables.state(self.cx.tables.locate(entity))?.version)
+    }
+}

@@ -1,0 +1,192 @@
+//! Ann pays Bob within one shard, which plays the host and the lender.
+
+use twinrun_proto::atomic::{Hosted, Joint, Part, Wanted};
+use twinrun_proto::dated::KeyId;
+use twinrun_proto::outcome::{Commit, Ending, Outcome};
+use twinrun_proto::proof::{End, Place, Proof, Proven, Statement};
+use twinrun_proto::request::{Cancellation, Record, Subject};
+use twinrun_proto::stream::{PendingSend, SendId};
+use twinrun_proto::{Entity, NodeId, Seal, codec};
+
+use crate::entry::{Atomic, Item, Receiving};
+use crate::rig::{Rig, SHARD, account, commit, request};
+use crate::{Answer, AnyStatement, Applied};
+
+fn is_void(rig: &mut Rig, item: Item) -> bool {
+    rig.apply(vec![item]).voided == 1
+}
+
+/// Has the shard take the sends that an item makes, and leaves them in its queue.
+fn post(rig: &mut Rig, item: Item) -> Vec<(SendId, PendingSend)> {
+    let Applied { statements, voided: 0, .. } = rig.apply(vec![item]) else { panic!("it is void") };
+    let mut sends = Vec::new();
+    for statement in statements {
+        let AnyStatement::Batch(statement) = statement else { continue };
+        sends.extend(statement.sends().flatten());
+        let place = Place { shard: SHARD, term: 1, index: 1 };
+        let proof = Proof::of(place, [1, 2].map(NodeId), statement.seal());
+        assert!(!is_void(rig, Item::Receiving(Receiving::Accept(Proven { statement, proof }))));
+    }
+    sends
+}
+
+fn deliver((id, _): &(SendId, PendingSend)) -> Item {
+    Item::Atomic(Atomic::Deliver(*id))
+}
+
+fn post_and_deliver(rig: &mut Rig, item: Item) {
+    for send in post(rig, item) {
+        assert!(!is_void(rig, deliver(&send)));
+    }
+}
+
+fn lend(entity: &str, host: &str) -> Item {
+    Item::Atomic(Atomic::Lend { entity: account(entity), host: account(host), term: 1 })
+}
+
+fn give_back(entity: &str, host: &str) -> Item {
+    Item::Atomic(Atomic::Return { entity: account(entity), host: account(host) })
+}
+
+fn deposit(rig: &mut Rig, to: &str, key: &str) -> Item {
+    let commit = Ending::Commit(rig.commit(&account(to)));
+    rig.turn(&request(&account(to), key).subject, commit)
+}
+
+fn part(subject: Subject, ending: Ending) -> Part {
+    Part { subject, outcome: codec::encode(&Outcome { ending, calls: Seal(0) }) }
+}
+
+fn written(rig: &Rig, entity: &str, version: u64) -> Commit {
+    commit(&account(entity), version, rig.now)
+}
+
+/// Ann's first commit, which has read Bob's state with this seal and gives him this version.
+fn pay(rig: &mut Rig, read: Seal, version: u64) -> Item {
+    let subject = request(&account("ann"), "pay").subject;
+    let credit = Part::request(subject.id(), 1, (account("bob"), "credit"), "1".into()).subject;
+    let joint = Joint {
+        written: None,
+        read: vec![(account("bob"), read)],
+        parts: vec![part(credit, Ending::Commit(written(rig, "bob", version)))],
+        own: part(subject.clone(), Ending::Commit(written(rig, "ann", 1))),
+    };
+    rig.turn(&subject, Ending::Joint(Box::new(joint)))
+}
+
+/// Bob has one commit, whose seal this gives, and is lent to Ann.
+fn lent_to_ann() -> (Rig, Seal) {
+    let mut rig = Rig::new();
+    let deposit = deposit(&mut rig, "bob", "first");
+    rig.apply(vec![deposit]);
+    post_and_deliver(&mut rig, lend("bob", "ann"));
+    let seal = Record::seal_of(rig.record(&account("bob")).as_ref());
+    (rig, seal)
+}
+
+fn versions(rig: &mut Rig) -> [u64; 2] {
+    ["ann", "bob"].map(|it| rig.record(&account(it)).map_or(0, |record| record.version))
+}
+
+#[test]
+fn nothing_reads_or_changes_a_lent_entity_until_it_is_back() {
+    let (mut rig, _) = lent_to_ann();
+    let read_with = |first: &str, other: &str| {
+        let entities: Vec<Entity> = vec![account(first), account(other)];
+        Item::Atomic(Atomic::Read { entities, nonce: Seal(1) })
+    };
+    let read = || Item::Read { entity: account("bob"), nonce: Seal(1) };
+    assert!(!is_void(&mut rig, read_with("ann", "bob")));
+    let (early, late) = (deposit(&mut rig, "bob", "second"), deposit(&mut rig, "bob", "second"));
+    for item in [early, read(), lend("bob", "cy"), read_with("bob", "bob"), read_with("cy", "bob")]
+    {
+        assert!(is_void(&mut rig, item));
+    }
+    post_and_deliver(&mut rig, give_back("bob", "ann"));
+    assert!(!is_void(&mut rig, late) && !is_void(&mut rig, read()));
+    assert!(is_void(&mut rig, read_with("ann", "bob")));
+}
+
+#[test]
+fn a_call_is_decided_only_on_the_state_that_is_borrowed() {
+    for (is_stale, version, is_returned, expected) in [
+        (false, 2, false, [1, 2]),
+        (true, 2, false, [0, 1]),
+        (false, 3, false, [0, 1]),
+        (false, 2, true, [0, 1]),
+    ] {
+        let (mut rig, seal) = lent_to_ann();
+        if is_returned {
+            post(&mut rig, give_back("bob", "ann"));
+        }
+        let pay = pay(&mut rig, if is_stale { Seal::default() } else { seal }, version);
+        match expected {
+            [0, _] => assert!(is_void(&mut rig, pay)),
+            _ => post_and_deliver(&mut rig, pay),
+        }
+        assert_eq!(versions(&mut rig), expected);
+    }
+}
+
+#[test]
+fn a_return_cannot_pass_a_commit_and_no_step_is_taken_twice() {
+    let (mut rig, seal) = lent_to_ann();
+    let pay = pay(&mut rig, seal, 2);
+    let (commit, back) =
+        (post(&mut rig, pay).remove(0), post(&mut rig, give_back("bob", "ann")).remove(0));
+    let voids = [&back, &commit, &commit, &back].map(|step| is_void(&mut rig, deliver(step)));
+    assert_eq!((voids, versions(&mut rig)), ([true, false, true, false], [1, 2]));
+}
+
+/// A shard that has lost the commit which delegated an invocation delegates it again.
+#[test]
+fn a_loan_is_returned_although_its_host_has_run_an_invocation_twice() {
+    let (mut rig, seal) = lent_to_ann();
+    let [own, again] =
+        [("ann", "pay"), ("bob", "first")].map(|it| request(&account(it.0), it.1).subject);
+    let joint = Joint {
+        written: None,
+        read: vec![(account("bob"), seal)],
+        parts: vec![part(again, Ending::Commit(written(&rig, "bob", 2)))],
+        own: part(own.clone(), Ending::Commit(written(&rig, "ann", 1))),
+    };
+    let pay = rig.turn(&own, Ending::Joint(Box::new(joint)));
+    let commit = post(&mut rig, pay).remove(0);
+    post(&mut rig, deliver(&commit));
+    post_and_deliver(&mut rig, give_back("bob", "ann"));
+    assert!(!rig.state.tables.is_lent("account/bob").unwrap());
+    assert_eq!(versions(&mut rig), [1, 1]);
+}
+
+#[test]
+fn a_delegated_invocation_can_be_ended_only_by_its_host() {
+    for is_cancelled in [false, true] {
+        let (mut rig, request) = (Rig::new(), request(&account("ann"), "pay"));
+        let (id, wanted) = (request.subject.id(), Wanted { entities: Vec::new(), seed: [0; 16] });
+        let hosted = Box::new(Hosted { request, wanted, since: rig.now });
+        let delegate = Item::Atomic(Atomic::Delegate { host: account("bob"), hosted });
+        let (send, _) = post(&mut rig, delegate).remove(0);
+        let at_home = deposit(&mut rig, "ann", "pay");
+        assert!(is_void(&mut rig, at_home));
+        if is_cancelled {
+            let cancel = Item::Cancel(Cancellation::new(account("ann"), "pay".into()));
+            let answer = rig.apply(vec![cancel]).statements.remove(0);
+            assert!(matches!(answer, AnyStatement::Answer(Answer::Underway(_))));
+        }
+
+        // Its ID is free again once the host has given up, unless a caller was told that it is in use.
+        post_and_deliver(
+            &mut rig,
+            Item::Receiving(Receiving::Park { send, reason: "busy".into() }),
+        );
+        let end = rig
+            .state
+            .tables
+            .conclusion(&account("ann"), KeyId { id, date: None })
+            .unwrap()
+            .map(|it| it.end);
+        assert_eq!(end, is_cancelled.then(|| End::Failed { message: "busy".into() }));
+        let at_home = deposit(&mut rig, "ann", "pay");
+        assert_eq!(is_void(&mut rig, at_home), is_cancelled);
+    }
+}

@@ -1,0 +1,36 @@
+//! Log items about atomic calls. Their decision is not among them, as that is a turn like any other.
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::atomic::Hosted;
+use twinrun_proto::stream::SendId;
+use twinrun_proto::{Entity, InvocationId, Seal};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Atomic {
+    /// Does nothing if the entity is held for an inline effect. `term` is that of the host's request.
+    Lend {
+        entity: Entity,
+        host: Entity,
+        term: u64,
+    },
+    /// Asks for this entity back in a way that cannot be lost.
+    Remind(Entity),
+    Return {
+        entity: Entity,
+        host: Entity,
+    },
+    /// Takes the [step of a loan](twinrun_proto::atomic::loan::LoanStep) that this queued send holds.
+    Deliver(SendId),
+    /// Hands a client's invocation to a busy entity that it calls.
+    Delegate {
+        host: Entity,
+        hosted: Box<Hosted>,
+    },
+    /// Reads these entities. The first is this shard's, and has borrowed the others.
+    Read {
+        entities: Vec<Entity>,
+        nonce: Seal,
+    },
+    /// Asks the host of a delegated invocation whether it still has it.
+    Inquire(InvocationId),
+}

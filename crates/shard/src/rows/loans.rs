@@ -1,0 +1,47 @@
+//! The rows of atomic calls. Each moves with its entity in a split.
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::atomic::EntityState;
+use twinrun_proto::atomic::loan::LoanId;
+use twinrun_proto::request::Request;
+use twinrun_proto::stream::SendId;
+use twinrun_proto::{Entity, InvocationId};
+
+#[derive(Serialize)]
+pub struct LoanKey<'a>(pub &'a str);
+
+/// An entity is lent. Its state row may be behind its host's copy, so nothing reads it or runs on it.
+#[derive(Serialize, Deserialize)]
+pub struct Loan {
+    pub entity: Entity,
+    pub host: Entity,
+    pub id: LoanId,
+}
+
+#[derive(Serialize)]
+pub struct BorrowedKey<'a> {
+    pub host: &'a Entity,
+    pub entity: &'a Entity,
+}
+
+/// The present state of an entity that is lent to a host of this shard.
+#[derive(Serialize, Deserialize)]
+pub struct Borrowed {
+    pub host: Entity,
+    pub loan: LoanId,
+    pub state: EntityState,
+}
+
+#[derive(Serialize)]
+pub struct DelegationKey(pub InvocationId);
+
+/// A client's invocation has been handed to a host, and only that host can end it.
+#[derive(Serialize, Deserialize)]
+pub struct Delegation {
+    pub request: Request,
+    pub host: Entity,
+    /// The send that has taken it there.
+    pub send: SendId,
+    /// A caller was told that it is too late to cancel it, so it may no longer be forgotten.
+    pub is_uncancelled: bool,
+}

@@ -1,0 +1,353 @@
+//! Atomic calls among a few purses, which pay each other in cycles, and reads of all of them at once.
+//!
+//! Each part that commits leaves a line in its purse. So the closing states give the order of every
+//! purse's writes, and the checks need no search.
+
+mod checks;
+mod handlers;
+
+use std::time::Duration;
+
+pub(crate) use handlers::register;
+use handlers::{Leg, Purse};
+use rand::Rng;
+use twinrun_backup::Cut;
+use twinrun_client::calls::Patience;
+use twinrun_client::{Answer, Error, Invocation, Question};
+use twinrun_handler::State;
+use twinrun_keeper::image::{Content, Head};
+use twinrun_proto::admin::SendAction;
+use twinrun_proto::atomic::EntityState;
+use twinrun_proto::disk::Row;
+use twinrun_proto::proof::End;
+use twinrun_proto::{Entity, Moment, Name};
+
+use crate::audit::{TIME_TO_FINISH, unfinished};
+use crate::hosts::{Job, Purpose};
+use crate::plan::pick;
+use crate::workload::{PATIENT, random_gap, random_patience};
+use crate::{Cluster, Dice, Failure};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum PurseTask {
+    Pay,
+    /// The first purse gets a part of it, and so is soon busy.
+    PayWithFee,
+    /// A send makes the calls.
+    Post,
+    /// A payment, and a cancellation that races with it.
+    Cancel,
+    ReadAll,
+    ReadOne,
+}
+
+impl PurseTask {
+    const MIX: &[Self] = &[
+        Self::Pay,
+        Self::Pay,
+        Self::PayWithFee,
+        Self::PayWithFee,
+        Self::Post,
+        Self::Cancel,
+        Self::ReadAll,
+        Self::ReadAll,
+        Self::ReadOne,
+    ];
+}
+
+/// Starts the key of the purse that takes postings, and is never called.
+const JAR: &str = "jar";
+
+/// What clients have asked of the purses, and seen.
+#[derive(Default)]
+pub(crate) struct Purses {
+    orders: Vec<Order>,
+    reads: Vec<Snapshot>,
+    /// Lost commits may tear an order, so other purses are used from then on.
+    generation: usize,
+    pub may_be_torn: bool,
+}
+
+#[derive(Debug)]
+struct Order {
+    leg: Leg,
+    is_posted: bool,
+    is_cancelled: bool,
+    /// When it was first sent, and when a client first learned how it ended.
+    sent: Moment,
+    end: Option<(Moment, End)>,
+}
+
+#[derive(Debug)]
+struct Snapshot {
+    purses: Vec<(Name, Purse)>,
+    is_of_all: bool,
+    sent: Moment,
+    answered: Moment,
+}
+
+fn purse(key: &str) -> Entity {
+    Entity::new(Purse::TYPE, key).expect("the simulator's names are valid")
+}
+
+fn jar(generation: usize) -> Name {
+    format!("{JAR}{generation}").into()
+}
+
+impl Order {
+    fn job(&self, patience: Patience) -> Job {
+        let (handler, key) = (if self.is_posted { "post" } else { "pay" }, self.leg.order);
+        let invocation = Invocation::new(purse(&self.leg.to), handler, &key.to_string(), &self.leg);
+        let question = invocation.expect("the simulator's requests are valid").into();
+        Job { question, patience, purpose: Purpose::Payment(key) }
+    }
+}
+
+impl Purses {
+    pub fn note_order(
+        &mut self,
+        order: usize,
+        (sent, now): (Moment, Moment),
+        result: Result<Answer, Error>,
+    ) -> Result<(), Failure> {
+        let order = &mut self.orders[order];
+        order.sent = order.sent.min(sent);
+        match result {
+            Ok(Answer::Concluded(outcome)) => {
+                let (_, first) = order.end.get_or_insert((now, outcome.conclusion.end.clone()));
+                if *first != outcome.conclusion.end && !self.may_be_torn {
+                    let detail = format!("one ID had two outcomes: {first:?} and {outcome:?}");
+                    return Err(Failure::new("Repeats", detail));
+                }
+                Ok(())
+            }
+            Ok(Answer::Underway) | Err(Error::Overloaded | Error::Unavailable(_)) => Ok(()),
+            other => Err(Failure::new("Replies", format!("an order was answered with {other:?}"))),
+        }
+    }
+
+    /// `one` is the purse that was asked for, unless all were.
+    pub fn note_read(
+        &mut self,
+        one: Option<Entity>,
+        (sent, answered): (Moment, Moment),
+        result: Result<Answer, Error>,
+    ) -> Result<(), Failure> {
+        let is_of_all = one.is_none();
+        let states = match (result, one) {
+            (Ok(Answer::States(states)), None) => states,
+            (Ok(Answer::State(record)), Some(entity)) => vec![EntityState { entity, record }],
+            (Err(Error::Overloaded | Error::Unavailable(_)), _) => return Ok(()),
+            (other, _) => return Err(Failure::new("Replies", format!("a read gave {other:?}"))),
+        };
+        let parse = |EntityState { entity, record }| {
+            let purse = record.map(|record| serde_json::from_slice(&record.value)).transpose();
+            let purse = purse.map_err(|error| Failure::new("Replies", error.to_string()))?;
+            Ok((entity.key().into(), purse.unwrap_or_default()))
+        };
+        let purses = states.into_iter().map(parse).collect::<Result<_, _>>()?;
+        self.reads.push(Snapshot { purses, is_of_all, sent, answered });
+        Ok(())
+    }
+}
+
+impl Cluster {
+    /// Has `count` calls start at random times between these two from now.
+    pub(crate) fn use_purses(&mut self, count: usize, from: Duration, to: Duration) {
+        // Atomic calls meet each other, and make an entity busy, only in a burst.
+        let span = pick(&mut self.world.dice, &[to - from, 60 * self.plan.latency]).min(to - from);
+        for _ in 0..count {
+            let dice = &mut self.world.dice;
+            let (after, task) = (from + span.mul_f32(dice.random()), pick(dice, PurseTask::MIX));
+            let (patience, gap) = (random_patience(dice), random_gap(dice));
+            let job = self.purse_job(task, patience);
+            if let (PurseTask::Cancel, Purpose::Payment(order)) = (task, &job.purpose) {
+                self.submit(after + gap, self.cancel_order(*order, patience));
+            }
+            self.submit(after, job);
+        }
+    }
+
+    /// Starts so many payments among the purses, at random times within this span.
+    pub fn pay_in_cycles(&mut self, count: usize, span: Duration) {
+        for _ in 0..count {
+            let task = pick(&mut self.world.dice, &[PurseTask::Pay, PurseTask::PayWithFee]);
+            let (job, share) = (self.purse_job(task, PATIENT), self.world.dice.random());
+            self.submit(span.mul_f32(share), job);
+        }
+    }
+
+    /// How many of those payments no client knows the end of.
+    pub fn open_orders(&self) -> usize {
+        self.record.purses.orders.iter().filter(|order| order.end.is_none()).count()
+    }
+
+    pub fn read_purses(&mut self) {
+        let job = self.read_all(self.record.purses.generation, true, PATIENT);
+        self.submit(Duration::ZERO, job);
+    }
+
+    fn purse_job(&mut self, task: PurseTask, patience: Patience) -> Job {
+        let (generation, order) = (self.record.purses.generation, self.record.purses.orders.len());
+        let keys = self.purse_keys(generation);
+        let dice = &mut self.world.dice;
+        if task == PurseTask::ReadAll {
+            let with_jar = dice.random_ratio(1, 3);
+            return self.read_all(generation, with_jar, patience);
+        } else if task == PurseTask::ReadOne {
+            let entity = purse(&pick(dice, &keys));
+            let question = Question::Read(entity.clone());
+            return Job { question, patience, purpose: Purpose::Purses(Some(entity)) };
+        }
+        let looks_up = dice.random_ratio(1, 8);
+        let jar = dice.random_bool(0.5).then(|| jar(generation));
+        let mut leg = Leg { amount: 0, jar, looks_up, ..random_leg(dice, order, &keys, &[]) };
+        if task != PurseTask::Pay && leg.to != keys[0] {
+            let fee = Leg { order, amount: 3, onward: Vec::new(), looks_up: false, ..leg.clone() };
+            leg.onward.push(Leg { to: keys[0].clone(), refuses: false, ..fee });
+        }
+        let is_posted = task == PurseTask::Post;
+        let order = Order {
+            leg,
+            is_posted,
+            is_cancelled: task == PurseTask::Cancel,
+            sent: Moment::NEVER,
+            end: None,
+        };
+        self.record.purses.orders.push_mut(order).job(patience)
+    }
+
+    /// The cancellation of the order that this job makes.
+    fn cancel_order(&self, order: usize, patience: Patience) -> Job {
+        let entity = purse(&self.record.purses.orders[order].leg.to);
+        let question = Question::Cancel { entity, key: order.to_string().into() };
+        Job { question, patience, purpose: Purpose::Payment(order) }
+    }
+
+    /// Lost commits may have torn any order. Each must still end, and other purses are used from now on.
+    pub(crate) fn abandon_purses(&mut self) -> Result<(), Failure> {
+        if self.record.purses.orders.is_empty() {
+            return Ok(());
+        }
+        self.record.purses.orders.iter_mut().for_each(|order| order.end = None);
+        self.persist(self.world.now + TIME_TO_FINISH, |it| {
+            it.discard_torn_parts();
+            it.conclude_orders()
+        })?;
+        self.record.purses =
+            Purses { generation: self.record.purses.generation + 1, ..Purses::default() };
+        Ok(())
+    }
+
+    fn discard_torn_parts(&mut self) {
+        for parked in self.parked_sends().into_iter().flatten() {
+            if parked.send.is_some_and(|send| send.to.kind() == Purse::TYPE)
+                && parked.reason.contains("has lost commits")
+            {
+                self.intervene(parked.id, SendAction::Discard);
+            }
+        }
+    }
+
+    fn conclude_orders(&mut self) -> Result<(), Failure> {
+        let mut before = usize::MAX;
+        while self.open_orders() < std::mem::replace(&mut before, self.open_orders()) {
+            let open = self.record.purses.orders.iter().filter(|order| order.end.is_none());
+            let jobs: Vec<Job> = open.map(|order| order.job(PATIENT)).collect();
+            jobs.into_iter().for_each(|job| self.submit(Duration::ZERO, job));
+            self.await_calls();
+        }
+        let open = self.record.purses.orders.iter().find(|order| order.end.is_none());
+        open.map_or(Ok(()), |order| Err(unfinished(order, "an order does not end")))
+    }
+
+    /// Every order must end, and every purse must be free, even one that lost commits have torn.
+    pub(crate) fn close_purses(&mut self) -> Result<(), Failure> {
+        if self.record.purses.orders.is_empty() && self.record.purses.generation == 0 {
+            return Ok(());
+        }
+        self.conclude_orders()?;
+        for earlier in 0..self.record.purses.generation {
+            self.discard_torn_parts();
+            let question = self.read_all(earlier, false, PATIENT).question;
+            let answer = self.ask(PATIENT, [question]).remove(0);
+            answer.map_err(|error| unfinished(error, "a purse stays lent after lost commits"))?;
+        }
+        let earlier_reads = self.record.purses.reads.len();
+        self.read_purses();
+        self.await_calls();
+        match self.record.purses.reads.get(earlier_reads) {
+            Some(closing) => checks::check(&self.record.purses, closing),
+            None => Err(unfinished((), "the purses cannot be read")),
+        }
+    }
+
+    /// An export of a backup shows no half of an order. `shards` has each shard's rows.
+    pub(crate) fn check_purses_in(
+        &self,
+        cut: &Cut,
+        shards: &[(Head, Vec<Row>)],
+    ) -> Result<(), Failure> {
+        let mut states = cut.newest_states();
+        if !states.is_empty() {
+            tracing::info!("a cut has parts of atomic calls on their way");
+        }
+        for (survey, (_, rows)) in cut.surveys().iter().zip(shards) {
+            for row in rows {
+                let content = Content::of(row).expect("it has been surveyed");
+                if survey.holds(row, &content).expect("it has been surveyed")
+                    && let Content::Entity(entity, record) = content
+                {
+                    states.entry(entity).or_insert(record);
+                }
+            }
+        }
+        let keys = self.purse_keys(self.record.purses.generation);
+        let records = keys.iter().filter_map(|key| states.get(&purse(key)));
+        let purses =
+            records.filter_map(|record| serde_json::from_slice::<Purse>(&record.value).ok());
+        match purses.map(|purse| purse.balance).sum() {
+            0 => Ok(()),
+            total => Err(Failure::new("Total", format!("the purses hold {total} in a backup"))),
+        }
+    }
+
+    fn purse_keys(&self, generation: usize) -> Vec<Name> {
+        (0..self.plan.accounts + 2).map(|nth| format!("p{generation}-{nth}").into()).collect()
+    }
+
+    /// Any of the purses may be the one that borrows the others.
+    fn read_all(&mut self, generation: usize, with_jar: bool, patience: Patience) -> Job {
+        let mut others: Vec<_> = self.purse_keys(generation).iter().map(|key| purse(key)).collect();
+        let first = match with_jar {
+            true => purse(&jar(generation)),
+            false => others.swap_remove(self.world.dice.random_range(0..others.len())),
+        };
+        let question = Question::ReadAll { first, others };
+        Job { question, patience, purpose: Purpose::Purses(None) }
+    }
+}
+
+/// A call to one of its `callers` is declined, so few legs make one.
+fn random_leg(dice: &mut Dice, order: usize, keys: &[Name], callers: &[Name]) -> Leg {
+    let draws: [Name; 4] = std::array::from_fn(|_| pick(dice, keys));
+    let to = draws.iter().find(|it| !callers.contains(it)).unwrap_or(&draws[0]).clone();
+    let count = match callers.len() {
+        0 => pick(dice, &[1, 1, 2, 3]),
+        1 | 2 => pick(dice, &[0, 0, 0, 1, 2]),
+        _ => 0,
+    };
+    let callers = [callers, std::slice::from_ref(&to)].concat();
+    Leg {
+        order,
+        to,
+        amount: dice.random_range(1..1000),
+        onward: (0..count).map(|_| random_leg(dice, order, keys, &callers)).collect(),
+        is_optional: dice.random(),
+        refuses: dice.random_ratio(1, 10),
+        sends_thanks: dice.random_ratio(1, 6),
+        is_sequential: dice.random_ratio(1, 5),
+        looks_up: false,
+        jar: None,
+    }
+}
