@@ -12,6 +12,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use twinrun_net::provision::{Folder, private_folder};
 
+use crate::cores::Dealer;
 use crate::plan::{Plan, config_folder, log_file};
 use crate::ports::Ports;
 use crate::process::Kind;
@@ -32,6 +33,7 @@ pub struct Cluster {
     published: bool,
     /// Until some keeper has a history, this must found the cluster.
     needs_founding: bool,
+    dealer: Option<Dealer>,
     _ports: Ports,
     lock: File,
 }
@@ -54,14 +56,14 @@ impl Cluster {
         let Plan { manifest, mocks, ports } = Plan::prepare(&options, &dir)?;
 
         let (running, needs_founding) = (BTreeMap::new(), !founding::has_keeper_data(&dir)?);
+        let (dealer, published) = (options.takes_cores.then(Dealer::start).flatten(), false);
         let mut cluster =
-            Self { dir, manifest, running, published: false, needs_founding, _ports: ports, lock };
+            Self { dir, manifest, running, published, needs_founding, dealer, _ports: ports, lock };
         // Whoever waits for this file must not find the last start's.
         twinrun_files::if_present(&cluster.manifest_file(), fs::remove_file)?;
         if let Some(argv) = mocks {
             let log = log_file(&cluster.dir, MOCKS);
-            let child = process::spawn(&argv, &log, Kind::Mocks)?;
-            cluster.running.insert(MOCKS.into(), child);
+            cluster.spawn(MOCKS, &argv, &log)?;
         }
         let manifest = cluster.manifest.clone();
         for node in manifest.keepers().take(options.keepers).chain(manifest.workers()) {
@@ -148,6 +150,7 @@ impl Cluster {
         if let Some(mut child) = self.running.remove(name) {
             child.kill()?;
             child.wait()?;
+            self.tell_dealer();
         }
         Ok(())
     }
@@ -156,6 +159,7 @@ impl Cluster {
     pub fn terminate(&mut self, name: &str) -> anyhow::Result<ExitStatus> {
         self.signal(name, Signal::TERM)?;
         let mut child = self.running.remove(name).expect("it took the signal");
+        self.tell_dealer();
         Ok(child.wait()?)
     }
 
@@ -177,13 +181,11 @@ impl Cluster {
 
     /// Kills the node if it runs, and starts it again. It does not wait until the node serves.
     pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
-        let Member { argv, log, data_dir, .. } = self.manifest.node(name)?.clone();
+        let Member { argv, log, .. } = self.manifest.node(name)?.clone();
         self.kill(name)?;
-        let kind = if data_dir.is_some() { Kind::Keeper } else { Kind::Worker };
-        let child = process::spawn(&argv, &log, kind)?;
+        let pid = self.spawn(name, &argv, &log)?;
         let nodes = self.manifest.nodes.iter_mut();
-        nodes.filter(|node| node.name == name).for_each(|node| node.pid = child.id());
-        self.running.insert(name.into(), child);
+        nodes.filter(|node| node.name == name).for_each(|node| node.pid = pid);
         if self.published { self.manifest.write(&self.manifest_file()) } else { Ok(()) }
     }
 
@@ -195,6 +197,7 @@ impl Cluster {
             ended.extend(status.map(|status| (name.clone(), status)));
             status.is_none()
         });
+        self.tell_dealer();
         ended
     }
 
@@ -211,6 +214,29 @@ impl Cluster {
         {
             sleep(POLL);
             self.reap();
+        }
+    }
+
+    fn spawn(&mut self, name: &str, argv: &[String], log: &Path) -> anyhow::Result<u32> {
+        let cores = self.dealer.as_ref().map(|it| &it.all);
+        let child = process::spawn(argv, log, self.kind_of(name), cores)?;
+        let pid = child.id();
+        self.running.insert(name.into(), child);
+        self.tell_dealer();
+        Ok(pid)
+    }
+
+    fn kind_of(&self, name: &str) -> Kind {
+        match self.manifest.nodes.iter().find(|node| node.name == name) {
+            Some(Member { data_dir: Some(_), .. }) => Kind::Keeper,
+            Some(_) => Kind::Worker,
+            None => Kind::Mocks,
+        }
+    }
+
+    fn tell_dealer(&self) {
+        if let Some(dealer) = &self.dealer {
+            dealer.follow(self.processes().map(|(name, pid)| (pid, self.kind_of(name))).collect());
         }
     }
 }

@@ -14,6 +14,7 @@
 //! Every call blocks. No process outlives the [`Cluster`], nor, on Linux, the program that made it.
 
 mod cluster;
+mod cores;
 mod founding;
 mod manifest;
 mod plan;

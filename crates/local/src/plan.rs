@@ -35,6 +35,9 @@ pub struct Options {
     /// A worker binary to run in place of `twinrun worker`.
     pub app: Option<PathBuf>,
     pub allow_faults: bool,
+    /// Lets a busy cluster divide the cores among its processes and this one, which must then have no
+    /// other cluster.
+    pub takes_cores: bool,
     /// URLs by name. `risk` and `bank` are mocked unless they are here.
     pub services: BTreeMap<String, String>,
     /// More flags for each process of that kind.
@@ -60,6 +63,7 @@ impl Options {
             port: None,
             app: None,
             allow_faults: false,
+            takes_cores: false,
             services: BTreeMap::new(),
             keeper_args: Vec::new(),
             worker_args: Vec::new(),

@@ -9,6 +9,8 @@ use std::process::{Child, Command, Stdio};
 use std::sync::{LazyLock, mpsc};
 
 use anyhow::Context;
+use rustix::thread::sched_setaffinity;
+use twinrun_cores::Cores;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -17,8 +19,13 @@ pub(crate) enum Kind {
     Mocks,
 }
 
-/// Starts `argv` with its output appended to `log`.
-pub(crate) fn spawn(argv: &[String], log: &Path, kind: Kind) -> anyhow::Result<Child> {
+/// Starts `argv` with its output appended to `log`, on `cores` if not on those of this process.
+pub(crate) fn spawn(
+    argv: &[String],
+    log: &Path,
+    kind: Kind,
+    cores: Option<&Cores>,
+) -> anyhow::Result<Child> {
     let open = File::options().create(true).append(true).mode(0o600).open(log);
     let output = open.with_context(|| format!("cannot write {}", log.display()))?;
     let mut command = Command::new(&argv[0]);
@@ -31,7 +38,16 @@ pub(crate) fn spawn(argv: &[String], log: &Path, kind: Kind) -> anyhow::Result<C
     command.process_group(0);
     #[cfg(target_os = "linux")]
     die_with_parent(&mut command);
+    cores.into_iter().for_each(|cores| start_on(cores, &mut command));
     spawn_on_lasting_thread(command).with_context(|| format!("cannot start {}", argv[0]))
+}
+
+/// A process counts its cores as it starts, to know how many threads to have.
+#[allow(unsafe_code)]
+fn start_on(cores: &Cores, command: &mut Command) {
+    let set = cores.to_set();
+    // SAFETY: between fork and exec, this makes one system call, and neither locks nor allocates.
+    unsafe { command.pre_exec(move || Ok(sched_setaffinity(None, &set)?)) };
 }
 
 /// The kernel does it, so it works when we get SIGKILL, and on a child that is paused.

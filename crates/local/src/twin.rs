@@ -31,7 +31,7 @@ impl Cluster {
         replace("--http", &http)?;
         let address = replace("--listen", "127.0.0.1:0")?;
         argv.extend(["--advertise".into(), address]);
-        let child = process::spawn(&argv, &log.with_extension("twin.log"), Kind::Keeper)?;
+        let child = process::spawn(&argv, &log.with_extension("twin.log"), Kind::Keeper, None)?;
         Ok(Twin { child, http: format!("http://{http}") })
     }
 }

@@ -20,8 +20,8 @@ const FORMAT: u32 = 1;
 pub const DEFAULT_COPIES: u8 = 3;
 /// What a founding seal covers, in words.
 pub const FOUNDING: &str = "copies, shards and the founders' names";
-/// Enough to keep a few cores of each of three keepers busy before the first split.
-const FEWEST_FIRST_SHARDS: usize = 9;
+/// Two leaders for each of three keepers. Each further shard makes every batch smaller.
+const FEWEST_FIRST_SHARDS: usize = 6;
 const MAX_SHARDS: u16 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

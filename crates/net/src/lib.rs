@@ -66,7 +66,9 @@ pub use tls::{cluster_named_in, identity_in};
 pub use token::{Scope, Token, TokenDigest};
 pub use writing::{Due, QUEUE_BYTES};
 
-/// How many cores this process may use, within its affinity mask and its cgroup's quota.
+/// How many cores this process may use, within its affinity mask and its cgroup's quota, as of the
+/// first call.
 pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+    static CORES: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+    *CORES.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
 }

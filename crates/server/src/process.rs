@@ -29,6 +29,8 @@ const DRAIN_TIME: Duration = Duration::from_secs(10);
 /// Serves until SIGINT or SIGTERM, and then hands over its leaderships. The process should exit
 /// when this returns: the lanes keep running.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // Loading takes a while, in which a local cluster may lend most of the cores to other processes.
+    let cores = twinrun_net::cores();
     twinrun_net::ignore_reload_signals();
     twinrun_net::logging::init();
     twinrun_net::log_relay::start()?;
@@ -64,7 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let served = runtime.block_on(async {
         let mut told_to_stop = pin!(shutdown_signal());
         let mut listener = node.listen().await?;
-        tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, "starting");
+        tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, cores, "starting");
         let newcomer = Newcomer::new(node.clone(), config, data_dir.clone(), past);
         let view = tokio::select! {
             view = newcomer.enter_cluster(&mut listener) => view?,

@@ -68,6 +68,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         port: (port != 0).then_some(port),
         app,
         allow_faults,
+        takes_cores: true,
         worker_args: crate::worker::cost_flag(args.handler_us),
         services: args.services.into_iter().collect(),
         ..Options::new(std::env::current_exe()?, dir)

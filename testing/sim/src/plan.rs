@@ -54,6 +54,8 @@ pub struct Plan {
     pub is_steady: bool,
     /// How long a lane gathers inputs before it flushes.
     pub batching: Duration,
+    /// Whether it acts on proofs, and answers as a follower, while it gathers.
+    pub forwards: bool,
     /// A sync of the log.
     pub sync: Duration,
     /// The saving of a checkpoint.
@@ -96,6 +98,7 @@ impl Plan {
             latency: Duration::from_micros(500),
             is_steady: false,
             batching: Duration::ZERO,
+            forwards: false,
             sync: Duration::from_micros(500),
             save: Duration::from_millis(20),
             rounds: 0,
@@ -132,6 +135,7 @@ impl Plan {
             tuning: tuning(dice),
             latency: micros(dice, &[50, 500, 500, 2000]),
             batching: micros(dice, &[0, 0, 100, 1000]),
+            forwards: !seed.is_multiple_of(3),
             sync: micros(dice, &[100, 1000, 1000, 8000]),
             save: micros(dice, &[200, 10_000, 200_000]),
             rounds: dice.random_range(4..24),

@@ -12,8 +12,9 @@ mod senders;
 mod source;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,7 @@ pub(crate) struct Network {
     poller: Poller<Arc<Source>>,
     /// A lane has read the links since the listener last looked.
     is_read_by_lanes: AtomicBool,
+    listener: OnceLock<Thread>,
     /// Has each link's task, which sees to its end, its keepalives, and writes that found no room.
     link_tasks: Handle,
     /// The main thread's runtime, for handshakes and other work that would hold up a keepalive.
@@ -74,13 +76,13 @@ impl Network {
             nodes: Nodes::default(),
             poller: Poller::new()?,
             is_read_by_lanes: AtomicBool::new(false),
+            listener: OnceLock::new(),
             link_tasks: threads::spawn_runtime("link-tasks".into())?,
             background: Handle::current(),
         });
         let listener = network.clone();
-        std::thread::Builder::new()
-            .name("link-listener".into())
-            .spawn(move || listener.listen())?;
+        let thread = std::thread::Builder::new().name("link-listener".into());
+        _ = network.listener.set(thread.spawn(move || listener.listen())?.thread().clone());
         Ok(network)
     }
 
@@ -103,6 +105,12 @@ impl Network {
         self.read(Duration::ZERO, delivery);
     }
 
+    /// For a lane that has read the links, and now stops.
+    pub fn leave_to_listener(&self) {
+        self.is_read_by_lanes.store(false, Ordering::Relaxed);
+        self.listener.get().into_iter().for_each(Thread::unpark);
+    }
+
     fn view(&self) -> Arc<View> {
         self.view.borrow().clone()
     }
@@ -111,7 +119,7 @@ impl Network {
         let mut delivery = self.inboxes.delivery();
         loop {
             if self.is_read_by_lanes.swap(false, Ordering::Relaxed) {
-                std::thread::sleep(LISTENER_NAP);
+                std::thread::park_timeout(LISTENER_NAP);
             } else {
                 self.read(Duration::MAX, &mut delivery);
             }

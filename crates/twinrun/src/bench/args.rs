@@ -230,6 +230,7 @@ impl OwnCluster {
             workers,
             shards,
             port,
+            takes_cores: true,
             worker_args: crate::worker::cost_flag(self.handler_us)
                 .into_iter()
                 .chain(self.handler_one_in.map(|count| format!("--handler-one-in={count}")))

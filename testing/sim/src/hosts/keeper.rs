@@ -13,7 +13,7 @@ use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::View;
 use twinrun_proto::worker::ToWorker;
-use twinrun_proto::{Incarnation, Moment};
+use twinrun_proto::{Incarnation, Moment, Now};
 
 use super::Chore;
 use crate::disk::{LaneDisk, SharedDrive};
@@ -186,6 +186,10 @@ impl Keeper {
                 self.flush(world, plan, self.host.port(number));
             } else {
                 world.wake_at(self.host.port(number), now.moment + plan.batching);
+                // As a lane that polls between its beats does.
+                if plan.forwards {
+                    self.pass(world, self.host.port(number), Lane::forward);
+                }
             }
         }
     }
@@ -210,10 +214,9 @@ impl Keeper {
         }
     }
 
-    fn flush(&mut self, world: &mut World, plan: &Plan, port: Port) {
-        let Thread { lane, is_syncing, .. } = &mut self.threads[usize::from(port.lane)];
-        let mut outputs = Vec::new();
-        lane.flush(world.clocks(self.host), &mut outputs);
+    fn pass(&mut self, world: &mut World, port: Port, kind: fn(&mut Lane, Now, &mut Vec<Output>)) {
+        let (lane, mut outputs) = (&mut self.threads[usize::from(port.lane)].lane, Vec::new());
+        kind(lane, world.clocks(self.host), &mut outputs);
         world.wake_at(port, lane.next_wake());
         for output in outputs {
             match output {
@@ -223,7 +226,11 @@ impl Keeper {
                 output => send(world, lane.view(), port, output),
             }
         }
+    }
 
+    fn flush(&mut self, world: &mut World, plan: &Plan, port: Port) {
+        self.pass(world, port, Lane::flush);
+        let Thread { lane, is_syncing, .. } = &mut self.threads[usize::from(port.lane)];
         let mut drive = self.drive.lock();
         let is_unsaved = drive.image.view.is_none() || self.saved_rank < lane.view_rank();
         let saved = (is_unsaved && !self.holds_back_views).then(|| lane.view().clone());

@@ -1,0 +1,126 @@
+//! Gives the parts of a busy cluster cores of their own, as separate machines would.
+//!
+//! Kernels in virtual machines tend to wake a thread on a core that is running, even while others
+//! idle. A request meets a dozen threads, so it then waits for a core several times. The cluster takes
+//! cores only while it does most of the host's work, which no two clusters can do at once.
+
+mod shares;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use twinrun_cores::{Cores, time_used};
+
+use self::shares::Shares;
+use crate::process::Kind;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(200);
+/// The weight of the latest review in each party's work.
+const LATEST_WEIGHT: f64 = 0.5;
+/// Below this share of the host's time, threads seldom meet.
+const BUSY: f64 = 0.25;
+/// The share of the host's work that must be the cluster's.
+const MOST: f64 = 0.75;
+
+/// Deals out the cores until it is dropped.
+pub(crate) struct Dealer {
+    pub all: Cores,
+    processes: Arc<Mutex<Vec<(u32, Kind)>>>,
+}
+
+/// Processes that share their cores.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Party {
+    Keeper(u32),
+    Workers,
+    /// The mocks, and this process, which may be generating load. Other programs find room here too.
+    Rest,
+}
+
+struct Table {
+    all: Cores,
+    shares: Shares<Party>,
+    /// In cores.
+    work: BTreeMap<Party, f64>,
+    /// As of the last review.
+    at: Instant,
+    time_idle: Duration,
+    time_used: BTreeMap<u32, Duration>,
+    held: BTreeMap<u32, Cores>,
+}
+
+impl Dealer {
+    /// `None` under a quota, which cores of its own would not protect a process from.
+    pub fn start() -> Option<Self> {
+        let dealer = Self { all: Cores::without_quota()?, processes: Arc::default() };
+        let (mut table, processes) = (Table::new(&dealer.all)?, Arc::downgrade(&dealer.processes));
+        let deal = move || {
+            while let Some(now) = processes.upgrade().and_then(|it| Some(it.lock().ok()?.clone())) {
+                table.review(&now);
+                std::thread::sleep(REVIEW_EVERY);
+            }
+            table.all.hold(std::process::id());
+        };
+        std::thread::Builder::new().name("core-dealer".into()).spawn(deal).ok()?;
+        Some(dealer)
+    }
+
+    pub fn follow(&self, running: Vec<(u32, Kind)>) {
+        *self.processes.lock().expect("nothing panics under this lock") = running;
+    }
+}
+
+impl Table {
+    fn new(all: &Cores) -> Option<Self> {
+        let (shares, (work, time_used, held)) = (Shares::new(all.0.len()), Default::default());
+        let (at, time_idle) = (Instant::now(), all.time_idle()?);
+        Some(Self { all: all.clone(), shares, work, at, time_idle, time_used, held })
+    }
+
+    fn review(&mut self, children: &[(u32, Kind)]) {
+        let party = |&(process, kind): &(u32, Kind)| match kind {
+            Kind::Keeper => (process, Party::Keeper(process)),
+            Kind::Worker => (process, Party::Workers),
+            Kind::Mocks => (process, Party::Rest),
+        };
+        let own = (std::process::id(), Party::Rest);
+        let parties: BTreeMap<_, _> = children.iter().map(party).chain([own]).collect();
+        let takes_cores = self.measure(&parties) && self.work.len() <= self.all.0.len();
+        if takes_cores {
+            self.shares.divide(&self.work);
+        }
+        self.held.retain(|process, _| parties.contains_key(process));
+        for (process, party) in parties {
+            let share = || Cores(self.shares.of(party).map(|nth| self.all.0[nth]).collect());
+            let cores = if takes_cores { share() } else { self.all.clone() };
+            if *self.held.get(&process).unwrap_or(&self.all) != cores {
+                cores.hold(process);
+                self.held.insert(process, cores);
+            }
+        }
+    }
+
+    /// Notes each party's work since the last review, and returns whether the cluster should take cores.
+    fn measure(&mut self, parties: &BTreeMap<u32, Party>) -> bool {
+        let span = std::mem::replace(&mut self.at, Instant::now()).elapsed();
+        let in_cores = |now: Duration, then| now.saturating_sub(then).div_duration_f64(span);
+        let (used_before, mut work) = (std::mem::take(&mut self.time_used), BTreeMap::new());
+        for (process, party) in parties {
+            let used = time_used(*process).unwrap_or_default();
+            let before = used_before.get(process).copied().unwrap_or(used);
+            *work.entry(*party).or_default() += in_cores(used, before);
+            self.time_used.insert(*process, used);
+        }
+        let time_idle = self.all.time_idle().unwrap_or_default();
+        let idle = in_cores(time_idle, std::mem::replace(&mut self.time_idle, time_idle));
+        let (all, own) = (self.all.0.len() as f64, work.values().sum::<f64>());
+        *work.entry(Party::Rest).or_default() += (all - idle - own).max(0.0);
+        for (party, work) in &mut work {
+            let before = self.work.get(party).copied().unwrap_or(*work);
+            *work = before + LATEST_WEIGHT * (*work - before);
+        }
+        self.work = work;
+        own >= BUSY * all && own >= MOST * (all - idle)
+    }
+}
