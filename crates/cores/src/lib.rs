@@ -1,4 +1,4 @@
-//! Measures who uses the processor, and holds processes to some of its cores.
+//! Measures who uses the processor, and holds threads to some of its cores.
 //!
 //! All of this only buys speed. So where the system will not tell or will not obey, callers do without.
 
@@ -6,19 +6,27 @@ use std::time::Duration;
 
 use procfs::process::Process;
 use procfs::{CurrentSI, KernelStats};
-use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
 /// Some of the machine's cores, by number.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cores(pub Vec<usize>);
 
+/// A thread of any process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Thread(i32);
+
 impl Cores {
-    /// Those that the calling thread may use. `None` if a container's quota allows it less than all
-    /// of their time.
+    /// Those that the calling thread may use.
+    pub fn allowed() -> Self {
+        let allowed = sched_getaffinity(None).unwrap_or_default();
+        Self((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect())
+    }
+
+    /// The same, or `None` if a container's quota allows less than all of their time.
     pub fn without_quota() -> Option<Self> {
-        let allowed = sched_getaffinity(None).ok()?;
-        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect();
-        (std::thread::available_parallelism().ok()?.get() >= cores.len()).then_some(Self(cores))
+        let within_quota = std::thread::available_parallelism().ok()?.get();
+        Some(Self::allowed()).filter(|cores| cores.0.len() == within_quota)
     }
 
     /// For how long they have had nothing to run since the machine started, together.
@@ -31,20 +39,35 @@ impl Cores {
         self.0.iter().map(idle).sum()
     }
 
+    /// Devices interrupt fixed cores, and a thread that is held to one of those waits for them.
+    pub fn least_interrupted(&self, is_eligible: impl Fn(usize) -> bool) -> Option<usize> {
+        let times = KernelStats::current().ok()?.cpu_time;
+        let interrupted =
+            |core: &usize| times.get(*core).and_then(|it| Some(it.irq? + it.softirq?));
+        self.0.iter().copied().filter(|core| is_eligible(*core)).min_by_key(interrupted)
+    }
+
     /// Holds every thread of a process to these. Its later threads inherit that.
     pub fn hold(&self, process: u32) {
-        let (set, threads) =
-            (self.to_set(), Process::new(process as i32).and_then(|it| it.tasks()));
-        for thread in threads.into_iter().flatten().flatten() {
-            // It may have ended since.
-            let _ = sched_setaffinity(Pid::from_raw(thread.tid), &set);
-        }
+        let threads = Process::new(process as i32).and_then(|it| it.tasks());
+        threads.into_iter().flatten().flatten().for_each(|it| self.hold_thread(Thread(it.tid)));
+    }
+
+    pub fn hold_thread(&self, thread: Thread) {
+        // It may have ended since it was seen.
+        let _ = sched_setaffinity(Pid::from_raw(thread.0), &self.to_set());
     }
 
     pub fn to_set(&self) -> CpuSet {
         let mut set = CpuSet::new();
         self.0.iter().for_each(|core| set.set(*core));
         set
+    }
+}
+
+impl Thread {
+    pub fn current() -> Self {
+        Self(gettid().as_raw_pid())
     }
 }
 

@@ -59,7 +59,7 @@ pub struct Tuning {
 pub struct SplitLimits {
     /// Rates are measured over this long.
     pub window: Duration,
-    /// About a third of what one thread can lead, so that the work of a split still fits beside it.
+    /// About two thirds of what one thread can lead. More shards than are needed only make batches smaller.
     pub rate: f64,
     /// For how many windows in a row. A split cannot be undone, so a burst must not cause one.
     pub busy_windows: u32,
@@ -95,7 +95,7 @@ impl Default for Tuning {
             keeper_dead_after: Duration::from_secs(120),
             split: SplitLimits {
                 window: Duration::from_secs(5),
-                rate: 30_000.0,
+                rate: 90_000.0,
                 busy_windows: 12,
                 rate_with_idle_keepers: 10.0,
                 state_bytes: 1 << 30,

@@ -27,8 +27,9 @@ const DELETE_WITHIN: Duration = Duration::from_secs(600);
 const BUSY_SYNCS_PER_RECHECK: usize = 10;
 const AMPLE_BYTES: u64 = 4 << 30;
 /// A sync of the log waits for whatever the device has been given. So other files are written and
-/// synced in pieces of this size, and the log never queues behind more than one.
-pub const PIECE_BYTES: usize = 256 << 10;
+/// synced in pieces of this size, and the log never queues behind more than one. Each sync also commits
+/// the file system's journal, so with smaller pieces a busy keeper's stores fall behind.
+pub const PIECE_BYTES: usize = 1 << 20;
 const LONGEST_REST: Duration = Duration::from_millis(5);
 
 /// The storage was closed while a write was waiting for the disk.

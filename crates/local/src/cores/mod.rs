@@ -33,6 +33,8 @@ pub(crate) struct Dealer {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Party {
     Keeper(u32),
+    Worker(u32),
+    /// All of them, if a core for each would leave the keepers too few.
     Workers,
     /// The mocks, and this process, which may be generating load. Other programs find room here too.
     Rest,
@@ -79,8 +81,10 @@ impl Table {
     }
 
     fn review(&mut self, children: &[(u32, Kind)]) {
+        let workers = children.iter().filter(|(_, kind)| *kind == Kind::Worker).count();
         let party = |&(process, kind): &(u32, Kind)| match kind {
             Kind::Keeper => (process, Party::Keeper(process)),
+            Kind::Worker if 2 * workers <= self.all.0.len() => (process, Party::Worker(process)),
             Kind::Worker => (process, Party::Workers),
             Kind::Mocks => (process, Party::Rest),
         };
@@ -116,6 +120,7 @@ impl Table {
         let idle = in_cores(time_idle, std::mem::replace(&mut self.time_idle, time_idle));
         let (all, own) = (self.all.0.len() as f64, work.values().sum::<f64>());
         *work.entry(Party::Rest).or_default() += (all - idle - own).max(0.0);
+        level_workers(&mut work);
         for (party, work) in &mut work {
             let before = self.work.get(party).copied().unwrap_or(*work);
             *work = before + LATEST_WEIGHT * (*work - before);
@@ -123,4 +128,12 @@ impl Table {
         self.work = work;
         own >= BUSY * all && own >= MOST * (all - idle)
     }
+}
+
+/// Keepers move their work from worker to worker sooner than cores could follow it.
+fn level_workers(work: &mut BTreeMap<Party, f64>) {
+    let workers = Party::Worker(0)..Party::Workers;
+    let total: f64 = work.range(workers.clone()).map(|(_, work)| work).sum();
+    let mean = total / work.range(workers.clone()).count() as f64;
+    work.range_mut(workers).for_each(|(_, work)| *work = mean);
 }

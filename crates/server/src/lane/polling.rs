@@ -1,51 +1,93 @@
-//! Decides how many lanes may poll for their mail, in place of sleeping.
+//! Decides which lanes may poll for their mail in place of sleeping, and on which cores.
 //!
 //! A thread that sleeps is slow to wake, and kernels in virtual machines tend to wake it on a core that
 //! is busy already. One that polls keeps its core and its caches. That pays only while the keeper has
 //! cores to spare, so it ends beside other busy programs, and under a quota.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::time::{Duration, Instant};
 
-use twinrun_cores::{Cores, time_used};
+use parking_lot::Mutex;
+use twinrun_cores::{Cores, Thread, time_used};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Polling {
+    /// How many lanes may poll at once, and how many do.
     most: AtomicUsize,
     current: AtomicUsize,
+    /// How often each lane has polled since the last review.
+    polls: Mutex<Vec<(Thread, Arc<AtomicU32>)>>,
 }
+
+/// One lane's way to ask for a [`Permit`].
+pub(super) struct Applicant<'a>(&'a Polling, Arc<AtomicU32>);
 
 pub(super) struct Permit<'a>(&'a Polling);
 
+/// The times of the cores that the keeper may use.
 #[derive(Clone)]
 struct Reading {
     at: Instant,
     cores: Cores,
-    /// How much of their time other programs have left so far.
-    left: Duration,
+    idle: Duration,
+    own: Duration,
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Allowance {
+    pollers: usize,
+    /// The keeper does most of the work on its cores. No two can, so they never bind to the same core.
+    may_bind: bool,
 }
 
 impl Polling {
-    pub fn permit(&self) -> Option<Permit<'_>> {
-        let one_more = |current| (current < self.most.load(Relaxed)).then_some(current + 1);
-        self.current.try_update(Relaxed, Relaxed, one_more).ok().map(|_| Permit(self))
+    /// For the calling thread.
+    pub fn applicant(&self) -> Applicant<'_> {
+        let polls = Arc::default();
+        self.polls.lock().push((Thread::current(), Arc::clone(&polls)));
+        Applicant(self, polls)
     }
 
     pub async fn follow_machine(self: Arc<Self>) {
-        let mut last = Reading::take();
+        let (mut last, mut bound) = (Reading::take(), BTreeMap::new());
         loop {
             tokio::time::sleep(REVIEW_EVERY).await;
-            let earlier = std::mem::replace(&mut last, Reading::take());
-            match earlier.zip(last.clone()) {
-                Some((earlier, later)) if earlier.cores != later.cores => {}
-                Some((earlier, later)) => self.most.store(most_pollers(&earlier, &later), Relaxed),
-                None => self.most.store(0, Relaxed),
-            }
+            let Some(earlier) = std::mem::replace(&mut last, Reading::take()) else { continue };
+            let allowance = match &last {
+                Some(later) if later.cores == earlier.cores => later.allowance_since(&earlier),
+                Some(_) => {
+                    Allowance { pollers: self.most.load(Relaxed), may_bind: !bound.is_empty() }
+                }
+                None => Allowance::default(),
+            };
+            self.most.store(allowance.pollers, Relaxed);
+            let mut lanes = self.take_pollers();
+            lanes.truncate(if allowance.may_bind { allowance.pollers } else { 0 });
+            rebind(&mut bound, &lanes, &last.as_ref().unwrap_or(&earlier).cores);
         }
+    }
+
+    /// The lanes that have polled since the last call, from the one that did so most.
+    fn take_pollers(&self) -> Vec<Thread> {
+        let polls = self.polls.lock();
+        let mut polls: Vec<_> = polls.iter().map(|(it, n)| (n.swap(0, Relaxed), *it)).collect();
+        polls.sort_unstable();
+        polls.into_iter().rev().filter(|(polls, _)| *polls > 0).map(|(_, lane)| lane).collect()
+    }
+}
+
+impl<'a> Applicant<'a> {
+    pub fn permit(&self) -> Option<Permit<'a>> {
+        let Self(polling, polls) = self;
+        let one_more = |current| (current < polling.most.load(Relaxed)).then_some(current + 1);
+        polling.current.try_update(Relaxed, Relaxed, one_more).ok()?;
+        polls.fetch_add(1, Relaxed);
+        Some(Permit(polling))
     }
 }
 
@@ -57,16 +99,33 @@ impl Drop for Permit<'_> {
 
 impl Reading {
     fn take() -> Option<Self> {
-        let cores = Cores::without_quota()?;
-        let left = cores.time_idle()? + time_used(std::process::id())?;
-        Some(Self { at: Instant::now(), cores, left })
+        let (cores, own) = (Cores::without_quota()?, time_used(std::process::id())?);
+        Some(Self { at: Instant::now(), idle: cores.time_idle()?, cores, own })
+    }
+
+    /// Followers, the log and the HTTP port need the larger half of the cores that others leave.
+    fn allowance_since(&self, earlier: &Self) -> Allowance {
+        let in_cores =
+            |now: Duration, then| now.saturating_sub(then).div_duration_f64(self.at - earlier.at);
+        let (idle, own) = (in_cores(self.idle, earlier.idle), in_cores(self.own, earlier.own));
+        let others = self.cores.0.len() as f64 - idle - own;
+        let pollers = ((idle + own).round() as usize).saturating_sub(1) / 2;
+        Allowance { pollers, may_bind: own > others }
     }
 }
 
-/// Followers, the log and the HTTP port need the larger half of the cores that are left.
-fn most_pollers(earlier: &Reading, later: &Reading) -> usize {
-    let cores = later.left.saturating_sub(earlier.left).div_duration_f64(later.at - earlier.at);
-    (cores.round() as usize).saturating_sub(1) / 2
+/// Gives each of these lanes a core, which it keeps if it has one, and frees the other lanes.
+fn rebind(bound: &mut BTreeMap<Thread, usize>, lanes: &[Thread], cores: &Cores) {
+    let freed = bound.extract_if(.., |lane, core| !lanes.contains(lane) || !cores.0.contains(core));
+    freed.for_each(|(lane, _)| cores.hold_thread(lane));
+    for lane in lanes {
+        let vacant = || cores.least_interrupted(|core| !bound.values().any(|it| *it == core));
+        if let Some(core) = bound.get(lane).copied().or_else(vacant) {
+            // Again at each review, as whoever gives the whole process other cores undoes it.
+            Cores(vec![core]).hold_thread(*lane);
+            bound.insert(*lane, core);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -74,20 +133,39 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lanes_poll_on_under_half_of_the_cores_that_other_programs_leave() {
-        let earlier = Reading { at: Instant::now(), cores: Cores::default(), left: Duration::ZERO };
-        for (cores_left, expected) in [(0.0, 0), (2.1, 0), (3.9, 1), (4.9, 2), (8.0, 3)] {
-            let (at, left) = (earlier.at + REVIEW_EVERY, REVIEW_EVERY.mul_f64(cores_left));
-            assert_eq!(most_pollers(&earlier, &Reading { at, left, ..earlier.clone() }), expected);
+    fn lanes_take_under_half_of_the_cores_that_other_programs_leave() {
+        for (case, cores, idle, own, pollers, may_bind) in [
+            ("a machine of its own", 8, 3.0, 4.9, 3, true),
+            ("two cores", 2, 1.0, 1.0, 0, true),
+            ("a large shared host", 32, 10.0, 3.0, 6, false),
+            ("a crowded host", 8, 0.0, 2.0, 0, false),
+        ] {
+            let (at, cores, zero) = (Instant::now(), Cores((0..cores).collect()), Duration::ZERO);
+            let earlier = Reading { at, cores: cores.clone(), idle: zero, own: zero };
+            let [idle, own] = [idle, own].map(|cores| REVIEW_EVERY.mul_f64(cores));
+            let later = Reading { at: at + REVIEW_EVERY, cores, idle, own };
+            assert_eq!(later.allowance_since(&earlier), Allowance { pollers, may_bind }, "{case}");
         }
     }
 
     #[test]
     fn a_permit_is_free_again_once_its_lane_stops_polling() {
         let polling = Polling { most: 1.into(), ..Polling::default() };
-        let first = polling.permit();
-        assert!(first.is_some() && polling.permit().is_none());
+        let applicant = polling.applicant();
+        let first = applicant.permit();
+        assert!(first.is_some() && applicant.permit().is_none());
         drop(first);
-        assert!(polling.permit().is_some());
+        assert!(applicant.permit().is_some());
+    }
+
+    #[test]
+    fn a_lane_has_one_core_while_it_polls_and_then_gets_them_all_back() {
+        let (polling, all, mut bound) = (Polling::default(), Cores::allowed(), BTreeMap::new());
+        polling.most.store(1, Relaxed);
+        drop(polling.applicant().permit());
+        rebind(&mut bound, &polling.take_pollers(), &all);
+        assert_eq!(Cores::allowed().0.len(), 1);
+        rebind(&mut bound, &polling.take_pollers(), &all);
+        assert_eq!(Cores::allowed(), all);
     }
 }
