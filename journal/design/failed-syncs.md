@@ -31,3 +31,6 @@ Release 0.4 took any such error for damage, and set the whole segment aside, con
 
 The test now requires both writers' entries after the next mount. The second may refuse to start only while the test itself cannot read a segment. Asking the file system which ranges have no blocks, and reading those as zeros,
 would save the mount. It was not built: it is a case for one kernel's behaviour, and a volume that has failed a write needs an operator anyway.
+
+The test is still as strict for the first fault: with the call that drops the cached pages taken out, it failed in 1.3 s. Unchanged, it passed four runs of five. In the other, the open after the remount failed and the image stayed busy,
+probably because another program's mount namespace had taken a copy of the mount.

@@ -53,4 +53,7 @@ On real processes, 32 recoveries under load killed the survivor before, during a
 ## Seeds that still fail
 
 Of seeds 0 to 399 of `--lost-split`, six fail. In 181 and 303 the child's only log has no store, which is [a known stop](splits-by-fork.md#what-is-left).
-In 124, 126, 191 and 224 the recovered leader logs a send ahead of an earlier one between the same entities. The replicas void it and the books balance, but the simulator allows no void item among sound machines. The cause is not known.
+In 124, 126, 191 and 224 the recovered leader logs a send ahead of an earlier one between the same entities. The replicas void it and the books balance, but the simulator allows no void item among sound machines.
+In 191 a send of the child was running when the parent's last entries brought older ones, and the leader logged their batch first. Holding the parent's streams should end this too.
+
+Of seeds 366 to 1065, four fail, each by a void item.
