@@ -71,7 +71,7 @@ fn request(script: &Script) -> Request {
 fn hosted_by(host: &str, request: Request) -> Request {
     let stream = StreamId { from: ShardId(0), to: ShardId(0), epoch: Epoch(1) };
     let wanted = Wanted { entities: Vec::new(), seed: [0; 16] };
-    let body = codec::encode(&Hosted { request, wanted, since: Timestamp(0) });
+    let body = codec::encode(&Hosted { request, wanted, since: Timestamp(0), brings_loan: false });
     Request::new(entity(host), stream.at(0).origin(Purpose::Hosted), "play".into(), body)
 }
 
@@ -216,4 +216,38 @@ fn copies_that_go_wrong_differently_deep_in_a_call_do_not_agree() {
     copies.sort();
     copies.dedup();
     assert_eq!(copies.len(), 6, "{:?}", copies.iter().map(|it| describe(it)).collect::<Vec<_>>());
+}
+
+#[test]
+fn states_beyond_the_limit_are_refused_and_a_result_must_read_back_whole() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    struct Notes(String);
+    impl State for Notes {
+        const TYPE: &'static str = "notes";
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Length {
+        #[serde(skip)]
+        bytes: usize,
+    }
+    async fn measure(cx: Context<Notes>, (): ()) -> Result<Length> {
+        Ok(Length { bytes: cx.state().await.0.len() })
+    }
+    async fn measure_all(cx: Context<Notes>, keys: Vec<String>) -> Result<()> {
+        try_join_all(keys.iter().map(|key| cx.call(key, measure, ()))).await?;
+        Ok(())
+    }
+    let mut kit =
+        testing::TestKit::new(App::new().public("all", measure_all).internal("one", measure));
+    for key in ["b", "c", "d"] {
+        kit.store::<Notes>(key, 1, Notes("x".repeat(800_000)));
+    }
+    for (keys, expected) in [
+        (&["b", "c", "d"][..], "the limit of 2097152 bytes"),
+        (&["b"], "a call's result would not read back whole"),
+    ] {
+        let rejection = format!("{:?}", kit.invoke("notes/a", "all", keys).unwrap_err());
+        assert!(rejection.contains(expected), "{rejection}");
+    }
+    assert!(kit.invoke("notes/a", "all", ["empty"]).is_ok());
 }

@@ -70,7 +70,9 @@ impl Purpose {
     #[inline]
     pub fn is_ordered(self) -> bool {
         match self {
-            Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Posting => true,
+            Self::Plain | Self::Bouncing | Self::Timer(_) => true,
+            // Postings are meant to add up in any order, and the check would cost each two rows.
+            Self::Posting => false,
             Self::Bounce | Self::Outcome(_) | Self::Repair(_) | Self::Hosted | Self::Loan => false,
         }
     }

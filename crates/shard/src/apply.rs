@@ -86,6 +86,7 @@ impl<'e> Parts<'_, 'e> {
             ItemRef::Accept(proven) => {
                 self.inbox.accept(self.cx, self.outbox, proven)?;
                 if let ContentRef::Control(message) = proven.batch.content {
+                    self.outbox.post_held(self.cx)?;
                     split::receive(
                         self.cx,
                         (&mut self.inbox, self.outbox),
@@ -146,7 +147,10 @@ impl<'e> Parts<'_, 'e> {
             }
             Item::Cancel(cancellation) => keys::cancel(cx, cancellation)?,
             Item::Unpad { request, padded } => keys::unpad(cx, &request, &padded)?,
-            Item::Split(step) => split::step(cx, self.split, outbox, history, step)?,
+            Item::Split(step) => {
+                outbox.post_held(cx)?;
+                split::step(cx, self.split, outbox, history, step)?
+            }
 
             Item::Sending(item) => outbox.apply(cx, item)?,
             Item::Receiving(Receiving::Reacknowledge(stream)) => inbox.reacknowledge(cx, stream)?,
@@ -197,6 +201,7 @@ impl<'e> Parts<'_, 'e> {
 
     /// Verdicts depend on this order.
     fn finish(mut self) -> Result<u64, Damaged> {
+        self.outbox.post_held(self.cx)?;
         self.outbox.flush(self.cx);
         self.inbox.finish_lines(self.cx)?;
         self.inbox.finish_entry(self.cx);

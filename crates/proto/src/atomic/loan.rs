@@ -53,6 +53,10 @@ impl LoanStep {
     pub const RETURN: &str = "(return)";
     pub const CONCLUDE: &str = "(conclude)";
 
+    /// These two are as a commit or a conclusion that a return follows.
+    pub const COMMIT_AND_RETURN: &str = "(commit, return)";
+    pub const CONCLUDE_AND_RETURN: &str = "(conclude, return)";
+
     /// Stands for the handler in its send, so a leader need not decode the step to follow a loan.
     pub fn name(&self) -> &'static str {
         match self {
@@ -63,6 +67,11 @@ impl LoanStep {
             Self::Conclude { .. } => Self::CONCLUDE,
             Self::Inquire { .. } => "(inquire)",
         }
+    }
+
+    /// Whether a step whose send has this name ends its loan.
+    pub fn returns_loan(name: &str) -> bool {
+        matches!(name, Self::RETURN | Self::COMMIT_AND_RETURN | Self::CONCLUDE_AND_RETURN)
     }
 
     /// The term in an encoded [`LoanStep::Lend`]. Far quicker than decoding it.
@@ -114,6 +123,7 @@ pub enum Signal {
     Borrow { term: u64, priority: Priority, host_demand: Option<u32>, is_repeat: bool },
     /// To the host: something with this priority waits for the entity.
     Recall(Priority),
-    /// To the host, in place of a loan: the entity is in this much demand, so delegate to it.
-    Invite { demand: u32 },
+    /// To the host, in place of a loan: the entity is in this much demand, so delegate to it. Loans to it
+    /// may name this term without a request.
+    Invite { demand: u32, term: u64 },
 }

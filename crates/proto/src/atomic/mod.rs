@@ -141,6 +141,8 @@ pub struct Hosted {
     pub wanted: Wanted,
     /// When it first had to borrow. Of two invocations that want one entity, the older goes first.
     pub since: Timestamp,
+    /// Its own entity will be lent to the host without a request.
+    pub brings_loan: bool,
 }
 
 /// The borrowed states that the steps of a run have written so far.

@@ -46,7 +46,11 @@ impl<'e> Turns<'_, 'e> {
         let mut slot = self.cx.tables.open(&BorrowedKey { host: &host, entity: &entity })?;
         let Borrowed { loan, state, .. } = slot.row.take().ok_or(Halt::Void("no such loan"))?;
         self.cx.tables.delete(&slot);
-        let version = state.record.map_or(0, |record| record.version);
+        let ends = (entity, host);
+        if self.outbox.return_with_commit(self.cx, &ends)? {
+            return Ok(());
+        }
+        let ((entity, host), version) = (ends, state.record.map_or(0, |record| record.version));
         Ok(self.post_step((host, entity), &LoanStep::Return { loan, version }, None)?)
     }
 
@@ -75,7 +79,7 @@ impl<'e> Turns<'_, 'e> {
             codec::decode(received.send.body).map_err(|_| Halt::Void("a malformed step"))?;
         let (from, to) = (Entity::decoded(received.send.from), Entity::decoded(received.send.to));
         if let Some((loan, part)) = step.commit()
-            && !self.is_next_commit(loan, part)?
+            && !self.take_commit(loan, part, LoanStep::returns_loan(received.send.handler))?
         {
             let parked = Parked::new(ORPHANED_COMMIT.into(), Retry::Never);
             self.inbox.set_aside(self.cx, &received, parked);
@@ -116,21 +120,24 @@ impl<'e> Turns<'_, 'e> {
         Ok(self.inbox.end_committed(self.cx, &received)?)
     }
 
-    /// It always is, unless this shard or the host's has lost commits.
-    fn is_next_commit(&mut self, loan: LoanId, part: &Part) -> Result<bool, Halt> {
+    /// Returns whether this part is its entity's next commit. It always is, unless this shard or the
+    /// host's has lost commits. If so and it `is_last`, the loan ends.
+    fn take_commit(&mut self, loan: LoanId, part: &Part, is_last: bool) -> Result<bool, Halt> {
         let entity = &part.subject.entity;
-        let is_lent =
-            self.cx.tables.get(&LoanKey(entity.as_str()))?.is_some_and(|it| it.id == loan);
+        let slot = self.cx.tables.open(&LoanKey(entity.as_str()))?;
         // A host that has forgotten an invocation runs it a second time.
         let is_repeat = part.subject.idempotency_key().is_some()
-            && self.cx.tables.size_of(&part.subject.id())? > 0;
-        if !is_lent || is_repeat {
+            && self.cx.tables.conclusion(entity, part.subject.key_id())?.is_some();
+        if slot.row.as_ref().is_none_or(|it| it.id != loan) || is_repeat {
             return Ok(false);
         }
         let (version, next) =
             (part.record().map(|it| it.version), self.stored_version(entity)? + 1);
         if version > Some(next) {
             self.check_lost(entity, loan, next)?;
+        }
+        if version == Some(next) && is_last {
+            self.cx.tables.delete(&slot);
         }
         Ok(version == Some(next))
     }

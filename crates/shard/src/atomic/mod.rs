@@ -5,7 +5,7 @@
 //! | Lend | each other entity's shard | Locks the entity, and sends its state to the host. |
 //! | Decide | the host's shard | Checks a joint outcome against the borrowed states, and sends each commit to its entity. |
 //! | Commit | each other entity's shard | Stores the state, and issues the history, sends and effects. |
-//! | Return | the host's shard, and then the lender's | Unlocks the entity. |
+//! | Return | the host's shard, and then the lender's | Unlocks the entity. It travels with the last commit, if one entry has both. |
 //!
 //! A host may decide any number of invocations during one loan. It is the caller's own entity, unless
 //! the caller has *delegated* its invocation to a busy entity that it calls.
@@ -64,6 +64,6 @@ impl Turns<'_, '_> {
         let (handler, body, purpose) = (step.name().into(), codec::encode(step), Purpose::Loan);
         let send =
             PendingSend { from, to, handler, body, purpose, bounce: None, cause, is_direct: false };
-        self.outbox.post(self.cx, &send).map(drop)
+        self.outbox.post_step(self.cx, step, send)
     }
 }

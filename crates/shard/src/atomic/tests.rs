@@ -163,7 +163,7 @@ fn a_delegated_invocation_can_be_ended_only_by_its_host() {
     for is_cancelled in [false, true] {
         let (mut rig, request) = (Rig::new(), request(&account("ann"), "pay"));
         let (id, wanted) = (request.subject.id(), Wanted { entities: Vec::new(), seed: [0; 16] });
-        let hosted = Box::new(Hosted { request, wanted, since: rig.now });
+        let hosted = Box::new(Hosted { request, wanted, since: rig.now, brings_loan: false });
         let delegate = Item::Atomic(Atomic::Delegate { host: account("bob"), hosted });
         let (send, _) = post(&mut rig, delegate).remove(0);
         let at_home = deposit(&mut rig, "ann", "pay");

@@ -9,6 +9,7 @@
 
 mod by_shard;
 mod firing_order;
+mod held;
 mod inbox;
 mod intake;
 mod interventions;

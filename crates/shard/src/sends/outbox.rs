@@ -1,5 +1,6 @@
 //! The sender's side of a stream: it numbers sends, keeps their batches, and logs what became of them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use twinrun_proto::disk::Damaged;
@@ -32,6 +33,8 @@ const KEPT_CONTENT_BYTES: usize = 16 << 10;
 #[derive(Default)]
 pub struct Outbox {
     streams: ByShard<Open>,
+    /// The commits of loans that wait for their returns, by receiver and sender.
+    pub(super) held: BTreeMap<(Entity, Entity), PendingSend>,
 }
 
 /// The stream to one shard.
@@ -145,6 +148,7 @@ impl Outbox {
     }
 
     fn begin_epoch(&mut self, cx: &mut Context, epoch: Epoch) -> Result<(), Damaged> {
+        self.post_held(cx)?;
         self.flush(cx);
         let slot = cx.tables.open(&EpochKey)?;
         cx.tables.replace(&slot, Some(&epoch));

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use twinrun_proto::ShardId;
+use twinrun_check::{Answer, Operation};
+use twinrun_proto::view::{Change, Trial};
+use twinrun_proto::{BuildId, Name, NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Plan};
 
 use crate::{SECOND, SEEDS, count};
@@ -86,4 +88,90 @@ fn calls_go_on_after_a_shard_has_lost_commits_in_the_middle_of_them() -> Result<
         cluster.pay_in_cycles(30, SECOND);
         cluster.audit()
     })
+}
+
+/// Pays each pair's payee from its payer, one each millisecond, so that a common payee is soon busy.
+fn pay_all(cluster: &mut Cluster, pairs: &[(String, String)]) -> Vec<Name> {
+    for (payer, _) in pairs {
+        cluster.invoke(payer, Operation::Deposit { amount: 10 });
+    }
+    cluster.await_calls();
+    let mut pay = |(payer, payee): &(String, String)| {
+        cluster.run_for(SECOND / 1000);
+        cluster.invoke(payer, Operation::Pay { legs: vec![(payee.into(), 1)] })
+    };
+    pairs.iter().map(&mut pay).collect()
+}
+
+/// Half go to one busy payee, and the others each to a quiet one.
+fn pairs(busy: &str) -> Vec<(String, String)> {
+    let payee = |nth| if nth % 2 == 0 { busy.into() } else { format!("m{nth}") };
+    (0..80).map(|nth| (format!("p{nth}"), payee(nth))).collect()
+}
+
+#[test]
+fn a_pause_of_a_callee_holds_every_call_until_it_ends() -> Result<(), Failure> {
+    let mut cluster = crowded(0);
+    cluster.set_handler_paused("account/credit", true);
+    cluster.run_for(SECOND);
+    let keys = pay_all(&mut cluster, &pairs("shop"));
+    cluster.run_for(SECOND);
+    assert!(keys.iter().all(|key| cluster.answer(key).is_none()));
+    assert!(count(&cluster, "an invocation is delegated") > 0);
+    cluster.set_handler_paused("account/credit", false);
+    cluster.await_calls();
+    assert!(keys.iter().all(|key| matches!(cluster.answer(key), Some(Answer::Committed { .. }))));
+    cluster.audit()
+}
+
+#[test]
+fn a_trial_runs_only_calls_whose_entities_are_all_in_its_share() -> Result<(), Failure> {
+    let trial = Trial { build: BuildId(2), percent: 50 };
+    let covers = |key: &str| trial.covers(&Cluster::account(key));
+    [true, false].into_iter().try_for_each(|is_host_covered| {
+        let mut plan = Plan::calm(0);
+        (plan.workers, plan.worker_machines) = (12, 12);
+        let mut cluster = Cluster::start(plan);
+        cluster.run_for(SECOND);
+        let on_trial = cluster.workers()[6..].to_vec();
+        on_trial.iter().for_each(|worker| cluster.deploy(*worker, trial.build));
+        cluster.run_for(SECOND);
+        cluster.order(Change::TryBuild(trial));
+        cluster.run_for(SECOND);
+        let host = (0..99).map(|nth| format!("shop{nth}")).find(|it| covers(it) == is_host_covered);
+        let pairs = pairs(&host.unwrap());
+        let keys = pay_all(&mut cluster, &pairs);
+        cluster.await_calls();
+        for (key, (payer, payee)) in keys.iter().zip(&pairs) {
+            let Some(Answer::Committed { commit, .. }) = cluster.answer(key) else {
+                panic!("{key} has not committed")
+            };
+            let is_tried =
+                on_trial.iter().any(|it| commit.copies.contains(&NodeId::of(cluster.name(*it))));
+            let is_covered = covers(payer) && covers(payee);
+            assert!(
+                is_tried == is_covered || is_covered && payee.starts_with("shop"),
+                "{payer} to {payee}"
+            );
+        }
+        assert!(count(&cluster, "an invocation is delegated") > 0);
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_cancellation_races_with_each_step_of_a_delegation() -> Result<(), Failure> {
+    let mut plan = Plan::calm(0);
+    (plan.shape.shards, plan.batching) = (3, SECOND / 1000);
+    let mut cluster = Cluster::start(plan);
+    cluster.run_for(SECOND);
+    for nth in 0..200 {
+        let (payer, pay) = (format!("p{nth}"), Operation::Pay { legs: vec![("shop".into(), 1)] });
+        cluster.invoke(&format!("p{}", nth + 20), Operation::Deposit { amount: 10 });
+        let key = cluster.invoke(&payer, pay.clone());
+        cluster.run_for(Duration::from_micros(nth % 50 * 200));
+        cluster.cancel(&payer, &key, pay);
+    }
+    assert!(count(&cluster, "an invocation is delegated") > 0);
+    cluster.audit()
 }

@@ -1,6 +1,7 @@
 //! How sends join their entities' queues, and how a guess leaves again.
 
-use twinrun_proto::stream::{Epoch, SendId};
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::stream::{Batch, Epoch, SendId};
 use twinrun_proto::{Entity, Moment};
 use twinrun_shard::rows::Queued;
 
@@ -34,6 +35,21 @@ impl Queues {
             false => self.add_row(&send),
         }
         is_kept
+    }
+
+    /// Takes the rest of a guessed batch, which is now proven. The steps of atomic calls wait for that.
+    #[inline]
+    pub fn add_unguessed(&mut self, batch: &Batch) -> Result<(), Damaged> {
+        if !self.loans.has_passed_over_steps {
+            return Ok(());
+        }
+        for send in ArrivingSend::all_in(batch) {
+            let send = send?;
+            if send.purpose.is_step_of_call() {
+                self.loans.add_send(send);
+            }
+        }
+        Ok(())
     }
 
     pub fn add_stored_send(&mut self, Queued { id, send, .. }: Queued) {
@@ -95,13 +111,19 @@ impl Queues {
 impl Guesser for Queues {
     /// A prelude would ask an outside service on behalf of a send that may never exist.
     fn may_guess(&self, send: &ArrivingSend) -> bool {
+        if send.purpose.is_step_of_call() {
+            return self.layout.owns(&send.to);
+        }
         self.layout.owns(&send.to)
-            && !send.purpose.is_step_of_call()
             && self.would_run_soon(send)
             && !self.preludes.is_expected(|| send.kind())
     }
 
     fn add_guess(&mut self, now: Moment, send: ArrivingSend) {
+        if send.purpose.is_step_of_call() {
+            self.loans.has_passed_over_steps = true;
+            return;
+        }
         self.add_in_memory(Invocation { stage: Stage::Guessed, ..Invocation::of_send(send, now) });
     }
 

@@ -160,7 +160,9 @@ impl Inbox {
                     awaited.insert(batch.first.saturating_add(offset), (caller, now));
                 }
                 let mut needs_rows = matches!(batch.content, Content::Control(_));
-                if !self.guesses.confirm(now, batch, queues) {
+                if self.guesses.confirm(now, batch, queues) {
+                    queues.add_unguessed(batch)?;
+                } else {
                     for send in ArrivingSend::all_in(batch) {
                         needs_rows |= !queues.add_fresh_send(now, send?);
                     }

@@ -147,6 +147,16 @@ impl<T> Borrower<T> {
         self.met.extend(need.is_met.then_some(id));
     }
 
+    /// This loan is on its way, so it is asked for only if it is overdue.
+    pub fn expect(&mut self, now: Moment, id: NeedId, entity: Entity) {
+        let Need { host, priority, .. } = &self.needs[id];
+        if let Some(loan) = self.loans.get_mut(&Parties { entity, host: host.clone() })
+            && loan.request.told.is_none()
+        {
+            loan.request.is_due(now, *priority);
+        }
+    }
+
     /// The entities that a need has now, each with the size of its state.
     pub fn borrowed(&self, id: NeedId) -> impl Iterator<Item = (Entity, usize)> {
         let need = &self.needs[id];

@@ -11,7 +11,7 @@ use twinrun_proto::limits::{BORROWED_BYTES, PARTS};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, InvocationId, Moment, Timestamp, codec};
+use twinrun_proto::{BuildId, InvocationId, Timestamp, codec};
 use twinrun_scheduler::{Recording, Scheduler};
 use twinrun_shard::Tables;
 use twinrun_shard::rows::BorrowedKey;
@@ -67,10 +67,13 @@ impl Queues {
         let slot = self.open.insert(Invocation::new(send, None, env.now.moment));
 
         match hosted {
-            Ok(Hosted { request, mut wanted, since }) if !has_prelude => {
-                wanted.entities.push(request.subject.entity);
+            Ok(Hosted { request, mut wanted, since, brings_loan }) if !has_prelude => {
+                wanted.entities.push(request.subject.entity.clone());
                 let id = self.add_need(slot, wanted, since);
                 self.loans.borrower.gather(env.now.moment, id);
+                if brings_loan {
+                    self.loans.borrower.expect(env.now.moment, id, request.subject.entity);
+                }
             }
             // Nothing is borrowed while it waits for a lookup.
             _ => self.go_on(scheduler, slot),
@@ -107,7 +110,7 @@ impl Queues {
     }
 
     /// All the entities of this invocation have come.
-    pub(super) fn queue_caller(&mut self, now: Moment, id: NeedId, slot: Slot) {
+    pub(super) fn queue_caller(&mut self, id: NeedId, slot: Slot) {
         let Loans { borrower, lender, .. } = &mut self.loans;
         let bytes = borrower.borrowed(id).map(|(_, bytes)| bytes).sum();
         if bytes > BORROWED_BYTES {
@@ -117,8 +120,7 @@ impl Queues {
         }
         lender.note_own_work(&borrower.needs[id].host, borrower.needs[id].priority);
         self.open[slot].rare().borrowed_bytes = bytes;
-        // Its wait for other shards says nothing of how loaded this one is.
-        self.open[slot].queued = now;
+
         self.come_back(slot);
     }
 

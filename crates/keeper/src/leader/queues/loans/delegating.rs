@@ -5,12 +5,13 @@
 
 use std::collections::VecDeque;
 
+use twinrun_proto::atomic::loan::Parties;
 use twinrun_proto::atomic::{Hosted, Wanted};
 use twinrun_proto::{Entity, Moment};
 use twinrun_shard::entry::Atomic;
 
 use super::borrower::Need;
-use super::{NeedId, Task};
+use super::{Loans, NeedId, Task};
 use crate::leader::queues::{Queues, Slot};
 use crate::leader::timing::INQUIRE_OF_HOST;
 
@@ -51,7 +52,20 @@ impl Queues {
         tracing::debug!("an invocation is delegated");
         self.open[slot].rare().need = None;
         let (request, wanted) = (self.open[slot].request.decode(), Wanted { entities, seed });
-        let hosted = Box::new(Hosted { request, wanted, since: priority.since });
+        // That saves the host's request. Nothing is lent while a prelude runs there.
+        let parties = Parties { entity: request.subject.entity.clone(), host: host.clone() };
+        let Loans { demand, lender, .. } = &mut self.loans;
+        let needs_loan = self.open[slot].prelude.is_none() && !lender.is_lent_to(&parties);
+        let term = demand.term_of(&host).filter(|_| needs_loan);
+        if let Some(term) = term {
+            lender.add_request(parties, priority, term);
+        }
+        let hosted = Box::new(Hosted {
+            request,
+            wanted,
+            since: priority.since,
+            brings_loan: term.is_some(),
+        });
         self.loans.delegations.unlogged.push((slot, host, hosted));
     }
 

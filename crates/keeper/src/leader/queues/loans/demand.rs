@@ -25,6 +25,8 @@ pub struct Demand {
 
 struct Invitation {
     demand: u32,
+    /// That of the host's leader.
+    term: u64,
     since: Moment,
     is_being_renewed: bool,
 }
@@ -42,8 +44,9 @@ impl Demand {
         *count
     }
 
-    pub fn note_invitation(&mut self, since: Moment, entity: Entity, demand: u32) {
-        self.invitations.insert(entity, Invitation { demand, since, is_being_renewed: false });
+    pub fn note_invitation(&mut self, since: Moment, entity: Entity, demand: u32, term: u64) {
+        self.invitations
+            .insert(entity, Invitation { demand, term, since, is_being_renewed: false });
     }
 
     /// Counts one more of this shard's invocations that calls these entities.
@@ -70,6 +73,10 @@ impl Demand {
         // its busiest callers. So this shard's other callers stand for those of all shards.
         let offered = calls.saturating_sub(callers_demand).saturating_mul(shards.into());
         should_host(offered.max(invited_at?), callers_demand).then(|| host.clone())
+    }
+
+    pub fn term_of(&self, host: &Entity) -> Option<u64> {
+        Some(self.invitations.get(host)?.term)
     }
 
     /// Whether this one invocation should ask to borrow its host, to learn if that is still busy.

@@ -61,6 +61,10 @@ impl Lender {
         !self.is_empty() && self.entities.get(entity).is_some_and(|it| it.host.is_some())
     }
 
+    pub fn is_lent_to(&self, Parties { entity, host }: &Parties) -> bool {
+        self.entities.get(entity).is_some_and(|it| it.host.as_ref() == Some(host))
+    }
+
     pub fn has_changes(&self) -> bool {
         !self.changed.is_empty()
     }
@@ -76,10 +80,10 @@ impl Lender {
 
     /// Returns whether the loan that this repeated request asks for is on its way. Lending again would
     /// double the work of shards that are slow already.
-    pub fn note_repeat(&mut self, Parties { entity, host }: &Parties) -> bool {
-        let is_lent = self.entities.get(entity).is_some_and(|it| it.host.as_ref() == Some(host));
+    pub fn note_repeat(&mut self, parties: &Parties) -> bool {
+        let is_lent = self.is_lent_to(parties);
         if is_lent {
-            self.change(entity.clone()).is_asked_again = true;
+            self.change(parties.entity.clone()).is_asked_again = true;
         }
         is_lent
     }

@@ -66,6 +66,8 @@ pub struct Loans {
     has_new_reads: bool,
     refused: Vec<(Slot, Reply)>,
     delegations: Delegations,
+    /// A guessed batch has had steps, which were left for its proof.
+    pub(super) has_passed_over_steps: bool,
     /// Anything above may need a poll. Most leaders never see an atomic call, and pay only for this.
     is_active: bool,
     sweep_at: Moment,
@@ -79,15 +81,17 @@ enum Task {
 
 enum Arrival {
     Signal(Parties, Signal),
-    /// With what it means to this leader, unless it is only a commit.
+    /// With what it means to this leader.
     Step(SendId, Option<Event>),
     Hosted(EncodedRequest),
+    /// One of the steps ends this entity's loan.
+    Returned(Entity),
 }
 
 enum Event {
     /// In answer to a request of this term.
     Lent(Parties, u64),
-    Returned(Entity),
+
     Reminded(Parties),
     Concluded(InvocationId),
 }
@@ -141,13 +145,18 @@ impl Loans {
             return self.add_arrival(Arrival::Hosted(request));
         }
         let borrowed = |host| Parties { entity: Entity::decoded(from), host };
+        if LoanStep::returns_loan(handler) {
+            self.add_arrival(Arrival::Returned(to.clone()));
+        }
         let event = match handler {
             LoanStep::LEND => {
                 LoanStep::term_of_request(body).map(|term| Event::Lent(borrowed(to), term))
             }
-            LoanStep::RETURN => Some(Event::Returned(to)),
+
             LoanStep::REMIND => Some(Event::Reminded(borrowed(to))),
-            LoanStep::CONCLUDE => LoanStep::concluded_id(body).map(Event::Concluded),
+            LoanStep::CONCLUDE | LoanStep::CONCLUDE_AND_RETURN => {
+                LoanStep::concluded_id(body).map(Event::Concluded)
+            }
             _ => None,
         };
         self.add_arrival(Arrival::Step(id, event));
@@ -284,7 +293,7 @@ impl Queues {
         }
         for id in take(&mut self.loans.borrower.met) {
             match self.loans.borrower.needs.get(id).map(|need| &need.purpose) {
-                Some(&Task::Invocation { slot, .. }) => self.queue_caller(now, id, slot),
+                Some(&Task::Invocation { slot, .. }) => self.queue_caller(id, slot),
                 Some(Task::Read { .. }) => {
                     self.loans.reads.push(id);
                     self.loans.has_new_reads = true;
@@ -316,15 +325,19 @@ impl Queues {
                 let in_line = queue.map_or(0, |queue| self.entities[queue].calls.len() as u32);
                 let demand = loans.demand.count(&parties.entity).saturating_add(in_line);
                 match host_demand.is_some_and(|callers| should_host(demand, callers)) {
-                    true => loans.actions.signals.push((parties, Signal::Invite { demand }, 0)),
+                    true => loans.actions.signals.push((
+                        parties,
+                        Signal::Invite { demand, term: self.office.1 },
+                        0,
+                    )),
                     false => loans.lender.add_request(parties, priority, term),
                 }
             }
             Arrival::Signal(parties, Signal::Recall(priority)) => {
                 loans.borrower.note_recall(now, parties, priority)
             }
-            Arrival::Signal(parties, Signal::Invite { demand }) => {
-                loans.demand.note_invitation(now, parties.entity.clone(), demand);
+            Arrival::Signal(parties, Signal::Invite { demand, term }) => {
+                loans.demand.note_invitation(now, parties.entity.clone(), demand, term);
                 self.accept_invitation(env, parties);
             }
             Arrival::Step(send, event) => {
@@ -339,18 +352,17 @@ impl Queues {
                         loans.actions.items.push(Atomic::Return { entity, host });
                         loans.borrower.ask_again(parties);
                     }
-                    Some(Event::Returned(entity)) => loans.unchecked.push(Unchecked::Lent(entity)),
+
                     Some(Event::Reminded(parties)) => {
                         loans.borrower.note_recall(now, parties, Priority::since(env.now.wall))
                     }
                     Some(Event::Concluded(id)) => {
                         self.withdraw_unless_delegated(id, budget, out);
-                        // Its wait for its host says nothing of how loaded this shard is.
-                        self.open.find(id).inspect(|slot| self.open[*slot].queued = now);
                     }
                     None => {}
                 }
             }
+            Arrival::Returned(entity) => loans.unchecked.push(Unchecked::Lent(entity)),
             Arrival::Hosted(request) => self.host(env, request, scheduler),
         }
     }
