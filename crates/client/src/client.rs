@@ -291,7 +291,9 @@ impl Client {
     async fn learn_names(&self, shard: ShardId, outcome: &Outcome) {
         let view = self.view();
         if !outcome.workers().all(|worker| view.nodes.contains_key(&worker)) {
-            _ = self.with_patience(NAMING).ask(Question::View(Destination::Leader(shard))).await;
+            // Boxed, so that it does not enlarge the future of every call.
+            let asker = self.with_patience(NAMING);
+            _ = Box::pin(asker.ask(Question::View(Destination::Leader(shard)))).await;
         }
     }
 }

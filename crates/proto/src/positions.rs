@@ -36,6 +36,8 @@ impl Positions {
     pub fn insert_range(&mut self, range: Range<u64>) {
         if range.is_empty() {
             return;
+        } else if self.0.last().is_none_or(|last| last.end < range.start) {
+            return self.0.push(range);
         }
         let first = self.0.partition_point(|it| it.end < range.start);
         let end = self.0.partition_point(|it| it.start <= range.end);

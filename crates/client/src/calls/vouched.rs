@@ -128,7 +128,7 @@ pub struct Vouched {
     ask: Ask,
     statement: Kept,
     receipts: Vec<Kept>,
-    /// As the call itself found.
+    /// As the call itself found. Receipts are costly to decode, so only `is_intact` does so again.
     are_sends_pending: bool,
 }
 
@@ -136,11 +136,17 @@ impl Vouched {
     /// `view` is the one that has named the workers.
     pub fn is_intact(&self, view: &View) -> bool {
         let is_named = |id| view.nodes.get(&id).is_none_or(|node| NodeId::of(&node.name) == id);
-        let are_named = match self.answer() {
-            Ok(Answer::Concluded(outcome)) => outcome.workers().all(is_named),
+        let is_conclusion_sound = match self.statement.statement() {
+            Some(ClientStatement::Concluded(Concluded { conclusion, sends, .. })) => {
+                let is_unproven = || !self.has_all_receipts(&conclusion.end);
+                // The sends of another request are not awaited.
+                (verify::is_key_reused(&self.ask, &conclusion)
+                    || self.are_sends_pending == (sends == Sends::Pending && is_unproven()))
+                    && Outcome { conclusion, sends }.workers().all(is_named)
+            }
             _ => true,
         };
-        are_named
+        is_conclusion_sound
             && self.topic.is_of(&self.ask)
             && !matches!(&self.ask, Ask::Invoke(request) if !request.is_intact())
             && self.receipts.iter().chain([&self.statement]).all(|it| it.bundle.is_valid())
@@ -202,9 +208,7 @@ impl Vouched {
             return Err(Error::KeyReused);
         }
         let sends = match sends {
-            Sends::Pending if self.has_all_receipts(&conclusion.end) => Sends::Committed,
-            // The caller may have been told that they committed, which "pending" would take back.
-            Sends::Pending if !self.are_sends_pending => return Err(damaged()),
+            Sends::Pending if !self.are_sends_pending => Sends::Committed,
             sends => sends,
         };
         Ok(Outcome { conclusion, sends })
@@ -287,6 +291,9 @@ mod tests {
         };
         assert!(matches!(given(&vouched(1)), Some(Ok(Some(Ended::Committed(_))))));
         assert_eq!(given(&vouched(3)), None, "it has the receipt of another send");
+        let pending = |received| given(&Vouched { are_sends_pending: true, ..vouched(received) });
+        assert!(matches!(pending(3), Some(Err(Error::Pending(_)))));
+        assert_eq!(pending(1), None, "it would take back a commit");
         for sound in [vouched(1), vouched(3)] {
             let with = |bundle| Kept { bundle, nth: 0 };
             let asks = flips(&sound.ask).into_iter().map(|ask| Vouched { ask, ..sound.clone() });
