@@ -145,12 +145,18 @@ impl Client {
         key: &str,
     ) -> Result<Cancel<R>, Error> {
         let question = Question::Cancel { entity: entity.clone(), key: key.into() };
-        self.vouch(Topic::of(&question), question).await?.cancel(&self.view())
+        self.vouch(Topic::of(&question), question)?.await?.cancel(&self.view())
     }
 
     /// Puts a question about an entity, unless it has been damaged since its `topic` was taken. The
     /// answer keeps its proofs, for a caller that will pass it on.
-    pub async fn vouch(&self, topic: Topic, question: Question) -> Result<Vouched, Error> {
+    ///
+    /// The question is put at once, so the future, which the HTTP port keeps for each call, has no room for it.
+    pub fn vouch(
+        &self,
+        topic: Topic,
+        question: Question,
+    ) -> Result<impl Future<Output = Result<Box<Vouched>, Error>>, Error> {
         let entity = match &question {
             Question::Invoke(request) => request.entity(),
             Question::Query(query) => query.entity(),
@@ -162,18 +168,20 @@ impl Client {
         };
         let shard = self.shard_of(entity);
         let cancelled = matches!(question, Question::Cancel { .. }).then(|| entity.clone());
-        let vouched = match self.ask_on(question, Some(topic)).await? {
-            Answer::Vouched(vouched) => *vouched,
-            other => return Err(unexpected(&other)),
-        };
-        if let Ok(Answer::Concluded(outcome)) = vouched.answer() {
+        let answer = self.ask_on(question, Some(topic));
+        Ok(async move {
+            let vouched = match answer.await? {
+                Answer::Vouched(vouched) => vouched,
+                other => return Err(unexpected(&other)),
+            };
+            let Ok(Answer::Concluded(outcome)) = vouched.answer() else { return Ok(vouched) };
             self.learn_names(shard, &outcome).await;
             if let Some(entity) = cancelled.filter(|_| outcome.conclusion.end == End::Cancelled) {
                 // The key may have committed on the entity that the caller meant.
                 Box::pin(self.admin().prove_type(&entity, self.patience.wait)).await?;
             }
-        }
-        Ok(vouched)
+            Ok(vouched)
+        })
     }
 
     /// Puts a question at once, and calls `done` with its result. This costs no task.
@@ -195,11 +203,16 @@ impl Client {
         self.ask_on(question, None).await
     }
 
-    async fn ask_on(&self, question: Question, topic: Option<Topic>) -> Result<Answer, Error> {
+    fn ask_on(
+        &self,
+        question: Question,
+        topic: Option<Topic>,
+    ) -> impl Future<Output = Result<Answer, Error>> + use<> {
         let (done, result) = oneshot::channel();
         let done = Box::new(|result| _ = done.send(result));
         crate::keys::submit(&self.running.0, question, topic, self.patience, done);
-        result.await.unwrap_or_else(|_| Err(Error::Unavailable("the client has stopped".into())))
+        let stopped = |_| Err(Error::Unavailable("the client has stopped".into()));
+        async move { result.await.unwrap_or_else(stopped) }
     }
 
     /// Whether an invocation or a read of this entity would end at once as [`Error::Overloaded`].
@@ -291,9 +304,8 @@ impl Client {
     async fn learn_names(&self, shard: ShardId, outcome: &Outcome) {
         let view = self.view();
         if !outcome.workers().all(|worker| view.nodes.contains_key(&worker)) {
-            // Boxed, so that it does not enlarge the future of every call.
             let asker = self.with_patience(NAMING);
-            _ = Box::pin(asker.ask(Question::View(Destination::Leader(shard)))).await;
+            _ = asker.ask_on(Question::View(Destination::Leader(shard)), None).await;
         }
     }
 }

@@ -42,7 +42,7 @@ pub(crate) async fn respond(
             None => Default::default(),
         };
         is_body_read |= route.scope().is_some();
-        let request = Request::new(&head, body).inspect_err(|_| is_damaged = true)?;
+        let request = Request::new(&head, &body).inspect_err(|_| is_damaged = true)?;
         request.check_parameters(route.parameters())?;
         // The token may have been withdrawn while the body came.
         need.check(&scope())?;

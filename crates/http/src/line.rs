@@ -1,6 +1,5 @@
 //! One line of a batch, which stands for a request, and the line that answers it.
 
-use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -69,6 +68,10 @@ fn seal(number: usize, text: &Bytes) -> Seal {
     Seal::of(&(number, text))
 }
 
+fn put(out: &mut Vec<u8>, texts: &[&str]) {
+    texts.iter().for_each(|text| out.extend_from_slice(text.as_bytes()));
+}
+
 impl Line {
     /// It copies the text, so that a slow call does not keep the whole batch in memory.
     pub fn parse(number: usize, text: &[u8]) -> Result<Self, Problem> {
@@ -131,13 +134,14 @@ impl Line {
         let digest = self.bind_answer(shared, &mut response).text();
         if seal(self.number, &self.text) == self.seal {
             self.write_covered(&response, out);
-            _ = writeln!(out, r#","digest":"{}"}}"#, digest.as_str());
+            put(out, &[r#","digest":""#, digest.as_str(), "\"}\n"]);
         }
     }
 
     fn write_covered(&self, response: &Response, out: &mut Vec<u8>) {
-        let (number, status) = (self.number, response.status.as_str());
-        _ = write!(out, r#"{{"line":{number},"status":{status},"answer":"#);
+        let (mut digits, status) = (itoa::Buffer::new(), response.status.as_str());
+        let number = digits.format(self.number);
+        put(out, &[r#"{"line":"#, number, r#","status":"#, status, r#","answer":"#]);
         let start = out.len();
         out.extend(response.body.trim_ascii_end());
         // JSON has a line break only between its tokens, where a space means the same.

@@ -1,6 +1,7 @@
 //! Carries a question about an entity to its shard, and the answer back, so that damage in this
 //! keeper's memory shows. At every moment a digest, a seal or a proof covers each of them.
 
+use futures_util::FutureExt;
 use twinrun_client::{Answer, Client, Entity, Invocation, Query, Question, Topic, Vouched};
 use twinrun_proto::view::View;
 
@@ -46,17 +47,24 @@ pub(crate) fn read_all(request: &Request) -> Result<Option<Question>, Problem> {
 pub(crate) struct Relayed<'a> {
     client: &'a Client,
     request: &'a Request<'a>,
-    pub vouched: Vouched,
+    pub vouched: Box<Vouched>,
 }
 
 impl<'a> Relayed<'a> {
-    pub async fn ask(
+    /// It is no `async fn`, whose future would have room for the question.
+    pub fn ask(
         client: &'a Client,
         question: Question,
         request: &'a Request<'a>,
-    ) -> Result<Self, Problem> {
-        let vouched = client.vouch(confirm(&question, request)?, question).await?;
-        Ok(Self { client, request, vouched })
+    ) -> impl Future<Output = Result<Self, Problem>> {
+        let asked =
+            confirm(&question, request).and_then(|topic| Ok(client.vouch(topic, question)?));
+        match asked {
+            Ok(answer) => {
+                answer.map(move |it| Ok(Self { client, request, vouched: it? })).left_future()
+            }
+            Err(problem) => std::future::ready(Err(problem)).right_future(),
+        }
     }
 
     /// What to write if the answer is that there is nothing.

@@ -39,7 +39,7 @@ pub(crate) const HEAD_BYTES: usize = 16 << 10;
 
 /// A request, however it came.
 pub(crate) enum Request<'a> {
-    Whole(&'a Parts, Content),
+    Whole(&'a Parts, &'a Content),
     Line(&'a Line, &'a Shared),
 }
 
@@ -122,14 +122,15 @@ pub(crate) fn bearer_token(head: &Parts) -> Option<TokenDigest> {
 }
 
 impl<'a> Request<'a> {
-    pub fn new(head: &'a Parts, content: Content) -> Result<Self, Problem> {
+    pub fn new(head: &'a Parts, content: &'a Content) -> Result<Self, Problem> {
         let request = Self::Whole(head, content);
         request.check_digests().map(|()| request)
     }
 
     #[cfg(test)]
     pub fn unchecked(head: &'a Parts, body: &'static str) -> Self {
-        Self::Whole(head, Content { body: body.into(), trailers: HeaderMap::new() })
+        let content = Content { body: body.into(), trailers: HeaderMap::new() };
+        Self::Whole(head, Box::leak(Box::new(content)))
     }
 
     pub fn has_digest(&self) -> bool {

@@ -74,8 +74,9 @@ pub(crate) enum Command {
 
 impl Route {
     pub fn parse(method: &Method, path: &str) -> Result<Self, Problem> {
-        // Split before decoding, so that a key may hold an encoded slash.
-        let segments: SmallVec<[&str; 8]> = path.split('/').skip(1).collect();
+        // Split before decoding, so that a key may hold an encoded slash. A list of characters
+        // is searched by a plain loop, which suits such short segments.
+        let segments: SmallVec<[&str; 8]> = path.split(['/']).skip(1).collect();
         let method = if method == Method::HEAD { "GET" } else { method.as_str() };
         Self::find(method, &segments)?.ok_or_else(|| {
             let serves = |method: &&str| !matches!(Self::find(method, &segments), Ok(None));
