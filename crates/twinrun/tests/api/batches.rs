@@ -58,6 +58,7 @@ fn a_batch_is_served_as_its_calls_would_be() {
     each_call_needs_its_own_scope(&rig);
     a_batch_that_is_refused_runs_nothing(&rig);
     a_slow_call_holds_up_no_other_and_may_outlast_its_token(&rig);
+    unread_answers_give_way_to_new_batches(&rig);
 }
 
 fn each_call_gets_the_answer_of_a_single_request(rig: &Rig) {
@@ -134,4 +135,16 @@ fn a_slow_call_holds_up_no_other_and_may_outlast_its_token(rig: &Rig) {
     let late =
         streams.map(|lines| Vec::from_iter(lines.map(|it| json!([it["line"], it["status"]]))));
     assert_eq!(late, [[json!([1, 200])], [json!([1, 503])]]);
+}
+
+fn unread_answers_give_way_to_new_batches(rig: &Rig) {
+    let (url, body) =
+        (format!("{}/v1/batch", rig.url()), format!("{}\n", get("account")).repeat(10_000));
+    let send = || {
+        rig.agent.post(&url).header("authorization", format!("Bearer {}", rig.token())).send(&body)
+    };
+    // Together they have more calls than a keeper has places.
+    let [oldest, ..] = &mut [(); 10]
+        .map(|()| eventually("a batch has room", || send().ok().filter(|it| it.status() == 200)));
+    assert!(oldest.body_mut().read_to_vec().is_err(), "its connection was kept");
 }
