@@ -29,12 +29,12 @@ impl Cores {
         Some(Self::allowed()).filter(|cores| cores.0.len() == within_quota)
     }
 
-    /// For how long they have had nothing to run since the machine started, together.
+    /// For how long they have run none of this machine's programs since it started, together.
     pub fn time_idle(&self) -> Option<Duration> {
         let times = KernelStats::current().ok()?.cpu_time;
         let idle = |core: &usize| {
             let time = times.get(*core)?;
-            Some(time.idle_duration() + time.iowait_duration()?)
+            Some(time.idle_duration() + time.iowait_duration()? + time.steal_duration()?)
         };
         self.0.iter().map(idle).sum()
     }
@@ -49,8 +49,7 @@ impl Cores {
 
     /// Holds every thread of a process to these. Its later threads inherit that.
     pub fn hold(&self, process: u32) {
-        let threads = Process::new(process as i32).and_then(|it| it.tasks());
-        threads.into_iter().flatten().flatten().for_each(|it| self.hold_thread(Thread(it.tid)));
+        Thread::all_of(process).for_each(|thread| self.hold_thread(thread));
     }
 
     pub fn hold_thread(&self, thread: Thread) {
@@ -66,6 +65,11 @@ impl Cores {
 }
 
 impl Thread {
+    pub fn all_of(process: u32) -> impl Iterator<Item = Self> {
+        let threads = Process::new(process as i32).and_then(|it| it.tasks());
+        threads.into_iter().flatten().flatten().map(|it| Self(it.tid))
+    }
+
     pub fn current() -> Self {
         Self(gettid().as_raw_pid())
     }

@@ -53,7 +53,7 @@ pub use link::LinkError;
 pub use listen::{Listener, accept_tcp, bind};
 pub use message::Message;
 pub use node::{Node, NodeArgs};
-pub use pacer::{start_pacers, write_due_links};
+pub use pacer::write_due_links;
 pub use poller::{Flow, Poller};
 pub use reading::{Decoder, Frames, Receiver};
 pub use reload::{FilesInForce, follow_files};

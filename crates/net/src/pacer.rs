@@ -49,11 +49,6 @@ impl Default for &'static Pacer {
     }
 }
 
-/// Starts their threads now. One that a lane started later could inherit that lane's single core.
-pub fn start_pacers() {
-    PACERS.iter().for_each(Pacer::start);
-}
-
 /// Writes every link of this process whose gap is over.
 pub fn write_due_links() {
     for pacer in PACERS.iter() {
@@ -64,15 +59,11 @@ pub fn write_due_links() {
 }
 
 impl Pacer {
-    fn start(&'static self) {
+    pub fn write_at(&'static self, at: Instant, link: Due) {
         self.thread.call_once(|| {
             let thread = std::thread::Builder::new().name("link-writer".into());
             thread.spawn(|| self.run()).expect("a process can start one more thread");
         });
-    }
-
-    pub fn write_at(&'static self, at: Instant, link: Due) {
-        self.start();
         let mut agenda = self.agenda.lock();
         agenda.entered += 1;
         let key = (at, agenda.entered);

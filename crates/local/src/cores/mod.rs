@@ -7,6 +7,7 @@
 mod shares;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -33,16 +34,18 @@ pub(crate) struct Dealer {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Party {
     Keeper(u32),
-    Worker(u32),
-    /// All of them, if a core for each would leave the keepers too few.
-    Workers,
+    /// One of the groups into which the workers are dealt.
+    Workers(usize),
     /// The mocks, and this process, which may be generating load. Other programs find room here too.
     Rest,
 }
 
+const WORKERS: Range<Party> = Party::Workers(0)..Party::Rest;
+
 struct Table {
     all: Cores,
     shares: Shares<Party>,
+    group_size: usize,
     /// In cores.
     work: BTreeMap<Party, f64>,
     /// As of the last review.
@@ -77,15 +80,16 @@ impl Table {
     fn new(all: &Cores) -> Option<Self> {
         let (shares, (work, time_used, held)) = (Shares::new(all.0.len()), Default::default());
         let (at, time_idle) = (Instant::now(), all.time_idle()?);
-        Some(Self { all: all.clone(), shares, work, at, time_idle, time_used, held })
+        Some(Self { all: all.clone(), shares, group_size: 1, work, at, time_idle, time_used, held })
     }
 
     fn review(&mut self, children: &[(u32, Kind)]) {
         let workers = children.iter().filter(|(_, kind)| *kind == Kind::Worker).count();
+        self.group_size = group_size(self.group_size, workers, self.cores_due_to_workers());
+        let mut groups = (0..workers.div_ceil(self.group_size)).cycle();
         let party = |&(process, kind): &(u32, Kind)| match kind {
             Kind::Keeper => (process, Party::Keeper(process)),
-            Kind::Worker if 2 * workers <= self.all.0.len() => (process, Party::Worker(process)),
-            Kind::Worker => (process, Party::Workers),
+            Kind::Worker => (process, Party::Workers(groups.next().unwrap_or(0))),
             Kind::Mocks => (process, Party::Rest),
         };
         let own = (std::process::id(), Party::Rest);
@@ -103,6 +107,11 @@ impl Table {
                 self.held.insert(process, cores);
             }
         }
+    }
+
+    fn cores_due_to_workers(&self) -> f64 {
+        let of_workers: f64 = self.work.range(WORKERS).map(|(_, work)| work).sum();
+        (self.all.0.len() as f64 * of_workers / self.work.values().sum::<f64>()).max(1.0)
     }
 
     /// Notes each party's work since the last review, and returns whether the cluster should take cores.
@@ -132,8 +141,24 @@ impl Table {
 
 /// Keepers move their work from worker to worker sooner than cores could follow it.
 fn level_workers(work: &mut BTreeMap<Party, f64>) {
-    let workers = Party::Worker(0)..Party::Workers;
-    let total: f64 = work.range(workers.clone()).map(|(_, work)| work).sum();
-    let mean = total / work.range(workers.clone()).count() as f64;
-    work.range_mut(workers).for_each(|(_, work)| *work = mean);
+    let total: f64 = work.range(WORKERS).map(|(_, work)| work).sum();
+    let mean = total / work.range(WORKERS).count() as f64;
+    work.range_mut(WORKERS).for_each(|(_, work)| *work = mean);
+}
+
+/// How many workers share a core. A worker that stays on one core keeps its caches, so each group
+/// should need about one. The size is kept until it is clearly wrong, as a change moves most workers.
+fn group_size(current: usize, workers: usize, cores: f64) -> usize {
+    let ideal = workers as f64 / cores;
+    let is_near = (0.7..1.6).contains(&(ideal / current as f64));
+    if is_near { current } else { (ideal.round() as usize).max(1) }
+}
+
+#[test]
+fn workers_share_cores_only_while_they_need_far_fewer_than_one_each() {
+    for (current, workers, cores, expected) in
+        [(1, 12, 8.0, 1), (2, 12, 8.0, 2), (1, 12, 6.0, 2), (2, 12, 26.0, 1), (1, 200, 10.0, 20)]
+    {
+        assert_eq!(group_size(current, workers, cores), expected, "{workers} on {cores}");
+    }
 }

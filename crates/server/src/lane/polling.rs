@@ -68,7 +68,16 @@ impl Polling {
             self.most.store(allowance.pollers, Relaxed);
             let mut lanes = self.take_pollers();
             lanes.truncate(if allowance.may_bind { allowance.pollers } else { 0 });
-            rebind(&mut bound, &lanes, &last.as_ref().unwrap_or(&earlier).cores);
+            if !(lanes.is_empty() && bound.is_empty()) {
+                let cores = &last.as_ref().unwrap_or(&earlier).cores;
+                rebind(&mut bound, &lanes, cores);
+                // This thread is left alone, as its cores tell which the keeper may use. The others are
+                // held again at each review, since new ones inherit cores, and outsiders change them.
+                let own = Thread::current();
+                for thread in Thread::all_of(std::process::id()).filter(|it| *it != own) {
+                    cores_for(thread, &bound, cores).hold_thread(thread);
+                }
+            }
         }
     }
 
@@ -116,16 +125,16 @@ impl Reading {
 
 /// Gives each of these lanes a core, which it keeps if it has one, and frees the other lanes.
 fn rebind(bound: &mut BTreeMap<Thread, usize>, lanes: &[Thread], cores: &Cores) {
-    let freed = bound.extract_if(.., |lane, core| !lanes.contains(lane) || !cores.0.contains(core));
-    freed.for_each(|(lane, _)| cores.hold_thread(lane));
+    bound.retain(|lane, core| lanes.contains(lane) && cores.0.contains(core));
     for lane in lanes {
         let vacant = || cores.least_interrupted(|core| !bound.values().any(|it| *it == core));
-        if let Some(core) = bound.get(lane).copied().or_else(vacant) {
-            // Again at each review, as whoever gives the whole process other cores undoes it.
-            Cores(vec![core]).hold_thread(*lane);
-            bound.insert(*lane, core);
-        }
+        bound.extend(bound.get(lane).copied().or_else(vacant).map(|core| (*lane, core)));
     }
+}
+
+fn cores_for(thread: Thread, bound: &BTreeMap<Thread, usize>, all: &Cores) -> Cores {
+    let vacant = all.0.iter().copied().filter(|core| !bound.values().any(|it| it == core));
+    Cores(bound.get(&thread).map_or_else(|| vacant.collect(), |own| vec![*own]))
 }
 
 #[cfg(test)]
@@ -159,13 +168,17 @@ mod tests {
     }
 
     #[test]
-    fn a_lane_has_one_core_while_it_polls_and_then_gets_them_all_back() {
+    fn a_lane_has_a_core_to_itself_while_it_polls_and_then_gives_it_back() {
         let (polling, all, mut bound) = (Polling::default(), Cores::allowed(), BTreeMap::new());
+        let other = std::thread::spawn(Thread::current).join().unwrap();
+        let mut review = || {
+            rebind(&mut bound, &polling.take_pollers(), &all);
+            [Thread::current(), other].map(|thread| cores_for(thread, &bound, &all).0)
+        };
         polling.most.store(1, Relaxed);
         drop(polling.applicant().permit());
-        rebind(&mut bound, &polling.take_pollers(), &all);
-        assert_eq!(Cores::allowed().0.len(), 1);
-        rebind(&mut bound, &polling.take_pollers(), &all);
-        assert_eq!(Cores::allowed(), all);
+        let [own, rest] = review();
+        assert!(own.len() == 1 && rest.len() == all.0.len() - 1 && !rest.contains(&own[0]));
+        assert_eq!(review(), [all.0.clone(), all.0.clone()]);
     }
 }

@@ -66,7 +66,6 @@ impl Network {
         inboxes: Arc<Inboxes>,
         view: watch::Receiver<Arc<View>>,
     ) -> io::Result<Arc<Self>> {
-        twinrun_net::start_pacers();
         let lanes = inboxes.clone();
         crate::stalls::watch(move |span| lanes.tell_all(&Input::Stalled(span)))?;
         let network = Arc::new(Self {
