@@ -1,7 +1,7 @@
 //! A replicated log of opaque entries, with no sockets, disks, clocks or threads.
 //!
 //! It is Raft, changed in three ways for machines that cannot be trusted. A vote belongs to one
-//! process on one disk, so a restart or a clone never inherits it. Every follower checks the votes
+//! replica that forgets nothing, so a clone or an old disk never inherits it. Every follower checks the votes
 //! that elected its leader. And an entry counts as committed only with a
 //! [`Proof`](twinrun_proto::proof::Proof) that two voters have synced it and computed the same
 //! result from it. `docs/internals/replication.md` gives the rules, and the argument that they are safe.
@@ -14,6 +14,7 @@
 //! | [`forks`] | Keeps such a copy from harming the group. It is model-checked too. |
 //! | [`message`] | What replicas say to each other. |
 //! | [`consensus`] | Every rule that safety rests on. It has no timers, and is model-checked. |
+//! | [`promises`] | When a restarted process may go on as the same replica. It is model-checked too. |
 //! | [`replicator`] | Drives the consensus: timers, verdicts, pacing, and which change to make next. |
 //! | [`timing`] | Every timeout, with its reason. |
 
@@ -24,6 +25,7 @@ pub mod lineage;
 pub mod log;
 pub mod membership;
 pub mod message;
+pub mod promises;
 pub mod replicator;
 pub mod timing;
 

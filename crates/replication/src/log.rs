@@ -193,6 +193,10 @@ impl Log {
         self.durable
     }
 
+    pub fn durable_term(&self) -> u64 {
+        self.durable_term
+    }
+
     pub fn is_term_durable(&self) -> bool {
         self.durable_term == self.ballot.term
     }
