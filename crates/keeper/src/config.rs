@@ -1,5 +1,6 @@
 //! What a lane is told when it starts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::fault::Faults;
@@ -20,6 +21,8 @@ pub struct Config {
     /// which fences the original. Otherwise the originals of disks that were moved one by one could
     /// start together, and serve without the commits that followed.
     pub is_on_probation: bool,
+    /// Without it, each restart costs the keeper its votes until it has caught up.
+    pub memory: Option<Arc<dyn crate::MachineMemory>>,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.
     pub seed: [u8; 32],
     pub faults: Faults,

@@ -1,6 +1,7 @@
 //! What every part of a lane may read, and only the lane changes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use twinrun_proto::proof::Statement;
 use twinrun_proto::time::WitnessedTime;
@@ -22,6 +23,8 @@ pub struct Env {
     /// A peer's newer view, which this lane does not believe and the directory has yet to judge.
     pub rumoured_view: Option<(Arc<View>, Seal)>,
     pub now: Now,
+    /// See [`MachineMemory::uptime_at_start`](crate::MachineMemory::uptime_at_start).
+    pub uptime_at_start: Duration,
     /// When the lane last woke much later than it meant to. Nobody is blamed for silence before it.
     pub resumed_at: Moment,
     /// The time that two workers' clocks bear out, if there is one.
@@ -41,6 +44,10 @@ impl Env {
     pub fn new(config: Config, view: Arc<View>, now: Now) -> Self {
         let (witnessed, clock_is_wrong, reaches_no_crew, synced, is_disk_full) = Default::default();
         Self {
+            uptime_at_start: config
+                .memory
+                .as_ref()
+                .map_or(Duration::ZERO, |it| it.uptime_at_start()),
             config,
             view_seal: view.seal(),
             view_trust: ViewTrust::Unproven,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use twinrun_files::vote_files;
 use twinrun_net::provision::{Folder, private_folder};
 
 use crate::cores::Dealer;
@@ -245,6 +246,8 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.running.values_mut().for_each(|child| drop(child.kill()));
         self.running.values_mut().for_each(|child| drop(child.wait()));
+        let dir = fs::canonicalize(&self.dir).unwrap_or_else(|_| self.dir.clone());
+        vote_files::remove(vote_files::DEFAULT_FOLDER.as_ref(), |it| it.starts_with(&dir));
         // Closing is not enough while another thread's child, not yet executed, shares the file.
         let _ = self.lock.unlock();
     }

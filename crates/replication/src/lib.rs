@@ -15,6 +15,7 @@
 //! | [`message`] | What replicas say to each other. |
 //! | [`consensus`] | Every rule that safety rests on. It has no timers, and is model-checked. |
 //! | [`promises`] | When a restarted process may go on as the same replica. It is model-checked too. |
+//! | [`vote_record`] | How those promises are kept in the machine's memory. |
 //! | [`replicator`] | Drives the consensus: timers, verdicts, pacing, and which change to make next. |
 //! | [`timing`] | Every timeout, with its reason. |
 
@@ -28,6 +29,7 @@ pub mod message;
 pub mod promises;
 pub mod replicator;
 pub mod timing;
+pub mod vote_record;
 
 pub use forks::Fork;
 pub use lineage::Lineage;

@@ -1,4 +1,5 @@
-//! Every timeout of the replication layer. Safety rests on none of them.
+//! Every timeout of the replication layer. Safety rests on none of them, except that
+//! [`CLOCKS_AGREE_WITHIN`] bounds how far a machine can be reverted with its memory unnoticed.
 
 use std::time::Duration;
 
@@ -51,9 +52,16 @@ pub const PREFERRED_WELL_FOR: Duration = ms(3000);
 /// Machines that are all slow, or take turns at it, must not pass the lead round faster than this.
 pub const SHORTEST_TENURE: Duration = ms(1000);
 
-/// A voter that is silent for this long is logged out of the quorum. Sooner, and a passing pause
-/// would leave the group with no spare. Later, and a restart of another would stop it for longer.
-pub const DEMOTE_AFTER: Duration = ms(1500);
+/// A replica that is silent for this long is absent. The others hold their logs for it, and it is not
+/// ready again until it has caught up.
+pub const ABSENT_AFTER: Duration = ms(1500);
+/// An absent voter is logged out of the quorum after this long. Until then it can come back to stand in
+/// for one that dies. From then on, one of the other two can reboot or lose its disk.
+pub const DEMOTE_AFTER: Duration = ms(30_000);
+/// A replica that goes on from its vote record tells each peer so this often, until that answers.
+pub const ANNOUNCE_EVERY: Duration = ms(50);
+/// It keeps its vote if its machine's monotonic clock has kept up with a peer's wall clock this closely.
+pub const CLOCKS_AGREE_WITHIN: Duration = ms(1000);
 /// A change of membership is taken back if a voter that it relies on falls silent for this long.
 pub const CHANGE_PATIENCE: Duration = ms(300);
 /// A follower is level with its leader only if it syncs each entry within this long.

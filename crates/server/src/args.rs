@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
+use twinrun_files::vote_files::DEFAULT_FOLDER;
 use twinrun_net::NodeArgs;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -15,6 +16,10 @@ pub struct Args {
     /// data directory from its copies where the volume has no serial number of its own
     #[arg(long, value_name = "FILE", env = "TWINRUN_MACHINE_ID_FILE")]
     pub machine_id_file: Option<PathBuf>,
+    /// A folder on a tmpfs that outlasts this process. A record there lets the keeper keep its votes
+    /// when it restarts without a reboot
+    #[arg(long, value_name = "DIR", env = "TWINRUN_RUN_DIR", default_value = DEFAULT_FOLDER)]
+    pub run_dir: PathBuf,
     #[command(flatten)]
     pub node: NodeArgs,
     /// Where to serve the HTTP API. Any address but a loopback one serves HTTPS only.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::sync::watch;
 use tokio::time::timeout;
+use twinrun_keeper::MachineMemory;
 use twinrun_net::{Listener, Node, Purpose, shutdown_signal};
 use twinrun_proto::timeline::Arriving;
 use twinrun_proto::view::{Role, View};
@@ -100,6 +101,22 @@ fn open_storage(args: &Args, node: &Node) -> anyhow::Result<Storage> {
     Ok(Storage::open(&args.data_dir, options)?)
 }
 
+/// A keeper is as safe without it, and so starts all the same.
+fn open_memory(args: &Args, node: &Node, data_dir: &DataDir) -> Option<Arc<dyn MachineMemory>> {
+    match data_dir.open_vote_file(&args.run_dir, node.id(), || node.clock().now().moment) {
+        Ok(file) => Some(Arc::new(file)),
+        Err(error) => {
+            let (run_dir, error) = (&args.run_dir, format!("{error:#}"));
+            tracing::warn!(
+                ?run_dir,
+                error,
+                "cannot use --run-dir, so a restart counts as a reboot"
+            );
+            None
+        }
+    }
+}
+
 async fn serve(
     args: &Args,
     node: Node,
@@ -113,7 +130,8 @@ async fn serve(
         _ = node.disk_caveat().set(caveat);
     }
     let http_listener = twinrun_net::bind(args.http)?;
-    let lanes = Lanes::start(&node, storage, &data_dir, view, whereabouts.probation.clone())?;
+    let (memory, probation) = (open_memory(args, &node, &data_dir), whereabouts.probation.clone());
+    let lanes = Lanes::start(&node, storage, &data_dir, view, probation, memory)?;
     let as_copy = match passage {
         Passage::Copy(answer) => Some(answer),
         Passage::Member => {

@@ -130,6 +130,7 @@ impl Cluster {
                     forked: Default::default(),
                     store_forks: Default::default(),
                     is_on_probation: false,
+                    memory: None,
                     tuning: Tuning::default(),
                 };
                 let log = Arc::new(Log::default());

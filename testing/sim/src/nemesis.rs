@@ -240,9 +240,11 @@ impl Nemesis<'_> {
                 let keeper = self.next_suspect(keeper);
                 let backup = (trouble == Trouble::OldDisk).then(|| &self.backups[keeper.index()]);
                 self.cluster.record.on_wrong_disk = Some(keeper);
-                self.cluster.swap_disk(keeper, backup.cloned().unwrap_or_default());
+                let disk = backup.cloned().unwrap_or_default();
+                self.change_disk(keeper, disk);
                 self.later(move |it| it.restart(keeper));
             }
+            Trouble::RevertedMachine => self.revert(keeper),
             Trouble::DamagedDisk => {
                 let (keeper, damage) = (self.lasting_suspect(keeper), self.pick(&Damage::ALL));
                 // A log is read back only for a peer that has fallen behind.
@@ -372,6 +374,37 @@ impl Nemesis<'_> {
         self.later(Cluster::stop_twin);
     }
 
+    /// With a reboot, or without.
+    fn change_disk(&mut self, keeper: Host, disk: Image) {
+        self.pick(&[Cluster::swap_disk, Cluster::remount])(self.cluster, keeper, disk);
+    }
+
+    fn revert(&mut self, keeper: Host) {
+        let (keeper, laggard) = (self.lasting_suspect(keeper), self.pick(&self.cluster.keepers()));
+        let (disk, machine) = (self.cluster.image(keeper), self.cluster.snapshot_machine(keeper));
+        self.cluster.isolate(&[laggard]);
+        // No promise covers a machine that loses less than a second, or whose peer's clock is wrong too.
+        let span = SECOND + self.span();
+        self.cluster.load(8, Duration::ZERO, span);
+        self.pass(span);
+        self.cluster.record.on_wrong_disk = Some(keeper);
+        let troubles = &self.cluster.plan.troubles;
+        let has_wrong_clock =
+            [Trouble::ClockSkew, Trouble::MachineClock].iter().any(|it| troubles.contains(it));
+        match !has_wrong_clock && self.cluster.world.happens(0.5) {
+            true => self.cluster.revert_machine(keeper, machine),
+            false => self.cluster.remount(keeper, disk),
+        }
+        self.cluster.heal();
+        let mut others = self.cluster.keepers();
+        others.retain(|it| ![keeper, laggard].contains(it));
+        self.cluster.block(&others, &[keeper, laggard]);
+        self.cluster.restart(keeper);
+        self.cluster.load(8, Duration::ZERO, span);
+        self.pass(span);
+        self.heal_later();
+    }
+
     /// Moves the shards off a keeper. Sometimes another is drained next, so that they return to it.
     fn evacuate(&mut self, keeper: Host) {
         self.strike_during_move(keeper);
@@ -423,14 +456,14 @@ impl Nemesis<'_> {
             self.disturb_keepers();
         }
         let own = self.cluster.image(keeper);
-        self.cluster.swap_disk(keeper, copy);
+        self.change_disk(keeper, copy);
         for _ in 0..self.pick(&[1, 1, 3]) {
             self.cluster.restart(keeper);
             self.disturb_keepers();
         }
         let disk = self.pick(&[own, Image::default()]);
         self.cluster.record.on_wrong_disk = Some(keeper);
-        self.cluster.swap_disk(keeper, disk);
+        self.change_disk(keeper, disk);
         self.later(move |it| it.restart(keeper));
     }
 

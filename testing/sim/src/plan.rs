@@ -47,6 +47,8 @@ pub struct Plan {
     pub has_tickets: bool,
     /// Clients also make atomic calls, and read several entities at once.
     pub has_purses: bool,
+    /// Keepers have a place for vote records. Otherwise each restart is as a reboot.
+    pub records_votes: bool,
     pub tuning: Tuning,
     /// A message's way from one machine to another.
     pub latency: Duration,
@@ -93,6 +95,7 @@ impl Plan {
             has_diaries: false,
             has_tickets: false,
             has_purses: false,
+            records_votes: false,
             // Scripts get a replica to copy a snapshot by keeping it away.
             tuning: Tuning { log_hold_time: Duration::ZERO, ..Tuning::default() },
             latency: Duration::from_micros(500),
@@ -142,6 +145,7 @@ impl Plan {
             troubles,
             kinds: [some_of(dice, Kind::LEDGER, 0.6), some_of(dice, Kind::ERRANDS, 0.3)].concat(),
             loses_commits: seed % 16 == 15,
+            records_votes: seed % 5 != 4,
             ..Self::calm(seed)
         }
     }

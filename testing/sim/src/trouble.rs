@@ -61,6 +61,9 @@ troubles! {
     FailedSyncs,
     OldDisk,
     EmptyDisk,
+    /// A keeper commits while another is away. It then returns to an earlier disk, with or without the
+    /// memory of that time, and only those two can reach each other.
+    RevertedMachine,
     /// A second process runs under a keeper's name, on a copy of its disk.
     Clone,
     /// A keeper is replaced by one with an empty disk, and then its old machine boots as well.

@@ -11,7 +11,7 @@ use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk}
 use twinrun_proto::client::{Ask, Call};
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
 use twinrun_proto::view::{Change, ServicePolicy, View};
-use twinrun_proto::{BuildId, Entity, Moment, Name, ShardId};
+use twinrun_proto::{BuildId, Entity, Name, ShardId};
 
 use crate::cluster::keeper_node;
 use crate::hosts::{Purpose, Worker};
@@ -49,8 +49,11 @@ impl Cluster {
         }
     }
 
-    /// Ends the process, and nobody is told.
+    /// Ends the process and empties its machine's memory. Nobody is told.
     pub fn cut_power(&mut self, host: Host) {
+        if let Some(keeper) = self.keepers.get_mut(host.index()) {
+            keeper.memory.reboot(self.world.now);
+        }
         if self.stop(host, Status::PoweredOff) {
             info!(host = %self.name(host), "fault: power cut");
             self.expect_silence(&[host], &self.keepers());
@@ -71,9 +74,7 @@ impl Cluster {
         self.head_events(|world| world.process(host).name.to_string());
         info!("a process starts");
         let now = self.world.now;
-        let process = self.world.process_mut(host);
-        (process.status, process.started, process.life) = (Status::Running, now, process.life + 1);
-        process.wakes.fill(Moment::NEVER);
+        self.world.process_mut(host).begin_life(now);
         match self.keepers.get_mut(host.index()) {
             Some(keeper) => {
                 keeper.start(&mut self.world, &self.plan, &self.founding);
@@ -281,6 +282,11 @@ impl Cluster {
         let (keeper, newest) = (&self.keepers[keeper.index()], self.newest_view());
         // On an old view, it may not yet know of all the shards that it holds.
         keeper.is_ready() && keeper.lanes().all(|lane| lane.view().placement == newest.placement)
+    }
+
+    /// Whether a keeper that was asked to drain may now stop.
+    pub fn is_drained(&self, keeper: Host) -> bool {
+        self.keepers[keeper.index()].lanes().all(|lane| lane.is_drained())
     }
 
     pub(crate) fn newest_view(&self) -> Arc<View> {

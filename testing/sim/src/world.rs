@@ -107,6 +107,11 @@ impl Host {
 }
 
 impl Process {
+    pub fn begin_life(&mut self, started: Moment) {
+        (self.status, self.started, self.life) = (Status::Running, started, self.life + 1);
+        self.wakes.fill(Moment::NEVER);
+    }
+
     pub fn is_alive(&self) -> bool {
         matches!(self.status, Status::Running | Status::Paused)
     }

@@ -245,6 +245,12 @@ impl Cluster {
         if leaderless > 0 {
             warnings.push(format!("{leaderless} of {} shards have no leader", self.shards.len()));
         }
+        for NodeReport { name, .. } in self.nodes.iter().filter(|it| it.state == Health::Down) {
+            let holds = |shard: &&ShardReport| shard.replicas.iter().any(|it| **it == **name);
+            if self.shards.iter().filter(holds).any(|shard| shard.leader.is_none()) {
+                warnings.push(format!("start {name}, as its shards have no leader"));
+            }
+        }
         let is_usable =
             |node: &&NodeReport| node.role == Role::Worker && node.state <= Health::Slow;
         let active = view.builds.active.map(|build| build.to_string());

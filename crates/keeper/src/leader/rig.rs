@@ -39,6 +39,7 @@ pub fn keeper_with(book: Book) -> (Env, ShardState) {
         forked: Default::default(),
         store_forks: Default::default(),
         is_on_probation: false,
+        memory: None,
         versions: Versions::OF_THIS_BUILD,
         incarnation,
         seed,

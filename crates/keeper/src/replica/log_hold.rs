@@ -1,9 +1,8 @@
 //! Keeps a shard's log for a replica that is away, so that catching up costs what it has missed, and
 //! not a copy of the whole store.
 //!
-//! Any replica may lead when the absent one returns, so each holds its own log. The membership tells
-//! them all when to: a replica loses its vote soon after it falls silent, and gets it back only once it
-//! has caught up.
+//! Any replica may lead when the absent one returns, so each holds its own log. The leader tells
+//! them when a voter is absent. Once that one is demoted the membership tells them, until it has caught up.
 
 use std::time::Duration;
 

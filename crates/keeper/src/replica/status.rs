@@ -13,6 +13,11 @@ impl Replica {
         self.replicator.is_leader()
     }
 
+    /// Whether the shard would stay down if this keeper rebooted now, for want of a demotion.
+    pub fn awaits_demotion(&self, now: Moment) -> bool {
+        self.replicator.is_voter() && self.replicator.misses_elector(now)
+    }
+
     /// The work that it finishes in a second, if it leads and takes requests.
     pub fn load(&self) -> Option<u32> {
         self.leader.as_ref().map(|leader| leader.load())

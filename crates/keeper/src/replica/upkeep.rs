@@ -67,7 +67,8 @@ impl Upkeep {
             return;
         }
         let (tuning, head) = (&env.config.tuning, *state.head());
-        let (now, is_any_away) = (env.now.moment, lacks_a_voter(env, replicator.log()));
+        let now = env.now.moment;
+        let is_any_away = replicator.misses_elector(now) || lacks_a_voter(env, replicator.log());
         let is_held = self.hold.review(now, is_any_away, tuning.log_hold_time);
         if !is_held {
             replicator.compact(

@@ -9,7 +9,7 @@ use crate::Log;
 use crate::consensus::FollowerProgress;
 use crate::membership::ReplicaId;
 use crate::message::{Fitness, Health};
-use crate::timing::{DEMOTE_AFTER, LAGGARD_PATIENCE, LEVEL_WITHIN, QUIET_BEAT, SUPERSEDE_AFTER};
+use crate::timing::{ABSENT_AFTER, LAGGARD_PATIENCE, LEVEL_WITHIN, QUIET_BEAT, SUPERSEDE_AFTER};
 
 /// A follower that has more than this left to write or to apply is behind.
 const LAG_BYTES: u64 = 1 << 20;
@@ -57,6 +57,8 @@ pub struct FollowerWatch {
     advanced: (u64, Moment),
     /// It has been sent entries since the last heartbeat was due, and so needs none.
     pub was_sent_entries: bool,
+    /// As of the last [`FollowerWatch::sight`].
+    pub is_level: bool,
 }
 
 impl FollowerWatch {
@@ -72,6 +74,7 @@ impl FollowerWatch {
             awaited: None,
             advanced: (0, now),
             was_sent_entries: false,
+            is_level: false,
         }
     }
 
@@ -96,6 +99,8 @@ impl FollowerWatch {
         if [health, self.health].iter().any(|it| it.fitness != Fitness::Fit) {
             self.fit_since = now;
         }
+        // A process that has restarted applies the log again from its last checkpoint.
+        self.is_level &= applied >= self.applied;
         (self.applied, self.health) = (applied, health);
         self.awaited.take_if(|(index, _)| *index <= durable);
         if durable != self.advanced.0 || health.is_copying {
@@ -108,7 +113,7 @@ impl FollowerWatch {
     pub fn needs_log_after(&self, now: Moment, bytes_after: impl Fn(u64) -> u64) -> Option<u64> {
         let (durable, advanced_at) = self.advanced;
         let is_catching_up =
-            now - advanced_at < LAGGARD_PATIENCE && now - self.heard < DEMOTE_AFTER;
+            now - advanced_at < LAGGARD_PATIENCE && now - self.heard < ABSENT_AFTER;
         let is_too_dear = self.health.is_stuck && bytes_after(durable) > KEPT_FOR_STUCK_BYTES;
         (is_catching_up && !is_too_dear).then_some(durable)
     }
@@ -130,7 +135,7 @@ impl FollowerWatch {
         }
         let is_responsive = progress.replica.is_some() && now - self.heard < patience;
         let done = progress.durable.min(self.applied);
-        let is_level = is_responsive
+        self.is_level = is_responsive
             && !self.health.is_copying
             && !self.health.is_stuck
             && done >= log.base().index.max(1)
@@ -144,7 +149,7 @@ impl FollowerWatch {
             replica: progress.replica,
             silence,
             is_responsive,
-            is_level,
+            is_level: self.is_level,
             has_whole_log: progress.durable == last,
             health: self.health,
             fit_for: now - self.fit_since,
@@ -169,7 +174,7 @@ pub(super) mod tests {
     }
 
     /// `"b1"` is well, `"b1-"` is behind, `"b1?"` has just fallen silent and `"b1!"` long ago.
-    /// `"b1#"` answers, and is stuck.
+    /// `"b1~"` has been absent for seconds. `"b1#"` answers, and is stuck. `"b1."` is being stopped.
     pub fn replica_states(names: &str) -> Vec<ReplicaState> {
         let sight = |name: &str| {
             let (id, state) = (replica(&name[..2]), &name[2..]);
@@ -178,13 +183,18 @@ pub(super) mod tests {
                 replica: Some(id),
                 silence: Duration::from_millis(match state {
                     "?" => 400,
-                    "!" => 5000,
+                    "~" => 5000,
+                    "!" => 50_000,
                     _ => 0,
                 }),
-                is_responsive: matches!(state, "" | "-" | "#"),
+                is_responsive: matches!(state, "" | "-" | "#" | "."),
                 is_level: state.is_empty(),
                 has_whole_log: state.is_empty(),
-                health: Health { is_stuck: state == "#", ..Health::default() },
+                health: Health {
+                    is_stuck: state == "#",
+                    may_lose_vote: state == ".",
+                    ..Health::default()
+                },
                 fit_for: Duration::from_secs(60),
             }
         };

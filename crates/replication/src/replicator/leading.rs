@@ -48,6 +48,8 @@ pub struct Leading {
     /// For the piggybacks of the next appends.
     pub repeat_after: Option<u64>,
     pub must_go: bool,
+    /// As of the last review.
+    misses_elector: bool,
     handover: Option<(NodeId, Moment)>,
 }
 
@@ -67,6 +69,7 @@ impl Leading {
             logged_agreement: 0,
             repeat_after: None,
             must_go: false,
+            misses_elector: false,
             handover: None,
         }
     }
@@ -77,6 +80,10 @@ impl Leading {
 
     pub fn is_handing_over(&self) -> bool {
         self.handover.is_some()
+    }
+
+    pub fn misses_elector(&self) -> bool {
+        self.misses_elector
     }
 
     pub fn is_beat_due(&self, now: Moment) -> bool {
@@ -96,7 +103,9 @@ impl Leading {
         let receiver = placement.is_moving().then(|| consensus.progress(to)?.replica).flatten();
         let cleared = receiver.filter(has_no_predecessor).map(|replica| replica.incarnation);
         let is_serving = self.tally.has_proven() && !self.is_handing_over();
-        Piggyback::Leader { is_serving, repeat_after: self.repeat_after, cleared }
+        let is_level = self.followers.get(&to).is_some_and(|watch| watch.is_level);
+        let Self { repeat_after, misses_elector, .. } = *self;
+        Piggyback::Leader { is_serving, repeat_after, cleared, is_level, misses_elector }
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -184,6 +193,7 @@ impl Leading {
             holding: &holding,
             age: now - self.changed_at,
         };
+        self.misses_elector = survey.misses_elector();
         if survey.regrets_demotion() && consensus.reconfigure(&Change::Undo) {
             tracing::info!(%shard, "{}", Change::Undo.headline());
             self.changed_at = now;

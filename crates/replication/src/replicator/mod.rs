@@ -9,6 +9,7 @@ mod leading;
 mod lineage_checks;
 mod reconcile;
 mod results;
+mod resumption;
 mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,17 +22,20 @@ use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::{Damaged, LogId, LogWrite};
 use twinrun_proto::proof::{Agreement, Proof};
 use twinrun_proto::view::Placement;
-use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, TimelineId};
+use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, TimelineId, Timestamp};
 
 use self::election_timer::ElectionTimer;
 use self::leading::{Exit, Leading};
 use self::results::Results;
+use self::resumption::{Resumption, Screening};
 use crate::consensus::{Consensus, Output, Peers};
 use crate::forks::Forks;
 use crate::log::Reader;
 use crate::membership::{DiskId, ReplicaId};
 use crate::message::{Body, Health, Message, Packet, Piggyback, Verdicts};
+use crate::promises::Promises;
 use crate::timing::*;
+use crate::vote_record::VoteRecord;
 use crate::{Checkpoint, Lineage, Log, Membership};
 
 /// Where the view says that each keeper runs.
@@ -41,6 +45,9 @@ pub type Machines = BTreeMap<NodeId, MachineId>;
 #[derive(Clone, Copy, Debug)]
 pub struct Host {
     pub now: Moment,
+    pub wall: Timestamp,
+    /// The machine's monotonic clock, which goes on from one process to the next.
+    pub uptime: Duration,
     /// When this thread last woke much later than it meant to. Nobody is blamed for silence before.
     pub resumed_at: Moment,
     pub health: Health,
@@ -67,7 +74,7 @@ pub enum Action {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VotingStatus {
     Voter,
-    /// It follows a leader, and will be made a voter once it is level, if it is wanted.
+    /// It follows a leader, and will count as a voter once it is level, if it is wanted.
     Learner,
     /// Another disk has taken this one's place.
     Fenced,
@@ -85,6 +92,11 @@ pub struct Replicator {
     results: Results,
     forks: Forks,
     abstains: bool,
+    resumption: Resumption,
+    /// It has restarted or been absent, and no leader has found it level since.
+    is_catching_up: bool,
+    /// As its leader last said in [`Piggyback::Leader`].
+    misses_elector: bool,
     timer: ElectionTimer,
     /// While the consensus says that this replica leads.
     leading: Option<Leading>,
@@ -149,6 +161,9 @@ impl Replicator {
             results,
             forks,
             abstains: false,
+            resumption: Resumption::default(),
+            is_catching_up: false,
+            misses_elector: false,
             timer,
             leading: None,
             heard: BTreeMap::new(),
@@ -166,6 +181,32 @@ impl Replicator {
             doubted: Some(u64::MAX),
             rng,
             actions: VecDeque::new(),
+        }
+    }
+
+    /// Before anything else: goes on as the replica that left this record, if the disk bears it out.
+    pub fn resume(&mut self, record: VoteRecord) {
+        if record.promises.are_kept_by(self.log(), self.forks.tip()) {
+            self.consensus.reincarnate(record.promises.incarnation, None);
+            self.resumption = Resumption::from_record(record, self.peers(), self.rng.random());
+            self.is_catching_up = true;
+        } else if record.promises.disk == self.me().disk {
+            let shard = self.log().shard();
+            tracing::warn!(%shard, "a replica's disk is not as its last process left it");
+        }
+    }
+
+    /// What the machine's memory must hold before any action is carried out, or any entry is proven.
+    #[inline]
+    pub fn vote_record(&mut self, host: &Host) -> &VoteRecord {
+        self.resumption.record(host, Promises::of(&self.consensus, self.forks.tip()))
+    }
+
+    /// Whether the shard's leader has yet to log out an elector that is absent.
+    pub fn misses_elector(&self, now: Moment) -> bool {
+        match &self.leading {
+            Some(leading) => leading.misses_elector(),
+            None => self.misses_elector && self.has_leader(now),
         }
     }
 
@@ -211,7 +252,7 @@ impl Replicator {
 
     pub fn standing(&self, now: Moment) -> VotingStatus {
         let is_recent = |at: Option<Moment>| at.is_some_and(|at| now - at < LEADERLESS_GRACE);
-        if self.is_voter() && is_recent(self.led_at) {
+        if self.is_voter() && !self.is_catching_up && is_recent(self.led_at) {
             VotingStatus::Voter
         } else if is_recent(self.fenced_at) {
             VotingStatus::Fenced
@@ -257,7 +298,7 @@ impl Replicator {
     }
 
     pub fn handle(&mut self, host: &Host, from: NodeId, packet: Packet) {
-        let (now, shard) = (host.now, self.log().shard());
+        let (now, shard, restarts) = (host.now, self.log().shard(), packet.restarts());
         let Some((mut message, piggyback, descent)) = packet.open(shard, from) else {
             return tracing::warn!(%shard, "a replica's message fails its seal");
         };
@@ -265,7 +306,7 @@ impl Replicator {
             Piggyback::Abstention => self.forks.takes_abstention(&self.consensus, from),
             _ => self.compare_lineages(now, (from, descent), &mut message),
         };
-        if !is_of_this_log || self.abstains || !self.admits(now, from, &message) {
+        if !is_of_this_log || self.abstains || !self.admits(host, (from, restarts), &message) {
             return;
         }
         self.heard.insert(from, now);
@@ -292,7 +333,15 @@ impl Replicator {
             self.timer.note_spoiled_election(now, self.rivals_ahead());
         }
         match (piggyback, &mut self.leading, sender) {
-            (Piggyback::Leader { is_serving, repeat_after, cleared }, ..) if is_from_leader => {
+            (
+                Piggyback::Leader { is_serving, repeat_after, cleared, is_level, misses_elector },
+                ..,
+            ) if is_from_leader => {
+                // What has waited in its sockets through a pause is no news of how it stands now.
+                let was_absent = self.led_at.is_some_and(|at| now - at > ABSENT_AFTER);
+                let is_level = is_level && now - host.resumed_at > BUSY_BEAT;
+                self.is_catching_up = was_absent || self.is_catching_up && !is_level;
+                self.misses_elector = misses_elector;
                 if cleared == Some(self.consensus.me().incarnation) {
                     self.cleared = cleared;
                 }
@@ -331,6 +380,7 @@ impl Replicator {
     /// Acts on timers, and on the writes up to the ticket `synced` being durable.
     pub fn poll(&mut self, host: &Host, synced: u64, read: Reader) {
         self.consensus.note_synced(synced);
+        self.resumption.announce(host, &mut self.consensus);
         self.follow_consensus(host);
         if let Some(through) = self.doubted.take() {
             self.check_elections(host, through, read);
@@ -428,7 +478,7 @@ impl Replicator {
     pub fn next_wake(&self, health: Health) -> Moment {
         match &self.leading {
             Some(leading) => leading.next_wake(),
-            None => self.campaign_at(health).min(self.ack_at),
+            None => self.campaign_at(health).min(self.ack_at).min(self.resumption.next_wake()),
         }
     }
 
@@ -499,9 +549,9 @@ impl Replicator {
         peers.into_vec()
     }
 
-    /// Whether the consensus should see a message. It must be safe whatever this says.
-    fn admits(&mut self, now: Moment, from: NodeId, message: &Message) -> bool {
-        let has_leader = self.has_leader(now);
+    /// Whether the consensus should see a message. Dropping one is always safe.
+    fn admits(&mut self, host: &Host, (from, restarts): (NodeId, u64), message: &Message) -> bool {
+        let (now, has_leader) = (host.now, self.has_leader(host.now));
         if let Some(sender) = message.body.sender()
             && self.log().membership().is_some_and(|members| members.is_fenced(sender.disk))
         {
@@ -516,17 +566,32 @@ impl Replicator {
             }
             return false;
         }
-        match (&message.body, &mut self.leading) {
-            (Body::Fenced { disk, is_vacant }, _) => {
-                self.handle_fenced(now, *disk, *is_vacant);
-                false
+        if let Body::Fenced { disk, is_vacant } = message.body {
+            self.handle_fenced(now, disk, is_vacant);
+            return false;
+        }
+        match self.resumption.screen(host, &mut self.consensus, (from, restarts), &message.body) {
+            Screening::Admit => {}
+            Screening::Drop => return false,
+            Screening::Reincarnate(cause) => {
+                self.give_up_vote(cause);
+                self.follow_consensus(host);
+                return false;
             }
+        }
+        match (&message.body, &mut self.leading) {
             (Body::RequestVote(candidacy), _) => !(candidacy.is_pre_vote && has_leader),
             (Body::Ack(sender, _), Some(leading)) if message.term == self.term => {
                 leading.admits(now, &self.consensus, *sender)
             }
             _ => true,
         }
+    }
+
+    fn give_up_vote(&mut self, cause: &str) {
+        tracing::warn!(shard = %self.log().shard(), cause, "a replica gives up its vote");
+        self.consensus.reincarnate(Incarnation(self.rng.random()), None);
+        self.resumption = Resumption::default();
     }
 
     /// Goes on as a disk that has replaced this one, and keeps its log.
@@ -551,7 +616,7 @@ impl Replicator {
 
     fn poll_leader(&mut self, host: &Host) {
         let (now, Some(leading)) = (host.now, &mut self.leading) else { return };
-        self.led_at = Some(now);
+        (self.led_at, self.is_catching_up) = (Some(now), false);
         if leading.tally.has_proven() {
             self.served_at = Some(now);
         }
@@ -645,7 +710,13 @@ impl Replicator {
         let me = self.consensus.me().node;
         let has_had_log = self.placement.counts_on_log_of(me);
         let descent = self.forks.descent_for(self.log(), to, &message.body, has_had_log);
-        let packet = Packet::new(self.log().shard(), me, message, piggyback, descent);
+        let packet = Packet::new(
+            self.log().shard(),
+            (me, self.resumption.restarts()),
+            message,
+            piggyback,
+            descent,
+        );
         self.actions.push_back(Action::Send(to, packet));
     }
 }

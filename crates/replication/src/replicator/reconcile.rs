@@ -9,7 +9,7 @@ use super::followers::ReplicaState;
 use crate::Membership;
 use crate::consensus::Change;
 use crate::membership::{QUORUM, ReplicaId, Role};
-use crate::timing::{CHANGE_PATIENCE, DEMOTE_AFTER, ISOLATION};
+use crate::timing::{ABSENT_AFTER, CHANGE_PATIENCE, DEMOTE_AFTER, ISOLATION};
 
 pub struct Survey<'a> {
     pub me: ReplicaId,
@@ -52,9 +52,14 @@ impl Survey<'_> {
 
     /// Whether a voter has stopped answering, and is soon to be demoted.
     pub fn awaits_demotion(&self) -> bool {
-        let is_fading = |it: &ReplicaState| (CHANGE_PATIENCE..DEMOTE_AFTER).contains(&it.silence);
+        let is_fading = |it: &ReplicaState| (CHANGE_PATIENCE..ABSENT_AFTER).contains(&it.silence);
         self.current.voters().count() == REPLICAS
+            && !self.can_wait_for_absent()
             && self.current.voters().any(|voter| self.is(voter, is_fading))
+    }
+
+    pub fn misses_elector(&self) -> bool {
+        self.current.electors().any(|elector| !self.is(elector, |it| it.silence < ABSENT_AFTER))
     }
 
     /// Whether so many of the listed processes have gone that only an election can help.
@@ -102,10 +107,17 @@ impl Survey<'_> {
         (nominee.is_some() || self.standbys().next().is_some()).then_some(Change::Nominate(nominee))
     }
 
+    /// An absent voter holds up a move, and would stop the shard if another lost its vote.
+    fn can_wait_for_absent(&self) -> bool {
+        let is_at_risk = |it: &ReplicaState| it.health.may_lose_vote && it.silence < ABSENT_AFTER;
+        !self.placement.is_moving() && !self.replica_states.iter().any(is_at_risk)
+    }
+
     fn demotion(&self) -> Option<Change> {
+        let patience = if self.can_wait_for_absent() { DEMOTE_AFTER } else { ABSENT_AFTER };
         // One that cannot store a term would stop the shard at the next restart of another.
         let works = |it: &ReplicaState| {
-            it.silence < DEMOTE_AFTER && (!it.health.is_stuck || it.node == self.me.node)
+            it.silence < patience && (!it.health.is_stuck || it.node == self.me.node)
         };
         let is_gone = |voter| !self.is(voter, works);
         let is_leaving = |voter| {
@@ -188,6 +200,9 @@ mod tests {
             ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1?", None),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1!", demote("c1", None)),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1? c1!", None),
+            ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1~", None),
+            ("a1 b1 c1", "a1 b1 c1", "a1 b1. c1~", demote("c1", None)),
+            ("a1 b1 c1", "a1 b1 c1", "a1. b1 c1~", demote("c1", None)),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1#", demote("c1", None)),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1# c1#", None),
             ("a1 b1 c1", "a1 b1 c1", "a1# b1 c1", None),

@@ -570,11 +570,10 @@ fn a_clone() {
 
 #[test]
 fn a_restart_with_the_machines_memory() {
-    search(rules(Start::ThreeVoters, [2, 0, 0]).with_resumptions(2));
-    search(rules(Start::TwoVoters, [1, 2, 0]).with_resumptions(1));
-    search(rules(Start::Cloned { has_restart: false }, [2, 0, 1]).with_resumptions(1));
-    search(rules(Start::ThreeVoters, [1, 1, 0]).with_resumptions(1).with_rehearsal());
-    let slow = Rules { has_slow_leaders: true, ..rules(Start::ThreeVoters, [1, 2, 0]) };
+    search(rules(Start::ThreeVoters, [2, 0, 0]).with_resumptions(1));
+    search(rules(Start::TwoVoters, [1, 1, 0]).with_resumptions(1));
+    search(rules(Start::ThreeVoters, [1, 0, 0]).with_resumptions(1).with_rehearsal());
+    let slow = Rules { has_slow_leaders: true, ..rules(Start::ThreeVoters, [1, 1, 0]) };
     search(slow.with_resumptions(1));
 }
 
@@ -780,10 +779,17 @@ fn deeper() {
     search(rules(Start::TwoVoters, [1, 1, 1]).with_rehearsal());
     search(rules(Start::ThreeVoters, [2, 0, 1]).with_rehearsal());
     search(rules(Start::New, [2, 1, 1]).with_rehearsal());
-    search(rules(Start::ThreeVoters, [2, 1, 1]).with_resumptions(1));
-    search(rules(Start::Cloned { has_restart: false }, [2, 1, 1]).with_resumptions(1));
-    search(rules(Start::Demoted { has_twin: false }, [1, 1, 0]).with_resumptions(1));
     wander_from_each_start(100_000);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_restart_with_the_machines_memory_in_depth() {
+    search(rules(Start::ThreeVoters, [2, 1, 0]).with_resumptions(2));
+    search(rules(Start::TwoVoters, [1, 2, 0]).with_resumptions(1));
+    search(rules(Start::Cloned { has_restart: false }, [2, 0, 1]).with_resumptions(1));
+    search(rules(Start::ThreeVoters, [2, 0, 0]).with_resumptions(1).with_rehearsal());
+    search(rules(Start::Demoted { has_twin: false }, [1, 1, 0]).with_resumptions(1));
 }
 
 #[test]

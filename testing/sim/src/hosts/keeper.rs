@@ -17,6 +17,7 @@ use twinrun_proto::{Incarnation, Moment, Now};
 
 use super::Chore;
 use crate::disk::{LaneDisk, SharedDrive};
+use crate::memory::Memory;
 use crate::network::{Message, Packet};
 use crate::plan::Plan;
 use crate::world::{Host, Mail, Port, World};
@@ -24,6 +25,7 @@ use crate::world::{Host, Mail, Port, World};
 pub struct Keeper {
     pub host: Host,
     pub drive: SharedDrive,
+    pub memory: Memory,
     pub faults: Faults,
     /// Of the build that it starts with.
     pub versions: Versions,
@@ -49,12 +51,20 @@ struct Thread {
     is_syncing: bool,
 }
 
+/// A keeper's process in a snapshot of its machine, with the writes that were on their way to its disk.
+pub struct FrozenKeeper {
+    threads: Vec<Thread>,
+    router: Router,
+    drive: SharedDrive,
+}
+
 impl Keeper {
     pub fn new(host: Host, faults: Faults) -> Self {
         let (drive, was_corrupt, threads, clients, is_saving) = Default::default();
         Self {
             host,
             drive,
+            memory: Memory::default(),
             faults,
             versions: Versions::OF_THIS_BUILD,
             was_corrupt,
@@ -92,6 +102,7 @@ impl Keeper {
                 versions: self.versions,
                 incarnation,
                 is_on_probation,
+                memory: plan.records_votes.then(|| Arc::new(self.memory.at(world.now)) as _),
                 seed,
                 faults,
                 tuning,
@@ -108,6 +119,22 @@ impl Keeper {
         self.threads.clear();
         self.clients.clear();
         (self.is_saving, self.saved_rank) = (false, ViewRank::default());
+    }
+
+    pub fn freeze(&mut self) -> FrozenKeeper {
+        let drive = std::mem::take(&mut self.drive);
+        self.drive.lock().image = drive.lock().image.clone();
+        FrozenKeeper {
+            threads: std::mem::take(&mut self.threads),
+            router: self.router.clone(),
+            drive,
+        }
+    }
+
+    pub fn thaw(&mut self, world: &mut World, frozen: FrozenKeeper) {
+        (self.threads, self.router, self.drive) = (frozen.threads, frozen.router, frozen.drive);
+        self.threads.iter_mut().for_each(|thread| thread.is_syncing = false);
+        self.wake_all(world);
     }
 
     pub fn lanes(&self) -> impl Iterator<Item = &Lane> {

@@ -5,7 +5,7 @@ mod keeper;
 mod worker;
 
 pub(crate) use client::{Client, Finished, Job, Purpose};
-pub(crate) use keeper::Keeper;
+pub(crate) use keeper::{FrozenKeeper, Keeper};
 use twinrun_handler::claims::Permit;
 use twinrun_handler::engine::TaskId;
 use twinrun_proto::NodeId;

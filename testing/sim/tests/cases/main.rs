@@ -27,6 +27,7 @@ mod snapshots;
 mod splits;
 mod storms;
 mod stragglers;
+mod two_of_three;
 mod unfit_keepers;
 mod upgrades;
 mod views;
