@@ -3,6 +3,7 @@
 mod corruption;
 mod growth;
 mod handlers;
+mod keeper_pairs;
 mod overload;
 mod payouts;
 mod rebuild;
@@ -35,6 +36,8 @@ pub enum Scenario {
     KeeperKilled,
     /// One keeper is cut off from the other nodes for 10 s
     KeeperCut,
+    /// Two keepers are paused, killed or restarted at overlapping times, in each pair of ways
+    KeeperPairs,
     /// One keeper is rebuilt from an empty disk
     KeeperRebuilt,
     /// The first shard is halved
@@ -104,6 +107,7 @@ impl Scenario {
             Self::KeeperPaused => stalls::keeper(bench, load, KeeperFault::Pause).await,
             Self::KeeperKilled => stalls::keeper(bench, load, KeeperFault::Kill).await,
             Self::KeeperCut => stalls::keeper(bench, load, KeeperFault::Cut).await,
+            Self::KeeperPairs => keeper_pairs::play(bench, load).await,
             Self::KeeperRebuilt => rebuild::play(bench, load).await,
             Self::Split => split::play(bench, load).await,
             Self::Growth => growth::play(bench, load).await,
