@@ -14,6 +14,7 @@ pub struct Config {
     pub router: crate::Router,
     pub bookings: crate::Bookings,
     pub forked: crate::Forked,
+    pub round_trips: crate::RoundTrips,
     pub store_forks: crate::StoreForks,
     pub versions: Versions,
     pub incarnation: Incarnation,

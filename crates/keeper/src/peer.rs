@@ -76,6 +76,9 @@ pub enum Peer {
     PassedEffects(ShardId, EffectMessage),
     /// For every scheduler: requests that have cost workers under these builds.
     Withheld(Sealed<(Seal, Vec<Withholding>)>),
+    /// Times a round trip between this shard's lanes. The answer repeats when it was sent.
+    Probe(ShardId, u64),
+    ProbeAnswer(ShardId, u64),
 }
 
 /// What a replica tells the leader of a shard that splits. The leader logs the seal with it.

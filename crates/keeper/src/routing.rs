@@ -114,6 +114,11 @@ impl Router {
 }
 
 impl PeerMessage {
+    /// Whether it only times a link.
+    pub fn is_probe(&self) -> bool {
+        matches!(self.0, Peer::Probe(..) | Peer::ProbeAnswer(..))
+    }
+
     /// The shard whose lane gets this, or `None` if every lane does.
     pub fn shard(&self) -> Option<ShardId> {
         match &self.0 {
@@ -122,6 +127,7 @@ impl PeerMessage {
             Peer::Relayed { envelope, .. } => Some(envelope.to),
             Peer::Ping => Some(ShardId::DIRECTORY),
             Peer::Pong => None,
+            Peer::Probe(shard, _) | Peer::ProbeAnswer(shard, _) => Some(*shard),
             Peer::Effects(shard, _) | Peer::PassedEffects(shard, _) => Some(*shard),
             Peer::Split(shard, _) => Some(*shard),
             Peer::AskDischarge(shard) | Peer::Discharge(shard, _) => Some(*shard),

@@ -251,11 +251,13 @@ pub struct Health {
     /// Its next start may well cost it its vote: it has no vote record, or it is being stopped, which may
     /// be for a reboot.
     pub may_lose_vote: bool,
-    /// How long a sync takes on its disk.
-    pub sync_ms: u16,
-    /// How often its process has stood still of late, and for how long in all.
-    pub stalls: u8,
-    pub stall_ms: u16,
+    /// What its machine adds to a commit's latency: a sync, a round trip to its quickest peer, and the
+    /// stalls of its process. Each counts only once it has lasted.
+    pub delay_ms: u16,
+    /// The most that those have come to in the last seconds, lasting or not.
+    pub peak_delay_ms: u16,
+    /// It has lately been slow as a leader, which need not show while it only follows.
+    pub is_backed_off: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -49,12 +49,12 @@ pub const HANDOVER_TIMEOUT: Duration = ms(150);
 pub const SUCCESSOR_SILENCE: Duration = ms(40);
 /// How long the preferred replica must have been well before it is given the lead back.
 pub const PREFERRED_WELL_FOR: Duration = ms(3000);
-/// Machines that are all slow, or take turns at it, must not pass the lead round faster than this.
-pub const SHORTEST_TENURE: Duration = ms(1000);
 
 /// A replica that is silent for this long is absent. The others hold their logs for it, and it is not
 /// ready again until it has caught up.
 pub const ABSENT_AFTER: Duration = ms(1500);
+/// A move is hopeless if its leader has not heard from the new keeper for this long.
+pub const OUT_OF_REACH_AFTER: Duration = ms(5000);
 /// An absent voter is logged out of the quorum after this long. Until then it can come back to stand in
 /// for one that dies. From then on, one of the other two can reboot or lose its disk.
 pub const DEMOTE_AFTER: Duration = ms(30_000);

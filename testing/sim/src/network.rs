@@ -72,6 +72,8 @@ pub(crate) struct Network {
     pub is_steady: bool,
     /// If set, each link carries so many bytes a second, and queues the rest.
     pub bandwidth: Option<u32>,
+    /// A machine that can send only so many bytes a second in all, and when it has sent what it has queued.
+    pub narrow_uplink: Option<(Host, u32, Moment)>,
     pub weather: Weather,
     /// A machine that flips a bit in this share of the messages that pass through its memory.
     pub scribbler: Option<(Host, f64)>,
@@ -237,12 +239,22 @@ impl World {
     }
 
     fn carry(&mut self, packet: Packet) {
-        let earliest = self.now + self.about(self.network.latency);
+        let bytes = || codec::with_encoded(&packet.message, <[u8]>::len) as u64;
+        let mut leaves = self.now;
+        if let Some((host, bandwidth, free_at)) = &mut self.network.narrow_uplink
+            && *host == packet.from.port.host
+        {
+            *free_at = leaves.max(*free_at) + Duration::from_secs(bytes()) / *bandwidth;
+            leaves = *free_at;
+        }
+        // Probes roll no dice, so how often keepers send them does not change what a script's calls meet.
+        let is_probe = matches!(&packet.message, Message::Peer(it) if it.is_probe());
+        let latency = self.network.latency;
+        let earliest = leaves + if is_probe { latency } else { self.about(latency) };
         let last = self.network.arrivals.entry((packet.from.port, packet.to.port)).or_default();
         *last = earliest.max(*last);
         if let Some(bandwidth) = self.network.bandwidth {
-            let bytes = codec::with_encoded(&packet.message, <[u8]>::len);
-            *last = *last + Duration::from_secs(bytes as u64) / bandwidth;
+            *last = *last + Duration::from_secs(bytes()) / bandwidth;
         }
         let at = *last;
         self.schedule(at, Event::Arrival(packet));

@@ -181,6 +181,11 @@ impl Cluster {
         self.world.network.bandwidth = bandwidth;
     }
 
+    /// Sets how many bytes a second one machine can send, on all its links together.
+    pub fn set_uplink(&mut self, host: Host, bandwidth: Option<u32>) {
+        self.world.network.narrow_uplink = bandwidth.map(|it| (host, it, self.world.now));
+    }
+
     pub fn heal(&mut self) {
         info!("fault: heal");
         self.world.heal_network();

@@ -21,6 +21,8 @@ const FRESH: Duration = Duration::from_millis(2500);
 const FIRST_LISTENS_FOR: Duration = Duration::from_secs(15);
 /// A move is given up once its new keeper has been unfit for this long, as with a full disk.
 const UNFIT_FOR: Duration = Duration::from_secs(5);
+/// A keeper that a shard's leader cannot reach counts as unfit for this long, so that another is chosen.
+const SHUNNED_FOR: Duration = Duration::from_secs(15);
 /// A shard is taken to be at least this busy, a second, so that noise moves nothing.
 const IDLE_LOAD: f64 = 1000.0;
 /// Replicas are placed by the median of this many seconds' loads, so that a burst moves no data.
@@ -38,6 +40,8 @@ pub struct Census {
     pub voting: BTreeSet<ShardId>,
     /// The shards that it leads, with the work that each finishes in a second.
     pub leads: BTreeMap<ShardId, u32>,
+    /// The keepers that those shards are moving to, and that it cannot reach.
+    pub unreachable: BTreeSet<NodeId>,
     pub disk: Option<Usage>,
     /// The size of each of its replicas' files.
     pub file_bytes: BTreeMap<ShardId, u64>,
@@ -49,6 +53,7 @@ pub struct Balancer {
     /// What was heard before that.
     earlier: Attendance,
     unfit_since: BTreeMap<NodeId, Moment>,
+    shunned_until: BTreeMap<NodeId, Moment>,
     censuses: BTreeMap<NodeId, (Census, Moment)>,
     /// Each shard's load at every turn, oldest first.
     history: BTreeMap<ShardId, VecDeque<u32>>,
@@ -67,6 +72,7 @@ impl Balancer {
             planned_at: now,
             earlier,
             unfit_since,
+            shunned_until: BTreeMap::new(),
             censuses,
             history,
             slots,
@@ -85,7 +91,10 @@ impl Balancer {
         now - self.planned_at > FRESH
     }
 
-    pub fn record(&mut self, now: Moment, from: NodeId, census: Census) {
+    pub fn record(&mut self, now: Moment, from: NodeId, mut census: Census) {
+        self.shunned_until.retain(|_, until| now < *until);
+        self.shunned_until.extend(census.unreachable.iter().map(|it| (*it, now + SHUNNED_FOR)));
+        census.is_fit &= !self.shunned_until.contains_key(&from);
         if census.is_fit {
             self.unfit_since.remove(&from);
         } else {
@@ -232,7 +241,14 @@ mod tests {
                     balancer.record(
                         now,
                         node,
-                        Census { is_fit: true, voting, leads: leads.collect(), disk, file_bytes },
+                        Census {
+                            is_fit: true,
+                            voting,
+                            leads: leads.collect(),
+                            disk,
+                            file_bytes,
+                            ..Census::default()
+                        },
                     );
                 }
                 let settle = |(&shard, it): (_, &twinrun_proto::view::Placement)| {

@@ -68,9 +68,10 @@ impl Lane {
         let Self { env, local, replicas, .. } = self;
         let voting = replicas.iter().filter(|(_, replica)| replica.is_voting(env.now.moment));
         let leads = replicas.iter().filter_map(|(shard, replica)| Some((*shard, replica.load()?)));
-        census.is_fit &= local.may_hold_shards(env);
+        census.is_fit &= local.may_hold_shards(env) && local.fitness.could_be_promoted();
         census.voting.extend(voting.map(|(shard, _)| *shard));
         census.leads.extend(leads);
+        census.unreachable.extend(replicas.values().flat_map(Replica::unreachable_newcomers));
         census.disk = census.disk.or_else(|| local.disk.usage());
         census
             .file_bytes

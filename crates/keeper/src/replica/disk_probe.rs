@@ -12,11 +12,16 @@ pub struct DiskProbe {
     /// The highest ticket that was durable at the last look, or the probe's if that look made one.
     ticket: u64,
     submitted: Moment,
+    /// The highest durable ticket, and when a sync last ended in good time.
+    progress: (u64, Moment),
 }
 
 impl DiskProbe {
     pub fn poll(&mut self, env: &Env, disk: &mut dyn Disk) {
         let now = env.now.moment;
+        if std::mem::replace(&mut self.progress.0, env.synced) < env.synced && !env.is_disk_stuck {
+            self.progress.1 = now;
+        }
         if now < self.next_look {
             return;
         }
@@ -30,7 +35,12 @@ impl DiskProbe {
     }
 
     pub fn finds_disk_stuck(&self, env: &Env) -> bool {
-        env.synced < self.ticket && env.now.moment - self.submitted > STUCK_AFTER
+        env.synced < self.ticket && self.is_overdue(env, self.submitted)
+    }
+
+    /// A write is not blamed for the sync that was in its way, which may have been a mere probe's.
+    pub fn is_overdue(&self, env: &Env, submitted: Moment) -> bool {
+        env.now.moment - submitted.max(self.progress.1) > STUCK_AFTER
     }
 
     pub fn next_wake(&self) -> Moment {

@@ -5,19 +5,46 @@ use std::time::Duration;
 
 use twinrun_proto::Moment;
 use twinrun_replication::Health;
+use twinrun_replication::timing::LEVEL_WITHIN;
+
+use crate::round_trips::RoundTrip;
 
 /// How long a lane that found its own data wrong stays unfit. It doubles with each repeat.
 const FIRST_PENALTY: Duration = Duration::from_secs(10);
 const LONGEST_PENALTY: Duration = Duration::from_secs(24 * 3600);
 /// For this long after it was last caught, a lane is taken to be corrupt still.
 const JUST_CAUGHT: Duration = Duration::from_secs(1);
-/// The same after a client's complaint, which proves nothing. It doubles too, so that one who only
-/// complains moves the lead ever more seldom. Ignoring repeats would leave a corrupt lane leading.
-const LONGEST_DISTRUST: Duration = Duration::from_secs(600);
+/// How long a lane that has been a slow leader is given no shard back.
+const FIRST_BACKOFF: Duration = Duration::from_secs(5);
+/// A [`Backoff`] grows to this at most, and starts afresh once it has not been needed for as long.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
 /// A disk is only as slow as its quickest sync in this long, so that one hiccup moves no leader.
 const SYNC_MEMORY: Duration = Duration::from_millis(400);
-/// Stalls count against a process for this long.
+/// Stalls and peaks of delay count against a process for this long.
 const STALL_MEMORY: Duration = Duration::from_secs(3);
+/// Fewer stalls than this say little of the next.
+const LASTING_STALLS: usize = 3;
+
+/// A wait that doubles with each repeat.
+#[derive(Default)]
+struct Backoff {
+    ends: Moment,
+    span: Duration,
+}
+
+impl Backoff {
+    /// Returns false if it is under way already, and then does not prolong it.
+    fn begin(&mut self, now: Moment, shortest: Duration) -> bool {
+        if now < self.ends {
+            return false;
+        }
+        let doubled =
+            if now - self.ends < LONGEST_BACKOFF { self.span * 2 } else { Duration::ZERO };
+        self.span = doubled.clamp(shortest, LONGEST_BACKOFF);
+        self.ends = now + self.span;
+        true
+    }
+}
 
 #[derive(Default)]
 pub struct Fitness {
@@ -25,8 +52,13 @@ pub struct Fitness {
     offences: u32,
     last_offence: Option<Moment>,
     caught_at: Option<Moment>,
-    /// When the last complaint's penalty ends, and how long it is.
-    distrust: (Moment, Duration),
+    /// After a client's complaint, which proves nothing. One who only complains so moves the lead ever
+    /// more seldom. Ignoring repeats would leave a corrupt lane leading.
+    distrust: Backoff,
+    after_slow_term: Backoff,
+    pub round_trip: RoundTrip,
+    /// The most that a sync and a round trip have taken of late, and when.
+    peak: (Duration, Moment),
     /// In the last full window and in the present one.
     quickest_sync: (Duration, Duration),
     window_ends: Moment,
@@ -43,7 +75,7 @@ impl Fitness {
     }
 
     pub fn is_distrusted(&self, now: Moment) -> bool {
-        now < self.distrust.0
+        now < self.distrust.ends
     }
 
     /// What a replica tells its leader, and goes by itself.
@@ -54,11 +86,28 @@ impl Fitness {
             false => twinrun_replication::Fitness::Unfit,
         };
         let recent = self.stalls.iter().filter(|(ended, _)| now - *ended <= STALL_MEMORY);
-        let stalls = recent.clone().count().try_into().unwrap_or(u8::MAX);
-        let stalled = recent.map(|(_, span)| *span).sum();
+        let stalled = recent.clone().map(|(_, span)| *span).sum();
+        let delay = self.sync_time()
+            + self.round_trip.lasting
+            + if recent.count() >= LASTING_STALLS { stalled } else { Duration::ZERO };
         let ms = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
-        let (sync_ms, stall_ms) = (ms(self.sync_time()), ms(stalled));
-        Health { fitness, sync_ms, stalls, stall_ms, ..Health::default() }
+        let (delay_ms, peak_delay_ms) = (ms(delay), ms(self.peak.0 + stalled));
+        let is_backed_off = now < self.after_slow_term.ends;
+        Health { fitness, delay_ms, peak_delay_ms, is_backed_off, ..Health::default() }
+    }
+
+    /// No leader finds a replica level whose disk is slower than this.
+    pub fn could_be_promoted(&self) -> bool {
+        self.sync_time() < LEVEL_WITHIN
+    }
+
+    /// The lane was slow when it handed a shard over, or was deposed.
+    pub fn note_slow_term(&mut self, now: Moment) {
+        if self.after_slow_term.begin(now, FIRST_BACKOFF) {
+            let (wait, sync, round_trip) =
+                (self.after_slow_term.span, self.sync_time(), self.round_trip.lasting);
+            tracing::info!(?wait, ?sync, ?round_trip, "a slow leader stays out of the lead");
+        }
     }
 
     /// One fault often shows in several places at once, and those count as one offence.
@@ -73,14 +122,7 @@ impl Fitness {
 
     /// Returns false if it was distrusted already, which the complaint does not prolong.
     pub fn note_distrust(&mut self, now: Moment) -> bool {
-        if self.is_distrusted(now) {
-            return false;
-        }
-        let (ended, last) = self.distrust;
-        let doubled = if now - ended < LONGEST_DISTRUST { last * 2 } else { Duration::ZERO };
-        let span = doubled.clamp(FIRST_PENALTY, LONGEST_DISTRUST);
-        self.distrust = (now + span, span);
-        true
+        self.distrust.begin(now, FIRST_PENALTY)
     }
 
     /// `took` is how long a sync that has just ended took.
@@ -100,6 +142,10 @@ impl Fitness {
         }
         if let Some(since) = oldest_unsynced {
             self.longest_wait = self.longest_wait.max(now - since);
+        }
+        let delay = self.sync_time() + self.round_trip.peak;
+        if delay >= self.peak.0 || now - self.peak.1 > STALL_MEMORY {
+            self.peak = (delay, now);
         }
     }
 

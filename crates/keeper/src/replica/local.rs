@@ -7,10 +7,12 @@ use super::dials::Dials;
 use super::disk_probe::DiskProbe;
 use super::fitness::Fitness;
 use crate::env::Env;
+use crate::round_trips::LinkProbe;
 
 pub struct Local {
     pub disk: Box<dyn Disk>,
     pub disk_probe: DiskProbe,
+    pub link_probe: LinkProbe,
     pub rng: ChaCha12Rng,
     pub fitness: Fitness,
     pub dials: Dials,
@@ -18,8 +20,8 @@ pub struct Local {
 
 impl Local {
     pub fn new(disk: Box<dyn Disk>, rng: ChaCha12Rng) -> Self {
-        let (disk_probe, fitness, dials) = Default::default();
-        Self { disk, disk_probe, rng, fitness, dials }
+        let (disk_probe, link_probe, fitness, dials) = Default::default();
+        Self { disk, disk_probe, link_probe, rng, fitness, dials }
     }
 
     /// Whether the keeper is no more use than a dead one, although it still answers its peers.

@@ -18,6 +18,10 @@ impl Replica {
         self.replicator.is_voter() && self.replicator.misses_elector(now)
     }
 
+    pub fn unreachable_newcomers(&self) -> impl Iterator<Item = NodeId> {
+        self.replicator.unreachable_newcomers()
+    }
+
     /// The work that it finishes in a second, if it leads and takes requests.
     pub fn load(&self) -> Option<u32> {
         self.leader.as_ref().map(|leader| leader.load())

@@ -14,7 +14,7 @@ pub const REBUILD: Backoff = Backoff::new(ms(10), ms(5000));
 /// A store that has lasted this long was a cure, and the next rebuild starts at once.
 pub const CURED_AFTER: Duration = ms(10_000);
 
-/// A disk is stuck if a write to the log has waited this long. A busy one can take a second or two.
+/// A disk is stuck if a sync of the log takes this long. A busy one can take a second or two.
 pub const STUCK_AFTER: Duration = ms(3000);
 /// A lane that has synced nothing else in this time tries its disk.
 pub const PROBE_DISK_EVERY: Duration = ms(1000);

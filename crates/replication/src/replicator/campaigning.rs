@@ -54,7 +54,7 @@ impl Replicator {
         self.timer.restart(now + self.rng.random_range(CAMPAIGN_AGAIN));
     }
 
-    /// No two holders share a turn. One that has no vote, or that keeps stalling, lets a whole round
+    /// No two holders share a turn. One that has no vote, or that has been a slow leader, lets a whole round
     /// of turns pass.
     pub(super) fn campaign_at(&self, health: Health) -> Moment {
         if self.resumption.is_unconfirmed() {
@@ -63,7 +63,7 @@ impl Replicator {
         let round = STAGGER * self.contenders().count() as u32;
         let turn = STAGGER * self.rivals_ahead() + round * u32::from(!self.is_voter());
         let delay = match health.fitness {
-            Fitness::Fit if !health.is_copying => round * health.is_stalling().into(),
+            Fitness::Fit if !health.is_copying => round * health.is_backed_off.into(),
             Fitness::Fit | Fitness::Unfit => UNFIT_DELAY,
             Fitness::Caught => CAUGHT_DELAY,
         };

@@ -25,8 +25,7 @@ pub struct ElectionTimer {
     was_led: bool,
     /// It has refused a candidate whose log is behind its own, and so need not wait for its turn.
     is_hurried: bool,
-    /// Of every new term, and of those that no hand-over explains.
-    pub changes: Unrest,
+    /// Of the new terms that no hand-over explains.
     failures: Unrest,
 }
 
@@ -64,7 +63,6 @@ impl ElectionTimer {
 
     /// A vote was cast, or the lead was lost. Whoever won needs time to say so.
     pub fn note_new_term(&mut self, now: Moment, rng: &mut impl Rng) {
-        self.changes.note(now);
         if !self.trusts_leader(now) {
             self.failures.note(now);
         }
@@ -131,14 +129,14 @@ fn random_wait(stretch: u32, rng: &mut impl Rng) -> Duration {
 /// Each change of leader throws away the work in hand, and the next may fare no better. So changes
 /// in quick succession double the time that a leader is given, and calm halves it.
 #[derive(Default)]
-pub struct Unrest {
+struct Unrest {
     count: u32,
     last: Moment,
 }
 
 impl Unrest {
     /// What to multiply that time by.
-    pub fn stretch(&self, now: Moment) -> u32 {
+    fn stretch(&self, now: Moment) -> u32 {
         1 << self.recent(now).saturating_sub(FREE_CHANGES)
     }
 

@@ -9,7 +9,9 @@ use crate::Log;
 use crate::consensus::FollowerProgress;
 use crate::membership::ReplicaId;
 use crate::message::{Fitness, Health};
-use crate::timing::{ABSENT_AFTER, LAGGARD_PATIENCE, LEVEL_WITHIN, QUIET_BEAT, SUPERSEDE_AFTER};
+use crate::timing::{
+    ABSENT_AFTER, LAGGARD_PATIENCE, LEVEL_WITHIN, OUT_OF_REACH_AFTER, QUIET_BEAT, SUPERSEDE_AFTER,
+};
 
 /// A follower that has more than this left to write or to apply is behind.
 const LAG_BYTES: u64 = 1 << 20;
@@ -76,6 +78,10 @@ impl FollowerWatch {
             was_sent_entries: false,
             is_level: false,
         }
+    }
+
+    pub fn is_out_of_reach(&self) -> bool {
+        self.silence > OUT_OF_REACH_AFTER
     }
 
     /// Since when its keeper has said nothing. `None` if another process has answered for it.

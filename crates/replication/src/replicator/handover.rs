@@ -8,28 +8,21 @@ use twinrun_proto::view::Placement;
 use super::followers::ReplicaState;
 use crate::Membership;
 use crate::message::{Fitness, Health};
-use crate::timing::{BUSY_PATIENCE, CHANGE_PATIENCE, PREFERRED_WELL_FOR, SHORTEST_TENURE};
+use crate::timing::{BUSY_PATIENCE, PREFERRED_WELL_FOR};
 
-/// A disk is slow if a sync takes this long.
-const SLOW_SYNC_MS: u16 = 10;
-/// A process keeps stalling if it has done so this often of late. Fewer say little of the next.
-const STALLS: u8 = 3;
-/// Either counts against a leader only if it is so many times worse there than elsewhere.
+/// A delay below this is not worth a change of leader.
+const NEGLIGIBLE_MS: u16 = 10;
+/// Load slows a leader about three times as much as a follower, and would slow the next leader too.
 const FACTOR: u16 = 4;
 
 impl Health {
-    pub(super) fn is_stalling(self) -> bool {
-        self.stalls >= STALLS
+    pub fn is_slow(self) -> bool {
+        self.delay_ms > NEGLIGIBLE_MS
     }
 
-    /// Whether its disk is so much slower than another's that a change of membership would time out.
-    pub(super) fn holds_up(self, other: Self) -> bool {
-        u128::from(self.sync_ms) > CHANGE_PATIENCE.as_millis() / 3 && self.is_outpaced_by(other)
-    }
-
+    /// Keepers that take turns at being slow do not outpace each other.
     pub(super) fn is_outpaced_by(self, other: Self) -> bool {
-        self.sync_ms > SLOW_SYNC_MS.max(other.sync_ms.saturating_mul(FACTOR))
-            || self.is_stalling() && self.stall_ms > other.stall_ms.saturating_mul(FACTOR)
+        self.is_slow() && self.delay_ms > other.peak_delay_ms.saturating_mul(FACTOR)
     }
 }
 
@@ -37,8 +30,6 @@ pub struct Incumbent<'a> {
     pub node: NodeId,
     pub health: Health,
     pub tenure: Duration,
-    /// See `Unrest`.
-    pub stretch: u32,
     /// A group's first leader won only by starting first.
     pub is_first: bool,
     /// It has logged something that its own replica refused.
@@ -71,17 +62,14 @@ impl Incumbent<'_> {
         } else if self.must_go || health.fitness != Fitness::Fit {
             fit.max_by_key(rank)
         } else if able.all(|it| health.is_outpaced_by(it.health)) {
-            let quickest = fit.min_by_key(|it| (it.health.is_stalling(), it.health.sync_ms));
-            quickest.filter(|it| {
-                tenure > SHORTEST_TENURE * self.stretch && !it.health.is_outpaced_by(health)
-            })
+            fit.filter(|it| !it.health.is_backed_off).min_by_key(|it| it.health.peak_delay_ms)
         } else {
             let probation = if self.is_first { BUSY_PATIENCE } else { PREFERRED_WELL_FOR };
             let preferred = fit.find(|it| it.node == placement.preferred_node());
             preferred.filter(|it| {
                 let is_quick =
-                    it.health.sync_ms < SLOW_SYNC_MS.max(health.sync_ms.saturating_mul(2));
-                tenure.min(it.fit_for) > probation && is_quick
+                    it.health.delay_ms < NEGLIGIBLE_MS.max(health.delay_ms.saturating_mul(2));
+                tenure.min(it.fit_for) > probation && is_quick && !it.health.is_backed_off
             })
         };
         successor.map(|it| it.node)
@@ -98,9 +86,10 @@ mod tests {
     fn a_leader_hands_over_only_to_a_voter_that_would_do_better() {
         let well = Health::default();
         let unfit = Health { fitness: Fitness::Unfit, ..well };
-        let slow = Health { sync_ms: 30, ..well };
-        let stalling = Health { stalls: 3, stall_ms: 90, ..well };
-        let stalled_once = Health { stalls: 1, stall_ms: 30, ..well };
+        let slow = Health { delay_ms: 30, peak_delay_ms: 30, ..well };
+        let backed_off = Health { is_backed_off: true, ..well };
+        let stalling = Health { delay_ms: 90, peak_delay_ms: 90, ..well };
+        let stalled_once = Health { peak_delay_ms: 30, ..well };
         let storeless = Health { is_copying: true, ..well };
         // The leader is a1. Nodes are wanted in this order, and the first is preferred.
         for (wanted, seen, [own, b, c], expected) in [
@@ -114,7 +103,9 @@ mod tests {
             ("abc", "b1 c1", [unfit, unfit, unfit], None),
             ("abc", "b1 c1", [slow, slow, well], None),
             ("abc", "b1 c1!", [slow, well, slow], Some("b1")),
-            ("abc", "b1 c1", [stalling, slow, well], Some("c1")),
+            ("abc", "b1 c1", [stalling, slow, well], None),
+            ("abc", "b1 c1", [stalling, backed_off, well], Some("c1")),
+            ("cab", "b1 c1", [well, well, backed_off], None),
             ("abc", "b1 c1", [stalling, stalling, stalling], None),
             ("abc", "b1 c1", [stalling, stalled_once, stalled_once], None),
             ("abc", "b1 c1", [stalled_once, well, well], None),
@@ -128,7 +119,6 @@ mod tests {
                 node: replica("a1").node,
                 health: own,
                 tenure: Duration::from_secs(60),
-                stretch: 1,
                 is_first: false,
                 must_go: false,
                 membership: &membership("a1 b1 c1"),

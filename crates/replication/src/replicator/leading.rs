@@ -86,6 +86,10 @@ impl Leading {
         self.misses_elector
     }
 
+    pub fn cannot_reach(&self, node: NodeId) -> bool {
+        self.followers.get(&node).is_some_and(FollowerWatch::is_out_of_reach)
+    }
+
     pub fn is_beat_due(&self, now: Moment) -> bool {
         now >= self.next_beat
     }
@@ -164,7 +168,6 @@ impl Leading {
         consensus: &mut Consensus,
         placement: &Placement,
         machines: &Machines,
-        stretch: u32,
     ) -> Result<(), Exit> {
         let (now, me, shard) = (host.now, consensus.me(), consensus.log().shard());
         if let Some((successor, since)) = self.handover {
@@ -207,7 +210,6 @@ impl Leading {
             node: me.node,
             health: host.health,
             tenure: now - self.since,
-            stretch,
             is_first: consensus.term() == 1,
             must_go: self.must_go,
             membership: &current,

@@ -210,6 +210,12 @@ impl Replicator {
         }
     }
 
+    /// As the leader: the keepers that the shard is moving to, and that have long not answered.
+    pub fn unreachable_newcomers(&self) -> impl Iterator<Item = NodeId> {
+        let joining = self.placement.joining.iter().copied();
+        joining.filter(|node| self.leading.as_ref().is_some_and(|it| it.cannot_reach(*node)))
+    }
+
     pub fn log(&self) -> &Log {
         self.consensus.log()
     }
@@ -620,9 +626,7 @@ impl Replicator {
         if leading.tally.has_proven() {
             self.served_at = Some(now);
         }
-        let stretch = self.timer.changes.stretch(now);
-        let mut review =
-            leading.review(host, &mut self.consensus, &self.placement, &self.machines, stretch);
+        let mut review = leading.review(host, &mut self.consensus, &self.placement, &self.machines);
         if leading.is_beat_due(now)
             && let Some((next, _)) = self.results.of_term(self.term).next()
         {

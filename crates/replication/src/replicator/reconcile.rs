@@ -90,8 +90,10 @@ impl Survey<'_> {
     fn third_voter(&self) -> Option<Change> {
         let level = self.standbys().filter(|standby| self.is(*standby, |it| it.is_level));
         let level = level.filter(|standby| self.is_apart(*standby, self.current.voters()));
-        // One that is not wanted gets its vote back only if its successor has failed.
-        if let Some(standby) = level.max_by_key(|standby| self.is_wanted(*standby)) {
+        // One that has made way gets its vote back only if its successor has failed.
+        let rank =
+            |it: &ReplicaId| (self.is_wanted(*it), self.placement.joining.contains(&it.node));
+        if let Some(standby) = level.max_by_key(rank) {
             return Some(Change::Promote(vec![standby]));
         }
         // After an election, the third may simply not have answered yet.
@@ -125,19 +127,36 @@ impl Survey<'_> {
         };
         let mut voters = self.current.voters();
         let voter = voters.clone().find(|it| is_gone(*it)).or(voters.find(|it| is_leaving(*it)))?;
-        // A planned move can wait until the two that it relies on are as quick as the one that goes.
-        let leaver = self.replica_states.iter().find(|it| it.node == voter.node && !is_gone(voter));
+        // A planned move can wait until the two that it relies on are level.
+        let is_planned = !is_gone(voter);
+        let voter = if is_planned { self.first_to_step_aside(voter) } else { voter };
         let can_work = |it: &ReplicaState| {
-            let keeps_up =
-                |leaver: &ReplicaState| it.is_level && !it.health.holds_up(leaver.health);
             it.is_responsive
                 && !it.health.is_copying
                 && !it.health.is_stuck
-                && leaver.is_none_or(keeps_up)
+                && (it.is_level || !is_planned)
         };
         let mut rest = self.current.voters().filter(|other| *other != voter);
         rest.all(|other| self.is(other, can_work))
             .then(|| Change::Demote { voter, successor: self.successor(Some(voter)) })
+    }
+
+    /// Every commit waits for both voters that stay. So one that is far slower than the others makes way for
+    /// the newcomer first, and then takes the place of the one that is leaving.
+    fn first_to_step_aside(&self, leaver: ReplicaId) -> ReplicaId {
+        let holds_up = |voter: &ReplicaId| {
+            self.is(*voter, |slow| {
+                let mut rest = self.current.voters().filter(|other| other != voter);
+                rest.all(|other| self.is(other, |it| slow.health.is_outpaced_by(it.health)))
+            })
+        };
+        let is_newcomer = |it: ReplicaId| self.placement.joining.contains(&it.node);
+        let may_go = |it: &ReplicaId| {
+            *it != self.me
+                && !is_newcomer(*it)
+                && self.successor(Some(*it)).is_some_and(is_newcomer)
+        };
+        self.current.voters().filter(may_go).find(holds_up).unwrap_or(leaver)
     }
 
     /// A replica that is wanted and level, on a node with no voter but the one that is `outgoing`.
@@ -147,7 +166,8 @@ impl Survey<'_> {
         let is_informed = self.placement.epoch == self.current.epoch;
         let is_free = |replica: &ReplicaId| {
             let staying = || self.current.voters().filter(|voter| Some(*voter) != outgoing);
-            staying().all(|voter| voter.node != replica.node)
+            Some(*replica) != outgoing
+                && staying().all(|voter| voter.node != replica.node)
                 && self.is_apart(*replica, staying())
                 && !self.current.is_fenced(replica.disk)
         };

@@ -85,6 +85,7 @@ impl Keeper {
         // A keeper may come back on a machine of another size.
         self.router = Router::new(world.dice.random_range(1..=plan.most_lanes));
         let (bookings, forked): (Bookings, Forked) = Default::default();
+        let round_trips = twinrun_keeper::RoundTrips::default();
         let store_forks = twinrun_keeper::StoreForks::default();
         let is_on_probation = self.drive.lock().image.is_away();
         for lane in self.router.lanes() {
@@ -98,6 +99,7 @@ impl Keeper {
                 router,
                 bookings,
                 forked,
+                round_trips: round_trips.clone(),
                 store_forks: store_forks.clone(),
                 versions: self.versions,
                 incarnation,

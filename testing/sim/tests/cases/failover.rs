@@ -8,6 +8,7 @@ use std::time::Duration;
 use twinrun_check::Operation;
 use twinrun_sim::{Cluster, Damage, Failure, Host};
 
+use crate::known_issues::funded;
 use crate::{SECOND, count, deposit, leader, script, slow_disk};
 
 type Fail = fn(&mut Cluster, Host);
@@ -94,6 +95,52 @@ fn a_keeper_with_a_slow_disk_leads_nothing() -> Result<(), Failure> {
                 assert!(tenths < 20 || leader(cluster) != slow, "{ms} ms, at {tenths}");
             }
         })
+    })
+}
+
+/// Makes 100 deposits a second. Gives the hundredths of a second in which this keeper led.
+fn leads_under_load(cluster: &mut Cluster, keeper: Host, seconds: u32) -> Vec<u32> {
+    let leads = |_: &u32| {
+        cluster.invoke("ann", Operation::Deposit { amount: 1 });
+        cluster.run_for(10 * MS);
+        cluster.leader(&Cluster::account("ann")) == Some(keeper)
+    };
+    (0..100 * seconds).filter(leads).collect()
+}
+
+#[test]
+fn a_keeper_whose_link_is_too_slow_to_lead_is_tried_ever_more_seldom() -> Result<(), Failure> {
+    let mut cluster = funded(|_| {});
+    let slow = leader(&cluster);
+    cluster.set_uplink(slow, Some(40_000));
+    let led = leads_under_load(&mut cluster, slow, 45);
+    let terms: Vec<_> =
+        led.chunk_by(|one, next| next - one < 100).map(|it| (it[0], it.len())).collect();
+    assert!(terms.len() <= 4 && terms.iter().all(|(_, length)| *length < 200), "{terms:?}");
+    cluster.set_uplink(slow, None);
+    assert!(cluster.run_until(60 * SECOND, |it| leader(it) == slow));
+    cluster.audit()
+}
+
+#[test]
+fn a_keeper_whose_processor_is_slow_leads_nothing() -> Result<(), Failure> {
+    script(|cluster, slow, _| {
+        for pass in 1..=400 {
+            cluster.invoke("ann", Operation::Deposit { amount: 1 });
+            cluster.keep_busy(slow, 25 * MS);
+            assert!(pass < 80 || leader(cluster) != slow, "after {pass} passes");
+        }
+    })
+}
+
+#[test]
+fn a_network_that_is_slow_for_all_moves_no_leader() -> Result<(), Failure> {
+    script(|cluster, leader, _| {
+        for (latency, idle) in [(5, 0), (20, 5), (50, 0)] {
+            cluster.run_for(idle * SECOND);
+            cluster.set_latency(latency * MS);
+            assert_eq!(leads_under_load(cluster, leader, 2).len(), 200, "at {latency} ms");
+        }
     })
 }
 

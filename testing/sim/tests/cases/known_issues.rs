@@ -8,7 +8,7 @@ use crate::rehearsals::{
     REHEARSALS, cut_all, go_on, rehearsed, replace_disk, with_two_voters_since,
 };
 use crate::rooms::SLOWED;
-use crate::{SECOND, balance, count, deposit, leader, slow_disk};
+use crate::{SECOND, balance, count, deposit};
 
 /// Nothing splits, and ann holds 1,000.
 pub fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
@@ -74,7 +74,7 @@ fn sends_that_come_back_both_at_once_and_later_are_slowed() {
 
 #[test]
 #[should_panic(expected = "the shard has stopped")]
-fn two_keepers_may_restart_in_quick_succession_beside_a_rehearsals_disk() {
+fn two_keepers_with_no_vote_records_may_restart_in_quick_succession_beside_a_rehearsals_disk() {
     for gap_ms in (0..2000).step_by(100) {
         let (mut cluster, mut disks) = rehearsed(0, 3, REHEARSALS[1]);
         go_on(&mut cluster, 0);
@@ -96,22 +96,6 @@ fn a_shard_whose_disks_are_full_serves_reads() {
     let mut cluster = funded(|_| {});
     cluster.keepers().into_iter().for_each(|keeper| cluster.set_disk_full(keeper, true));
     assert_eq!(balance(&mut cluster), Some(1000), "nothing can be read");
-}
-
-/// A disk counts as stuck once a write has waited 3 s, and no sync of this one takes 2 s.
-#[test]
-#[should_panic(expected = "it counts as stuck")]
-fn one_write_to_an_idle_disk_that_is_only_slow_leaves_its_keeper_ready() {
-    let mut cluster = funded(|_| {});
-    let slow = cluster.keepers().into_iter().rfind(|it| *it != leader(&cluster)).unwrap();
-    cluster.inject(slow, slow_disk(1800));
-    let fails_within = |it: &mut Cluster, span| it.run_until(span, |it| !it.is_ready(slow));
-    assert!(!fails_within(&mut cluster, 10 * SECOND), "the probes alone are too much");
-    // Each read is one entry, and comes a little later in the period of the probes.
-    for _ in 0..10 {
-        cluster.read("ann");
-        assert!(!fails_within(&mut cluster, SECOND * 61 / 10), "it counts as stuck");
-    }
 }
 
 /// Neither has been witnessed, and these are the very disks that a rehearsal leaves beside a sound keeper.

@@ -163,18 +163,25 @@ fn an_old_empty_or_copied_disk_does_not_get_the_vote_in_its_machines_memory() ->
 }
 
 #[test]
-fn nor_does_a_disk_from_a_rehearsal() -> Result<(), Failure> {
-    script(|cluster, [keeper, ..]| {
-        let at = cluster.keepers().iter().position(|it| *it == keeper).unwrap();
-        cluster.kill(keeper);
-        let own = cluster.image(keeper);
-        let rehearsal = Rehearsal { starts: 1, deposits: 1, recovers: false, loses: None };
-        let copy = cluster.rehearse(rehearsal).swap_remove(at);
-        cluster.remount(keeper, copy);
-        cluster.restart(keeper);
-        cluster.run_for(SECOND);
-        assert_eq!(count(cluster, "a replica's disk is not as its last process left it"), 2);
-        cluster.swap_disk(keeper, own);
+fn nor_does_a_rehearsals_disk_beside_which_the_others_restart() -> Result<(), Failure> {
+    (0..2000).step_by(100).try_for_each(|gap_ms| {
+        script(|cluster, [keeper, sound @ ..]| {
+            let at = cluster.keepers().iter().position(|it| *it == keeper).unwrap();
+            cluster.kill(keeper);
+            let own = cluster.image(keeper);
+            let rehearsal = Rehearsal { starts: 1, deposits: 1, recovers: false, loses: None };
+            let copy = cluster.rehearse(rehearsal).swap_remove(at);
+            cluster.remount(keeper, copy);
+            cluster.restart(keeper);
+            cluster.run_for(SECOND);
+            assert_eq!(count(cluster, "a replica's disk is not as its last process left it"), 2);
+            for other in sound {
+                cluster.run_for(SECOND / 1000 * gap_ms);
+                restart(cluster, other);
+            }
+            assert_eq!(deposit(cluster, 1), Some(101));
+            cluster.swap_disk(keeper, own);
+        })
     })
 }
 

@@ -40,6 +40,21 @@ fn an_idle_keeper_is_ready_again_once_its_disk_goes_on() {
     cluster.audit().unwrap();
 }
 
+/// A disk counts as stuck once a write has waited 3 s, and no sync of this one takes 2 s.
+#[test]
+fn one_write_to_an_idle_disk_that_is_only_slow_leaves_its_keeper_ready() {
+    let mut cluster = funded(|_| {});
+    let slow = cluster.keepers().into_iter().rfind(|it| *it != leader(&cluster)).unwrap();
+    cluster.inject(slow, slow_disk(1800));
+    let fails_within = |it: &mut Cluster, span| it.run_until(span, |it| !it.is_ready(slow));
+    assert!(!fails_within(&mut cluster, 10 * SECOND), "the probes alone are too much");
+    // Each read is one entry, and comes a little later in the period of the probes.
+    for _ in 0..10 {
+        cluster.read("ann");
+        assert!(!fails_within(&mut cluster, SECOND * 61 / 10), "it counts as stuck");
+    }
+}
+
 #[test]
 fn a_keeper_may_restart_beside_one_whose_disk_has_hung() {
     let mut cluster = funded(|_| {});
