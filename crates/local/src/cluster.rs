@@ -156,6 +156,13 @@ impl Cluster {
         Ok(())
     }
 
+    /// Kills the node, and removes what it has left in the machine's memory.
+    pub fn cut_power(&mut self, name: &str) -> anyhow::Result<()> {
+        self.kill(name)?;
+        self.manifest.node(name)?.data_dir.iter().for_each(|dir| remove_vote_files(dir));
+        Ok(())
+    }
+
     /// Sends SIGTERM, and waits until the node has drained and exited.
     pub fn terminate(&mut self, name: &str) -> anyhow::Result<ExitStatus> {
         self.signal(name, Signal::TERM)?;
@@ -246,11 +253,16 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.running.values_mut().for_each(|child| drop(child.kill()));
         self.running.values_mut().for_each(|child| drop(child.wait()));
-        let dir = fs::canonicalize(&self.dir).unwrap_or_else(|_| self.dir.clone());
-        vote_files::remove(vote_files::DEFAULT_FOLDER.as_ref(), |it| it.starts_with(&dir));
+        remove_vote_files(&self.dir);
         // Closing is not enough while another thread's child, not yet executed, shares the file.
         let _ = self.lock.unlock();
     }
+}
+
+/// Those of the keepers whose data is in this folder.
+fn remove_vote_files(dir: &Path) {
+    let dir = fs::canonicalize(dir).unwrap_or_else(|_| dir.into());
+    vote_files::remove(vote_files::DEFAULT_FOLDER.as_ref(), |it| it.starts_with(&dir));
 }
 
 fn last_lines(log: &Path) -> String {

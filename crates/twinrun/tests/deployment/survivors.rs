@@ -48,6 +48,26 @@ fn deposit_everywhere(http: &Http, round: usize) {
     }
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn two_keepers_serve_after_a_pause_and_after_a_kill_of_all_three() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let http = Http::of(cluster.manifest(), "keeper-2");
+    cluster.signal("keeper-1", Signal::STOP).unwrap();
+    deposit_everywhere(&http, 1);
+    sleep(Duration::from_secs(2));
+    cluster.kill("keeper-0").unwrap();
+    cluster.signal("keeper-1", Signal::CONT).unwrap();
+    deposit_everywhere(&http, 2);
+
+    cluster.kill("keeper-2").unwrap();
+    cluster.restart("keeper-1").unwrap();
+    cluster.restart("keeper-2").unwrap();
+    cluster.wait_until_ready().unwrap();
+    deposit_everywhere(&Http::of(cluster.manifest(), "keeper-2"), 3);
+}
+
 fn each_survivor_restarts(keepers: usize, dir: &Path) {
     let options = Options { keepers, workers: 7, shards: Some(5), ..Options::new(TWINRUN, dir) };
     let mut cluster = Cluster::start(options).unwrap();
