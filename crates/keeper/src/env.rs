@@ -24,7 +24,7 @@ pub struct Env {
     pub rumoured_view: Option<(Arc<View>, Seal)>,
     pub now: Now,
     /// See [`MachineMemory::uptime_at_start`](crate::MachineMemory::uptime_at_start).
-    pub uptime_at_start: Duration,
+    uptime_at_start: Duration,
     /// When the lane last woke much later than it meant to. Nobody is blamed for silence before it.
     pub resumed_at: Moment,
     /// The time that two workers' clocks bear out, if there is one.
@@ -63,6 +63,11 @@ impl Env {
             is_disk_full,
             is_disk_stuck: false,
         }
+    }
+
+    /// What the machine's monotonic clock reads.
+    pub fn uptime(&self) -> Duration {
+        self.uptime_at_start + (self.now.moment - Moment(0))
     }
 
     pub fn view_summary(&self) -> Sealed<ViewSummary> {

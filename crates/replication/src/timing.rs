@@ -58,6 +58,9 @@ pub const OUT_OF_REACH_AFTER: Duration = ms(5000);
 /// An absent voter is logged out of the quorum after this long. Until then it can come back to stand in
 /// for one that dies. From then on, one of the other two can reboot or lose its disk.
 pub const DEMOTE_AFTER: Duration = ms(30_000);
+/// A keeper that has been down for longer may have been replaced. Two such keepers that were started by
+/// mistake would otherwise serve by themselves.
+pub const RECORD_LASTS: Duration = ms(300_000);
 /// A replica that goes on from its vote record tells each peer so this often, until that answers.
 pub const ANNOUNCE_EVERY: Duration = ms(50);
 /// It keeps its vote if its machine's monotonic clock has kept up with a peer's wall clock this closely.

@@ -3,7 +3,8 @@
 use twinrun_replication::vote_record::VoteRecord;
 use twinrun_replication::{Host, Replicator};
 
-use crate::{Config, RecordSlot};
+use crate::RecordSlot;
+use crate::env::Env;
 
 pub struct Recorder {
     slot: Box<dyn RecordSlot>,
@@ -12,10 +13,10 @@ pub struct Recorder {
 
 impl Recorder {
     /// Has a replicator that was just made go on from the record of the last process, if it can.
-    pub fn open(config: &Config, replicator: &mut Replicator) -> Option<Self> {
-        let (slot, words) = config.memory.as_ref()?.open(replicator.log().shard())?;
+    pub fn open(env: &Env, replicator: &mut Replicator) -> Option<Self> {
+        let (slot, words) = env.config.memory.as_ref()?.open(replicator.log().shard())?;
         let stored = VoteRecord::decode(words);
-        stored.into_iter().for_each(|record| replicator.resume(record));
+        stored.into_iter().for_each(|record| replicator.resume(record, env.uptime()));
         Some(Self { slot, stored })
     }
 

@@ -185,7 +185,10 @@ impl Replicator {
     }
 
     /// Before anything else: goes on as the replica that left this record, if the disk bears it out.
-    pub fn resume(&mut self, record: VoteRecord) {
+    pub fn resume(&mut self, record: VoteRecord, uptime: Duration) {
+        if uptime > Duration::from_secs(record.stored_at_s) + RECORD_LASTS {
+            return;
+        }
         if record.promises.are_kept_by(self.log(), self.forks.tip()) {
             self.consensus.reincarnate(record.promises.incarnation, None);
             self.resumption = Resumption::from_record(record, self.peers(), self.rng.random());

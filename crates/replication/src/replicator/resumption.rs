@@ -67,12 +67,14 @@ impl Resumption {
         let record = self.record.get_or_insert_with(|| VoteRecord {
             promises,
             booted_at: Timestamp(host.wall.0.saturating_sub(host.uptime.as_micros() as u64)),
+            stored_at_s: 0,
             restarts: 0,
             peers_restarts: [(Incarnation(0), 0); 3],
         });
         // Entries that a leader replaces stay promised until their replacements are on the disk.
         let synced_entry = promises.synced_entry.max(record.promises.synced_entry);
         record.promises = Promises { synced_entry, ..promises };
+        record.stored_at_s = host.uptime.as_secs();
         record
     }
 

@@ -100,7 +100,7 @@ mod tests {
 
     use super::*;
 
-    const WORDS: RecordWords = [7; 16];
+    const WORDS: RecordWords = [7; _];
 
     fn open(data_dir: &TempDir, folder: &Path) -> anyhow::Result<VoteFile> {
         DataDir::at(data_dir.path()).open_vote_file(folder, NodeId(1), || Moment(0))

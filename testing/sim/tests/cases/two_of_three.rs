@@ -88,6 +88,16 @@ fn two_serve_after_all_three_were_killed() -> Result<(), Failure> {
 }
 
 #[test]
+fn two_that_have_been_down_for_long_wait_for_the_third() -> Result<(), Failure> {
+    script(|cluster, keepers| {
+        keepers.into_iter().for_each(|keeper| cluster.kill(keeper));
+        cluster.run_for(301 * SECOND);
+        keepers[1..].iter().for_each(|keeper| cluster.restart(*keeper));
+        assert!(!cluster.run_until(5 * SECOND, |it| it.is_ready(keepers[1])));
+    })
+}
+
+#[test]
 fn a_restart_is_confirmed_by_a_peer_that_was_paused_meanwhile() -> Result<(), Failure> {
     script(|cluster, [dead, paused, restarted]| {
         cluster.kill(dead);
