@@ -1,8 +1,10 @@
 //! Times the round trip from this keeper to its peers, of which each commit that it leads waits for one.
 //!
 //! A probe queues like any other message, on the link and in the lane, so it shows a slow link and a slow
-//! processor alike. Only the first answer counts, so a slow peer does not make this keeper look slow. And
-//! only the quickest lane that has work counts, so neither does one busy shard.
+//! processor alike. Only the first answer counts, so a slow peer does not make this keeper look slow.
+//!
+//! An overloaded shard slows its leader's lane too, and would slow the next leader's. So the time in a
+//! lane counts only as far as every lane with work is that slow, including one that leads nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -16,7 +18,7 @@ const PROBES: usize = 5;
 /// A lane that has logged nothing for this long sends none.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default)]
 pub struct RoundTrip {
     /// All the probes but one have taken at least this long. It is zero until there are enough.
     pub lasting: Duration,
@@ -25,27 +27,48 @@ pub struct RoundTrip {
     pub peak: Duration,
 }
 
+/// What one lane's probes show.
+#[derive(Clone, Copy)]
+pub struct Finding {
+    whole: RoundTrip,
+    /// As [`RoundTrip::lasting`], without the lane's own passes.
+    on_link: Duration,
+    leads: bool,
+}
+
 /// What each lane that has work has found. One for each keeper process.
 #[derive(Clone, Default)]
-pub struct RoundTrips(Arc<Mutex<BTreeMap<u16, RoundTrip>>>);
+pub struct RoundTrips(Arc<Mutex<BTreeMap<u16, Finding>>>);
 
 impl RoundTrips {
     /// Returns the keeper's round trip.
-    pub(crate) fn report(&self, lane: u16, found: Option<RoundTrip>) -> RoundTrip {
+    pub(crate) fn report(&self, lane: u16, found: Option<Finding>) -> RoundTrip {
         let mut lanes = self.0.lock().expect("a keeper does not outlive a panic");
         match found {
             Some(found) => lanes.insert(lane, found),
             None => lanes.remove(&lane),
         };
-        lanes.values().copied().min().unwrap_or_default()
+        let least = |time: fn(&Finding) -> _| lanes.values().map(time).min().unwrap_or_default();
+        let lasting = match lanes.values().all(|it| it.leads) {
+            true => least(|it| it.on_link),
+            false => least(|it| it.whole.lasting),
+        };
+        RoundTrip { lasting, peak: least(|it| it.whole.peak) }
     }
+}
+
+struct Probe {
+    sent: Moment,
+    answered: Option<Moment>,
+    /// The first and the last of the later passes that found no answer.
+    missed: Option<(Moment, Moment)>,
 }
 
 /// One lane's probes.
 #[derive(Default)]
 pub struct LinkProbe {
-    /// When each was sent, and how long its first answer took.
-    probes: VecDeque<(Moment, Option<Duration>)>,
+    /// The newest first.
+    probes: VecDeque<Probe>,
     next_at: Moment,
     logged: Option<(ShardId, Moment)>,
 }
@@ -55,8 +78,13 @@ impl LinkProbe {
         self.logged = Some((shard, now));
     }
 
-    pub fn is_due(&self, now: Moment) -> bool {
-        self.logged.is_some() && now >= self.next_at
+    /// For each pass, after its inputs. Returns whether the next probe is due.
+    pub fn poll(&mut self, now: Moment) -> bool {
+        let unanswered = self.probes.iter_mut().take_while(|it| it.answered.is_none());
+        for probe in unanswered.filter(|it| it.sent < now) {
+            probe.missed.get_or_insert((now, now)).1 = now;
+        }
+        now >= self.next_wake()
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -66,7 +94,7 @@ impl LinkProbe {
     /// Returns the shard whose other replicas are to be sent a probe now, unless the lane is idle.
     pub fn begin(&mut self, now: Moment) -> Option<ShardId> {
         self.next_at = now.next_multiple_of(PROBE_EVERY);
-        self.probes.push_front((now, None));
+        self.probes.push_front(Probe { sent: now, answered: None, missed: None });
         self.probes.truncate(PROBES + 1);
         if self.logged.take_if(|(_, at)| now - *at > IDLE_AFTER).is_some() {
             self.probes.clear();
@@ -75,15 +103,21 @@ impl LinkProbe {
     }
 
     pub fn note_answer(&mut self, sent: Moment, now: Moment) {
-        if let Some((_, took)) = self.probes.iter_mut().find(|(at, _)| *at == sent) {
-            took.get_or_insert(now - sent);
+        if let Some(probe) = self.probes.iter_mut().find(|it| it.sent == sent) {
+            probe.answered.get_or_insert(now);
         }
     }
 
     /// Of the probes before the one that has just begun. One with no answer counts with its age.
-    pub fn round_trip(&self, now: Moment) -> Option<RoundTrip> {
-        let earlier = self.probes.iter().skip(1);
-        let mut times: Vec<_> = earlier.map(|(sent, took)| took.unwrap_or(now - *sent)).collect();
+    pub fn finding(&self, now: Moment, leads: bool) -> Option<Finding> {
+        let whole = self.summarise(|it| it.answered.unwrap_or(now) - it.sent)?;
+        let on_link =
+            self.summarise(|it| it.missed.map_or(Duration::ZERO, |(first, last)| last - first))?;
+        Some(Finding { whole, on_link: on_link.lasting, leads })
+    }
+
+    fn summarise(&self, time: impl Fn(&Probe) -> Duration) -> Option<RoundTrip> {
+        let mut times: Vec<_> = self.probes.iter().skip(1).map(time).collect();
         times.sort_unstable();
         let lasting = if times.len() == PROBES { times[1] } else { Duration::ZERO };
         Some(RoundTrip { lasting, peak: *times.get(times.len().saturating_sub(2))? })
@@ -92,9 +126,14 @@ impl LinkProbe {
 
 #[test]
 fn a_keeper_is_as_slow_as_its_quickest_lane_that_has_work() {
-    let of = |ms| RoundTrip { lasting: Duration::from_millis(ms), peak: Duration::from_millis(ms) };
     let keeper = RoundTrips::default();
-    assert_eq!(keeper.report(0, Some(of(1))), of(1));
-    assert_eq!(keeper.report(1, Some(of(50))), of(1));
-    assert_eq!(keeper.report(0, None), of(50));
+    let report = |lane, ms: Option<u64>, leads| {
+        let whole = ms.map(Duration::from_millis).map(|it| RoundTrip { lasting: it, peak: it });
+        let found = whole.map(|whole| Finding { whole, on_link: Duration::from_millis(1), leads });
+        keeper.report(lane, found).lasting.as_millis()
+    };
+    assert_eq!(report(0, Some(200), true), 1);
+    assert_eq!(report(1, Some(50), false), 50);
+    assert_eq!(report(2, Some(3), true), 3);
+    assert_eq!(report(2, None, true), 50);
 }

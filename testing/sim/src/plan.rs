@@ -19,7 +19,8 @@ pub struct Plan {
     pub seed: u64,
     pub shape: Shape,
     pub keepers: usize,
-    /// A keeper draws its number of lanes, up to this, each time that it starts.
+    /// A keeper draws its number of lanes, between these, each time that it starts.
+    pub least_lanes: u16,
     pub most_lanes: u16,
     /// The keepers are dealt to so many zones in turn. With 0 they have none.
     pub zones: usize,
@@ -79,6 +80,7 @@ impl Plan {
             seed,
             shape: Shape { copies: 3, shards: 1 },
             keepers: 3,
+            least_lanes: 1,
             most_lanes: 1,
             zones: 0,
             newcomers: 0,

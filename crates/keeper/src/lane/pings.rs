@@ -24,7 +24,7 @@ impl Lane {
 
     pub(super) fn poll_link_probe(&mut self) {
         let (now, probe) = (self.env.now.moment, &mut self.local.link_probe);
-        if !probe.is_due(now) {
+        if !probe.poll(now) {
             return;
         }
         let Config { node, lane, ref round_trips, .. } = self.env.config;
@@ -33,7 +33,8 @@ impl Lane {
                 self.out.send(peer, Peer::Probe(shard, now.0));
             }
         }
-        self.local.fitness.round_trip = round_trips.report(lane, probe.round_trip(now));
+        let leads = self.replicas.values().any(|replica| replica.is_leader());
+        self.local.fitness.round_trip = round_trips.report(lane, probe.finding(now, leads));
     }
 
     pub(super) fn note_pong(&mut self, from: NodeId) {

@@ -6,6 +6,7 @@ mod store;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -209,6 +210,8 @@ pub(crate) struct Drive {
     pub checkpoints_to_spoil: u32,
     /// Each shard's [`Image::election_term`] when its replica was last opened.
     pub elections_found: BTreeMap<ShardId, u64>,
+    /// How long each lane's latest sync takes.
+    pub sync_times: BTreeMap<u16, Duration>,
     lanes: BTreeMap<u16, Queue>,
     checkpoints: VecDeque<Checkpoint>,
 }
@@ -342,6 +345,10 @@ impl Disk for LaneDisk {
         }
         assert!(!entries.is_empty(), "entries {range:?} of shard {shard} are not on the disk");
         Ok(entries)
+    }
+
+    fn sync_time(&self) -> Option<Duration> {
+        self.drive.lock().sync_times.get(&self.lane).copied()
     }
 
     fn is_full(&self) -> bool {

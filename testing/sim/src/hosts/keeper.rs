@@ -83,7 +83,7 @@ impl Keeper {
         let view = self.drive.lock().image.view.clone().unwrap_or_else(|| founding.clone());
         let (node, incarnation) = (world.process(self.host).id, Incarnation(world.dice.random()));
         // A keeper may come back on a machine of another size.
-        self.router = Router::new(world.dice.random_range(1..=plan.most_lanes));
+        self.router = Router::new(world.dice.random_range(plan.least_lanes..=plan.most_lanes));
         let (bookings, forked): (Bookings, Forked) = Default::default();
         let round_trips = twinrun_keeper::RoundTrips::default();
         let store_forks = twinrun_keeper::StoreForks::default();
@@ -273,6 +273,7 @@ impl Keeper {
             *is_syncing = true;
             let slowed = self.faults.chance(FaultKind::SlowDisk, None).map_or(0, |hit| hit.ms);
             let takes = world.about(plan.sync) + Duration::from_millis(slowed.unsigned_abs());
+            drive.sync_times.insert(port.lane, takes);
             world.remind(takes, port, Chore::Synced(ticket));
         }
         if drive.is_saving() && !self.is_saving && !drive.is_full {

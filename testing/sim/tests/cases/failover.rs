@@ -8,7 +8,7 @@ use std::time::Duration;
 use twinrun_check::Operation;
 use twinrun_sim::{Cluster, Damage, Failure, Host};
 
-use crate::known_issues::funded;
+use crate::known_issues::{fund, funded};
 use crate::{SECOND, count, deposit, leader, script, slow_disk};
 
 type Fail = fn(&mut Cluster, Host);
@@ -122,15 +122,31 @@ fn a_keeper_whose_link_is_too_slow_to_lead_is_tried_ever_more_seldom() -> Result
     cluster.audit()
 }
 
-#[test]
-fn a_keeper_whose_processor_is_slow_leads_nothing() -> Result<(), Failure> {
-    script(|cluster, slow, _| {
-        for pass in 1..=400 {
-            cluster.invoke("ann", Operation::Deposit { amount: 1 });
-            cluster.keep_busy(slow, 25 * MS);
-            assert!(pass < 80 || leader(cluster) != slow, "after {pass} passes");
+/// Each pass of the keeper that leads ann takes 25 ms. Gives the passes after which it still led her.
+fn leads_with_long_passes(other_accounts: usize) -> Vec<u32> {
+    let mut cluster =
+        funded(|plan| (plan.shape.shards, plan.least_lanes, plan.most_lanes) = (3, 4, 4));
+    let (slow, others) = (leader(&cluster), fund(&mut cluster, other_accounts));
+    let mut others = others.iter().cycle();
+    let leads = |_: &u32| {
+        for account in ["ann"].into_iter().chain(others.next().map(String::as_str)) {
+            cluster.invoke(account, Operation::Deposit { amount: 1 });
         }
-    })
+        cluster.keep_busy(slow, 25 * MS);
+        cluster.leader(&Cluster::account("ann")) == Some(slow)
+    };
+    (0..400).filter(leads).collect()
+}
+
+#[test]
+fn a_keeper_whose_processor_is_slow_leads_nothing() {
+    let led = leads_with_long_passes(12);
+    assert!(led.last() < Some(&80), "{led:?}");
+}
+
+#[test]
+fn one_overloaded_shard_keeps_its_leader() {
+    assert_eq!(leads_with_long_passes(0).len(), 400);
 }
 
 #[test]
