@@ -52,7 +52,7 @@ impl Tables {
         ids.for_each(|id| if id.date.is_some() { &mut dated } else { &mut undated }.push(id.hash));
         for (table, hashes) in [(Table::Ids, &undated), (Table::DatedIds, &dated)] {
             if !hashes.is_empty() {
-                self.store.warm(table, hashes);
+                self.warm_hashed(table, hashes);
             }
         }
     }
