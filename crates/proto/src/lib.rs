@@ -65,7 +65,7 @@ pub mod worker;
 pub use backoff::Backoff;
 pub use extras::Extras;
 pub use names::{BuildId, Entity, Incarnation, InvocationId, MachineId, Name, NodeId, ShardId};
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_at};
 pub use seal::{Seal, Sealed};
 pub use time::{Moment, Now, Timestamp};
 pub use timeline::TimelineId;

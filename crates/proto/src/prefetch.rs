@@ -11,7 +11,12 @@ const MOST_BYTES: usize = 8 * LINE_BYTES;
 /// Starts loading a value into the cache. It has no other effect.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    prefetch_at(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// The same for any address, valid or not.
+#[inline(always)]
+pub fn prefetch_at(start: *const u8, bytes: usize) {
     let last = bytes.min(MOST_BYTES).saturating_sub(1);
     let mut offset = 0;
     while offset < last {

@@ -87,6 +87,9 @@ impl Cache {
         let block = ptr::NonNull::new(top.get())?.as_ptr();
         // SAFETY: `keep` wrote this address, and nothing else has had the block since.
         top.set(unsafe { block.cast::<*mut u8>().read() });
+        if !top.get().is_null() {
+            twinrun_proto::prefetch_at(top.get(), class.layout().size());
+        }
         bytes.set(bytes.get() - class.layout().size());
         Some(block)
     }
