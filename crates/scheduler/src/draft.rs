@@ -11,8 +11,8 @@ use crate::queue::Work;
 use crate::{Input, JobStep, Ticket};
 
 /// Room for a usual dispatch, so that its columns seldom move as they grow.
-const USUAL_RUNS: usize = 24;
-const USUAL_BYTES: usize = 4096;
+const USUAL_RUNS: usize = 96;
+const USUAL_BYTES: usize = 16 << 10;
 
 pub struct Draft {
     pub encoded: Vec<u8>,

@@ -28,6 +28,8 @@ pub struct Proposal {
     pub term: u64,
     /// Each with roughly its encoded size.
     entries: Vec<(EntryWriter, usize)>,
+    /// About the size of the larger recent entries, so that a new one seldom moves as it grows.
+    usual_bytes: usize,
     /// Those of the last turn.
     attestors: Option<Arc<Attestors>>,
     /// The batches that those entries take.
@@ -54,6 +56,7 @@ impl Proposal {
             shard,
             term,
             entries,
+            usual_bytes: 0,
             attestors,
             accepted,
             unlogged,
@@ -201,6 +204,9 @@ impl Proposal {
     pub fn take(&mut self) -> Vec<(EntryWriter, usize)> {
         self.unproven += self.entries.len();
         self.accepted.clear();
+        if let Some((_, bytes)) = self.entries.last() {
+            self.usual_bytes = (bytes + bytes / 4).max(self.usual_bytes / 2);
+        }
         std::mem::take(&mut self.entries)
     }
 
@@ -228,7 +234,7 @@ impl Proposal {
 
     fn room_for(&mut self, bytes: usize) -> &mut EntryWriter {
         if self.entries.last().is_none_or(|(_, size)| *size >= limits::BATCH_BYTES / 4) {
-            self.entries.push(Default::default());
+            self.entries.push((EntryWriter::with_capacity(self.usual_bytes), 0));
         }
         let (entry, size) = self.entries.last_mut().expect("one was just made");
         *size += bytes + ITEM_BYTES;

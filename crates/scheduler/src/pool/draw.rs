@@ -46,6 +46,14 @@ enum Reluctance {
 }
 
 impl Demand {
+    #[cold]
+    fn avoid(&mut self, past: &Past) {
+        let machines = |crews: &[Crew]| crews.iter().flatten().map(|m| m.machine).collect();
+        let (earlier, last) = past.diverged.split_at(past.diverged.len().saturating_sub(1));
+        (self.last_crew, self.shunned) = (machines(last), machines(earlier));
+        self.shunned.extend(past.recorder);
+    }
+
     fn reluctance(&self, machine: MachineId) -> Reluctance {
         if self.shunned.contains(&machine) { Reluctance::Shunned } else { Reluctance::None }
     }
@@ -66,13 +74,14 @@ impl Pool {
     }
 
     /// `taped_by` is the build that ran the invocation's prelude, if it had one.
+    #[inline]
     pub fn demand(&self, entity: &Entity, past: &Past, taped_by: Option<BuildId>) -> Demand {
         let build = self.build_for(entity, past, taped_by);
-        let machines = |crews: &[Crew]| crews.iter().flatten().map(|m| m.machine).collect();
-        let (earlier, last) = past.diverged.split_at(past.diverged.len().saturating_sub(1));
-        let (last_crew, mut shunned): (Vec<_>, Vec<_>) = (machines(last), machines(earlier));
-        shunned.extend(past.recorder);
-        Demand { build, last_crew, shunned, was_casualty: past.casualties > 0, ..Demand::default() }
+        let mut demand = Demand { build, was_casualty: past.casualties > 0, ..Demand::default() };
+        if !past.diverged.is_empty() || past.recorder.is_some() {
+            demand.avoid(past);
+        }
+        demand
     }
 
     /// Draws `count` workers of one build, on distinct machines.

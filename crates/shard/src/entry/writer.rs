@@ -13,9 +13,8 @@ use super::{Attestors, Item, packing};
 
 /// The tag of [`Item::Turns`].
 const TURNS: u8 = 0;
-/// Room for a usual entry, so that it seldom moves as it grows.
-const USUAL_BYTES: usize = 8 << 10;
 
+#[derive(Default)]
 pub struct EntryWriter {
     /// As in [`Entry`](crate::entry::Entry).
     pub version: Version,
@@ -37,15 +36,12 @@ pub struct EncodedTurn<'a> {
     pub request: Option<&'a Request>,
 }
 
-impl Default for EntryWriter {
-    fn default() -> Self {
-        let (version, at, items, turns) = Default::default();
-        let [first, rest] = [USUAL_BYTES / 4, USUAL_BYTES].map(Vec::with_capacity);
-        Self { version, at, items, first, rest, turns }
-    }
-}
-
 impl EntryWriter {
+    pub fn with_capacity(bytes: usize) -> Self {
+        let [first, rest] = [bytes / 4, bytes].map(Vec::with_capacity);
+        Self { first, rest, ..Self::default() }
+    }
+
     pub fn push(&mut self, item: &Item) {
         (self.items, self.turns) = (self.items + 1, None);
         codec::encode_into(item, &mut self.rest);

@@ -3,8 +3,6 @@
 //! Most end in the entry that takes them. So they are read where they lie in that entry, and only
 //! those that are left at its end become rows.
 
-use std::collections::BTreeMap;
-
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use twinrun_proto::Timestamp;
@@ -18,11 +16,14 @@ use crate::in_place::{QueuedRef, SendRef, malformed, put_queued};
 use crate::rows::{InLineKey, Parked, QueuedKey};
 use crate::tables::Slot;
 
+/// How many sends a busy shard's entry takes.
+const USUAL_SENDS: usize = 48;
+
 pub struct Queue<'e> {
     /// Taken by this entry: by stream, and then in order.
     fresh: ArenaVec<'e, (StreamId, ArenaVec<'e, Fresh<'e>>)>,
     /// The last of those that each entity has from each other.
-    last_fresh: BTreeMap<(&'e str, &'e str), SendId>,
+    last_fresh: foldhash::HashMap<(&'e str, &'e str), SendId>,
     /// Sends of this entry that have one before them, and that no earlier one holds up.
     pub(super) in_turn: foldhash::HashSet<SendId>,
     /// The sends whose rows this entry has removed or parked.
@@ -68,7 +69,7 @@ impl<'e> Queue<'e> {
     pub fn new(arena: &'e Bump) -> Self {
         Self {
             fresh: ArenaVec::with_capacity_in(16, arena),
-            last_fresh: BTreeMap::new(),
+            last_fresh: Default::default(),
             in_turn: Default::default(),
             removed_rows: ArenaVec::new_in(arena),
         }
@@ -77,6 +78,9 @@ impl<'e> Queue<'e> {
     #[inline]
     pub fn push(&mut self, id: SendId, send: SendRef<'e>) {
         let SendId { stream, position } = id;
+        if self.last_fresh.is_empty() {
+            self.last_fresh.reserve(USUAL_SENDS);
+        }
         let before = has_order(id, &send)
             .then(|| self.last_fresh.insert((send.to, send.from), id))
             .flatten();

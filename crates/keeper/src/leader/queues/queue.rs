@@ -133,6 +133,7 @@ impl Queue {
     pub fn reuse(&mut self, entity: Entity, hash: Seal) {
         (self.entity, self.hash) = (entity, hash);
         (self.stride, self.state_bytes, self.sends_go_first) = (LONGEST_RUN, 0, false);
+        self.running.shrink_to_fit();
         self.calls.shrink_to(KEPT_CAPACITY);
         self.sends.shrink_to(KEPT_CAPACITY);
     }
