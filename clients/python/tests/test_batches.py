@@ -58,16 +58,17 @@ def test_each_call_of_a_batch_has_its_own_outcome(
             client.recall(account + odd, odd),
             client.get(account + odd),
             client.query(account + odd, "covers", {"amount": amount}),
+            client.get_all([account, account + odd]),
             client.get(account),
             client.cancel(account, "unused"),
             client.invoke(account, "withdraw", {"amount": 1}, key="k"),
             anext(client.history(account + odd)),
         ],
     )
-    assert sizes == [("/v1/batch", 8)]
+    assert sizes == [("/v1/batch", 9)]
     state = State(1, paid.result, schema=1)
-    assert outcomes[:6] == [paid, paid, state, twinrun.Queried(True, 1), None, True]
-    assert [type(it) for it in outcomes[6:]] == [twinrun.Declined, twinrun.Commit]
+    assert outcomes[:7] == [paid, paid, state, twinrun.Queried(True, 1), [None, state], None, True]
+    assert [type(it) for it in outcomes[7:]] == [twinrun.Declined, twinrun.Commit]
 
 
 def test_a_bad_call_spoils_no_other_and_a_bad_token_refuses_all(account: str) -> None:

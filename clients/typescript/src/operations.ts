@@ -90,7 +90,7 @@ export function get(entity: string): Operation {
 }
 
 export function getAll(entities: readonly string[]): Operation {
-  return { kind: 'getAll', method: 'POST', target: '/v1/reads', body: encode({ entities }) };
+  return { method: 'POST', target: '/v1/reads', body: encode({ entities }) };
 }
 
 export function runQuery(entity: string, name: string, input: unknown): Operation {

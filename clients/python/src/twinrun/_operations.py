@@ -140,7 +140,7 @@ def get_all(entities: Iterable[str]) -> Operation[list[State | None]]:
     if isinstance(entities, str):
         raise TypeError(f"expected several entities, as in [{entities!r}]")
     body = _json.encode({"entities": list(entities)}).encode()
-    return Operation("get_all", "POST", "/v1/reads", _states, body=body)
+    return Operation("POST", "/v1/reads", _states, body=body)
 
 
 @dataclass(frozen=True)
