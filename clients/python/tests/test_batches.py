@@ -149,9 +149,11 @@ def test_every_call_of_a_burst_gets_its_turn(account: str) -> None:
     assert states == [None] * 12_000
 
 
-def test_a_handlers_slow_calls_hold_up_none_of_its_quick_ones(client: Client, account: str) -> None:
+def test_a_handlers_slow_calls_hold_up_none_of_its_quick_ones(
+    client: Client, account: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
     async def pay() -> None:
-        async with AsyncClient(URLS, TOKEN, timeout=120) as shared:
+        async with AsyncClient(URLS[-1], TOKEN, timeout=300) as shared:
 
             async def transfer(to: str, key: object) -> twinrun.Committed:
                 return await shared.invoke(
@@ -159,11 +161,14 @@ def test_a_handlers_slow_calls_hold_up_none_of_its_quick_ones(client: Client, ac
                 )
 
             slow = [asyncio.create_task(transfer("slow", key)) for key in range(700)]
-            await asyncio.gather(*(transfer("quick", f"q{key}") for key in range(50)))
-            await transfer("quick", "last")
+            async with asyncio.timeout(60):
+                await asyncio.gather(*(transfer("quick", f"q{key}") for key in range(50)))
+                await transfer("quick", "last")
             assert not any(call.done() for call in slow)
 
     client.invoke(account, "deposit", {"amount": 1000}, key="funds")
+    # No slow call gives up its connection meanwhile.
+    monkeypatch.setattr("twinrun._call.WAIT_S", 200)
     # The credits to this payee cannot commit, so its transfers stay pending.
     admin("POST", "faults", {"node": "workers", "kind": "flip_write", "entity": "account/slow"})
     asyncio.run(pay())
