@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use h2::server::SendResponse;
 use h2::{Reason, RecvStream};
 use hyper::server::conn::http1;
@@ -20,7 +21,7 @@ use twinrun_proto::{InvocationId, ShardId, limits};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::service::{Call, EffectKey, Failure, Http, Service};
 
-const STREAMS: u32 = 8;
+const STREAMS: u32 = 300;
 
 /// Over HTTP/1.1 it answers "old" to everything. Over HTTP/2 it does what the path says.
 async fn serve(tls: Option<TlsAcceptor>) -> String {
@@ -124,9 +125,20 @@ async fn an_effect_shares_no_connection() {
 #[tokio::test]
 async fn lookups_past_the_servers_limit_wait_for_no_stream() {
     let http = plain().await;
-    let answers = join_all((0..3 * STREAMS).map(|_| get(&http, "/"))).await;
+    let answers = join_all((0..STREAMS + 20).map(|_| get(&http, "/"))).await;
     let multiplexed = answers.into_iter().map(Result::unwrap).filter(|it| it.body == "new");
-    assert_eq!(multiplexed.count(), STREAMS as usize);
+    assert!((256..=STREAMS as usize).contains(&multiplexed.count()));
+}
+
+#[tokio::test]
+async fn a_silent_connection_with_many_lookups_takes_no_more() {
+    let http = plain().await;
+    let mut lookups: FuturesUnordered<_> = (0..256).map(|_| get(&http, "/freeze")).collect();
+    while timeout(Duration::from_millis(200), lookups.next()).await.is_err() {
+        assert!(lookups.len() < STREAMS as usize, "all went to the silent connection");
+        lookups.push(get(&http, "/"));
+    }
+    assert_eq!(get(&http, "/").await.unwrap().body, "old");
 }
 
 #[tokio::test]

@@ -29,8 +29,10 @@ use super::message::{self, Outgoing};
 use super::pool::IDLE_MAX;
 use crate::service::Failure;
 
-/// A connection that dies in silence takes no more lookups than this with it.
-const MOST_STREAMS: usize = 256;
+/// A connection with this many open lookups takes no more once it has answered nothing for this long, as
+/// it may be dead. A mere limit would send a backlog over HTTP/1.1, just when its cost hurts most.
+const MANY_STREAMS: usize = 256;
+const SILENCE: Duration = Duration::from_millis(100);
 /// The least time from one connection's opening to the next one's, and from a failed attempt to the next.
 const REOPEN_AFTER: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_secs(60);
@@ -53,6 +55,8 @@ struct Multiplexed {
     origin: (Scheme, Authority),
     /// Each open stream holds a reference.
     health: Arc<Health>,
+    /// The count of answers when it last had many streams, and when that count was first seen.
+    progress: Option<(u64, Instant)>,
 }
 
 #[derive(Default)]
@@ -72,15 +76,22 @@ impl Multiplexer {
     /// Gives `None` if the request has not been sent, and so must go over HTTP/1.1.
     pub fn send(&self, request: impl FnOnce() -> Option<Outgoing>) -> Option<Stream> {
         let Local { connection, .. } = &mut *self.0.get()?.lock();
-        let Multiplexed { sender, origin, health } = connection.as_mut()?;
+        let Multiplexed { sender, origin, health, progress } = connection.as_mut()?;
         let readiness = sender.poll_ready(&mut Context::from_waker(Waker::noop()));
         if matches!(readiness, Poll::Ready(Err(_))) || health.is_suspect.load(Relaxed) {
             *connection = None;
             return None;
         }
         let open = Arc::strong_count(health) - 1;
-        if readiness.is_pending() || open >= sender.current_max_send_streams().min(MOST_STREAMS) {
+        if readiness.is_pending() || open >= sender.current_max_send_streams() {
             return None;
+        }
+        if open >= MANY_STREAMS {
+            let (answers, now) = (health.answers.load(Relaxed), Instant::now());
+            progress.take_if(|(seen, _)| *seen != answers);
+            if now - progress.get_or_insert((answers, now)).1 >= SILENCE {
+                return None;
+            }
         }
         let mut body = Bytes::new();
         let mut head = request()?.map(|it| body = it);
@@ -151,7 +162,7 @@ async fn drive(
     let health = Arc::default();
     let closing = close_when_idle(local, Arc::downgrade(&health));
     *local.upgrade().ok_or(io::Error::other("the service is gone"))?.lock() = Local {
-        connection: Some(Multiplexed { sender, origin, health }),
+        connection: Some(Multiplexed { sender, origin, health, progress: None }),
         next_attempt: Some(Instant::now() + REOPEN_AFTER),
     };
     tokio::select! {
