@@ -17,8 +17,8 @@ const LEAST_SAMPLE: Duration = Duration::from_micros(900);
 /// Belongs to the thread that started it.
 #[derive(Default)]
 pub struct CostMeter {
-    /// The runs of this sample, and what they have cost.
-    runs: u32,
+    /// The handlers' steps in this sample, and what they have cost.
+    steps: u32,
     used: Duration,
     /// The thread's processor time at the last reading, and how long runs have taken by the wall
     /// clock since then.
@@ -30,7 +30,7 @@ pub struct CostMeter {
 pub struct Spent {
     /// The most that the last run can have cost.
     pub last: Duration,
-    /// Now and then, the mean cost of the latest runs.
+    /// Now and then, the mean cost of the latest steps.
     pub mean: Option<Duration>,
 }
 
@@ -44,7 +44,7 @@ impl CostMeter {
     }
 
     #[inline]
-    pub fn count_run(&mut self, elapsed: Duration) -> Spent {
+    pub fn count_run(&mut self, elapsed: Duration, steps: u32) -> Spent {
         let last = if elapsed < QUICK {
             self.unread += elapsed;
             elapsed
@@ -52,10 +52,14 @@ impl CostMeter {
             let before = std::mem::replace(&mut self.read, processor_time());
             self.read.saturating_sub(before + std::mem::take(&mut self.unread)).min(elapsed)
         };
-        self.runs += 1;
+        self.steps += steps.max(1);
         self.used += last;
-        let mean = (self.used >= LEAST_SAMPLE)
-            .then(|| std::mem::take(&mut self.used) / std::mem::take(&mut self.runs));
+        let mean = (self.used >= LEAST_SAMPLE).then(|| self.used / self.steps);
+        if mean.is_some() {
+            // Half is carried over, so that one page fault does not make the next sample costly.
+            let kept = self.steps.div_ceil(2);
+            (self.used, self.steps) = (self.used * kept / self.steps, kept);
+        }
         Spent { last, mean }
     }
 }
@@ -73,12 +77,19 @@ fn only_a_runs_own_time_on_a_processor_counts() {
     };
     meter.resume(Moment(0));
     std::thread::sleep(away);
-    assert!(meter.count_run(away).mean.is_none_or(|cost| cost < away / 4));
+    assert!(meter.count_run(away, 1).mean.is_none_or(|cost| cost < away / 4));
 
     let mut meter = CostMeter::default();
     compute();
     meter.resume(Moment(0));
-    assert_eq!(meter.count_run(away).mean, None, "the work between runs was counted");
+    assert_eq!(meter.count_run(away, 1).mean, None, "the work between runs was counted");
     compute();
-    assert!(meter.count_run(away).mean.unwrap() >= LEAST_SAMPLE);
+    assert!(meter.count_run(away, 1).mean.unwrap() >= LEAST_SAMPLE);
+}
+
+#[test]
+fn a_long_run_of_cheap_handlers_is_cheap() {
+    let (mut meter, each) = (CostMeter::default(), Duration::from_micros(3));
+    let means: Vec<_> = (0..100).filter_map(|_| meter.count_run(30 * each, 30).mean).collect();
+    assert!(!means.is_empty() && means.iter().all(|mean| *mean == each), "{means:?}");
 }

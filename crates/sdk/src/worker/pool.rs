@@ -18,13 +18,14 @@ use twinrun_proto::Moment;
 use twinrun_proto::outcome::AttemptId;
 
 use super::cost::Spent;
+use super::thread_time;
 use super::watchdog::Pulse;
 
-/// A run that takes this long is worth another thread's waking for the next.
+/// A handler that takes this long is worth another thread's waking for the next.
 const COSTLY: Duration = Duration::from_micros(100);
 /// Threads that share cheap runs contend for the queue, so each must have this much of them to do,
 const WORK_PER_THREAD: Duration = Duration::from_millis(10);
-/// and a run must take this long for each thread besides the first.
+/// and a handler must take this long for each thread besides the first.
 const COST_PER_THREAD: Duration = Duration::from_micros(10);
 /// A run is slow if it computes for this long, or blocks.
 const SLOW: Duration = Duration::from_millis(2);
@@ -45,7 +46,7 @@ pub struct Pool {
     threads: Vec<Slot>,
     /// The threads that sleep. The last to fall asleep is woken first, as its caches are warm.
     asleep: Vec<ExecutorId>,
-    /// The mean processor time of recent runs.
+    /// The mean processor time of recent handlers.
     cost: Duration,
     wary_until: Moment,
 }
@@ -72,6 +73,16 @@ pub struct Suspect {
     pub executor: ExecutorId,
     pub pulse: Arc<Pulse>,
     since: Moment,
+    is_new: bool,
+}
+
+impl Suspect {
+    /// Its processor time, or `None` if it is blocked. Finding that out is dear, and most suspects have
+    /// returned by the second look, so it waits until then.
+    pub fn used(&self) -> Option<Duration> {
+        let read = if self.is_new { thread_time::used } else { thread_time::used_if_runnable };
+        read(self.pulse.thread())
+    }
 }
 
 /// A thread that has been in one run for a while.
@@ -155,11 +166,16 @@ impl Pool {
 
     pub fn suspects(&self, now: Moment) -> impl Iterator<Item = Suspect> {
         self.running().filter(move |(.., it)| !it.is_slow && now - it.since >= SUSPECT).map(
-            |(executor, slot, it)| Suspect { executor, pulse: slot.pulse.clone(), since: it.since },
+            |(executor, slot, it)| Suspect {
+                executor,
+                pulse: slot.pulse.clone(),
+                since: it.since,
+                is_new: it.used_before.is_none(),
+            },
         )
     }
 
-    /// `used` is the thread's processor time, or `None` if it is blocked.
+    /// `used` is from [`Suspect::used`].
     pub fn judge(&mut self, now: Moment, suspect: &Suspect, used: Option<Duration>) {
         let running = self.slot(suspect.executor).running.as_mut();
         let Some(running) = running.filter(|it| it.since == suspect.since) else { return };

@@ -227,9 +227,8 @@ impl Runner {
 fn find_slow_runs(front: &mut MutexGuard<Front>, now: Moment) {
     for suspect in Vec::from_iter(front.pools.iter().flat_map(|pool| pool.suspects(now))) {
         // Outside the user's code, a thread may be blocked on the very lock that is let go here.
-        let (was_running, used) = MutexGuard::unlocked(front, || {
-            (suspect.pulse.is_running(), suspect.pulse.used_if_runnable())
-        });
+        let (was_running, used) =
+            MutexGuard::unlocked(front, || (suspect.pulse.is_running(), suspect.used()));
         if was_running && suspect.pulse.is_running() {
             front.pool(suspect.executor).judge(now, &suspect, used);
         }

@@ -74,7 +74,8 @@ impl Shared {
         let mut executor = Executor::new(id, app.clone(), *identity, node.faults().clone());
         let own_node = node.clone();
         executor.set_clock(move || own_node.clock().now());
-        pulse.follow(executor.progress());
+        let progress = executor.progress();
+        pulse.follow(progress.clone());
         let (front, mut meter) = (&mut self.front.lock(), CostMeter::default());
         let mut now = self.now();
         // `None` until the first run after the thread has used the sockets.
@@ -100,12 +101,13 @@ impl Shared {
                 if running_since.is_none() {
                     meter.resume(began.moment);
                 }
+                let steps_before = progress.steps();
                 pulse.during(|| match job {
                     Job::Start(work) => executor.start(began, work),
                     Job::Handle(notice) => executor.handle(began, notice),
                 });
                 now = self.now();
-                meter.count_run(now.moment - began.moment)
+                meter.count_run(now.moment - began.moment, (progress.steps() - steps_before) as u32)
             });
             front.pool(id).note_returned(id, now.moment, spent);
             front.update(now.moment, id, executor.take_updates(now.moment - began.moment));

@@ -15,10 +15,10 @@ pub fn used_if_runnable(thread: i32) -> Option<Duration> {
     stat(thread).filter(|stat| stat.state == 'R').and_then(|_| used(thread))
 }
 
-/// The times in `/proc` count only whole ticks of 10 ms.
+/// The processor time that a thread has used so far. The times in `/proc` count only whole ticks of 10 ms.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "rustix has no clock for another thread")]
-fn used(thread: i32) -> Option<Duration> {
+pub fn used(thread: i32) -> Option<Duration> {
     // This is the kernel's encoding, which `pthread_getcpuclockid` gives too.
     const THREAD_SCHEDULING_CLOCK: i32 = 6;
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
@@ -46,6 +46,11 @@ pub fn bytes_touched(_: i32) -> Option<usize> {
 #[cfg(not(target_os = "linux"))]
 pub fn current_thread() -> i32 {
     0
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn used(_: i32) -> Option<Duration> {
+    None
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -301,9 +301,9 @@ impl Pulse {
         thread_time::bytes_touched(self.thread.load(Relaxed))
     }
 
-    /// See [`thread_time::used_if_runnable`].
-    pub fn used_if_runnable(&self) -> Option<Duration> {
-        thread_time::used_if_runnable(self.thread.load(Relaxed))
+    /// The kernel's ID of the thread that last ran the user's code.
+    pub fn thread(&self) -> i32 {
+        self.thread.load(Relaxed)
     }
 
     pub fn is_running(&self) -> bool {
