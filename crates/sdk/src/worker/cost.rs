@@ -28,7 +28,7 @@ pub struct CostMeter {
 }
 
 pub struct Spent {
-    /// The most that the last run can have cost.
+    /// The most that the last run can have cost for each of its steps.
     pub last: Duration,
     /// Now and then, the mean cost of the latest steps.
     pub mean: Option<Duration>,
@@ -60,7 +60,7 @@ impl CostMeter {
             let kept = self.steps.div_ceil(2);
             (self.used, self.steps) = (self.used * kept / self.steps, kept);
         }
-        Spent { last, mean }
+        Spent { last: last / steps.max(1), mean }
     }
 }
 

@@ -32,7 +32,7 @@ const SLOW: Duration = Duration::from_millis(2);
 /// The kernel is asked about a thread that has been in one run for this long.
 const SUSPECT: Duration = Duration::from_millis(1);
 /// For how long one slow run makes the pool expect more.
-const WARY_FOR: Duration = Duration::from_secs(60);
+const WARY_FOR: Duration = Duration::from_secs(5);
 /// How many threads slow runs may hold before other work has to wait for one.
 const SLOW_THREADS: usize = 16;
 
@@ -164,6 +164,14 @@ impl Pool {
         }
     }
 
+    /// While handlers are known to be slow, the wall clock is proof enough, and gives it sooner.
+    pub fn presume_slow(&mut self, now: Moment) {
+        if now < self.wary_until || self.is_costly() {
+            let running = self.threads.iter_mut().filter_map(|slot| slot.running.as_mut());
+            running.for_each(|it| it.is_slow |= now - it.since >= SLOW);
+        }
+    }
+
     pub fn suspects(&self, now: Moment) -> impl Iterator<Item = Suspect> {
         self.running().filter(move |(.., it)| !it.is_slow && now - it.since >= SUSPECT).map(
             |(executor, slot, it)| Suspect {
@@ -181,7 +189,8 @@ impl Pool {
         let Some(running) = running.filter(|it| it.since == suspect.since) else { return };
         running.is_slow = used
             .is_none_or(|used| used + SUSPECT >= *running.used_before.get_or_insert(used) + SLOW);
-        if running.is_slow {
+        // A run that computes may be many cheap handlers, which shows when it returns.
+        if used.is_none() {
             self.wary_until = now + WARY_FOR;
         }
     }

@@ -225,6 +225,7 @@ impl Runner {
 
 /// Asks the kernel what the threads that have been long in one run are doing.
 fn find_slow_runs(front: &mut MutexGuard<Front>, now: Moment) {
+    front.pools.iter_mut().for_each(|pool| pool.presume_slow(now));
     for suspect in Vec::from_iter(front.pools.iter().flat_map(|pool| pool.suspects(now))) {
         // Outside the user's code, a thread may be blocked on the very lock that is let go here.
         let (was_running, used) =
