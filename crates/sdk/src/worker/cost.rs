@@ -17,8 +17,8 @@ const LEAST_SAMPLE: Duration = Duration::from_micros(900);
 /// Belongs to the thread that started it.
 #[derive(Default)]
 pub struct CostMeter {
-    /// The handlers' steps in this sample, and what they have cost.
-    steps: u32,
+    /// The runs of this sample, and what one step of each has cost.
+    runs: u32,
     used: Duration,
     /// The thread's processor time at the last reading, and how long runs have taken by the wall
     /// clock since then.
@@ -30,7 +30,7 @@ pub struct CostMeter {
 pub struct Spent {
     /// The most that the last run can have cost for each of its steps.
     pub last: Duration,
-    /// Now and then, the mean cost of the latest steps.
+    /// Now and then, the mean cost of a step in the latest runs.
     pub mean: Option<Duration>,
 }
 
@@ -45,22 +45,20 @@ impl CostMeter {
 
     #[inline]
     pub fn count_run(&mut self, elapsed: Duration, steps: u32) -> Spent {
-        let last = if elapsed < QUICK {
+        let whole = if elapsed < QUICK {
             self.unread += elapsed;
             elapsed
         } else {
             let before = std::mem::replace(&mut self.read, processor_time());
             self.read.saturating_sub(before + std::mem::take(&mut self.unread)).min(elapsed)
         };
-        self.steps += steps.max(1);
+        // A hot entity's long run of cheap handlers is no reason for more threads.
+        let last = if steps > 1 { whole / steps } else { whole };
+        self.runs += 1;
         self.used += last;
-        let mean = (self.used >= LEAST_SAMPLE).then(|| self.used / self.steps);
-        if mean.is_some() {
-            // Half is carried over, so that one page fault does not make the next sample costly.
-            let kept = self.steps.div_ceil(2);
-            (self.used, self.steps) = (self.used * kept / self.steps, kept);
-        }
-        Spent { last: last / steps.max(1), mean }
+        let mean = (self.used >= LEAST_SAMPLE)
+            .then(|| std::mem::take(&mut self.used) / std::mem::take(&mut self.runs));
+        Spent { last, mean }
     }
 }
 
@@ -90,6 +88,6 @@ fn only_a_runs_own_time_on_a_processor_counts() {
 #[test]
 fn a_long_run_of_cheap_handlers_is_cheap() {
     let (mut meter, each) = (CostMeter::default(), Duration::from_micros(3));
-    let means: Vec<_> = (0..100).filter_map(|_| meter.count_run(30 * each, 30).mean).collect();
+    let means: Vec<_> = (0..1000).filter_map(|_| meter.count_run(30 * each, 30).mean).collect();
     assert!(!means.is_empty() && means.iter().all(|mean| *mean == each), "{means:?}");
 }
