@@ -109,3 +109,4 @@ Each file is named after its symptom.
 - [Work that was set aside](design/work-set-aside.md)
 - [The worker process](design/worker-process.md)
 - [What a worker spends](design/worker-speed.md)
+- [What workers cost on a beat](design/workers-on-a-beat.md)

@@ -85,4 +85,4 @@ without LTO, at `5ed116a`. It stays, as plain mimalloc was worse in each of thre
 | Tune the Rust client and the HTTP API | Profiled only. Both spend about half of their time in the kernel, and at most 4% in any one function. |
 
 The largest item left is the lookup: a write and a read of its own on a connection of its own. HTTP/2
-would let a batch share them, and was not tried.
+would let a batch share them, and [later did](workers-on-a-beat.md).
