@@ -215,7 +215,8 @@ impl Client {
         async move { result.await.unwrap_or_else(stopped) }
     }
 
-    /// Whether an invocation or a read of this entity would end at once as [`Error::Overloaded`].
+    /// Whether a read of this entity, or a call to a handler that overloads its shard, would end at
+    /// once as [`Error::Overloaded`].
     ///
     /// A caller that asks first is spared building and sealing a request that would not be sent.
     pub fn would_refuse(&self, entity: &Entity) -> bool {

@@ -47,8 +47,10 @@ pub struct Tuning {
     pub chunk_bytes: usize,
     /// The pause between two scrubs of a replica.
     pub scrub_interval: Duration,
-    /// How many invocations one shard's leader holds open before it refuses more.
+    /// How many calls one caller may have under way to one handler of a shard.
     pub open_invocations: usize,
+    /// How many more may wait for those. It bounds the burst that is taken with no refusal.
+    pub waiting_calls: usize,
     /// How large the bodies of one shard's open calls may be, together, before it refuses large ones.
     pub open_bytes: usize,
     /// How large the answers to one shard's open reads may be, together, before it puts more off.
@@ -94,6 +96,7 @@ impl Default for Tuning {
             chunk_bytes: 128 << 10,
             scrub_interval: Duration::from_secs(600),
             open_invocations: 16_384,
+            waiting_calls: 131_072,
             open_bytes: 16 << 20,
             answer_bytes: 16 << 20,
             keeper_dead_after: Duration::from_secs(120),

@@ -138,6 +138,16 @@ impl PeerMessage {
             Peer::Leader(_) | Peer::Changed { .. } | Peer::View { .. } | Peer::Cut(_) => None,
         }
     }
+
+    /// Whether it is part of a stream of sends or of a snapshot, which other messages may pass.
+    pub fn is_bulk(&self) -> bool {
+        match &self.0 {
+            Peer::Stream(envelope) => envelope.is_bulk(),
+            Peer::Relayed { envelope, .. } => envelope.is_bulk(),
+            Peer::Replica(_, message) => message.is_bulk(),
+            _ => false,
+        }
+    }
 }
 
 /// The shards that the view gives or promises a keeper, each with whether it is to lead it.

@@ -1,7 +1,7 @@
 //! Frames: a little-endian `u32` length, and then that many bytes of one encoded message.
 
 use serde::Serialize;
-use twinrun_proto::codec;
+use twinrun_proto::codec::{self, Malformed};
 
 use crate::LinkError;
 
@@ -35,6 +35,22 @@ pub(crate) fn append_with(
     Ok(())
 }
 
+/// The channel and the message in a frame that has no header.
+pub(crate) fn open(frame: &[u8]) -> Result<(u16, &[u8]), Malformed> {
+    let (channel, message) =
+        frame.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+    Ok((u16::from_le_bytes(*channel), message))
+}
+
+/// Each of the frames that a link's senders have appended, whole and with its channel.
+pub(crate) fn split(mut frames: &[u8]) -> impl Iterator<Item = (u16, &[u8])> {
+    std::iter::from_fn(move || {
+        let (header, rest) = frames.split_first_chunk()?;
+        let channel = u16::from_le_bytes(*rest.first_chunk()?);
+        Some((channel, frames.split_off(..HEADER_BYTES + u32::from_le_bytes(*header) as usize)?))
+    })
+}
+
 /// Bytes that have arrived. It grows with them, and never with a length that a header claims.
 #[derive(Default)]
 pub(crate) struct Deframer {
@@ -59,6 +75,16 @@ impl Deframer {
     /// The length that the frame which is arriving claims, or 0 before its header has come.
     pub fn next_bytes(&self) -> usize {
         self.buffer[self.taken..].first_chunk().map_or(0, |it| u32::from_le_bytes(*it) as usize)
+    }
+
+    pub fn next_channel(&self) -> Option<u16> {
+        self.buffer.get(self.taken + HEADER_BYTES..)?.first_chunk().copied().map(u16::from_le_bytes)
+    }
+
+    /// Whether [`Self::next`] would give a frame or an error.
+    pub fn is_decided(&self, limit: usize) -> bool {
+        let length = self.next_bytes();
+        length > limit || self.buffer.len() - self.taken >= HEADER_BYTES + length
     }
 
     /// The buffer that newly arrived bytes are to be appended to.

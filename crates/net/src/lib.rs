@@ -7,6 +7,7 @@
 
 mod access;
 mod authority;
+mod backlog;
 pub mod budget;
 mod clock;
 pub mod config;
@@ -14,6 +15,7 @@ mod connection;
 mod descriptors;
 mod dial;
 pub mod files;
+mod fragments;
 mod frame;
 mod hello;
 mod identity;
@@ -43,6 +45,7 @@ mod withdrawals;
 mod writing;
 
 pub use authority::Authority;
+pub use backlog::BULK_CHANNELS;
 pub use clock::Clock;
 pub use connection::{Connection, Peer};
 pub use descriptors::{ServiceSockets, SocketPermit, SocketUse, allow_many_sockets};

@@ -3,6 +3,7 @@
 //! Each message is on a *channel*, a number that lets the other end sort it without decoding it.
 
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -65,6 +66,7 @@ pub(crate) struct Link {
     pub bell: Notify,
     pub pacer: &'static Pacer,
     pub longest_gap: OnceLock<Duration>,
+    pub is_shared_fairly: AtomicBool,
     pub ended: SetOnce<LinkError>,
     pub budget: OnceLock<(Budget, Evict)>,
     pub cut: OnceLock<Cut>,

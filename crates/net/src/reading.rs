@@ -3,12 +3,14 @@
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tokio::io::Interest;
-use twinrun_proto::codec::{self, Malformed};
+use twinrun_proto::codec;
 
 use crate::budget::{Lease, RECHECK};
-use crate::frame::Deframer;
+use crate::fragments::Joiner;
+use crate::frame::{self, Deframer};
 use crate::link::{Closer, Link, UNLEASED_BYTES};
 use crate::socket::{Found, Socket, Watched};
 use crate::{LinkError, Message};
@@ -18,6 +20,8 @@ pub struct Frames {
     pub(crate) link: Closer,
     pub(crate) socket: Arc<Socket>,
     deframer: Deframer,
+    /// Only a link that is shared fairly has fragments.
+    joiner: Option<Box<Joiner>>,
     frame_bytes: usize,
     /// For a large frame that has begun to arrive.
     lease: Option<Lease>,
@@ -33,17 +37,19 @@ impl Frames {
     pub(crate) fn new(link: Closer, socket: Arc<Socket>, arrived: Vec<u8>, most: usize) -> Self {
         let mut deframer = Deframer::default();
         *deframer.make_room(0) = arrived;
-        Self { link, socket, deframer, frame_bytes: most, lease: None }
+        let joiner = link.0.is_shared_fairly.load(Ordering::Relaxed).then(Box::default);
+        Self { link, socket, deframer, joiner, frame_bytes: most, lease: None }
     }
 
     /// The channel and the encoding of the next message that has been read from the socket.
     pub fn pop(&mut self) -> Result<Option<(u16, &[u8])>, LinkError> {
-        let Some(frame) = self.deframer.next(self.frame_bytes)? else { return Ok(None) };
+        let frame = match &mut self.joiner {
+            Some(joiner) => joiner.next(&mut self.deframer, self.frame_bytes)?,
+            None => self.deframer.next(self.frame_bytes)?,
+        };
+        let Some(frame) = frame else { return Ok(None) };
         self.lease = None;
-        let (channel, message) = frame
-            .split_first_chunk()
-            .ok_or_else(|| Malformed::from(postcard::Error::DeserializeUnexpectedEnd))?;
-        Ok(Some((u16::from_le_bytes(*channel), message)))
+        Ok(Some(frame::open(frame)?))
     }
 
     pub fn decoder(&self) -> Decoder {

@@ -5,6 +5,7 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use twinrun_proto::{NodeId, codec};
@@ -75,6 +76,12 @@ impl<T> Sender<T> {
     /// first call counts, and only before the link has a connection.
     pub fn limit_gap(&self, longest: Duration) {
         _ = self.0.longest_gap.set(longest);
+    }
+
+    /// Lets the messages of one channel pass another's backlog. Channel 0 then goes first, and the
+    /// [bulk channels](crate::BULK_CHANNELS) give way. Both ends must ask for it, before the link has a connection.
+    pub fn share_fairly(&self) {
+        self.0.is_shared_fairly.store(true, Ordering::Relaxed);
     }
 
     /// Bytes that wait behind the write in progress. See [`QUEUE_BYTES`](crate::QUEUE_BYTES).

@@ -98,6 +98,12 @@ impl Socket {
         Ok(unsafe { AsyncFd::register_with_interest(copy, interest) }?)
     }
 
+    /// The socket counts as full while this much waits in it, not counting what is on its way.
+    pub fn limit_unsent(&self, bytes: usize) {
+        // Where the kernel refuses, the link still works, with a longer queue.
+        let _ = socket2::SockRef::from(&self.tcp).set_tcp_notsent_lowat(bytes as u32);
+    }
+
     /// Tells the other end that nothing more will come.
     pub fn finish(&self) {
         let _ = self.tcp.shutdown(Shutdown::Write);

@@ -8,12 +8,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tokio::io::Interest;
 use twinrun_proto::limits::FRAME_BYTES;
 
 use crate::Throttle;
+use crate::backlog::Backlog;
 use crate::budget::Lease;
 use crate::link::{Link, UNLEASED_BYTES};
 use crate::socket::Socket;
@@ -27,6 +29,8 @@ pub const QUEUE_BYTES: usize = 2 * FRAME_BYTES;
 const GAP: (Duration, Duration) = (Duration::from_micros(250), Duration::from_millis(1));
 /// The most that is encrypted for one write.
 const WRITE_BYTES: usize = 256 << 10;
+/// How much of a backlog is given to the socket at a time. Nothing can pass what waits there.
+const PORTION_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -46,6 +50,8 @@ struct Batch {
 pub(crate) struct Writer {
     socket: Arc<Socket>,
     batch: Batch,
+    /// `None` if the link keeps the order of all its messages.
+    backlog: Option<Backlog>,
     encrypted: usize,
     records: Vec<u8>,
     sent: usize,
@@ -125,8 +131,12 @@ pub(crate) fn attend(link: Arc<Link>, socket: Arc<Socket>) -> impl Future<Output
     let gap = socket.round_trip().clamp(GAP.0, GAP.1);
     let throttle = Throttle::new(link.longest_gap.get().map_or(gap, |longest| gap.min(*longest)));
     let (batch, encrypted, records, sent) = Default::default();
+    let backlog = link.is_shared_fairly.load(Ordering::Relaxed).then(|| {
+        socket.limit_unsent(PORTION_BYTES);
+        Backlog::default()
+    });
     *link.writer.lock() =
-        Some(Writer { socket: socket.clone(), batch, encrypted, records, sent, throttle });
+        Some(Writer { socket: socket.clone(), batch, backlog, encrypted, records, sent, throttle });
     let release = Release(link);
     async move {
         let link = &release.0;
@@ -155,7 +165,7 @@ async fn has_room(socket: &Socket) -> io::Result<()> {
 
 impl Writer {
     fn write(&mut self, link: &Link) -> io::Result<Stop> {
-        let Self { socket, batch, encrypted, records, sent, throttle } = self;
+        let Self { socket, batch, backlog, encrypted, records, sent, throttle } = self;
         loop {
             while *sent < records.len() {
                 match socket.send(&records[*sent..]) {
@@ -181,11 +191,12 @@ impl Writer {
             batch.leases = Vec::new();
 
             let mut queue = link.queue.lock();
-            queue.is_attended = queue.len() > 0;
+            let has_backlog = backlog.as_ref().is_some_and(|it| !it.is_empty());
+            queue.is_attended = queue.len() > 0 || has_backlog;
             if !queue.is_attended {
                 return Ok(Stop::Done);
             }
-            if !link.ended.initialized() {
+            if !has_backlog && !link.ended.initialized() {
                 let now = Instant::now();
                 if let Some(at) = throttle.blocked_until(now) {
                     return Ok(Stop::GapUntil(at));
@@ -193,6 +204,14 @@ impl Writer {
                 throttle.spend(now);
             }
             std::mem::swap(&mut queue.batch, batch);
+            drop(queue);
+            if let Some(backlog) = backlog
+                && (has_backlog || batch.frames.len() > 2 * PORTION_BYTES)
+            {
+                backlog.add(&batch.frames, QUEUE_BYTES);
+                batch.frames.clear();
+                backlog.take(PORTION_BYTES, &mut batch.frames);
+            }
         }
     }
 }

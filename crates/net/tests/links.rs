@@ -200,6 +200,26 @@ async fn a_burst_is_bounded_and_what_fitted_still_arrives() {
 }
 
 #[tokio::test]
+async fn a_message_passes_another_channels_backlog_on_a_link_that_is_shared_fairly() {
+    let cluster = Cluster::new();
+    let (_, mut keeper) = cluster.start(Role::Keeper, "keeper").await;
+    let connection = dial(&cluster.client(), &keeper, CLIENT).await.unwrap();
+    let (sender, outbox) = twinrun_net::outbox();
+    sender.share_fairly();
+    let _frames = connection.attach::<Text, Text>(outbox).unwrap();
+    let mut far: End = keeper.accept().await.split();
+    let (bulk, large) = (sender.on_channel(twinrun_net::BULK_CHANNELS), Text("x".repeat(16_000)));
+    (0..1000).for_each(|_| assert!(bulk.send(&large)));
+    assert!(far.1.recv().await.unwrap() == large);
+    sender.on_channel(1).send(&Text("vote".into()));
+    let mut is_large = Vec::new();
+    for _ in 0..1000 {
+        is_large.push(far.1.recv().await.unwrap() == large);
+    }
+    assert!(is_large[..750].contains(&false), "it waits for the whole backlog");
+}
+
+#[tokio::test]
 async fn an_oversized_or_malformed_call_ends_only_its_link() {
     let cluster = Cluster::new();
     let (_, mut keeper) = cluster.start(Role::Keeper, "keeper").await;

@@ -226,6 +226,7 @@ fn tuning(dice: &mut Dice) -> Tuning {
         chunk_bytes: pick(dice, &[200, 2000, 1 << 17]),
         scrub_interval: Duration::from_millis(pick(dice, &[300, 2000, 10_000])),
         open_invocations: pick(dice, &[8, 1000, 1000, 1000]),
+        waiting_calls: 8,
         keeper_dead_after: Duration::from_secs(pick(dice, &[1, 3, 120])),
         split: SplitLimits {
             window: Duration::from_millis(pick(dice, &[300, 5000])),

@@ -118,7 +118,7 @@ impl<T> Calls<T> {
         self.open.len()
     }
 
-    /// Whether an invocation or a read of this shard would be refused as overloaded, unsent.
+    /// Whether a read of this shard, or a call to a handler for which it is full, would be refused as overloaded, unsent.
     pub fn would_refuse(&self, shard: ShardId, now: impl FnOnce() -> Moment) -> bool {
         self.open.len() >= OPEN_CALLS || self.throttle.refuses(shard, now)
     }
@@ -147,7 +147,7 @@ impl<T> Calls<T> {
         open.evidence = topic.map(|topic| Box::new(Evidence::new(topic)));
         let is_throttled = match (&open.call.ask, open.destination) {
             (Ask::Invoke(_) | Ask::Read { .. }, Destination::Leader(shard)) => {
-                !self.throttle.admits(shard, now)
+                !self.throttle.admits(shard, handler_of(&open.call.ask), now)
             }
             _ => false,
         };
@@ -311,7 +311,7 @@ impl<T> Calls<T> {
             }
             (reply, destination) => {
                 if let (Reply::Full, Destination::Leader(shard)) = (&reply, destination) {
-                    self.throttle.note_full(shard, now);
+                    self.throttle.note_full(shard, handler_of(&open.call.ask), now);
                 }
                 let next = open.judge_reply(reply);
                 self.proceed(now, link, number, next);
@@ -373,7 +373,7 @@ impl<T> Calls<T> {
         let next = match open.destination {
             Destination::Leader(ours) if ours == shard => {
                 if let ClientStatement::Concluded(_) | ClientStatement::Reading(_) = statement {
-                    self.throttle.note_ended(shard);
+                    self.throttle.note_ended(shard, handler_of(&open.call.ask));
                 }
                 open.judge_statement(now, statement, source)
             }
@@ -549,4 +549,8 @@ fn large_bytes(ask: &Ask) -> usize {
         Ask::Invoke(request) if request.body_bytes() > LARGE_BYTES => request.body_bytes(),
         _ => 0,
     }
+}
+
+fn handler_of(ask: &Ask) -> throttle::Handler {
+    if let Ask::Invoke(request) = ask { Some(request.kind()) } else { None }
 }

@@ -1,13 +1,14 @@
 //! Spares a full shard the work of refusing.
 //!
 //! A leader must decode a request and look its ID up before it may refuse it, and it serves reads
-//! whatever its load. So while a shard keeps saying that it is full, a client sends it a little more
-//! than it finishes, and refuses the rest itself.
+//! whatever its load. So while a shard keeps saying that it is full for a handler, a client sends it a little
+//! more of that handler's calls and of reads than it finishes, and refuses the rest itself. The calls of other
+//! handlers still have room there, and are all sent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinrun_proto::{Moment, ShardId};
+use twinrun_proto::{Moment, Seal, ShardId};
 
 /// A shard that has not said so for this long is no longer taken to be full.
 const FULL_FOR: Duration = Duration::from_millis(30);
@@ -18,32 +19,43 @@ const MOST_CREDIT: u32 = 256 * PARTS;
 #[derive(Default)]
 pub(super) struct Throttle(BTreeMap<ShardId, Full>);
 
+/// The kind of an invocation's handler, or `None` for a read.
+pub(super) type Handler = Option<Seal>;
+
 #[derive(Default)]
 struct Full {
-    until: Moment,
+    until: BTreeMap<Handler, Moment>,
     credit: u32,
 }
 
+impl Full {
+    fn covers(&self, handler: Handler, now: Moment) -> bool {
+        self.until.get(&handler).is_some_and(|until| now < *until)
+    }
+}
+
 impl Throttle {
-    pub fn note_full(&mut self, shard: ShardId, now: Moment) {
-        self.0.entry(shard).or_default().until = now + FULL_FOR;
+    pub fn note_full(&mut self, shard: ShardId, handler: Handler, now: Moment) {
+        let until = &mut self.0.entry(shard).or_default().until;
+        until.retain(|_, until| now < *until);
+        until.extend([handler, None].map(|it| (it, now + FULL_FOR)));
     }
 
-    pub fn note_ended(&mut self, shard: ShardId) {
-        if let Some(full) = self.0.get_mut(&shard) {
+    pub fn note_ended(&mut self, shard: ShardId, handler: Handler) {
+        if let Some(full) = self.0.get_mut(&shard).filter(|it| it.until.contains_key(&handler)) {
             full.credit = MOST_CREDIT.min(full.credit + PARTS + 1);
         }
     }
 
-    /// Whether [`Self::admits`] would say no. The clock is read only if it matters.
+    /// Whether [`Self::admits`] would say no to anything. The clock is read only if it matters.
     pub fn refuses(&self, shard: ShardId, now: impl FnOnce() -> Moment) -> bool {
-        self.0.get(&shard).is_some_and(|full| full.credit < PARTS && now() < full.until)
+        self.0.get(&shard).is_some_and(|full| full.credit < PARTS && full.covers(None, now()))
     }
 
     /// Whether an invocation or a read may be sent now. If so, it is counted.
-    pub fn admits(&mut self, shard: ShardId, now: Moment) -> bool {
+    pub fn admits(&mut self, shard: ShardId, handler: Handler, now: Moment) -> bool {
         match self.0.get_mut(&shard) {
-            Some(full) if now < full.until => {
+            Some(full) if full.covers(handler, now) => {
                 full.credit.checked_sub(PARTS).map(|left| full.credit = left).is_some()
             }
             _ => true,
@@ -54,10 +66,12 @@ impl Throttle {
 #[test]
 fn a_full_shard_gets_a_little_more_than_it_finishes_and_only_for_a_while() {
     let (mut throttle, full, now) = (Throttle::default(), ShardId(3), Moment(1_000_000));
-    throttle.note_full(full, now);
-    (0..80).for_each(|_| throttle.note_ended(full));
-    assert_eq!((0..500).filter(|_| throttle.admits(full, now)).count(), 90);
+    let (pay, deposit) = (Some(Seal(1)), Some(Seal(2)));
+    throttle.note_full(full, pay, now);
+    (0..80).for_each(|_| [pay, deposit].into_iter().for_each(|it| throttle.note_ended(full, it)));
+    assert_eq!((0..500).filter(|_| throttle.admits(full, pay, now)).count(), 90);
+    assert!(throttle.admits(full, deposit, now) && !throttle.admits(full, None, now));
     assert!(throttle.refuses(full, || now) && !throttle.refuses(full, || now + FULL_FOR));
-    assert!(!throttle.refuses(ShardId(4), || now) && throttle.admits(ShardId(4), now));
-    assert!(throttle.admits(full, now + FULL_FOR));
+    assert!(!throttle.refuses(ShardId(4), || now) && throttle.admits(ShardId(4), pay, now));
+    assert!(throttle.admits(full, pay, now + FULL_FOR));
 }

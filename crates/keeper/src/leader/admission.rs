@@ -17,14 +17,14 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::sends::recall_bytes;
 use twinrun_shard::{Tables, WARM_KEYS};
 
-use super::budget::{Amount, Budget, Class, Permit};
-use super::invocation::Invocation;
+use super::budget::Budget;
+use super::endings::turn_away;
 use super::key_expiry::{KeyExpiry, too_early};
 use super::padded_keys;
 use super::proposal::Proposal;
-use super::questions::disk_is_full;
-use super::queues::{Queues, STUCK_CALLS};
+use super::queues::Queues;
 use super::timing::EASE_IN_FOR;
+use super::waiting_calls::WaitingCalls;
 use crate::env::Env;
 use crate::out::{Asker, Out};
 
@@ -59,16 +59,22 @@ pub struct Admission {
     /// Requests that are yet to be admitted or refused.
     arrivals: Vec<(Asker, EncodedRequest)>,
     expiry: KeyExpiry,
+    waiting: WaitingCalls,
 }
 
 impl Admission {
     pub fn load(env: &Env, tables: &mut Tables) -> Result<Self, Damaged> {
         let expiry = KeyExpiry::load(env, tables)?;
-        Ok(Self { took_office: env.now.moment, arrivals: Vec::new(), expiry })
+        Ok(Self {
+            took_office: env.now.moment,
+            arrivals: Vec::new(),
+            expiry,
+            waiting: WaitingCalls::default(),
+        })
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.arrivals.is_empty()
+    pub fn has_ready(&self, env: &Env, queues: &Queues, budget: &Budget) -> bool {
+        !self.arrivals.is_empty() || self.waiting.has_ready(env, queues, budget)
     }
 
     pub fn handle(
@@ -154,6 +160,10 @@ impl Admission {
     ) -> Result<(), Damaged> {
         let retention = queues.view.retention;
         self.expiry.poll(env, retention, tables, proposal)?;
+        for (id, reply) in self.waiting.poll(env, (queues, budget), scheduler) {
+            out.counters.overloaded += u64::from(matches!(*reply, Reply::Overloaded));
+            turn_away(id, (&reply, String::new()), (queues, budget, proposal), out);
+        }
         let count = portion(env.now.moment - self.took_office, self.arrivals.len());
         let mut rest = self.arrivals.drain(..count);
         while rest.len() > 0 {
@@ -191,20 +201,12 @@ impl Admission {
                     && !request.is_query()
                 {
                     proposal.refuse_once_proven(asker, seal, objection, out);
-                } else {
-                    match permit(env, (asker, &request), queues, budget) {
-                        Ok(permit) => {
-                            let mut call = Invocation::new(request, None, env.now.moment);
-                            call.askers.push((asker, seal));
-                            call.permit = Some(permit);
-                            queues.admit(scheduler, call);
-                        }
-                        Err(refusal) => {
-                            out.counters.overloaded +=
-                                u64::from(matches!(*refusal, Reply::Full | Reply::Overloaded));
-                            proposal.refuse(asker, seal, *refusal, out);
-                        }
-                    }
+                } else if let Err(refusal) =
+                    self.waiting.admit(env, (asker, request), (queues, budget), scheduler)
+                {
+                    out.counters.overloaded +=
+                        u64::from(matches!(*refusal, Reply::Full | Reply::Overloaded));
+                    proposal.refuse(asker, seal, *refusal, out);
                 }
             }
         }
@@ -260,36 +262,6 @@ fn repeat(
     Ok(())
 }
 
-/// A permit for a new call, or else why it is not started.
-#[inline]
-fn permit(
-    env: &Env,
-    (asker, request): (Asker, &EncodedRequest),
-    queues: &Queues,
-    budget: &mut Budget,
-) -> Result<Permit, Box<Reply>> {
-    let (handler, caller) = (request.kind(), asker.call().map(|(client, _)| client));
-    let (size, (ahead, is_stuck)) = (Amount::of_call(request), queues.calls_ahead_of(request));
-    let has_paused = !queues.view.paused_handlers.is_empty();
-    let refusal = if env.is_disk_full {
-        disk_is_full(env)
-    } else if has_paused && queues.view.is_paused(request.entity(), request.handler()) {
-        handler_is_paused()
-    } else if is_stuck && !budget.has_room_aside(STUCK_CALLS, ahead, size) {
-        Reply::Overloaded
-    } else if budget.admits_call((handler, caller, ahead), size) {
-        return Ok(budget.issue(Class::Call.of(handler), caller, size));
-    } else if budget.admits_call((handler, caller, Amount::NONE), Amount::ONE)
-        || !budget.has_room_aside(Class::Call.of(handler), Amount::NONE, size)
-    {
-        // The cause is this call's own, so its caller need not hold back any others.
-        Reply::Overloaded
-    } else {
-        Reply::Full
-    };
-    Err(Box::new(refusal))
-}
-
 /// How many of the waiting arrivals this flush takes.
 fn portion(in_office: Duration, waiting: usize) -> usize {
     if in_office < EASE_IN_FOR {
@@ -297,10 +269,6 @@ fn portion(in_office: Duration, waiting: usize) -> usize {
     } else {
         waiting
     }
-}
-
-pub(super) fn handler_is_paused() -> Reply {
-    Reply::Unavailable { message: "an operator has paused this handler".into() }
 }
 
 pub(super) fn still_running() -> Reply {

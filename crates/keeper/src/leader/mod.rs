@@ -6,7 +6,8 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `budget` | Says how much work of each class may be in hand, and whose. |
-//! | `admission` | Lets clients' calls in, or refuses them. `key_expiry` says which keys are too old. |
+//! | `admission` | Checks clients' calls, and answers repeats. `key_expiry` says which keys are too old. |
+//! | `waiting_calls` | Starts new calls, has a burst wait, and refuses an overload. |
 //! | `queues` | Keeps the open invocations, and starts each entity's runs. |
 //! | `endings` | Turns what comes back from a crew into log items. |
 //! | `proposal` | Gathers log items into entries. `until_proven` holds the answers that wait for one. |
@@ -39,6 +40,7 @@ mod tests;
 mod timers;
 mod timing;
 mod until_proven;
+mod waiting_calls;
 
 use std::collections::VecDeque;
 
@@ -372,7 +374,7 @@ impl Leader {
         self.sends.announce(unproven, out);
         self.queues.dispatch(env, &mut self.budget, scheduler, tables)?;
         for call in std::mem::take(&mut self.queues.paused_calls) {
-            let reply = (&admission::handler_is_paused(), String::new());
+            let reply = (&waiting_calls::handler_is_paused(), String::new());
             turn_away(call, reply, self.parts(), out);
         }
         Ok(())
@@ -380,7 +382,10 @@ impl Leader {
 
     pub fn next_wake(&self, env: &Env) -> Moment {
         let now = env.now.moment;
-        if self.queues.has_ready(&self.budget) || !self.admission.is_empty() {
+        if self.queues.has_ready(&self.budget)
+            || self.admission.has_ready(env, &self.queues, &self.budget)
+            || self.sends.replies.can_recall(env, &self.proposal)
+        {
             return now;
         }
         let timers = env.witnessed.and_then(|time| self.timers.wait(time));
@@ -491,7 +496,7 @@ impl Leader {
                             date,
                             askers: [asker].into(),
                         };
-                        sends.repeat(now, owed, tables, &mut self.proposal, out)?;
+                        sends.repeat(now, owed, tables, out)?;
                     }
                 }
             }
@@ -572,7 +577,7 @@ impl Leader {
         match note {
             SendNote::Settled { to, positions } => {
                 sends.inquiries.note_settled(to, &positions);
-                sends.replies.note_ended(now, (to, &positions), None, (budget, proposal), out);
+                sends.replies.note_ended(now, (to, &positions), None, budget, out);
             }
             SendNote::Outstanding(send) => sends.inquiries.note_outstanding(send),
             SendNote::Restated(to) => sends.outbox.note_restated(to, proposal),

@@ -23,8 +23,7 @@ pub struct Questions {
 impl Questions {
     /// Takes a question whose item is to be logged next, or tells its asker to come again.
     pub fn admit(&mut self, env: &Env, asker: Asker, answer_bytes: usize, out: &mut Out) -> bool {
-        let Tuning { open_invocations, answer_bytes: most_bytes, .. } = env.config.tuning;
-        if self.askers.len() >= open_invocations || self.answer_bytes >= most_bytes {
+        if !self.has_room(env) {
             tracing::debug!("a question is put off");
             // Not `Overloaded`, which would say of a repeated ID that it never started.
             out.reply(asker, Reply::Unavailable { message: "too many reads are waiting".into() });
@@ -36,6 +35,11 @@ impl Questions {
             self.push(asker, answer_bytes);
             true
         }
+    }
+
+    pub fn has_room(&self, env: &Env) -> bool {
+        let Tuning { open_invocations, answer_bytes, .. } = env.config.tuning;
+        self.askers.len() < open_invocations && self.answer_bytes < answer_bytes
     }
 
     pub fn push(&mut self, asker: Asker, answer_bytes: usize) {

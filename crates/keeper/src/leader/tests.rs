@@ -42,11 +42,16 @@ fn payout_by_call(number: u64) -> Request {
 
 /// Each of them holds its entity, and waits for an effect.
 fn holds_of(requests: impl Iterator<Item = Request>) -> Book {
-    let mut book = Book::default();
+    with_holds(Book::default(), requests, false)
+}
+
+fn with_holds(mut book: Book, requests: impl Iterator<Item = Request>, is_answered: bool) -> Book {
     for request in requests {
         let key = EffectKey::new(STREAM.to, request.subject.id(), 0);
-        let (entity, awaits) =
-            (request.subject.entity.clone(), Some(Awaited { key, call: 0, asked: Seal(0) }));
+        let (entity, awaits) = (
+            request.subject.entity.clone(),
+            (!is_answered).then_some(Awaited { key, call: 0, asked: Seal(0) }),
+        );
         let (build, tape) = (BuildId(1), Tape::blank(Default::default(), [0; 16]));
         let (effects, next_ordinal) = Default::default();
         let suspended =
@@ -97,6 +102,20 @@ fn holds_that_wait_for_their_effects_give_the_first_dispatch_nothing_to_do() {
 }
 
 #[test]
+fn sends_whose_holds_are_all_ready_resume_only_as_the_budget_allows() {
+    let (env, mut state) =
+        keeper_with(with_holds(parked_sends(), (0..3000).map(payout_by_send), true));
+    let (mut queues, (mut budget, _)) = load(&env, &mut state.tables);
+    let mut scheduler = scheduler_of(&env);
+    for expected in [1024, 1024, 952] {
+        queues.dispatch(&env, &mut budget, &mut scheduler, &mut state.tables).unwrap();
+        let runs: Vec<_> = queues.runs.keys().collect();
+        assert_eq!(runs.len(), expected);
+        runs.into_iter().for_each(|run| drop(queues.take_run(run, &mut budget)));
+    }
+}
+
+#[test]
 fn suspended_sends_take_no_room_from_the_callers_of_their_handler() {
     let requests = (0..100).map(payout_by_send).chain((100..103).map(payout_by_call));
     let (env, mut state) = keeper_with(holds_of(requests));
@@ -114,7 +133,7 @@ fn order_a_bounce(mut book: Book) -> (Queues, Proposal) {
     let tables = &mut state.tables;
     let (mut queues, mut proposal) = (load(&env, tables).0, Proposal::new(STREAM.to, 1));
     let effects = Effects::load(&env, (STREAM.to, 1), tables).unwrap();
-    queues.add_stored_send(tables.get(&QueuedKey(id)).unwrap().unwrap());
+    queues.add_stored_send(env.now.moment, tables.get(&QueuedKey(id)).unwrap().unwrap());
     queues
         .dispatch(&env, &mut Budget::new(&env.config.tuning), &mut scheduler_of(&env), tables)
         .unwrap();
@@ -175,10 +194,9 @@ fn many_parked_sends_are_tried_a_few_at_a_time_and_all_within_a_minute() {
     assert_eq!(inbox.backlog() as u64, PARKED);
 }
 
-/// The manual lists this. Each leader lasts 5 s, and begins with the same rows.
+/// Each leader lasts 5 s, and begins with the same rows.
 #[test]
-#[should_panic = "no leader tries the last"]
-fn known_issue_parked_sends_are_tried_within_a_minute_although_leaders_change() {
+fn parked_sends_are_tried_within_a_minute_although_leaders_change() {
     let (env, mut state) = keeper_with(parked_sends());
     let (first, last) = (STREAM.at(0), STREAM.at(PARKED - 1));
     let mut tried = [false; 2];

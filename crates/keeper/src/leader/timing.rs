@@ -16,8 +16,15 @@ pub const LOAD_WINDOW: Duration = ms(50);
 /// Work is late if it waited this long for the cluster, beyond the network's share. Waits for outside
 /// services do not count.
 pub const LATE: Duration = ms(50);
-/// Late windows for this long on end are an overload. A shorter spell is a burst, and drains.
+/// Calls that wait this long for room are an overload, which is over once none has been refused for as
+/// long. A shorter wait is a burst, and drains.
 pub const OVERLOAD_AFTER: Duration = ms(400);
+/// The calls that got in line before an overload showed are refused if they have not started by then.
+pub const LONGEST_WAIT_FOR_ROOM: Duration = ms(5000);
+/// A receiver is far behind once its backlog of sends has been large for this long. A failover is shorter.
+pub const BEHIND_AFTER: Duration = ms(1000);
+/// Its senders believe that for this long, and are told again in each [`LOAD_WINDOW`].
+pub const BEHIND_FOR: Duration = ms(200);
 /// A call that has been open this long waits for something of its own, and takes no others' room.
 pub const LONG_WAIT: Duration = ms(500);
 /// How often calls and runs are checked for long waits.

@@ -22,6 +22,12 @@ pub enum ReplicaMessage {
     Charter(Box<Proven<Charter>>),
 }
 
+impl ReplicaMessage {
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Chunk(_))
+    }
+}
+
 /// Asks for a snapshot from this chunk on. Chunk 0 starts one, at `min_index` or later.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pull {

@@ -193,6 +193,7 @@ async fn carry<K: Kind>(network: Arc<Network>, node: NodeId, link: Connection, o
     if K::PURPOSE == Purpose::Peer {
         let peers = network.view().with_role(Role::Keeper).count().saturating_sub(1).max(1);
         sender.limit_gap(PEER_WRITE_EVERY * peers as u32);
+        sender.share_fairly();
     }
     if let Ok(frames) = link.attach::<_, K::Incoming>(outbox) {
         let source = Source::of_link(K::party(node), &frames);

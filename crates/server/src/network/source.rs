@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use twinrun_keeper::{Input, PeerMessage, Router};
-use twinrun_net::{Decoder, Frames, LinkError, Message};
+use twinrun_net::{BULK_CHANNELS, Decoder, Frames, LinkError, Message};
 use twinrun_proto::view::View;
 use twinrun_proto::{NodeId, ShardId, codec};
 
@@ -29,14 +29,18 @@ pub(super) enum Party {
     Worker(NodeId),
 }
 
-/// The directory's few messages are left unsorted, which frees a number for that.
+/// Each shard has two channels, so that its sends and snapshots hold up no vote or heartbeat. The
+/// directory's few messages are left unsorted, as its number is beyond those that have channels.
 pub(super) fn channel_of(message: &PeerMessage) -> u16 {
-    const { assert!(ShardId::DIRECTORY.0.wrapping_add(1) == UNSORTED) };
-    message.shard().map_or(UNSORTED, |shard| shard.0.wrapping_add(1))
+    match message.shard().filter(|shard| shard.0 < BULK_CHANNELS / 2) {
+        Some(shard) if message.is_bulk() => BULK_CHANNELS | (shard.0 + 1),
+        Some(shard) => shard.0 + 1,
+        None => UNSORTED,
+    }
 }
 
 fn lane_of(router: &Router, channel: u16) -> Option<u16> {
-    channel.checked_sub(1).map(|shard| router.lane_of(ShardId(shard)))
+    (channel & !BULK_CHANNELS).checked_sub(1).map(|shard| router.lane_of(ShardId(shard)))
 }
 
 impl Source {

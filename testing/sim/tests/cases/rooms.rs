@@ -48,8 +48,54 @@ fn inline_payouts_that_wait_for_the_bank_leave_room_for_other_calls() {
     let (mut cluster, payers) = with_payers(80);
     payers.iter().for_each(|payer| hold(&mut cluster, payer));
     assert!(is_ann_served(&mut cluster), "ann is refused");
-    let refused = cluster.history().calls.iter().filter(|call| call.answer == Answer::NotRun);
-    assert!(refused.count() > 0, "they have no limit of their own");
+    assert!(refusals(&cluster) > 0, "they have no limit of their own");
+}
+
+fn refusals(cluster: &Cluster) -> usize {
+    cluster.history().calls.iter().filter(|call| call.answer == Answer::NotRun).count()
+}
+
+#[test]
+fn a_burst_far_beyond_the_limit_waits_and_only_a_lasting_flood_is_refused() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 2);
+    let payers = fund(&mut cluster, 20);
+    let flood = |cluster: &mut Cluster, rounds| {
+        for _ in 0..rounds {
+            payers.iter().for_each(|it| drop(cluster.invoke(it, Operation::Deposit { amount: 1 })));
+            cluster.run_for(SECOND / 200);
+        }
+    };
+    flood(&mut cluster, 4);
+    cluster.await_calls();
+    assert_eq!(refusals(&cluster), 0);
+    flood(&mut cluster, 160);
+    assert!(refusals(&cluster) > 0, "the flood is let in");
+    let key = cluster.invoke("ann", Operation::Transfer { to: "payer0".into(), amount: 1 });
+    flood(&mut cluster, 6);
+    assert!(
+        matches!(cluster.answer(&key), Some(Answer::Committed { .. })),
+        "another handler waits"
+    );
+}
+
+#[test]
+fn a_debit_is_refused_only_while_its_own_receiver_is_far_behind() {
+    let (mut cluster, payers) = with_payers(2);
+    hold(&mut cluster, &payers[0]);
+    let pay = |cluster: &mut Cluster, payee: usize, count| {
+        let before = refusals(cluster);
+        let transfer = || Operation::Transfer { to: payers[payee].as_str().into(), amount: 1 };
+        (0..count).for_each(|_| drop(cluster.invoke("ann", transfer())));
+        cluster.run_for(SECOND * 3 / 2);
+        refusals(cluster) - before
+    };
+    assert_eq!(pay(&mut cluster, 0, 100), 0);
+    assert_eq!(pay(&mut cluster, 1, 5), 0);
+    assert!(pay(&mut cluster, 0, 5) >= 5, "the backlog grows");
+    cluster.set_bank_paused(false);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(pay(&mut cluster, 0, 5), 0);
+    cluster.audit().unwrap();
 }
 
 /// A portion has 16 holds here.

@@ -112,7 +112,7 @@ fn a_leader_that_may_be_deposed_does_not_say_that_a_send_is_still_queued() -> Re
 #[test]
 fn a_leader_that_may_be_deposed_refuses_no_key_as_overload() -> Result<(), Failure> {
     let mut plan = Plan::calm(0);
-    plan.tuning.open_invocations = 4;
+    (plan.tuning.open_invocations, plan.tuning.waiting_calls) = (4, 0);
     let mut cluster = Cluster::start(plan);
     assert_eq!(deposit(&mut cluster, 1), Some(1));
     let is_any_refused_within = |cluster: &mut Cluster, span| {

@@ -31,6 +31,11 @@ impl<T> Lines<T> {
         self.lines.contains_key(&account)
     }
 
+    /// The length of an account's line, and who is first.
+    pub fn look_at(&self, account: Account) -> (usize, Option<&T>) {
+        self.lines.get(&account).map_or((0, None), |line| (line.len(), line.front()))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.lines.values().flatten()
     }

@@ -1,8 +1,8 @@
 //! How much work a leader keeps open.
 //!
-//! A burst, such as the requests that gathered during a failover, is let in and drains. A queue that
-//! stands is only delay: it adds nothing to throughput, and it outgrows the processor's caches. So
-//! while work keeps finishing late the limit shrinks, and otherwise it grows back.
+//! A queue inside the cluster adds nothing to throughput. It outgrows the processor's caches, and holds up
+//! refusals and heartbeats. So while work finishes late the limit shrinks, and otherwise it grows back.
+//! That refuses no burst, as calls beyond the limit first wait in line.
 //!
 //! Refusing work cannot shorten a slow network's round trips, so they do not make work late. They
 //! are read off the quickest thing that this leader has ever finished. A more recent measure would
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use twinrun_proto::Moment;
 
-use crate::leader::timing::{LATE, LOAD_WINDOW, OVERLOAD_AFTER};
+use crate::leader::timing::{LATE, LOAD_WINDOW};
 
 /// The network's share is this many times the quickest wait. A send takes more round trips than that
 /// did, and they are slower under load.
@@ -29,7 +29,6 @@ pub struct Load {
     limit: usize,
     window: Window,
     quickest: Option<Duration>,
-    late_since: Option<Moment>,
     /// A moving average of how much a window finishes.
     per_window: f64,
     /// How many windows that covers. A new leader must not look idle, or the balancer moves others.
@@ -47,8 +46,8 @@ struct Window {
 
 impl Load {
     pub fn new(ceiling: usize) -> Self {
-        let (window, quickest, late_since, per_window, averaged) = Default::default();
-        Self { ceiling, limit: ceiling, window, quickest, late_since, per_window, averaged }
+        let (window, quickest, per_window, averaged) = Default::default();
+        Self { ceiling, limit: ceiling, window, quickest, per_window, averaged }
     }
 
     pub fn limit(&self) -> usize {
@@ -79,13 +78,12 @@ impl Load {
         self.per_window += (f64::from(finished) - self.per_window) / f64::from(self.averaged);
 
         let is_late = late * LATE_ONE_IN > finished;
-        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
-        let has_lasted = self.late_since.is_some_and(|since| now - since >= OVERLOAD_AFTER);
         // A limit that is in use has been lowered for an overload that is still on.
         let is_shedding = self.limit < self.ceiling && open > self.limit / 2;
-        if is_late && (is_shedding || has_lasted) {
+        if is_late {
             let eighths = if very_late * 2 > finished { 4 } else { 7 };
-            let floor = self.ceiling.div_ceil(FLOOR_DIVISOR);
+            // A passing stall must not leave a busy shard less than it needs for its usual rate.
+            let floor = self.ceiling.div_ceil(FLOOR_DIVISOR).max(self.per_window as usize / 2);
             self.limit = (self.limit.min(open) / 8 * eighths).max(floor);
         } else if is_shedding {
             self.limit += self.limit.div_ceil(16);
@@ -110,11 +108,9 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_is_let_in_an_overload_is_cut_and_the_limit_comes_back() {
+    fn an_overload_is_cut_and_the_limit_comes_back() {
         let (mut load, mut now) = (Load::new(3200), Moment::default());
         run(&mut load, &mut now, 1, Duration::from_millis(1));
-        run(&mut load, &mut now, 8, LATE * 2);
-        assert_eq!(load.limit(), 3200);
         run(&mut load, &mut now, 40, LATE * 2);
         assert_eq!(load.limit(), 200);
         run(&mut load, &mut now, 5, LATE / 2);

@@ -17,12 +17,14 @@
 //! | `lines` | Holds what waits for a permit, and gives the accounts turns. |
 //! | `load` | Shrinks the pool of calls while the shard is overloaded. |
 //! | `brake` | Shrinks the pool of background sends while they multiply. |
+//! | `receivers` | Knows which receivers are too far behind for more sends. |
 
 mod brake;
 mod lines;
 mod load;
 mod permit;
 mod pool;
+mod receivers;
 #[cfg(test)]
 mod tests;
 
@@ -34,6 +36,8 @@ pub use self::lines::Lines;
 use self::load::Load;
 pub use self::permit::{Account, Amount, Class, LARGE_BYTES, Permit, Permits};
 use self::pool::Pool;
+use self::receivers::FarBehind;
+pub use self::receivers::{LargeBacklogs, Receiver};
 use crate::{ClientId, Tuning};
 
 /// A backlog of sends is large at this many times the limit on open calls.
@@ -43,6 +47,7 @@ pub struct Budget {
     pools: [Pool; Class::ALL.len()],
     pub load: Load,
     pub brake: Brake,
+    pub far_behind: FarBehind,
 }
 
 /// What one account may hold of a class while nobody else wants any, and how much it may set aside.
@@ -51,6 +56,7 @@ fn limits(class: Class, tuning: &Tuning) -> (Amount, Amount) {
     let calls = Amount { count: tuning.open_invocations, bytes: tuning.open_bytes };
     match class {
         Class::Call => (calls, calls),
+        Class::WaitingCall => (Amount { count: tuning.waiting_calls, ..calls }, calls),
         Class::DirectSend => (share(4), share(4)),
         Class::BackgroundSend => (share(16), share(16)),
         Class::Prelude => (share(8), share(8)),
@@ -68,6 +74,7 @@ impl Budget {
             pools: Class::ALL.map(|class| Pool::new(class, limits(class, tuning))),
             load: Load::new(calls),
             brake: Brake::new(background.count, BACKLOG_FACTOR * calls),
+            far_behind: FarBehind::default(),
         }
     }
 
@@ -79,8 +86,13 @@ impl Budget {
 
     /// The same for a call of this size.
     #[inline]
-    pub fn admits_call(&self, owners: (Seal, Option<ClientId>, Amount), size: Amount) -> bool {
-        self.pool(Class::Call).admits(owners, size)
+    pub fn admits(
+        &self,
+        class: Class,
+        owners: (Seal, Option<ClientId>, Amount),
+        size: Amount,
+    ) -> bool {
+        self.pool(class).admits(owners, size)
     }
 
     /// Whether an account may set aside more work of this size, for an entity that holds so much.
@@ -111,6 +123,13 @@ impl Budget {
         permits.into_iter().for_each(|it| self.pool_mut(it.account.class).refund(&it));
     }
 
+    /// Moves a permit to another class.
+    pub fn exchange(&mut self, permit: &mut Permit, class: Class) {
+        self.pool_mut(permit.account.class).refund(permit);
+        permit.account.class = class;
+        self.pool_mut(class).charge(permit);
+    }
+
     /// Charges a permit to `owner` alone. A run then counts as one, as only one of its steps is waiting.
     pub fn set_aside(&mut self, permit: &mut Permit, owner: Seal) {
         let pool = self.pool_mut(permit.account.class);
@@ -135,6 +154,7 @@ impl Budget {
     pub fn poll(&mut self, now: Moment, backlog: impl FnOnce() -> usize) -> bool {
         if self.load.poll(now, self.in_use(Class::Call).count) {
             self.pools.iter_mut().for_each(Pool::close_empty_accounts);
+            self.far_behind.forget_old(now);
         }
         let is_flooded = self.brake.poll(now, backlog);
         self.pools[Class::Call as usize].resize(self.load.limit());

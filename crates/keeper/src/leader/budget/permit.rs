@@ -17,6 +17,8 @@ pub const LARGE_BYTES: usize = 2048;
 pub enum Class {
     /// Clients' calls and their large bodies, until they are answered.
     Call,
+    /// The calls that wait for room among those.
+    WaitingCall,
     /// The sends in runs that a client waits for.
     DirectSend,
     /// All other sends in runs, such as timers.
@@ -56,9 +58,9 @@ pub struct Permit {
 pub type Permits = SmallVec<[Permit; 1]>;
 
 impl Class {
-    pub(super) const ALL: [Self; 6] = {
+    pub(super) const ALL: [Self; 7] = {
         use Class::*;
-        [Call, DirectSend, BackgroundSend, Prelude, State, Outcome]
+        [Call, WaitingCall, DirectSend, BackgroundSend, Prelude, State, Outcome]
     };
 
     pub const fn of(self, owner: Seal) -> Account {
@@ -69,7 +71,11 @@ impl Class {
     #[inline]
     pub(super) fn unit(self) -> Amount {
         match self {
-            Self::Call | Self::DirectSend | Self::BackgroundSend | Self::Prelude => Amount::ONE,
+            Self::Call
+            | Self::WaitingCall
+            | Self::DirectSend
+            | Self::BackgroundSend
+            | Self::Prelude => Amount::ONE,
             Self::State | Self::Outcome => Amount::bytes(1),
         }
     }

@@ -24,7 +24,7 @@ pub struct Held {
 
 impl Pool {
     pub fn new(class: Class, (alone, most_aside): (Amount, Amount)) -> Self {
-        let factor = if class == Class::Call { 3 } else { 2 };
+        let factor = if matches!(class, Class::Call | Class::WaitingCall) { 3 } else { 2 };
         let size = Amount { count: factor * alone.count, bytes: factor * alone.bytes };
         let (total, accounts, callers) = Default::default();
         Self { factor, size, most_aside, total, accounts, callers }

@@ -13,7 +13,7 @@ fn budget() -> Budget {
 fn flood(budget: &mut Budget, size: Amount, is_one_entity: bool) -> Vec<Permit> {
     let mut permits = Vec::new();
     let entity = |calls| Amount::count(if is_one_entity { calls } else { 0 });
-    while budget.admits_call((PAY, ANN, entity(permits.len())), size) {
+    while budget.admits(Class::Call, (PAY, ANN, entity(permits.len())), size) {
         permits.push(budget.issue(Class::Call.of(PAY), ANN, size));
     }
     permits
@@ -27,7 +27,7 @@ fn a_flood_leaves_room_for_whoever_differs_from_it_in_one_owner() {
         let mut budget = budget();
         let permits = flood(&mut budget, Amount::ONE, is_one_entity);
         assert_eq!(permits.len(), taken);
-        assert!(budget.admits_call((handler, caller, Amount::NONE), Amount::ONE));
+        assert!(budget.admits(Class::Call, (handler, caller, Amount::NONE), Amount::ONE));
         budget.release(permits);
         assert_eq!(flood(&mut budget, Amount::ONE, is_one_entity).len(), taken);
     }
@@ -45,7 +45,7 @@ fn what_is_set_aside_counts_only_against_its_own_account() {
     let mut budget = budget();
     let mut permits = flood(&mut budget, Amount::ONE, false);
     permits.iter_mut().for_each(|permit| budget.set_aside(permit, PAY));
-    assert!(!budget.admits_call((PAY, BOB, Amount::NONE), Amount::ONE));
+    assert!(!budget.admits(Class::Call, (PAY, BOB, Amount::NONE), Amount::ONE));
     permits.iter_mut().for_each(|permit| budget.set_aside(permit, DEPOSIT));
     assert_eq!(flood(&mut budget, Amount::ONE, false).len(), 120);
     budget.release(permits);

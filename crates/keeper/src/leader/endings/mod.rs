@@ -182,6 +182,11 @@ impl<G: Guessed> Endings<'_, G> {
         if let Some(step) = void_from {
             (agreed, stop) = (&agreed[..agreed.len().min(step - logged)], Stop::Together);
         }
+        let refused = self.debits_to_refuse(slots, agreed);
+        if let Some(at) = refused.first().and_then(|first| slots.iter().position(|it| it == first))
+        {
+            (agreed, stop) = (&agreed[..at], Stop::Together);
+        }
         // The steps after a send that turns out to need a prelude or a loan may have passed it, so they run again.
         let is_passed = |(slot, step): (&Slot, &Agreed)| {
             matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude | Ending::Borrow(_)))
@@ -239,7 +244,24 @@ impl<G: Guessed> Endings<'_, G> {
             }
             _ => {}
         }
+        refused.into_iter().for_each(|call| self.shed(call));
         Ok(self.queues.end_run(queue, Remainder { untried, stopped_after, is_whole }, self.budget))
+    }
+
+    /// The calls that would send to a receiver which is far behind. Only their outcomes show that.
+    #[inline]
+    fn debits_to_refuse(&self, slots: &[Slot], agreed: &[Agreed]) -> Vec<Slot> {
+        let far_behind = &self.budget.far_behind;
+        if far_behind.is_empty() {
+            return Vec::new();
+        }
+        let is_refused = |(slot, step): &(&Slot, &Agreed)| {
+            let invocation = &self.queues.open[**slot];
+            invocation.sender.is_none()
+                && !invocation.is_suspended()
+                && far_behind.gets_send_from(&step.outcome, &self.env.view)
+        };
+        slots.iter().zip(agreed).filter(is_refused).map(|(slot, _)| *slot).collect()
     }
 
     fn step_agreed(

@@ -199,7 +199,8 @@ impl Rig {
                 let origin = Origin::Client { key: object.into() };
                 let request =
                     EncodedRequest::new(&Request::new(entity(), origin, word.into(), "".into()));
-                self.queues.admit(&mut self.scheduler, Invocation::new(request, None, now));
+                let call = self.queues.open_call(Invocation::new(request, None, now));
+                self.queues.start_call(&mut self.scheduler, now, call);
             }
             "send" => {
                 assert!(self.queues.add_fresh_send(now, ArrivingSend::new(send, &pending(word))))

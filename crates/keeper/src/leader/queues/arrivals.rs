@@ -32,7 +32,7 @@ impl Queues {
             && self.would_run_soon(&send);
         match is_kept {
             true => self.add_in_memory(Invocation::of_send(send, now)),
-            false => self.add_row(&send),
+            false => self.add_row(now, &send),
         }
         is_kept
     }
@@ -52,10 +52,10 @@ impl Queues {
         Ok(())
     }
 
-    pub fn add_stored_send(&mut self, Queued { id, send, .. }: Queued) {
+    pub fn add_stored_send(&mut self, now: Moment, Queued { id, send, .. }: Queued) {
         match ArrivingSend::new(id, &send) {
             send if send.purpose.is_step_of_call() => self.loans.add_send(send),
-            send => self.add_row(&send),
+            send => self.add_row(now, &send),
         }
     }
 
@@ -97,14 +97,27 @@ impl Queues {
 
     #[inline]
     fn add_in_memory(&mut self, send: Invocation) {
-        let sender = send.sender.expect("it is a send");
+        let (sender, now) = (send.sender.expect("it is a send"), send.arrived);
         let queue = self.entities.wake(name_of(&send));
         queue.add_send(sender, WaitingSend::Fresh(self.open.keep(send)));
+        if queue.sends.len() > self.large_backlog {
+            self.backlogs.note(now, queue.entity.clone());
+        }
     }
 
-    fn add_row(&mut self, send: &ArrivingSend) {
+    fn add_row(&mut self, now: Moment, send: &ArrivingSend) {
         let ArrivingSend { id, sender, ref to, .. } = *send;
-        self.entities.wake(to.into()).add_send(sender, WaitingSend::Stored(id, send.kind()));
+        let queue = self.entities.wake(to.into());
+        queue.add_send(sender, WaitingSend::Stored(id, send.kind()));
+        if queue.sends.len() > self.large_backlog {
+            self.backlogs.note(now, to.clone());
+        }
+    }
+
+    pub fn far_behind(&mut self, now: Moment) -> Vec<Entity> {
+        let Self { backlogs, entities, large_backlog, .. } = self;
+        let is_large = |queue| entities[queue].sends.len() > *large_backlog;
+        backlogs.lasting(now, |entity| entities.find(entity.into()).is_some_and(is_large))
     }
 }
 

@@ -48,7 +48,7 @@ pub use self::runs::{Dependency, Remainder, RunId, Running};
 pub use self::slow::STUCK_CALLS;
 use self::slow::SlowCalls;
 pub use self::suspensions::Suspensions;
-use super::budget::{Amount, Budget, Class, Lines};
+use super::budget::{Amount, Budget, Class, LargeBacklogs, Lines};
 use super::invocation::{Invocation, Stage};
 use crate::env::Env;
 
@@ -67,6 +67,9 @@ pub struct Queues {
     layout: Layout,
     /// The entities that wait for the budget.
     lines: Lines<QueueId>,
+    /// The entities for which more sends wait than `large_backlog`.
+    backlogs: LargeBacklogs<Entity>,
+    large_backlog: usize,
     /// Calls that a dispatch found paused. The leader turns them away.
     pub paused_calls: Vec<InvocationId>,
     /// Entities whose sends are to be searched for one that can go.
@@ -97,6 +100,8 @@ impl Queues {
             office,
             layout: Layout::clone(&*tables.layout()?),
             lines: Lines::default(),
+            backlogs: LargeBacklogs::default(),
+            large_backlog: env.config.tuning.open_invocations,
             searches: BTreeSet::new(),
             view: env.view.clone(),
             paused_calls: Vec::new(),
@@ -116,11 +121,16 @@ impl Queues {
         Ok(this)
     }
 
-    /// Opens a client's call.
+    /// Opens a client's call, which does nothing until it is started.
     #[inline]
-    pub fn admit(&mut self, scheduler: &mut Scheduler, call: Invocation) {
-        let slot = self.open.insert(call);
-        self.slow_calls.note_admitted(slot);
+    pub fn open_call(&mut self, call: Invocation) -> Slot {
+        self.open.insert(call)
+    }
+
+    #[inline]
+    pub fn start_call(&mut self, scheduler: &mut Scheduler, now: Moment, slot: Slot) {
+        self.open[slot].queued = now;
+        self.slow_calls.note_started(now, slot);
         self.go_on(scheduler, slot);
     }
 

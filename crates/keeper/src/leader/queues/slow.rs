@@ -22,8 +22,8 @@ pub const STUCK_CALLS: Account = Class::Call.of(Seal(0));
 
 #[derive(Default)]
 pub struct SlowCalls {
-    /// The calls that may not have waited long yet, oldest first.
-    recent: VecDeque<Slot>,
+    /// The calls that may not have waited long yet, each with when it started, oldest first.
+    recent: VecDeque<(Slot, Moment)>,
     /// Those that have. Either list may name calls that are closed.
     slots: Vec<Slot>,
     sweep_at: Moment,
@@ -31,8 +31,8 @@ pub struct SlowCalls {
 
 impl SlowCalls {
     #[inline]
-    pub(super) fn note_admitted(&mut self, slot: Slot) {
-        self.recent.push_back(slot);
+    pub(super) fn note_started(&mut self, now: Moment, slot: Slot) {
+        self.recent.push_back((slot, now));
     }
 }
 
@@ -89,8 +89,8 @@ impl Queues {
     fn set_calls_aside(&mut self, now: Moment, budget: &mut Budget) -> Vec<Slot> {
         let mut slots = mem::take(&mut self.slow_calls.slots);
         slots.retain(|slot| self.open.get(*slot).is_some());
-        while let Some(slot) = self.slow_calls.recent.pop_front_if(|slot| {
-            self.open.get(*slot).is_none_or(|call| now - call.arrived >= LONG_WAIT)
+        while let Some((slot, _)) = self.slow_calls.recent.pop_front_if(|(slot, since)| {
+            self.open.get(*slot).is_none() || now - *since >= LONG_WAIT
         }) {
             slots.extend(self.open.get(slot).map(|_| slot));
         }

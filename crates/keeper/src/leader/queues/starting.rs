@@ -26,6 +26,8 @@ use crate::leader::sends::ArrivingSend;
 
 /// How many waiting entities one flush looks at, which bounds how long it keeps the lane.
 const SERVED_AT_A_TIME: usize = 4096;
+/// Tells the account of a handler's resumed sends from that of its new ones.
+const RESUMED: Seal = Seal(1);
 
 impl Queues {
     pub fn has_ready(&self, budget: &Budget) -> bool {
@@ -348,7 +350,20 @@ impl Opening<'_> {
         let Some(slot) = self.open.find(subject.id()).filter(|_| is_ready) else { return Ok(None) };
         let rare = self.open[slot].rare();
         rare.resumable_since = Some(suspended.tape.latest_reading());
-        Ok((self.env.now.moment >= rare.resumes_at).then_some(slot))
+        if self.env.now.moment < rare.resumes_at {
+            return Ok(None);
+        }
+        // Nothing bounds the number of suspended sends, and all may become ready at once. They hold
+        // their entities, so they have an account of their own, and wait behind no other send.
+        if self.open[slot].sender.is_some() {
+            let account = Class::BackgroundSend.of(self.open[slot].request.kind().then(RESUMED));
+            if !self.budget.has_room(account, Amount::NONE) {
+                self.lacking.push(account);
+                return Ok(None);
+            }
+            self.budget.extend(&mut self.permits, account, Amount::ONE);
+        }
+        Ok(Some(slot))
     }
 }
 

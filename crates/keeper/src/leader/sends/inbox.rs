@@ -285,12 +285,12 @@ impl Inbox {
                         if self.loading.is_none() {
                             log_parked(&queued);
                         }
-                        let (pause, failures) = inherited_pause(self.parked.len());
+                        let (pause, failures) = inherited_pause(now, self.parked.len());
                         self.schedule(now + pause, queued, failures);
                     }
                     None => {
                         self.backlog += 1;
-                        queues.add_stored_send(queued);
+                        queues.add_stored_send(now, queued);
                     }
                 }
             }
@@ -299,7 +299,7 @@ impl Inbox {
             self.retries.pop_first();
             if let Some(queued) = tables.get(&QueuedKey(id))? {
                 self.backlog += 1;
-                queues.add_stored_send(queued);
+                queues.add_stored_send(now, queued);
             }
         }
         Ok(())
@@ -335,19 +335,23 @@ fn log_parked(Queued { id, send, parked, .. }: &Queued) {
 
 /// How long a new leader waits to try a parked send that it has found after `earlier` others, and how
 /// many failures it supposes. A few are tried as if they had just been parked. Many are spread over the
-/// longest pause, and each one's next pause grows from its first.
-fn inherited_pause(earlier: usize) -> (Duration, u32) {
+/// longest pause, and each one's next pause grows from its first. Their times go by the clock and not
+/// from the election, or leaders that did not last would all try the same first ones.
+fn inherited_pause(now: Moment, earlier: usize) -> (Duration, u32) {
     let Backoff { first, longest } = RETRY_PARKED;
     let spread = INHERITED_RETRIES_APART.as_micros() as u64 * earlier as u64;
-    let pause = first + Duration::from_micros(spread % (longest - first).as_micros() as u64);
+    let span = (longest - first).as_micros() as u64;
+    let is_among_few = spread < first.as_micros() as u64;
+    let spread = if is_among_few { spread } else { (spread + span - now.0 % span) % span };
+    let pause = first + Duration::from_micros(spread);
     (pause, (1 + spread / first.as_micros() as u64).ilog2())
 }
 
 #[test]
 fn an_inherited_send_waits_no_longer_than_any_parked_one_and_its_next_pause_is_longer() {
-    assert_eq!(inherited_pause(0), (RETRY_PARKED.first, 0));
+    assert_eq!(inherited_pause(Moment(7), 0), (RETRY_PARKED.first, 0));
     for earlier in (0..2_000_000).step_by(997) {
-        let (pause, failures) = inherited_pause(earlier);
+        let (pause, failures) = inherited_pause(Moment(7), earlier);
         assert!((RETRY_PARKED.first..=RETRY_PARKED.longest).contains(&pause), "{earlier}");
         assert!(RETRY_PARKED.pause(failures + 1) >= pause, "{earlier}");
     }

@@ -8,7 +8,7 @@ use twinrun_proto::atomic::loan::{Parties, Signal};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Proof, Proven};
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId, TrackedSend};
-use twinrun_proto::{Seal, Sealed, ShardId};
+use twinrun_proto::{Entity, Seal, Sealed, ShardId};
 
 use crate::out::Caller;
 
@@ -69,4 +69,18 @@ pub enum StreamMessage {
     Flooded,
     /// Requests for loans, recalls and invitations.
     Loans(Sealed<Vec<(Parties, Signal)>>),
+    /// These entities of the sender are far behind with their sends.
+    FarBehind(Vec<Entity>),
+    /// Follows the offers on their link, with the time on the asker's clock. Its answer shows that
+    /// they are no longer on their way.
+    Ping(u64),
+    Pong(u64),
+}
+
+impl Envelope {
+    /// Whether it may be large or one of very many, or must not pass those that are.
+    pub fn is_bulk(&self) -> bool {
+        use StreamMessage::*;
+        !matches!(self.message, Receipt(..) | Gap | Pong(_) | Flooded | FarBehind(_))
+    }
 }

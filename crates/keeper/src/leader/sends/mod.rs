@@ -39,9 +39,10 @@ pub use self::messages::{Envelope, StreamMessage};
 pub use self::outbox::Outbox;
 pub use self::replies::Owed;
 use self::replies::{Known, Replies};
-use super::budget::Budget;
+use super::budget::{Budget, Receiver};
 use super::proposal::Proposal;
 use super::queues::Queues;
+use super::timing::LOAD_WINDOW;
 use super::until_proven::UntilProven;
 use crate::Map;
 use crate::env::Env;
@@ -61,6 +62,7 @@ pub struct Sends {
     speakers: Map<ShardId, NodeId>,
     /// The last entry whose batches are announced.
     announced: u64,
+    check_backlogs_at: Moment,
 }
 
 impl Sends {
@@ -80,6 +82,7 @@ impl Sends {
             queued: UntilProven::default(),
             speakers: Map::default(),
             announced: 0,
+            check_backlogs_at: Moment::default(),
         })
     }
 
@@ -131,13 +134,7 @@ impl Sends {
                 outbox.handle_receipt(now, &receipt, proposal);
                 self.inquiries.note_committed(committed.0, committed.1);
                 if outbox.is_current(&receipt.statement) {
-                    self.replies.note_ended(
-                        now,
-                        committed,
-                        Some((&receipt, &told)),
-                        (budget, proposal),
-                        out,
-                    );
+                    self.replies.note_ended(now, committed, Some((&receipt, &told)), budget, out);
                 }
             }
             Report(report) if report.is_valid(report.proof.place.shard) => {
@@ -145,6 +142,11 @@ impl Sends {
             }
             Loans(signals) => queues.loans.add_signals(signals),
             Flooded => budget.brake.note_flooded_receiver(now),
+            FarBehind(entities) => {
+                budget.far_behind.note(now, entities.into_iter().map(Receiver::Entity))
+            }
+            Ping(asked) => outgoing.push(Outgoing::Answer { to: from, message: Pong(asked) }),
+            Pong(asked) => outbox.handle_pong(now, from, Moment(asked)),
             Gap => outbox.handle_gap(from, outgoing),
             Receipt(..) | Report(_) => {
                 tracing::warn!(shard = %self.shard, "a receipt fails its proof")
@@ -160,8 +162,7 @@ impl Sends {
 
     /// Tells every shard that has been in touch that this one is flooded.
     pub fn warn_senders(&mut self, out: &mut Out) {
-        let warn = |&to| Outgoing::Answer { to, message: StreamMessage::Flooded };
-        self.outgoing.extend(self.speakers.keys().map(warn));
+        self.tell_senders(&StreamMessage::Flooded);
         self.flush(out);
     }
 
@@ -210,7 +211,6 @@ impl Sends {
         now: Moment,
         owed: Owed,
         tables: &mut Tables,
-        proposal: &mut Proposal,
         out: &mut Out,
     ) -> Result<(), Damaged> {
         let known = |send: OutstandingKey| {
@@ -224,7 +224,7 @@ impl Sends {
                 None => Known::Settled,
             })
         };
-        self.replies.repeat(now, owed, known, proposal, out)
+        self.replies.repeat(now, owed, known, out)
     }
 
     pub fn poll(
@@ -236,13 +236,34 @@ impl Sends {
     ) -> Result<(), Damaged> {
         let now = env.now.moment;
         self.replies.poll(now, budget);
+        self.replies.recall(env, tables, proposal)?;
         self.outbox.probe_forgotten_streams(&env.view, proposal);
-        self.outbox.poll(now, proposal);
+        self.outbox.poll(now, proposal, &mut self.outgoing);
+        if now >= self.check_backlogs_at {
+            self.check_backlogs(env, queues, budget);
+        }
         self.inquiries.poll(now, &env.view.slots, tables, &mut self.outgoing)?;
         self.inbox.poll(now, tables, queues)?;
         proposal.accept_overdue(now);
         self.flush(out);
         Ok(())
+    }
+
+    /// Finds the receivers that are far behind, and tells those who send to them.
+    fn check_backlogs(&mut self, env: &Env, queues: &mut Queues, budget: &mut Budget) {
+        let now = env.now.moment;
+        self.check_backlogs_at = now + LOAD_WINDOW;
+        let shards = self.outbox.far_behind(now, env.config.tuning.open_invocations);
+        budget.far_behind.note(now, shards.into_iter().map(Receiver::Shard));
+        let entities = queues.far_behind(now);
+        if !entities.is_empty() {
+            self.tell_senders(&StreamMessage::FarBehind(entities));
+        }
+    }
+
+    fn tell_senders(&mut self, message: &StreamMessage) {
+        let tell = |&to| Outgoing::Answer { to, message: message.clone() };
+        self.outgoing.extend(self.speakers.keys().map(tell));
     }
 
     pub fn next_wake(&self, now: Moment) -> Moment {

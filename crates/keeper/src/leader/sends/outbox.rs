@@ -19,12 +19,16 @@ use twinrun_shard::sends::Sending;
 
 use super::guesses::LARGEST_GUESS_BYTES;
 use super::messages::{Outgoing, StreamMessage};
+use crate::leader::budget::LargeBacklogs;
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{ACKNOWLEDGE_EVERY, ACKNOWLEDGE_UNFINISHED_AFTER, OFFER_AGAIN};
 
 /// How much a stream may have on its way. It bounds what a burst adds to one of its receiver's entries.
-const WINDOW_SENDS: u64 = 1024;
+const WINDOW_SENDS: u64 = 8192;
 const WINDOW_BYTES: usize = limits::BATCH_BYTES;
+/// A larger window is not offered again while it may still be on its way, or a slow link would fill
+/// with copies of it.
+const CHEAP_WINDOW_BYTES: usize = 4 << 10;
 
 pub struct Outbox {
     epoch: Epoch,
@@ -36,6 +40,7 @@ pub struct Outbox {
     probed: Option<u64>,
     /// A split's child that has no charter. Its stream may yet be deleted, so none of it may leave.
     withheld: Option<ShardId>,
+    backlogs: LargeBacklogs<ShardId>,
 }
 
 struct Stream {
@@ -56,13 +61,26 @@ struct Stream {
     acknowledge_at: Moment,
     offer_again_at: Moment,
     silences: u32,
+    /// When the window last moved on or was started afresh.
+    moved_at: Moment,
+    /// How many have been sent since then.
+    pings: u32,
+    /// A ping from after that has been answered, so the first batch has arrived or is lost.
+    is_off_the_link: bool,
     /// Every offer behind a lost one reports the gap, and one repeat of the window answers them all.
     has_filled_gap: bool,
 }
 
 impl Outbox {
     pub fn new(epoch: Epoch) -> Self {
-        Self { epoch, streams: BTreeMap::new(), due: Moment::NEVER, probed: None, withheld: None }
+        Self {
+            epoch,
+            streams: BTreeMap::new(),
+            due: Moment::NEVER,
+            probed: None,
+            withheld: None,
+            backlogs: LargeBacklogs::default(),
+        }
     }
 
     /// Begins a new epoch. It must be the first thing that a leader logs.
@@ -156,6 +174,7 @@ impl Outbox {
         });
         stream.window.push_back(batch);
         if stream.offer_again_at == Moment::NEVER {
+            (stream.moved_at, stream.pings, stream.is_off_the_link) = (now, 0, false);
             stream.offer_again_at = now + OFFER_AGAIN.pause(stream.silences);
             self.due = self.due.min(stream.offer_again_at);
         }
@@ -218,6 +237,7 @@ impl Outbox {
         }
         if stream.window.len() < before {
             (stream.silences, stream.has_filled_gap) = (0, false);
+            (stream.moved_at, stream.pings, stream.is_off_the_link) = (now, 0, false);
             stream.offer_again_at =
                 if stream.window.is_empty() { Moment::NEVER } else { now + OFFER_AGAIN.first };
             stream.acknowledge_at = stream.acknowledge_at.min(now + ACKNOWLEDGE_EVERY);
@@ -246,6 +266,18 @@ impl Outbox {
         stream.announced.clear();
         if !std::mem::replace(&mut stream.has_filled_gap, true) {
             outgoing.extend(stream.window.iter().map(|batch| stream.offer(batch)));
+        }
+    }
+
+    /// If the receiver has the first batch, its receipt is given the usual time from now.
+    pub fn handle_pong(&mut self, now: Moment, to: ShardId, asked: Moment) {
+        if let Some(stream) = self.streams.get_mut(&to)
+            && asked > stream.moved_at
+            && !stream.window.is_empty()
+            && !std::mem::replace(&mut stream.is_off_the_link, true)
+        {
+            stream.offer_again_at = now + OFFER_AGAIN.first;
+            self.due = self.due.min(stream.offer_again_at);
         }
     }
 
@@ -278,7 +310,14 @@ impl Outbox {
 
     /// How many sends wait behind their streams' windows.
     pub fn backlog(&self) -> usize {
-        self.streams.values().map(|it| it.next.saturating_sub(it.offered) as usize).sum()
+        self.streams.values().map(Stream::backlog).sum()
+    }
+
+    /// The receivers for which more than `large` have waited there for some time.
+    pub fn far_behind(&mut self, now: Moment, large: usize) -> Vec<ShardId> {
+        let Self { backlogs, streams, .. } = self;
+        streams.values().filter(|it| it.backlog() > large).for_each(|it| backlogs.note(now, it.to));
+        backlogs.lasting(now, |to| streams[to].backlog() > large)
     }
 
     /// Whether that shard has taken any batch that this leader has offered.
@@ -293,14 +332,17 @@ impl Outbox {
         })
     }
 
-    pub fn poll(&mut self, now: Moment, proposal: &mut Proposal) {
+    pub fn poll(&mut self, now: Moment, proposal: &mut Proposal, outgoing: &mut Vec<Outgoing>) {
         if now < self.due {
             return;
         }
         self.due = Moment::NEVER;
         for stream in self.streams.values_mut() {
             if stream.offer_again_at <= now {
-                stream.start_over(proposal);
+                match stream.is_off_the_link || stream.window_bytes <= CHEAP_WINDOW_BYTES {
+                    true => stream.start_over(proposal),
+                    false => outgoing.push(stream.ping(now)),
+                }
             }
             // Those that are nearly due go along, so that a quiet shard logs one entry for them all.
             if stream.acknowledge_at <= now + ACKNOWLEDGE_EVERY / 2 {
@@ -330,12 +372,27 @@ impl Stream {
             acknowledge_at: Moment::NEVER,
             offer_again_at: Moment::NEVER,
             silences: 0,
+            moved_at: Moment::default(),
+            pings: 0,
+            is_off_the_link: false,
             has_filled_gap: false,
         }
     }
 
     fn offer(&self, batch: &Proven<Batch>) -> Outgoing {
         Outgoing::Offer { silences: self.silences, batch: Box::new(batch.clone()) }
+    }
+
+    fn ping(&mut self, now: Moment) -> Outgoing {
+        // Only pings try the other ways to the receiver, so that new offers are still sent once.
+        let silences = self.pings;
+        self.pings = self.pings.wrapping_add(1);
+        self.offer_again_at = now + OFFER_AGAIN.pause(self.pings);
+        Outgoing::Ask { to: self.to, silences, message: StreamMessage::Ping(now.0) }
+    }
+
+    fn backlog(&self) -> usize {
+        self.next.saturating_sub(self.offered) as usize
     }
 
     fn window_sends(&self) -> u64 {

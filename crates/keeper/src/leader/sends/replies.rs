@@ -4,6 +4,7 @@
 //! receipts, mostly from the receivers themselves. Failing those, the outcome is asked of the log
 //! again once the sending shard's replicas know the answer.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
@@ -18,12 +19,14 @@ use twinrun_proto::proof::{Concluded, End, EntryProof, Proven, Reading, Statemen
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::time::Date;
 use twinrun_proto::{Entity, InvocationId, Moment, Seal, ShardId, prefetch};
+use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::OutstandingKey;
-use twinrun_shard::sends::sends_of;
+use twinrun_shard::sends::{recall_bytes, sends_of};
 
 use super::awaited::Awaited;
 use super::messages::Waiters;
+use crate::env::Env;
 use crate::leader::budget::{Budget, Permit};
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{FORGET_REPLY_AFTER, SWEEP_REPLIES_EVERY, WAITING_REPLY_COUNTS_FOR};
@@ -71,6 +74,8 @@ pub struct Replies {
     waiting: Map<InvocationId, Waiting>,
     /// By receiver.
     awaited: Map<ShardId, Awaited<(InvocationId, Option<Caller>)>>,
+    /// The callers whose outcomes are to be asked of the log again.
+    recalls: VecDeque<(Asker, Entity, KeyId)>,
     sweep_at: Moment,
     /// What the entry that is being acted on has to say.
     bundler: Bundler<ClientId>,
@@ -79,8 +84,8 @@ pub struct Replies {
 
 impl Replies {
     pub fn new(faults: Faults) -> Self {
-        let (waiting, awaited, sweep_at, bundler) = Default::default();
-        Self { waiting, awaited, sweep_at, bundler, faults }
+        let (waiting, awaited, recalls, sweep_at, bundler) = Default::default();
+        Self { waiting, awaited, recalls, sweep_at, bundler, faults }
     }
 
     /// For an invocation that has just ended. It takes the permit if the caller has sends to wait for.
@@ -116,7 +121,6 @@ impl Replies {
         now: Moment,
         Owed { outcome, entity, date, askers }: Owed,
         mut known: impl FnMut(OutstandingKey) -> Result<Known<'a>, Damaged>,
-        proposal: &mut Proposal,
         out: &mut Out,
     ) -> Result<(), Damaged> {
         let Concluded { id, ref conclusion, ref sends } = outcome.0;
@@ -151,7 +155,7 @@ impl Replies {
             earlier.askers.extend(waiting.askers);
             earlier.repeats.extend(waiting.repeats);
         } else if pending.is_empty() {
-            waiting.finish(id, proposal);
+            waiting.finish(id, &mut self.recalls);
         } else {
             waiting.sends_left = pending.len();
             for OutstandingKey { to, position } in pending {
@@ -192,7 +196,7 @@ impl Replies {
         now: Moment,
         (to, positions): (ShardId, &Positions),
         receipt: Option<(&Proven<Receipt>, &Positions)>,
-        (budget, proposal): (&mut Budget, &mut Proposal),
+        budget: &mut Budget,
         out: &mut Out,
     ) {
         let Some(awaited) = self.awaited.get_mut(&to) else { return };
@@ -216,12 +220,32 @@ impl Replies {
                     budget.release([permit]);
                     budget.load.note_finished(now - waiting.since);
                 }
-                entry.remove().finish(id, proposal);
+                entry.remove().finish(id, &mut self.recalls);
             }
         });
         if let Some((receipt, _)) = receipt {
             out.give_receipt(untold, receipt);
         }
+    }
+
+    /// Logs recalls as far as there is room for their answers, which list every bounce.
+    pub fn recall(
+        &mut self,
+        env: &Env,
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+    ) -> Result<(), Damaged> {
+        while self.can_recall(env, proposal)
+            && let Some((asker, entity, key)) = self.recalls.pop_front()
+        {
+            proposal.questions.push(asker, recall_bytes(tables, key)?);
+            proposal.push(Item::recall(entity, key, Seal::default()));
+        }
+        Ok(())
+    }
+
+    pub fn can_recall(&self, env: &Env, proposal: &Proposal) -> bool {
+        !self.recalls.is_empty() && proposal.questions.has_room(env)
     }
 
     pub fn poll(&mut self, now: Moment, budget: &mut Budget) {
@@ -302,11 +326,10 @@ impl Waiting {
         }
     }
 
-    fn finish(self, id: InvocationId, proposal: &mut Proposal) {
-        for asker in self.askers.into_iter().filter(|_| self.needs_recall) {
-            proposal.questions.push(asker, 0);
+    fn finish(self, id: InvocationId, recalls: &mut VecDeque<(Asker, Entity, KeyId)>) {
+        if self.needs_recall {
             let key = KeyId { id, date: self.date };
-            proposal.push(Item::recall(self.entity.clone(), key, Seal::default()));
+            recalls.extend(self.askers.into_iter().map(|asker| (asker, self.entity.clone(), key)));
         }
     }
 }

@@ -54,6 +54,10 @@ enum Event {
     Proven(u64, u64),
     /// A receipt shows this much taken, and this much committed.
     Receipt(u64, u64),
+    /// A batch of one large send is proven.
+    Large(u64),
+    /// The answer to the ping of this millisecond.
+    Pong(u64),
     Restated,
     Gap,
     NewLeader,
@@ -84,13 +88,19 @@ fn play(events: &[Event]) -> String {
                     &mut proposal,
                 )
             }
+            Event::Large(first) => {
+                let batch = batch(first, 1, &"x".repeat(10_000));
+                let seal = batch.seal();
+                outbox.offer(now, prove(index, batch), seal, &mut proposal, &mut outgoing)
+            }
+            Event::Pong(ms) => outbox.handle_pong(now, STREAM.to, Moment(1000 * ms)),
             Event::Restated => outbox.note_restated(STREAM.to, &mut proposal),
             Event::Gap => outbox.handle_gap(STREAM.to, &mut outgoing),
             Event::NewLeader => outbox.handle_new_leader(STREAM.to, &mut proposal, &mut outgoing),
             Event::Ms(ms) => {
                 now = now + Duration::from_millis(ms);
                 story.push(format!("{ms} ms"));
-                outbox.poll(now, &mut proposal);
+                outbox.poll(now, &mut proposal, &mut outgoing);
             }
         }
         story.extend(outgoing.drain(..).map(|it| match it {
@@ -100,6 +110,7 @@ fn play(events: &[Event]) -> String {
             Outgoing::Ask { message: StreamMessage::Announcement(batch, _), .. } => {
                 format!("announce {}", batch.first)
             }
+            Outgoing::Ask { message: StreamMessage::Ping(_), .. } => "ping".into(),
             other => format!("{other:?}"),
         }));
         story.extend(proposal.take().into_iter().flat_map(|(entry, _)| entry.items()).map(|it| {
@@ -125,8 +136,8 @@ fn an_outbox_paces_repeats_and_acknowledges_its_batches() {
         ),
         (&[Proven(0, 1), Receipt(1, 0), Ms(50), Ms(50)], "offer 0, 50 ms, 50 ms, ack 1"),
         (
-            &[Proven(0, 1024), Proven(1024, 1), Receipt(1024, 0), Proven(1024, 1), Restated],
-            "offer 0, restate 1024, offer 1024",
+            &[Proven(0, 8192), Proven(8192, 1), Receipt(8192, 0), Proven(8192, 1), Restated],
+            "offer 0, restate 8192, offer 8192",
         ),
         (
             &[Proven(0, 1), Ms(199), Ms(1), Proven(0, 1), Restated],
@@ -138,6 +149,17 @@ fn an_outbox_paces_repeats_and_acknowledges_its_batches() {
     for (events, expected) in stories {
         assert_eq!(play(events), expected);
     }
+}
+
+#[test]
+fn a_large_window_is_offered_again_only_once_it_is_off_the_link() {
+    use Event::*;
+
+    let events =
+        [Large(0), Ms(200), Ms(999), Pong(200), Ms(200), Large(0), Restated, Pong(1199), Ms(1000)];
+    let expected =
+        "offer 0, 200 ms, ping, 999 ms, ping, 200 ms, restate 0, offer 0 again, 1000 ms, ping";
+    assert_eq!(play(&events), expected);
 }
 
 #[test]
