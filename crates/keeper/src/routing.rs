@@ -139,6 +139,16 @@ impl PeerMessage {
         }
     }
 
+    /// Whether it must keep its place among its shard's appends.
+    pub fn is_in_log_order(&self) -> bool {
+        match &self.0 {
+            Peer::Replica(_, message) => message.is_in_log_order(),
+            // It must feel the delay that they do.
+            Peer::Probe(..) => true,
+            _ => false,
+        }
+    }
+
     /// Whether it is part of a stream of sends or of a snapshot, which other messages may pass.
     pub fn is_bulk(&self) -> bool {
         match &self.0 {

@@ -43,6 +43,11 @@ impl Packet {
         packet
     }
 
+    /// Whether it is an append, or is of use only after those that were sent before it.
+    pub fn is_in_log_order(&self) -> bool {
+        matches!(self.message.body, Body::Append { .. } | Body::TimeoutNow(_) | Body::Abdicate)
+    }
+
     pub fn is_of_an_election(&self) -> bool {
         matches!(self.message.body, Body::RequestVote(_) | Body::Vote { .. } | Body::TimeoutNow(_))
     }
@@ -160,6 +165,8 @@ pub enum Body {
         replica: ReplicaId,
         restarts: u64,
     },
+    /// A heartbeat that says nothing of the log, and so may pass the appends that are on their way.
+    Pulse,
 }
 
 impl Body {

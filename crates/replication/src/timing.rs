@@ -14,6 +14,8 @@ pub const BUSY_PATIENCE: Duration = ms(150);
 /// A leader with no work for this long turns quiet, so that an idle cluster costs next to nothing.
 pub const QUIET_AFTER: Duration = ms(2000);
 pub const QUIET_BEAT: Duration = ms(200);
+/// A follower that has been silent for this long may be waiting for a large append on a slow link.
+pub const PULSE_AFTER: Duration = ms(100);
 /// A follower whose disk keeps it from acknowledging still answers this often, to show that it lives.
 pub const ACK_EVERY: Duration = ms(20);
 

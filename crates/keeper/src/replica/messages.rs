@@ -23,6 +23,10 @@ pub enum ReplicaMessage {
 }
 
 impl ReplicaMessage {
+    pub fn is_in_log_order(&self) -> bool {
+        matches!(self, Self::Log(packet) if packet.is_in_log_order())
+    }
+
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Chunk(_))
     }

@@ -168,7 +168,7 @@ impl Consensus {
         self.outputs.push_back(Output::Send(to, message));
     }
 
-    /// Returns whether the message is an append that shows its sender to be the leader.
+    /// Returns whether the message shows its sender to be the leader.
     pub fn handle(&mut self, from: NodeId, Message { term, body, entries }: Message) -> bool {
         if term > self.term() {
             self.enter_term(term);
@@ -179,6 +179,7 @@ impl Consensus {
                 return self.accepts_elections(from, &elections)
                     && self.handle_append(from, after, round, entries);
             }
+            Body::Pulse => return is_current && self.follower.leader == Some(from),
             // The term of the answer deposes the sender.
             Body::Append { .. } => {
                 self.send(from, Body::Ack(self.me, self.follower.ack(&self.log)))

@@ -18,7 +18,8 @@ use crate::log::Reader;
 use crate::membership::ReplicaId;
 use crate::message::{Body, Fitness, Piggyback};
 use crate::timing::{
-    BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, QUIET_AFTER, QUIET_BEAT, SUCCESSOR_SILENCE,
+    BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, PULSE_AFTER, QUIET_AFTER, QUIET_BEAT,
+    SUCCESSOR_SILENCE,
 };
 use crate::{Log, Membership, entry};
 
@@ -275,6 +276,11 @@ impl Leading {
             let watch = self.watch(now, peer);
             watch.was_sent_entries |= has_sent;
             let needs_beat = is_beat && !std::mem::take(&mut watch.was_sent_entries);
+            let is_silent =
+                is_beat && watch.silent_since().is_some_and(|since| now - since >= PULSE_AFTER);
+            if is_silent && consensus.progress(peer).is_some_and(|it| it.sent > it.durable) {
+                consensus.send(peer, Body::Pulse);
+            }
             if needs_beat || is_beat && !has_sent && self.repeat_after.is_some() {
                 consensus.replicate(peer, 0, read)?;
             }

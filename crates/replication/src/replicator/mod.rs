@@ -691,7 +691,7 @@ impl Replicator {
             match output {
                 Output::Send(to, message) => {
                     let piggyback = match (&message.body, &self.leading) {
-                        (Body::Append { .. }, Some(leading)) => {
+                        (Body::Append { .. } | Body::Pulse, Some(leading)) => {
                             leading.piggyback(to, &self.consensus, &self.placement)
                         }
                         (Body::Ack(..), _) => {

@@ -13,7 +13,10 @@ use super::{KeeperMessage, Network};
 use crate::lane::Delivery;
 
 /// Between keepers, the channel of a message that its reader must decode to know whom it is for.
+/// The link sends it before all others.
 const UNSORTED: u16 = 0;
+/// The channels with this bit carry appends.
+const LOG_CHANNELS: u16 = BULK_CHANNELS / 2;
 
 pub(crate) struct Source {
     party: Party,
@@ -29,10 +32,11 @@ pub(super) enum Party {
     Worker(NodeId),
 }
 
-/// Each shard has two channels, so that its sends and snapshots hold up no vote or heartbeat. The
+/// Each shard has three channels, so that appends, sends and snapshots hold up no vote or heartbeat. The
 /// directory's few messages are left unsorted, as its number is beyond those that have channels.
 pub(super) fn channel_of(message: &PeerMessage) -> u16 {
-    match message.shard().filter(|shard| shard.0 < BULK_CHANNELS / 2) {
+    match message.shard().filter(|shard| shard.0 < LOG_CHANNELS - 1) {
+        Some(shard) if message.is_in_log_order() => LOG_CHANNELS | (shard.0 + 1),
         Some(shard) if message.is_bulk() => BULK_CHANNELS | (shard.0 + 1),
         Some(shard) => shard.0 + 1,
         None => UNSORTED,
@@ -40,7 +44,7 @@ pub(super) fn channel_of(message: &PeerMessage) -> u16 {
 }
 
 fn lane_of(router: &Router, channel: u16) -> Option<u16> {
-    (channel & !BULK_CHANNELS).checked_sub(1).map(|shard| router.lane_of(ShardId(shard)))
+    (channel % LOG_CHANNELS).checked_sub(1).map(|shard| router.lane_of(ShardId(shard)))
 }
 
 impl Source {
