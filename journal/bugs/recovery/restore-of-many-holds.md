@@ -8,3 +8,5 @@ With 700,000 that took 146 s, and with 400,000 plain effects 7 s. It ends by its
 **Likely cause,** by reading. A restore makes every hold ready at once, a leader starts all ready entities in one step, and a resumed run takes no room.
 
 **Not tried.** Resumed holds could wait for room like other work. There is no test, as the cause is not confirmed and the real case takes minutes.
+
+**Closed** in 0.5. A resumed send takes a permit from [the budget](../../design/budget.md), so 1,024 run at a time (`sends_whose_holds_are_all_ready_resume_only_as_the_budget_allows`). The real case was not run again.

@@ -16,3 +16,5 @@ after their cause ended. Before the fix all ran within 24 s, but a change of lea
 Sends that are parked in great numbers at one time still start with short pauses, and slow the shard's other sends until those have grown.
 
 **Test.** `many_parked_sends_are_tried_a_few_at_a_time_and_all_within_a_minute`, in the keeper's `leader::tests`. The time that the lines took shows only on real processes, and has no test.
+
+**Closed** in 0.5. Beyond the first 1,000, the times go by the clock and not from the election, so each leader goes on at another row. The test is now `parked_sends_are_tried_within_a_minute_although_leaders_change`.

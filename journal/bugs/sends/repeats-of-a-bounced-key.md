@@ -13,3 +13,5 @@
 **What is left.** Repeats that already wait when the sends bounce are answered without being counted. 600 of them caused two elections and a stall of 1.5 s. That has no test.
 
 **Test.** `the_size_of_a_recall_includes_the_reasons_of_its_bounces` in `crates/shard/src/tests/sends.rs`.
+
+**Closed** in 0.5. Repeats that wait are now counted by the size of their answers too, and are logged as there is room. The real case was not run again.
