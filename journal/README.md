@@ -70,6 +70,7 @@ Each file is named after its symptom.
 - [Opening the data of release 0.1](design/migration.md)
 - [What a move does to elections](design/moves-and-elections.md)
 - [The whole cluster on one host](design/one-host.md)
+- [One budget for a shard's work](design/budget.md)
 - [Refusing an overload](design/overload.md)
 - [Prior work: what we take and what we reject](design/prior-work.md)
 - [One path for everything that leaves a shard](design/proofs.md)

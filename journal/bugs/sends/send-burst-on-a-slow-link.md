@@ -9,3 +9,5 @@ Spread over 100 s, the same timers failed no read. At 100 Mbit/s, 240,000 timers
 Acknowledgements wait behind that for over a second, so leaders step down, and each new one offers every window again.
 
 **Why it is open.** The cure is flow control for each link, with a small probe in place of a repeated window. That changes the path of every transfer, and none was built. It has no test.
+
+**In 0.5** links are shared fairly, and a ping replaces the repeated window. Far fewer calls fail, but [elections remain](../../design/budget.md#a-burst-on-a-slow-link).
