@@ -20,6 +20,9 @@ const FIRST_BACKOFF: Duration = Duration::from_secs(5);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
 /// A disk is only as slow as its quickest sync in this long, so that one hiccup moves no leader.
 const SYNC_MEMORY: Duration = Duration::from_millis(400);
+/// A single sync counts once it has taken this long. Saving a large store can hold one up for half as long,
+/// and the two followers prove entries meanwhile.
+const HUNG_SYNC: Duration = Duration::from_millis(1200);
 /// Stalls and peaks of delay count against a process for this long.
 const STALL_MEMORY: Duration = Duration::from_secs(3);
 /// Fewer stalls than this say little of the next.
@@ -157,6 +160,6 @@ impl Fitness {
     /// How long a sync takes here. Whether that is slow depends on what it takes elsewhere.
     fn sync_time(&self) -> Duration {
         let quickest = self.quickest_sync.0.min(self.quickest_sync.1);
-        if self.longest_wait > SYNC_MEMORY { self.longest_wait } else { quickest }
+        if self.longest_wait > HUNG_SYNC { self.longest_wait } else { quickest }
     }
 }
