@@ -14,3 +14,5 @@ A hand-over loses nothing, so the rule stays.
 
 **Test.** `known_issue_load_on_large_states_moves_no_leader` puts that load on real processes. It is expected to fail and may also pass, as that depends on the disk. With states of 1,000 bytes it passed 3 of 3 runs on the same host.
 The simulator cannot show it, as its stores do not share a device with its log.
+
+**Narrowed.** One slow sync [now counts only after 1.2 s](../../design/slow-leaders.md). One run of five still moved a leader, and I did not read its logs.

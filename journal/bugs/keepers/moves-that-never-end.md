@@ -12,3 +12,5 @@
 
 **Why two are open.** No cure was built. A deadline for the demotion would not do, as the change is taken back when a voter is silent for 300 ms. The cure is for each leader to tell the balancer what its move waits for, so that the
 balancer can choose another leaver or newcomer. Until then, stop the slow keeper (`a_drain_ends_once_a_keeper_with_a_slow_disk_is_stopped`), or drain the newcomer.
+
+**Closed.** A slow voter now makes way for the newcomer first, and then replaces the one that leaves. A keeper whose syncs take a second calls itself unfit, and a leader reports a newcomer that it cannot reach. Either move is called off.

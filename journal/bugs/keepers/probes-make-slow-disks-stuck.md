@@ -14,3 +14,5 @@ A model that tested [the probe of an idle disk](idle-keeper-hides-hung-disk.md) 
 **Cost.** None is known.
 
 **Test.** `a_ticket_for_no_writes_shares_a_running_sync_but_overtakes_no_write` in `crates/storage/src/tests/log.rs`.
+
+**Closed.** A wait now counts from the end of the sync before it, and that test passes.

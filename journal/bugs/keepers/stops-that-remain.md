@@ -18,6 +18,8 @@ A and B have the same disks and memories in both, apart from how long ago A last
 
 So there is no safe fix in this fault model.
 
+**Closed** for restarts without a reboot: the machine's memory is something that a copied disk cannot take along. See [vote records](../../design/vote-records.md).
+
 ## A keeper that always misjudges logs
 
 Followers refuse a leader whose votes do not bear it out. If that keeper's own check is wrong every time too, it can win again and again.
