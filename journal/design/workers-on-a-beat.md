@@ -1,7 +1,8 @@
 # What workers cost on a beat
 
 **The problem.** On `halvard`, workers, mocks and the generator cost about 56, 10 and 9 µs an invocation. For 240,000 a second on 32 cores, the aim was 25, 4 and 4.
-**Lookups now cost a little over half as much, and overload no longer breeds threads. The handler threads gained under a tenth, and the aim is not shown to be met.**
+**Lookups now cost a little over half as much, and overload no longer breeds threads. The handler threads gained under a tenth, and the aim is missed.**
+On 32 quiet cores at 180,000 a second, `d3228c47` cost 44, 5 and 8 with no recorded profile. Handler threads had 36 of the 44, far more than under the stand-in below, and we did not profile them there.
 
 The host was shared, at a load of 80 to 160 on 32 cores, and has no hardware counters. So builds ran side by side, and times compare only within a row.
 No latency here says what a quiet host gives. Builds had thin LTO, 16 codegen units and no recorded profile. Times are µs for each invocation, from each thread's `schedstat`.
@@ -77,6 +78,7 @@ A kernel timer that is set before each batch would spare the looks altogether. I
 | --- | --- |
 | The thread of effects naps for a twentieth of the bank's time | A third fewer wakings and the same time: 30, 32 and 32 against 31, 32 and 31, with half the mix payouts |
 | Keep 128 KiB of finished runs in place of 8 MiB, so that they stay in the cache | 22.9, 26.0, 25.6 and 23.5 against 24.5, 25.3, 26.7 and 23.1 |
+| Copy short pieces inline in place of `memcpy`, and keep one waker for each invocation | 1 to 3% slower in each of six pairs. No line of ours has over 2.5% of a copy's instructions. |
 | Profile the check of containment | It never runs while a build reads what it wrote. The other checks of stored data are a sixth of a copy's instructions. |
 | Let a prelude's worker go on as one of the copies | Not built. It would save 1 µs, and tie each crew to the workers of its preludes, which splits dispatches. |
 | Perform lookups on the handler thread | Not built. It saves two wakings for each batch, and needs a second path through the boundary. |
