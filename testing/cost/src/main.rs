@@ -45,11 +45,16 @@ struct Args {
     /// Also reads one absent entity of each shard in each tick, for an entry with next to nothing
     #[arg(long)]
     lone_reads: bool,
+    /// Leaves out the thread that touches fresh memory ahead of the lanes, which valgrind cannot run
+    #[arg(long)]
+    no_headroom: bool,
 }
 
 fn main() {
-    let Args { mix, per_entry, warmup, ticks, workers, lone_reads } = Args::parse();
-    twinrun_sdk::Allocator::keep_headroom().unwrap();
+    let Args { mix, per_entry, warmup, ticks, workers, lone_reads, no_headroom } = Args::parse();
+    if !no_headroom {
+        twinrun_sdk::Allocator::keep_headroom().unwrap();
+    }
     let mut cluster = Cluster::new(workers);
     for nth in 0..workers {
         let join = AdminAsk::Directory(Change::Join(cluster::node(Role::Worker, nth)));
