@@ -46,5 +46,6 @@ Each of three keepers could send 20 Mbit/s, through a `tbf` queue of 50 ms. On 1
 | Pulses, and a channel for appends apart from votes | 87 | 57 | 69 |
 
 We took the offers for the bulk, and that was wrong: the log was as large. A follower that waits seconds for one append hears nothing of that shard, and 142 leaders lost their quorum.
-With pulses at most three did. Most of the elections that remain are begun by followers. The likely cause, which is not confirmed, is that a keeper counts as dead after 80 ms without a byte, and TCP takes longer than that to recover from the queue's drops.
-With a queue of 2 s in place of drops, there were 79 new leaders in 43 s. Patience that grows with the socket's round trip was not tried.
+With pulses at most three did. Most of the elections that remain are begun by followers. One cause is that a keeper counts as dead after 80 ms without a byte, and TCP takes longer than that to recover from the queue's drops.
+With a queue of 2 s in place of drops, there were 79 new leaders in 43 s. With 800 ms of patience there were 34 in 105 s, most of them after a leader stepped down: that build also keeps a slow leader out of the lead, and here every leader was slow.
+So much patience would slow every failover. Patience that grows with the socket's round trip was not tried.
