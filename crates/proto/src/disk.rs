@@ -258,6 +258,22 @@ pub trait Store: Send {
     /// The same, for rows that are about to be written.
     fn warm_for_write(&mut self, _table: Table, _hashes: &[u64]) {}
 
+    /// Whether the lookup of a new ID often waits for the disk, so that IDs should be fetched first.
+    fn reads_often(&self) -> bool {
+        false
+    }
+
+    /// Has other threads look these keys up, and returns a ticket. Reading the keys gives the same
+    /// answers at any time, but waits for no disk once [`Store::fetched`] has reached that ticket.
+    fn fetch(&mut self, _keys: &[(Table, Key)]) -> u64 {
+        0
+    }
+
+    /// The ticket up to which all fetches have ended. The lane is woken when this can advance.
+    fn fetched(&mut self) -> u64 {
+        0
+    }
+
     /// Up to `limit` rows of [`Table::Metadata`] whose keys are in `keys`, in key order.
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged>;
 

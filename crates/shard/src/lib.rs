@@ -18,6 +18,7 @@ mod head;
 pub mod history;
 mod in_place;
 mod keys;
+mod lookahead;
 pub mod migration;
 mod output;
 mod policies;
@@ -46,6 +47,7 @@ use head::Basis;
 pub use head::Head;
 use in_place::{Decoded, EntryRef, ItemRef};
 pub use keys::{floor_after_restore, paddings_of};
+pub use lookahead::Lookahead;
 use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
 pub use sum::Sum;
@@ -90,6 +92,7 @@ pub struct ShardState {
     salt: Salt,
     is_restored: bool,
     pub tables: Tables,
+    pub lookahead: Lookahead,
     head: Head,
     /// The entries after the head, in order.
     pub pending: VecDeque<Applied>,
@@ -112,7 +115,19 @@ impl ShardState {
         tables.let_store_shed();
         tables.let_store_expire();
         let (salt, is_restored, pending, cached, counting, fork) = Default::default();
-        Self { shard, shape, salt, is_restored, tables, head, pending, cached, counting, fork }
+        Self {
+            shard,
+            shape,
+            salt,
+            is_restored,
+            tables,
+            lookahead: Lookahead::default(),
+            head,
+            pending,
+            cached,
+            counting,
+            fork,
+        }
     }
 
     /// How the cluster began decides its effects' keys, and whether another cluster has used them.

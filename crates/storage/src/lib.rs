@@ -139,7 +139,8 @@ impl Storage {
     }
 
     /// A handle for one lane. `wake` is called, from another thread, when the lane's writes become
-    /// durable, when one of its checkpoints is saved, and when a scan that ran dry has more rows.
+    /// durable, when one of its checkpoints is saved, when a fetch ends, and when a scan that ran dry
+    /// has more rows.
     pub fn lane<W>(&self, wake: W) -> impl Disk + use<W>
     where
         W: Fn() + Send + Sync + 'static,

@@ -44,7 +44,7 @@ pub struct Plan {
     pub has_spare: bool,
     /// Clients also run queries, and set and cancel timers.
     pub has_diaries: bool,
-    /// Clients also use dated keys, which expire.
+    /// Clients also use dated keys, which expire, and some keepers must fetch keys from their disks.
     pub has_tickets: bool,
     /// Clients also make atomic calls, and read several entities at once.
     pub has_purses: bool,

@@ -17,11 +17,13 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::sends::recall_bytes;
 use twinrun_shard::{Tables, WARM_KEYS};
 
+use super::arrivals::Arrivals;
 use super::budget::Budget;
 use super::endings::turn_away;
 use super::key_expiry::{KeyExpiry, too_early};
 use super::padded_keys;
 use super::proposal::Proposal;
+use super::questions::still_running;
 use super::queues::Queues;
 use super::timing::EASE_IN_FOR;
 use super::waiting_calls::WaitingCalls;
@@ -56,8 +58,7 @@ impl EntityAsk {
 
 pub struct Admission {
     took_office: Moment,
-    /// Requests that are yet to be admitted or refused.
-    arrivals: Vec<(Asker, EncodedRequest)>,
+    arrivals: Arrivals,
     expiry: KeyExpiry,
     waiting: WaitingCalls,
 }
@@ -67,14 +68,14 @@ impl Admission {
         let expiry = KeyExpiry::load(env, tables)?;
         Ok(Self {
             took_office: env.now.moment,
-            arrivals: Vec::new(),
+            arrivals: Arrivals::default(),
             expiry,
             waiting: WaitingCalls::default(),
         })
     }
 
     pub fn has_ready(&self, env: &Env, queues: &Queues, budget: &Budget) -> bool {
-        !self.arrivals.is_empty() || self.waiting.has_ready(env, queues, budget)
+        self.arrivals.has_work() || self.waiting.has_ready(env, queues, budget)
     }
 
     pub fn handle(
@@ -101,7 +102,12 @@ impl Admission {
         }
         match ask {
             EntityAsk::Invoke(request) => match check(&request) {
-                Ok(()) => self.arrivals.push((asker, request)),
+                // Not `Overloaded`, which would say of a repeated key that it never started.
+                Ok(()) if self.arrivals.fetching() >= env.config.tuning.open_invocations => {
+                    let message = "too many calls wait for the disk to find their keys".into();
+                    out.reply(asker, Reply::Unavailable { message });
+                }
+                Ok(()) => self.arrivals.push(asker, request),
                 Err(refusal) => out.refuse(asker, request.seal(), *refusal),
             },
             EntityAsk::ReadAll { entities, nonce } => {
@@ -121,7 +127,7 @@ impl Admission {
             }
             EntityAsk::Recall { entity, key, nonce } => {
                 let key @ KeyId { id, .. } = KeyId::of(&entity, &key);
-                if queues.open.contains(id) || self.arrivals.iter().any(|(_, it)| it.id() == id) {
+                if queues.open.contains(id) || self.arrivals.contains(id) {
                     out.reply(asker, still_running());
                 } else {
                     proposal.ask(
@@ -164,8 +170,8 @@ impl Admission {
             out.counters.overloaded += u64::from(matches!(*reply, Reply::Overloaded));
             turn_away(id, (&reply, String::new()), (queues, budget, proposal), out);
         }
-        let count = portion(env.now.moment - self.took_office, self.arrivals.len());
-        let mut rest = self.arrivals.drain(..count);
+        let count = portion(env.now.moment - self.took_office, self.arrivals.poll(env, tables)?);
+        let mut rest = self.arrivals.take(count);
         while rest.len() > 0 {
             let chunk = rest.as_slice().iter().take(WARM_KEYS);
             let keys: SmallVec<[_; WARM_KEYS]> = chunk.map(|(_, it)| it.key_id()).collect();
@@ -269,10 +275,6 @@ fn portion(in_office: Duration, waiting: usize) -> usize {
     } else {
         waiting
     }
-}
-
-pub(super) fn still_running() -> Reply {
-    Reply::Unavailable { message: "this invocation is still running".into() }
 }
 
 fn check(request: &EncodedRequest) -> Result<(), Box<Reply>> {

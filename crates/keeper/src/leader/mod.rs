@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `budget` | Says how much work of each class may be in hand, and whose. |
-//! | `admission` | Checks clients' calls, and answers repeats. `key_expiry` says which keys are too old. |
+//! | `admission` | Checks clients' calls, and answers repeats. `arrivals` has their keys looked up, and `key_expiry` says which are too old. |
 //! | `waiting_calls` | Starts new calls, has a burst wait, and refuses an overload. |
 //! | `queues` | Keeps the open invocations, and starts each entity's runs. |
 //! | `endings` | Turns what comes back from a crew into log items. |
@@ -18,6 +18,7 @@
 //! | `timing` | Every timeout, with its reason. |
 
 mod admission;
+mod arrivals;
 mod budget;
 mod effects;
 mod endings;

@@ -8,8 +8,8 @@ use twinrun_proto::{Entity, InvocationId, Name};
 use twinrun_shard::entry::Item;
 use twinrun_shard::{Tables, paddings_of};
 
-use super::admission::still_running;
 use super::proposal::Proposal;
+use super::questions::still_running;
 use super::queues::Queues;
 use crate::env::Env;
 use crate::out::{Asker, Out};
@@ -31,6 +31,12 @@ pub fn of_request(
         }
     }
     Ok(None)
+}
+
+/// What [`of_request`] will look up.
+pub fn ids(env: &Env, request: &EncodedRequest) -> impl Iterator<Item = KeyId> {
+    let padded = request.idempotency_key().into_iter().flat_map(|key| spellings(env, key));
+    padded.map(|padded| KeyId::of(request.entity(), &padded))
 }
 
 /// Answers a recall or a cancellation whose key is used only under another spelling, and says

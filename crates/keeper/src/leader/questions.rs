@@ -65,3 +65,7 @@ pub fn disk_is_full(env: &Env) -> Reply {
         message: format!("the disk of {} is full", env.view.name_of(env.config.node)),
     }
 }
+
+pub fn still_running() -> Reply {
+    Reply::Unavailable { message: "this invocation is still running".into() }
+}

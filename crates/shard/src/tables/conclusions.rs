@@ -41,7 +41,18 @@ impl Tables {
             && self.conclusion(&entity.to_entity(), id.key_id())?.is_some())
     }
 
-    /// Fetches these keys' rows into the processor's cache together.
+    /// [Fetches](twinrun_proto::disk::Store::fetch) all that the lookups of these keys will read.
+    pub fn fetch_conclusions(&mut self, keys: impl Iterator<Item = KeyId>) -> Result<u64, Damaged> {
+        let mut ids = Vec::from_iter(keys.map(|key| IdRef::new(key, self.hasher)));
+        for at in 0..ids.len() {
+            if self.may_be_kept_for_good(&ids[at])? {
+                ids.push(self.without_date(&ids[at]));
+            }
+        }
+        Ok(self.store.fetch(&Vec::from_iter(ids.iter().map(|id| (id.table(), id.key())))))
+    }
+
+    /// Brings these keys' rows into the processor's cache together.
     pub fn warm_conclusions(&mut self, keys: impl Iterator<Item = KeyId>) {
         let hasher = self.hasher;
         self.warm_ids(keys.map(|key| IdRef::new(key, hasher)));

@@ -11,7 +11,8 @@ use smallvec::{SmallVec, smallvec};
 use twinrun_proto::disk::{Damaged, Key};
 
 use super::dates::Dates;
-use super::locator::Locator;
+use super::disk_locator::DiskLocator;
+use super::locator::{Locator, PREFIX_BITS_MAX};
 use super::run::{BlockStart, Run, RunInfo};
 use super::run_writer::{MERGED_MARGIN_BITS, SPILLED_PREFIX_BITS};
 
@@ -25,8 +26,6 @@ pub const SMALL_RUN_BYTES: u64 = if cfg!(test) { 256 } else { 1 << 20 };
 const REBUILD_SHARE: u64 = 8;
 /// However small the cache, a full bundle mistakes only one absent key in eight. A shard has few.
 pub const SPILLED_PRECISION_MIN: u32 = if cfg!(test) { 8 } else { 26 };
-/// Blocks are fetched ahead for a bundle that mistakes one absent key in 2 to this power, or more.
-const PREFETCH_MARGIN_BITS: u32 = 8;
 /// Bounds what one lookup reads. The block index then takes a byte for every 50 IDs.
 const STRIDE_MAX: u64 = 8;
 /// About what a block takes in its file.
@@ -46,11 +45,13 @@ pub enum Guide {
 }
 
 pub struct Bundle {
-    /// Oldest first. There are several only if they were spilled.
+    /// Oldest first. There are several only if they were spilled, or have a locator on the disk.
     pub runs: Vec<Arc<Run>>,
     guide: Guide,
     /// Of all its runs, if their table is dated.
     pub dates: Option<Dates>,
+    /// In place of a guide. Only the oldest bundle of [`Table::Ids`](twinrun_proto::disk::Table::Ids) may have one.
+    pub disk_locator: Option<Arc<DiskLocator>>,
 }
 
 /// What decides the memory that a bundle's locator and block indexes take.
@@ -60,13 +61,14 @@ pub struct Footprint {
     runs: usize,
     blocks: u64,
     pub is_spilled: bool,
+    is_located_on_disk: bool,
 }
 
 impl Footprint {
     /// An estimate, for a run whose footer has not been read.
-    pub fn of_stored(run: &RunInfo) -> Self {
+    pub fn of_stored(run: &RunInfo, is_located_on_disk: bool) -> Self {
         let blocks = run.footer.start.div_ceil(STORED_BLOCK_BYTES);
-        Self { rows: run.rows, runs: 1, blocks, is_spilled: false }
+        Self { rows: run.rows, runs: 1, blocks, is_spilled: false, is_located_on_disk }
     }
 
     /// The length of its locator's prefixes, if it keeps one, and the stride of its block index.
@@ -77,9 +79,14 @@ impl Footprint {
         let row_bits = self.rows.next_power_of_two().ilog2();
         match row_bits.saturating_sub(precision) {
             _ if self.is_spilled => (Some(precision.max(SPILLED_PRECISION_MIN)), 1),
-            0 => (Some(precision), 1),
+            0 => ((!self.is_located_on_disk).then_some(precision), 1),
             lacking => (None, STRIDE_MAX.min(1 << (lacking - 1))),
         }
+    }
+
+    /// With all of its locator in memory.
+    pub fn wanted_bytes(self) -> u64 {
+        Self { is_located_on_disk: false, ..self }.bytes_at(PREFIX_BITS_MAX)
     }
 
     pub fn bytes_at(self, precision: u32) -> u64 {
@@ -95,7 +102,11 @@ impl Footprint {
 
 impl Bundle {
     pub fn of_one(run: Run, guide: Guide) -> Self {
-        Self { dates: run.dates, runs: vec![Arc::new(run)], guide }
+        Self { dates: run.dates, runs: vec![Arc::new(run)], guide, disk_locator: None }
+    }
+
+    pub fn located_on_disk(runs: Vec<Arc<Run>>, locator: DiskLocator) -> Self {
+        Self { runs, guide: Guide::None, dates: None, disk_locator: Some(Arc::new(locator)) }
     }
 
     /// `parts` are adjacent, oldest first, and spilled.
@@ -106,7 +117,12 @@ impl Bundle {
         });
         let guide = Guide::Spilled(Locator::merge(&locators.collect::<Vec<_>>(), u32::MAX));
         let dates = parts.iter().filter_map(|part| part.dates).reduce(Dates::union);
-        Self { runs: parts.iter().flat_map(|part| part.runs.clone()).collect(), guide, dates }
+        Self {
+            runs: parts.iter().flat_map(|part| part.runs.clone()).collect(),
+            guide,
+            dates,
+            disk_locator: None,
+        }
     }
 
     pub fn footprint(&self) -> Footprint {
@@ -116,6 +132,7 @@ impl Bundle {
             runs: self.runs.len(),
             blocks,
             is_spilled: self.is_spilled(),
+            is_located_on_disk: self.disk_locator.is_some(),
         }
     }
 
@@ -129,16 +146,21 @@ impl Bundle {
     pub fn coarsened(&self, precision: u32) -> Option<Self> {
         let (prefix_bits, stride) = self.footprint().plan(precision);
         let Some(bits) = prefix_bits else {
-            let run = &self.runs[0];
-            let is_finer = self.locator().is_some() || run.stride < stride;
-            return is_finer
-                .then(|| Self::of_one(run.thinned(stride.max(run.stride)), Guide::None));
+            let thinned = |run: &Arc<Run>| Arc::new(run.thinned(stride.max(run.stride)));
+            let is_finer =
+                self.locator().is_some() || self.runs.iter().any(|it| it.stride < stride);
+            return is_finer.then(|| Self {
+                runs: self.runs.iter().map(thinned).collect(),
+                guide: Guide::None,
+                dates: self.dates,
+                disk_locator: self.disk_locator.clone(),
+            });
         };
         let finer = self.locator().filter(|locator| locator.prefix_bits() > bits)?;
         let locator = Locator::merge(&[(finer, self.runs.len())], bits);
         let guide =
             if self.is_spilled() { Guide::Spilled(locator) } else { Guide::Merged(locator) };
-        Some(Self { runs: self.runs.clone(), guide, dates: self.dates })
+        Some(Self { runs: self.runs.clone(), guide, dates: self.dates, disk_locator: None })
     }
 
     fn locator(&self) -> Option<&Locator> {
@@ -151,7 +173,11 @@ impl Bundle {
     /// The runs that may hold a row with this hash.
     #[inline]
     fn runs_of(&self, hash: u64) -> SmallVec<[usize; 2]> {
-        let mut runs = self.locator().map_or_else(|| smallvec![0], |locator| locator.runs_of(hash));
+        let mut runs = match (self.locator(), &self.disk_locator) {
+            (Some(in_memory), _) => in_memory.runs_of(hash),
+            (None, Some(on_disk)) => on_disk.runs_of(hash),
+            (None, None) => smallvec![0],
+        };
         runs.sort_unstable();
         runs.dedup();
         runs
@@ -185,14 +211,21 @@ impl Bundle {
         newest_first.find_map(|run| self.runs[run].get(key).transpose()).transpose()
     }
 
-    /// If many of the lookups will go to the disk, this starts all their reads at once.
     pub fn warm(&self, hashes: &[u64]) {
-        let locator = self.locator().inspect(|locator| locator.warm(hashes));
-        if locator.is_none_or(|locator| locator.margin_bits() <= PREFETCH_MARGIN_BITS) {
-            for &hash in hashes {
-                self.runs_of(hash).into_iter().for_each(|run| self.runs[run].prefetch(hash));
-            }
+        self.locator().inspect(|locator| locator.warm(hashes));
+    }
+
+    /// Has the kernel start the first read of [`Bundle::get`], and does not wait for it.
+    pub fn prefetch(&self, hash: u64) {
+        match &self.disk_locator {
+            Some(locator) => locator.prefetch(hash),
+            None => self.runs_of(hash).into_iter().for_each(|run| self.runs[run].prefetch(hash)),
         }
+    }
+
+    /// How often the lookup of an absent key reads the disk, on average.
+    pub fn vain_reads(&self) -> f64 {
+        self.locator().map_or(1.0, |it| self.rows() as f64 / f64::from(it.prefix_bits()).exp2())
     }
 }
 

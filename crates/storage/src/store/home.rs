@@ -12,6 +12,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Hasher, Table};
 
 use super::bundle::{Bundle, Footprint};
+use super::disk_locator::{DiskLocator, DiskLocatorInfo};
 use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers, PerTable, is_resident};
 use super::merge::Source;
@@ -37,6 +38,8 @@ pub struct Manifest {
     runs: PerTable<Vec<RunInfo>>,
     /// The salt of each run that was linked from another shard's folder, by its ID in this one.
     salts: BTreeMap<u64, u64>,
+    /// Of the oldest runs of [`Table::Ids`].
+    pub disk_locator: Option<DiskLocatorInfo>,
 }
 
 impl Manifest {
@@ -49,10 +52,14 @@ impl Manifest {
         self.salts.get(&run).copied().unwrap_or(run)
     }
 
+    fn file_ids(&self) -> impl Iterator<Item = u64> {
+        self.runs.iter().flatten().map(|run| run.id).chain(self.disk_locator.map(|it| it.id))
+    }
+
     pub fn parse(bytes: &[u8], shard: ShardId) -> Option<Self> {
         // Format 2 ends before the list of history runs, and formats 3 to 5 before that of dated
-        // IDs. A zero is an empty list.
-        let body = [frame::parse(bytes, Self::place(shard))?, &[0; 3]].concat();
+        // IDs. A zero is an empty list, or no locator.
+        let body = [frame::parse(bytes, Self::place(shard))?, &[0; 4]].concat();
         let manifest: Self = postcard::from_bytes(&body).ok()?;
         (OLDEST_FORMAT..=FORMAT).contains(&manifest.format).then_some(manifest)
     }
@@ -120,7 +127,7 @@ impl Home {
         }
         for id in ids {
             let is_needed = match &home.manifest {
-                Some(manifest) => manifest.runs.iter().flatten().any(|run| run.id == id),
+                Some(manifest) => manifest.file_ids().any(|it| it == id),
                 None => !is_missing,
             };
             if is_needed {
@@ -133,11 +140,21 @@ impl Home {
         Ok((home, unused))
     }
 
+    /// Has the runs' own locators loaded in place of the one on the disk.
+    pub fn forget_disk_locator(&mut self) {
+        self.manifest.iter_mut().for_each(|manifest| manifest.disk_locator = None);
+    }
+
     /// Those of the checkpoint's runs that the cache must find room for.
     pub fn footprints(&self) -> impl Iterator<Item = Footprint> {
         let tables = self.manifest.iter().flat_map(|it| Table::ALL.into_iter().zip(&it.runs));
         let searched = tables.filter(|(table, _)| !is_resident(*table));
-        searched.flat_map(|(_, runs)| runs).map(Footprint::of_stored)
+        let located = self.manifest.as_ref().and_then(|it| it.disk_locator).map_or(0, |it| it.runs);
+        searched.flat_map(move |(table, runs)| {
+            let of_run =
+                move |(at, run)| Footprint::of_stored(run, table == Table::Ids && at < located);
+            runs.iter().enumerate().map(of_run)
+        })
     }
 
     /// The saved checkpoint, or an empty store if there is none or it is damaged.
@@ -170,7 +187,12 @@ impl Home {
                     Source::Frozen(changes) => frozen.push(Layer::Frozen(changes)),
                 }
             }
-            *ours = [open_runs(table, &runs, cache)?, frozen].concat();
+            let link = |it: &DiskLocator| {
+                let file = it.file.link_into(&self.dir, volume, recycler).ok()?;
+                Some(DiskLocator::open(Arc::new(file), it.info))
+            };
+            let locator = Layer::disk_locator(theirs).and_then(link);
+            *ours = [open_runs(table, &runs, locator, cache)?, frozen].concat();
         }
         Loaded::of(Layers::new(self.shard, hasher, tables), None, cache)
     }
@@ -178,16 +200,20 @@ impl Home {
     fn load_intact(&self, manifest: &Manifest, cache: &IndexCache) -> Result<Loaded, Damaged> {
         let mut tables: PerTable<Vec<Layer>> = Default::default();
         for ((table, layers), runs) in Table::ALL.into_iter().zip(&mut tables).zip(&manifest.runs) {
-            let runs = runs.iter().map(|info| Ok((info.clone(), self.file_of(info)?)));
-            *layers = open_runs(table, &runs.collect::<Result<Vec<_>, _>>()?, cache)?;
+            let runs = runs.iter().map(|info| Ok((info.clone(), self.file_of(info.id)?)));
+            // A locator that is missing is written again from its runs.
+            let locator = manifest.disk_locator.filter(|_| table == Table::Ids);
+            let locator =
+                locator.and_then(|it| Some(DiskLocator::open(self.file_of(it.id).ok()?, it)));
+            *layers = open_runs(table, &runs.collect::<Result<Vec<_>, _>>()?, locator, cache)?;
         }
         let head = Some(manifest.head.clone());
         Loaded::of(Layers::new(self.shard, manifest.hasher, tables), head, cache)
     }
 
-    fn file_of(&self, info: &RunInfo) -> Result<Arc<RunFile>, Damaged> {
-        let file = self.files.iter().find(|file| file.id == info.id);
-        let missing = || Damaged(format!("{:?} lacks run {:016x}", self.dir, info.id));
+    fn file_of(&self, id: u64) -> Result<Arc<RunFile>, Damaged> {
+        let file = self.files.iter().find(|file| file.id == id);
+        let missing = || Damaged(format!("{:?} lacks run {id:016x}", self.dir));
         file.cloned().ok_or_else(missing)
     }
 
@@ -228,9 +254,14 @@ impl Home {
     pub fn save(&mut self, volume: &Volume, layers: &Layers, head: Bytes) -> Result<(), Closed> {
         let runs = Table::ALL.map(|table| layers.runs(table));
         let infos = runs.each_ref().map(|runs| runs.iter().map(|run| run.info.clone()).collect());
-        let files = runs.iter().flatten().map(|run| (run.file.id, run.file.salt));
-        let salts = files.filter(|(id, salt)| id != salt).collect();
-        let manifest = Manifest { format: FORMAT, hasher: layers.hasher, head, runs: infos, salts };
+        let ids = layers.of(Table::Ids);
+        let locator = Layer::disk_locator(&ids);
+        let files = runs.iter().flatten().map(|run| &run.file).chain(locator.map(|it| &it.file));
+        let files = Vec::from_iter(files.cloned());
+        let linked = files.iter().filter(|file| file.id != file.salt);
+        let salts = linked.map(|file| (file.id, file.salt)).collect();
+        let (hasher, disk_locator) = (layers.hasher, locator.map(|it| it.info));
+        let manifest = Manifest { format: FORMAT, hasher, head, runs: infos, salts, disk_locator };
         let mut bytes = Vec::new();
         frame::append(&mut bytes, Manifest::place(self.shard), &manifest, &[]);
 
@@ -247,7 +278,7 @@ impl Home {
             Ok(())
         })?;
         self.manifest = Some(manifest);
-        self.keep_only(runs.iter().flatten().map(|run| run.file.clone()).collect());
+        self.keep_only(files);
         Ok(())
     }
 
@@ -277,6 +308,7 @@ impl Home {
 fn open_runs(
     table: Table,
     runs: &[(RunInfo, Arc<RunFile>)],
+    locator: Option<DiskLocator>,
     cache: &IndexCache,
 ) -> Result<Vec<Layer>, Damaged> {
     let open = |(info, file): &(RunInfo, Arc<RunFile>)| {
@@ -284,7 +316,13 @@ fn open_runs(
         Ok(Arc::new(cache.admit(table, Run::open(file.clone(), info.clone())?)))
     };
     let mut layers = Vec::new();
-    for some in runs.chunks(RUNS_JOINED_AT_THE_START) {
+    let (located, others) = runs.split_at(locator.as_ref().map_or(0, |it| it.info.runs));
+    if let Some(locator) = locator {
+        let runs = located.iter().map(|run| Ok(open(run)?.runs[0].clone()));
+        let bundle = Bundle::located_on_disk(runs.collect::<Result<_, Damaged>>()?, locator);
+        layers.push(Layer::Saved(Arc::new(cache.admit(table, bundle))));
+    }
+    for some in others.chunks(RUNS_JOINED_AT_THE_START) {
         let bundles = some.iter().map(open).collect::<Result<Vec<_>, Damaged>>()?;
         // Only the bundler knows which of a dated table's runs belong together.
         for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled() && !table.is_dated())

@@ -7,7 +7,8 @@
 //!
 //! One number governs all of a keeper's stores: the *precision*, which is the most bits of a hash
 //! that any locator keeps. A lookup then reads in vain `rows / 2^precision` times, however its shard's
-//! rows are divided between runs.
+//! rows are divided between runs. When that is too often, the merger gives the shard's older IDs a
+//! [locator on the disk](super::disk_locator), which takes no memory.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -88,12 +89,21 @@ impl IndexCache {
             }
         }
     }
+}
 
-    #[cfg(test)]
+#[cfg(test)]
+impl IndexCache {
     pub fn used_bytes(&self) -> u64 {
+        self.id_bundles().iter().map(|bundle| bundle.measured_bytes()).sum()
+    }
+
+    pub fn disk_locators(&self) -> Vec<Arc<super::disk_locator::DiskLocator>> {
+        self.id_bundles().iter().filter_map(|bundle| bundle.disk_locator.clone()).collect()
+    }
+
+    fn id_bundles(&self) -> Vec<Arc<Bundle>> {
         let stores: Vec<_> = self.stores.lock().iter().filter_map(Weak::upgrade).collect();
-        let bundles = stores.iter().flat_map(|store| store.bundles(Table::Ids));
-        bundles.map(|bundle| bundle.measured_bytes()).sum()
+        stores.iter().flat_map(|store| store.bundles(Table::Ids)).collect()
     }
 }
 

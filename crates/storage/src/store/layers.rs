@@ -10,9 +10,13 @@ use twinrun_proto::disk::{Damaged, Expiry, Hasher, Key, RowFn, Table};
 use super::bundle::Bundle;
 use super::changes::Changes;
 use super::dates::{Dates, by_period};
+use super::disk_locator::DiskLocator;
 use super::merge::Source;
 use super::run::Run;
 use crate::damage;
+
+/// A lane may wait for the disk this often for each new ID. Handing every ID to a reader would cost more.
+const RARE_VAIN_READS: f64 = 1.0 / 256.0;
 
 pub type PerTable<T> = [T; Table::ALL.len()];
 
@@ -37,6 +41,39 @@ impl Layer {
             Self::Saved(bundle) => bundle.runs.iter().cloned().map(Source::Run).collect(),
         };
         layers.iter().flat_map(of_one).collect()
+    }
+
+    pub fn disk_locator(layers: &[Self]) -> Option<&DiskLocator> {
+        if let Self::Saved(oldest) = layers.first()? {
+            oldest.disk_locator.as_deref()
+        } else {
+            None
+        }
+    }
+
+    /// The newest value of a key in a table's layers.
+    pub fn find(layers: &[Self], table: Table, key: Key) -> Result<Option<Vec<u8>>, Damaged> {
+        let newest =
+            Self::searched(layers, table, key).find_map(|layer| layer.get(key).transpose());
+        Ok(newest.transpose()?.flatten())
+    }
+
+    /// Has the kernel start reading for [`Layer::find`], and does not wait for it.
+    pub fn prefetch(layers: &[Self], table: Table, key: Key) {
+        for layer in Self::searched(layers, table, key) {
+            if let Self::Saved(bundle) = layer {
+                bundle.prefetch(key.hash);
+            }
+        }
+    }
+
+    /// Newest first, and without those whose dates rule the key out.
+    #[inline]
+    fn searched<'a>(layers: &'a [Self], table: Table, key: Key) -> impl Iterator<Item = &'a Self> {
+        let date = table.date_of(key.bytes);
+        let has_date =
+            move |it: &&Self| date.zip(it.dates()).is_none_or(|(one, all)| all.contain(one));
+        layers.iter().rev().filter(has_date)
     }
 
     #[inline]
@@ -78,12 +115,13 @@ pub struct Layers {
     pub is_unwanted: Mutex<Option<RowFn<bool>>>,
     /// For each table, [`Expiry::period_s`].
     periods_s: PerTable<AtomicU32>,
+    reads_often: AtomicBool,
     damage: OnceLock<Damaged>,
 }
 
 impl Layers {
     pub fn new(shard: ShardId, hasher: Hasher, tables: PerTable<Vec<Layer>>) -> Self {
-        Self {
+        let this = Self {
             shard,
             hasher,
             tables: tables.map(Mutex::new),
@@ -93,8 +131,11 @@ impl Layers {
             is_abandoned: AtomicBool::new(false),
             is_unwanted: Mutex::default(),
             periods_s: Table::ALL.map(|_| u32::MAX.into()),
+            reads_often: AtomicBool::new(false),
             damage: OnceLock::new(),
-        }
+        };
+        this.estimate_reads();
+        this
     }
 
     pub fn of(&self, table: Table) -> Vec<Layer> {
@@ -128,6 +169,7 @@ impl Layers {
         let _freed_after_the_lock: Vec<_> =
             layers.splice(start..start + sources.len(), new).collect();
         drop(layers);
+        self.estimate_reads();
     }
 
     /// Divides a table's bundles into the groups that may be combined.
@@ -150,15 +192,26 @@ impl Layers {
         if let Some(layer) = layers.iter_mut().find(|layer| layer.is(&other)) {
             std::mem::swap(layer, &mut other);
         }
+        drop(layers);
+        self.estimate_reads();
     }
 
     pub fn get(&self, table: Table, key: Key) -> Result<Option<Vec<u8>>, Damaged> {
-        let layers = self.tables[table as usize].lock();
-        let date = table.date_of(key.bytes);
-        let has_date = |it: &&Layer| date.zip(it.dates()).is_none_or(|(one, all)| all.contain(one));
-        let newest =
-            layers.iter().rev().filter(has_date).find_map(|layer| layer.get(key).transpose());
-        Ok(newest.transpose()?.flatten())
+        Layer::find(&self.tables[table as usize].lock(), table, key)
+    }
+
+    /// See [`Store::reads_often`](twinrun_proto::disk::Store::reads_often).
+    pub fn reads_often(&self) -> bool {
+        self.reads_often.load(Ordering::Relaxed)
+    }
+
+    /// Call this when the bundles have changed.
+    fn estimate_reads(&self) {
+        let newest_dated =
+            self.bundles(Table::DatedIds).into_iter().rev().take_while(|it| it.is_spilled());
+        let searched = self.bundles(Table::Ids).into_iter().chain(newest_dated);
+        let vain_reads: f64 = searched.map(|bundle| bundle.vain_reads()).sum();
+        self.reads_often.store(vain_reads > RARE_VAIN_READS, Ordering::Relaxed);
     }
 
     pub fn warm(&self, table: Table, hashes: &[u64]) {

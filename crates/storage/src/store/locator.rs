@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use super::bits::{BitWriter, Bits};
 
 /// An entry in transit is one word, with the prefix at the top and this much for the run.
-const RUN_BITS_MAX: u32 = 18;
+pub const RUN_BITS_MAX: u32 = 18;
 pub const PREFIX_BITS_MAX: u32 = u64::BITS - RUN_BITS_MAX;
 const BUCKETS_PER_GROUP: u64 = 64;
 /// A merge sorts a slice of the hashes at a time, small enough to stay in the cache.
@@ -84,11 +84,6 @@ impl Locator {
 
     pub fn prefix_bits(&self) -> u32 {
         self.shape.prefix_bits()
-    }
-
-    /// About one absent key in 2 to this power is mistaken for a row.
-    pub fn margin_bits(&self) -> u32 {
-        self.shape.rest_bits
     }
 
     /// The runs with a row whose hash starts like this one, in no order.

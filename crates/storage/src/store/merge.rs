@@ -58,7 +58,7 @@ pub fn merge<E: From<Damaged>>(
     hasher: Hasher,
     mut visit: impl FnMut(Key, Option<&[u8]>) -> Result<(), E>,
 ) -> Result<(), E> {
-    let ahead_bytes = READ_BYTES_MAX.min(READ_AHEAD_BYTES / sources.len().max(1) as u64);
+    let ahead_bytes = ahead_bytes(sources.len());
     // The newest comes first, and so wins among equal hashes.
     let cursors =
         sources.iter().rev().map(|source| Cursor::new(source.blocks(hasher, ahead_bytes)));
@@ -82,6 +82,20 @@ pub fn merge<E: From<Damaged>>(
         heads.advance(cursor.advance(hasher)?);
     }
     Ok(())
+}
+
+/// The hash of each row of a run, in order. It is read beside about `runs` others.
+pub fn hashes_of(
+    run: &Run,
+    runs: usize,
+    hasher: Hasher,
+) -> impl Iterator<Item = Result<u64, Damaged>> {
+    let mut cursor = Cursor::new(Box::new(run.read_blocks(ahead_bytes(runs))));
+    std::iter::from_fn(move || cursor.advance(hasher).transpose())
+}
+
+fn ahead_bytes(runs: usize) -> u64 {
+    READ_BYTES_MAX.min(READ_AHEAD_BYTES / runs.max(1) as u64)
 }
 
 struct Cursor<'a> {

@@ -10,11 +10,13 @@ use std::sync::{Arc, Weak};
 use twinrun_proto::disk::Table;
 
 use super::bundle::{Bundle, SMALL_RUN_BYTES, due_to_join, split_settled};
+use super::disk_locator::{DiskLocator, RUNS_MAX};
 use super::home::folder;
 use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers, is_resident};
+use super::output::{Destination, Failure, Urgency};
 use super::recycler::Recycler;
-use super::run_writer::{Failure, RunPlan, Urgency};
+use super::run_writer::RunPlan;
 use crate::threads::{Worker, give_way};
 use crate::volume::Volume;
 
@@ -30,6 +32,10 @@ const RUNS_PER_REWRITE_MIN: usize = 3;
 const STORED_PER_LIVE: Range<f64> = 1.7..2.5;
 /// Bounds the room that one merge needs, and the size of a footer.
 const MERGE_BYTES_MAX: u64 = 32 << 30;
+
+/// Merged runs may cost a new ID this many reads beside that of a locator on the disk. A block costs
+/// several times the processor time of that locator's page, as it must be decompressed and searched.
+const VAIN_READS_MAX: f64 = if cfg!(test) { 1.0 } else { 1.0 / 16.0 };
 
 type Job = (Weak<Layers>, Table);
 
@@ -104,19 +110,63 @@ struct Merger {
 
 impl Merger {
     fn merge_if_due(&self, layers: &Layers, table: Table) {
-        let Some((sources, is_oldest)) = self.choose(layers, table) else { return };
+        if let Some((sources, is_oldest)) = self.choose(layers, table) {
+            self.merge(layers, table, &sources, is_oldest);
+        }
+        if table == Table::Ids {
+            self.locate_on_disk_if_due(layers);
+        }
+    }
+
+    fn merge(&self, layers: &Layers, table: Table, sources: &[Layer], is_oldest: bool) {
+        let dir = folder(&self.stores, layers.shard);
         let is_unwanted = layers.is_unwanted.lock().clone();
         let plan = RunPlan {
-            volume: &self.volume,
-            recycler: &self.recycler,
-            dir: &folder(&self.stores, layers.shard),
-            urgency: Urgency::Optional,
+            to: self.destination(&dir),
             table,
             keeps_deletions: !is_oldest,
             leaves_out: &|key, value| is_unwanted.as_ref().is_some_and(|it| it(table, key, value)),
         };
-        match plan.write(&sources, layers.hasher) {
-            Ok(bundle) => layers.replace(table, &sources, self.cache.admit(table, bundle)),
+        self.install(layers, table, sources, plan.write(sources, layers.hasher));
+    }
+
+    /// Gives all merged runs of IDs one locator on the disk, once their own have become too coarse.
+    fn locate_on_disk_if_due(&self, layers: &Layers) {
+        let mut merged = layers.bundles(Table::Ids);
+        merged.truncate(merged.iter().take_while(|bundle| !bundle.is_spilled()).count());
+        let earlier = merged.first().and_then(|oldest| oldest.disk_locator.as_deref());
+        let others = merged.iter().skip(earlier.is_some().into());
+        let is_due = others.map(|bundle| bundle.vain_reads()).sum::<f64>() > VAIN_READS_MAX
+            || earlier.is_some_and(DiskLocator::is_damaged);
+        let runs = Vec::from_iter(merged.iter().flat_map(|bundle| bundle.runs.clone()));
+        let bytes = DiskLocator::bytes_for(merged.iter().map(|bundle| bundle.rows()).sum());
+        if is_due && runs.len() <= RUNS_MAX && self.volume.can_spare(bytes) {
+            let dir = folder(&self.stores, layers.shard);
+            let locator =
+                DiskLocator::write(&self.destination(&dir), earlier, &runs, layers.hasher);
+            let bundle = locator.map(|locator| Bundle::located_on_disk(runs, locator));
+            self.install(layers, Table::Ids, &as_layers(&merged), bundle);
+        }
+    }
+
+    fn destination<'a>(&'a self, dir: &'a Path) -> Destination<'a> {
+        Destination {
+            volume: &self.volume,
+            recycler: &self.recycler,
+            dir,
+            urgency: Urgency::Optional,
+        }
+    }
+
+    fn install(
+        &self,
+        layers: &Layers,
+        table: Table,
+        sources: &[Layer],
+        written: Result<Bundle, Failure>,
+    ) {
+        match written {
+            Ok(bundle) => layers.replace(table, sources, self.cache.admit(table, bundle)),
             Err(Failure::Damaged(damage)) => layers.report(damage),
             Err(Failure::GaveUp) => {}
         }
@@ -125,8 +175,9 @@ impl Merger {
     /// The layers to merge, and whether they include the table's oldest.
     fn choose(&self, layers: &Layers, table: Table) -> Option<(Vec<Layer>, bool)> {
         let bundles = layers.bundles(table);
-        let mut first = 0;
-        layers.by_period(table, &bundles).into_iter().find_map(|group| {
+        // Runs whose locator is on the disk cost a lookup no more than one run does.
+        let mut first = bundles.iter().take_while(|it| it.disk_locator.is_some()).count();
+        layers.by_period(table, &bundles[first..]).into_iter().find_map(|group| {
             let is_oldest = first == 0;
             first += group.len();
             let range = match first < bundles.len() {

@@ -5,7 +5,7 @@
 //! writes it as a run, and the mergers combine runs. The replicated log is the only write-ahead log.
 //!
 //! State and book rows are also held in memory, so their runs are only ever read in sequence. IDs
-//! are looked up in their runs, and a locator in memory says in which.
+//! are looked up in their runs, and a locator says in which. It is in memory while there is room.
 
 mod background;
 mod bits;
@@ -13,6 +13,8 @@ mod book;
 mod bundle;
 mod changes;
 mod dates;
+mod disk_locator;
+mod fetches;
 mod fork;
 mod home;
 mod index_cache;
@@ -20,6 +22,7 @@ mod layers;
 mod locator;
 mod merge;
 mod merger;
+mod output;
 mod page;
 mod recycler;
 mod row;
@@ -41,9 +44,13 @@ use std::sync::mpsc::channel;
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
 
+use self::bundle::Footprint;
+use self::fetches::Readers;
 pub use self::fork::load_fork;
 use self::home::Home;
 pub use self::home::Loaded;
+#[cfg(test)]
+pub use self::home::Manifest;
 use self::index_cache::IndexCache;
 pub use self::index_cache::vain_reads;
 use self::merger::Mergers;
@@ -64,6 +71,7 @@ pub struct Stores {
     /// All of a shard's jobs go to the same one.
     savers: Vec<Worker<Job>>,
     scanners: Starter,
+    readers: Readers,
     dir: PathBuf,
     recycler: Arc<Recycler>,
     spill_bytes: usize,
@@ -87,7 +95,11 @@ impl Checkpoints {
         let read = map_parallel(shards_in(&dir)?, LOADERS, |shard| {
             Home::read(&dir, shard, &recycler).map(|(home, unused)| ((shard, home), unused))
         });
-        let (homes, unused): (Vec<_>, Vec<_>) = read.into_iter().collect::<io::Result<_>>()?;
+        let (mut homes, unused): (Vec<_>, Vec<_>) = read.into_iter().collect::<io::Result<_>>()?;
+        let footprints = homes.iter().flat_map(|(_, home)| home.footprints());
+        if footprints.map(Footprint::wanted_bytes).sum::<u64>() <= cache_bytes {
+            homes.iter_mut().for_each(|(_, home)| home.forget_disk_locator());
+        }
         let stored: Vec<_> = homes.iter().flat_map(|(_, home)| home.footprints()).collect();
         let cache = Arc::new(IndexCache::new(cache_bytes, &stored));
         let recovered = map_parallel(homes, LOADERS, |(shard, home)| {
@@ -120,7 +132,16 @@ impl Stores {
         };
         let savers = (0..SAVERS).map(spawn_saver).collect::<io::Result<_>>()?;
         let scanners = Starter::spawn("store-scan")?;
-        Ok(Self { known: Mutex::new(known), savers, scanners, dir, recycler, spill_bytes, cache })
+        Ok(Self {
+            known: Mutex::new(known),
+            savers,
+            scanners,
+            readers: Readers::spawn()?,
+            dir,
+            recycler,
+            spill_bytes,
+            cache,
+        })
     }
 
     fn queue(&self, shard: ShardId, job: Job) {

@@ -101,13 +101,18 @@ impl RunFile {
         Damaged(format!("{:?}: {cause}", self.path))
     }
 
-    fn read(&self, range: Range<u64>) -> Result<Bytes, Damaged> {
+    /// Has the kernel start reading, and does not wait for it.
+    pub fn prefetch(&self, Range { start, end }: Range<u64>) {
+        _ = fadvise(&self.file, start, (end - start).try_into().ok(), Advice::WillNeed);
+    }
+
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes, Damaged> {
         let bytes = volume::read_part(&self.file, &self.path, range);
         bytes.map(Bytes::from).ok_or_else(|| self.damaged("the file ends early"))
     }
 
     /// The body of the frame that starts `bytes`, which were read at `offset`.
-    fn body(&self, bytes: &Bytes, offset: u64) -> Result<Bytes, Damaged> {
+    pub fn body(&self, bytes: &Bytes, offset: u64) -> Result<Bytes, Damaged> {
         let body = frame::parse(bytes, self.place(offset));
         let fails = || self.damaged(format_args!("the checksum at byte {offset} fails"));
         Ok(bytes.slice_ref(body.ok_or_else(fails)?))
@@ -189,8 +194,8 @@ impl Run {
 
     /// Has the kernel start reading what [`Run::get`] will, and does not wait for it.
     pub fn prefetch(&self, hash: u64) {
-        if let Some(Range { start, end }) = self.span_of(hash) {
-            _ = fadvise(&self.file.file, start, (end - start).try_into().ok(), Advice::WillNeed);
+        if let Some(span) = self.span_of(hash) {
+            self.file.prefetch(span);
         }
     }
 

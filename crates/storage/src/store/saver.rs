@@ -18,8 +18,9 @@ use super::home::{Home, Loaded};
 use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers};
 use super::merger::Mergers;
+use super::output::{Destination, Failure, Urgency};
 use super::recycler::Recycler;
-use super::run_writer::{Failure, RunPlan, Urgency};
+use super::run_writer::RunPlan;
 use crate::Wake;
 use crate::volume::{Closed, Volume};
 
@@ -153,11 +154,9 @@ impl Saver {
             || layers.frozen_bytes.load(Ordering::Relaxed) > changes.bytes() + BEHIND_BYTES;
         let urgency = if is_behind { Urgency::Overdue } else { Urgency::Needed };
         let recycler = self.recycler.clone();
+        let dir = self.home(layers.shard).prepare(&volume)?;
         let plan = RunPlan {
-            volume: &volume,
-            recycler: &recycler,
-            dir: self.home(layers.shard).prepare(&volume)?,
-            urgency,
+            to: Destination { volume: &volume, recycler: &recycler, dir, urgency },
             table,
             keeps_deletions: true,
             leaves_out: &|_, _| false,

@@ -14,6 +14,7 @@ use twinrun_proto::disk::{
 
 use super::background::add_up;
 use super::changes::Changes;
+use super::fetches::Fetches;
 use super::fork::Fork;
 use super::home::Loaded;
 use super::layers::{Layer, Layers, is_resident};
@@ -28,6 +29,7 @@ const CONGESTED_SPILLS: usize = 2;
 pub struct ShardStore {
     layers: Arc<Layers>,
     tables: Tables,
+    fetches: Fetches,
     /// True until the first checkpoint of a staged store.
     is_staged: bool,
     wake: Wake,
@@ -39,7 +41,7 @@ impl ShardStore {
         let Loaded { layers, tables, head } = shared.stores.load(shard);
         shared.stores.cache.track(&layers);
         shared.stores.queue(shard, Job::Adopt(layers.clone()));
-        (Self { layers, tables, is_staged: false, wake, shared }, head)
+        (Self { layers, tables, fetches: Fetches::new(), is_staged: false, wake, shared }, head)
     }
 
     /// `loaded` is empty, or a fork of another store.
@@ -47,7 +49,7 @@ impl ShardStore {
         let Loaded { layers, tables, .. } = loaded;
         shared.stores.mark_in_use(layers.shard);
         shared.stores.cache.track(&layers);
-        let store = Self { layers, tables, is_staged: true, wake, shared };
+        let store = Self { layers, tables, fetches: Fetches::new(), is_staged: true, wake, shared };
         for table in Table::ALL {
             for layer in store.layers.of(table) {
                 if let Layer::Frozen(changes) = layer {
@@ -90,6 +92,7 @@ impl Store for ShardStore {
         self.layers.check()?;
         Ok(match self.tables.get(table, key) {
             Some(value) => value.map(Cow::Borrowed),
+            None if self.fetches.is_absent(table, key) => None,
             None => self.layers.get(table, key)?.map(Cow::Owned),
         })
     }
@@ -101,11 +104,28 @@ impl Store for ShardStore {
         }
     }
 
+    fn reads_often(&self) -> bool {
+        self.layers.reads_often()
+    }
+
+    fn fetch(&mut self, keys: &[(Table, Key)]) -> u64 {
+        let keys =
+            keys.iter().copied().filter(|(table, key)| self.tables.get(*table, *key).is_none());
+        self.fetches.start(keys, &self.layers, &self.shared.stores.readers, &self.wake)
+    }
+
+    fn fetched(&mut self) -> u64 {
+        self.fetches.poll()
+    }
+
     fn warm_for_write(&mut self, table: Table, hashes: &[u64]) {
         self.tables.warm(table, hashes);
     }
 
     fn write(&mut self, table: Table, key: Key, value: Option<&[u8]>) {
+        if !is_resident(table) {
+            self.fetches.forget(table, key);
+        }
         self.tables.put(table, key, value);
         if self.tables.changed_bytes(table) >= self.shared.stores.spill_bytes {
             self.freeze(table);

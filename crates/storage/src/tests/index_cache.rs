@@ -40,3 +40,110 @@ fn ids_outgrow_the_cache_and_every_answer_stays_right() {
     assert_rows(&mut *store, &rows);
     assert!(used_bytes(&storage) > 3 * CACHE_BYTES, "{}", used_bytes(&storage));
 }
+
+/// A store whose IDs have outgrown a cache of 100 bytes.
+fn outgrown(storage: &Storage) -> (Box<dyn Store>, Rows) {
+    let (mut store, mut rows) = (storage.lane(|| {}).open(SHARD).store, Rows::new());
+    let mut numbers = 0..;
+    eventually(|| {
+        for key in numbers.by_ref().take(50).map(|number| filler(number, 16)) {
+            store.put(Table::Ids, &key, Some(&key[..8]));
+            rows.insert((Table::Ids, key.clone()), key.slice(..8));
+        }
+        save(&mut *store, "head");
+        // Its locator has then been written several times, each time with more runs.
+        storage.shared.stores.cache.disk_locators().iter().any(|it| it.info.runs >= 8)
+    });
+    save(&mut *store, "head");
+    (store, rows)
+}
+
+/// How many times `work` asks the system to read, on this thread.
+fn reads_during(work: impl FnOnce()) -> u64 {
+    let count = || {
+        let (mut file, mut text) = (fs::File::open("/proc/thread-self/io").unwrap(), [0; 512]);
+        let length = std::io::Read::read(&mut file, &mut text).unwrap();
+        let mut lines = str::from_utf8(&text[..length]).unwrap().lines();
+        lines.find_map(|line| line.strip_prefix("syscr: ")?.parse::<u64>().ok()).unwrap()
+    };
+    let before = count();
+    work();
+    count() - before - 1
+}
+
+fn fetch(store: &mut dyn Store, keys: &[Bytes]) -> u64 {
+    let hasher = store.hasher();
+    store.fetch(&Vec::from_iter(keys.iter().map(|key| (Table::Ids, hasher.key(key)))))
+}
+
+#[test]
+fn a_new_id_costs_one_read_of_all_merged_runs_and_a_fetched_one_costs_the_lane_none() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_, rows) = outgrown(&open_with_cache(dir.path(), 100));
+    let storage = open_with_cache(dir.path(), 100);
+    let mut disk = storage.lane(|| {});
+    let mut parent = disk.open(SHARD).store;
+    let (mut loading, mut child) = (disk.stage_fork(ShardId(8), &parent.fork()), None);
+    eventually(|| loading.poll().unwrap().map(|loaded| child = Some(loaded)).is_some());
+
+    let new = Vec::from_iter((0..400).map(|number| filler(!number, 16)));
+    let locators = storage.shared.stores.cache.disk_locators();
+    assert_eq!(locators.len(), 2);
+    for locator in locators {
+        let is_absent = |key: &Bytes| locator.runs_of(parent.hasher().key(key).hash).is_empty();
+        // A test's pages are so small that about a third are full, and one then reads the next.
+        let reads = reads_during(|| assert!(new.iter().all(is_absent)));
+        assert!((400..600).contains(&reads), "{reads}");
+    }
+    for mut store in [parent, child.unwrap()] {
+        assert!(store.reads_often());
+        assert_rows(&mut *store, &rows);
+        for keys in new.chunks(8) {
+            let ticket = fetch(&mut *store, keys);
+            eventually(|| store.fetched() == ticket);
+            let read = |key: &Bytes| assert_eq!(store.get(Table::Ids, key), Ok(None));
+            assert_eq!(reads_during(|| keys.iter().for_each(read)), 0);
+        }
+    }
+}
+
+#[test]
+fn a_fetch_hides_no_row_that_is_written_before_during_or_after_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = lane(dir.path()).open(SHARD).store;
+    let keys = [1, 2, 3].map(|number| filler(number, 16));
+    store.put(Table::Ids, &keys[0], Some(b"row"));
+    let ticket = fetch(&mut *store, &keys);
+    thread::sleep(Duration::from_millis(20));
+    store.put(Table::Ids, &keys[1], Some(b"row"));
+    eventually(|| store.fetched() == ticket);
+    store.put(Table::Ids, &keys[2], Some(b"row"));
+    save(&mut *store, "head");
+    assert_rows(&mut *store, &keys.map(|key| ((Table::Ids, key), "row".into())).into());
+}
+
+#[test]
+fn a_locator_that_is_damaged_or_missing_loses_no_row_and_is_written_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_, rows) = outgrown(&open_with_cache(dir.path(), 100));
+    let locator_of =
+        |it: &Storage| it.shared.stores.cache.disk_locators().pop().map(|it| it.info.id);
+    for is_missing in [false, true] {
+        let manifest = fs::read(&files(dir.path(), "manifest")[0]).unwrap();
+        let id = crate::store::Manifest::parse(&manifest, SHARD).unwrap().disk_locator.unwrap().id;
+        let file = files(dir.path(), &format!("{id:016x}")).remove(0);
+        if is_missing { fs::remove_file(file) } else { fs::write(file, [7; 4000]) }.unwrap();
+
+        let storage = open_with_cache(dir.path(), 100);
+        let mut store = storage.lane(|| {}).open(SHARD).store;
+        assert_rows(&mut *store, &rows);
+        eventually(|| {
+            // Only a spill sets off a merge.
+            store.put(Table::Ids, b"spilled", None);
+            save(&mut *store, "head");
+            locator_of(&storage).is_some_and(|new| new != id)
+        });
+        assert_rows(&mut *store, &rows);
+        save(&mut *store, "head");
+    }
+}

@@ -1,7 +1,5 @@
 //! `twinrun retention`
 
-use std::time::Duration;
-
 use twinrun_client::Client;
 use twinrun_client::admin::RetentionEdit;
 
@@ -31,10 +29,17 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         false => client.admin().set_retention(edit).await?,
     };
     output.show(&retention, || {
-        let time = humantime::format_duration(Duration::from_secs(retention.keep_keys_s.into()));
+        let time = in_largest_unit(retention.keep_keys_s);
         let undated = if retention.refuse_undated_keys { "refused" } else { "kept for ever" };
         fields([("dated keys", format!("kept for {time}")), ("undated keys", undated.into())])
     })
+}
+
+/// `humantime` would write 45 days in months, hours, minutes and seconds.
+fn in_largest_unit(seconds: u32) -> String {
+    let mut units = [(86_400, 'd'), (3600, 'h'), (60, 'm')].into_iter();
+    let (length, unit) = units.find(|it| seconds.is_multiple_of(it.0)).unwrap_or((1, 's'));
+    format!("{}{unit}", seconds / length)
 }
 
 fn whole_seconds(text: &str) -> Result<u32, humantime::DurationError> {

@@ -19,6 +19,7 @@ mod operator;
 mod orders;
 mod queries;
 mod reads;
+mod retention;
 mod rig;
 mod rust_client;
 mod schemas;

@@ -159,7 +159,7 @@ fn a_restored_keeper_does_not_join_an_earlier_restore_of_the_same_backup() {
 }
 
 #[test]
-fn a_handler_that_was_paused_in_the_backup_stays_paused() {
+fn a_restore_keeps_the_paused_handlers_and_the_retention_and_refuses_keys_that_may_be_lost() {
     let dir = TempDir::new().unwrap();
     let at = |name: &str| dir.path().join(name);
     let old = Site::start(&at("old"), |_| {});
@@ -167,10 +167,21 @@ fn a_handler_that_was_paused_in_the_backup_stays_paused() {
     old.run("handler pause account/credit");
     old.submit("account/alice transfer", "rent", json!({"to": "bob", "amount": 30}));
     eventually("the debit commits", || old.balance("alice") == 70);
+    old.run("retention --keep-keys 30d");
+    let [saved, lost] = [(); 2].map(|()| twinrun_client::new_key());
+    let deposit = |key| format!(r#"invoke account/carol deposit {{"amount":5}} --key {key}"#);
+    old.run(&deposit(&saved));
     old.backup(&at("backup"));
+    old.run(&deposit(&lost));
     drop(old);
 
     let new = Site::restore(&at("backup"), &at("new"), |_| {});
+    assert!(new.run("retention").contains("30d"));
+    new.run(&deposit(&saved));
+    let repeat =
+        new.try_run(&[&"invoke", &"account/carol", &"deposit", &r#"{"amount":5}"#, &"-k", &lost]);
+    assert!(repeat.unwrap_err().to_string().contains("has expired"));
+    assert_eq!(new.balance("carol"), 5);
     assert!(new.run("handler").contains("account/credit"));
     eventually("the credit is listed", || new.run("sends").contains("account/bob"));
     assert_eq!(new.balance("bob"), 0);

@@ -205,8 +205,10 @@ impl Image {
 pub(crate) struct Drive {
     pub image: Image,
     pub is_full: bool,
-    /// A scan had no rows ready, so its lane is owed a wake.
-    pub scan_ran_dry: bool,
+    /// Its stores fetch IDs, as real ones do whose locators have outgrown their memory.
+    pub fetches_ids: bool,
+    /// A scan had no rows ready, or a fetch had not ended, so its lane is owed a wake.
+    pub owes_wake: bool,
     pub checkpoints_to_spoil: u32,
     /// Each shard's [`Image::election_term`] when its replica was last opened.
     pub elections_found: BTreeMap<ShardId, u64>,

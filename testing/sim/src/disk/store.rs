@@ -66,6 +66,9 @@ pub struct VirtualStore {
     is_spoiled: bool,
     is_unwanted: Option<RowFn<bool>>,
     must_evict: bool,
+    /// From the last ticket whose fetch has ended to the last that was given out.
+    fetches: Range<u64>,
+    polls: u64,
 }
 
 impl VirtualStore {
@@ -78,6 +81,8 @@ impl VirtualStore {
             is_spoiled: false,
             is_unwanted: None,
             must_evict: false,
+            fetches: 0..0,
+            polls: 0,
         }
     }
 }
@@ -105,6 +110,24 @@ impl Store for VirtualStore {
             }
             None => rows.remove(key),
         };
+    }
+
+    fn reads_often(&self) -> bool {
+        self.drive.lock().fetches_ids
+    }
+
+    fn fetch(&mut self, keys: &[(Table, Key)]) -> u64 {
+        self.fetches.end += u64::from(!keys.is_empty());
+        self.fetches.end
+    }
+
+    fn fetched(&mut self) -> u64 {
+        self.polls += 1;
+        if self.polls.is_multiple_of(3) {
+            self.fetches.start = self.fetches.end;
+        }
+        self.drive.lock().owes_wake |= !self.fetches.is_empty();
+        self.fetches.start
     }
 
     fn state_bytes(&self) -> u64 {
@@ -214,7 +237,7 @@ impl Scan for VirtualScan {
         }
         self.calls += 1;
         let is_ready = !self.calls.is_multiple_of(8);
-        self.drive.lock().scan_ran_dry |= !is_ready;
+        self.drive.lock().owes_wake |= !is_ready;
         let (mut rows, mut bytes) = (Vec::new(), 0);
         while let Some(row) = self.rows.pop_if(|_| is_ready && bytes < max_bytes).transpose()? {
             bytes += row.key.len() + row.value.len();

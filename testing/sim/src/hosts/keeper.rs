@@ -87,6 +87,7 @@ impl Keeper {
         let (bookings, forked): (Bookings, Forked) = Default::default();
         let round_trips = twinrun_keeper::RoundTrips::default();
         let store_forks = twinrun_keeper::StoreForks::default();
+        self.drive.lock().fetches_ids = plan.has_tickets && world.dice.random();
         let is_on_probation = self.drive.lock().image.is_away();
         for lane in self.router.lanes() {
             let (bookings, forked) = (bookings.clone(), forked.clone());
@@ -266,7 +267,7 @@ impl Keeper {
         if saved.is_some() {
             (drive.image.view, self.saved_rank) = (saved.clone(), lane.view_rank());
         }
-        if std::mem::take(&mut drive.scan_ran_dry) {
+        if std::mem::take(&mut drive.owes_wake) {
             world.wake_at(port, world.clocks(self.host).moment + plan.sync);
         }
         if let Some(ticket) = drive.unsynced(port.lane).filter(|_| !*is_syncing && !drive.is_full) {

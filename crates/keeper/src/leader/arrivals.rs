@@ -1,0 +1,71 @@
+//! The calls that are yet to be admitted or refused. If looking their keys up takes the disk, they wait
+//! here while the store does that on other threads.
+
+use std::collections::VecDeque;
+use std::vec::Drain;
+
+use twinrun_proto::InvocationId;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_shard::Tables;
+
+use super::padded_keys;
+use crate::env::Env;
+use crate::out::Asker;
+
+#[derive(Default)]
+pub struct Arrivals {
+    calls: Vec<(Asker, EncodedRequest)>,
+    /// How many of the first can be looked up without waiting.
+    ready: usize,
+    /// The ticket of each fetch for those that follow, and how many calls it is for.
+    fetches: VecDeque<(u64, usize)>,
+    /// How many of the last have come since the last poll.
+    new: usize,
+}
+
+impl Arrivals {
+    #[inline]
+    pub fn push(&mut self, asker: Asker, request: EncodedRequest) {
+        self.calls.push((asker, request));
+        self.new += 1;
+    }
+
+    pub fn contains(&self, id: InvocationId) -> bool {
+        self.calls.iter().any(|(_, request)| request.id() == id)
+    }
+
+    /// How many wait for the disk. The store wakes the lane for those.
+    #[inline]
+    pub fn fetching(&self) -> usize {
+        self.calls.len() - self.ready - self.new
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.ready + self.new > 0
+    }
+
+    /// Returns how many are ready.
+    pub fn poll(&mut self, env: &Env, tables: &mut Tables) -> Result<usize, Damaged> {
+        if let new @ 1.. = std::mem::take(&mut self.new) {
+            let requests = self.calls[self.calls.len() - new..].iter().map(|(_, request)| request);
+            let padded = requests.clone().flat_map(|request| padded_keys::ids(env, request));
+            let ticket = match tables.store.reads_often() {
+                true => tables.fetch_conclusions(requests.map(|it| it.key_id()).chain(padded))?,
+                false => 0,
+            };
+            self.fetches.push_back((ticket, new));
+        }
+        while let Some((_, calls)) = self.fetches.pop_front_if(|it| it.0 <= tables.store.fetched())
+        {
+            self.ready += calls;
+        }
+        Ok(self.ready)
+    }
+
+    /// Takes the first `count` of those that are ready.
+    pub fn take(&mut self, count: usize) -> Drain<'_, (Asker, EncodedRequest)> {
+        self.ready -= count;
+        self.calls.drain(..count)
+    }
+}

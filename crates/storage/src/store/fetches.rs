@@ -1,0 +1,172 @@
+//! Looks keys up on other threads before the lane needs them, so that it does not wait for the disk.
+//!
+//! Only a key's absence is remembered. A row that exists is read again, from the page cache.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::{io, mem};
+
+use hashbrown::HashTable;
+use smallvec::SmallVec;
+use twinrun_proto::disk::{Key, Table};
+
+use super::layers::{Layer, Layers};
+use crate::Wake;
+use crate::threads::Worker;
+
+/// A reader starts all its reads before it waits for any, so a few keep a disk's queue full.
+const READERS: usize = 4;
+/// A key is forgotten when its row is written. One that is never written stays until at least this many
+/// others are remembered, and is then looked up on the lane.
+const REMEMBERED_KEYS: usize = if cfg!(test) { 8 } else { 1 << 15 };
+
+struct Lookup {
+    table: Table,
+    hash: u64,
+    bytes: SmallVec<[u8; 24]>,
+    ticket: u64,
+    is_absent: bool,
+}
+
+struct Batch {
+    lookups: Vec<Lookup>,
+    layers: Arc<Layers>,
+    reply: Sender<Vec<Lookup>>,
+    wake: Wake,
+}
+
+/// All of a shard's batches go to the same thread, so they end in order.
+pub struct Readers(Vec<Worker<Batch>>);
+
+/// One store's fetches, as its lane sees them.
+pub struct Fetches {
+    /// The keys that were fetched and have not been written since, and an older generation of them.
+    known: [HashTable<Lookup>; 2],
+    started: u64,
+    ended: u64,
+    replies: (Sender<Vec<Lookup>>, Receiver<Vec<Lookup>>),
+}
+
+impl Lookup {
+    fn new(table: Table, Key { hash, bytes }: Key, ticket: u64) -> Self {
+        Self { table, hash, bytes: SmallVec::from_slice(bytes), ticket, is_absent: false }
+    }
+
+    fn key(&self) -> Key<'_> {
+        Key { hash: self.hash, bytes: &self.bytes }
+    }
+
+    fn is_of(table: Table, key: Key) -> impl Fn(&Self) -> bool {
+        move |it| it.key() == key && it.table == table
+    }
+}
+
+impl Readers {
+    pub fn spawn() -> io::Result<Self> {
+        let read = |queue: Receiver<Batch>| {
+            for first in &queue {
+                read_together([first].into_iter().chain(queue.try_iter()).collect());
+            }
+        };
+        (0..READERS)
+            .map(|_| Worker::spawn("store-reader", read))
+            .collect::<Result<_, _>>()
+            .map(Self)
+    }
+}
+
+fn read_together(mut batches: Vec<Batch>) {
+    for batch in &mut batches {
+        batch.for_each(|layers, it| Layer::prefetch(layers, it.table, it.key()));
+    }
+    for mut batch in batches {
+        // After an error, the lane reads the key itself and meets the damage.
+        batch.for_each(|layers, it| {
+            it.is_absent = Layer::find(layers, it.table, it.key()) == Ok(None)
+        });
+        if batch.reply.send(batch.lookups).is_ok() {
+            (batch.wake)();
+        }
+    }
+}
+
+impl Batch {
+    /// `visit` gets a copy of the list of layers, so the lane never waits for its lock during a read.
+    fn for_each(&mut self, visit: impl Fn(&[Layer], &mut Lookup)) {
+        for alike in self.lookups.chunk_by_mut(|one, next| one.table == next.table) {
+            let layers = self.layers.of(alike[0].table);
+            alike.iter_mut().for_each(|lookup| visit(&layers, lookup));
+        }
+    }
+}
+
+impl Fetches {
+    pub fn new() -> Self {
+        Self { known: Default::default(), started: 0, ended: 0, replies: channel() }
+    }
+
+    /// Every change to `keys` so far must be in `layers`. Returns the ticket.
+    pub fn start<'a>(
+        &mut self,
+        keys: impl Iterator<Item = (Table, Key<'a>)>,
+        layers: &Arc<Layers>,
+        Readers(readers): &Readers,
+        wake: &Wake,
+    ) -> u64 {
+        let mut lookups = Vec::new();
+        for (table, key) in keys {
+            self.forget(table, key);
+            if self.known[0].len() >= REMEMBERED_KEYS {
+                self.known[1] = mem::take(&mut self.known[0]);
+            }
+            let lookup = || Lookup::new(table, key, self.started + 1);
+            self.known[0].insert_unique(key.hash, lookup(), |it| it.hash);
+            lookups.push(lookup());
+        }
+        if !lookups.is_empty() {
+            self.started += 1;
+            let reader = &readers[usize::from(layers.shard.0) % READERS];
+            let (layers, reply, wake) = (layers.clone(), self.replies.0.clone(), wake.clone());
+            reader.send(Batch { lookups, layers, reply, wake });
+        }
+        self.started
+    }
+
+    /// Takes in what the reader has found, and returns the highest ticket that has ended.
+    pub fn poll(&mut self) -> u64 {
+        while self.ended < self.started
+            && let Ok(lookups) = self.replies.1.try_recv()
+        {
+            self.ended += 1;
+            for found in lookups {
+                // If the key was written and fetched again meanwhile, this result is stale.
+                let is_same = |it: &Lookup| {
+                    it.ticket == found.ticket && Lookup::is_of(found.table, found.key())(it)
+                };
+                if let Some(known) =
+                    self.known.iter_mut().find_map(|it| it.find_mut(found.hash, is_same))
+                {
+                    known.is_absent = found.is_absent;
+                }
+            }
+        }
+        self.ended
+    }
+
+    #[inline]
+    pub fn is_absent(&self, table: Table, key: Key) -> bool {
+        let mut used = self.known.iter().filter(|known| !known.is_empty());
+        let found = used.find_map(|known| known.find(key.hash, Lookup::is_of(table, key)));
+        found.is_some_and(|it| it.is_absent)
+    }
+
+    /// Call this for every write.
+    #[inline]
+    pub fn forget(&mut self, table: Table, key: Key) {
+        for known in self.known.iter_mut().filter(|known| !known.is_empty()) {
+            if let Ok(entry) = known.find_entry(key.hash, Lookup::is_of(table, key)) {
+                entry.remove();
+            }
+        }
+    }
+}

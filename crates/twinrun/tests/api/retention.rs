@@ -1,0 +1,27 @@
+//! The policy on idempotency keys, from the command line and over HTTP.
+
+use serde_json::json;
+
+use crate::cli::run;
+use crate::rig::Rig;
+
+#[test]
+fn only_new_undated_keys_are_refused_and_an_old_dated_one_has_expired() {
+    let rig = Rig::faulty(2, 4);
+    let deposit = |key: &str| rig.invoke("account/alice/deposit", key, json!({"amount": 5}));
+    let first = deposit("order-1").ok();
+    run(&rig, 2, "retention --keep-keys 5s");
+    assert!(run(&rig, 0, "retention --keep-keys 1080h").contains("kept for 45d"));
+    let policy = rig.order("/v1/retention", json!({"refuse_undated_keys": true})).ok();
+    assert_eq!(policy, json!({"keep_keys_s": 45 * 86_400, "refuse_undated_keys": true}));
+    assert_eq!(rig.get("/v1/retention").ok(), policy);
+
+    assert_eq!(deposit("order-1").ok(), first);
+    deposit("order-2").problem(400, "bad_request", "only dated");
+    let key = run(&rig, 0, "key");
+    deposit(key.trim()).ok();
+    let old = key.trim().replace("dated_01", "dated_00");
+    deposit(&old).problem(410, "key_expired", "may have committed");
+    run(&rig, 11, &format!("cancel account/alice {old}"));
+    assert_eq!(rig.balance("alice"), 10);
+}
