@@ -68,6 +68,9 @@ pub struct KeyWindow {
     /// Earlier rows are out of the shard's sum, and each store drops them when it likes. It is never
     /// above the floor.
     pub dropped_before: Date,
+    /// The same of the shard from which this one split. Those rows answer no repeat here either, although
+    /// this shard may have yet to drop them.
+    pub dropped_by_parent: Date,
     /// An earlier key may have been used under a release that took it for an undated one.
     pub undated_before: Date,
     /// The last restored timeline for which the floor was raised over the keys that it may have lost.
@@ -76,9 +79,16 @@ pub struct KeyWindow {
 
 impl Default for KeyWindow {
     fn default() -> Self {
-        let (floor, dropped_before, restored_as) = Default::default();
+        let (floor, dropped_before, dropped_by_parent, restored_as) = Default::default();
         let keep_s = Retention::default().keep_keys_s;
-        Self { keep_s, floor, dropped_before, undated_before: Date::MAX, restored_as }
+        Self {
+            keep_s,
+            floor,
+            dropped_before,
+            dropped_by_parent,
+            undated_before: Date::MAX,
+            restored_as,
+        }
     }
 }
 

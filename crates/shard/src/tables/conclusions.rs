@@ -8,6 +8,7 @@ use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::proof::Conclusion;
+use twinrun_proto::time::Date;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, InvocationId, codec};
 
@@ -44,8 +45,9 @@ impl Tables {
     /// [Fetches](twinrun_proto::disk::Store::fetch) all that the lookups of these keys will read.
     pub fn fetch_conclusions(&mut self, keys: impl Iterator<Item = KeyId>) -> Result<u64, Damaged> {
         let mut ids = Vec::from_iter(keys.map(|key| IdRef::new(key, self.hasher)));
+        let window = self.key_window()?;
         for at in 0..ids.len() {
-            if self.may_be_kept_for_good(&ids[at])? {
+            if ids[at].date.is_some_and(|date| window.may_keep_for_good(date)) {
                 ids.push(self.without_date(&ids[at]));
             }
         }
@@ -110,21 +112,24 @@ impl Tables {
         look: impl Fn(&[u8]) -> T,
     ) -> Result<Option<T>, Damaged> {
         let found = self.read(id.table(), id.key(), |row| row.map(&look))?;
-        if found.is_some() || !self.may_be_kept_for_good(id)? {
+        let Some(date) = id.date else { return Ok(found) };
+        let window = self.key_window()?;
+        let found = found.filter(|_| date >= window.dropped_by_parent);
+        if found.is_some() || !window.may_keep_for_good(date) {
             return Ok(found);
         }
         self.read(Table::Ids, self.without_date(id).key(), |row| row.map(look))
     }
 
-    /// Whether this is a dated key whose row may be among the undated ones.
-    #[inline]
-    fn may_be_kept_for_good(&mut self, id: &IdRef) -> Result<bool, Damaged> {
-        let Some(date) = id.date else { return Ok(false) };
-        let KeyWindow { floor, undated_before, .. } = self.key_window()?;
-        Ok(date < floor.max(undated_before))
-    }
-
     fn without_date(&self, id: &IdRef) -> IdRef {
         IdRef::new(KeyId { id: id.id, date: None }, self.hasher)
+    }
+}
+
+impl KeyWindow {
+    /// Whether the row of a key with this date may be among the undated ones.
+    #[inline]
+    fn may_keep_for_good(&self, date: Date) -> bool {
+        date < self.floor.max(self.undated_before)
     }
 }

@@ -129,7 +129,8 @@ impl Tables {
     pub(super) fn inherit_key_window(&mut self, parents: KeyWindow) -> Result<(), Damaged> {
         let KeyWindow { floor, dropped_before, .. } = self.key_window()?;
         let floor = floor.max(parents.floor);
-        self.set_key_window(KeyWindow { floor, dropped_before, ..parents })
+        let dropped_by_parent = parents.dropped_by_parent.max(parents.dropped_before);
+        self.set_key_window(KeyWindow { floor, dropped_before, dropped_by_parent, ..parents })
     }
 
     #[cold]
