@@ -24,8 +24,8 @@ pub const SMALL_RUN_BYTES: u64 = if cfg!(test) { 256 } else { 1 << 20 };
 /// A bundle is rebuilt when the newer ones hold this share of its rows. A higher number means
 /// fewer bundles to search, and more rebuilding.
 const REBUILD_SHARE: u64 = 8;
-/// However small the cache, a full bundle mistakes only one absent key in eight. A shard has few.
-pub const SPILLED_PRECISION_MIN: u32 = if cfg!(test) { 8 } else { 26 };
+/// However small the cache, a full bundle mistakes only one absent key in 100. A shard has few.
+pub const SPILLED_PRECISION_MIN: u32 = if cfg!(test) { 8 } else { 30 };
 /// Bounds what one lookup reads. The block index then takes a byte for every 50 IDs.
 const STRIDE_MAX: u64 = 8;
 /// About what a block takes in its file.
@@ -213,6 +213,14 @@ impl Bundle {
 
     pub fn warm(&self, hashes: &[u64]) {
         self.locator().inspect(|locator| locator.warm(hashes));
+    }
+
+    /// Whether memory and the page cache show that it has no row with this key.
+    pub fn is_seen_to_lack(&self, key: Key) -> bool {
+        match &self.disk_locator {
+            Some(locator) => locator.is_seen_to_lack(key.hash),
+            None => self.runs_of(key.hash).iter().all(|run| self.runs[*run].is_seen_to_lack(key)),
+        }
     }
 
     /// Has the kernel start the first read of [`Bundle::get`], and does not wait for it.

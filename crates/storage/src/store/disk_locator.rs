@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Hasher};
@@ -59,6 +60,8 @@ pub struct DiskLocator {
 
 impl DiskLocator {
     pub fn open(file: Arc<RunFile>, info: DiskLocatorInfo) -> Self {
+        // The kernel would read the pages that follow too.
+        _ = fadvise(&file.file, 0, None, Advice::Random);
         Self { info: DiskLocatorInfo { id: file.id, ..info }, file, is_damaged: false.into() }
     }
 
@@ -105,22 +108,39 @@ impl DiskLocator {
 
     /// The runs that may have a row with this hash.
     pub fn runs_of(&self, hash: u64) -> SmallVec<[usize; 2]> {
+        let read = |page| self.read(page..page + 1).ok()?.pop();
+        self.search(hash, read).unwrap_or_else(|| (0..self.info.runs).collect())
+    }
+
+    /// Whether the page cache shows that no row has this hash.
+    pub fn is_seen_to_lack(&self, hash: u64) -> bool {
+        let read = |page| {
+            let range = bytes_of(page..page + 1);
+            self.file.body(&self.file.read_cached(range.clone())?, range.start).ok()
+        };
+        self.search(hash, read).is_some_and(|runs| runs.is_empty())
+    }
+
+    /// `None` if `read` does not give a page's body.
+    fn search(
+        &self,
+        hash: u64,
+        read: impl Fn(u64) -> Option<Bytes>,
+    ) -> Option<SmallVec<[usize; 2]>> {
         let mut runs = SmallVec::new();
-        for page in self.info.home_of(hash)..self.info.pages {
-            let Ok(body) = self.read(page..page + 1).map(|mut bodies| bodies.remove(0)) else {
-                return (0..self.info.runs).collect();
-            };
+        'pages: for page in self.info.home_of(hash)..self.info.pages {
+            let body = read(page)?;
             let (entries, value) = (body.as_chunks().0, |it: &_| u64::from_le_bytes(*it));
             let start = entries.partition_point(|it| value(it) < hash & !RUN_MASK);
             for entry in entries[start..].iter().map(value) {
                 if entry > hash | RUN_MASK || entry == PADDING {
-                    runs.is_empty().then(note_vain_read);
-                    return runs;
+                    break 'pages;
                 }
                 runs.push((entry & RUN_MASK) as usize);
             }
         }
-        runs
+        runs.is_empty().then(note_vain_read);
+        Some(runs)
     }
 
     fn entries(&self) -> Entries<'_> {

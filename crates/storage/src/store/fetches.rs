@@ -1,4 +1,4 @@
-//! Looks keys up on other threads before the lane needs them, so that it does not wait for the disk.
+//! Looks keys up before the lane needs them, and on other threads if that takes the disk.
 //!
 //! Only a key's absence is remembered. A row that exists is read again, from the page cache.
 
@@ -120,8 +120,11 @@ impl Fetches {
                 self.known[1] = mem::take(&mut self.known[0]);
             }
             let lookup = || Lookup::new(table, key, self.started + 1);
-            self.known[0].insert_unique(key.hash, lookup(), |it| it.hash);
-            lookups.push(lookup());
+            // Waking a reader costs more than reading the page cache does. But a read that misses it
+            // starts the disk, which costs more still, so the reader gets every key after the first miss.
+            let is_absent = lookups.is_empty() && layers.is_seen_to_lack(table, key);
+            self.known[0].insert_unique(key.hash, Lookup { is_absent, ..lookup() }, |it| it.hash);
+            lookups.extend((!is_absent).then(lookup));
         }
         if !lookups.is_empty() {
             self.started += 1;

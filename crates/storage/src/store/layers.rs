@@ -200,6 +200,14 @@ impl Layers {
         Layer::find(&self.tables[table as usize].lock(), table, key)
     }
 
+    /// Whether a key is found absent with no wait for the disk.
+    pub fn is_seen_to_lack(&self, table: Table, key: Key) -> bool {
+        Layer::searched(&self.tables[table as usize].lock(), table, key).all(|layer| match layer {
+            Layer::Frozen(changes) => changes.get(key).is_none(),
+            Layer::Saved(bundle) => bundle.is_seen_to_lack(key),
+        })
+    }
+
     /// See [`Store::reads_often`](twinrun_proto::disk::Store::reads_often).
     pub fn reads_often(&self) -> bool {
         self.reads_often.load(Ordering::Relaxed)

@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
+use rustix::io::{ReadWriteFlags, preadv2};
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Key};
 
@@ -104,6 +105,14 @@ impl RunFile {
     /// Has the kernel start reading, and does not wait for it.
     pub fn prefetch(&self, Range { start, end }: Range<u64>) {
         _ = fadvise(&self.file, start, (end - start).try_into().ok(), Advice::WillNeed);
+    }
+
+    /// `None` unless the page cache has all of it, and the file system can tell.
+    pub fn read_cached(&self, range: Range<u64>) -> Option<Bytes> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let buffers = &mut [io::IoSliceMut::new(&mut bytes)];
+        let length = preadv2(&self.file, buffers, range.start, ReadWriteFlags::NOWAIT).ok()?;
+        (length == bytes.len()).then(|| bytes.into())
     }
 
     pub fn read(&self, range: Range<u64>) -> Result<Bytes, Damaged> {
@@ -197,6 +206,12 @@ impl Run {
         if let Some(span) = self.span_of(hash) {
             self.file.prefetch(span);
         }
+    }
+
+    /// Whether the page cache shows that it has no row with this key.
+    pub fn is_seen_to_lack(&self, key: Key) -> bool {
+        self.span_of(key.hash).is_none_or(|span| self.file.read_cached(span).is_some())
+            && self.get(key) == Ok(None)
     }
 
     /// Reads one span. `Some(None)` is a deletion.

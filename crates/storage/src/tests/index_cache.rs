@@ -113,6 +113,8 @@ fn a_fetch_hides_no_row_that_is_written_before_during_or_after_it() {
     let mut store = lane(dir.path()).open(SHARD).store;
     let keys = [1, 2, 3].map(|number| filler(number, 16));
     store.put(Table::Ids, &keys[0], Some(b"row"));
+    // Once it is in a file, it sends the keys after it to a reader too.
+    save(&mut *store, "head");
     let ticket = fetch(&mut *store, &keys);
     thread::sleep(Duration::from_millis(20));
     store.put(Table::Ids, &keys[1], Some(b"row"));
