@@ -3,9 +3,11 @@
 
 use std::collections::VecDeque;
 
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 
 use crate::arena::with_arena;
+use crate::entry::{Atomic, Item, KeyStep};
 use crate::in_place::{Decoded, ItemRef};
 use crate::tables::Tables;
 
@@ -50,11 +52,28 @@ fn fetch_keys(tables: &mut Tables, index: u64, payload: &[u8]) -> Result<u64, Da
         else {
             return Ok(0);
         };
-        let turns = entry.items.iter().flat_map(|item| match item {
-            ItemRef::Turns(_, turns) => *turns,
-            _ => &[],
-        });
-        let calls = turns.filter(|turn| turn.subject.idempotency_key().is_some());
-        tables.fetch_conclusions(calls.map(|turn| turn.subject.id.key_id()))
+        let mut keys = Vec::new();
+        for item in &entry.items {
+            match item {
+                ItemRef::Turns(_, turns) => {
+                    let calls = turns.iter().filter(|it| it.subject.idempotency_key().is_some());
+                    keys.extend(calls.map(|turn| turn.subject.id.key_id()));
+                }
+                ItemRef::Decoded(item) => keys.extend(key_of(item)),
+                ItemRef::Read { .. } | ItemRef::Accept(_) => {}
+            }
+        }
+        tables.fetch_conclusions(keys.into_iter())
     })
+}
+
+/// The key that an item looks up, if it is of a kind that comes in numbers.
+fn key_of(item: &Item) -> Option<KeyId> {
+    match item {
+        Item::Recall { id, .. } => Some(KeyId { id: *id, date: None }),
+        Item::Keys(KeyStep::Recall { key, .. }) => Some(*key),
+        Item::Cancel(cancellation) => Some(cancellation.key_id()),
+        Item::Atomic(Atomic::Delegate { hosted, .. }) => Some(hosted.request.subject.key_id()),
+        _ => None,
+    }
 }
