@@ -103,7 +103,7 @@ impl Admission {
         match ask {
             EntityAsk::Invoke(request) => match check(&request) {
                 // Not `Overloaded`, which would say of a repeated key that it never started.
-                Ok(()) if self.arrivals.fetching() >= env.config.tuning.open_invocations => {
+                Ok(()) if self.arrivals.is_behind(env.now.moment) => {
                     let message = "too many calls wait for the disk to find their keys".into();
                     out.reply(asker, Reply::Unavailable { message });
                 }

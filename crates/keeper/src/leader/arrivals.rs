@@ -4,12 +4,13 @@
 use std::collections::VecDeque;
 use std::vec::Drain;
 
-use twinrun_proto::InvocationId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::{InvocationId, Moment};
 use twinrun_shard::Tables;
 
 use super::padded_keys;
+use super::timing::KEYS_BEHIND;
 use crate::env::Env;
 use crate::out::Asker;
 
@@ -18,10 +19,16 @@ pub struct Arrivals {
     calls: Vec<(Asker, EncodedRequest)>,
     /// How many of the first can be looked up without waiting.
     ready: usize,
-    /// The ticket of each fetch for those that follow, and how many calls it is for.
-    fetches: VecDeque<(u64, usize)>,
+    /// For those that follow.
+    fetches: VecDeque<Fetch>,
     /// How many of the last have come since the last poll.
     new: usize,
+}
+
+struct Fetch {
+    ticket: u64,
+    calls: usize,
+    since: Moment,
 }
 
 impl Arrivals {
@@ -35,12 +42,13 @@ impl Arrivals {
         self.calls.iter().any(|(_, request)| request.id() == id)
     }
 
-    /// How many wait for the disk. The store wakes the lane for those.
+    /// Whether calls come faster than the disk finds their keys.
     #[inline]
-    pub fn fetching(&self) -> usize {
-        self.calls.len() - self.ready - self.new
+    pub fn is_behind(&self, now: Moment) -> bool {
+        self.fetches.front().is_some_and(|oldest| now - oldest.since > KEYS_BEHIND)
     }
 
+    /// The store wakes the lane for those that wait for the disk.
     pub fn has_work(&self) -> bool {
         self.ready + self.new > 0
     }
@@ -54,9 +62,10 @@ impl Arrivals {
                 true => tables.fetch_conclusions(requests.map(|it| it.key_id()).chain(padded))?,
                 false => 0,
             };
-            self.fetches.push_back((ticket, new));
+            self.fetches.push_back(Fetch { ticket, calls: new, since: env.now.moment });
         }
-        while let Some((_, calls)) = self.fetches.pop_front_if(|it| it.0 <= tables.store.fetched())
+        while let Some(Fetch { calls, .. }) =
+            self.fetches.pop_front_if(|it| it.ticket <= tables.store.fetched())
         {
             self.ready += calls;
         }

@@ -118,3 +118,6 @@ pub const REMIND_AFTER: Duration = ms(1000);
 pub const DEMAND_HALF_LIFE: Duration = ms(100);
 /// How long invocations are delegated to an entity that has said that it is busy.
 pub const INVITATION_LASTS: Duration = ms(2000);
+/// New calls are put off while the lookup of earlier ones' keys has taken this long. Calls that waited
+/// much longer would be sent again, and each repeat costs more reads.
+pub const KEYS_BEHIND: Duration = Duration::from_millis(100);
