@@ -39,5 +39,9 @@ Neither of those had an error.
 
 ## Overload on a cold disk
 
-A refused call costs a read too, since a leader says `Overloaded` only of a key that it knows to be unused. Calls then queued for the disk until their callers sent them again. A repeat reads its row and
-those of its sends' bounces on the lane, so lanes did about 40% of all disk reads.
+Past its peak, a cold store commits only an eighth of what an empty one does. Every audit still passed. This is not solved.
+
+A refused call costs a read too, since a leader says `Overloaded` only of a key that it knows to be unused. The first guess was that calls queued for the disk until their callers sent them again. So a leader now answers 503 once
+its lookups are 100 ms behind. That bounds the queue, and did not raise the rate: 3,188 a second of 50,000, and 2,661 of 20,000, with a merge under way in both runs.
+
+Lanes did 17% to 42% of all disk reads in the overloaded runs, counting the audit's repeats. A repeat reads its row, and two more keys for each of its sends' bounces, on the lane of each replica. That is the next suspect.
