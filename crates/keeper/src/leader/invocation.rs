@@ -72,6 +72,7 @@ pub struct Rare {
     pub borrowed_bytes: usize,
     /// Another entity runs it. It stays open here so that its callers and their repeats find it.
     pub is_delegated: bool,
+    pub delegation_permit: Option<Permit>,
 }
 
 /// What a queue needs to know of where a send comes from.

@@ -60,6 +60,8 @@ fn limits(class: Class, tuning: &Tuning) -> (Amount, Amount) {
         Class::DirectSend => (share(4), share(4)),
         Class::BackgroundSend => (share(16), share(16)),
         Class::Prelude => (share(8), share(8)),
+        // Each keeps entities borrowed while it is in its host's line, so a backlog waits here instead.
+        Class::Delegation => (share(32), share(32)),
         // Small calls queue behind these bytes on the links, and what is set aside takes workers' memory.
         Class::State => (Amount::bytes(BATCH_BYTES), Amount::bytes(64 * BATCH_BYTES)),
         Class::Outcome => (Amount::bytes(BATCH_BYTES), Amount::bytes(BATCH_BYTES)),

@@ -29,6 +29,8 @@ pub enum Class {
     State,
     /// The bytes of large outcomes, from when they are logged until they are proven.
     Outcome,
+    /// Calls that busy entities run for this shard, until they end. Their owners are those hosts.
+    Delegation,
 }
 
 /// One owner's part of a class. The owner is most often a handler's [kind](EncodedRequest::kind).
@@ -58,9 +60,9 @@ pub struct Permit {
 pub type Permits = SmallVec<[Permit; 1]>;
 
 impl Class {
-    pub(super) const ALL: [Self; 7] = {
+    pub(super) const ALL: [Self; 8] = {
         use Class::*;
-        [Call, WaitingCall, DirectSend, BackgroundSend, Prelude, State, Outcome]
+        [Call, WaitingCall, DirectSend, BackgroundSend, Prelude, State, Outcome, Delegation]
     };
 
     pub const fn of(self, owner: Seal) -> Account {
@@ -75,7 +77,8 @@ impl Class {
             | Self::WaitingCall
             | Self::DirectSend
             | Self::BackgroundSend
-            | Self::Prelude => Amount::ONE,
+            | Self::Prelude
+            | Self::Delegation => Amount::ONE,
             Self::State | Self::Outcome => Amount::bytes(1),
         }
     }

@@ -137,8 +137,10 @@ impl Queues {
     /// Closes an invocation whose end is logged. Whoever closes a call must release its permit.
     #[inline]
     pub fn close(&mut self, id: InvocationId) -> Option<Invocation> {
-        let (slot, invocation) = self.open.remove(id)?;
-        invocation.need().inspect(|need| self.loans.forget(*need));
+        let (slot, mut invocation) = self.open.remove(id)?;
+        if let Some(rare) = &mut invocation.rare {
+            self.loans.forget(rare);
+        }
         if invocation.stage == Stage::Away {
             let sends = &mut self.entities.wake(name_of(&invocation)).sends;
             sends.retain(|(_, send)| *send != WaitingSend::Open(slot));

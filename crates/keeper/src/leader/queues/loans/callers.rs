@@ -21,7 +21,7 @@ use super::{Loans, NeedId, Task};
 use crate::env::Env;
 use crate::leader::budget::Budget;
 use crate::leader::endings::turn_away;
-use crate::leader::invocation::Invocation;
+use crate::leader::invocation::{Invocation, Rare};
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::entities::QueueId;
 use crate::leader::queues::{Queues, RunId, Slot};
@@ -236,8 +236,12 @@ impl Loans {
         Ok(Arc::new(Recording::Lent { tape, prelude: prelude.and_then(Recording::recorder) }))
     }
 
-    /// The invocation with this need has been closed.
-    pub fn forget(&mut self, id: NeedId) {
-        self.borrower.remove(id);
+    /// This invocation has been closed.
+    pub fn forget(&mut self, closed: &mut Rare) {
+        closed.need.inspect(|id| drop(self.borrower.remove(*id)));
+        if let Some(permit) = closed.delegation_permit.take() {
+            self.delegations.freed.push(permit);
+            self.is_active = true;
+        }
     }
 }

@@ -1,17 +1,19 @@
 //! Hands invocations to the busy entities that they call.
 //!
-//! A delegated invocation stays open here, so a host that falls behind slows its callers' shards just
-//! as a slow receiver of sends does.
+//! A host cannot refuse cheaply, as a delegation is logged at both ends. So each takes a permit, and
+//! waits for it here, where it holds no entity. Its call stays open, so a host that falls behind slows
+//! its callers' shards just as a slow receiver of sends does.
 
 use std::collections::VecDeque;
 
-use twinrun_proto::atomic::loan::Parties;
+use twinrun_proto::atomic::loan::{Parties, Priority};
 use twinrun_proto::atomic::{Hosted, Wanted};
-use twinrun_proto::{Entity, Moment};
+use twinrun_proto::{Entity, Moment, Seal};
 use twinrun_shard::entry::Atomic;
 
 use super::borrower::Need;
 use super::{Loans, NeedId, Task};
+use crate::leader::budget::{Amount, Budget, Class, Lines, Permit};
 use crate::leader::queues::{Queues, Slot};
 use crate::leader::timing::INQUIRE_OF_HOST;
 
@@ -20,20 +22,30 @@ const INQUIRY_ROUNDS: usize = 8;
 
 #[derive(Default)]
 pub struct Delegations {
-    /// Each with its host. They can still be cancelled, and their keys can expire.
-    unlogged: Vec<(Slot, Entity, Box<Hosted>)>,
+    /// They can still be cancelled, and their keys can expire.
+    unlogged: Lines<Unlogged>,
+    has_news: bool,
+    /// The permits of those that have ended since the last poll.
+    pub freed: Vec<Permit>,
     /// The logged ones, by how often their hosts have been asked about them, and then by when that is
     /// next due. Most have long been closed by then.
     inquiries: [VecDeque<(Moment, Slot)>; INQUIRY_ROUNDS],
 }
 
+struct Unlogged {
+    slot: Slot,
+    host: Entity,
+    wanted: Wanted,
+    priority: Priority,
+}
+
 impl Delegations {
-    pub fn has_unlogged(&self) -> bool {
-        !self.unlogged.is_empty()
+    pub fn has_changes(&self) -> bool {
+        self.has_news || !self.freed.is_empty() && !self.unlogged.is_empty()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.inquiries.iter().all(VecDeque::is_empty)
+        self.unlogged.is_empty() && self.inquiries.iter().all(VecDeque::is_empty)
     }
 
     fn add(&mut self, now: Moment, round: usize, slot: Slot) {
@@ -49,32 +61,42 @@ impl Queues {
         else {
             return;
         };
-        tracing::debug!("an invocation is delegated");
         self.open[slot].rare().need = None;
-        let (request, wanted) = (self.open[slot].request.decode(), Wanted { entities, seed });
-        // That saves the host's request. Nothing is lent while a prelude runs there.
-        let parties = Parties { entity: request.subject.entity.clone(), host: host.clone() };
-        let Loans { demand, lender, .. } = &mut self.loans;
-        let needs_loan = self.open[slot].prelude.is_none() && !lender.is_lent_to(&parties);
-        let term = demand.term_of(&host).filter(|_| needs_loan);
-        if let Some(term) = term {
-            lender.add_request(parties, priority, term);
-        }
-        let hosted = Box::new(Hosted {
-            request,
-            wanted,
-            since: priority.since,
-            brings_loan: term.is_some(),
-        });
-        self.loans.delegations.unlogged.push((slot, host, hosted));
+        let account = Class::Delegation.of(Seal::of_bytes(host.as_str().as_bytes()));
+        let (delegations, wanted) = (&mut self.loans.delegations, Wanted { entities, seed });
+        delegations.unlogged.push(account, Unlogged { slot, host, wanted, priority });
+        delegations.has_news = true;
     }
 
-    pub(super) fn log_delegations(&mut self, now: Moment) {
-        for (slot, host, hosted) in std::mem::take(&mut self.loans.delegations.unlogged) {
-            if self.open.get(slot).is_some() {
-                self.loans.actions.items.push(Atomic::Delegate { host, hosted });
-                self.note_delegated(now, slot);
+    pub(super) fn log_delegations(&mut self, now: Moment, budget: &mut Budget) {
+        self.loans.delegations.has_news = false;
+        budget.release(self.loans.delegations.freed.drain(..));
+        while let Some((account, Unlogged { slot, host, wanted, priority })) =
+            self.loans.delegations.unlogged.pop(|account, it| {
+                self.open.get(it.slot).is_none() || budget.has_room(account, Amount::NONE)
+            })
+        {
+            let Some(invocation) = self.open.get(slot) else { continue };
+            tracing::debug!("an invocation is delegated");
+            let (request, Loans { demand, lender, actions, .. }) =
+                (invocation.request.decode(), &mut self.loans);
+            // Lending at once saves the host's request. Nothing is lent while a prelude runs there.
+            let parties = Parties { entity: request.subject.entity.clone(), host: host.clone() };
+            let needs_loan = invocation.prelude.is_none() && !lender.is_lent_to(&parties);
+            let term = demand.term_of(&host).filter(|_| needs_loan);
+            if let Some(term) = term {
+                lender.add_request(parties, priority, term);
             }
+            let hosted = Box::new(Hosted {
+                request,
+                wanted,
+                since: priority.since,
+                brings_loan: term.is_some(),
+            });
+            actions.items.push(Atomic::Delegate { host, hosted });
+            self.open[slot].rare().delegation_permit =
+                Some(budget.issue(account, None, Amount::ONE));
+            self.note_delegated(now, slot);
         }
     }
 
@@ -84,7 +106,7 @@ impl Queues {
     }
 
     /// Asks about the invocations that have long had no end, which a forced recovery may have lost.
-    pub(super) fn inquire_of_hosts(&mut self, now: Moment) {
+    pub(super) fn inquire_of_hosts(&mut self, now: Moment, budget: &mut Budget) {
         let loans = &mut self.loans;
         for round in 0..INQUIRY_ROUNDS {
             while let Some((_, slot)) = loans.delegations.inquiries[round]
@@ -93,6 +115,9 @@ impl Queues {
                 if let Some(invocation) = self.open.get(slot) {
                     loans.actions.items.push(Atomic::Inquire(invocation.request.id()));
                     loans.delegations.add(now, round + 1, slot);
+                    if let Some(permit) = &mut self.open[slot].rare().delegation_permit {
+                        budget.set_aside(permit, permit.account().owner);
+                    }
                 }
             }
         }

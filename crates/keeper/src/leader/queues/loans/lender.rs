@@ -65,6 +65,10 @@ impl Lender {
         self.entities.get(entity).is_some_and(|it| it.host.as_ref() == Some(host))
     }
 
+    pub fn hosts_waiting(&self, entity: &Entity) -> usize {
+        self.entities.get(entity).map_or(0, |it| it.hosts_waiting.len())
+    }
+
     pub fn has_changes(&self) -> bool {
         !self.changed.is_empty()
     }

@@ -179,7 +179,7 @@ impl Loans {
                 && self.refused.is_empty()
                 && self.actions.items.is_empty())
             || self.has_new_reads
-            || self.delegations.has_unlogged();
+            || self.delegations.has_changes();
         if is_due { now } else { self.sweep_at }
     }
 
@@ -245,10 +245,10 @@ impl Queues {
             self.loans.sweep_at = now + SWEEP_LOANS_EVERY;
             self.loans.lender.sweep();
             self.loans.borrower.sweep(now);
-            self.inquire_of_hosts(now);
+            self.inquire_of_hosts(now, budget);
         }
 
-        self.log_delegations(now);
+        self.log_delegations(now, budget);
         self.turn_away_refused(budget, proposal, out);
         self.log_reads(env, tables, proposal, out)?;
 
@@ -320,10 +320,12 @@ impl Queues {
                 if is_repeat && loans.lender.note_repeat(&parties) {
                     return;
                 }
-                // A host that has stalled gets no new calls, and must not pass for a quiet entity.
+                // A host that has stalled gets no new calls, and where loans are slow a few a second are
+                // too many. Neither must pass for a quiet entity.
                 let queue = self.entities.find((&parties.entity).into());
-                let in_line = queue.map_or(0, |queue| self.entities[queue].calls.len() as u32);
-                let demand = loans.demand.count(&parties.entity).saturating_add(in_line);
+                let in_line = queue.map_or(0, |queue| self.entities[queue].calls.len())
+                    + loans.lender.hosts_waiting(&parties.entity);
+                let demand = loans.demand.count(&parties.entity).saturating_add(in_line as u32);
                 match host_demand.is_some_and(|callers| should_host(demand, callers)) {
                     true => loans.actions.signals.push((
                         parties,
