@@ -24,6 +24,9 @@ Each file is named after its symptom.
 
 ## Decisions and measurements
 
+- [Atomic calls](design/atomic-calls.md)
+- [The rate of atomic payments](design/atomic-rate.md)
+- [Checking atomic calls from outside](design/checking-atomic-calls.md)
 - [Backup](design/backup.md)
 - [The baseline](design/baseline.md)
 - [Measuring without fooling ourselves](design/benchmark.md)

@@ -592,6 +592,7 @@ impl Leader {
                     out.meter.record_ending(now, proposal.shard, ended.request.entity());
                 }
                 sends.inbox.note_ended(send);
+                queues.loans.note_ended_send(send);
             }
             SendNote::Parked(send) => {
                 queues.close(send.invocation());

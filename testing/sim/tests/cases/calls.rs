@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinrun_check::{Answer, Operation};
+use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::view::{Change, Trial};
 use twinrun_proto::{BuildId, Name, NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Plan};
@@ -122,6 +123,27 @@ fn a_pause_of_a_callee_holds_every_call_until_it_ends() -> Result<(), Failure> {
     cluster.await_calls();
     assert!(keys.iter().all(|key| matches!(cluster.answer(key), Some(Answer::Committed { .. }))));
     cluster.audit()
+}
+
+#[test]
+fn no_read_leaves_out_a_fee_that_is_parked_or_paused() -> Result<(), Failure> {
+    [true, false].into_iter().try_for_each(|is_paused| {
+        let mut cluster = crowded(0);
+        let jar = Some("purse/jar0".parse().unwrap());
+        let fault = Fault { entity: jar, ..Fault::always(FaultKind::FlipWrite) };
+        match is_paused {
+            true => cluster.set_handler_paused("purse/collect", true),
+            false => cluster.workers().into_iter().for_each(|it| cluster.inject(it, fault.clone())),
+        }
+        cluster.run_for(SECOND);
+        cluster.pay_in_cycles(12, SECOND / 100);
+        for _ in 0..10 {
+            cluster.run_for(SECOND / 5);
+            cluster.read_purses();
+        }
+        assert!(is_paused || count(&cluster, "a send is parked") > 0);
+        cluster.audit()
+    })
 }
 
 #[test]

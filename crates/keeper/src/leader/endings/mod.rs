@@ -279,6 +279,9 @@ impl<G: Guessed> Endings<'_, G> {
             return Ok(());
         }
         self.queues.release_loans(slot);
+        if agreed.uncommitted.is_some() {
+            self.queues.note_uncommitted(slot);
+        }
         let (invocation, mut suspended) = (&mut self.queues.open[slot], None);
         match agreed.uncommitted.as_deref() {
             None | Some(Ending::Decline { .. }) => {}
@@ -398,6 +401,7 @@ impl<G: Guessed> Endings<'_, G> {
 
     /// Returns whether it has a retry left.
     fn charge_retry(&mut self, slot: Slot, crew: Crew, evidence: Box<Disagreement>) -> bool {
+        self.queues.note_uncommitted(slot);
         let invocation = &mut self.queues.open[slot];
         let candidate = invocation.candidate();
         invocation.rare().past.diverged.push(crew.clone());
@@ -430,6 +434,7 @@ impl<G: Guessed> Endings<'_, G> {
     }
 
     fn fail(&mut self, slot: Slot, incidents: Vec<Incident>) {
+        self.queues.note_uncommitted(slot);
         let candidate = self.queues.open[slot].candidate();
         self.proposal.push(Item::Fatal { candidate, incidents });
     }
@@ -450,7 +455,10 @@ pub fn turn_away(
     (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
     out: &mut Out,
 ) {
-    if let Some(send) = queues.open.find(id).and_then(|slot| queues.open[slot].request.send_id()) {
+    if let Some(slot) = queues.open.find(id)
+        && let Some(send) = queues.open[slot].request.send_id()
+    {
+        queues.note_uncommitted(slot);
         reason.truncate(reason.floor_char_boundary(limits::MESSAGE_BYTES));
         let park = Item::Receiving(Receiving::Park { send, reason });
         return proposal.push_sized(park, limits::MESSAGE_BYTES);

@@ -285,6 +285,9 @@ impl Inbox {
                         if self.loading.is_none() {
                             log_parked(&queued);
                         }
+                        let ArrivingSend { id, to, sender, .. } =
+                            ArrivingSend::new(queued.id, &queued.send);
+                        queues.loans.note_failed_send(id, &to, sender);
                         let (pause, failures) = inherited_pause(now, self.parked.len());
                         self.schedule(now + pause, queued, failures);
                     }

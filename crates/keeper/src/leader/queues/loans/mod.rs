@@ -38,6 +38,7 @@ use twinrun_shard::entry::{Atomic, Item};
 use twinrun_shard::rows::{BorrowedKey, DelegationKey, Loan, LoanKey};
 
 use self::borrower::Borrower;
+use crate::Map;
 use crate::leader::budget::Budget;
 
 use self::delegating::Delegations;
@@ -46,7 +47,7 @@ use self::lender::{Lender, Question};
 use super::{Queues, Slot};
 
 use crate::env::Env;
-use crate::leader::invocation::{Invocation, NeedId};
+use crate::leader::invocation::{Invocation, NeedId, Sender};
 use crate::leader::proposal::Proposal;
 use crate::leader::sends::{ArrivingSend, Envelope, StreamMessage};
 use crate::leader::timing::{SIGNAL_AGAIN, SWEEP_LOANS_EVERY};
@@ -66,6 +67,8 @@ pub struct Loans {
     has_new_reads: bool,
     refused: Vec<(Slot, Reply)>,
     delegations: Delegations,
+    /// The postings that a run has failed to commit, each with its receiver and its sender. Most are parked.
+    failed_postings: Map<SendId, (Entity, Sender)>,
     /// A guessed batch has had steps, which were left for its proof.
     pub(super) has_passed_over_steps: bool,
     /// Anything above may need a poll. Most leaders never see an atomic call, and pay only for this.

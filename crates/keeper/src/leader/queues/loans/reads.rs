@@ -7,6 +7,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::limits::{BORROWED_BYTES, READ_ENTITIES};
 use twinrun_proto::outcome::Refusal;
+use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, Seal};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::{Atomic, Item};
@@ -16,13 +17,35 @@ use super::lender::Question;
 use super::{Loans, Task, too_many_waiting};
 use crate::Set;
 use crate::env::Env;
-use crate::leader::invocation::Sender;
+use crate::leader::invocation::{Invocation, Sender};
 use crate::leader::proposal::Proposal;
-use crate::leader::queues::Queues;
 use crate::leader::queues::queue::Queue;
+use crate::leader::queues::{Queues, Slot};
 use crate::out::{Asker, Out};
 
+/// How far a read's first entity is with the postings from its others.
+#[derive(PartialEq, Eq)]
+enum Postings {
+    Taken,
+    Coming,
+    Stuck,
+}
+
 impl Loans {
+    /// This send may leave its entity's queue without having committed.
+    pub fn note_failed_send(&mut self, id: SendId, to: &Entity, sender: Sender) {
+        if sender.is_posting {
+            self.failed_postings.insert(id, (to.clone(), sender));
+        }
+    }
+
+    #[inline]
+    pub fn note_ended_send(&mut self, id: SendId) {
+        if !self.failed_postings.is_empty() {
+            self.failed_postings.remove(&id);
+        }
+    }
+
     #[inline]
     pub fn is_lent(&self, entity: &Entity) -> bool {
         self.lender.is_lent(entity)
@@ -71,12 +94,18 @@ impl Queues {
     ) -> Result<(), Damaged> {
         self.loans.has_new_reads = false;
         for id in std::mem::take(&mut self.loans.reads) {
-            let awaits_postings = self.awaits_postings(&self.loans.borrower.needs[id]);
+            let postings = self.postings_for(&self.loans.borrower.needs[id]);
             let Loans { lender, borrower, reads, .. } = &mut self.loans;
             let Need { host, entities, priority, .. } = &borrower.needs[id];
             if borrower.borrowed(id).count() < entities.len() {
                 borrower.gather(env.now.moment, id);
-            } else if lender.is_lent(host) || awaits_postings {
+            } else if postings == Postings::Stuck {
+                // Waiting would keep all the other entities from their own work.
+                let message = format!("a posting to {host} is parked or paused");
+                if let Some(Task::Read { asker, .. }) = borrower.remove(id).map(|it| it.purpose) {
+                    out.reply(asker, Reply::Unavailable { message });
+                }
+            } else if lender.is_lent(host) || postings == Postings::Coming {
                 lender.note_own_work(host, *priority);
                 reads.push(id);
             } else {
@@ -101,16 +130,37 @@ impl Queues {
         Ok(())
     }
 
-    /// Whether a read's first entity has yet to take postings from the others. Each loan has come behind
-    /// its entity's postings, and no more are made until it is returned.
-    fn awaits_postings(&self, read: &Need<Task>) -> bool {
-        let Some(queue) = self.entities.find((&read.host).into()) else { return false };
-        let Queue { sends, paused, running, .. } = &self.entities[queue];
-        let waiting = sends.iter().chain(paused.iter().flat_map(|it| &it.sends));
-        let steps = running.iter().map(|id| &self.runs[*id]).flat_map(|it| &it.steps[it.logged..]);
+    /// Each loan has come behind its entity's postings, and no more are made until it is returned.
+    fn postings_for(&self, read: &Need<Task>) -> Postings {
         let senders: Set<_> = read.entities.iter().map(|it| Sender::hash_of(it.as_str())).collect();
-        (steps.filter_map(|slot| self.open.get(*slot)?.sender))
-            .chain(waiting.map(|(sender, _)| *sender))
-            .any(|sender| sender.is_posting && senders.contains(&sender.entity))
+        let counts = |sender: &Sender| sender.is_posting && senders.contains(&sender.entity);
+        if self.loans.failed_postings.values().any(|(to, from)| *to == read.host && counts(from)) {
+            return Postings::Stuck;
+        }
+        let Some(queue) = self.entities.find((&read.host).into()) else { return Postings::Taken };
+        let Queue { sends, paused, running, .. } = &self.entities[queue];
+        let steps = running.iter().map(|id| &self.runs[*id]).flat_map(|it| &it.steps[it.logged..]);
+        let is_queued = sends
+            .iter()
+            .chain(paused.iter().flat_map(|it| &it.sends))
+            .any(|(from, _)| counts(from));
+        if is_queued && paused.is_some() {
+            Postings::Stuck
+        } else if is_queued
+            || steps.filter_map(|slot| self.open.get(*slot)?.sender.as_ref()).any(counts)
+        {
+            Postings::Coming
+        } else {
+            Postings::Taken
+        }
+    }
+
+    /// For a step that its run has not committed.
+    pub fn note_uncommitted(&mut self, slot: Slot) {
+        if let Some(Invocation { request, sender: Some(sender), .. }) = self.open.get(slot)
+            && let Some(id) = request.send_id()
+        {
+            self.loans.note_failed_send(id, request.entity(), *sender);
+        }
     }
 }
