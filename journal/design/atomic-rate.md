@@ -1,0 +1,65 @@
+# The rate of atomic payments
+
+## The problem
+
+A payment that called its merchant and one fee account ran 15,000 to 20,000 times a second, as the fee account hosted every payment on one thread. The target was 60,000 with a p99 of 30 ms, and 30,000 from one payer.
+
+## How it was measured
+
+`twinrun-cost --mix M` runs the real lanes in virtual time, with six shards and a million accounts. Each hop takes one tick, so its latencies are exact and count hops.
+The host had a load of over 100 on 32 cores. Variants that ran side by side on different cores differed by 30% with no cause, so each table's rows ran at once on *one* core. Trust the ratios, and not the microseconds.
+
+## Post the fee
+
+A fee account never declines, so it need not be part of the decision. `cx.post` is a send that cannot be declined, bounced or discarded.
+
+| Mix | Offered a second | Busiest leader, µs a call | p50, p99 in ticks |
+| --- | --- | --- | --- |
+| `halvard`, reads included in the latency | 120,000 | 7.4 | 11, 15 |
+| `atomic` | 60,000 | 18.1 | 18, 35 |
+| `atomic-hot-payer` | 30,000 | 31.1 | 19, 22 |
+| `atomic-called-fee`, on another core | 20,000 | 66.2 | 22, 35 |
+
+So the busiest lane allows 41% of `halvard`'s peak, 24% with one payer, and about 11% if the fee account is called. Escrow was not built.
+
+## What each change gains by itself
+
+| `atomic` at 60,000 a second | Busiest leader | All leaders | All followers | p50, p99 |
+| --- | --- | --- | --- | --- |
+| As ported | 19.9 | 87.2 | 65.9 | 20, 40 |
+| A delegation brings its loan, with no request | 19.8 | 86.0 | 65.3 | 20, 37 |
+| A loan's last commit returns it | 19.6 | 85.1 | 63.1 | 20, 41 |
+| A fee starts early, although its batch has steps of loans | 17.1 | 83.0 | 58.8 | 18, 38 |
+| Replicas do not check the order of postings | 17.8 | 84.5 | 61.2 | 20, 40 |
+| All four | 16.1 | 78.5 | 54.4 | 18, 35 |
+
+The last two matter for one reason. A step of a loan has its batch logged at once, so each fee in that batch became a row, with two more for its order. The four gain the hot payer's own lane nothing.
+
+## The tail, and what did not shorten it
+
+Calls of over 26 ticks are mostly those of the nine busiest payers, and those to merchants that such a payer has borrowed. When two busy entities meet, one is away for about nine ticks. These longer runs have a p99 of 35 and a p99.9 of 46.
+
+| Tried | p99, p99.9 |
+| --- | --- |
+| A callee hosts once it is as busy as its caller, and not twice as busy | 35, 51 |
+| It hosts once it is a third as busy | 37, 94 |
+| It hosts from half the rate | 35, 46 |
+| A lent payer's calls get their first run on its outdated state (a rough prototype) | 37, 50 |
+
+The last was expected to save ten ticks. It helped the busy payers a little, and doubled the slow calls of busy merchants, probably as those were borrowed while their borrower was still away.
+
+## Overload
+
+The first guess was that delegation needs no window, as a delegated call stays open and so counts in its shard's budget. On four shared cores, offered 30,000 a second, `atomic-called-fee` then committed 1,442 and 69 a second in two runs,
+with about 80,000 timeouts. Tens of thousands of calls were in the host's line, each with its entities borrowed. With a class in the budget, 512 for each shard and host, it committed 5,800 with 7,228 timeouts.
+`atomic` did not need that: it committed 7,100 to 7,800 either way, and the rest got 429.
+
+## The cost to other work
+
+Eight pairs of `halvard` runs, before and after the port, each pair on one core: leaders took 0.5 to 1.7% less time after it, followers from 1.3% less to 0.8% more, and allocations were the same.
+Instructions were not counted, as `twinrun-cost` crashed under valgrind at both commits.
+
+## What is left
+
+- A payment costs keepers three times what a call of `halvard` does, and the profile is flat. Joint outcomes and steps of loans are still decoded into owned values.
+- A host's runs do not overlap, as a crew does not keep what it writes to borrowed states.
