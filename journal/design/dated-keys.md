@@ -27,6 +27,7 @@ History can use the same parts: a field in `Retention`, a table for which `Table
 
 - The view first stored its retention from protocol 7 on. Release 0.4's recorded logs hold views that claim later protocols, and three no longer replayed. The view and the policies now store it once it has a revision.
 - A child was thought to need only its parent's floor. In 4 of 1,000 seeds it still had a row that its parent had dropped, so a key got 410 and then its old outcome. The child now hides those rows.
+- A leader judged by its view and its rows. A longer policy that it had proposed, and not yet applied, then made its next expiry void in one seed. It now counts that policy too.
 
 ## Measured
 

@@ -59,7 +59,7 @@ impl EntityAsk {
 pub struct Admission {
     took_office: Moment,
     arrivals: Arrivals,
-    expiry: KeyExpiry,
+    pub expiry: KeyExpiry,
     waiting: WaitingCalls,
 }
 

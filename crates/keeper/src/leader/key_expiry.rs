@@ -28,6 +28,8 @@ pub struct KeyExpiry {
     /// The shard is restored from a backup, and has yet to refuse the keys that came after that.
     may_have_lost_keys: bool,
     sweep_at: Moment,
+    /// Of the last policy that this leader has proposed, which may not be applied yet.
+    pub proposed_keep_s: u32,
 }
 
 impl KeyExpiry {
@@ -38,7 +40,7 @@ impl KeyExpiry {
         // A split's child follows its parent's floor until it has its slots, and then has a new leader.
         let sweep_at =
             if tables.layout()?.owned.is_some() { env.now.moment } else { Moment::NEVER };
-        Ok(Self { floor, has_risen: false, may_have_lost_keys, sweep_at })
+        Ok(Self { floor, has_risen: false, may_have_lost_keys, sweep_at, proposed_keep_s: 0 })
     }
 
     pub fn poll(
@@ -57,7 +59,8 @@ impl KeyExpiry {
             self.floor = self.floor.max(floor_after_restore(time.at));
         }
         let buckets = Vec::from_iter(tables.all::<BucketKey>()?);
-        if let Some((_, floor)) = due_buckets(&buckets, oldest_kept(time, retention, tables)?) {
+        if let Some((_, floor)) = due_buckets(&buckets, self.oldest_kept(time, retention, tables)?)
+        {
             self.raise(floor, time, proposal);
         }
         Ok(())
@@ -75,7 +78,7 @@ impl KeyExpiry {
     ) -> Result<bool, Damaged> {
         let Some(date) = date else { return Ok(false) };
         if let Some(time) = env.witnessed
-            && (self.floor..oldest_kept(time, retention, tables)?).contains(&date)
+            && (self.floor..self.oldest_kept(time, retention, tables)?).contains(&date)
         {
             self.raise(date.plus(1), time, proposal);
         }
@@ -105,6 +108,18 @@ impl KeyExpiry {
         too_early(env, date).or_else(|| self.doubt(date))
     }
 
+    /// A change of policy reaches the view, the log and the rows at different times, and the longest holds.
+    #[inline]
+    fn oldest_kept(
+        &self,
+        time: WitnessedTime,
+        retention: Retention,
+        tables: &mut Tables,
+    ) -> Result<Date, Damaged> {
+        let logged_s = self.proposed_keep_s.max(tables.key_window()?.keep_s);
+        Ok(Date::of(time.at).minus(logged_s.max(retention.keep_keys_s)))
+    }
+
     fn raise(&mut self, floor: Date, time: WitnessedTime, proposal: &mut Proposal) {
         proposal.push(Item::Keys(KeyStep::Expire { floor, time }));
         self.has_risen |= floor > self.floor;
@@ -119,14 +134,4 @@ pub fn too_early(env: &Env, date: Option<Date>) -> Option<Reply> {
     let message = "the idempotency key's date is in the future: check the caller's clock";
     (date? > Date::of(env.witnessed.map_or(env.now.wall, |time| time.at) + KEY_LEAD))
         .then(|| Reply::Unavailable { message: message.into() })
-}
-
-/// A change of policy reaches the view and the shard's log at different times, and the longer one holds.
-#[inline]
-fn oldest_kept(
-    time: WitnessedTime,
-    retention: Retention,
-    tables: &mut Tables,
-) -> Result<Date, Damaged> {
-    Ok(Date::of(time.at).minus(retention.keep_keys_s.max(tables.key_window()?.keep_s)))
 }

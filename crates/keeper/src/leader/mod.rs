@@ -205,6 +205,7 @@ impl Leader {
             && let ShardAsk::LogPolicies(sealed) = ask
         {
             self.policies.log(env, (asker, sealed), &mut self.proposal, out);
+            self.admission.expiry.proposed_keep_s = self.policies.logged_keep_keys_s();
             self.follow_policies(env);
             return Ok(());
         }

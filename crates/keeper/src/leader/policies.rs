@@ -62,6 +62,11 @@ impl ShardPolicies {
         Some(view)
     }
 
+    /// How long the logged policies keep dated keys, or 0 if there are none.
+    pub fn logged_keep_keys_s(&self) -> u32 {
+        self.logged.as_ref().map_or(0, |policies| policies.retention.keep_keys_s)
+    }
+
     /// Repeated until the view shows them, so that operators see the policies that are in force.
     pub fn offer_lost(&mut self, env: &Env, out: &mut Out) {
         if let Some(logged) = self.logged.as_ref().filter(|_| env.now.moment >= self.reinstate_at) {
