@@ -11,8 +11,11 @@ use crate::queue::Work;
 use crate::{Input, JobStep, Ticket};
 
 /// Room for a usual dispatch, so that its columns seldom move as they grow.
-const USUAL_RUNS: usize = 96;
-const USUAL_BYTES: usize = 16 << 10;
+const USUAL_RUNS: usize = 24;
+const USUAL_BYTES: usize = 4096;
+/// A draft that outgrows that belongs to a busy shard, and is given this many times as much again at
+/// once. None starts so large, as costly handlers keep thousands of small ones open.
+const BUSY_GROWTH: usize = 3;
 
 pub struct Draft {
     pub encoded: Vec<u8>,
@@ -50,6 +53,12 @@ impl Draft {
                 None
             }
         };
+        if self.runs.len() == USUAL_RUNS {
+            self.encoded.reserve(BUSY_GROWTH * USUAL_BYTES);
+            self.tickets.reserve(BUSY_GROWTH * USUAL_RUNS);
+            self.runs.reserve(BUSY_GROWTH * USUAL_RUNS);
+            self.steps.reserve(BUSY_GROWTH * USUAL_RUNS);
+        }
         let first = self.steps.len();
         let place = Runs::put_start(record.unwrap_or_default(), steps.len(), &mut self.encoded);
         for step in steps {
