@@ -7,6 +7,8 @@ What limits three keepers at 120,000 invocations a second? All figures are from 
 **The hosts were shared, and noisy.** One binary (`3144147`) committed 119,000 a second, and 99,000 forty minutes later,
 when half a core of each generator was stolen. Differences under 20% between single runs mean little.
 
+[A later entry](leader-cache-misses.md#the-roofline) has the roofline of one lane in release 0.5.
+
 ## What the machines allow
 
 The virtual machines reach each other through a tunnel that runs inside them, so the network costs their own CPU.
