@@ -10,7 +10,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-pub const DEFAULT_FOLDER: &str = "/dev/shm";
 pub const NAME_PREFIX: &str = "twinrun-votes-";
 /// The path, filled up with zeros. Linux allows none that is longer.
 pub const HEADER_BYTES: usize = 4096;

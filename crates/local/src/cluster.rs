@@ -14,7 +14,7 @@ use twinrun_files::vote_files;
 use twinrun_net::provision::{Folder, private_folder};
 
 use crate::cores::Dealer;
-use crate::plan::{Plan, config_folder, log_file};
+use crate::plan::{Plan, VOTE_RECORDS, config_folder, log_file};
 use crate::ports::Ports;
 use crate::process::Kind;
 use crate::{Manifest, Member, Options, founding, process, readiness};
@@ -262,7 +262,7 @@ impl Drop for Cluster {
 /// Those of the keepers whose data is in this folder.
 fn remove_vote_files(dir: &Path) {
     let dir = fs::canonicalize(dir).unwrap_or_else(|_| dir.into());
-    vote_files::remove(vote_files::DEFAULT_FOLDER.as_ref(), |it| it.starts_with(&dir));
+    vote_files::remove(VOTE_RECORDS.as_ref(), |it| it.starts_with(&dir));
 }
 
 fn last_lines(log: &Path) -> String {

@@ -103,14 +103,14 @@ fn open_storage(args: &Args, node: &Node) -> anyhow::Result<Storage> {
 
 /// A keeper is as safe without it, and so starts all the same.
 fn open_memory(args: &Args, node: &Node, data_dir: &DataDir) -> Option<Arc<dyn MachineMemory>> {
-    match data_dir.open_vote_file(&args.run_dir, node.id(), || node.clock().now().moment) {
+    let folder = args.vote_records.as_ref()?;
+    match data_dir.open_vote_file(folder, node.id(), || node.clock().now().moment) {
         Ok(file) => Some(Arc::new(file)),
         Err(error) => {
-            let (run_dir, error) = (&args.run_dir, format!("{error:#}"));
             tracing::warn!(
-                ?run_dir,
-                error,
-                "cannot use --run-dir, so a restart counts as a reboot"
+                ?folder,
+                error = format!("{error:#}"),
+                "cannot use --vote-records, so a restart counts as a reboot"
             );
             None
         }

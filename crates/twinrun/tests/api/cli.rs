@@ -136,7 +136,7 @@ fn a_nondeterministic_handler_is_shown_side_by_side_and_saved_for_replay() {
 fn recover_names_the_silent_keepers_and_needs_two_that_answer() {
     let mut rig = Rig::start(|_| {});
     let keepers = rig.keepers.clone();
-    keepers.iter().for_each(|keeper| rig.cluster.cut_power(keeper).unwrap());
+    keepers.iter().for_each(|keeper| rig.cluster.kill(keeper).unwrap());
     rig.keepers.truncate(1);
     rig.cluster.restart(&keepers[0]).unwrap();
     let seed = rig.cluster.manifest().seeds[0].clone();
@@ -157,7 +157,7 @@ fn recover_states_its_risk_and_acts_only_when_that_is_accepted() {
     rig.fund("alice", 5);
     run(&rig, 4, "recover --accept-data-loss");
     let keepers = rig.keepers.clone();
-    keepers.iter().for_each(|keeper| rig.cluster.cut_power(keeper).unwrap());
+    keepers.iter().for_each(|keeper| rig.cluster.kill(keeper).unwrap());
     rig.keepers.truncate(2);
     keepers[..2].iter().for_each(|keeper| rig.cluster.restart(keeper).unwrap());
     eventually("both listen", || {

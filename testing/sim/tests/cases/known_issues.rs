@@ -30,6 +30,19 @@ pub fn fund(cluster: &mut Cluster, count: usize) -> Vec<String> {
     accounts
 }
 
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn a_keeper_with_no_vote_records_may_restart_just_after_another_has_died() {
+    let mut cluster = funded(|_| {});
+    let keepers = cluster.keepers();
+    cluster.kill(keepers[1]);
+    cluster.run_for(SECOND / 5);
+    cluster.kill(keepers[2]);
+    cluster.restart(keepers[2]);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(1000), "the shard has stopped");
+}
+
 /// It takes every other log for older than its own, and is refused itself. Nobody can tell it from the
 /// only keeper that has a commit, and an election after two restarts needs its vote.
 #[test]
