@@ -19,7 +19,7 @@ pub struct VoteRecord {
     pub booted_at: Timestamp,
     /// What that clock read when the record was last stored, in whole seconds.
     pub stored_at_s: u64,
-    /// How many processes have had this incarnation before the present one.
+    /// How many restarts of this incarnation its peers have confirmed.
     pub restarts: u64,
     /// The same for the other electors, as far as they have said.
     pub peers_restarts: [(Incarnation, u64); 3],

@@ -89,6 +89,12 @@ impl Cluster {
         self.replace_machine(keeper, snapshot);
     }
 
+    /// As [`Cluster::revert_machine`], under a hypervisor that moves the monotonic clock forward again.
+    pub fn revert_machine_but_not_its_clock(&mut self, keeper: Host, snapshot: MachineSnapshot) {
+        let uptime = self.snapshot_machine(keeper).uptime;
+        self.revert_machine(keeper, MachineSnapshot { uptime, ..snapshot });
+    }
+
     /// As [`Cluster::swap_disk`], but with no reboot.
     pub fn remount(&mut self, keeper: Host, disk: Image) {
         tracing::info!(?keeper, "fault: another disk is mounted");

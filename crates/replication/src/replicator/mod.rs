@@ -191,7 +191,7 @@ impl Replicator {
         }
         if record.promises.are_kept_by(self.log(), self.forks.tip()) {
             self.consensus.reincarnate(record.promises.incarnation, None);
-            self.resumption = Resumption::from_record(record, self.peers(), self.rng.random());
+            self.resumption = Resumption::from_record(record, self.rng.random());
             self.is_catching_up = true;
         } else if record.promises.disk == self.me().disk {
             let shard = self.log().shard();

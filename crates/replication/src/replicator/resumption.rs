@@ -5,7 +5,10 @@
 //!
 //! - Its monotonic clock has lost the time since the snapshot. So a restarted replica takes no part until
 //!   a peer finds that the time of the boot, plus that clock, is the present time.
-//! - If the snapshot has a running keeper, its peers may have heard from a later process of that replica.
+//! - Its peers may have heard from a later process of that replica. A restart is counted only once a peer
+//!   has confirmed it, as two processes that start from one record would otherwise show it the same count.
+//!
+//! A machine that loses no time, beside a peer that has missed its later processes, goes unnoticed.
 
 use twinrun_proto::{Incarnation, Moment, NodeId, Timestamp};
 
@@ -36,15 +39,14 @@ pub struct Resumption {
     nonce: u64,
     /// A peer has found the clock wrong once. The question may have waited for it, as in a pause.
     was_doubted: bool,
-    /// The peers that have yet to answer, and when they are next told of the restart.
+    /// The peers that may not know the new count of restarts, and when they are next told.
     untold: Peers,
     announce_at: Moment,
 }
 
 impl Resumption {
-    pub fn from_record(found: VoteRecord, peers: Peers, nonce: u64) -> Self {
-        let record = Some(VoteRecord { restarts: found.restarts + 1, ..found });
-        Self { record, is_unconfirmed: true, nonce, untold: peers, ..Self::default() }
+    pub fn from_record(found: VoteRecord, nonce: u64) -> Self {
+        Self { record: Some(found), is_unconfirmed: true, nonce, ..Self::default() }
     }
 
     pub fn is_unconfirmed(&self) -> bool {
@@ -130,14 +132,20 @@ impl Resumption {
     fn note_clock_check(&mut self, consensus: &Consensus, is_on_time: bool) -> Screening {
         if self.is_unconfirmed && is_on_time {
             tracing::info!(shard = %consensus.log().shard(), "a restarted replica has forgotten nothing");
-            self.is_unconfirmed = false;
+            self.record.iter_mut().for_each(|record| record.restarts += 1);
+            (self.is_unconfirmed, self.untold) = (false, consensus.peers());
+            self.announce_afresh();
         } else if self.is_unconfirmed {
             if std::mem::replace(&mut self.was_doubted, true) {
                 return Screening::Reincarnate("this machine has lost time, or a clock is wrong");
             }
-            (self.nonce, self.announce_at) = (!self.nonce, Moment(0));
+            self.announce_afresh();
         }
         Screening::Drop
+    }
+
+    fn announce_afresh(&mut self) {
+        (self.nonce, self.announce_at) = (self.nonce.wrapping_add(1), Moment(0));
     }
 
     /// Returns the most restarts that this peer has told of.

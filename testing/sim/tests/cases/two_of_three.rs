@@ -217,6 +217,18 @@ fn a_machine_that_is_reverted_with_its_memory_has_no_vote() -> Result<(), Failur
 }
 
 #[test]
+fn nor_has_one_that_loses_no_time_if_its_peer_has_heard_a_later_process() -> Result<(), Failure> {
+    script(|cluster, keepers @ [forgetful, ..]| {
+        let snapshot = cluster.snapshot_machine(forgetful);
+        restart(cluster, forgetful);
+        cluster.run_for(SECOND);
+        assert_waits_for_the_witness(cluster, keepers, |cluster| {
+            cluster.revert_machine_but_not_its_clock(forgetful, snapshot);
+        });
+    })
+}
+
+#[test]
 fn nor_has_a_running_keeper_that_is_reverted_to_before_its_restart() -> Result<(), Failure> {
     script(|cluster, keepers @ [forgetful, _, behind]| {
         let snapshot = cluster.snapshot_and_kill(forgetful);
