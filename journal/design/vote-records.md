@@ -60,3 +60,25 @@ The first three rows of the last column are scripts in `two_of_three.rs`. The la
 
 In one start at 5,000 a second, every replica had its vote 0.7 s after the ports opened, and the lanes were ready after 2.9 to 3.7 s. I take the rest for the replay of the log since the last checkpoint,
 which can be 60 s or 128 MB for each shard. Neither a release build nor a quiet host was measured.
+
+## Why the records are off by default
+
+A second engineer played both open cases on real processes, and audited each request and answer.
+
+| Story | Without records | With records |
+| --- | --- | --- |
+| A and B are replaced by `recover`. Their originals start again while C is paused | No answer, and a clean audit | They answered 12 reads of 12 from old data, and took deposits: 60 violations |
+| A's disk and record go back, its clock does not, and B is down | No answer, and a clean audit | A and C answered 12 reads of 12, and the cluster was not healthy 30 s after B's return |
+
+So the records made two harmless stories lose commits.
+
+| Option | Verdict |
+| --- | --- |
+| **Count a restart only once a peer has confirmed it** | Built. The reverted record gave its second process the same count as its first, so C let it vote although it had heard the first. The second story is now clean. It still loses commits if C missed that process, or if the snapshot's own process was the last. |
+| Two restarted replicas may not confirm each other | Not built. It gives up "all are killed, and one stays dead", and a replaced keeper that was only paused would still confirm the other. |
+| `recover` waits until the records have lapsed | Not built. It adds five minutes to the worst outage, and does nothing for reverts. |
+| **A switch that is off** | Chosen. In what remains of both stories, the two keepers see the very disks, records, clocks and messages of a plain restart, which must serve. No rule can tell them apart. |
+
+Without records a silent voter is demoted after 1.5 s, so the default also does not have the stop in the last row of the table of demotions.
+
+With records, these gave no answer and a clean audit: an old, empty, copied or swapped disk beside a current record, and an old disk beside its own record once that was copied, damaged, cut short, removed, locked or made a folder.
