@@ -172,6 +172,7 @@ fn a_search_for_a_time_skips_no_commit_however_many_late_ones_follow() {
 fn a_replica_that_reads_a_block_again_indexes_it_as_one_that_remembers_it() {
     let sum = |forgets: bool| {
         let mut rig = Rig::new();
+        rig.version = Version::RELEASE_0_5;
         for page in 0..200 {
             // Each block's latest commit has another place in it.
             fill_page(&mut rig, page, Timestamp(if page % 31 == 2 { 1000 + page } else { page }));
