@@ -98,4 +98,6 @@ The plan was to land loans first and delegation later. Taking delegation out and
 
 Of the next 1,500 seeds one failed: a trial balance lacked a fee that was parked, as too few workers were up for its retry. The manual had excused that case. Such a read now gets 503.
 
+All nine `call-*` planted bugs were caught within 100 seeds, each behind a switch in one build. `call-export` needed seeds with restores.
+
 Reading found one more bug. The port marked a call as delegated before it logged that, so a cancellation in between would have made the item void and deposed the leader.

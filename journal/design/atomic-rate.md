@@ -52,6 +52,7 @@ The last was expected to save ten ticks. It helped the busy payers a little, and
 
 The first guess was that delegation needs no window, as a delegated call stays open and so counts in its shard's budget. On four shared cores, offered 30,000 a second, `atomic-called-fee` then committed 1,442 and 69 a second in two runs,
 with about 80,000 timeouts. Tens of thousands of calls were in the host's line, each with its entities borrowed. With a class in the budget, 512 for each shard and host, it committed 5,800 with 7,228 timeouts.
+Once the hosts that wait for an entity counted towards its demand too, and with later changes to admission, it committed 5,400 with none.
 `atomic` did not need that: it committed 7,100 to 7,800 either way, and the rest got 429.
 
 ## The cost to other work
