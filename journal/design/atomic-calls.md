@@ -101,3 +101,5 @@ Of the next 1,500 seeds one failed: a trial balance lacked a fee that was parked
 All nine `call-*` planted bugs were caught within 100 seeds, each behind a switch in one build. `call-export` needed seeds with restores.
 
 Reading found one more bug. The port marked a call as delegated before it logged that, so a cancellation in between would have made the item void and deposed the leader.
+
+With `--purses --tickets --diaries`, 4 of 300 seeds panicked a leader. In the one that was traced, a hosted call was refused for sending to a receiver that was far behind. A refused call is closed at once, but a hosted one is a send and stays open until the proof, so it went back in line and was closed in the middle of a run.

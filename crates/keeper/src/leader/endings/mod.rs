@@ -244,6 +244,12 @@ impl<G: Guessed> Endings<'_, G> {
             }
             _ => {}
         }
+        // A hosted call stays open until its refusal is proven, and must not run again meanwhile.
+        let rest: Vec<Slot>;
+        if !refused.is_empty() {
+            rest = untried.iter().copied().filter(|slot| !refused.contains(slot)).collect();
+            untried = &rest;
+        }
         refused.into_iter().for_each(|call| self.shed(call));
         Ok(self.queues.end_run(queue, Remainder { untried, stopped_after, is_whole }, self.budget))
     }
