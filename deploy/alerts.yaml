@@ -22,6 +22,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} effects cannot reach their service"}
 
+      - alert: ArchiveBehind
+        expr: max(twinrun_archive_behind) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The archive is behind, and effects wait for it"}
+
       - alert: ShardWithoutLeader
         expr: twinrun_leaderless_replicas - ignoring (role) twinrun_replicas{role="recovering"} > 0
         for: 30s

@@ -439,13 +439,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [keep_keys_s, refuse_undated_keys]
+                required: [keep_keys_s, refuse_undated_keys, archive]
                 additionalProperties: false
                 properties: &retentionSettings
                   keep_keys_s:
                     type: integer
                     description: A dated key is kept for this many seconds after its date, and then gets 410 `key_expired`
                   refuse_undated_keys: {type: boolean, description: Whether a new undated key gets 400}
+                  archive: {type: boolean, description: Whether effects wait for an archive. A keeper that has one turns this on}
         default: *problem
     post:
       operationId: setRetention
@@ -894,7 +895,7 @@ components:
               in_flight: *count
               waiting:
                 type: object
-                description: 'By reason: paused, no_worker, circuit_open, service_busy, ramp_up, limit or backoff'
+                description: 'By reason: paused, no_worker, circuit_open, service_busy, ramp_up, limit, backoff or archive'
                 additionalProperties: *count
         hot: {type: array, items: {type: object, properties: {entity: *text, shard: *count, per_s: {type: number}}}}
         shards:
@@ -902,6 +903,10 @@ components:
           type: array
           items: {type: object, properties: {shard: *count, leader: *maybeText, replicas: *names, term: *count, open: *count, per_s: {type: number}}}
         recovering: {type: array, items: {type: object, properties: {keeper: *text, shard: *count, waits_for: *text}}}
+        archive:
+          description: Absent if the cluster has no archive
+          type: object
+          properties: {restorable_to: *maybeText, behind_s: {type: [integer, 'null']}}
         warnings: *names
     Effect:
       type: object

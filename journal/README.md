@@ -28,6 +28,7 @@ Each file is named after its symptom.
 - [The rate of atomic payments](design/atomic-rate.md)
 - [Checking atomic calls from outside](design/checking-atomic-calls.md)
 - [Backup](design/backup.md)
+- [The continuous archive](design/archive.md)
 - [The baseline](design/baseline.md)
 - [Measuring without fooling ourselves](design/benchmark.md)
 - [Telling a bad machine from a bad handler](design/blame.md)

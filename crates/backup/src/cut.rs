@@ -155,6 +155,9 @@ fn check_pair(sender: &Survey, receiver: &Survey) -> Result<(), Inconsistent> {
     for position in sent.iter().flat_map(|sent| sent.sends.iter().chain(&sent.others)) {
         found.insert(*position);
     }
+    if let Some(sent) = sent.filter(|_| sender.is_outline) {
+        found.insert_range(sent.acknowledged..sent.next);
+    }
     let is_whole = given_out.is_empty() || found.covers(given_out);
     if is_whole { Ok(()) } else { Err(Inconsistent::Lost { from, to }) }
 }

@@ -2,6 +2,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
+//! | `extent` | Says which shards a cut must hold. |
 //! | `take`, `window` | Asks a running cluster for a cut, and copies it as fast as the link allows. |
 //! | `manifest`, `shard_file` | The folder's format. |
 //! | `survey` | Checks one shard's rows against their proof. |
@@ -14,6 +15,7 @@
 mod cut;
 mod damage;
 mod export;
+mod extent;
 mod manifest;
 mod parts;
 mod restore;
@@ -28,21 +30,24 @@ use anyhow::ensure;
 use rayon::prelude::*;
 use serde::Serialize;
 use twinrun_client::admin::rfc3339;
-use twinrun_keeper::image::Content;
+use twinrun_keeper::image::{Content, LaterEffect};
 use twinrun_proto::{Name, ShardId};
 
 pub use self::cut::{Cut, Inconsistent};
-use self::manifest::Manifest;
-pub use self::restore::Keeper;
+pub use self::extent::Extent;
+pub use self::manifest::Manifest;
+pub use self::restore::{Keeper, wait_while};
 use self::shard_file::Reader;
+pub use self::shard_file::{RowSink, Writer};
 pub use self::survey::Survey;
-pub use self::take::{Source, take};
+pub use self::take::{Source, copy, take};
 
 /// A backup that has been verified.
 pub struct Backup {
     dir: PathBuf,
     manifest: Manifest,
     cut: Cut,
+    later: Vec<LaterEffect>,
 }
 
 /// What a backup holds.
@@ -75,7 +80,13 @@ impl Backup {
             survey(shard).map_err(|error| damage::as_damage(error, damaged))
         });
         let cut = Cut::check(surveys.collect::<Result<_, _>>()?)?;
-        Ok(Self { dir: dir.into(), manifest, cut })
+        Ok(Self { dir: dir.into(), manifest, cut, later: Vec::new() })
+    }
+
+    /// Adds the effects that the old cluster issued after the cut. Its replacement will not send them again.
+    #[must_use]
+    pub fn followed_by(self, later: Vec<LaterEffect>) -> Self {
+        Self { later, ..self }
     }
 
     pub fn copies(&self) -> u8 {

@@ -19,7 +19,7 @@ const FILE: &str = "manifest.json";
 /// The version of the manifest and of the shards' files. The rows have their own, in each head.
 const FORMAT: u32 = 5;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest {
     pub cluster: Name,
     /// Format 1 has none.

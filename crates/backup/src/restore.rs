@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use rayon::prelude::*;
-use twinrun_keeper::image::restored_log;
+use twinrun_keeper::image::{LaterEffect, restored_log};
 use twinrun_net::Identity;
 use twinrun_net::config::Config;
 use twinrun_proto::disk::{Disk, LogWrite};
+use twinrun_proto::slots::Slot;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::view::{OTHER_SERVICES, View};
-use twinrun_proto::{Seal, ShardId};
+use twinrun_proto::{Name, Seal, ShardId};
 use twinrun_server::DataDir;
 use twinrun_storage::Storage;
 
@@ -33,6 +34,24 @@ pub struct Keeper {
     pub identity: Identity,
     pub config: Config,
     pub data_dir: PathBuf,
+}
+
+impl Keeper {
+    /// Fails unless it can take the data of the cluster `old`.
+    pub fn check_fit(&self, old: &Name) -> anyhow::Result<()> {
+        let Keeper { identity: Identity { cluster, name, .. }, config, .. } = self;
+        ensure!(
+            cluster != old,
+            "these credentials are of the cluster that was backed up, whose nodes must never meet \
+             the restored ones; make a new cluster with `twinrun init`"
+        );
+        ensure!(
+            config.founders.iter().any(|founder| founder.name == *name),
+            "{name} is not among the configuration's founders; it needs no restore"
+        );
+        let _lock = DataDir::at(&self.data_dir).lock()?;
+        check_empty(&self.data_dir)
+    }
 }
 
 impl Backup {
@@ -54,7 +73,7 @@ impl Backup {
 
     pub fn restore(&self, keeper: &Keeper, kind: RestoreKind) -> anyhow::Result<()> {
         self.check_restorable_as(kind)?;
-        self.check_fit(keeper)?;
+        keeper.check_fit(&self.manifest.cluster)?;
         let Keeper { identity, config, data_dir: path } = keeper;
         let data_dir = DataDir::at(path);
         // A keeper that waits in this folder writes to it under the same lock.
@@ -69,7 +88,7 @@ impl Backup {
         let held: Vec<ShardId> = self.manifest.shards().filter(is_held).collect();
         held.into_par_iter().try_for_each(|shard| {
             let mut disk = storage.lane(|| {});
-            let log = self.fill_store(&mut disk, shard)?;
+            let log = self.fill_store(&mut disk, shard, kind)?;
             let ticket = disk.write(log.into_iter().map(|write| (shard, write)).collect());
             wait_while(&disk, || disk.synced() < ticket)
         })?;
@@ -79,27 +98,15 @@ impl Backup {
         data_dir.finish_restore()
     }
 
-    fn check_fit(&self, keeper: &Keeper) -> anyhow::Result<()> {
-        let Keeper { identity: Identity { cluster, name, .. }, config, .. } = keeper;
-        ensure!(
-            *cluster != self.manifest.cluster,
-            "these credentials are of the cluster that was backed up, whose nodes must never meet \
-             the restored ones; make a new cluster with `twinrun init`"
-        );
-        ensure!(
-            config.founders.iter().any(|founder| founder.name == *name),
-            "{name} is not among the configuration's founders; it needs no restore"
-        );
-        Ok(())
-    }
-
     /// The founding view, with every service paused, and the handlers that were.
     fn first_view(&self, config: &Config, kind: RestoreKind) -> View {
         let split = self.cut.split_under_way(&self.manifest.slots, self.manifest.split);
         let mut view = config.view_with(self.manifest.slots.clone(), split);
         let Manifest { salt, may_have_padded_keys, .. } = self.manifest;
-        view.beginning =
-            Beginning::of_restore(Seal::of(&self.manifest), kind, salt, may_have_padded_keys);
+        // Keepers that were given different logs must refuse each other.
+        let seal =
+            self.later_for(kind).iter().map(Seal::of).fold(Seal::of(&self.manifest), Seal::then);
+        view.beginning = Beginning::of_restore(seal, kind, salt, may_have_padded_keys);
         view.place_restored(self.manifest.shards());
         view.paused_handlers = self.manifest.paused_handlers.clone();
         view.inherit_retention(self.manifest.retention);
@@ -111,8 +118,18 @@ impl Backup {
         view
     }
 
+    /// A copy's effects are its own, and the archive that it was made from may still be growing.
+    fn later_for(&self, kind: RestoreKind) -> &[LaterEffect] {
+        if kind == RestoreKind::Replacement { &self.later } else { &[] }
+    }
+
     /// Returns the log that goes with the store.
-    fn fill_store(&self, disk: &mut impl Disk, shard: ShardId) -> anyhow::Result<Vec<LogWrite>> {
+    fn fill_store(
+        &self,
+        disk: &mut impl Disk,
+        shard: ShardId,
+        kind: RestoreKind,
+    ) -> anyhow::Result<Vec<LogWrite>> {
         let (reader, mut store) = (self.read_shard(shard)?, disk.stage(shard));
         let head = reader.head();
         reader.for_each(|rows| {
@@ -121,8 +138,14 @@ impl Backup {
         })?;
         store.checkpoint(head.encode());
         wait_while(disk, || store.is_saving())?;
-        let effects = &self.cut.surveys()[usize::from(shard.0)].held().effects;
-        Ok(restored_log(shard, &head, effects, self.manifest.taken))
+        let held = self.cut.surveys()[usize::from(shard.0)].held();
+        let is_held = |it: &&LaterEffect| {
+            held.slots.is_some_and(|slots| {
+                slots.contains(Slot::of(&it.entity, self.manifest.slots.roots()))
+            })
+        };
+        let later: Vec<_> = self.later_for(kind).iter().filter(is_held).cloned().collect();
+        Ok(restored_log(shard, &head, &held.effects, &later, self.manifest.taken))
     }
 }
 
@@ -134,7 +157,7 @@ fn check_empty(data_dir: &Path) -> anyhow::Result<()> {
 }
 
 /// Storage would wait for room for ever.
-fn wait_while(disk: &impl Disk, is_busy: impl Fn() -> bool) -> anyhow::Result<()> {
+pub fn wait_while(disk: &dyn Disk, mut is_busy: impl FnMut() -> bool) -> anyhow::Result<()> {
     while is_busy() {
         ensure!(!disk.is_full(), "the disk is full");
         sleep(POLL);

@@ -7,12 +7,20 @@ use std::io::{BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
 use twinrun_keeper::image::{Head, Sum, convert};
 use twinrun_proto::disk::{Row, Table};
 use twinrun_proto::{Seal, ShardId, codec, limits};
 
 /// A long queue of unsynced pages would hold up the log of a keeper that shares the disk.
 const SYNC_BYTES: usize = 1 << 20;
+
+/// Takes one shard's rows. It may block.
+pub trait RowSink: Send + 'static {
+    /// `rows` is an encoded list.
+    fn add(&mut self, rows: Bytes) -> anyhow::Result<()>;
+    fn finish(self) -> anyhow::Result<()>;
+}
 
 pub struct Writer {
     file: BufWriter<File>,
@@ -31,8 +39,7 @@ impl Writer {
         Ok(writer)
     }
 
-    /// `content` is an encoded list of rows.
-    pub fn append(&mut self, content: &[u8]) -> std::io::Result<()> {
+    fn append(&mut self, content: &[u8]) -> std::io::Result<()> {
         self.chain = self.chain.then(Seal::of_bytes(content));
         let length = u32::try_from(content.len()).expect("it came in one message");
         for part in [&length.to_le_bytes()[..], content, &self.chain.0.to_le_bytes()] {
@@ -42,15 +49,21 @@ impl Writer {
         if self.unsynced >= SYNC_BYTES { self.sync() } else { Ok(()) }
     }
 
-    pub fn finish(mut self) -> std::io::Result<()> {
-        self.append(&[])?;
-        self.sync()
-    }
-
     fn sync(&mut self) -> std::io::Result<()> {
         self.unsynced = 0;
         self.file.flush()?;
         self.file.get_ref().sync_data()
+    }
+}
+
+impl RowSink for Writer {
+    fn add(&mut self, rows: Bytes) -> anyhow::Result<()> {
+        Ok(self.append(&rows)?)
+    }
+
+    fn finish(mut self) -> anyhow::Result<()> {
+        self.append(&[])?;
+        Ok(self.sync()?)
     }
 }
 

@@ -19,8 +19,10 @@ use crate::parts::Decided;
 pub struct Survey {
     pub shard: ShardId,
     pub shards: u16,
-    head: Head,
+    pub head: Head,
     sum: Sum,
+    /// It has seen no batches, so those from `acknowledged` on are taken to be there.
+    pub is_outline: bool,
     /// By receiver.
     pub sent: BTreeMap<ShardId, Sent>,
     /// By sender.
@@ -91,6 +93,7 @@ impl Holdings {
 #[derive(Default)]
 pub struct Sent {
     pub next: u64,
+    pub acknowledged: u64,
     /// The positions of the sends in its unacknowledged batches.
     pub sends: Vec<u64>,
     /// The other positions in those batches.
@@ -138,6 +141,7 @@ impl Survey {
             shards,
             head,
             sum,
+            is_outline: false,
             sent,
             received,
             declined,
@@ -164,6 +168,12 @@ impl Survey {
     pub fn add(&mut self, rows: &[Row]) -> anyhow::Result<()> {
         self.sum.add_rows(rows);
         self.note(rows)
+    }
+
+    /// For the rows of an [`Outline`](twinrun_proto::archive::Outline).
+    pub fn of_outline(mut self, rows: &[Row]) -> anyhow::Result<Self> {
+        self.is_outline = true;
+        self.note(rows).map(|()| self)
     }
 
     /// For rows whose sum the caller checks.
@@ -198,7 +208,10 @@ impl Survey {
                         _ => {}
                     }
                 }
-                Content::Outbound { to, next } => self.sent.entry(to).or_default().next = next,
+                Content::Outbound { to, stream } => {
+                    let sent = self.sent.entry(to).or_default();
+                    (sent.acknowledged, sent.next) = (stream.acknowledged, stream.next);
+                }
                 Content::Batch(Unacknowledged { batch, .. }) => {
                     self.sent.entry(batch.stream.to).or_default().add(&batch)?
                 }

@@ -15,17 +15,16 @@ use twinrun_client::admin::wall_clock;
 use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error, Patience};
 use twinrun_keeper::image::Head;
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ReplicaRole, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ReplicaRole};
 use twinrun_proto::disk::Row;
-use twinrun_proto::order::Policies;
-use twinrun_proto::slots::{SlotMap, Split};
-use twinrun_proto::view::{REPLICAS, View};
+use twinrun_proto::view::REPLICAS;
 use twinrun_proto::{Name, NodeId, ShardId, codec};
 
 use crate::Backup;
 use crate::cut::Cut;
+use crate::extent::{Extent, catch_up};
 use crate::manifest::Manifest;
-use crate::shard_file::Writer;
+use crate::shard_file::{RowSink, Writer};
 use crate::survey::Survey;
 use crate::window::Window;
 
@@ -33,8 +32,6 @@ const ATTEMPTS: u32 = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Only one keeper can answer for a part of a cut. If it is gone, another cut is the quicker way.
 const LANE_PATIENCE: Patience = Patience::insisting(Duration::from_secs(3));
-/// A split's child that has not started, and does not answer within this, is left out of the cut.
-const CHILD_PATIENCE: Patience = Patience::yielding(Duration::from_secs(1));
 /// The pause when a keeper has no rows at hand.
 const BREATHER: Duration = Duration::from_millis(2);
 /// A keeper gives up a cut after 10 seconds without a question about it.
@@ -80,10 +77,19 @@ fn may_pass(error: &anyhow::Error) -> bool {
 }
 
 async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
-    let view = source.client.admin().view().await?;
-    let child = child_to_copy(&source.client, &view).await;
-    let shards = || view.slots.shards().chain(child);
-    let split = view.split().filter(|split| child.is_some() || view.is_forking(split.child));
+    let create = |shard, head: &Head| Ok(Writer::create(dir, shard, head)?);
+    let (manifest, cut) = copy(source, create).await?;
+    manifest.write(dir)?;
+    Ok(Backup { dir: dir.into(), manifest, cut, later: Vec::new() })
+}
+
+/// Tries once to take a cut, and gives each shard's rows to the sink that `open` makes for it.
+pub async fn copy<S: RowSink>(
+    source: &Source,
+    open: impl Fn(ShardId, &Head) -> anyhow::Result<S>,
+) -> anyhow::Result<(Manifest, Cut)> {
+    let extent = Extent::find(&source.client).await?;
+    let shards = || extent.shards();
     let terms = try_join_all(shards().map(|shard| catch_up(&source.client, shard))).await?;
     let (cut, taken) = (CutId(rand::random()), wall_clock());
     let find = |(shard, term)| async move {
@@ -95,55 +101,11 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let pace = Pace { bytes_per_second: source.bytes_per_second, next: Mutex::new(Instant::now()) };
     let window = Window::default();
     let copy = async |part: &Part| {
-        let keeper = view.name_of(part.keeper);
-        let copied = part.copy(dir, &view.slots, split, (&pace, &window)).await;
+        let keeper = extent.view.name_of(part.keeper);
+        let copied = part.copy(open(part.shard, &part.head)?, &extent, (&pace, &window)).await;
         copied.with_context(|| format!("cannot copy shard {} from {keeper}", part.shard))
     };
-    let cut = Cut::check(try_join_all(parts.iter().map(copy)).await?)?;
-    cut.check_handovers(&view.slots, split)?;
-    // The view may be of any age, but every shard has logged each change that was confirmed.
-    let logged = cut.surveys().iter().filter_map(|survey| survey.policies.as_ref());
-    let Policies { services, paused_handlers, retention, .. } =
-        logged.fold(Policies::of(&view), Policies::merged_with);
-
-    let manifest = Manifest {
-        cluster: source.cluster.clone(),
-        history: Some(view.history),
-        salt: view.beginning.salt(),
-        may_have_padded_keys: view.beginning.may_have_padded_keys(),
-        retention,
-        taken,
-        copies: view.shape.copies,
-        slots: view.slots.clone(),
-        split,
-        services,
-        paused_handlers,
-        heads: parts.iter().map(|part| part.head.seal()).collect(),
-    };
-    manifest.write(dir)?;
-    Ok(Backup { dir: dir.into(), manifest, cut })
-}
-
-/// A new shard holds nothing of its own until it has started. It may start, and a split may begin, at
-/// any moment, but [`Cut::check`] finds both.
-async fn child_to_copy(client: &Client, view: &View) -> Option<ShardId> {
-    let child = view.shards().find(|shard| *shard == view.slots.next_shard())?;
-    let answers = async || catch_up(&client.with_patience(CHILD_PATIENCE), child).await.is_ok();
-    (!view.is_unstarted_child(child) || answers().await).then_some(child)
-}
-
-/// A client can hear of a commit from a follower before the leader does. Returns the leader's term.
-async fn catch_up(client: &Client, shard: ShardId) -> anyhow::Result<u64> {
-    let ask = AdminAsk::Shard(shard, ShardAsk::CatchUp);
-    let answer = client.admin().ask(Destination::Leader(shard), ask).await;
-    let cause = match answer {
-        Err(Error::Forbidden(_)) => "backups and exports need an admin token".into(),
-        _ => format!("shard {shard} is not in the cut"),
-    };
-    match answer.context(cause)? {
-        AdminAnswer::CaughtUp { term } => Ok(term),
-        _ => bail!("an unexpected answer"),
-    }
+    extent.check(&source.cluster, try_join_all(parts.iter().map(copy)).await?, taken)
 }
 
 /// One shard's part of a cut, and the keeper that holds it.
@@ -192,13 +154,11 @@ impl<'a> Part<'a> {
 
     async fn copy(
         &self,
-        dir: &Path,
-        slots: &SlotMap,
-        split: Option<Split>,
+        mut writer: impl RowSink,
+        extent: &Extent,
         (pace, window): (&Pace, &Window),
     ) -> anyhow::Result<Survey> {
-        let mut writer = Writer::create(dir, self.shard, &self.head)?;
-        let mut survey = Survey::new(self.shard, slots, split, self.head);
+        let mut survey = Survey::new(self.shard, &extent.view.slots, extent.split, self.head);
         for chunk in 1.. {
             let place = self.keep_open_during(window.enter()).await?;
             let ask = AdminAsk::Backup(self.cut, self.shard, BackupAsk::Rows { chunk });
@@ -211,11 +171,12 @@ impl<'a> Part<'a> {
             let save = move || {
                 let rows: Vec<Row> = codec::decode(&encoded)?;
                 survey.add(&rows)?;
-                writer.append(&encoded)?;
+                writer.add(encoded)?;
                 anyhow::Ok((writer, survey, rows.is_empty()))
             };
             let had_none;
-            (writer, survey, had_none) = tokio::task::spawn_blocking(save).await??;
+            (writer, survey, had_none) =
+                self.keep_open_during(tokio::task::spawn_blocking(save)).await???;
             self.keep_open_during(sleep_until(if had_none { turn + BREATHER } else { turn }))
                 .await?;
         }

@@ -38,6 +38,7 @@ export const WAIT_REASONS = {
   circuit_open: { why: 'it keeps failing', isStuck: true, advice: () => 'Check the service. Sending resumes when it answers again.' },
   backoff: { why: 'the last attempt failed', advice: () => 'Check the service. The next attempt is made by itself.' },
   service_busy: { why: 'it has asked for fewer requests', advice: () => 'Check the load on the service.' },
+  archive: { why: 'the archive does not have them yet' },
   ramp_up: { why: 'a backlog is being released gradually' },
   limit: { why: 'it is at its limit' },
 };

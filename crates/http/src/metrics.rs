@@ -12,7 +12,7 @@ use prometheus::proto::{
 };
 use serde::Serialize;
 use twinrun_client::Client;
-use twinrun_client::admin::{Backlog, Tallies, sum_counters, sum_queues, word};
+use twinrun_client::admin::{ArchiveReport, Backlog, Tallies, sum_counters, sum_queues, word};
 use twinrun_proto::activity::{Activity, LATENCY_BOUNDS_US, Latency, STAGES};
 use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus, WaitReason};
 use twinrun_proto::view::View;
@@ -92,6 +92,7 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     page.backlog(&backlogs);
     page.queues(&lanes);
     page.directory(&view);
+    page.archive(&lanes, &view);
     page.latency(&lanes);
     let text = prometheus::TextEncoder.encode_to_string(&page.0).expect("no family is empty");
     Ok(response::bytes(StatusCode::OK, prometheus::TEXT_FORMAT, text.into()))
@@ -203,6 +204,19 @@ impl Page {
             .filter(|(why, _)| matches!(why, WaitReason::NoWorker | WaitReason::CircuitOpen));
         let help = "Those of them whose service keeps failing, or that no worker can send";
         self.gauge("effects_blocked", help, [(None, blocked.map(|(_, count)| count).sum())]);
+    }
+
+    fn archive(&mut self, lanes: &[LaneStatus], view: &View) {
+        // A keeper that holds no shard is told of no cut.
+        let mut replicas = lanes.iter().flat_map(|lane| &lane.shards);
+        let is_told = replicas.any(|it| it.shard != twinrun_proto::ShardId::DIRECTORY);
+        let report = ArchiveReport::new(view, lanes.iter()).filter(|_| is_told);
+        let is_behind = report.as_ref().is_some_and(|it| it.warning().is_some());
+        let help =
+            "Whether the cluster has an archive, and this keeper knows of no recent cut in it";
+        self.gauge("archive_behind", help, [(None, is_behind.into())]);
+        let age = report.and_then(|it| it.behind_s).map(|seconds| (None, seconds));
+        self.gauge("archive_lag_seconds", "The age of the last cut that can be restored", age);
     }
 
     fn directory(&mut self, view: &View) {

@@ -20,12 +20,26 @@ use twinrun_shard::rows::{
     BatchKey, BookKey, Hold, HoldKey, InboundKey, Outbound, OutboundKey, PoliciesKey, QueuedKey,
     ReleasedKey, TimerKey,
 };
-pub use twinrun_shard::rows::{EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
+pub use twinrun_shard::rows::{
+    EffectRow, Inbound, LaterEffect, Queued, Stage, Timer, Unacknowledged,
+};
 pub use twinrun_shard::sends::first_position;
 pub use twinrun_shard::{Head, Sum};
 
-/// Keeps each entry far below a batch's size.
-const ITEMS_PER_ENTRY: usize = 4096;
+pub use crate::replica::{apply, parse};
+
+/// Keeps each entry below a batch's size.
+const ITEMS_PER_ENTRY: usize = 1024;
+
+/// The rows of an [`Outline`](twinrun_proto::archive::Outline): a shard's streams, slots and policies.
+pub(crate) const OUTLINE_PREFIXES: [u8; 6] = [
+    OutboundKey::PREFIX,
+    InboundKey::PREFIX,
+    ReleasedKey::PREFIX,
+    LayoutKey::PREFIX,
+    SplittingKey::PREFIX,
+    PoliciesKey::PREFIX,
+];
 
 /// A row, decoded.
 pub enum Content {
@@ -35,7 +49,7 @@ pub enum Content {
     Id(InvocationId),
     Outbound {
         to: ShardId,
-        next: u64,
+        stream: Outbound,
     },
     /// Of this shard's sends. Its receiver may have taken it.
     Batch(Unacknowledged),
@@ -90,10 +104,9 @@ impl Content {
     fn of_book(key: &[u8], value: &[u8]) -> Result<Self, codec::Malformed> {
         let Some((&prefix, key)) = key.split_first() else { return Ok(Self::Other) };
         Ok(match prefix {
-            OutboundKey::PREFIX => Self::Outbound {
-                to: codec::decode(key)?,
-                next: codec::decode::<Outbound>(value)?.next,
-            },
+            OutboundKey::PREFIX => {
+                Self::Outbound { to: codec::decode(key)?, stream: codec::decode(value)? }
+            }
             BatchKey::PREFIX => Self::Batch(codec::decode(value)?),
             InboundKey::PREFIX => {
                 Self::Inbound { from: codec::decode(key)?, stream: codec::decode(value)? }
@@ -119,7 +132,8 @@ impl Content {
     }
 }
 
-/// The log of a shard that is restored to `head`, whose store has these effects.
+/// The log of a shard that is restored to `head`, whose store has these effects. The old cluster went
+/// on to issue the `later` ones.
 ///
 /// The rows stay exactly as they were proven. What must change is logged, so the new replicas
 /// change it as they would anything else, and vouch for the result themselves.
@@ -127,9 +141,11 @@ pub fn restored_log(
     shard: ShardId,
     head: &Head,
     effects: &[EffectKey],
+    later: &[LaterEffect],
     at: Timestamp,
 ) -> Vec<LogWrite> {
-    let mut items = restored_items(head, effects, at).into_iter();
+    let later = later.iter().map(|it| Item::RestoredLater(Box::new(it.clone())));
+    let mut items = restored_items(head, effects, at).into_iter().chain(later);
     let entries = std::iter::repeat_with(|| Vec::from_iter(items.by_ref().take(ITEMS_PER_ENTRY)));
     log_after(shard, head.last_entry(), entries.take_while(|items| !items.is_empty()), at)
 }

@@ -62,6 +62,8 @@ pub enum Peer {
     /// The marker of a backup's cut. What the sender says after it is not in the cut.
     /// Sealed because it is passed on: damaged markers would each start a cut, and never die out.
     Cut(Sealed<CutId>),
+    /// The same for a cut of the archive.
+    ArchiveCut(Sealed<CutId>),
     /// For this shard's leader, about the limits and senders of effects.
     Effects(ShardId, EffectMessage),
     /// For this shard's leader.

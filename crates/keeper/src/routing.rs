@@ -76,6 +76,7 @@ impl Router {
             Ask::Admin(ask, _) => match &**ask {
                 AdminAsk::Shard(shard, _)
                 | AdminAsk::Backup(_, shard, _)
+                | AdminAsk::Archive(shard, _)
                 | AdminAsk::Lane(LaneAsk::Recover(RecoveryOrder { shard, .. })) => Some(*shard),
                 AdminAsk::Directory(_) => Some(ShardId::DIRECTORY),
                 AdminAsk::Lane(_) | AdminAsk::Node(..) => return 0..1,
@@ -126,7 +127,7 @@ impl PeerMessage {
             Peer::Stream(envelope) => Some(envelope.to),
             Peer::Relayed { envelope, .. } => Some(envelope.to),
             Peer::Ping => Some(ShardId::DIRECTORY),
-            Peer::Pong => None,
+            Peer::Pong | Peer::ArchiveCut(_) => None,
             Peer::Probe(shard, _) | Peer::ProbeAnswer(shard, _) => Some(*shard),
             Peer::Effects(shard, _) | Peer::PassedEffects(shard, _) => Some(*shard),
             Peer::Split(shard, _) => Some(*shard),

@@ -65,7 +65,7 @@ pub use sending::{Batcher, Outbox, Sender, outbox};
 pub use signal::{ignore_reload_signals, shutdown_signal};
 pub use socket::LINK_FLAGS;
 pub use throttle::Throttle;
-pub use tls::{cluster_named_in, identity_in};
+pub use tls::{cluster_named_in, identity_in, ring_provider};
 pub use token::{Scope, Token, TokenDigest};
 pub use writing::{Due, QUEUE_BYTES};
 

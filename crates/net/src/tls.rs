@@ -131,7 +131,7 @@ fn provider() -> Arc<CryptoProvider> {
     deprecated,
     reason = "it lacks post-quantum key exchange, but builds with a C compiler alone"
 )]
-fn ring_provider() -> CryptoProvider {
+pub fn ring_provider() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
 

@@ -28,6 +28,8 @@ pub enum AdminAsk {
     Node(NodeId, NodeAsk),
     /// For one shard's part of a cut.
     Backup(CutId, ShardId, BackupAsk),
+    /// For a replica of the shard, from the keeper that archives it.
+    Archive(ShardId, crate::archive::ArchiveAsk),
 }
 
 /// Names one consistent cut across all shards. Whoever wants the cut draws it at random.
@@ -189,6 +191,8 @@ pub enum AdminAnswer {
     /// A lane's encoded answer to a [`LaneAsk::RollCall`].
     Presence(Bytes),
     Sample(Page<StoredValue>),
+    Outline(crate::Sealed<crate::archive::Outline>),
+    Log(Vec<crate::disk::LogEntry>),
 }
 
 /// A page may be short, or even empty, and still have a next.
@@ -257,6 +261,8 @@ pub enum WaitReason {
     Limit,
     /// The effect pauses between two attempts.
     Backoff,
+    /// The archive does not have it yet, or has taken no cut lately.
+    Archive,
 }
 
 impl WaitReason {
@@ -269,6 +275,7 @@ impl WaitReason {
             Self::RampUp => "a backlog is being released gradually",
             Self::Limit => "its service is at its limit",
             Self::Backoff => "it pauses before its next attempt",
+            Self::Archive => "it waits for the archive",
         }
     }
 }
@@ -409,6 +416,8 @@ pub struct ShardStatus {
     pub open: u64,
     /// By the last membership in its log.
     pub voters: Vec<NodeId>,
+    /// The time of the last cut that it knows the archive to have, if that can be restored.
+    pub restorable_to: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 //! | [`names`], [`time`], [`limits`] | the vocabulary |
 //! | [`seal`], [`codec`], [`json`], [`digest`] | how values become bytes and hashes |
 //! | [`request`], [`tape`], [`outcome`], [`effect`] | a handler's inputs and outputs |
+//! | [`archive`] | what an archiver and the shards say to each other |
 //! | [`dated`], [`retention`] | keys that carry their date, and how long they are kept |
 //! | [`proof`] | what two replicas vouch for |
 //! | [`stream`] | how sends travel between shards |
@@ -19,6 +20,7 @@
 
 pub mod activity;
 pub mod admin;
+pub mod archive;
 pub mod atomic;
 mod backoff;
 pub mod bundle;

@@ -15,6 +15,9 @@ pub struct Retention {
     /// callers may use their own IDs as keys. Turn it on once all callers make dated keys. See
     /// `journal/design/dated-keys.md`.
     pub refuse_undated_keys: bool,
+    /// Whether effects and the compaction of logs wait for an archive. A keeper that is given one turns
+    /// this on, so that it binds the keepers that were not.
+    pub archive: bool,
 }
 
 /// Some of the settings of a [`Retention`]. Those that are `None` keep their values.
@@ -23,6 +26,7 @@ pub struct Retention {
 pub struct RetentionEdit {
     pub keep_keys_s: Option<u32>,
     pub refuse_undated_keys: Option<bool>,
+    pub archive: Option<bool>,
 }
 
 impl Retention {
@@ -38,7 +42,7 @@ impl Retention {
 impl Default for Retention {
     /// A caller that fails on a Friday can still repeat its keys on the Monday.
     fn default() -> Self {
-        Self { keep_keys_s: 3 * DAY_S, refuse_undated_keys: false }
+        Self { keep_keys_s: 3 * DAY_S, refuse_undated_keys: false, archive: false }
     }
 }
 
@@ -50,6 +54,7 @@ impl RetentionEdit {
             return Err(format!("keys can be kept for {least} seconds to {} days", most / DAY_S));
         }
         let refuse_undated_keys = self.refuse_undated_keys.unwrap_or(retention.refuse_undated_keys);
-        Ok(Retention { keep_keys_s, refuse_undated_keys })
+        let archive = self.archive.unwrap_or(retention.archive);
+        Ok(Retention { keep_keys_s, refuse_undated_keys, archive })
     }
 }

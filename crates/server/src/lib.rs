@@ -6,6 +6,7 @@
 //! | `link-listener`, `link-writer` | Read and write the links while the lanes do not. See `network`. |
 //! | `link-tasks` | Keepalives, the ends of links, and writes that found a socket full. |
 //! | `http-N` | HTTP connections, each thread with a client of its own. |
+//! | `sidecar` | The archiver, if the keeper has an archive. |
 //! | main | Whatever is slow or rare: TLS handshakes, joining, saving the view, signals. |
 //!
 //! [`twinrun_storage`] has threads of its own, which write and sync the log and the stores.
@@ -23,6 +24,7 @@ mod listing;
 mod network;
 mod permission;
 mod process;
+mod sidecar;
 mod stalls;
 mod threads;
 mod whereabouts;
@@ -30,3 +32,4 @@ mod whereabouts;
 pub use args::Args;
 pub use data_dir::DataDir;
 pub use process::run;
+pub use sidecar::Sidecar;

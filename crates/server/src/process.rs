@@ -22,14 +22,14 @@ use crate::gate::{self, Passage};
 use crate::lane::Lanes;
 use crate::listing::keep_listed;
 use crate::whereabouts::Whereabouts;
-use crate::{Args, http, threads};
+use crate::{Args, Sidecar, http, sidecar, threads};
 
 /// How long a keeper that was told to stop waits for its peers to take over.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
 
 /// Serves until SIGINT or SIGTERM, and then hands over its leaderships. The process should exit
 /// when this returns: the lanes keep running.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args, sidecar: Option<Sidecar>) -> anyhow::Result<()> {
     // Loading takes a while, in which a local cluster may lend most of the cores to other processes.
     let cores = twinrun_net::cores();
     twinrun_net::ignore_reload_signals();
@@ -89,7 +89,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // The lanes use it to the end, and nothing that was acknowledged waits in it.
         let storage = ManuallyDrop::new(storage.map_or_else(|| open_storage(&args, &node), Ok)?);
         let (disk, place) = ((view, data_dir, folder), (whereabouts, passage));
-        serve(&args, node, &storage, disk, place, listener, told_to_stop).await
+        serve((&args, sidecar), node, &storage, disk, place, listener, told_to_stop).await
     });
     std::mem::forget(runtime);
     served
@@ -118,7 +118,7 @@ fn open_memory(args: &Args, node: &Node, data_dir: &DataDir) -> Option<Arc<dyn M
 }
 
 async fn serve(
-    args: &Args,
+    (args, sidecar): (&Args, Option<Sidecar>),
     node: Node,
     storage: &Storage,
     (view, data_dir, folder): (Arc<View>, DataDir, Folder),
@@ -141,6 +141,8 @@ async fn serve(
         }
     };
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
+    // A copy of a disk has the timeline of its original, and must not write to that one's archive.
+    let sidecar_ended = sidecar::start(sidecar.filter(|_| as_copy.is_none()), &node, &lanes)?;
     tokio::spawn(deal_links(listener, node.clone(), lanes.clone(), as_copy));
     tokio::spawn(dial_peers(node.clone(), lanes.clone()));
     let listing = tokio::spawn(keep_listed(node.clone(), lanes.clone()));
@@ -148,6 +150,7 @@ async fn serve(
     let ending = tokio::select! {
         () = told_to_stop => Ok(()),
         misplaced = listing => misplaced?,
+        Ok(error) = sidecar_ended => return Err(error),
         left_behind = follow_version(&node, lanes.watch_view()) => return left_behind,
         error = folder.replaced() => return Err(error),
     };

@@ -171,6 +171,7 @@ impl<'e> Parts<'_, 'e> {
                 })?
             }
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
+            Item::RestoredLater(later) => Effects { cx, outbox }.restored_later(*later)?,
             Item::Withhold(key) => answer(cx, |cx| Effects { cx, outbox }.withhold(key))?,
             Item::WithholdAt { key, time } => {
                 answer(cx, |cx| Effects { cx, outbox }.withhold_at(key, time))?

@@ -40,6 +40,9 @@ pub struct Args {
     /// spends while it holds the payer
     #[arg(long, value_name = "N", value_parser = crate::worker::microseconds())]
     handler_us: Option<u32>,
+    /// Keep a continuous archive in this existing folder, or at s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    archive: Option<String>,
     /// Let the token inject faults
     #[arg(long)]
     allow_faults: bool,
@@ -69,6 +72,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         app,
         allow_faults,
         takes_cores: true,
+        keeper_args: args.archive.iter().map(|place| format!("--archive={place}")).collect(),
         worker_args: crate::worker::cost_flag(args.handler_us),
         services: args.services.into_iter().collect(),
         ..Options::new(std::env::current_exe()?, dir)

@@ -13,6 +13,7 @@ mod mocks;
 mod new;
 mod remote;
 mod replay;
+mod restore;
 mod worker;
 
 use std::io::Write;
@@ -58,8 +59,8 @@ enum Command {
     Remote(remote::Command),
     /// Save one consistent cut of a running cluster in a new folder
     Backup(backup::BackupArgs),
-    /// Fill a new cluster's data directories from a backup
-    Restore(backup::RestoreArgs),
+    /// Fill a new cluster's data directories from a backup or an archive
+    Restore(restore::Args),
     /// Say whether the disks on which keepers wait were moved or copied
     Disk(disk::Args),
     /// Write the state, sends, timers and effects of one cut as JSON Lines
@@ -92,7 +93,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Key => Ok(writeln!(std::io::stdout(), "{}", twinrun_client::new_key())?),
         Command::Remote(command) => remote::run(command),
         Command::Backup(args) => backup::backup(args),
-        Command::Restore(args) => backup::restore(args),
+        Command::Restore(args) => restore::run(args),
         Command::Disk(args) => disk::run(args),
         Command::Export(args) => backup::export(args),
         Command::Completions(args) => completions::run(args),

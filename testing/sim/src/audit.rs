@@ -73,6 +73,7 @@ impl Cluster {
         self.persist(deadline, Self::close_books)?;
         self.persist(deadline, Self::check_past_commits)?;
         self.persist(deadline, Self::recover)?;
+        self.check_archive()?;
         self.check_effects()?;
         self.check_rejections()?;
         self.check_views()?;

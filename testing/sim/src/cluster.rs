@@ -84,6 +84,9 @@ impl Cluster {
             cluster.set_bank_paused(false);
         }
         cluster.run_until(Duration::from_secs(30), Self::has_formed);
+        if cluster.plan.has_archive {
+            cluster.start_archive();
+        }
         cluster
     }
 
@@ -201,6 +204,7 @@ impl Cluster {
             self.guard_against_spinning();
             match event {
                 Event::AskAround(keeper) => self.ask_around(keeper),
+                Event::Archived => self.publish_cut(),
                 Event::Bank(call) => self.outside.serve(&mut self.world, call),
                 Event::Arrival(packet) if self.world.is_current(packet.to) => {
                     self.deliver(packet.to.port, Mail::Packet(packet));
@@ -272,6 +276,9 @@ impl Cluster {
                     (&finished.purpose, &finished.result)
                 {
                     self.note_pushed(*host, *shard, report.clone());
+                }
+                if let Purpose::Archive = finished.purpose {
+                    self.continue_cut(&finished.result);
                 }
                 if let Purpose::Order(step) = &finished.purpose {
                     self.continue_order((**step).clone(), &finished.result);

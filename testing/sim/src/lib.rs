@@ -8,6 +8,7 @@
 //! | `hosts`, `cluster` | processes around the production cores, and the loop that runs them |
 //! | `arrivals` | keepers that wait to be admitted on copies of disks |
 //! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
+//! | `archive` | a stand-in for the archiver, and the check that effects wait for it |
 //! | `workload`, `errands`, `diaries`, `tickets`, `purses`, `operator` | what clients and an operator ask |
 //! | `audit` | everything must finish, and the record must pass every check |
 //! | `excuses`, `runbook`, `lost_commits` | what the audit lets pass, and after which fault |
@@ -15,6 +16,7 @@
 //! | `scale` | one scripted run with hundreds of workers |
 //! | `timing` | latencies of the ledger's handlers at a chosen round trip |
 
+mod archive;
 mod arrivals;
 mod audit;
 mod bank_faults;

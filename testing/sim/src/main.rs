@@ -37,6 +37,9 @@ struct Arguments {
     /// Add dated keys that expire to the workload.
     #[arg(long)]
     tickets: bool,
+    /// Make effects wait for an archive.
+    #[arg(long)]
+    archive: bool,
     /// Add atomic calls, postings and reads of several entities to the workload.
     #[arg(long)]
     purses: bool,
@@ -170,6 +173,9 @@ fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Fail
     }
     if arguments.diaries {
         plan = plan.with_diaries();
+    }
+    if arguments.archive {
+        plan = plan.with_archive();
     }
     if arguments.tickets {
         plan = plan.with_tickets();

@@ -95,6 +95,7 @@ pub(crate) struct Outside {
     /// The effects that the bank, a restore, or a sender that damages requests has put in doubt.
     pub doubted: BTreeSet<EffectKey>,
     pub inherited: Inherited,
+    pub(crate) archive: Option<crate::archive::Archive>,
 }
 
 #[derive(Deserialize)]
@@ -121,6 +122,7 @@ impl Outside {
             mangled,
             doubted,
             inherited: Inherited::default(),
+            archive: None,
         }
     }
 
@@ -140,6 +142,7 @@ impl Outside {
             return Err(Unsent::Unreachable("the connection was refused".into()));
         }
         self.sent.push(claim.key);
+        self.archive.iter_mut().for_each(|archive| archive.note_sent(claim.key));
         let (at, life) =
             (world.now + world.about(self.services.connect), world.process(from.host).life);
         world.schedule(at, Event::Bank(BankCall { from, life, claim, has_stalled: false }));

@@ -46,6 +46,7 @@ pub struct Plan {
     pub has_diaries: bool,
     /// Clients also use dated keys, which expire, and some keepers must fetch keys from their disks.
     pub has_tickets: bool,
+    pub has_archive: bool,
     /// Clients also make atomic calls, and read several entities at once.
     pub has_purses: bool,
     /// Keepers have a place for vote records. Otherwise each restart is as a reboot.
@@ -96,6 +97,7 @@ impl Plan {
             has_spare: false,
             has_diaries: false,
             has_tickets: false,
+            has_archive: false,
             has_purses: false,
             records_votes: false,
             // Scripts get a replica to copy a snapshot by keeping it away.
@@ -169,6 +171,13 @@ impl Plan {
     #[must_use]
     pub fn with_tickets(self) -> Self {
         Self { has_tickets: true, loses_commits: false, ..self }
+    }
+
+    /// Makes effects wait for an archive. That is of one timeline, which a restore would end.
+    #[must_use]
+    pub fn with_archive(mut self) -> Self {
+        self.troubles.retain(|trouble| *trouble != Trouble::Restore);
+        Self { has_archive: true, loses_commits: false, ..self }
     }
 
     /// Adds the purses to the workload.

@@ -104,6 +104,7 @@ impl Record {
                 Purpose::Read(_)
                 | Purpose::Errand(_)
                 | Purpose::Diary(_)
+                | Purpose::Archive
                 | Purpose::Unheeded
                 | Purpose::Report(..)
                 | Purpose::Order(_),

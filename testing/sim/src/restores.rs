@@ -161,7 +161,7 @@ impl Cluster {
             let (mut image, id) = (Image::default(), self.world.process(keeper).id);
             for ((head, rows), survey) in parts.iter().zip(cut.surveys()) {
                 if view.placement[&survey.shard].is_held_by(id) {
-                    let log = restored_log(survey.shard, head, &survey.held().effects, taken);
+                    let log = restored_log(survey.shard, head, &survey.held().effects, &[], taken);
                     image.fill(survey.shard, head.encode(), rows, log);
                 }
             }

@@ -178,7 +178,7 @@ impl Cluster {
         self.submit(after, Job { question, patience, purpose: Purpose::Ticket(ticket) });
     }
 
-    fn wall_clock(&self, skew_ms: i64) -> Timestamp {
+    pub(crate) fn wall_clock(&self, skew_ms: i64) -> Timestamp {
         Timestamp((EPOCH.0 + self.world.now.0).saturating_add_signed(1000 * skew_ms))
     }
 }

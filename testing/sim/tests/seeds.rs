@@ -30,6 +30,15 @@ fn dated_keys_expire_and_never_run_twice() {
 }
 
 #[test]
+fn no_effect_is_sent_before_the_archive_has_it() {
+    for seed in 0..12 {
+        if let (_, Err(failure)) = run(Plan::random(seed).with_archive()) {
+            panic!("seed {seed} with --archive fails {failure}");
+        }
+    }
+}
+
+#[test]
 fn atomic_calls_are_strictly_serializable() {
     for seed in 0..16 {
         if let (_, Err(failure)) = run(Plan::random(seed).with_purses()) {

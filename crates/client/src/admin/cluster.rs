@@ -15,7 +15,7 @@ use twinrun_proto::timeline::Affiliation;
 use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
-use super::{Admin, QueueReport, ask, natural, rfc3339, sum_queues};
+use super::{Admin, ArchiveReport, QueueReport, ask, natural, rfc3339, sum_queues};
 use crate::calls::Destination;
 use crate::{Error, Question, survey};
 
@@ -38,6 +38,8 @@ pub struct Cluster {
     pub effects: BTreeMap<Name, QueueReport>,
     pub shards: Vec<ShardReport>,
     pub recovering: Vec<Recovering>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveReport>,
     /// What an operator should know, in words.
     pub warnings: Vec<String>,
 }
@@ -223,6 +225,7 @@ impl Cluster {
             effects: sum_queues(lanes()),
             shards: shards(view, statuses),
             recovering: recovering(view, statuses),
+            archive: ArchiveReport::new(view, lanes()),
             warnings: Vec::new(),
         };
         cluster.warnings = cluster.warnings(view);
@@ -234,6 +237,7 @@ impl Cluster {
                 .push(format!("{keeper} reaches no worker, though another keeper does"));
         }
         cluster.warnings.extend(full_disks(view, statuses));
+        cluster.warnings.extend(cluster.archive.as_ref().and_then(ArchiveReport::warning));
         cluster.warnings.extend(waiting_split(view));
         cluster.warnings.extend(view.alarm.as_ref().map(|alarm| alarm.message.clone()));
         cluster
@@ -442,6 +446,7 @@ mod tests {
         let replica = |shard, leader| {
             let (role, term, agreed, open) = (ReplicaRole::Follower, 1, 1, 0);
             twinrun_proto::admin::ShardStatus {
+                restorable_to: None,
                 shard,
                 role,
                 term,

@@ -1,6 +1,7 @@
 //! An operator's commands, with their paging and fan-out. The HTTP API and the command line both
 //! use these, and what they return serializes to the JSON that both show.
 
+mod archive;
 mod builds;
 mod catalog;
 mod cluster;
@@ -35,6 +36,7 @@ pub use twinrun_proto::retention::{Retention, RetentionEdit};
 use twinrun_proto::view::{Change, OTHER_SERVICES, Role, ServicePolicy, View};
 use twinrun_proto::{Name, NodeId, ShardId, Timestamp};
 
+pub use self::archive::ArchiveReport;
 pub use self::builds::{BuildList, BuildReport, Deployment};
 pub use self::cluster::{Cluster, NodeReport, Placement, Recovering, ShardReport, sum_counters};
 pub use self::commits::{CommitPage, CommitReport};

@@ -91,6 +91,7 @@ impl Lane {
                 });
             }
             AdminAsk::Backup(cut, shard, ask) => return self.serve_cut(asker, cut, shard, ask),
+            AdminAsk::Archive(shard, ask) => return self.serve_archiver(asker, shard, ask),
             AdminAsk::Directory(change) => return self.change_view(asker, change),
             AdminAsk::Lane(LaneAsk::Recover(order)) => self.take_recovery_order(order),
             AdminAsk::Lane(ask) => {

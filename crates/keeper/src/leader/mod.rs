@@ -46,6 +46,7 @@ mod waiting_calls;
 use std::collections::VecDeque;
 
 use twinrun_proto::admin::{ServiceQueue, ShardAsk};
+use twinrun_proto::archive::Archived;
 use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::effect::ClaimReport;
@@ -221,6 +222,10 @@ impl Leader {
             &mut self.feed_watchers,
             out,
         )
+    }
+
+    pub fn note_archived(&mut self, archived: Archived) {
+        self.effects.claims.archive.note_archived(self.proposal.term, archived);
     }
 
     pub fn restate_view(&mut self) {
@@ -411,6 +416,7 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         self.proposal.note_proven(out);
+        self.effects.claims.archive.proven = proofs.proof.proof.place.index;
         self.waits.note_proven(self.proposal.proven(), &mut self.budget);
         self.sends.release_answers(&self.proposal);
         self.prefetch_closing(&proofs);

@@ -3,6 +3,7 @@
 //!
 //! Any replica may lead when the absent one returns, so each holds its own log. The leader tells
 //! them when a voter is absent. Once that one is demoted the membership tells them, until it has caught up.
+//! An archive that has fallen behind counts as such a replica.
 
 use std::time::Duration;
 

@@ -2,6 +2,7 @@
 
 use rand::Rng;
 use twinrun_proto::Moment;
+use twinrun_proto::archive::Archived;
 use twinrun_proto::disk::{Damaged, Scan};
 use twinrun_proto::slots::SlotRange;
 use twinrun_replication::{Log, Replicator};
@@ -32,6 +33,7 @@ pub struct Upkeep {
     /// Scales both triggers, so that shards and replicas do not all checkpoint at once.
     jitter: f64,
     hold: LogHold,
+    pub archived: Archived,
     scrub: Option<Scrub>,
     scrub_at: Moment,
 }
@@ -47,6 +49,7 @@ impl Upkeep {
             checkpoint_at,
             jitter,
             hold: LogHold::default(),
+            archived: Archived::default(),
             scrub: None,
             scrub_at,
         }
@@ -69,7 +72,8 @@ impl Upkeep {
         let (tuning, head) = (&env.config.tuning, *state.head());
         let now = env.now.moment;
         let is_any_away = replicator.misses_elector(now) || lacks_a_voter(env, replicator.log());
-        let is_held = self.hold.review(now, is_any_away, tuning.log_hold_time);
+        let is_needed = is_any_away || self.is_archive_behind(env, replicator.log());
+        let is_held = self.hold.review(now, is_needed, tuning.log_hold_time);
         if !is_held {
             replicator.compact(
                 now,
@@ -98,6 +102,13 @@ impl Upkeep {
             self.jitter = local.rng.random_range(0.75..1.0);
             self.checkpoint_at = env.now.moment + tuning.checkpoint_interval.mul_f64(self.jitter);
         }
+    }
+
+    /// Whether a compaction could drop entries that the archive lacks.
+    fn is_archive_behind(&self, env: &Env, log: &Log) -> bool {
+        let archived = self.archived.through.index.max(log.base().index);
+        env.view.retention.archive
+            && log.bytes_between(archived, self.checkpointed) > env.config.tuning.retained_log_bytes
     }
 
     /// Adds up the stored rows. The head's sum is one that two replicas agreed on, so this compares

@@ -14,7 +14,6 @@ use tokio::runtime::Builder;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
-use twinrun_client::Client;
 use twinrun_http::{Api, Budgets, Caller, Host, IDLE_TIME, Vitals, serve_until};
 use twinrun_net::{Node, SocketUse, accept_tcp};
 
@@ -25,6 +24,7 @@ use self::threads::{THREADS_MIN, Threads};
 use crate::Args;
 use crate::certificates::{self, FirstExpiry};
 use crate::lane::Lanes;
+use crate::sidecar::own_client;
 
 /// However many requests come, the port leaves most of the cores to the lanes.
 const CORES_PER_THREAD: usize = 3;
@@ -124,16 +124,7 @@ async fn deal(
 
 fn make_api(keeper: &Keeper) -> Api {
     let Keeper { node, lanes, .. } = keeper;
-    let mut views = lanes.watch_shown_view();
-    let client = Client::from_view(views.borrow().0.clone(), node.dialer());
-    let follower = client.clone();
-    tokio::spawn(async move {
-        loop {
-            let (view, seal) = views.borrow_and_update().clone();
-            follower.adopt_view(&view, seal);
-            let Ok(()) = views.changed().await else { return };
-        }
-    });
+    let client = own_client(node, lanes);
     let (tokens, lanes, keeper) = (node.clone(), lanes.clone(), keeper.clone());
     let host = Host {
         keeper: node.id(),

@@ -44,7 +44,7 @@ impl Effects<'_, '_> {
         });
         ensure(is_new, "an inline effect that was already issued")?;
 
-        let key = self.issue(admitted, build, effect, Stage::Inline)?;
+        let (key, is_in_doubt) = self.issue(admitted, build, effect, Stage::Inline)?;
         let entity = &admitted.entity();
         self.change_hold(entity, |hold| {
             let mut effects = hold.suspended.take().map(|s| s.effects).unwrap_or_default();
@@ -54,7 +54,7 @@ impl Effects<'_, '_> {
             let suspended = Suspended { request, build, tape, awaits, effects, next_ordinal };
             hold.suspended = Some(Box::new(suspended));
         })?;
-        if self.follows_inherited_unknown(admitted, ordinal)? {
+        if is_in_doubt {
             // It is never sent, so no later step would resume the invocation.
             self.change_effect(key, |_, _| Ok(Row::Keep))?;
         }

@@ -63,31 +63,31 @@ enum Row {
 }
 
 impl Effects<'_, '_> {
+    /// Returns its key, and whether that is in doubt, so that it will never be sent.
     fn issue(
         &mut self,
         by: &Admitted,
         build: BuildId,
         effect: Effect,
         stage: Stage,
-    ) -> Result<EffectKey, Damaged> {
+    ) -> Result<(EffectKey, bool), Damaged> {
         // Of the root, so that a retry has the same key after a split or a restore.
         let root = by.subject.entity.slot(self.cx.entry.shape.shards).root;
         let key = EffectKey::new(root, by.subject.id.id, effect.ordinal).salted(self.cx.entry.salt);
         let issuer = (by.entity(), by.subject.idempotency_key().map(Name::from));
         let mut row = EffectRow::new(key, issuer, effect, stage, self.cx.entry.at);
         row.origin.build = Some(build).filter(|_| !self.replays_earlier_release());
+        row.cause = by.cause(self.cx.entry.version).map(|it| it.text(by.subject.entity.name));
         self.stop_if_key_is_in_doubt(by, &mut row)?;
+        let is_in_doubt = row.is_stopped;
         if row.stage == Stage::Inline {
             self.resume_backoff(&mut row)?;
         }
         let mut slot = self.cx.tables.open(&key)?;
-        slot.row.get_or_insert(EffectRow {
-            cause: by.cause(self.cx.entry.version).map(|it| it.text(by.subject.entity.name)),
-            ..row
-        });
+        slot.row.get_or_insert(row);
         self.cx.tables.save(&slot);
         self.cx.output.note(Note::Effect(key));
-        Ok(key)
+        Ok((key, is_in_doubt))
     }
 
     /// `end` is given each invocation that a step withdraws, before the next row is written.

@@ -135,6 +135,8 @@ pub enum Item {
     Policies(Box<twinrun_proto::Sealed<twinrun_proto::order::Policies>>),
     Keys(KeyStep),
     Atomic(Atomic),
+    /// The cluster that this one replaces issued this effect after the cut that was restored.
+    RestoredLater(Box<crate::rows::LaterEffect>),
 }
 
 /// The items about dated idempotency keys.

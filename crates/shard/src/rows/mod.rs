@@ -5,6 +5,7 @@ mod history;
 mod home;
 mod ids;
 mod key;
+mod later_effects;
 mod loans;
 mod sends;
 mod split;
@@ -30,6 +31,7 @@ pub use self::home::Home;
 pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey};
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
+pub use self::later_effects::{LaterEffect, LaterEffects, LaterEffectsKey};
 pub use self::loans::{Borrowed, BorrowedKey, Delegation, DelegationKey, Loan, LoanKey};
 pub use self::sends::*;
 pub use self::split::*;
@@ -105,6 +107,7 @@ book! {
         b'b' TimerBaseKey<'_> => TimerBase: entity,
         b'c' UncancelledKey<'_> => Uncancelled: entity,
         b'e' EffectKey => EffectRow: entity,
+        b'f' LaterEffectsKey<'_> => LaterEffects: entity,
         b'h' HoldKey<'_> => Hold: entity,
         b'r' BackoffsKey<'_> => Backoffs: entity,
         b'l' LiveTimerKey<'_> => LiveTimer: entity,

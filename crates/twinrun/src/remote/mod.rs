@@ -34,7 +34,7 @@ use serde::de::DeserializeOwned;
 use twinrun_client::{Client, Entity, Error};
 
 pub use self::found::as_problem;
-pub use self::output::{Output, fields, remark};
+pub use self::output::{Output, fields, or_blank, remark, table};
 pub use self::target::Target;
 
 #[derive(clap::Subcommand)]

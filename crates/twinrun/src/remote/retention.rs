@@ -13,6 +13,9 @@ pub struct Args {
     /// What to do with a new key that has no date. Those that are accepted are kept for ever
     #[arg(long, value_name = "ACTION")]
     undated_keys: Option<Undated>,
+    /// Let effects go out without an archive. First restart every keeper without `--archive`
+    #[arg(long)]
+    no_archive: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -23,7 +26,8 @@ enum Undated {
 
 pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
     let refuse_undated_keys = args.undated_keys.map(|it| it == Undated::Refuse);
-    let edit = RetentionEdit { keep_keys_s: args.keep_keys, refuse_undated_keys };
+    let archive = args.no_archive.then_some(false);
+    let edit = RetentionEdit { keep_keys_s: args.keep_keys, refuse_undated_keys, archive };
     let retention = match edit == RetentionEdit::default() {
         true => client.admin().retention().await?,
         false => client.admin().set_retention(edit).await?,
@@ -31,7 +35,12 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     output.show(&retention, || {
         let time = in_largest_unit(retention.keep_keys_s);
         let undated = if retention.refuse_undated_keys { "refused" } else { "kept for ever" };
-        fields([("dated keys", format!("kept for {time}")), ("undated keys", undated.into())])
+        let archive = if retention.archive { "effects wait for it" } else { "none" };
+        fields([
+            ("dated keys", format!("kept for {time}")),
+            ("undated keys", undated.into()),
+            ("archive", archive.into()),
+        ])
     })
 }
 

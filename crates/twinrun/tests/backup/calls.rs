@@ -8,7 +8,7 @@ use crate::site::{Export, Site, eventually, invocation};
 
 /// Every token that was given has been received. Returns how many there are.
 #[track_caller]
-fn balanced_tokens(export: &Export) -> u64 {
+pub fn balanced_tokens(export: &Export) -> u64 {
     let [given, received] = ["given", "received"].map(|what| {
         let entities = export.all("entity");
         entities.iter().filter_map(|it| it["state"]["tally"][what].as_u64()).sum::<u64>()
@@ -17,12 +17,9 @@ fn balanced_tokens(export: &Export) -> u64 {
     given
 }
 
-#[test]
-fn no_export_shows_half_of_a_call_and_a_restore_finishes_them_all() {
-    let dir = TempDir::new().unwrap();
-    let [first, second, backup] = ["first", "second", "backup"].map(|it| dir.path().join(it));
-    let (site, mut callers) = (Site::start(&first, |_| {}), JoinSet::new());
-    for caller in 0..32 {
+pub fn keep_giving(site: &Site, count: usize) -> JoinSet<()> {
+    let mut callers = JoinSet::new();
+    for caller in 0..count {
         let client = site.client.clone();
         let calls = async move {
             for nth in 0u64.. {
@@ -33,6 +30,15 @@ fn no_export_shows_half_of_a_call_and_a_restore_finishes_them_all() {
         };
         callers.spawn_on(calls, site.runtime.handle());
     }
+    callers
+}
+
+#[test]
+fn no_export_shows_half_of_a_call_and_a_restore_finishes_them_all() {
+    let dir = TempDir::new().unwrap();
+    let [first, second, backup] = ["first", "second", "backup"].map(|it| dir.path().join(it));
+    let site = Site::start(&first, |_| {});
+    let callers = keep_giving(&site, 32);
     let mut tokens = 0;
     for _ in 0..5 {
         let before = tokens;

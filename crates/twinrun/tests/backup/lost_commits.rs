@@ -40,14 +40,14 @@ fn transfer(site: &Site, (from, to): (&str, &str), round: &str, wait: Duration) 
     ends.iter().filter(is_delivered).count() as u64
 }
 
-fn lose_two_disks(site: &mut Site, dir: &Path) {
+pub fn lose_two_disks(site: &mut Site, dir: &Path) {
     let keepers = ["keeper-0", "keeper-1", "keeper-2"];
     keepers.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
     keepers[..2].iter().for_each(|keeper| fs::remove_dir_all(dir.join(keeper)).unwrap());
     keepers.iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
 }
 
-fn accept_the_loss(site: &mut Site) {
+pub fn accept_the_loss(site: &mut Site) {
     eventually("every shard serves", || {
         let _ = site.try_run(&[&"recover", &"--accept-data-loss"]);
         site.cluster.waiting_for().unwrap().is_empty()

@@ -1,5 +1,6 @@
 //! `twinrun backup`, `restore` and `export`, on real clusters.
 
+mod archive;
 mod calls;
 mod cuts;
 mod effects;
@@ -7,6 +8,7 @@ mod fixture;
 mod histories;
 mod keys;
 mod lost_commits;
+mod lost_site;
 mod refusals;
 mod site;
 mod splits;

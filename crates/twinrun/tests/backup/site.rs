@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use twinrun_client::{Client, Ended, Invocation, Patience};
 use twinrun_local::{Cluster, Options};
-use twinrun_mocks::bank::LogPage;
+use twinrun_mocks::bank::{Action, Entry, LogPage};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_twinrun");
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -115,11 +115,24 @@ impl Site {
 
     /// The `Idempotency-Key` of each.
     pub fn payout_keys(&self) -> Vec<String> {
+        self.bank_log().into_iter().map(|entry| entry.key).collect()
+    }
+
+    /// The account and the invocation's key, for each that was paid.
+    pub fn payout_references(&self) -> Vec<(String, String)> {
+        let paid = |entry: Entry| match entry.action {
+            Action::Paid(it) => Some((it.account, it.reference)),
+            _ => None,
+        };
+        self.bank_log().into_iter().filter_map(paid).collect()
+    }
+
+    fn bank_log(&self) -> Vec<Entry> {
         let url = format!("{}/log?from=0", self.cluster.manifest().services["bank"]);
         let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
         let log = agent.get(url).call().unwrap().body_mut().read_to_vec().unwrap();
         let log: LogPage = serde_json::from_slice(&log).unwrap();
-        log.entries.into_iter().map(|entry| entry.key).collect()
+        log.entries
     }
 }
 

@@ -43,13 +43,14 @@ pub enum Purpose {
     /// A worker's report on a claim, which the worker forgets once it is committed.
     Report(Host, twinrun_proto::ShardId, twinrun_proto::effect::ClaimReport),
     Order(Box<crate::orders::Step>),
+    Archive,
     Unheeded,
 }
 
 impl Purpose {
     /// Whether the simulator waits for such a call to end.
     pub fn is_counted(&self) -> bool {
-        !matches!(self, Self::Unheeded | Self::Report(..) | Self::Order(_))
+        !matches!(self, Self::Unheeded | Self::Archive | Self::Report(..) | Self::Order(_))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The hardest known orders of events, one script each. Each ends with the full audit.
 
+mod archive;
 mod calls;
 mod cancels;
 mod clocks;

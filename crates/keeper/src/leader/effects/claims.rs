@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinrun_proto::admin::{ServiceQueue, WaitReason};
+use twinrun_proto::archive::CUT_ALLOWANCE;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, SLOWEST_INQUIRY, Token};
 use twinrun_proto::view::View;
 use twinrun_proto::worker::ToWorker;
@@ -19,6 +20,7 @@ use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::{Deduplication, EffectStep};
 use twinrun_shard::rows::{EffectRow, EffectStage, Stage};
 
+use super::archive_gate::ArchiveGate;
 use super::coordinator::{Demand, Grant, Message};
 use super::queue::{Ask, Queue};
 use super::timing::{FIRST_INQUIRY, JUST_SUSPENDED, SILENT_SENDER};
@@ -63,6 +65,7 @@ pub struct Claims {
     /// The number of the next token of each worker process.
     tokens: Map<(NodeId, Incarnation), u64>,
     forgettable: BTreeMap<NodeId, Vec<Token>>,
+    pub archive: ArchiveGate,
 }
 
 /// An effect that needs a claim, has one open, or has a deadline.
@@ -75,6 +78,8 @@ struct Watch {
     ready_at: Moment,
     /// When this leader first knew of its latest claim. A worker is given its time from then on.
     claim_known: Moment,
+    /// The index that the archive must reach before it is claimed.
+    needed: u64,
     is_queued: bool,
     /// Whether that pause had yet to end when it was last looked at.
     is_pausing: bool,
@@ -122,8 +127,18 @@ impl Claims {
 
     /// It claims nothing until it has been given every row.
     pub fn new(shard: ShardId, term: u64) -> Self {
-        let (watches, schedule, queues, tokens, forgettable) = Default::default();
-        Self { shard, term, watches, is_loading: true, schedule, queues, tokens, forgettable }
+        let (watches, schedule, queues, tokens, forgettable, archive) = Default::default();
+        Self {
+            shard,
+            term,
+            watches,
+            is_loading: true,
+            schedule,
+            queues,
+            tokens,
+            forgettable,
+            archive,
+        }
     }
 
     /// Takes a portion of the rows that were there when the leader took office.
@@ -194,6 +209,7 @@ impl Claims {
     /// `now.wall` must be a time that other machines bear out.
     pub fn poll(&mut self, now: Now, view: &View, workers: &mut impl Workers) -> Vec<Action> {
         let mut actions = Vec::new();
+        self.archive.review(now.wall, view);
         for _ in 0..CHECKED_AT_A_TIME {
             let due = self.schedule.first().filter(|(due, _)| *due <= now.moment);
             let Some(&(_, key)) = due else { break };
@@ -207,6 +223,7 @@ impl Claims {
             if view.policy(service).is_held_by_restore() {
                 queue.held_until = now.wall;
             }
+            self.release_archived(queue);
             self.claim_ready(now, view, workers, (service, queue), &mut actions);
             self.coordinate(now.moment, view, (service, queue), &mut actions);
         }
@@ -218,6 +235,9 @@ impl Claims {
     }
 
     pub fn next_wake(&self, view: &View) -> Moment {
+        if self.queues.values().any(|queue| self.has_archived(queue)) {
+            return Moment::default();
+        }
         let queues = self.queues.iter().map(|(service, it)| it.next_wake(view.policy(service)));
         queues.fold(self.schedule.first().map_or(Moment::NEVER, |(due, _)| *due), Moment::min)
     }
@@ -226,8 +246,13 @@ impl Claims {
     pub fn wait_reason(&self, now: Moment, view: &View, key: EffectKey) -> Option<WaitReason> {
         let watch = self.watches.get(&key).filter(|watch| watch.wants_claim())?;
         let (service, is_ready) = (&watch.row.effect.service, watch.ready_at <= now);
-        let reason = self.queues.get(service)?.reason(now, view.policy(service));
-        Some(if is_ready || reason == WaitReason::Paused { reason } else { WaitReason::Backoff })
+        let queue = self.queues.get(service)?;
+        Some(match queue.reason(now, view.policy(service)) {
+            WaitReason::Paused => WaitReason::Paused,
+            _ if !is_ready => WaitReason::Backoff,
+            _ if queue.unarchived.contains(&(watch.needed, key)) => WaitReason::Archive,
+            reason => reason,
+        })
     }
 
     /// The logged claims that are open for this process. `None` until every row has been read.
@@ -242,10 +267,14 @@ impl Claims {
 
     pub fn status(&self, now: Moment, view: &View) -> Vec<ServiceQueue> {
         let describe = |(service, queue): (&Name, &Queue)| {
-            let [ready, pausing] = queue.waiting;
+            let ([ready, pausing], unarchived) = (queue.waiting, queue.unarchived.len() as u64);
             let waiting = match queue.reason(now, view.policy(service)) {
                 WaitReason::Paused => vec![(WaitReason::Paused, ready + pausing)],
-                reason => vec![(reason, ready), (WaitReason::Backoff, pausing)],
+                reason => vec![
+                    (reason, ready.saturating_sub(unarchived)),
+                    (WaitReason::Backoff, pausing),
+                    (WaitReason::Archive, unarchived),
+                ],
             };
             ServiceQueue {
                 service: service.clone(),
@@ -272,8 +301,28 @@ impl Claims {
         }
         if row.may_have_happened() && deduplication(now, view, row).is_none() {
             actions.push(Action::Log(EffectStep::GiveUp(key)));
+        } else if watch.ready_at <= now.moment && !self.archive.admits(watch.needed) {
+            self.queue(now.moment, &row.effect.service).unarchived.insert((watch.needed, key));
         } else if watch.ready_at <= now.moment && !std::mem::replace(&mut watch.is_queued, true) {
             self.queue(now.moment, &row.effect.service).ready.push_back(row);
+        }
+    }
+
+    fn has_archived(&self, queue: &Queue) -> bool {
+        queue.unarchived.first().is_some_and(|(needed, _)| self.archive.admits(*needed))
+    }
+
+    fn release_archived(&mut self, queue: &mut Queue) {
+        for _ in 0..CHECKED_AT_A_TIME {
+            if !self.has_archived(queue) {
+                return;
+            }
+            if let Some((_, key)) = queue.unarchived.pop_first()
+                && let Some(watch) = self.watches.get_mut(&key)
+                && !std::mem::replace(&mut watch.is_queued, true)
+            {
+                queue.ready.push_back(&watch.row);
+            }
         }
     }
 
@@ -299,6 +348,12 @@ impl Claims {
             let is_safe = !watch.row.may_have_happened() || deduplication.is_some();
             if !watch.wants_claim() || !is_safe || watch.ready_at > now.moment {
                 watch.is_queued = false;
+                continue;
+            }
+            // It was queued before the archive was turned on, or before the lease ran out.
+            if !self.archive.admits(watch.needed) {
+                (watch.is_queued, allowed) = (false, allowed - 1);
+                queue.unarchived.insert((watch.needed, key));
                 continue;
             }
             let entity = &watch.row.entity;
@@ -373,6 +428,7 @@ impl Claims {
             due: now.moment + pause,
             ready_at: now.moment + (row.not_before - now.wall),
             claim_known: same_claim.map_or(now.moment, |earlier| earlier.claim_known),
+            needed: self.archive.index_needed_by(&row),
             is_queued: earlier.is_some_and(|earlier| earlier.is_queued),
             is_pausing: false,
             is_proposed: false,
@@ -459,9 +515,10 @@ fn check_claims(
 }
 
 /// An inline effect holds its entity, so it waits one timeout to be sent, and one more for a resend.
-/// The time for which a restore has held it does not count.
+/// The time for which a restore has held it does not count, nor does the time that a cut may take.
 fn is_timed_out(now: Now, view: &View, row: &EffectRow, held_until: Timestamp) -> bool {
-    let (waited, timeout) = (now.wall - row.issued, row.effect.timeout);
+    let allowance = if view.retention.archive { CUT_ALLOWANCE } else { Duration::ZERO };
+    let (waited, timeout) = (now.wall - (row.issued + allowance), row.effect.timeout);
     match row.stage {
         Stage::Inline if !row.may_have_happened() => {
             waited.min(now.wall - held_until) > timeout

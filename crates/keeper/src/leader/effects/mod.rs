@@ -1,6 +1,7 @@
 //! What a leader does about effects. The parts decide, and this module connects them to the log,
 //! the workers and the other keepers.
 
+mod archive_gate;
 mod claims;
 mod coordinator;
 mod pacer;

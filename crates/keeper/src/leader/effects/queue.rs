@@ -1,6 +1,9 @@
 //! One shard's effects that are ready to be sent to one service, and how many of them may go.
 
+use std::collections::BTreeSet;
+
 use twinrun_proto::admin::WaitReason;
+use twinrun_proto::effect::EffectKey;
 use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{Moment, NodeId, Timestamp};
 
@@ -15,6 +18,8 @@ const MOST_IN_FLIGHT: usize = 2048;
 
 pub struct Queue {
     pub ready: Ready,
+    /// The effects that would be ready but for the archive, by the index that it must reach.
+    pub unarchived: BTreeSet<(u64, EffectKey)>,
     pub in_flight: usize,
     /// Claims that a split has moved, and that their new shard may not have reported yet.
     pub moved: usize,
@@ -63,6 +68,7 @@ impl Queue {
     pub fn new(now: Moment) -> Self {
         Self {
             ready: Ready::default(),
+            unarchived: BTreeSet::new(),
             in_flight: 0,
             moved: 0,
             is_loading: false,

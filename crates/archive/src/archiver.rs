@@ -1,0 +1,293 @@
+//! What each keeper does about the archive, on a thread of its own and as a client of the cluster.
+//!
+//! The keeper that wrote the last cut writes the next. The others watch, and try when nothing has
+//! come for a while. Two may try at once, as only one can have the next number. So there is no
+//! election, and a keeper that cannot reach the archive or the cluster is passed over like a dead one.
+
+use std::num::NonZeroU64;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use tokio::task::{JoinSet, spawn_local};
+use tokio::time::{Instant, sleep, sleep_until};
+use twinrun_backup::Source;
+use twinrun_client::Client;
+use twinrun_proto::archive::LONGEST_CUT_PERIOD;
+use twinrun_proto::view::Role;
+use twinrun_proto::{Name, NodeId};
+
+use crate::cutting::{Draft, announce};
+use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_name};
+use crate::timeline::Timeline;
+use crate::{Location, base, policy};
+
+const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
+/// How late a cut may be before the first of the other keepers tries.
+const TAKE_OVER_AFTER: Duration = Duration::from_millis(1500);
+/// How much later each further keeper tries.
+const STAGGER: Duration = Duration::from_millis(250);
+/// The pause after a cut that failed. Most fail for a change of leader, which is soon over.
+const RETRY_CUT_AFTER: Duration = Duration::from_millis(100);
+const RETRY_BASE_AFTER: Duration = Duration::from_secs(1);
+const WARN_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Archive")]
+pub struct Settings {
+    /// Keep a continuous archive in this folder, or at s3://BUCKET/PREFIX. Give all keepers the same
+    #[arg(long, value_name = "PLACE", env = "TWINRUN_ARCHIVE", hide_env_values = true)]
+    archive: Option<String>,
+    /// How often to add a cut, up to 3s. An effect waits for the next one
+    #[arg(long, value_name = "TIME", env = "TWINRUN_ARCHIVE_CUT_EVERY", default_value = "1s")]
+    #[arg(value_parser = cut_period)]
+    archive_cut_every: Duration,
+    /// How often to add a copy of all rows. A restore replays the log from the last one
+    #[arg(long, value_name = "TIME", env = "TWINRUN_ARCHIVE_BASE_EVERY", default_value = "24h")]
+    #[arg(value_parser = humantime::parse_duration)]
+    archive_base_every: Duration,
+    /// How fast to copy those rows, in megabytes a second
+    #[arg(long, value_name = "MB", env = "TWINRUN_ARCHIVE_BASE_RATE", default_value = "100")]
+    archive_base_rate: NonZeroU64,
+}
+
+fn cut_period(text: &str) -> anyhow::Result<Duration> {
+    let period = humantime::parse_duration(text)?;
+    anyhow::ensure!(
+        (SHORTEST_CUT_PERIOD..=LONGEST_CUT_PERIOD).contains(&period),
+        "it must be from {SHORTEST_CUT_PERIOD:?} to {LONGEST_CUT_PERIOD:?}"
+    );
+    Ok(period)
+}
+
+pub struct Archiver {
+    settings: Settings,
+    location: Location,
+}
+
+impl Archiver {
+    /// `None` if the settings name no archive.
+    pub fn new(settings: Settings) -> anyhow::Result<Option<Self>> {
+        let location = settings.archive.as_deref().map(Location::parse).transpose()?;
+        Ok(location.map(|location| Self { settings, location }))
+    }
+
+    /// Returns only if the keeper must stop, as its cluster has been replaced. It needs a `LocalSet`.
+    pub async fn run(self, client: Client, cluster: Name, keeper: NodeId) -> anyhow::Error {
+        let Self { settings, location } = self;
+        spawn_local(policy::uphold(client.clone()));
+        let timeline = Timeline { location, id: client.view().history };
+        let megabyte = NonZeroU64::new(1_000_000).expect("it is not zero");
+        let bytes_per_second = settings.archive_base_rate.saturating_mul(megabyte);
+        let mut task = Task {
+            settings,
+            timeline,
+            keeper,
+            source: Rc::new(Source { client, cluster, bytes_per_second }),
+            last: None,
+            heartbeat: None,
+            progress_at: Instant::now(),
+            has_checked_storage: false,
+            copying: JoinSet::new(),
+            copied: None,
+        };
+        task.run().await
+    }
+}
+
+struct Task {
+    settings: Settings,
+    timeline: Timeline,
+    keeper: NodeId,
+    source: Rc<Source>,
+    last: Option<Cut>,
+    heartbeat: Option<u64>,
+    /// When one of those two last changed.
+    progress_at: Instant,
+    has_checked_storage: bool,
+    /// One base at most.
+    copying: JoinSet<Option<(BaseId, Base)>>,
+    /// A base that no cut names yet.
+    copied: Option<(BaseId, Base)>,
+}
+
+impl Task {
+    async fn run(&mut self) -> anyhow::Error {
+        let mut quiet_until = Instant::now() + WARN_EVERY;
+        loop {
+            let next = Instant::now() + self.settings.archive_cut_every;
+            let outcome = match self.follow().await {
+                Ok(Some(fence)) => {
+                    let fence = self.timeline.show(&record_name(fence));
+                    return anyhow!(
+                        "this cluster has been replaced by a restore, as {fence} shows"
+                    );
+                }
+                Ok(None) => self.take_turn().await,
+                Err(error) => Err(error),
+            };
+            let Err(error) = outcome else {
+                sleep_until(next).await;
+                continue;
+            };
+            if Instant::now() >= quiet_until.max(self.progress_at + WARN_EVERY) {
+                tracing::warn!(error = format!("{error:#}"), "the archive is falling behind");
+                quiet_until = Instant::now() + WARN_EVERY;
+            } else {
+                tracing::debug!(error = format!("{error:#}"), "a cut has failed");
+            }
+            sleep(RETRY_CUT_AFTER).await;
+        }
+    }
+
+    /// Reads on to the archive's last cut. Returns the number of the fence, if there is one.
+    async fn follow(&mut self) -> anyhow::Result<Option<u64>> {
+        let mut found = None;
+        if let Some(last) = &self.last {
+            // It begins with the cut that it knows, so an archive that has been emptied is begun anew.
+            for number in last.number.. {
+                let Some(record) = self.timeline.find(&record_name(number)).await? else { break };
+                found = Some((number, record));
+            }
+        }
+        if found.is_none() {
+            found = self.timeline.last_record().await?;
+        }
+        match found {
+            Some((number, Record::Fence)) => return Ok(Some(number)),
+            Some((_, Record::Cut(cut))) => self.note_cut(Some(cut)),
+            None => self.note_cut(None),
+        }
+        Ok(None)
+    }
+
+    fn note_cut(&mut self, cut: Option<Cut>) {
+        let number = |cut: &Option<Cut>| cut.as_ref().map(|it| it.number);
+        if number(&cut) != number(&self.last) {
+            self.progress_at = Instant::now();
+        }
+        let is_own_chain = cut.as_ref().zip(self.last.as_ref()).is_some_and(|(new, old)| {
+            new.archiver == self.keeper && new.chain.first_cut == old.chain.first_cut
+        });
+        if !is_own_chain {
+            (self.copying, self.copied) = (JoinSet::new(), None);
+        }
+        self.last = cut;
+    }
+
+    async fn take_turn(&mut self) -> anyhow::Result<()> {
+        if !self.is_its_turn().await? {
+            return Ok(());
+        }
+        if !self.has_checked_storage {
+            self.timeline.check_conditional_writes().await?;
+            self.has_checked_storage = true;
+        }
+        if let Some(ended) = self.copying.try_join_next() {
+            self.copied = ended?;
+        }
+        let cut = self.next_cut().await?;
+        if self.timeline.create(&record_name(cut.number), &Record::Cut(cut.clone())).await? {
+            spawn_local(announce(&self.source.client, &cut));
+            self.note_cut(Some(cut));
+            self.review_base();
+        }
+        Ok(())
+    }
+
+    async fn is_its_turn(&mut self) -> anyhow::Result<bool> {
+        let silence = match &self.last {
+            Some(last) if last.archiver == self.keeper => return Ok(true),
+            Some(_) => self.settings.archive_cut_every + TAKE_OVER_AFTER,
+            None => Duration::ZERO,
+        };
+        let view = self.source.client.view();
+        let rank = view.with_role(Role::Keeper).filter(|(id, _)| *id < self.keeper).count();
+        if self.progress_at.elapsed() < silence {
+            return Ok(false);
+        }
+        let heartbeat = self.timeline.find(HEARTBEAT).await?;
+        let number = self.last.as_ref().map(|it| it.number + 1);
+        if let Some((cut, beat)) = heartbeat
+            && Some(cut) == number
+            && self.heartbeat.replace(beat) != Some(beat)
+        {
+            self.progress_at = Instant::now();
+        }
+        Ok(self.progress_at.elapsed() >= silence + STAGGER * rank as u32)
+    }
+
+    async fn next_cut(&self) -> anyhow::Result<Cut> {
+        let (client, previous) = (&self.source.client, self.last.as_ref());
+        let number = previous.map_or(1, |it| it.number + 1);
+        let draft = Draft::take(&self.source, previous).await?;
+        let continued = match previous {
+            Some(previous) => tokio::select! {
+                parts = draft.upload_log(client, &self.timeline, previous) => parts?.zip(Some(previous.chain)),
+                error = self.keep_beating(number) => return Err(error),
+            },
+            None => None,
+        };
+        let (chain, parts) = match continued {
+            Some((parts, chain)) => (self.with_new_base(chain, &parts), parts),
+            None => {
+                if previous.is_some() {
+                    tracing::warn!("the archive has a gap, so effects wait for a new base");
+                }
+                (
+                    Chain { first_cut: number, first_base: None, latest_base: None },
+                    draft.without_log(),
+                )
+            }
+        };
+        let (archiver, beginning) = (self.keeper, client.view().beginning);
+        Ok(Cut { number, archiver, beginning, manifest: draft.manifest, parts, chain })
+    }
+
+    /// Without this, all keepers would upload the same log to an archive that is slow already.
+    async fn keep_beating(&self, cut: u64) -> anyhow::Error {
+        loop {
+            sleep(TAKE_OVER_AFTER / 2).await;
+            if let Err(error) = self.timeline.beat(cut).await {
+                return error;
+            }
+        }
+    }
+
+    fn with_new_base(&self, chain: Chain, parts: &[Part]) -> Chain {
+        let is_reached = |Base { heads }: &Base| {
+            heads.len() <= parts.len()
+                && heads
+                    .iter()
+                    .zip(parts)
+                    .all(|(head, it)| head.last_entry() <= it.head.last_entry())
+        };
+        let new = self.copied.as_ref().filter(|(_, base)| is_reached(base)).map(|(id, _)| *id);
+        Chain {
+            first_base: chain.first_base.or(new),
+            latest_base: new.or(chain.latest_base),
+            ..chain
+        }
+    }
+
+    fn review_base(&mut self) {
+        let Some(cut) = &self.last else { return };
+        let latest = cut.chain.latest_base;
+        self.copied.take_if(|(id, _)| Some(*id) == latest);
+        let is_due =
+            latest.is_none_or(|it| cut.time() - it.begun >= self.settings.archive_base_every);
+        if !is_due || !self.copying.is_empty() || self.copied.is_some() {
+            return;
+        }
+        let id = BaseId { after_cut: cut.number, begun: cut.time(), random: rand::random() };
+        let (source, timeline) = (self.source.clone(), self.timeline.clone());
+        self.copying.spawn_local(async move {
+            match base::take(&source, &timeline, id).await {
+                Ok(base) => return Some((id, base)),
+                Err(error) => tracing::warn!(error = format!("{error:#}"), "a base is begun again"),
+            }
+            sleep(RETRY_BASE_AFTER).await;
+            None
+        });
+    }
+}

@@ -1,0 +1,177 @@
+//! Takes one cut of a running cluster, uploads the log up to it, and tells the shards.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use futures_util::future::{join_all, try_join_all};
+use twinrun_backup::{Extent, Manifest, Source, Survey};
+use twinrun_client::calls::Destination;
+use twinrun_client::{Client, Error, Patience};
+use twinrun_keeper::image::Head;
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, CutId};
+use twinrun_proto::archive::{ArchiveAsk, Archived, Outline};
+use twinrun_proto::disk::{LogEntry, LogId, TERMS_PER_RECOVERY};
+use twinrun_proto::{NodeId, ShardId};
+use twinrun_replication::entry;
+
+use crate::layout::{Cut, OBJECT_BYTES, Part, Segment};
+use crate::timeline::Timeline;
+
+/// Longer than an election. After that, a newer cut is the quicker way.
+const LEADER_PATIENCE: Patience = Patience::insisting(Duration::from_secs(3));
+const REPLICA_PATIENCE: Patience = Patience::yielding(Duration::from_millis(500));
+
+/// A cut whose heads fit together, and whose log is yet to be uploaded.
+pub struct Draft {
+    pub manifest: Manifest,
+    tips: Vec<Tip>,
+}
+
+struct Tip {
+    shard: ShardId,
+    leader: NodeId,
+    head: Head,
+}
+
+impl Draft {
+    pub async fn take(source: &Source, previous: Option<&Cut>) -> anyhow::Result<Self> {
+        let (extent, id) = (Extent::find(&source.client).await?, CutId(rand::random()));
+        let outlines = extent.shards().map(|shard| outline(&source.client, id, shard));
+        let mut time = previous.map(Cut::time).unwrap_or_default();
+        let (mut tips, mut surveys) = (Vec::new(), Vec::new());
+        for (shard, outline) in extent.shards().zip(try_join_all(outlines).await?) {
+            let head = Head::decode(shard, &outline.head)?;
+            let before = previous.and_then(|it| it.part(shard)).map(|it| it.head.last_entry());
+            ensure!(before <= Some(head.last_entry()), "shard {shard} is behind the archive");
+            let survey = Survey::new(shard, &extent.view.slots, extent.split, head);
+            surveys.push(survey.of_outline(&outline.rows)?);
+            tips.push(Tip { shard, leader: outline.leader, head });
+            time = time.max(outline.at);
+        }
+        let (manifest, _) = extent.check(&source.cluster, surveys, time)?;
+        Ok(Self { manifest, tips })
+    }
+
+    /// The parts of a cut that follows `previous`, or `None` if no log leads from that one to this.
+    pub async fn upload_log(
+        &self,
+        client: &Client,
+        timeline: &Timeline,
+        previous: &Cut,
+    ) -> anyhow::Result<Option<Vec<Part>>> {
+        let uploads = self.tips.iter().map(|tip| {
+            let after = previous.part(tip.shard).map(|it| it.head.last_entry());
+            tip.upload_log(client, timeline, after)
+        });
+        Ok(try_join_all(uploads).await?.into_iter().collect())
+    }
+
+    /// The parts of a cut that begins a chain.
+    pub fn without_log(&self) -> Vec<Part> {
+        self.tips.iter().map(|tip| Part { head: tip.head, segments: Vec::new() }).collect()
+    }
+}
+
+impl Tip {
+    async fn upload_log(
+        &self,
+        client: &Client,
+        timeline: &Timeline,
+        mut after: Option<LogId>,
+    ) -> anyhow::Result<Option<Part>> {
+        let through = self.head.last_entry();
+        // A base may hold commits that the recovery has lost.
+        if after.unwrap_or(LogId::FIRST).term / TERMS_PER_RECOVERY
+            < through.term / TERMS_PER_RECOVERY
+        {
+            return Ok(None);
+        }
+        let mut followers: Vec<_> = client.view().replicas(self.shard).collect();
+        followers.retain(|it| *it != self.leader);
+        let (mut segments, mut entries, mut bytes) = (Vec::new(), Vec::<LogEntry>::new(), 0);
+        while after != Some(through) {
+            let Some(more) = self.fetch(client, &mut followers, after).await? else {
+                return Ok(None);
+            };
+            bytes += more.iter().map(|entry| entry.data.len()).sum::<usize>();
+            entries.extend(more);
+            let last = entry::id(entries.last().expect("an empty answer is refused"));
+            after = Some(last);
+            if bytes >= OBJECT_BYTES || last == through {
+                let segment = Segment { first: entries[0].index, last };
+                timeline.create(&segment.name(self.shard), &entries).await?;
+                segments.push(segment);
+                (entries, bytes) = (Vec::new(), 0);
+            }
+        }
+        Ok(Some(Part { head: self.head, segments }))
+    }
+
+    /// The next entries, or `None` if no replica has them. The leader has the most to do, so it is
+    /// asked only once each follower has failed.
+    async fn fetch(
+        &self,
+        client: &Client,
+        followers: &mut Vec<NodeId>,
+        after: Option<LogId>,
+    ) -> anyhow::Result<Option<Vec<LogEntry>>> {
+        while let Some(follower) = followers.last() {
+            match self.fetch_from(&client.with_patience(REPLICA_PATIENCE), *follower, after).await {
+                Ok(entries) => return Ok(Some(entries)),
+                Err(_) => followers.pop(),
+            };
+        }
+        match self.fetch_from(&client.with_patience(LEADER_PATIENCE), self.leader, after).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Ok(None),
+            fetched => {
+                fetched.map(Some).context(format!("cannot copy the log of shard {}", self.shard))
+            }
+        }
+    }
+
+    async fn fetch_from(
+        &self,
+        client: &Client,
+        keeper: NodeId,
+        after: Option<LogId>,
+    ) -> anyhow::Result<Vec<LogEntry>> {
+        let through = self.head.last_entry();
+        let ask = AdminAsk::Archive(self.shard, ArchiveAsk::Log { after, through });
+        match client.admin().ask(Destination::Keeper(keeper), ask).await? {
+            AdminAnswer::Log(entries) if !entries.is_empty() => {
+                entry::check(self.shard, after.unwrap_or(LogId::FIRST), &entries, through.term)
+                    .map_err(|flaw| {
+                        anyhow!("a replica gave entries that fail their check: {flaw:?}")
+                    })?;
+                Ok(entries)
+            }
+            _ => bail!("an unexpected answer"),
+        }
+    }
+}
+
+async fn outline(client: &Client, cut: CutId, shard: ShardId) -> anyhow::Result<Outline> {
+    let ask = AdminAsk::Archive(shard, ArchiveAsk::Outline(cut));
+    let answer =
+        client.with_patience(LEADER_PATIENCE).admin().ask(Destination::Leader(shard), ask).await;
+    match answer.with_context(|| format!("shard {shard} is not in the cut"))? {
+        AdminAnswer::Outline(sealed) => sealed.open().context("an outline was damaged on its way"),
+        _ => bail!("an unexpected answer"),
+    }
+}
+
+/// Tells every replica of a cut that is in the archive. One that misses this hears of the next.
+pub fn announce(client: &Client, cut: &Cut) -> impl Future<Output = ()> + use<> {
+    let (view, admin) = (client.view(), client.with_patience(REPLICA_PATIENCE).admin());
+    let restorable_to = cut.chain.latest_base.map(|_| cut.time());
+    let mut asks = Vec::new();
+    for (shard, part) in cut.manifest.shards().zip(&cut.parts) {
+        let stored =
+            ArchiveAsk::Stored(Archived { through: part.head.last_entry(), restorable_to });
+        let holders = view.nodes.keys().filter(|node| {
+            view.placement.get(&shard).is_some_and(|placement| placement.is_held_by(**node))
+        });
+        asks.extend(holders.map(|it| (Destination::Keeper(*it), AdminAsk::Archive(shard, stored))));
+    }
+    async move { drop(join_all(asks.into_iter().map(|(to, ask)| admin.ask(to, ask))).await) }
+}

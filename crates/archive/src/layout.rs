@@ -1,0 +1,148 @@
+//! The objects of one timeline, by their names in its folder.
+//!
+//! | Name | Content |
+//! | --- | --- |
+//! | `cuts/000000/001/234` | The [`Record`] with the number 1234 |
+//! | `log/SHARD/FIRST-LAST-TERM` | The entries of one [`Segment`] |
+//! | `bases/CUT-ID/manifest` | A [`Base`] |
+//! | `bases/CUT-ID/SHARD/PART` | A [`BasePart`] |
+//! | `heartbeat` | A slow cut's number, and one that changes while its log is being uploaded |
+//!
+//! Only the heartbeat is ever replaced. Names sort by age, and a cut needs nothing from before its
+//! base, so old objects can be dropped by their names alone.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinrun_backup::Manifest;
+use twinrun_keeper::image::Head;
+use twinrun_proto::disk::LogId;
+use twinrun_proto::timeline::Beginning;
+use twinrun_proto::{NodeId, ShardId, Timestamp};
+
+pub const CUTS: &str = "cuts";
+pub const HEARTBEAT: &str = "heartbeat";
+/// How many records, or folders of them, share a folder. S3 lists that many in one answer.
+pub const FAN_OUT: u64 = 1000;
+pub const CUT_LEVELS: u32 = 3;
+/// About the size of the largest object.
+pub const OBJECT_BYTES: usize = 8 << 20;
+
+pub fn record_name(number: u64) -> String {
+    let (folder, last) = (number / FAN_OUT, number % FAN_OUT);
+    format!("{CUTS}/{:06}/{:03}/{last:03}", folder / FAN_OUT, folder % FAN_OUT)
+}
+
+/// Records are numbered from 1 without gaps, and the storage lets only one writer have each number.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Record {
+    Cut(Cut),
+    /// A restore has replaced the cluster. No record follows.
+    Fence,
+}
+
+/// Heads that were found to fit together. It is written after the log up to them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Cut {
+    pub number: u64,
+    pub archiver: NodeId,
+    pub beginning: Beginning,
+    /// Of the backup that this cut stands for. Its time never falls from one cut to the next.
+    #[serde(with = "as_json")]
+    pub manifest: Manifest,
+    /// In the order of the shards.
+    pub parts: Vec<Part>,
+    pub chain: Chain,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Part {
+    pub head: Head,
+    /// The log since the cut before, or since its charter if the shard is newer than that cut.
+    pub segments: Vec<Segment>,
+}
+
+/// Cuts with no gap in the log between them. A new chain begins when keepers have dropped entries
+/// that the archive lacked, or after a forced recovery.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Chain {
+    pub first_cut: u64,
+    /// Until the chain has a base, none of its cuts can be restored.
+    pub first_base: Option<BaseId>,
+    pub latest_base: Option<BaseId>,
+}
+
+/// Consecutive entries of one shard. Whoever uploads them, the same name has the same content.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Segment {
+    pub first: u64,
+    pub last: LogId,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BaseId {
+    /// The latest cut when the base was begun.
+    pub after_cut: u64,
+    pub begun: Timestamp,
+    pub random: u64,
+}
+
+/// It is written after its parts.
+#[derive(Serialize, Deserialize)]
+pub struct Base {
+    pub heads: Vec<Head>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct BasePart {
+    /// Each is an encoded list of rows.
+    pub chunks: Vec<Bytes>,
+    pub is_last: bool,
+}
+
+impl Cut {
+    pub fn time(&self) -> Timestamp {
+        self.manifest.taken
+    }
+
+    pub fn part(&self, shard: ShardId) -> Option<&Part> {
+        self.parts.get(usize::from(shard.0))
+    }
+}
+
+impl Segment {
+    pub fn name(self, shard: ShardId) -> String {
+        format!("log/{}/{:020}-{:020}-{}", shard.0, self.first, self.last.index, self.last.term)
+    }
+}
+
+impl BaseId {
+    pub fn manifest_name(self) -> String {
+        format!("{self}/manifest")
+    }
+
+    pub fn part_name(self, shard: ShardId, part: u64) -> String {
+        format!("{self}/{}/{part:08}", shard.0)
+    }
+}
+
+impl fmt::Display for BaseId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "bases/{:012}-{:016x}", self.after_cut, self.random)
+    }
+}
+
+/// A manifest leaves some fields out, which only a self-describing format can read.
+mod as_json {
+    use serde::{Deserialize, Deserializer, Serializer, de, ser};
+    use twinrun_backup::Manifest;
+
+    pub fn serialize<S: Serializer>(manifest: &Manifest, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&serde_json::to_string(manifest).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Manifest, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
+    }
+}

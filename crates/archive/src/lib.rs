@@ -1,0 +1,30 @@
+//! A continuous archive of a cluster, in S3-compatible storage or a folder.
+//!
+//! It holds each shard's proven log, a *base* of all rows now and then, and numbered *cuts*, each of
+//! which names a head for every shard. Replaying the log from a base to a cut gives an ordinary
+//! [backup](twinrun_backup).
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `location` | Reaches the storage, and keeps its credentials out of errors. |
+//! | `layout` | The names and contents of the objects. |
+//! | `timeline` | Reads and writes one timeline's objects, and refuses those that are not intact. |
+//! | `archiver` | A keeper's loop: which keeper archives, and when. |
+//! | `policy` | Makes the shards hold their effects for the archive. |
+//! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
+//! | `replay` | Applies the log to a base. |
+//! | `recovery` | Chooses a cut, fences the timeline, and finds what came later. |
+
+mod archiver;
+mod base;
+mod cutting;
+mod layout;
+mod location;
+mod policy;
+mod recovery;
+mod replay;
+mod timeline;
+
+pub use self::archiver::{Archiver, Settings};
+pub use self::location::Location;
+pub use self::recovery::{Later, Recovery, is_archive};

@@ -1,0 +1,151 @@
+//! Where an archive is, and how to reach it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{anyhow, bail, ensure};
+use bytes::Bytes;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+
+const S3_SCHEME: &str = "s3://";
+/// After that the archiver begins a newer cut, which is of more use than the one that failed.
+const RETRY_FOR: Duration = Duration::from_secs(5);
+const SLOW_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct Location {
+    store: Arc<dyn ObjectStore>,
+    shown: String,
+    folder: Option<PathBuf>,
+    credentials: Vec<String>,
+}
+
+impl Location {
+    /// `text` is a folder, or `s3://BUCKET/PREFIX` with the rest in the usual `AWS_` variables. Nothing
+    /// is read yet, so a keeper starts while its archive is down.
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        if let Some(rest) = text.strip_prefix(S3_SCHEME) {
+            return Self::in_bucket(rest, AmazonS3Builder::from_env());
+        }
+        ensure!(!text.contains("://"), "an archive is a folder, or {S3_SCHEME}BUCKET/PREFIX");
+        let folder = std::fs::canonicalize(text).or_else(|_| std::path::absolute(text))?;
+        let files = LocalFileSystem::new().with_fsync(true);
+        let store = Arc::new(PrefixStore::new(files, Path::from_absolute_path(&folder)?));
+        Ok(Self { store, shown: text.into(), folder: Some(folder), credentials: Vec::new() })
+    }
+
+    fn in_bucket(address: &str, builder: AmazonS3Builder) -> anyhow::Result<Self> {
+        use AmazonS3ConfigKey::{AccessKeyId, Endpoint, S3Endpoint, SecretAccessKey, Token};
+        let setting = |key| builder.get_config_value(&key).filter(|it| !it.is_empty());
+        let endpoints = [Endpoint, S3Endpoint].into_iter().filter_map(setting);
+        ensure!(
+            !endpoints.chain([address.into()]).any(|it| it.contains(['@', '?'])),
+            "an archive's address is logged, so it must hold no credentials and no query"
+        );
+        // Without them the library would ask a cloud's metadata address, and hang where there is none.
+        let (Some(id), Some(secret)) = (setting(AccessKeyId), setting(SecretAccessKey)) else {
+            bail!("an archive in S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+        };
+        let credentials = [id, secret].into_iter().chain(setting(Token)).collect();
+        let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
+        ensure!(!bucket.is_empty(), "write the archive as {S3_SCHEME}BUCKET/PREFIX");
+
+        _ = twinrun_net::ring_provider().install_default();
+        let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
+        let bucket = builder.with_bucket_name(bucket).with_retry(retry).build()?;
+        let store = Arc::new(PrefixStore::new(bucket, Path::parse(prefix)?));
+        Ok(Self { store, shown: format!("{S3_SCHEME}{address}"), folder: None, credentials })
+    }
+
+    pub(crate) async fn get(&self, name: &str) -> anyhow::Result<Option<Bytes>> {
+        match self.watch(name, async { self.store.get(&name.into()).await?.bytes().await }).await {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(self.failure("read", name, &error)),
+        }
+    }
+
+    /// Returns false if `mode` forbids replacing the object that is there.
+    pub(crate) async fn put(
+        &self,
+        name: &str,
+        content: Vec<u8>,
+        mode: PutMode,
+    ) -> anyhow::Result<bool> {
+        self.check_folder().await?;
+        match self.watch(name, self.store.put_opts(&name.into(), content.into(), mode.into())).await
+        {
+            Ok(_) => Ok(true),
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(self.failure("write", name, &error)),
+        }
+    }
+
+    /// The last parts of the names of the objects and folders that are directly in `folder`.
+    pub(crate) async fn list(&self, folder: &str) -> anyhow::Result<Vec<String>> {
+        self.check_folder().await?;
+        let listed = self.watch(folder, self.store.list_with_delimiter(Some(&folder.into()))).await;
+        let listed = listed.map_err(|error| self.failure("list", folder, &error))?;
+        let paths = listed.objects.iter().map(|it| &it.location).chain(&listed.common_prefixes);
+        Ok(paths.filter_map(Path::filename).map(String::from).collect())
+    }
+
+    pub(crate) fn show(&self, name: &str) -> String {
+        format!("{}/{name}", self.shown.trim_end_matches('/'))
+    }
+
+    /// The library would make the folder, and so archive to the keeper's own disk while the real
+    /// volume is not mounted.
+    async fn check_folder(&self) -> anyhow::Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        let found = self.watch("", tokio::fs::metadata(folder)).await;
+        found.map(drop).map_err(|error| anyhow!("cannot open the archive {}: {error}", self.shown))
+    }
+
+    /// A server that hangs gives no error for a long time, and a folder may never give one.
+    async fn watch<T>(&self, name: &str, request: impl Future<Output = T>) -> T {
+        let mut request = std::pin::pin!(request);
+        loop {
+            match tokio::time::timeout(SLOW_AFTER, &mut request).await {
+                Ok(answer) => return answer,
+                Err(_) => tracing::warn!(object = self.show(name), "the archive does not answer"),
+            }
+        }
+    }
+
+    fn failure(&self, verb: &str, name: &str, error: &dyn std::fmt::Display) -> anyhow::Error {
+        let text = error.to_string();
+        // After its code, a refusal by S3 quotes the request, with the session token in hexadecimal.
+        let text = text.split_inclusive("</Code>").next().unwrap_or_default().to_owned();
+        let text = self.credentials.iter().fold(text, |text, it| text.replace(it, "(hidden)"));
+        anyhow!("cannot {verb} {}: {text}", self.show(name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn builder() -> AmazonS3Builder {
+        let builder = AmazonS3Builder::new().with_endpoint("http://127.0.0.1:1");
+        builder.with_access_key_id("the-id").with_secret_access_key("the-secret")
+    }
+
+    #[test]
+    fn no_error_quotes_a_credential() {
+        let location = Location::in_bucket("bucket/ledger", builder()).unwrap();
+        let refusal =
+            "the-id: <Code>Denied</Code><CanonicalRequestBytes>74 68</CanonicalRequestBytes>";
+        assert_eq!(
+            location.failure("read", "x", &refusal).to_string(),
+            "cannot read s3://bucket/ledger/x: (hidden): <Code>Denied</Code>"
+        );
+        let refused = Location::in_bucket("the-id:the-secret@bucket", builder()).err().unwrap();
+        assert!(!refused.to_string().contains("the-"), "{refused}");
+    }
+}

@@ -1,0 +1,201 @@
+//! The way from an archive to a backup of one of its cuts.
+
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use tokio::runtime::Runtime;
+use twinrun_backup::Backup;
+use twinrun_client::admin::rfc3339;
+use twinrun_keeper::image::{EffectRow, LaterEffect};
+use twinrun_proto::{Name, TimelineId, Timestamp};
+
+use crate::Location;
+use crate::layout::{Cut, Record, record_name};
+use crate::replay::{Effects, Reader, Replay};
+use crate::timeline::Timeline;
+
+/// After this many unreadable records in a row, it is the storage that is at fault.
+const SKIPPED_RECORDS: usize = 8;
+
+/// Whether this is an archive's address, or a folder with a timeline in it.
+pub fn is_archive(place: &Path) -> bool {
+    let mut entries = std::fs::read_dir(place).into_iter().flatten().flatten();
+    place.to_string_lossy().contains("://")
+        || entries.any(|it| timeline_named(&it.file_name().to_string_lossy()).is_some())
+}
+
+/// What to do about the log after the cut.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Later {
+    Ignore,
+    List,
+}
+
+/// A cut that has been chosen.
+pub struct Recovery {
+    runtime: Runtime,
+    timeline: Timeline,
+    until: Option<Timestamp>,
+    target: Cut,
+    last: Cut,
+}
+
+impl Recovery {
+    /// Chooses the last cut that can be restored and is not after `until`. It writes nothing.
+    pub fn plan(
+        place: &str,
+        timeline: Option<&str>,
+        until: Option<Timestamp>,
+    ) -> anyhow::Result<Self> {
+        let runtime = Runtime::new()?;
+        let (timeline, last) =
+            runtime.block_on(choose_timeline(Location::parse(place)?, timeline))?;
+        let target = runtime.block_on(choose_cut(&timeline, &last, until))?;
+        Ok(Self { runtime, timeline, until, target, last })
+    }
+
+    pub fn cluster(&self) -> &Name {
+        &self.target.manifest.cluster
+    }
+
+    /// Takes the timeline's next number, so that its cluster can archive nothing more, and so send no
+    /// effect that the archive lacks. A second call, as for the next keeper, finds the same last cut.
+    pub fn fence(&mut self) -> anyhow::Result<()> {
+        let Self { runtime, timeline, until, target, last } = self;
+        runtime.block_on(async {
+            loop {
+                let next = record_name(last.number + 1);
+                match timeline.find(&next).await? {
+                    Some(Record::Fence) => break,
+                    Some(Record::Cut(cut)) => *last = cut,
+                    None => drop(timeline.create(&next, &Record::Fence).await?),
+                }
+            }
+            choose_cut(timeline, last, *until).await.map(|cut| *target = cut)
+        })
+    }
+
+    /// Makes the backup in the empty folder `dir`. With it come the effects that the cut lacks and
+    /// that may have been sent, oldest first.
+    pub fn replay(&self, dir: &Path, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
+        let base = self.target.chain.latest_base.expect("only such a cut is chosen");
+        let mut replay = Replay::load(self.reader(), base)?;
+        replay.advance_to(self.target.number)?;
+        let backup = replay.save(dir)?;
+        let mut rows: Vec<_> = match later {
+            Later::Ignore => Vec::new(),
+            Later::List => {
+                let cannot =
+                    "cannot list the effects after the cut, which `--ignore-later` does without";
+                self.later_effects(replay).context(cannot)?.into_values().collect()
+            }
+        };
+        rows.sort_by_key(|row| (row.issued, row.key));
+        let marks = rows.iter().map(|row| LaterEffect {
+            key: row.key,
+            entity: row.entity.clone(),
+            service: row.effect.service.clone(),
+            cause: row.cause.clone(),
+        });
+        Ok((backup.followed_by(marks.collect()), rows))
+    }
+
+    fn later_effects(&self, mut replay: Replay) -> anyhow::Result<Effects> {
+        let (known, mut later, mut end) = (replay.effects()?, Effects::new(), self.last.clone());
+        while end.chain.first_cut > self.target.number {
+            // Nothing that was issued in a gap is sent before the next chain has a base.
+            if let Some(base) = end.chain.first_base {
+                later.extend(Replay::load(self.reader(), base)?.effects_through(end.number)?);
+            }
+            end = self.runtime.block_on(self.timeline.cut(end.chain.first_cut - 1))?;
+        }
+        later.extend(replay.effects_through(end.number)?);
+        later.retain(|key, _| !known.contains_key(key));
+        Ok(later)
+    }
+
+    fn reader(&self) -> Reader<'_> {
+        Reader { timeline: &self.timeline, runtime: &self.runtime }
+    }
+}
+
+fn timeline_named(name: &str) -> Option<TimelineId> {
+    u64::from_str_radix(name, 16).ok().map(TimelineId).filter(|id| id.to_string() == name)
+}
+
+/// With its last cut. It never guesses, as the newest timeline may be that of a staging copy.
+async fn choose_timeline(
+    location: Location,
+    wanted: Option<&str>,
+) -> anyhow::Result<(Timeline, Cut)> {
+    let (mut names, mut found, shown) = (location.list("").await?, Vec::new(), location.show(""));
+    names.retain(|name| wanted.is_none_or(|it| it == name));
+    for id in names.iter().filter_map(|name| timeline_named(name)) {
+        let timeline = Timeline { location: location.clone(), id };
+        found.extend(timeline.last_cut().await?.map(|cut| (timeline, cut)));
+    }
+    if found.len() > 1 {
+        found.sort_by_key(|(_, cut)| cut.time());
+        let line = |(timeline, cut): &(Timeline, Cut)| {
+            format!(
+                "\n  {}  cluster {}, until {}",
+                timeline.id,
+                cut.manifest.cluster,
+                rfc3339(cut.time())
+            )
+        };
+        let lines: String = found.iter().map(line).collect();
+        bail!("{shown} has several timelines; choose one with `--timeline`:{lines}");
+    }
+    found.pop().with_context(|| format!("{shown}{} has no cut", wanted.unwrap_or_default()))
+}
+
+async fn choose_cut(
+    timeline: &Timeline,
+    last: &Cut,
+    until: Option<Timestamp>,
+) -> anyhow::Result<Cut> {
+    let mut number = last.number;
+    if let Some(until) = until.filter(|until| *until < last.time()) {
+        // It steps back in growing strides, so that it reads no cut that is far older than it needs.
+        let (mut early, mut late, mut stride) = (0, last.number, 1u64);
+        while early + 1 < late {
+            let probe = late - stride.min((late - early) / 2);
+            match readable_cut_up_to(timeline, probe).await? {
+                cut if cut.time() > until => {
+                    (late, stride) = (cut.number, stride.saturating_mul(2))
+                }
+                _ => early = probe,
+            }
+        }
+        number = early;
+    }
+    while number > 0 {
+        let cut = timeline.cut(number).await?;
+        ensure!(
+            until.is_none_or(|it| cut.time() <= it),
+            "the archive has failed a read; try again"
+        );
+        if cut.chain.latest_base.is_some() {
+            return Ok(cut);
+        }
+        number = cut.chain.first_cut - 1;
+    }
+    let by = until.map(|until| format!(" by {}", rfc3339(until))).unwrap_or_default();
+    bail!("{} had no complete base{by}, and so has no such cut to restore", timeline.show(""))
+}
+
+/// A search must get past a damaged record that the restore may not need. One that it does need is
+/// read again, and refused then.
+async fn readable_cut_up_to(timeline: &Timeline, number: u64) -> anyhow::Result<Cut> {
+    let refusal = match timeline.cut(number).await {
+        Ok(cut) => return Ok(cut),
+        Err(refusal) => refusal,
+    };
+    for earlier in (1..number).rev().take(SKIPPED_RECORDS) {
+        if let Ok(cut) = timeline.cut(earlier).await {
+            return Ok(cut);
+        }
+    }
+    Err(refusal)
+}

@@ -1,0 +1,253 @@
+//! Loads a base into scratch stores, and applies the archived log to them as a replica would.
+//!
+//! Entries hold the outcomes that workers agreed on, so no handler runs. Each cut's heads are proven,
+//! so a replay that reaches them has the very rows that the cluster had.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+use twinrun_backup::{Backup, RowSink, Writer, wait_while};
+use twinrun_keeper::image::{EffectRow, Head, apply, parse};
+use twinrun_proto::disk::{Disk, LogEntry, Row, Store, StoreFork};
+use twinrun_proto::effect::EffectKey;
+use twinrun_proto::fault::Faults;
+use twinrun_proto::proof::Proven;
+use twinrun_proto::view::Shape;
+use twinrun_proto::{ShardId, codec};
+use twinrun_replication::entry;
+use twinrun_shard::split::Charter;
+use twinrun_shard::{AnyStatement, ShardState};
+use twinrun_storage::Storage;
+
+use crate::layout::{Base, BaseId, BasePart, Cut};
+use crate::timeline::Timeline;
+
+/// Shards are replayed side by side through this many cuts, and then wait for each other.
+const CUTS_AT_A_TIME: u64 = 1024;
+const CUTS_IN_FLIGHT: usize = 32;
+const SEGMENTS_IN_FLIGHT: usize = 4;
+/// A store keeps its changes in memory until a checkpoint.
+const CHECKPOINT_BYTES: usize = 128 << 20;
+const CHUNK_BYTES: usize = 128 << 10;
+
+pub type Effects = BTreeMap<EffectKey, EffectRow>;
+
+/// An archive as threads that block see it.
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    pub timeline: &'a Timeline,
+    pub runtime: &'a Runtime,
+}
+
+pub struct Replay<'a> {
+    reader: Reader<'a>,
+    shards: Vec<Shard>,
+    /// The last cut that has been replayed.
+    cut: Cut,
+    storage: Storage,
+    _scratch: TempDir,
+}
+
+struct Shard {
+    id: ShardId,
+    state: ShardState,
+    disk: Box<dyn Disk>,
+    unsaved_bytes: usize,
+    /// By child. It is the last fork before a charter that the child starts from.
+    forks: BTreeMap<ShardId, StoreFork>,
+    charters: BTreeMap<ShardId, Charter>,
+    /// The effects that have been claimed, once those are wanted.
+    claimed: Option<Effects>,
+}
+
+impl<'a> Replay<'a> {
+    pub fn load(reader: Reader<'a>, base: BaseId) -> anyhow::Result<Self> {
+        let Reader { timeline, runtime } = reader;
+        let Base { heads } = runtime.block_on(timeline.read(&base.manifest_name()))?;
+        let cut = runtime.block_on(timeline.cut(base.after_cut))?;
+        let scratch = tempfile::tempdir()?;
+        let storage = Storage::open(scratch.path(), Default::default())?;
+        let load = |(shard, head): (usize, Head)| {
+            let (shard, mut disk) = (ShardId(shard as u16), Box::new(storage.lane(|| {})));
+            let store = load_rows(reader, base, shard, &mut *disk)?;
+            Shard::new(shard, &cut, disk, store, head)
+        };
+        let shards = heads.into_par_iter().enumerate().map(load).collect::<Result<_, _>>()?;
+        Ok(Self { reader, shards, cut, storage, _scratch: scratch })
+    }
+
+    pub fn advance_to(&mut self, number: u64) -> anyhow::Result<()> {
+        let reader @ Reader { timeline, runtime } = self.reader;
+        while self.cut.number < number {
+            let numbers = self.cut.number + 1..=number.min(self.cut.number + CUTS_AT_A_TIME);
+            let reads = stream::iter(numbers).map(|it| timeline.cut(it)).buffered(CUTS_IN_FLIGHT);
+            let cuts: Vec<Cut> = runtime.block_on(reads.try_collect())?;
+            self.cut = cuts.last().expect("the range is not empty").clone();
+            self.shards.par_iter_mut().try_for_each(|shard| shard.replay(reader, &cuts))?;
+            // A child has a higher number than its parent.
+            while self.shards.len() < self.cut.parts.len() {
+                let mut child = self.start_child(ShardId(self.shards.len() as u16))?;
+                child.replay(reader, &cuts)?;
+                self.shards.push(child);
+            }
+        }
+        Ok(())
+    }
+
+    /// Goes on to a cut, and gives every effect that may have been sent on the way or since.
+    pub fn effects_through(mut self, number: u64) -> anyhow::Result<Effects> {
+        self.shards.iter_mut().for_each(|shard| shard.claimed = Some(Effects::new()));
+        self.advance_to(number)?;
+        let mut effects = self.effects()?;
+        effects.extend(self.shards.iter_mut().flat_map(|it| it.claimed.take()).flatten());
+        Ok(effects)
+    }
+
+    /// The effects that the present cut has rows for.
+    pub fn effects(&mut self) -> anyhow::Result<Effects> {
+        let mut effects = Effects::new();
+        for shard in &mut self.shards {
+            effects.extend(shard.state.tables.all::<EffectKey>()?.map(|row| (row.key, row)));
+        }
+        Ok(effects)
+    }
+
+    /// Writes the present cut into an empty folder, and puts it through all the checks of a backup.
+    pub fn save(&mut self, dir: &Path) -> anyhow::Result<Backup> {
+        self.shards.par_iter_mut().try_for_each(|shard| shard.save(dir))?;
+        self.cut.manifest.write(dir)?;
+        Backup::open(dir)
+    }
+
+    fn start_child(&mut self, child: ShardId) -> anyhow::Result<Shard> {
+        let origin = self.shards.iter_mut().find_map(|parent| {
+            let statement = parent.charters.remove(&child)?;
+            // The child's digests do not depend on which of its parent's proofs it is given.
+            let charter = Proven { statement, proof: parent.state.head().agreement()?.proof };
+            Some((parent.forks.remove(&child)?, charter, parent.claimed.is_some()))
+        });
+        let (fork, charter, wants_claims) = origin
+            .with_context(|| format!("the archived log does not show how shard {child} began"))?;
+        let mut disk = Box::new(self.storage.lane(|| {}));
+        let (mut staging, mut staged) = (disk.stage_fork(child, &fork), Ok(None));
+        wait_while(&*disk, || {
+            staged = staging.poll();
+            matches!(staged, Ok(None))
+        })?;
+        let store = staged?.expect("the wait has ended");
+        let shard = Shard::new(child, &self.cut, disk, store, Head::of_charter(&charter))?;
+        Ok(Shard { claimed: wants_claims.then(Effects::new), ..shard })
+    }
+}
+
+fn load_rows(
+    Reader { timeline, runtime }: Reader,
+    base: BaseId,
+    shard: ShardId,
+    disk: &mut dyn Disk,
+) -> anyhow::Result<Box<dyn Store>> {
+    let mut store = disk.stage(shard);
+    for number in 0.. {
+        let part: BasePart = runtime.block_on(timeline.read(&base.part_name(shard, number)))?;
+        for chunk in &part.chunks {
+            let rows: Vec<Row> = codec::decode(chunk)?;
+            rows.iter().for_each(|row| store.put(row.table, &row.key, Some(&row.value)));
+            wait_while(disk, || store.is_congested())?;
+        }
+        if part.is_last {
+            break;
+        }
+    }
+    Ok(store)
+}
+
+impl Shard {
+    fn new(
+        id: ShardId,
+        cut: &Cut,
+        disk: Box<dyn Disk>,
+        store: Box<dyn Store>,
+        head: Head,
+    ) -> anyhow::Result<Self> {
+        let shape = Shape { copies: cut.manifest.copies, shards: cut.manifest.slots.roots() };
+        let state =
+            ShardState::new(id, shape, store, head, Faults::new(0)).begun_from(cut.beginning);
+        let (unsaved_bytes, forks, charters, claimed) = Default::default();
+        let mut shard = Self { id, state, disk, unsaved_bytes, forks, charters, claimed };
+        shard.checkpoint().map(|()| shard)
+    }
+
+    fn replay(&mut self, Reader { timeline, runtime }: Reader, cuts: &[Cut]) -> anyhow::Result<()> {
+        let (id, applied) = (self.id, self.state.applied());
+        let parts = || cuts.iter().filter_map(|cut| cut.part(id));
+        let segments = parts().flat_map(|it| &it.segments).filter(|it| it.last.index > applied);
+        let read = async |name: String| (timeline.read::<Vec<LogEntry>>(&name).await, name);
+        let mut reads =
+            stream::iter(segments).map(|it| read(it.name(id))).buffered(SEGMENTS_IN_FLIGHT);
+        while let Some((entries, name)) = runtime.block_on(reads.next()) {
+            let applied = entries?.iter().try_for_each(|entry| self.apply(entry));
+            applied.with_context(|| format!("cannot replay {}", timeline.show(&name)))?;
+        }
+        // The base may be ahead of these cuts.
+        let head = parts().next_back().map(|it| it.head).filter(|it| it.index() > applied);
+        if let Some(agreement) = head.and_then(|it| it.agreement()) {
+            self.state.agree(agreement).with_context(|| format!("cannot replay shard {id}"))?;
+            let reached = self.state.head().agreement().map(|it| it.digest);
+            ensure!(reached == Some(agreement.digest), "the log of shard {id} ends before its cut");
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, logged: &LogEntry) -> anyhow::Result<()> {
+        if logged.index <= self.state.applied() {
+            return Ok(());
+        }
+        ensure!(logged.index == self.state.applied() + 1, "the entries before it are missing");
+        let mut claims = Vec::new();
+        for statement in
+            &apply(&mut self.state, entry::id(logged), parse(logged)?, true)?.statements
+        {
+            match statement {
+                AnyStatement::Charter(it) => {
+                    drop(self.charters.insert(it.child, Charter::clone(it)))
+                }
+                AnyStatement::Claim(claim) => claims.push(claim.key),
+                _ => {}
+            }
+        }
+        if let Some(claimed) = &mut self.claimed {
+            for key in claims {
+                claimed.extend(self.state.tables.get(&key)?.map(|row| (key, row)));
+            }
+        }
+        self.forks.extend(self.state.take_fork().map(|(child, _, fork)| (child, fork)));
+        self.unsaved_bytes += logged.data.len();
+        if self.unsaved_bytes >= CHECKPOINT_BYTES { self.checkpoint() } else { Ok(()) }
+    }
+
+    fn checkpoint(&mut self) -> anyhow::Result<()> {
+        self.unsaved_bytes = 0;
+        self.state.tables.let_store_expire();
+        let (head, store) = (self.state.head().encode(), &mut self.state.tables.store);
+        store.checkpoint(head);
+        wait_while(&*self.disk, || store.is_saving() && store.check().is_ok())?;
+        Ok(store.check()?)
+    }
+
+    fn save(&mut self, dir: &Path) -> anyhow::Result<()> {
+        let mut writer = Writer::create(dir, self.id, self.state.head())?;
+        let mut scan = self.state.tables.scan();
+        while let Some(rows) = scan.next(CHUNK_BYTES)? {
+            match rows.is_empty() {
+                true => std::thread::yield_now(),
+                false => writer.add(codec::encode(&rows))?,
+            }
+        }
+        writer.finish()
+    }
+}

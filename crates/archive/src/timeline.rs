@@ -1,0 +1,129 @@
+//! One timeline's folder in an archive.
+//!
+//! An object is its format's version, its own name, its content, and a seal over those. The name
+//! includes the timeline, so an intact object in the wrong place is refused too.
+
+use anyhow::{Context, bail, ensure};
+use object_store::PutMode;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use twinrun_proto::{Seal, TimelineId, codec};
+
+use crate::Location;
+use crate::layout::{CUT_LEVELS, CUTS, Cut, FAN_OUT, HEARTBEAT, Record, record_name};
+
+const FORMAT: u32 = 1;
+
+#[derive(Clone)]
+pub struct Timeline {
+    pub location: Location,
+    pub id: TimelineId,
+}
+
+impl Timeline {
+    pub fn show(&self, name: &str) -> String {
+        self.location.show(&self.path(name))
+    }
+
+    /// Returns false if the object exists. That may be by this very call, if it was repeated on its way.
+    pub async fn create(&self, name: &str, content: &impl Serialize) -> anyhow::Result<bool> {
+        self.put(name, content, PutMode::Create).await
+    }
+
+    /// Says that the log up to this cut is being uploaded.
+    pub async fn beat(&self, cut: u64) -> anyhow::Result<()> {
+        self.put(HEARTBEAT, &(cut, rand::random::<u64>()), PutMode::Overwrite).await.map(drop)
+    }
+
+    /// Some servers ignore the condition, and would let an archiver write over a fence.
+    pub async fn check_conditional_writes(&self) -> anyhow::Result<()> {
+        self.create(HEARTBEAT, &(0u64, 0u64)).await?;
+        ensure!(
+            !self.create(HEARTBEAT, &(0u64, 0u64)).await?,
+            "the storage ignores `If-None-Match`, as it let {} be created twice",
+            self.show(HEARTBEAT)
+        );
+        Ok(())
+    }
+
+    pub async fn read<T: DeserializeOwned>(&self, name: &str) -> anyhow::Result<T> {
+        self.find(name).await?.with_context(|| format!("{} is missing", self.show(name)))
+    }
+
+    pub async fn find<T: DeserializeOwned>(&self, name: &str) -> anyhow::Result<Option<T>> {
+        let (path, shown) = (self.path(name), self.show(name));
+        let Some(object) = self.location.get(&path).await? else { return Ok(None) };
+        let damaged = || format!("{shown} is damaged");
+        let (sealed, seal) = object.split_last_chunk().with_context(damaged)?;
+        ensure!(Seal::of_bytes(sealed).0.to_le_bytes() == *seal, damaged());
+        let (format, written_as): (u32, &str) =
+            codec::decode_start(sealed).with_context(damaged)?;
+        ensure!(format <= FORMAT, "{shown} has format {format}; run a newer build");
+        ensure!(written_as == path, "{shown} is foreign: it was written as {written_as}");
+        let (_, _, content): (u32, &str, T) = codec::decode(sealed).with_context(damaged)?;
+        Ok(Some(content))
+    }
+
+    pub async fn cut(&self, number: u64) -> anyhow::Result<Cut> {
+        let name = record_name(number);
+        match self.read(&name).await? {
+            Record::Cut(cut) => Ok(cut),
+            Record::Fence => bail!("{} is a fence, and yet cuts follow it", self.show(&name)),
+        }
+    }
+
+    /// With its number. It is found by listing, as a search would take a missing record for the end.
+    pub async fn last_record(&self) -> anyhow::Result<Option<(u64, Record)>> {
+        let mut unvisited = vec![(self.path(CUTS), 0, 0)];
+        while let Some((folder, level, number)) = unvisited.pop() {
+            if level == CUT_LEVELS {
+                return Ok(Some((number, self.read(&record_name(number)).await?)));
+            }
+            let mut names = self.location.list(&folder).await?;
+            names.sort_unstable();
+            unvisited.extend(names.iter().filter_map(|name| {
+                let digits = u64::from(name.parse::<u32>().ok()?);
+                Some((format!("{folder}/{name}"), level + 1, number * FAN_OUT + digits))
+            }));
+        }
+        Ok(None)
+    }
+
+    pub async fn last_cut(&self) -> anyhow::Result<Option<Cut>> {
+        match self.last_record().await? {
+            Some((_, Record::Cut(cut))) => Ok(Some(cut)),
+            Some((number, Record::Fence)) => self.cut(number - 1).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    async fn put(
+        &self,
+        name: &str,
+        content: &impl Serialize,
+        mode: PutMode,
+    ) -> anyhow::Result<bool> {
+        let (path, mut object) = (self.path(name), Vec::new());
+        codec::encode_into(&(FORMAT, &path, content), &mut object);
+        object.extend(Seal::of_bytes(&object).0.to_le_bytes());
+        self.location.put(&path, object, mode).await
+    }
+
+    fn path(&self, name: &str) -> String {
+        format!("{}/{name}", self.id)
+    }
+}
+
+#[tokio::test]
+async fn the_last_record_is_found_past_gaps_and_before_empty_folders() {
+    let dir = tempfile::tempdir().unwrap();
+    let location = Location::parse(dir.path().to_str().unwrap()).unwrap();
+    let timeline = Timeline { location, id: TimelineId(7) };
+    assert!(timeline.last_record().await.unwrap().is_none());
+    std::fs::create_dir_all(dir.path().join(timeline.path("cuts/000009/000"))).unwrap();
+    for number in [1, 999, 1000, 2_000_003] {
+        assert!(timeline.create(&record_name(number), &Record::Fence).await.unwrap());
+        assert!(!timeline.create(&record_name(number), &Record::Fence).await.unwrap());
+        assert_eq!(timeline.last_record().await.unwrap().unwrap().0, number);
+    }
+}

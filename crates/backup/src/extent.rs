@@ -1,0 +1,90 @@
+//! Which shards a cut of a running cluster must hold.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use twinrun_client::calls::Destination;
+use twinrun_client::{Client, Error, Patience};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, ShardAsk};
+use twinrun_proto::order::Policies;
+use twinrun_proto::slots::Split;
+use twinrun_proto::view::View;
+use twinrun_proto::{Name, ShardId, Timestamp};
+
+use crate::{Cut, Manifest, Survey};
+
+/// A split's child that has not started, and does not answer within this, is left out of the cut.
+const CHILD_PATIENCE: Patience = Patience::yielding(Duration::from_secs(1));
+
+pub struct Extent {
+    pub view: Arc<View>,
+    pub split: Option<Split>,
+    child: Option<ShardId>,
+}
+
+impl Extent {
+    pub async fn find(client: &Client) -> anyhow::Result<Self> {
+        let view = client.admin().view().await?;
+        let child = child_to_copy(client, &view).await;
+        let split = view.split().filter(|split| child.is_some() || view.is_forking(split.child));
+        Ok(Self { view, split, child })
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.view.slots.shards().chain(self.child)
+    }
+
+    /// Checks that the surveys of these shards fit together, and describes them.
+    pub fn check(
+        &self,
+        cluster: &Name,
+        surveys: Vec<Survey>,
+        taken: Timestamp,
+    ) -> anyhow::Result<(Manifest, Cut)> {
+        let (view, split, cut) = (&self.view, self.split, Cut::check(surveys)?);
+        cut.check_handovers(&view.slots, split)?;
+        // The view may be of any age, but every shard has logged each change that was confirmed.
+        let logged = cut.surveys().iter().filter_map(|survey| survey.policies.as_ref());
+        let Policies { services, paused_handlers, retention, .. } =
+            logged.fold(Policies::of(view), Policies::merged_with);
+
+        let manifest = Manifest {
+            cluster: cluster.clone(),
+            history: Some(view.history),
+            salt: view.beginning.salt(),
+            may_have_padded_keys: view.beginning.may_have_padded_keys(),
+            retention,
+            taken,
+            copies: view.shape.copies,
+            slots: view.slots.clone(),
+            split,
+            services,
+            paused_handlers,
+            heads: cut.surveys().iter().map(|survey| survey.head.seal()).collect(),
+        };
+        Ok((manifest, cut))
+    }
+}
+
+/// A new shard holds nothing of its own until it has started. It may start, and a split may begin, at
+/// any moment, but [`Cut::check`] finds both.
+async fn child_to_copy(client: &Client, view: &View) -> Option<ShardId> {
+    let child = view.shards().find(|shard| *shard == view.slots.next_shard())?;
+    let answers = async || catch_up(&client.with_patience(CHILD_PATIENCE), child).await.is_ok();
+    (!view.is_unstarted_child(child) || answers().await).then_some(child)
+}
+
+/// A client can hear of a commit from a follower before the leader does. Returns the leader's term.
+pub(crate) async fn catch_up(client: &Client, shard: ShardId) -> anyhow::Result<u64> {
+    let ask = AdminAsk::Shard(shard, ShardAsk::CatchUp);
+    let answer = client.admin().ask(Destination::Leader(shard), ask).await;
+    let cause = match answer {
+        Err(Error::Forbidden(_)) => "backups and exports need an admin token".into(),
+        _ => format!("shard {shard} is not in the cut"),
+    };
+    match answer.context(cause)? {
+        AdminAnswer::CaughtUp { term } => Ok(term),
+        _ => bail!("an unexpected answer"),
+    }
+}

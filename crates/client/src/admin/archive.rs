@@ -1,0 +1,40 @@
+//! How far behind the archive is.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use twinrun_proto::admin::LaneStatus;
+use twinrun_proto::archive::CUT_ALLOWANCE;
+use twinrun_proto::view::View;
+
+use super::{rfc3339, wall_clock};
+
+/// A cut and a change of archiver take less.
+const LATE_AFTER: Duration = CUT_ALLOWANCE.saturating_mul(2);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ArchiveReport {
+    /// The time of the last cut that can be restored, if a keeper has heard of one since it started.
+    pub restorable_to: Option<String>,
+    pub behind_s: Option<u64>,
+}
+
+impl ArchiveReport {
+    /// `None` if the cluster has no archive.
+    pub fn new<'a>(view: &View, lanes: impl Iterator<Item = &'a LaneStatus>) -> Option<Self> {
+        let latest = lanes.flat_map(|lane| &lane.shards).filter_map(|it| it.restorable_to).max();
+        view.retention.archive.then(|| Self {
+            restorable_to: latest.map(rfc3339),
+            behind_s: latest.map(|at| (wall_clock() - at).as_secs()),
+        })
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        let state = match self.behind_s {
+            Some(seconds) if seconds < LATE_AFTER.as_secs() => return None,
+            Some(seconds) => format!("is {seconds} s behind"),
+            None => "has no recent cut that can be restored".into(),
+        };
+        Some(format!("the archive {state}, and effects wait for it; the keepers' logs say why"))
+    }
+}

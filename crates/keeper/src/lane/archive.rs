@@ -1,0 +1,75 @@
+//! Answers the archiver. Its cuts are taken by markers, as [a backup's](super::cuts) are, but keep
+//! only an outline of each shard, since the log says the rest.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use twinrun_proto::admin::{AdminAnswer, CutId};
+use twinrun_proto::archive::{ArchiveAsk, Outline};
+use twinrun_proto::client::Reply;
+use twinrun_proto::{Sealed, ShardId};
+
+use super::Lane;
+use crate::out::Asker;
+use crate::peer::Peer;
+
+/// Enough that a marker which comes back late does not start its cut again.
+const REMEMBERED_CUTS: usize = 1024;
+/// Several keepers may take cuts at once while they settle which of them archives.
+const OPEN_CUTS: usize = 8;
+
+#[derive(Default)]
+pub struct Outlines {
+    heard: VecDeque<CutId>,
+    open: VecDeque<(CutId, BTreeMap<ShardId, Outline>)>,
+}
+
+impl Lane {
+    pub(super) fn take_outlines(&mut self, cut: CutId) {
+        let Self { env, local, out, outlines, replicas, .. } = self;
+        if outlines.heard.contains(&cut) {
+            return;
+        }
+        let mut led = BTreeMap::new();
+        for (shard, replica) in replicas.iter_mut().filter(|it| *it.0 != ShardId::DIRECTORY) {
+            match replica.outline_if_leading(env) {
+                Ok(outline) => led.extend(outline.map(|it| (*shard, it))),
+                Err(damage) => replica.rebuild(env, local, out, &damage),
+            }
+        }
+        outlines.heard.push_front(cut);
+        outlines.heard.truncate(REMEMBERED_CUTS);
+        outlines.open.push_front((cut, led));
+        outlines.open.truncate(OPEN_CUTS);
+        out.broadcast(&Peer::ArchiveCut(Sealed::new(cut)));
+    }
+
+    pub(super) fn serve_archiver(&mut self, asker: Asker, shard: ShardId, ask: ArchiveAsk) {
+        let answer = match ask {
+            ArchiveAsk::Outline(cut) => {
+                if !self.with_leader(shard, |_, _, _, _, _| Ok(())) {
+                    return self.out.reply(asker, Reply::NotLeader(self.out.other_leader(shard)));
+                }
+                self.take_outlines(cut);
+                let open = self.outlines.open.iter().find(|(id, _)| *id == cut);
+                match open.and_then(|(_, led)| led.get(&shard)) {
+                    Some(outline) => AdminAnswer::Outline(Sealed::copy_of(outline)),
+                    None => AdminAnswer::Refused("its leader is newer than the cut".into()),
+                }
+            }
+            ArchiveAsk::Log { after, through } => {
+                let replica = self.replicas.get(&shard);
+                match replica.and_then(|it| it.log_between(&self.local, after, through)) {
+                    Some(entries) => AdminAnswer::Log(entries),
+                    None => AdminAnswer::NotFound("the replica lacks that part of the log".into()),
+                }
+            }
+            ArchiveAsk::Stored(archived) => {
+                if let Some(replica) = self.replicas.get_mut(&shard) {
+                    replica.note_archived(archived);
+                }
+                AdminAnswer::Done
+            }
+        };
+        self.out.reply_admin(asker, answer);
+    }
+}

@@ -1,0 +1,54 @@
+//! What a replica gives the archive, and what it learns from it.
+
+use twinrun_proto::archive::{Archived, Outline};
+use twinrun_proto::disk::{Damaged, LogEntry, LogId};
+use twinrun_proto::limits;
+
+use super::{Local, Replica};
+use crate::env::Env;
+use crate::image::OUTLINE_PREFIXES;
+
+/// How much log one answer holds, so that reading it does not hold up the lane.
+const ANSWER_BYTES: usize = limits::BATCH_BYTES / 2;
+
+impl Replica {
+    pub fn outline_if_leading(&mut self, env: &Env) -> Result<Option<Outline>, Damaged> {
+        // An unproven view may be a rehearsal's, whose commits must not reach the real archive.
+        if self.leader.is_none() || !env.view_trust.is_trusted() {
+            return Ok(None);
+        }
+        let mut rows = Vec::new();
+        for prefix in OUTLINE_PREFIXES {
+            rows.extend(self.state.tables.store.book(&[prefix]..&[prefix + 1], usize::MAX)?);
+        }
+        let head = self.state.head().encode();
+        Ok(Some(Outline { leader: env.config.node, at: env.wall(), head, rows }))
+    }
+
+    /// A log that holds the entry `through` matches the leader's up to there, so a follower can answer
+    /// before it has heard of that entry's proof.
+    pub fn log_between(
+        &self,
+        local: &Local,
+        after: Option<LogId>,
+        through: LogId,
+    ) -> Option<Vec<LogEntry>> {
+        let log = self.replicator.log();
+        let after = after.or((log.base() == LogId::FIRST).then_some(LogId::FIRST))?;
+        let is_kept = |id: LogId| id.index >= log.base().index && log.holds(id);
+        if !(is_kept(after) && is_kept(through) && after.index < through.index) {
+            return None;
+        }
+        let read = |range, bytes| local.disk.read(self.shard, range, bytes);
+        let mut entries = log.read(after.index + 1, ANSWER_BYTES, &read).ok()?;
+        entries.retain(|entry| entry.index <= through.index);
+        Some(entries)
+    }
+
+    pub fn note_archived(&mut self, archived: Archived) {
+        self.upkeep.archived = self.upkeep.archived.max(archived);
+        if let Some(leader) = &mut self.leader {
+            leader.note_archived(archived);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! What an archiver and the shards say to each other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::admin::CutId;
+use crate::disk::{LogId, Row};
+use crate::{NodeId, Timestamp};
+
+/// A leader claims no effect later than this after the last cut that it knows to be in the archive.
+/// So a cluster that has been replaced falls silent, even if it cannot reach the archive to learn that.
+pub const CLAIM_LEASE: Duration = Duration::from_secs(30);
+/// It leaves some of the [`CUT_ALLOWANCE`] for the upload.
+pub const LONGEST_CUT_PERIOD: Duration = Duration::from_secs(3);
+/// An inline effect waits this much longer than its timeout to be sent, if it needs a cut first.
+pub const CUT_ALLOWANCE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ArchiveAsk {
+    /// For the shard's leader. Takes the cut, unless it is taken. Answered with `Outline`.
+    Outline(CutId),
+    /// For any replica: the first entries of this stretch of the log, or `NotFound`. Without `after`,
+    /// the stretch begins after the charter of a split's child.
+    Log { after: Option<LogId>, through: LogId },
+    /// For every replica.
+    Stored(Archived),
+}
+
+/// How much of one shard's log the archive has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Archived {
+    pub through: LogId,
+    /// The time of the cut that ends there, unless it has no base to be restored from.
+    pub restorable_to: Option<Timestamp>,
+}
+
+/// One shard's part of a cut, with just enough of its rows to tell whether the parts fit together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outline {
+    pub leader: NodeId,
+    pub at: Timestamp,
+    pub head: Bytes,
+    pub rows: Vec<Row>,
+}

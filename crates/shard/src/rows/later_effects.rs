@@ -1,0 +1,29 @@
+//! The effects that a replaced cluster issued after the cut that this one was restored to.
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::effect::EffectKey;
+use twinrun_proto::{Entity, Name};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaterEffect {
+    pub key: EffectKey,
+    pub entity: Entity,
+    pub service: Name,
+    pub cause: Option<Name>,
+}
+
+/// What an effect has in common with its repeat. Its key is not that, as the sends and timers that run
+/// again after a restore get new IDs.
+#[derive(Serialize)]
+pub struct LaterEffectsKey<'a> {
+    pub entity: &'a Entity,
+    pub service: &'a Name,
+    pub cause: &'a Option<Name>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LaterEffects {
+    pub entity: Entity,
+    /// Of those that have not been repeated yet, oldest first.
+    pub keys: Vec<EffectKey>,
+}

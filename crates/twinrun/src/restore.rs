@@ -1,0 +1,224 @@
+//! `twinrun restore`, from a backup or an archive.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use serde_json::value::RawValue;
+use twinrun_archive::{Later, Recovery, is_archive};
+use twinrun_backup::{Backup, Keeper, Summary};
+use twinrun_client::admin::{parse_rfc3339, rfc3339};
+use twinrun_keeper::image::EffectRow;
+use twinrun_local::{Cluster, Options};
+use twinrun_net::config::Config;
+use twinrun_net::files;
+use twinrun_proto::timeline::RestoreKind;
+use twinrun_proto::{Entity, Name, Timestamp};
+
+use crate::backup::describe;
+use crate::remote::{Output, or_blank, remark, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A backup's folder, or an archive: a folder, or s3://BUCKET/PREFIX
+    source: PathBuf,
+    #[command(flatten)]
+    kind: KindFlags,
+    /// Make a whole cluster in this new folder, for `twinrun dev --dir`
+    #[arg(long, conflicts_with = "NewKeeper", required_unless_present = "NewKeeper")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    point: Point,
+    #[command(flatten)]
+    keeper: Option<NewKeeper>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct KindFlags {
+    /// The old cluster has stopped for good. Effects keep their keys, so that a retry is not performed twice
+    #[arg(long)]
+    replaces: bool,
+    /// The old cluster may go on. Effects get new keys, so that no service takes them for that cluster's
+    #[arg(long)]
+    copy: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "One keeper, with the flags that it will run with")]
+#[group(requires_all = ["data_dir", "credentials", "config"])]
+struct NewKeeper {
+    /// It must be empty, or not exist
+    #[arg(long, value_name = "DIR", required = false)]
+    data_dir: PathBuf,
+    /// This keeper's key and certificate, from `twinrun init`
+    #[arg(long, value_name = "FILE", required = false)]
+    credentials: PathBuf,
+    /// The new cluster's configuration file
+    #[arg(long, value_name = "FILE", required = false)]
+    config: PathBuf,
+}
+
+#[derive(Default, PartialEq, clap::Args)]
+#[command(next_help_heading = "From an archive")]
+struct Point {
+    /// Restore the last cut up to this time, such as 2027-01-31T09:30:00Z [default: the last of all]
+    #[arg(long, value_name = "TIME", value_parser = parse_rfc3339)]
+    until: Option<Timestamp>,
+    /// Which timeline to restore, if the archive has several
+    #[arg(long, value_name = "ID")]
+    timeline: Option<String>,
+    /// Read no log after the cut, as when it is damaged. Later effects are then not listed, and a retry
+    /// can send them again
+    #[arg(long, requires = "until")]
+    ignore_later: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    summary: Summary,
+    /// Absent if nothing after the cut is known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    later_effects: Option<Vec<LaterEffect>>,
+}
+
+#[derive(Serialize)]
+struct LaterEffect {
+    key: String,
+    entity: Entity,
+    idempotency_key: Option<Name>,
+    service: Name,
+    issued: String,
+    memo: Option<Box<RawValue>>,
+}
+
+impl From<EffectRow> for LaterEffect {
+    fn from(EffectRow { key, entity, idempotency_key, effect, issued, .. }: EffectRow) -> Self {
+        let (key, issued, memo) =
+            (key.to_string(), rfc3339(issued), serde_json::from_slice(&effect.memo).ok());
+        Self { key, entity, idempotency_key, service: effect.service, issued, memo }
+    }
+}
+
+pub fn run(Args { source, kind, dir, output, point, keeper }: Args) -> anyhow::Result<()> {
+    twinrun_net::logging::init();
+    twinrun_net::allow_many_sockets()?;
+    let kind = if kind.copy { RestoreKind::Copy } else { RestoreKind::Replacement };
+    let keeper = keeper.map(NewKeeper::load).transpose()?;
+    dir.as_deref().map(check_new).transpose()?;
+    let scratch;
+    let (backup, later_effects) = if is_archive(&source) {
+        scratch =
+            tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o700)).tempdir()?;
+        point.replay(&source, (kind, keeper.as_ref()), scratch.path())?
+    } else {
+        ensure!(point == Point::default(), "{} is not an archive", source.display());
+        (Backup::open(&source)?, None)
+    };
+    backup.check_restorable_as(kind)?;
+    let keepers = match keeper {
+        Some(keeper) => vec![keeper],
+        None => configure_local_cluster(&dir.expect("clap requires one of them"), backup.copies())?,
+    };
+    keepers.iter().try_for_each(|keeper| backup.restore(keeper, kind))?;
+    let report = Report { summary: backup.summary(), later_effects };
+    report.advise(kind);
+    output.show(&report, || report.describe())
+}
+
+impl Point {
+    fn replay(
+        &self,
+        archive: &Path,
+        (kind, keeper): (RestoreKind, Option<&Keeper>),
+        scratch: &Path,
+    ) -> anyhow::Result<(Backup, Option<Vec<LaterEffect>>)> {
+        let mut recovery =
+            Recovery::plan(&archive.to_string_lossy(), self.timeline.as_deref(), self.until)?;
+        // A fence cannot be undone, so a mistake in the flags must be found before it.
+        keeper.map(|it| it.check_fit(recovery.cluster())).transpose()?;
+        if kind == RestoreKind::Replacement {
+            recovery.fence()?;
+        }
+        let later = if self.ignore_later { Later::Ignore } else { Later::List };
+        let (backup, rows) = recovery.replay(scratch, later)?;
+        let reports = rows.into_iter().map(LaterEffect::from);
+        Ok((backup, (later == Later::List).then(|| reports.collect())))
+    }
+}
+
+impl Report {
+    fn advise(&self, kind: RestoreKind) {
+        let taken = &self.summary.taken;
+        let later = match self.later_effects.as_deref() {
+            None => format!(
+                "Nothing that happened after {taken} is known: check each service's own records \
+                 before you resume it."
+            ),
+            Some([]) => "The archive shows no other effect that may have been sent.".into(),
+            Some(later) => format!(
+                "{} more were issued after {taken} and may have been sent. The restored books lack \
+                 them, and only this command lists them, so keep its output.",
+                later.len()
+            ),
+        };
+        remark(&format!(
+            "Every service is paused, and effects that were open are unknown. {later}"
+        ));
+        if kind == RestoreKind::Copy {
+            remark(
+                "This copy has the backup's sends and timers too. If the old cluster has run them or \
+                 will, a service that both use performs their effects twice.",
+            );
+        }
+    }
+
+    fn describe(&self) -> String {
+        let summary = describe(&self.summary);
+        let Some(later @ [_, ..]) = self.later_effects.as_deref() else { return summary };
+        let row = |it: &LaterEffect| {
+            [
+                it.key.to_string(),
+                it.entity.to_string(),
+                it.service.to_string(),
+                it.issued.clone(),
+                or_blank(&it.memo),
+            ]
+        };
+        let headings = ["LATER EFFECT", "ENTITY", "SERVICE", "ISSUED", "MEMO"];
+        format!("{summary}\n\n{}", table(headings, later.iter().map(row), ""))
+    }
+}
+
+fn check_new(dir: &Path) -> anyhow::Result<()> {
+    let is_new = twinrun_files::list(dir)?.is_empty();
+    ensure!(is_new, "{} is not empty, and a restore overwrites nothing", dir.display());
+    Ok(())
+}
+
+impl NewKeeper {
+    fn load(self) -> anyhow::Result<Keeper> {
+        let Self { data_dir, credentials, config } = self;
+        let identity = twinrun_net::identity_in(&files::read(&credentials)?)
+            .with_context(|| format!("cannot use {}", credentials.display()))?;
+        let config = Config::parse(&files::read(&config)?)
+            .with_context(|| format!("cannot use {}", config.display()))?;
+        Ok(Keeper { identity, config, data_dir })
+    }
+}
+
+fn configure_local_cluster(dir: &Path, copies: u8) -> anyhow::Result<Vec<Keeper>> {
+    let (folder, manifest) = Cluster::configure(&Options {
+        copies: Some(copies),
+        ..Options::new(std::env::current_exe()?, dir)
+    })?;
+    let keepers = manifest.nodes.into_iter().filter_map(|node| {
+        let credentials = folder.credentials_file(&node.name);
+        Some(NewKeeper { data_dir: node.data_dir?, credentials, config: folder.config_file() })
+    });
+    keepers.map(NewKeeper::load).collect()
+}

@@ -1,0 +1,219 @@
+//! An archive that is down, damaged, fenced, or restored to an earlier time.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use twinrun_client::admin::{parse_rfc3339, wall_clock};
+use twinrun_local::Options;
+
+use crate::lost_commits::{accept_the_loss, lose_two_disks};
+use crate::site::{Site, eventually, twinrun};
+
+pub fn archived(archive: &Path, base_every: &str) -> impl FnOnce(&mut Options) + use<> {
+    let flags = [
+        format!("--archive={}", archive.display()),
+        "--archive-cut-every=100ms".into(),
+        format!("--archive-base-every={base_every}"),
+    ];
+    |options| options.keeper_args.extend(flags)
+}
+
+/// Returns the time of a cut that was begun after this call.
+pub fn await_archive(site: &Site) -> String {
+    let (mut after, mut time) = (wall_clock(), String::new());
+    for _ in 0..2 {
+        eventually("the archive has a new cut", || {
+            time = status(site)["archive"]["restorable_to"].as_str().unwrap_or_default().into();
+            parse_rfc3339(&time).is_ok_and(|it| it > after)
+        });
+        after = parse_rfc3339(&time).unwrap();
+    }
+    time
+}
+
+pub fn restore(archive: &Path, dir: &Path, flags: &[&str]) -> Result<Value, String> {
+    let mut args: Vec<&dyn AsRef<OsStr>> = vec![&"restore", &archive, &"--json", &"--dir", &dir];
+    args.extend(flags.iter().map(|flag| flag as &dyn AsRef<OsStr>));
+    twinrun(&args).map(|report| serde_json::from_str(&report).unwrap())
+}
+
+fn status(site: &Site) -> Value {
+    json!(site.runtime.block_on(site.client.admin().cluster()).unwrap())
+}
+
+fn payout(amount: u64) -> Value {
+    json!({"amount": amount, "destination": "elsewhere"})
+}
+
+fn start(base_every: &str) -> (TempDir, PathBuf, Site) {
+    let dir = TempDir::new().unwrap();
+    let archive = dir.path().join("archive");
+    fs::create_dir(&archive).unwrap();
+    let site = Site::start(&dir.path().join("old"), archived(&archive, base_every));
+    (dir, archive, site)
+}
+
+fn sorted_files(dir: &Path) -> Vec<PathBuf> {
+    let mut files = twinrun_files::list(dir).unwrap();
+    files.sort();
+    files
+}
+
+#[test]
+fn an_outage_holds_effects_back_and_nothing_else_until_the_archive_is_given_up() {
+    let (dir, archive, site) = start("24h");
+    let away = dir.path().join("away");
+    let pay_in_vain = |site: &Site, key: &str| {
+        let paid = site.payouts();
+        site.invoke("account/a payout", key, payout(1));
+        site.invoke("account/a transfer", &format!("{key}!"), json!({"to": "b", "amount": 1}));
+        eventually("it waits", || status(site)["effects"]["bank"]["waiting"]["archive"] == 1);
+        eventually("there is a warning", || site.run("status").contains("warning: the archive"));
+        assert_eq!(site.payouts(), paid);
+    };
+    site.fund("a", 100);
+    await_archive(&site);
+    fs::rename(&archive, &away).unwrap();
+    // A write that was under way may have made the folder again.
+    eventually("a file is in its place", || {
+        _ = fs::remove_dir_all(&archive);
+        fs::write(&archive, "").is_ok()
+    });
+    pay_in_vain(&site, "first");
+    let keeper = site.cluster.manifest().node("keeper-0").unwrap().http.clone().unwrap();
+    let token = format!("Bearer {}", site.cluster.manifest().token.expose());
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    eventually("the alert is raised", || {
+        let page = agent.get(format!("{keeper}/metrics")).header("authorization", &token).call();
+        page.is_ok_and(|mut it| {
+            it.body_mut().read_to_string().unwrap().contains("twinrun_archive_behind 1")
+        })
+    });
+    fs::remove_file(&archive).unwrap();
+    fs::rename(&away, &archive).unwrap();
+    eventually("it is paid", || site.payouts() == 1 && site.export().all("effect").is_empty());
+    drop(site);
+
+    let site = Site::start(&dir.path().join("old"), |_| {});
+    pay_in_vain(&site, "second");
+    site.run("retention --no-archive");
+    eventually("it is paid", || site.export().all("effect").is_empty());
+}
+
+#[test]
+fn a_restore_to_an_earlier_time_lists_what_came_later_and_never_sends_it_again() {
+    let (dir, archive, mut old) = start("300ms");
+    let pay_all = |site: &Site| {
+        site.invoke("account/a payout", "later", payout(1));
+        site.invoke("specimen/s wire_later", "by a timer", json!(3));
+        site.invoke("account/b payout_now", "inline", payout(2))
+    };
+    ["a", "b"].iter().for_each(|account| old.fund(account, 100));
+    let time = await_archive(&old);
+    await_archive(&old);
+    old.halve(1);
+    pay_all(&old);
+    eventually("all are paid", || old.payouts() == 3);
+    let timeline = sorted_files(&archive).remove(0);
+    eventually("there are more bases", || sorted_files(&timeline.join("bases")).len() > 2);
+
+    restore(&archive, &dir.path().join("copy"), &["--copy", "--until", &time]).unwrap();
+    let refused = restore(&archive, &dir.path().join("copy"), &["--replaces"]).unwrap_err();
+    assert!(refused.contains("is not empty"), "{refused}");
+    let flags = ["--replaces", "--until", "2001-01-01T00:00:00Z"];
+    let refused = restore(&archive, &dir.path().join("new"), &flags).unwrap_err();
+    assert!(refused.contains("no such cut"), "{refused}");
+    await_archive(&old);
+
+    let report =
+        restore(&archive, &dir.path().join("new"), &["--replaces", "--until", &time]).unwrap();
+    let later = report["later_effects"].as_array().unwrap().iter();
+    let mut keys =
+        [later.map(|it| it["key"].as_str().unwrap().into()).collect(), old.payout_keys()];
+    keys.iter_mut().for_each(|keys| keys.sort());
+    assert_eq!(keys[0], keys[1]);
+    let mut stopped = 0;
+    eventually("the old keepers stop", || {
+        stopped += old.cluster.reap().len();
+        stopped == 3
+    });
+
+    let new = Site::start(&dir.path().join("new"), archived(&archive, "24h"));
+    new.run("service resume *");
+    assert_eq!(pay_all(&new), json!({"balance": 98, "outcome": "unknown"}));
+    new.invoke("account/a payout", "new", payout(4));
+    eventually("the repeats are unknown, and the new one is paid", || {
+        new.export().all("effect").iter().map(|it| &it["state"]).eq(["unknown"; 3])
+    });
+    assert_eq!(new.payouts(), 1);
+    let refused = restore(&archive, &dir.path().join("third"), &["--copy"]).unwrap_err();
+    assert!(refused.contains("several timelines"), "{refused}");
+    let id = timeline.file_name().unwrap().to_str().unwrap();
+    restore(&archive, &dir.path().join("third"), &["--copy", "--timeline", id]).unwrap();
+}
+
+#[test]
+fn a_forced_recovery_gets_a_new_base_and_effects_are_listed_across_the_gap() {
+    let (dir, archive, mut site) = start("24h");
+    site.fund("a", 100);
+    let time = await_archive(&site);
+    site.invoke("account/a payout", "before", payout(1));
+    eventually("it is paid", || site.payouts() == 1);
+    lose_two_disks(&mut site, &dir.path().join("old"));
+    accept_the_loss(&mut site);
+    site.fund("b", 100);
+    site.invoke("account/b payout", "after", payout(1));
+    eventually("it is paid", || site.payout_references().iter().any(|(_, key)| key == "after"));
+    assert!(sorted_files(&sorted_files(&archive)[0].join("bases")).len() > 1);
+
+    let report = restore(&archive, &dir.path().join("new"), &["--copy", "--until", &time]).unwrap();
+    let later = report["later_effects"].as_array().unwrap().iter();
+    assert_eq!(Vec::from_iter(later.map(|it| &it["idempotency_key"])), ["before", "after"]);
+}
+
+#[test]
+fn a_damaged_missing_or_foreign_object_is_refused_by_name() {
+    let (dir, archive, site) = start("24h");
+    let time = await_archive(&site);
+    await_archive(&site);
+    (0..32).for_each(|account| site.fund(&account.to_string(), 1));
+    await_archive(&site);
+    drop(site);
+
+    let (timeline, new) = (sorted_files(&archive).remove(0), dir.path().join("new"));
+    let whole = |dir: &Path| {
+        let files = sorted_files(dir).into_iter();
+        files.filter(|it| !it.to_str().unwrap().contains('#')).collect::<Vec<_>>()
+    };
+    let cuts = whole(&timeline.join("cuts/000000/000"));
+    // Keepers that have competed for a cut leave objects that no cut names, so all of a kind are spoilt.
+    let parts = whole(&timeline.join("bases")).iter().flat_map(|it| whole(&it.join("1"))).collect();
+    for objects in [vec![cuts[cuts.len() - 2].clone()], parts, whole(&timeline.join("log/2"))] {
+        let intact: Vec<_> = objects.iter().map(|it| (it, fs::read(it).unwrap())).collect();
+        for verdict in ["is damaged", "is foreign", "is missing"] {
+            for (object, content) in &intact {
+                match verdict {
+                    "is damaged" => fs::write(object, &content[1..]).unwrap(),
+                    "is foreign" => fs::write(object, fs::read(&cuts[0]).unwrap()).unwrap(),
+                    _ => fs::remove_file(object).unwrap(),
+                }
+            }
+            let refused = restore(&archive, &new, &["--copy"]).unwrap_err();
+            let is_named = |it: &PathBuf| refused.contains(&format!("{} {verdict}", it.display()));
+            assert!(objects.iter().any(is_named), "{refused}");
+        }
+        intact.iter().for_each(|(object, content)| fs::write(object, content).unwrap());
+    }
+    assert_eq!(restore(&archive, &new, &["--copy"]).unwrap()["entities"], 32);
+
+    fs::remove_file(&cuts[cuts.len() - 2]).unwrap();
+    let earlier = dir.path().join("earlier");
+    let refused = restore(&archive, &earlier, &["--copy", "--until", &time]).unwrap_err();
+    assert!(refused.contains("--ignore-later"), "{refused}");
+    let report =
+        restore(&archive, &earlier, &["--copy", "--until", &time, "--ignore-later"]).unwrap();
+    assert_eq!([&report["entities"], &report["later_effects"]], [&json!(0), &Value::Null]);
+}
