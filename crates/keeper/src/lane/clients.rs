@@ -77,6 +77,8 @@ impl Lane {
                 let reply = if request.is_intact() { refusal } else { Reply::Garbled };
                 self.out.refuse(asker, request.seal(), reply)
             }
+            // Clients check its names, so this is damage.
+            (Err(_), EntityAsk::ReadAll { .. }) => self.out.reply(asker, Reply::Garbled),
             (Err(error), _) => {
                 self.out.reply(asker, Reply::refused(Refusal::BadRequest, error.to_string()))
             }
