@@ -24,6 +24,15 @@ impl Health {
     pub(super) fn is_outpaced_by(self, other: Self) -> bool {
         self.is_slow() && self.delay_ms > other.peak_delay_ms.saturating_mul(FACTOR)
     }
+
+    /// A follower that another outpaces is not slow from load, which slows all alike. So it need only
+    /// be quicker than this leader.
+    fn is_outpaced_by_all(self, followers: impl Iterator<Item = Self> + Clone) -> bool {
+        let is_degraded = |it: Self| followers.clone().any(|other| it.is_outpaced_by(other));
+        followers.clone().all(|it| {
+            self.is_outpaced_by(it) || self.delay_ms > it.peak_delay_ms && is_degraded(it)
+        })
+    }
 }
 
 pub struct Incumbent<'a> {
@@ -61,7 +70,7 @@ impl Incumbent<'_> {
             level.max_by_key(rank)
         } else if self.must_go || health.fitness != Fitness::Fit {
             fit.max_by_key(rank)
-        } else if able.all(|it| health.is_outpaced_by(it.health)) {
+        } else if health.is_outpaced_by_all(able.map(|it| it.health)) {
             fit.filter(|it| !it.health.is_backed_off).min_by_key(|it| it.health.peak_delay_ms)
         } else {
             let probation = if self.is_first { BUSY_PATIENCE } else { PREFERRED_WELL_FOR };
@@ -103,7 +112,7 @@ mod tests {
             ("abc", "b1 c1", [unfit, unfit, unfit], None),
             ("abc", "b1 c1", [slow, slow, well], None),
             ("abc", "b1 c1!", [slow, well, slow], Some("b1")),
-            ("abc", "b1 c1", [stalling, slow, well], None),
+            ("abc", "b1 c1", [stalling, slow, well], Some("c1")),
             ("abc", "b1 c1", [stalling, backed_off, well], Some("c1")),
             ("cab", "b1 c1", [well, well, backed_off], None),
             ("abc", "b1 c1", [stalling, stalling, stalling], None),
