@@ -19,6 +19,8 @@
 The shortest tenure, which grew with each change of leader, kept the slow link in office for 3.5 s from its third term on. The doubling wait bounds the changes, so the tenure went.
 With the usual number of shards, three runs at 8,000 and 60,000 a second on 4 cores had no hand-over.
 
+One figure lost a case that the two rules had covered: a leader that stalls kept the lead if one follower's disk was slow. A follower that the other outpaces is not slow from load, so it now need only be quicker than the leader.
+
 ## Result
 
 On the 10 Mbit/s link at 3,000 a second, the keeper was tried again after 5, 10 and 20 s. None of 2,561 probing calls waited a second, and the load's longest wait was 1.4 s.

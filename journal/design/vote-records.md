@@ -61,6 +61,15 @@ The first three rows of the last column are scripts in `two_of_three.rs`. The la
 In one start at 5,000 a second, every replica had its vote 0.7 s after the ports opened, and the lanes were ready after 2.9 to 3.7 s. I take the rest for the replay of the log since the last checkpoint,
 which can be 60 s or 128 MB for each shard. Neither a release build nor a quiet host was measured.
 
+A shorter interval bears that out. At 5,000 a second on the same host:
+
+| Checkpoints every | The six pairs with a restart | Keepers' CPU seconds for 1,000 calls |
+| --- | --- | --- |
+| 60 s, two runs | 1.5 s to over 4 s, and 1.3 to 2.7 s | 0.090 and 0.093 |
+| 5 s, one run | 0.6 to 1.3 s | 0.117 |
+
+The interval stays at 60 s, as every payment would bear that cost, and it was not measured at the peak.
+
 ## Why the records are off by default
 
 A second engineer played both open cases on real processes, and audited each request and answer.
@@ -81,4 +90,4 @@ So the records made two harmless stories lose commits.
 
 Without records a silent voter is demoted after 1.5 s, so the default also does not have the stop in the last row of the table of demotions.
 
-With records, these gave no answer and a clean audit: an old, empty, copied or swapped disk beside a current record, and an old disk beside its own record once that was copied, damaged, cut short, removed, locked or made a folder.
+With records, these gave no answer and a clean audit: an old, empty, copied or swapped disk beside a current record, and an old disk beside its own record once that was copied, damaged, cut short, removed, locked or made a folder. So did an old disk beside a full tmpfs.
