@@ -36,12 +36,15 @@ In the third pair the workers, which know nothing of the archive, also took 9% m
 
 - At five times the load that the cluster could take, no two cuts were more than 1.5 s apart.
 - SeaweedFS was frozen for 15 s under 8,000 calls a second with dated keys, and a shard was split meanwhile. About 3,800 effects waited, and both runs passed their audit. One refused no call, and the other 5% as overloaded.
+- A folder was away for about two minutes, in which three shards logged 509 MB. The archive caught up in about 3 s, with no gap. Restoring its 4.5 million invocations took 22 s on two cores.
 - Every node was killed and every disk deleted during `payout-storm`, with the default periods. The bank had made 3,382 payouts. The restored cluster had them all, and repeating their keys paid nothing.
 - The planted bug `unarchived-effects` fails 20 of 20 seeds. Without it, 200 seeds pass.
 - `object_store` adds 50 crates to the program's 255. About 20 come from `url`'s tables for international names. It uses `ring`, as the links do.
 
 ## Surprises
 
+- The test of a lost site failed once in about ten runs: a payout was neither booked nor listed. One entry can claim an effect and hand its slot to a child, and the replay then took the row for absent.
+  An archive of 81,167 payouts and 23 splits lacked 6 in its list. It lacks none now that the replay reads the store, and a claim with no row is an error.
 - `object_store` neither syncs a folder's files by default, nor refuses a folder that is missing. A keeper with an unmounted volume would have archived to its own disk.
 - A frozen server left nothing in the log, as no request had failed yet. Requests now warn after 10 s.
 - The first cut in a new SeaweedFS took 13 s, which looked like keepers competing. But `curl`'s second object there took 19 s too.

@@ -222,7 +222,10 @@ impl Shard {
         }
         if let Some(claimed) = &mut self.claimed {
             for key in claims {
-                claimed.extend(self.state.tables.get(&key)?.map(|row| (key, row)));
+                // The same entry may hand the effect's slot to a child, which hides its row from `get`.
+                let tables = &mut self.state.tables;
+                let row = tables.get(&key)?.or(tables.get_agreed(&key)?);
+                claimed.insert(key, row.with_context(|| format!("the effect {key} has no row"))?);
             }
         }
         self.forks.extend(self.state.take_fork().map(|(child, _, fork)| (child, fork)));
