@@ -120,10 +120,18 @@ pub struct Parties {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Signal {
     /// To the lender. A host that could delegate its invocation says how much it is in demand itself.
-    Borrow { term: u64, priority: Priority, host_demand: Option<u32>, is_repeat: bool },
+    Borrow {
+        term: u64,
+        priority: Priority,
+        host_demand: Option<u32>,
+        is_repeat: bool,
+        is_read: bool,
+    },
     /// To the host: something with this priority waits for the entity.
     Recall(Priority),
     /// To the host, in place of a loan: the entity is in this much demand, so delegate to it. Loans to it
     /// may name this term without a request.
     Invite { demand: u32, term: u64 },
+    /// To the host, in place of a loan: the read with this priority asks for more than a read may have.
+    TooLarge(Priority),
 }

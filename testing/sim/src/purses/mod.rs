@@ -95,6 +95,10 @@ fn jar(generation: usize) -> Name {
 }
 
 impl Order {
+    fn new(leg: Leg) -> Self {
+        Self { leg, is_posted: false, is_cancelled: false, sent: Moment::NEVER, end: None }
+    }
+
     fn job(&self, patience: Patience) -> Job {
         let (handler, key) = (if self.is_posted { "post" } else { "pay" }, self.leg.order);
         let invocation = Invocation::new(purse(&self.leg.to), handler, &key.to_string(), &self.leg);
@@ -177,6 +181,18 @@ impl Cluster {
         }
     }
 
+    /// Starts a payment that both calls the jar and posts a fee to it.
+    pub fn call_and_post_to_jar(&mut self) {
+        let Purses { generation, ref orders, .. } = self.record.purses;
+        let (order, keys) = (orders.len(), self.purse_keys(generation));
+        let payer = random_leg(&mut self.world.dice, order, &keys, &[]);
+        let payer = Leg { amount: 0, onward: Vec::new(), ..payer };
+        let onward = vec![Leg { to: jar(generation), ..payer.clone() }];
+        let leg = Leg { jar: Some(jar(generation)), onward, ..payer };
+        let job = self.record.purses.orders.push_mut(Order::new(leg)).job(PATIENT);
+        self.submit(Duration::ZERO, job);
+    }
+
     /// How many of those payments no client knows the end of.
     pub fn open_orders(&self) -> usize {
         self.record.purses.orders.iter().filter(|order| order.end.is_none()).count()
@@ -206,14 +222,8 @@ impl Cluster {
             let fee = Leg { order, amount: 3, onward: Vec::new(), looks_up: false, ..leg.clone() };
             leg.onward.push(Leg { to: keys[0].clone(), refuses: false, ..fee });
         }
-        let is_posted = task == PurseTask::Post;
-        let order = Order {
-            leg,
-            is_posted,
-            is_cancelled: task == PurseTask::Cancel,
-            sent: Moment::NEVER,
-            end: None,
-        };
+        let (is_posted, is_cancelled) = (task == PurseTask::Post, task == PurseTask::Cancel);
+        let order = Order { is_posted, is_cancelled, ..Order::new(leg) };
         self.record.purses.orders.push_mut(order).job(patience)
     }
 

@@ -38,6 +38,38 @@ fn cycles_among_three_purses_all_end_soon_and_use_no_retry() -> Result<(), Failu
 }
 
 #[test]
+fn a_read_has_every_fee_though_its_first_entity_hosts_the_payments() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = crowded(seed);
+        for _ in 0..40 {
+            (0..4).for_each(|_| cluster.call_and_post_to_jar());
+            cluster.read_purses();
+            cluster.run_for(SECOND / 100);
+        }
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.open_orders(), 0, "seed {seed}");
+        cluster.audit()
+    })
+}
+
+#[test]
+fn a_read_that_waits_for_a_stalled_fee_account_holds_up_no_payment() -> Result<(), Failure> {
+    let mut cluster = crowded(0);
+    let jar = Some("purse/jar0".parse().unwrap());
+    let stall = Fault { entity: jar, ms: 7000, ..Fault::always(FaultKind::Stall) };
+    cluster.workers().into_iter().for_each(|it| cluster.inject(it, stall.clone()));
+    cluster.run_for(SECOND);
+    for _ in 0..8 {
+        (0..6).for_each(|_| cluster.pay_in_cycles(1, SECOND / 2));
+        cluster.run_for(SECOND);
+        cluster.read_purses();
+    }
+    assert_eq!(count(&cluster, "an invocation has kept a recalled loan too long"), 0);
+    assert!(count(&cluster, "a read has waited too long for its first entity") > 0);
+    cluster.audit()
+}
+
+#[test]
 fn a_keeper_dies_at_each_millisecond_of_some_calls() -> Result<(), Failure> {
     (0..30).try_for_each(|after_ms| {
         let mut cluster = crowded(after_ms);

@@ -3,6 +3,10 @@
 //! All the invocations of one host share its loans. A loan goes back when none of them needs it, or
 //! when it is recalled and none of them has a right to keep it.
 //!
+//! Reads share loans only with each other. A part makes its postings once it is back at its own shard,
+//! so a read of a state that was written under its loan would lack them. A host's reads and its
+//! invocations therefore recall a loan from each other, as two hosts do.
+//!
 //! Cycles are broken by age, as in wound-wait: an invocation keeps a loan only from younger ones. One
 //! that gives way has computed nothing, so it loses only time, and it keeps its age. It asks again
 //! once its other entities have come. One that has them all waits for nothing but its run, and has that first.
@@ -52,6 +56,7 @@ pub struct Need<T> {
     pub priority: Priority,
     /// How much its host is in demand, if it may be delegated.
     pub host_demand: Option<u32>,
+    pub is_read: bool,
 
     /// How many of the loans that it shares have yet to come.
     awaited: usize,
@@ -64,8 +69,11 @@ pub struct Need<T> {
 #[derive(Default)]
 struct Loan {
     needs: BTreeSet<(Priority, NeedId)>,
-    /// Those that came after its recall, and wait for the next loan.
+    /// Those that came after its recall or may not share it, and wait for the next loan.
     next: BTreeSet<(Priority, NeedId)>,
+    /// The oldest need decides that when the loan comes. Until then all share the request, which
+    /// must have the oldest's priority.
+    is_for_reads: Option<bool>,
     asked_at: Moment,
     is_insisting: bool,
     /// The size of the state, once the loan has come.
@@ -77,8 +85,8 @@ struct Loan {
 
 impl<T> Need<T> {
     pub fn new(purpose: T, host: Entity, priority: Priority) -> Self {
-        let (entities, host_demand, awaited, is_met, timeouts) = Default::default();
-        Self { purpose, host, entities, priority, host_demand, awaited, is_met, timeouts }
+        let (entities, host_demand, is_read, awaited, is_met, timeouts) = Default::default();
+        Self { purpose, host, entities, priority, host_demand, is_read, awaited, is_met, timeouts }
     }
 
     fn parties(&self) -> impl Iterator<Item = Parties> {
@@ -95,7 +103,8 @@ impl<T> Need<T> {
         usual_wait: Duration,
     ) -> Option<Duration> {
         let patience = USUAL_WAITS * usual_wait + KEEP_RECALLED_FOR.pause(self.timeouts);
-        match self.is_met && can_run {
+        // A read that has all its entities waits for postings, and those may wait for one of its loans.
+        match self.is_met && can_run && !self.is_read {
             true => Some(patience.max(KEEP_RECALLED_IN_LINE_FOR)),
             false => (self.priority < recall).then_some(patience),
         }
@@ -105,6 +114,11 @@ impl<T> Need<T> {
 impl Loan {
     fn new(asked_at: Moment) -> Self {
         Self { asked_at, ..Self::default() }
+    }
+
+    fn note_recall(&mut self, now: Moment, priority: Priority) {
+        let (oldest, _) = self.recall.get_or_insert((priority, now));
+        *oldest = priority.min(*oldest);
     }
 }
 
@@ -126,25 +140,37 @@ impl<T> Borrower<T> {
 
     /// Asks for those of a need's entities that it lacks. It is listed as met once it has them all.
     pub fn gather(&mut self, now: Moment, id: NeedId) {
-        let need = &mut self.needs[id];
         let mut awaited = 0;
-        for parties in need.parties() {
-            let loan = self.loans.entry(parties.clone()).or_insert_with(|| Loan::new(now));
-            if loan.bytes.is_some()
-                && loan.recall.is_some_and(|(waiting, _)| waiting <= need.priority)
-                && !loan.needs.contains(&(need.priority, id))
-            {
-                loan.next.insert((need.priority, id));
-                awaited += 1;
-                continue;
-            }
-            if loan.needs.insert((need.priority, id)) && loan.bytes.is_none() {
-                self.changed.push(parties);
-            }
-            awaited += usize::from(loan.bytes.is_none());
+        for nth in 0..self.needs[id].entities.len() {
+            let Need { host, entities, .. } = &self.needs[id];
+            let parties = Parties { entity: entities[nth].clone(), host: host.clone() };
+            awaited += usize::from(!self.join(now, id, parties));
         }
+        let need = &mut self.needs[id];
         (need.awaited, need.is_met) = (awaited, awaited == 0);
         self.met.extend(need.is_met.then_some(id));
+    }
+
+    /// Has a need share this loan, or else wait for the next. Returns whether it has the entity now.
+    fn join(&mut self, now: Moment, id: NeedId, parties: Parties) -> bool {
+        let Need { priority, is_read, .. } = self.needs[id];
+        let loan = self.loans.entry(parties.clone()).or_insert_with(|| Loan::new(now));
+        let has_come = loan.bytes.is_some();
+        if has_come && *loan.is_for_reads.get_or_insert(is_read) != is_read {
+            loan.next.insert((priority, id));
+            self.note_recall(now, parties, priority);
+            return false;
+        } else if has_come
+            && loan.recall.is_some_and(|(waiting, _)| waiting <= priority)
+            && !loan.needs.contains(&(priority, id))
+        {
+            loan.next.insert((priority, id));
+            return false;
+        }
+        if loan.needs.insert((priority, id)) && !has_come {
+            self.changed.push(parties);
+        }
+        has_come
     }
 
     /// This loan is on its way, so it is asked for only if it is overdue.
@@ -167,8 +193,20 @@ impl<T> Borrower<T> {
         })
     }
 
+    /// The need with this priority, if it has asked for this loan and not had it.
+    pub fn find_waiting(&self, parties: &Parties, priority: Priority) -> Option<NeedId> {
+        let loan = self.loans.get(parties).filter(|loan| loan.bytes.is_none())?;
+        loan.needs.iter().find(|(it, _)| *it == priority).map(|(_, id)| *id)
+    }
+
     pub fn remove(&mut self, id: NeedId) -> Option<Need<T>> {
-        let need = self.needs.remove(id)?;
+        self.release(id);
+        self.needs.remove(id)
+    }
+
+    /// A need gives up its loans, and keeps its age until it is gathered again.
+    pub fn release(&mut self, id: NeedId) {
+        let Some(need) = self.needs.get(id) else { return };
         for parties in need.parties() {
             if let Some(loan) = self.loans.get_mut(&parties)
                 && !loan.next.remove(&(need.priority, id))
@@ -178,7 +216,6 @@ impl<T> Borrower<T> {
                 self.changed.push(parties);
             }
         }
-        Some(need)
     }
 
     /// The rows show this loan, whose state has so many bytes.
@@ -189,6 +226,12 @@ impl<T> Borrower<T> {
         }
         let took = (now - loan.asked_at).min(LONGEST_USUAL_WAIT);
         self.usual_wait = (self.usual_wait * (AVERAGED_OVER - 1) + took) / AVERAGED_OVER;
+        let is_read = |(_, id): &(Priority, NeedId)| self.needs[*id].is_read;
+        loan.is_for_reads = loan.needs.first().map(is_read);
+        loan.next.extend(loan.needs.extract_if(.., |it| Some(is_read(it)) != loan.is_for_reads));
+        if let Some(&(priority, _)) = loan.next.first() {
+            loan.note_recall(now, priority);
+        }
         let mut complete = Vec::new();
         for (_, id) in &loan.needs {
             self.needs[*id].awaited -= 1;
@@ -209,8 +252,7 @@ impl<T> Borrower<T> {
         if loan.recall.is_none() && loan.bytes.is_some() {
             self.recalled.push(parties);
         }
-        let (oldest, _) = loan.recall.get_or_insert((priority, now));
-        *oldest = priority.min(*oldest);
+        loan.note_recall(now, priority);
     }
 
     /// A request was answered with a loan that cannot be used.
@@ -262,6 +304,7 @@ impl<T> Borrower<T> {
                         priority,
                         host_demand,
                         is_repeat: loan.request.repeats > 0,
+                        is_read: self.needs[id].is_read,
                     };
                     actions.signals.push((parties, signal, loan.request.silences()));
                 }
@@ -308,9 +351,8 @@ impl<T> Borrower<T> {
 
     fn give_back(&mut self, now: Moment, parties: Parties, actions: &mut Actions) {
         let Some(Loan { bytes: Some(_), next, .. }) = self.loans.remove(&parties) else { return };
-        if !next.is_empty() {
-            self.loans.insert(parties.clone(), Loan { needs: next, ..Loan::new(now) });
-            self.changed.push(parties.clone());
+        for (_, id) in next {
+            self.join(now, id, parties.clone());
         }
         actions.items.push(Atomic::Return { entity: parties.entity, host: parties.host });
     }

@@ -7,6 +7,7 @@
 //! | `demand` | Chooses the host of an invocation that calls a busy entity. |
 //! | `delegating` | Hands invocations to that host. |
 //! | `callers` | Takes an invocation from its first call to its run on the borrowed states. |
+//! | `postings` | Knows which postings a read must wait for. |
 //! | `reads` | Reads lent entities, and several entities at once. |
 //!
 //! A loan's items are logged only in [`Queues::poll_loans`], just before the entry is taken, and their effect is
@@ -18,6 +19,7 @@ mod callers;
 mod delegating;
 mod demand;
 mod lender;
+mod postings;
 mod reads;
 #[cfg(test)]
 mod tests;
@@ -44,6 +46,7 @@ use crate::leader::budget::Budget;
 use self::delegating::Delegations;
 use self::demand::{Demand, should_host};
 use self::lender::{Lender, Question};
+use self::reads::DeferredRead;
 use super::{Queues, Slot};
 
 use crate::env::Env;
@@ -62,6 +65,7 @@ pub struct Loans {
     actions: Actions,
     /// Loans that an item has touched, until their rows have been read.
     unchecked: Vec<Unchecked>,
+    deferred_reads: Vec<DeferredRead>,
     /// Reads of several entities that have had all their loans.
     reads: Vec<NeedId>,
     has_new_reads: bool,
@@ -79,7 +83,7 @@ pub struct Loans {
 /// What entities are borrowed for.
 enum Task {
     Invocation { slot: Slot, seed: [u8; 16] },
-    Read { asker: Asker, entities: Vec<Entity>, nonce: Seal },
+    Read { asker: Asker, entities: Vec<Entity>, nonce: Seal, deadline: Moment },
 }
 
 enum Arrival {
@@ -241,6 +245,7 @@ impl Queues {
         }
         let now = env.now.moment;
         self.loans.demand.fade(now);
+        self.loans.turn_down_large_reads(|entity| tables.state_size(entity))?;
         for arrival in take(&mut self.loans.arrivals) {
             self.take_arrival(env, arrival, (scheduler, budget), out);
         }
@@ -316,7 +321,10 @@ impl Queues {
     ) {
         let (now, loans) = (env.now.moment, &mut self.loans);
         match arrival {
-            Arrival::Signal(parties, Signal::Borrow { term, priority, host_demand, is_repeat }) => {
+            Arrival::Signal(
+                parties,
+                Signal::Borrow { term, priority, host_demand, is_repeat, .. },
+            ) => {
                 if !self.layout.owns(&parties.entity) || env.is_disk_full {
                     return;
                 }
@@ -344,6 +352,9 @@ impl Queues {
             Arrival::Signal(parties, Signal::Invite { demand, term }) => {
                 loans.demand.note_invitation(now, parties.entity.clone(), demand, term);
                 self.accept_invitation(env, parties);
+            }
+            Arrival::Signal(parties, Signal::TooLarge(priority)) => {
+                loans.refuse_large_read(parties, priority, out)
             }
             Arrival::Step(send, event) => {
                 loans.actions.items.push(Atomic::Deliver(send));

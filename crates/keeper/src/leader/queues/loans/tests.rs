@@ -133,3 +133,39 @@ fn those_in_line_keep_a_recalled_loan_and_newcomers_wait_for_the_next() {
     borrower.note_arrival(Moment(0), parties("a", "host"), 1);
     assert_eq!(borrower.met, [in_line, newcomer]);
 }
+
+#[test]
+fn a_read_and_an_invocation_of_one_host_take_turns_with_a_loan() {
+    let (mut borrower, _) = half_way();
+    let mut read = Need::new((), account("host"), since(4));
+    (read.entities, read.is_read) = (vec![account("a")], true);
+    let read = borrower.needs.insert(read);
+    borrower.gather(Moment(0), read);
+    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "return a");
+    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "borrow a");
+    borrower.note_arrival(Moment(0), parties("b", "host"), 1);
+    assert_eq!(borrower.met, []);
+    borrower.note_arrival(Moment(0), parties("a", "host"), 1);
+    assert_eq!(borrower.met, [read]);
+    borrower.remove(read);
+    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "return a");
+    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "borrow a");
+}
+
+#[test]
+fn a_read_that_passes_the_limit_at_one_shard_gets_no_loan_there() {
+    let mut loans = Loans::default();
+    for (priority, keys) in [(since(1), ["a", "b", "c"]), (since(2), ["d", "d", "e"])] {
+        let borrow = Signal::Borrow {
+            term: 1,
+            priority,
+            host_demand: None,
+            is_repeat: false,
+            is_read: true,
+        };
+        loans.add_signals(Sealed::new(keys.map(|it| (parties(it, "host"), borrow.clone())).into()));
+    }
+    let Ok(()) = loans.turn_down_large_reads(|_| Ok::<_, Infallible>(1 << 20));
+    let refusals = ["a", "b", "c"].map(|it| (parties(it, "host"), Signal::TooLarge(since(1)), 0));
+    assert_eq!((loans.actions.signals, loans.arrivals.len()), (refusals.into(), 3));
+}
