@@ -144,6 +144,7 @@ fn a_read_and_an_invocation_of_one_host_take_turns_with_a_loan() {
     assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "return a");
     assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "borrow a");
     borrower.note_arrival(Moment(0), parties("b", "host"), 1);
+    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "");
     assert_eq!(borrower.met, []);
     borrower.note_arrival(Moment(0), parties("a", "host"), 1);
     assert_eq!(borrower.met, [read]);
