@@ -79,6 +79,19 @@ fn a_burst_far_beyond_the_limit_waits_and_only_a_lasting_flood_is_refused() {
 }
 
 #[test]
+fn a_line_that_stands_for_under_400_ms_refuses_no_call() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 2);
+    cluster.workers().into_iter().for_each(|worker| cluster.pause(worker));
+    for _ in 0..78 {
+        cluster.invoke("ann", Operation::Deposit { amount: 1 });
+        cluster.run_for(SECOND / 200);
+    }
+    cluster.workers().into_iter().for_each(|worker| cluster.resume(worker));
+    cluster.await_calls();
+    assert_eq!(refusals(&cluster), 0);
+}
+
+#[test]
 fn a_debit_is_refused_only_while_its_own_receiver_is_far_behind() {
     let (mut cluster, payers) = with_payers(2);
     hold(&mut cluster, &payers[0]);
