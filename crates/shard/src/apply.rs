@@ -207,7 +207,7 @@ impl<'e> Parts<'_, 'e> {
         self.inbox.finish_lines(self.cx)?;
         self.inbox.finish_entry(self.cx);
         self.logs.history.flush(self.cx);
-        self.cx.tables.finish_dated_rows(self.cx.entry.at)?;
+        self.cx.tables.finish_dated_rows()?;
         self.split.finish_entry(self.cx, self.outbox)?;
         self.view.finish_entry(self.cx);
         Ok(self.voided)

@@ -71,8 +71,6 @@ pub struct KeyWindow {
     /// The same of the shard from which this one split. Those rows answer no repeat here either, although
     /// this shard may have yet to drop them.
     pub dropped_by_parent: Date,
-    /// An earlier key may have been used under a release that took it for an undated one.
-    pub undated_before: Date,
     /// The last restored timeline for which the floor was raised over the keys that it may have lost.
     pub restored_as: Option<TimelineId>,
 }
@@ -81,14 +79,7 @@ impl Default for KeyWindow {
     fn default() -> Self {
         let (floor, dropped_before, dropped_by_parent, restored_as) = Default::default();
         let keep_s = Retention::default().keep_keys_s;
-        Self {
-            keep_s,
-            floor,
-            dropped_before,
-            dropped_by_parent,
-            undated_before: Date::MAX,
-            restored_as,
-        }
+        Self { keep_s, floor, dropped_before, dropped_by_parent, restored_as }
     }
 }
 

@@ -2,19 +2,19 @@
 //!
 //! A dated key's row is in [`Table::DatedIds`], with two exceptions that are in [`Table::Ids`] for good:
 //! an earlier release wrote it, or its invocation was suspended until the key had expired.
+//! Such a release took keys of any date, so every lookup tries both tables.
 
 use smallvec::SmallVec;
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::proof::Conclusion;
-use twinrun_proto::time::Date;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, InvocationId, codec};
 
 use super::{Tables, WARM_KEYS};
 use crate::address::{Address, EntityRef, IdRef};
-use crate::rows::{IdRow, Key, KeyWindow};
+use crate::rows::{IdRow, Key};
 use crate::sum::row_digest;
 
 impl Tables {
@@ -45,9 +45,8 @@ impl Tables {
     /// [Fetches](twinrun_proto::disk::Store::fetch) all that the lookups of these keys will read.
     pub fn fetch_conclusions(&mut self, keys: impl Iterator<Item = KeyId>) -> Result<u64, Damaged> {
         let mut ids = Vec::from_iter(keys.map(|key| IdRef::new(key, self.hasher)));
-        let window = self.key_window()?;
         for at in 0..ids.len() {
-            if ids[at].date.is_some_and(|date| window.may_keep_for_good(date)) {
+            if ids[at].date.is_some() {
                 ids.push(self.without_date(&ids[at]));
             }
         }
@@ -115,7 +114,7 @@ impl Tables {
         let Some(date) = id.date else { return Ok(found) };
         let window = self.key_window()?;
         let found = found.filter(|_| date >= window.dropped_by_parent);
-        if found.is_some() || !window.may_keep_for_good(date) {
+        if found.is_some() {
             return Ok(found);
         }
         self.read(Table::Ids, self.without_date(id).key(), |row| row.map(look))
@@ -123,13 +122,5 @@ impl Tables {
 
     fn without_date(&self, id: &IdRef) -> IdRef {
         IdRef::new(KeyId { id: id.id, date: None }, self.hasher)
-    }
-}
-
-impl KeyWindow {
-    /// Whether the row of a key with this date may be among the undated ones.
-    #[inline]
-    fn may_keep_for_good(&self, date: Date) -> bool {
-        date < self.floor.max(self.undated_before)
     }
 }

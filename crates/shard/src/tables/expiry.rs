@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use twinrun_proto::Timestamp;
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::{Damaged, Expiry, RowFn, Table};
 use twinrun_proto::time::Date;
@@ -20,8 +19,6 @@ use crate::sum::Sum;
 /// A row outlives that time by up to one of each.
 const BUCKETS: u32 = 32;
 const FILE_PERIODS: u32 = 8;
-/// An earlier release took keys of any date. This is how far ahead its callers' clocks may have been.
-const EARLIER_RELEASES_LEAD_S: u32 = 7 * 24 * 60 * 60;
 
 /// What the entry that is being applied has added to the sum, by the date of the rows.
 pub(super) struct DatedChanges(SmallVec<[(Date, Sum); 2]>);
@@ -101,14 +98,10 @@ impl Tables {
         self.set_key_window(window)
     }
 
-    /// Call this when an entry with this time has written its last dated row.
-    pub(crate) fn finish_dated_rows(&mut self, at: Timestamp) -> Result<(), Damaged> {
-        let Some(&(newest, _)) = self.dated_changes.0.last() else { return Ok(()) };
-        let window = self.key_window()?;
-        if window.undated_before == Date::MAX {
-            // The later of two clocks, so that no single slow one hides an earlier release's rows.
-            let undated_before = newest.max(Date::of(at)).plus(EARLIER_RELEASES_LEAD_S);
-            self.set_key_window(KeyWindow { undated_before, ..window })?;
+    /// Call this when an entry has written its last dated row.
+    pub(crate) fn finish_dated_rows(&mut self) -> Result<(), Damaged> {
+        if self.dated_changes.0.is_empty() {
+            return Ok(());
         }
         self.fill_buckets()
     }

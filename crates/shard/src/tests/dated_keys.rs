@@ -92,3 +92,12 @@ fn a_dated_key_that_release_0_4_stored_does_not_run_again() {
     rig.apply(vec![expire(200, 300)]);
     assert_eq!([90, 100].map(|date| rig.recall_key(date)), ["expired", "used"]);
 }
+
+#[test]
+fn a_key_that_release_0_4_took_a_year_early_does_not_run_again() {
+    let (mut rig, next_year) = (Rig::new(), 365 * 24 * 3600);
+    rig.version = Version::RELEASE_0_4;
+    assert!(rig.use_key(next_year));
+    rig.keep_keys(10);
+    assert!(rig.use_key(100) && !rig.use_key(next_year));
+}
