@@ -43,7 +43,7 @@ export class HandlerFailed extends TwinrunError {
 /** The idempotency key was cancelled before it had run, and it never will. */
 export class Cancelled extends TwinrunError {}
 
-/** The dated key is too old, and never runs from now on. An earlier call may have committed. */
+/** The dated key is too old, and never runs from now on. It may have committed before. */
 export class KeyExpired extends TwinrunError {}
 
 /** The idempotency key belongs to a different request, which may have committed. */

@@ -31,10 +31,10 @@ pub enum Error {
         "this idempotency key was already used on this entity for a different request, which may have committed"
     )]
     KeyReused,
-    /// The [dated key](crate::new_key) is too old, and never runs from now on. An earlier request with
-    /// it may have committed, which the entity's history shows. This is final.
+    /// The [dated key](crate::new_key) is too old, and never runs from now on. It may have committed
+    /// before it expired, even in this call, which the entity's history shows. This is final.
     #[error(
-        "this idempotency key has expired and was not run now; an earlier request with it may have committed, so see the entity's history before you use a new key"
+        "this idempotency key has expired and never runs from now on; it may have committed before, so see the entity's history before you use a new key"
     )]
     KeyExpired,
     /// Not run, and the idempotency key is not used up.

@@ -58,7 +58,7 @@ class Cancelled(TwinrunError):
 
 
 class KeyExpired(TwinrunError):
-    """The dated key is too old, and never runs from now on. An earlier call may have committed."""
+    """The dated key is too old, and never runs from now on. It may have committed before."""
 
 
 class KeyReused(TwinrunError):

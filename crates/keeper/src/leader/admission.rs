@@ -165,7 +165,8 @@ impl Admission {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         let retention = queues.view.retention;
-        self.expiry.poll(env, retention, tables, proposal)?;
+        let open_dates = queues.open.requests().filter_map(|request| request.key_id().date);
+        self.expiry.poll(env, (open_dates, retention), tables, proposal)?;
         for (id, reply) in self.waiting.poll(env, (queues, budget), scheduler) {
             out.counters.overloaded += u64::from(matches!(*reply, Reply::Overloaded));
             turn_away(id, (&reply, String::new()), (queues, budget, proposal), out);
@@ -238,8 +239,7 @@ impl Admission {
     }
 }
 
-/// Closes a call unless it is suspended. Its end may be logged already, so only the log can say what its
-/// callers hear.
+/// Closes a call that has logged no turn, and has the log say what its callers hear.
 fn withdraw(
     env: &Env,
     (entity, key): (Entity, KeyId),
@@ -247,6 +247,10 @@ fn withdraw(
     (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
     out: &mut Out,
 ) -> Result<(), Damaged> {
+    // Its callers get its outcome from its own entry. A later one may drop its row.
+    if queues.open.find(key.id).is_some_and(|slot| queues.open[slot].has_ended) {
+        return Ok(());
+    }
     let Some(call) = queues.withdraw(key.id) else { return Ok(()) };
     budget.release(call.permit);
     let mut askers = call.askers.into_iter();

@@ -31,6 +31,8 @@ pub struct Invocation {
     pub prelude: Option<Arc<Recording>>,
     pub rare: Option<Box<Rare>>,
     pub stage: Stage,
+    /// Its last turn is logged, so it only waits for the proof of that.
+    pub has_ended: bool,
     /// A call's. Those of a send are held by its prelude and its run.
     pub permit: Option<Permit>,
 }
@@ -119,6 +121,7 @@ impl Invocation {
             rare: None,
             prelude: None,
             stage: Stage::InTurn,
+            has_ended: false,
             permit: None,
         }
     }

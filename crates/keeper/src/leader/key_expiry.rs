@@ -1,8 +1,8 @@
 //! Raises the floor below which a shard refuses dated keys.
 //!
 //! The floor goes no higher than it must: over the buckets that are due, or over a key that has come
-//! too late. It does not follow the time. So if every clock in the cluster jumps a year ahead, new keys
-//! work again as soon as the clocks are right.
+//! too late or been open for too long. It does not follow the time. So if every clock in the cluster jumps
+//! a year ahead, new keys work again as soon as the clocks are right.
 
 use twinrun_proto::Moment;
 use twinrun_proto::client::Reply;
@@ -46,7 +46,7 @@ impl KeyExpiry {
     pub fn poll(
         &mut self,
         env: &Env,
-        retention: Retention,
+        (open_dates, retention): (impl Iterator<Item = Date>, Retention),
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<(), Damaged> {
@@ -59,8 +59,11 @@ impl KeyExpiry {
             self.floor = self.floor.max(floor_after_restore(time.at));
         }
         let buckets = Vec::from_iter(tables.all::<BucketKey>()?);
-        if let Some((_, floor)) = due_buckets(&buckets, self.oldest_kept(time, retention, tables)?)
-        {
+        let oldest_kept = self.oldest_kept(time, retention, tables)?;
+        let over_buckets = due_buckets(&buckets, oldest_kept).map(|(_, floor)| floor);
+        // If such a call ended above the floor, its row would go before its caller could ask again.
+        let over_calls = open_dates.filter(|date| *date < oldest_kept).max().map(|it| it.plus(1));
+        if let Some(floor) = over_buckets.max(over_calls) {
             self.raise(floor, time, proposal);
         }
         Ok(())

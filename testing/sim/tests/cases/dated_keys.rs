@@ -76,6 +76,42 @@ fn a_call_that_waits_until_its_key_has_expired_is_refused_unless_it_is_suspended
 }
 
 #[test]
+fn a_call_that_commits_as_its_key_expires_gets_its_outcome() -> Result<(), Failure> {
+    script(|cluster, _, _| {
+        keep_keys_for_10_seconds(cluster);
+        let earlier = cluster.history().calls.len();
+        // Dates are whole seconds, so the keys of half a second expire together while some are open.
+        for _ in 0..1100 {
+            let key = cluster.dated_key(-10_500);
+            cluster.invoke_with_key("ann", &key, DEPOSIT);
+            cluster.run_for(SECOND / 1000);
+        }
+        cluster.await_calls();
+        let answers = || cluster.history().calls[earlier..].iter().map(|call| &call.answer);
+        let commits = answers().filter(|it| matches!(it, Answer::Committed { .. })).count() as i64;
+        assert!(commits > 0 && answers().any(|it| *it == Answer::Expired));
+        assert_eq!(balance(cluster), Some(100 + 10 * commits));
+    })
+}
+
+#[test]
+fn an_idle_shard_keeps_the_outcome_of_a_call_that_outlasts_its_key() -> Result<(), Failure> {
+    script(|cluster, _, _| {
+        keep_keys_for_10_seconds(cluster);
+        cluster.set_bank_paused(true);
+        cluster.run_for(SECOND);
+        let payout = Operation::PayoutNow { destination: "iban".into(), amount: 30 };
+        let key = cluster.dated_key(-8000);
+        cluster.invoke_with_key("ann", &key, payout.clone());
+        cluster.run_for(5 * SECOND);
+        cluster.set_bank_paused(false);
+        cluster.run_for(5 * SECOND);
+        cluster.invoke_with_key("ann", &key, payout);
+        assert!(matches!(answers(cluster, &key).pop(), Some(Answer::Committed { .. })));
+    })
+}
+
+#[test]
 fn a_leaders_wrong_clock_expires_no_key() -> Result<(), Failure> {
     script(|cluster, leader, _| {
         let (key, first) = used_key(cluster, 0);

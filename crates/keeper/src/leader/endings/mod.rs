@@ -326,6 +326,7 @@ impl<G: Guessed> Endings<'_, G> {
                 return Ok(());
             }
         }
+        invocation.has_ended = suspended.is_none();
         let request = &invocation.request;
         let hit = self.env.config.faults.chance(FaultKind::FlipEntry, Some(request.entity()));
         let corrupted = hit.map(|hit| hit.corrupt(&agreed.outcome));
