@@ -13,7 +13,10 @@ fn only_new_undated_keys_are_refused_and_an_old_dated_one_has_expired() {
     run(&rig, 2, "retention --keep-keys 5s");
     assert!(run(&rig, 0, "retention --keep-keys 1080h").contains("kept for 45d"));
     let policy = rig.order("/v1/retention", json!({"refuse_undated_keys": true})).ok();
-    assert_eq!(policy, json!({"keep_keys_s": 45 * 86_400, "refuse_undated_keys": true}));
+    assert_eq!(
+        policy,
+        json!({"keep_keys_s": 45 * 86_400, "refuse_undated_keys": true, "archive": false})
+    );
     assert_eq!(rig.get("/v1/retention").ok(), policy);
 
     assert_eq!(deposit("order-1").ok(), first);
