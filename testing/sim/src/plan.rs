@@ -58,7 +58,7 @@ pub struct Plan {
     pub is_steady: bool,
     /// How long a lane gathers inputs before it flushes.
     pub batching: Duration,
-    /// Whether it acts on proofs, and answers as a follower, while it gathers.
+    /// Whether it acts as a busy lane does: on proofs while it gathers, and on its log ahead of a flush.
     pub forwards: bool,
     /// A sync of the log.
     pub sync: Duration,

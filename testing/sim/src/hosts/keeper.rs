@@ -247,7 +247,6 @@ impl Keeper {
     fn pass(&mut self, world: &mut World, port: Port, kind: fn(&mut Lane, Now, &mut Vec<Output>)) {
         let (lane, mut outputs) = (&mut self.threads[usize::from(port.lane)].lane, Vec::new());
         kind(lane, world.clocks(self.host), &mut outputs);
-        world.wake_at(port, lane.next_wake());
         for output in outputs {
             match output {
                 Output::Lane(to, survey) => {
@@ -259,8 +258,12 @@ impl Keeper {
     }
 
     fn flush(&mut self, world: &mut World, plan: &Plan, port: Port) {
+        if plan.forwards && !plan.batching.is_zero() {
+            self.pass(world, port, Lane::log_ahead);
+        }
         self.pass(world, port, Lane::flush);
         let Thread { lane, is_syncing, .. } = &mut self.threads[usize::from(port.lane)];
+        world.wake_at(port, lane.next_wake());
         let mut drive = self.drive.lock();
         let is_unsaved = drive.image.view.is_none() || self.saved_rank < lane.view_rank();
         let saved = (is_unsaved && !self.holds_back_views).then(|| lane.view().clone());
