@@ -102,7 +102,7 @@ impl Default for Tuning {
             keeper_dead_after: Duration::from_secs(120),
             split: SplitLimits {
                 window: Duration::from_secs(5),
-                rate: 90_000.0,
+                rate: 70_000.0,
                 busy_windows: 12,
                 rate_with_idle_keepers: 10.0,
                 state_bytes: 1 << 30,

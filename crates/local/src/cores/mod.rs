@@ -45,7 +45,7 @@ const WORKERS: Range<Party> = Party::Workers(0)..Party::Rest;
 struct Table {
     all: Cores,
     shares: Shares<Party>,
-    group_size: usize,
+    group_size: Option<usize>,
     /// In cores.
     work: BTreeMap<Party, f64>,
     /// As of the last review.
@@ -80,13 +80,22 @@ impl Table {
     fn new(all: &Cores) -> Option<Self> {
         let (shares, (work, time_used, held)) = (Shares::new(all.0.len()), Default::default());
         let (at, time_idle) = (Instant::now(), all.time_idle()?);
-        Some(Self { all: all.clone(), shares, group_size: 1, work, at, time_idle, time_used, held })
+        Some(Self {
+            all: all.clone(),
+            shares,
+            group_size: Some(1),
+            work,
+            at,
+            time_idle,
+            time_used,
+            held,
+        })
     }
 
     fn review(&mut self, children: &[(u32, Kind)]) {
         let workers = children.iter().filter(|(_, kind)| *kind == Kind::Worker).count();
         self.group_size = group_size(self.group_size, workers, self.cores_due_to_workers());
-        let mut groups = (0..workers.div_ceil(self.group_size)).cycle();
+        let mut groups = (0..self.group_size.map_or(1, |size| workers.div_ceil(size))).cycle();
         let party = |&(process, kind): &(u32, Kind)| match kind {
             Kind::Keeper => (process, Party::Keeper(process)),
             Kind::Worker => (process, Party::Workers(groups.next().unwrap_or(0))),
@@ -146,19 +155,25 @@ fn level_workers(work: &mut BTreeMap<Party, f64>) {
     work.range_mut(WORKERS).for_each(|(_, work)| *work = mean);
 }
 
-/// How many workers share a core. A worker that stays on one core keeps its caches, so each group
-/// should need about one. The size is kept until it is clearly wrong, as a change moves most workers.
-fn group_size(current: usize, workers: usize, cores: f64) -> usize {
+/// How many workers share a core, on which they keep their caches. The size is kept until it is clearly
+/// wrong, as a change moves most workers. `None` if each needs more than a core, as for costly handlers.
+/// They then pool their cores, since keepers expect them to be equally fast.
+fn group_size(current: Option<usize>, workers: usize, cores: f64) -> Option<usize> {
     let ideal = workers as f64 / cores;
-    let is_near = (0.7..1.6).contains(&(ideal / current as f64));
-    if is_near { current } else { (ideal.round() as usize).max(1) }
+    let is_near = |size: &usize| (0.74..1.6).contains(&(ideal / *size as f64));
+    current.filter(is_near).or(Some(ideal.round() as usize).filter(is_near))
 }
 
 #[test]
-fn workers_share_cores_only_while_they_need_far_fewer_than_one_each() {
-    for (current, workers, cores, expected) in
-        [(1, 12, 8.0, 1), (2, 12, 8.0, 2), (1, 12, 6.0, 2), (2, 12, 26.0, 1), (1, 200, 10.0, 20)]
-    {
-        assert_eq!(group_size(current, workers, cores), expected, "{workers} on {cores}");
+fn workers_share_cores_only_while_they_need_far_fewer_or_more_than_one_each() {
+    for (current, workers, cores, expected) in [
+        (1, 12, 8.0, Some(1)),
+        (2, 12, 8.0, Some(2)),
+        (1, 12, 6.0, Some(2)),
+        (2, 12, 13.0, Some(1)),
+        (1, 12, 20.0, None),
+        (1, 200, 10.0, Some(20)),
+    ] {
+        assert_eq!(group_size(Some(current), workers, cores), expected, "{workers} on {cores}");
     }
 }
