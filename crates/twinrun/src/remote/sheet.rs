@@ -16,8 +16,9 @@ pub fn read_text(path: &Path) -> anyhow::Result<String> {
     Ok(unify_line_ends(&text))
 }
 
+/// Where files were joined, a line's end is followed by the next file's byte order mark.
 fn unify_line_ends(text: &str) -> String {
-    text.replace("\r\n", "\n").replace('\r', "\n")
+    text.replace("\r\n", "\n").replace('\r', "\n").replace("\n\u{feff}", "\n")
 }
 
 pub fn is_json(text: &str) -> bool {

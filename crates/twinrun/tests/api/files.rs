@@ -13,7 +13,7 @@ fn a_payroll_that_is_run_again_pays_each_row_once() {
     let opened = json(&rig, 0, "invoke account deposit --file opening.jsonl --token-file token");
     assert_eq!(opened["commit"]["result"]["balance"], funds);
 
-    let rows = (1..=1500).map(|number| format!("may-{number};Ann;{number:04};{number}\r\n"));
+    let rows = (1..=1500).map(|number| format!("pay-{number};Ann;{number:04};{number}\r\n"));
     let payroll =
         String::from_iter(["\u{feff}Key;Name;To;Amount\r\n".into()].into_iter().chain(rows));
     let pay = "invoke account/acme transfer --file payroll.csv --ignore name --wait 60";

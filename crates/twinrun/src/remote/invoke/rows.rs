@@ -7,8 +7,9 @@ use csv::StringRecord;
 use serde_json::value::RawValue;
 use twinrun_client::{Entity, Invocation};
 use twinrun_proto::json::canonicalize;
+use twinrun_proto::names::portable_key;
 
-use super::cells::{Input, Kind, check_not_rounded};
+use super::cells::{Input, Kind, check_not_spoilt, is_reformatted};
 use crate::remote::sheet;
 
 const MISTAKES_SHOWN: usize = 20;
@@ -45,7 +46,7 @@ impl Reader {
             if sheet::is_json(text) { self.json_lines(text) } else { self.delimited(text)? };
         let (mut rows, mut mistakes, mut seen) = (Vec::new(), Vec::new(), HashMap::new());
         for (line, invocation) in parsed {
-            match invocation.map(|it| (seen.insert(it.request().id(), line), it)) {
+            match invocation.map(|it| (seen.insert(identity(&it), line), it)) {
                 Ok((None, invocation)) => rows.push(Row { line, invocation }),
                 Ok((Some(first), _)) => mistakes.push(format!(
                     "line {line}: line {first} has the same entity and key, so only one would run"
@@ -77,44 +78,47 @@ impl Reader {
 
     /// The header is the first row that names `key`, so a title above it does no harm.
     fn delimited(&self, text: &str) -> anyhow::Result<Parsed> {
-        for delimiter in sheet::DELIMITERS {
-            let (records, is_closed) = sheet::records(text, delimiter)?;
-            let is_header =
-                |row: &StringRecord| row.iter().any(|it| heading(it).0.eq_ignore_ascii_case("key"));
-            let Some(at) = records.iter().position(is_header) else { continue };
-            let (header, filled) = (&records[at], |row: &StringRecord| {
-                row.iter().filter(|it| !it.trim().is_empty()).count()
-            });
-            if let Some(stray) = records[..at].iter().find(|it| filled(it) >= filled(header).max(2))
-            {
-                bail!("line {}: a row stands above the header", sheet::line(stray));
-            }
-            // A stray quote may be closed by another, some rows further down.
-            let runs_on = |cell: &str| {
-                cell.contains('\n') && cell.split(char::from(delimiter)).count() >= header.len()
-            };
-            let open = records.iter().find(|row| row.iter().any(runs_on));
-            if let Some(open) = open.or(records.last().filter(|_| !is_closed)) {
-                bail!(
-                    "line {}: a cell runs on, as a double quote is not closed",
-                    sheet::line(open)
-                );
-            }
-            let headings: Vec<_> = header.iter().map(heading).collect();
-            let row = |record: &StringRecord| {
-                sheet::check_width(record, header.len())?;
-                let cells = headings.iter().zip(record.iter().map(str::trim));
-                let cells =
-                    cells.filter(|(_, text)| !text.is_empty()).map(|(&(name, kind), text)| {
-                        (name, Value::Cell { text, kind, has_decimal_comma: delimiter != b',' })
-                    });
-                self.invocation(Fields(cells.collect()))
-            };
-            // Files that were joined repeat their header.
-            let rows = records[at..].iter().filter(|it| filled(it) > 0 && *it != header);
-            return Ok(rows.map(|record| (sheet::line(record), row(record))).collect());
+        let is_header =
+            |row: &StringRecord| row.iter().any(|it| heading(it).0.eq_ignore_ascii_case("key"));
+        // Further down, a cell may hold both that word and another delimiter.
+        let delimiter_of = |line| {
+            let fits =
+                |it: &u8| sheet::records(line, *it).is_ok_and(|it| it.0.iter().any(is_header));
+            sheet::DELIMITERS.into_iter().find(fits)
+        };
+        let expected = "expected a header row with `key`, or a JSON object on the first line";
+        let mut candidates =
+            text.split(['\n', '\r']).filter(|it| it.to_lowercase().contains("key"));
+        let delimiter = candidates.find_map(delimiter_of).context(expected)?;
+        let (records, is_closed) = sheet::records(text, delimiter)?;
+        let at = records.iter().position(is_header).context(expected)?;
+        let header = &records[at];
+        let filled = |row: &StringRecord| row.iter().filter(|it| !it.trim().is_empty()).count();
+        // A stray quote may be closed by another, some rows further down.
+        let runs_on = |cell: &str| {
+            cell.contains('\n') && cell.split(char::from(delimiter)).count() >= header.len()
+        };
+        let open = records.iter().find(|row| row.iter().any(runs_on));
+        if let Some(open) = open.or(records.last().filter(|_| !is_closed)) {
+            bail!("line {}: a cell runs on, as a double quote is not closed", sheet::line(open));
         }
-        bail!("expected a header row with `key`, or a JSON object on the first line")
+        let headings: Vec<_> = header.iter().map(heading).collect();
+        let row = |record: &StringRecord| {
+            sheet::check_width(record, header.len())?;
+            let cells = headings.iter().zip(record.iter().map(str::trim));
+            let cells = cells.filter(|(_, text)| !text.is_empty()).map(|(&(name, kind), text)| {
+                (name, Value::Cell { text, kind, has_decimal_comma: delimiter != b',' })
+            });
+            self.invocation(Fields(cells.collect()))
+        };
+        // Sorting a sheet may move rows above its header.
+        let is_title = |it: &StringRecord| filled(it) < header.len().min(2) && row(it).is_err();
+        if let Some(stray) = records[..at].iter().find(|it| !is_title(it)) {
+            bail!("line {}: a row stands above the header", sheet::line(stray));
+        }
+        // Files that were joined repeat their header.
+        let rows = records[at..].iter().filter(|it| filled(it) > 0 && *it != header);
+        Ok(rows.map(|record| (sheet::line(record), row(record))).collect())
     }
 
     fn invocation(&self, mut fields: Fields) -> anyhow::Result<Invocation> {
@@ -140,8 +144,15 @@ impl Reader {
             Some(_) => bail!("`body` is the whole input, so `{}` has no place", fields.0[0].0),
             None => fields.into_object(input)?,
         };
-        Ok(Invocation::from_json(entity, &handler, key.trim_matches(' '), body.as_bytes())?)
+        Ok(Invocation::from_json(entity, &handler, &key, body.as_bytes())?)
     }
+}
+
+/// Rows that agree in this are repeats of one invocation.
+fn identity(invocation: &Invocation) -> (Entity, Box<str>) {
+    let request = invocation.request();
+    let key = request.idempotency_key().unwrap_or_default();
+    (request.entity().clone(), portable_key(key).unwrap_or(key).into())
 }
 
 /// A column's name, and the type that follows it as in `amount:number`.
@@ -167,8 +178,14 @@ impl Fields<'_> {
                 );
                 json.into()
             }
-            Some((_, Value::Cell { text, .. })) => {
-                check_not_rounded(text).with_context(|| format!("`{name}` is {text:?}"))?;
+            Some((_, Value::Cell { text, kind, .. })) => {
+                check_not_spoilt(text).with_context(|| format!("`{name}` is {text:?}"))?;
+                // Once it has been rewritten, nothing shows that the row has run already.
+                ensure!(
+                    name == "body" || kind == Some(Kind::Text) || !is_reformatted(text),
+                    "`{name}` is {text:?}, which a spreadsheet rewrites as a number or a date, so that the row \
+                     would run again: if no spreadsheet will save this file, name the column `{name}:text`"
+                );
                 text.into()
             }
         }))
@@ -226,7 +243,7 @@ impl Fields<'_> {
 mod tests {
     use super::*;
 
-    const PAYROLL: &str = "key,to,amount\nmay-1,007,9007199254740993\nmay-2,\"Zoë, Jr\",5\n";
+    const PAYROLL: &str = "key,to,amount\npay-1,007,9007199254740993\npay-2,\"Zoë, Jr\",5\n";
 
     fn parse(text: &str) -> Result<Vec<Invocation>, String> {
         let kinds = [("to".into(), Kind::Text), ("amount".into(), Kind::Integer)].into();
@@ -245,7 +262,7 @@ mod tests {
     fn a_file_makes_the_same_requests_however_it_is_saved() {
         let bodies =
             [r#"{"to":"007","amount":9007199254740993}"#, r#"{"to":"Zoë, Jr","amount":5}"#];
-        let expected = Vec::from_iter(["may-1", "may-2"].iter().zip(bodies).map(|(key, body)| {
+        let expected = Vec::from_iter(["pay-1", "pay-2"].iter().zip(bodies).map(|(key, body)| {
             Invocation::from_json("account/acme".parse().unwrap(), "transfer", key, body.as_bytes())
                 .unwrap()
         }));
@@ -254,26 +271,41 @@ mod tests {
             PAYROLL,
             &PAYROLL.replace('\n', "\r\n\r\n"),
             &PAYROLL.replace('\n', "\r"),
-            &PAYROLL.replace("may-2", "key,to,amount\n,,\nmay-2"),
-            "Payroll;;;;\n\nAmount; To ;KEY;Name;\n9 007 199 254 740 993;007;may-1;Bond;\n5;Zoë, Jr; may-2;;",
-            &format!("{{\"key\":\"may-1\",\"body\":{}}}\r\n\n{stored}", bodies[0]),
-            &format!("{{\"key\":\"may-1\",{}\n{stored}", &bodies[0][1..]),
+            &PAYROLL.replace("pay-2", "key,to,amount\n,,\npay-2"),
+            &PAYROLL.replace("pay-2", "\u{feff}key,to,amount\n\u{feff}pay-2"),
+            "key;to;amount;name\npay-1;007;9007199254740993;\npay-2;Zoë, Jr;5;car, key",
+            "Payroll;;;;\n\nAmount; To ;KEY;Name;\n9 007 199 254 740 993;007;pay-1;Bond;\n5;Zoë, Jr; pay-2;;",
+            &format!("{{\"key\":\"pay-1\",\"body\":{}}}\r\n\n{stored}", bodies[0]),
+            &format!("{{\"key\":\"pay-1\",{}\n{stored}", &bodies[0][1..]),
         ] {
             assert_eq!(parse(text).as_ref(), Ok(&expected), "{text}");
+        }
+    }
+
+    /// Release 0.1 stored a key with the spaces round it, and only that spelling finds its outcome.
+    #[test]
+    fn a_key_that_is_given_as_text_is_sent_as_it_is() {
+        for (text, key) in
+            [(r#"{"key":"k  ","amount":1}"#, "k  "), ("key:text,amount\n007,1", "007")]
+        {
+            assert_eq!(parse(text).unwrap()[0].request().idempotency_key(), Some(key));
         }
     }
 
     #[test]
     fn a_bad_row_refuses_the_file_and_names_its_line() {
         for (row, cause) in [
-            ("may-1,bob,1", "line 2 has the same entity and key"),
+            ("pay-1,bob,1", "line 2 has the same entity and key"),
             (",Total,14", "`key` is missing"),
-            ("may-3,bob,", "`amount` is missing"),
-            ("may-3,bob,12.50", "`amount` is \"12.50\": the handler takes a whole number"),
-            ("may-3,bob,1,250", "it has more cells"),
+            ("pay-3,bob,", "`amount` is missing"),
+            ("pay-3,bob,12.50", "`amount` is \"12.50\": the handler takes a whole number"),
+            ("pay-3,bob,1,250", "it has more cells"),
             ("2.02705E+11,bob,1", "`key` is \"2.02705E+11\": a spreadsheet"),
-            ("may-3,\"bob,1\nmay-4,eve\",1", "a cell runs on"),
-            ("may-3,bob,\"1", "a cell runs on"),
+            ("0003,bob,1", "`key` is \"0003\", which a spreadsheet rewrites"),
+            ("#REF!,bob,1", "`key` is \"#REF!\": a spreadsheet"),
+            ("pay-3,#N/A,1", "`to` is \"#N/A\": a spreadsheet"),
+            ("pay-3,\"bob,1\npay-4,eve\",1", "a cell runs on"),
+            ("pay-3,bob,\"1", "a cell runs on"),
         ] {
             for end in ["\n", "\r\n"] {
                 let error = parse(&format!("{PAYROLL}\n{row}").replace('\n', end)).unwrap_err();
@@ -285,6 +317,13 @@ mod tests {
             ("key,amount,Amount\nk,1,2", "line 2: `amount` is given twice"),
             ("key,entity,amount\nk,account/eve,1", "line 2: `entity` is \"account/eve\""),
             ("j,2\nkey,amount\nk,1", "line 1: a row stands above"),
+            ("j,2,\nkey,amount,name\nk,1,Kim", "line 1: a row stands above"),
+            ("j,2.5,\nkey,amount,name\nk,1,Kim", "line 1: a row stands above"),
+            ("j\nkey\nk", "line 1: a row stands above"),
+            (
+                "{\"key\":\"k\",\"amount\":1}\n{\"key\":\"k \",\"amount\":1}",
+                "line 2: line 1 has the same",
+            ),
             (r#"{"key":"k","amount":12.5}"#, "line 1: `amount` is 12.5"),
             (r#"{"key":null,"amount":1}"#, "line 1: `key` is null"),
             (r#"{"key":"k","amount":1,"amount":2}"#, "line 1: expected one JSON object"),
