@@ -78,6 +78,19 @@ The last row shows the price of the spacing. Slow calls are still hedged to ever
 
 Python's calls share timers in ticks of 5 ms, and check their names once. TypeScript finds a result's text with a loop in place of a regular expression. None of these was timed by itself.
 
+### Lasting overload
+
+The lobby had also shed load, and at first nothing replaced that. With one queue in order of arrival, a backlog grows until each call leaves just before its deadline, and then none commits.
+A TypeScript client with a timeout of 2 s was offered 250 calls of 10 KB a second, over a link that carries 125.
+
+| Order | Commits in each second |
+| --- | --- |
+| Oldest first | 105, 126, 112, 108, and then 0 for the other ten |
+| Newest first while the oldest has used half its timeout | 99 to 140 in all twelve |
+
+That is adaptive LIFO. It needs no estimate of the pace, which is what the lobby got wrong, and a burst whose calls share a deadline loses nothing by it.
+Its price is that the excess stays in memory until it times out. With the caller's processor as the limit, Python committed about 1,300 a second before and 4,400 after, in one run each.
+
 ## Files
 
 `invoke --file` uses the Rust client, which checks proofs itself. It ran 100,000 transfers from one account in 3.7 s.
@@ -89,3 +102,12 @@ Python's calls share timers in ticks of 5 ms, and check their names once. TypeSc
 
 Of 82 variants of two small files, as spreadsheets and people save them, 35 gave the same requests and none was misread. Ten had other content, and the rest were refused. These showed that a JSON line with
 `12.5` or `"N/A"` for a whole number got as far as the cluster, so such lines are now checked first too. Text is not normalized: `Zoë` with a combining mark is another key, as everywhere in Twinrun.
+
+Later tests did find files that were misread:
+
+| File | What happened | Now |
+| --- | --- | --- |
+| Sorted together with its header, with an optional cell left empty | The rows above the header passed for a title, and the exit status was 0. | A title has one cell, and is no valid row. |
+| Semicolons, with `car, key` in the last row | That row passed for a header with commas, and none ran. | The first line that can be a header decides the delimiter. |
+| The key `0001`, and then `1`, as a spreadsheet saves it | It paid twice. | The second file shows no damage, so the first is refused. |
+| Two files joined, the second with a byte order mark | The mark became part of a key, which paid twice. | It is dropped at the start of any line. |

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 import httpx
@@ -217,3 +218,34 @@ def test_large_calls_are_not_sent_again_while_a_slow_link_still_carries_them() -
             assert {type(it) for it in await ended} == {twinrun.Declined}
 
     asyncio.run(upload())
+
+
+@pytest.mark.parametrize(("waited", "next_key"), [(400, "3"), (600, "39")])
+def test_a_backlog_is_sent_in_order_unless_its_oldest_call_is_late(
+    monkeypatch: pytest.MonkeyPatch, waited: int, next_key: str
+) -> None:
+    async def upload() -> list[str]:
+        keys, gate = list[str](), asyncio.Event()
+        async with behind_a_gate(keys, gate) as url, AsyncClient(url, TOKEN) as client:
+
+            async def pay(key: object, timeout: float = 1000) -> object:
+                body = "x" * 100_000
+                return await client.invoke("till/a", "pay", body, key=f"{key}", timeout=timeout)
+
+            ended = asyncio.gather(*map(pay, range(40)), return_exceptions=True)
+            while len(keys) < 3:
+                await asyncio.sleep(0.01)
+            with pytest.raises(twinrun.Unavailable, match="started nothing"):
+                await pay("hasty", timeout=0.1)
+            # From here on the link carries one call at a time, so they arrive in order.
+            monkeypatch.setattr("twinrun._outbox.UNRECEIVED_BYTES", 1)
+            monkeypatch.setattr("twinrun._call.monotonic", lambda: time.monotonic() + waited)
+            gate.set()
+            assert {type(it) for it in await ended} == {twinrun.Declined}
+        return keys
+
+    # No attempt is hedged or given up.
+    for name in ("SILENCE_S", "LATEST_HEDGE_S", "WAIT_S"):
+        monkeypatch.setattr(f"twinrun._call.{name}", 200)
+    keys = asyncio.run(upload())
+    assert (keys[3], len(keys)) == (next_key, 40)

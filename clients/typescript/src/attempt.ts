@@ -15,6 +15,8 @@ export interface Failure {
 export type Ending = { answer: Answer } | Failure;
 
 export interface Owner {
+  /** Whether half of its time has passed. */
+  isLate(now: number): boolean;
   /** Gives the milliseconds for which the keeper may hold the request. */
   noteDeparture(attempt: Attempt, now: number): number;
   noteEnding(attempt: Attempt, ending: Ending): void;

@@ -64,6 +64,10 @@ export class Call implements Owner {
     throw new Unavailable(`${this.#mayHaveRun > 0 ? 'the outcome is unknown' : 'this call started nothing'}: ${causes}`);
   }
 
+  isLate(now: number): boolean {
+    return this.#deadline - now < this.timeoutMs / 2;
+  }
+
   noteDeparture(attempt: Attempt, now: number): number {
     // The keeper's wait ends before the deadline, so that it can still say what it knows. A poll
     // leaves time for polls of other keepers.
@@ -178,7 +182,8 @@ export class Call implements Owner {
     clearTimeout(this.#timer);
     for (let attempt; (attempt = this.#open.shift()); ) {
       attempt.withdraw();
-      if (!this.#failures?.has(attempt.keeper)) this.#record(attempt.keeper, { why: 'no answer in time', mayHaveRun: true });
+      const why = attempt.isQueued ? 'it was still waiting for its turn to be sent' : 'no answer in time';
+      this.#record(attempt.keeper, { why, ...this.#failures?.get(attempt.keeper), mayHaveRun: !attempt.isQueued });
     }
     this.#onEnd?.();
   }

@@ -67,17 +67,29 @@ export class Outbox {
     }
   }
 
-  #sendBatch(now: number): void {
+  /**
+   * Oldest first, and newest first while the oldest is late (adaptive LIFO).
+   * Under lasting overload, each call would otherwise leave just in time to miss its deadline.
+   */
+  #takeBatch(now: number): { attempts: Attempt[]; size: number } {
+    const oldest = this.#queue.findIndex((it) => it.owner);
+    for (const ended of this.#queue.splice(0, oldest)) this.#queuedSize -= sizeOf(ended);
+    const isLate = this.#queue[0]?.owner?.isLate(now);
     const attempts: Attempt[] = [];
     let [size, taken] = [0, 0];
-    for (let attempt; size < BATCH_SIZE && (attempt = this.#queue[taken]); taken++) {
+    for (let attempt; size < BATCH_SIZE && (attempt = this.#queue.at(isLate ? -1 - taken : taken)); taken++) {
       this.#queuedSize -= sizeOf(attempt);
       if (!attempt.owner) continue;
       attempt.depart(now);
       attempts.push(attempt);
       size += sizeOf(attempt);
     }
-    this.#queue = this.#queue.slice(taken);
+    this.#queue.splice(isLate ? -taken : 0, taken);
+    return { attempts, size };
+  }
+
+  #sendBatch(now: number): void {
+    const { attempts, size } = this.#takeBatch(now);
     if (attempts.length === 0) return;
     const plain = attempts.length === 1 && size <= PLAIN_SIZE ? attempts[0]?.operation : undefined;
     let unreceived = plain ? 0 : size;

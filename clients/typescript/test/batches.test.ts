@@ -106,3 +106,23 @@ test('large calls are not sent again while a slow link still carries them', asyn
   while (sent().length < 6) await sleep(50);
   assert.ok(new Set(sent()).size === sent().length && sent().length < 150);
 });
+
+for (const [waitedMs, nextKey] of [[400_000, '3'], [600_000, '39']] as const) {
+  test(`a backlog is sent in order unless its oldest call is late: ${nextKey} is next`, async (t) => {
+    // Time passes only as the test says.
+    let now = 0;
+    t.mock.method(performance, 'now', () => now);
+    const [keeper, ending] = [await holding(t), new AbortController()];
+    t.after(() => ending.abort());
+    const slow = new Client(keeper.url, token);
+    const pay = (key: string, timeoutMs: number) => slow.invoke('till/a', 'pay', 'x'.repeat(100_000), { key, timeoutMs, signal: ending.signal });
+    for (let number = 0; number < 40; number++) pay(`${number}`, 1_000_000).catch(() => null);
+    while (keeper.keys.length < 3) await sleep(10);
+    const hasty = pay('hasty', 10);
+    now = waitedMs;
+    await assert.rejects(hasty, /started nothing/);
+    keeper.answers[0]?.flushHeaders();
+    while (keeper.keys.length < 4) await sleep(10);
+    assert.equal(keeper.keys[3], nextKey);
+  });
+}

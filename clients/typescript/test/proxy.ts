@@ -47,12 +47,13 @@ export const answerWith = (body: string, status = 200): Fault => ({ headers }) =
 
 /** Stands in for a keeper at which only some calls of batches end. Without `ends`, it does not even confirm that a batch has come. */
 export async function holding(t: TestContext, ends?: (key: string) => boolean) {
-  const keeper = { url: '', requests: 0, keys: [] as string[] };
+  const keeper = { url: '', requests: 0, keys: [] as string[], answers: [] as http.ServerResponse[] };
   const serve = async (incoming: http.IncomingMessage, outgoing: http.ServerResponse) => {
     keeper.requests += 1;
     if (incoming.url !== '/v1/batch') return;
     const keys = (await buffer(incoming)).toString().trim().split('\n').map((call) => (JSON.parse(call) as { key: string }).key);
     keeper.keys.push(...keys);
+    keeper.answers.push(outgoing);
     if (ends) outgoing.flushHeaders();
     for (const [index, key] of keys.entries()) {
       const line = `{"line":${index + 1},"status":200,"answer":{"result":1}`;

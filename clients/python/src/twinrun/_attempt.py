@@ -19,9 +19,13 @@ class Failure:
 
 
 NO_ANSWER = Failure("no answer in time", may_have_run=True)
+NOT_SENT = Failure("it was still waiting for its turn to be sent", may_have_run=False)
 
 
 class Owner(Protocol):
+    def is_late(self) -> bool:
+        """Whether half of its time has passed."""
+
     def note_departure(self, attempt: "Attempt", now: float) -> float:
         """Gives the seconds for which the keeper may hold the request."""
 

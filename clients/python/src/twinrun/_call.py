@@ -7,7 +7,7 @@ from collections.abc import Callable
 from time import monotonic
 from typing import Generic
 
-from ._attempt import NO_ANSWER, Attempt, Failure
+from ._attempt import NO_ANSWER, NOT_SENT, Attempt, Failure
 from ._errors import Misconfigured, Unavailable
 from ._keeper import Keeper
 from ._keepers import Keepers
@@ -78,6 +78,9 @@ class Call(Generic[T]):
             raise Misconfigured(f"no URL leads to a keeper that is trusted: {causes}")
         outcome = "the outcome is unknown" if self._may_have_run else "this call started nothing"
         raise Unavailable(f"{outcome}: {causes}")
+
+    def is_late(self) -> bool:
+        return self._deadline - monotonic() < self._timeout / 2
 
     def note_departure(self, attempt: Attempt, now: float) -> float:
         # The keeper's wait ends before the deadline, so that it can still say what it knows. A
@@ -198,6 +201,8 @@ class Call(Generic[T]):
 
     def _end(self) -> None:
         for attempt in self._open:
-            self._failures.setdefault(attempt.keeper, NO_ANSWER)
+            is_queued = attempt.wait is None
+            self._may_have_run -= is_queued
+            self._failures.setdefault(attempt.keeper, NOT_SENT if is_queued else NO_ANSWER)
         self.stop()
         self._on_end()

@@ -74,9 +74,17 @@ class Outbox:
                 self._pool.start(self._send_counted(attempts, batch_bytes))
 
     def _take_batch(self) -> tuple[list[Attempt], int]:
+        """Oldest first, and newest first while the oldest is late (adaptive LIFO).
+
+        Under lasting overload, each call would otherwise leave just in time to miss its deadline.
+        """
+        oldest = None
+        while self._queue and (oldest := self._queue[0][0].owner) is None:
+            self._queued_bytes -= self._queue.popleft()[1]
+        take = self._queue.pop if oldest and oldest.is_late() else self._queue.popleft
         attempts, total = [], 0
         while self._queue and total < BATCH_BYTES:
-            attempt, size = self._queue.popleft()
+            attempt, size = take()
             self._queued_bytes -= size
             if attempt.owner is not None:
                 attempts.append(attempt)
