@@ -67,6 +67,7 @@ Each file is named after its symptom.
 - [Conditional requests, without entity tags](design/http-conditions.md)
 - [HTTP at the peak](design/http.md)
 - [Batches over HTTP, in the clients and from files](design/batches.md)
+- [HTTP/2 lookups against real servers](design/http2-against-real-servers.md)
 - [Bounding the memory for IDs](design/id-cache.md)
 - [Where a keeper's time goes](design/keeper-speed.md)
 - [What a leader spends on a commit](design/leader-speed.md)

@@ -33,7 +33,13 @@ async fn serve(tls: Option<TlsAcceptor>) -> String {
             let (stream, _) = listener.accept().await.unwrap();
             stream.set_nodelay(true).unwrap();
             match &tls {
-                Some(tls) => tokio::spawn(converse(tls.accept(stream).await.unwrap(), "none")),
+                Some(tls) => {
+                    let stream = tls.accept(stream).await.unwrap();
+                    match stream.get_ref().1.alpn_protocol() {
+                        Some(_) => tokio::spawn(multiplex(stream)),
+                        None => tokio::spawn(converse(stream, "none")),
+                    }
+                }
                 None => tokio::spawn(converse(stream, "h2, h2c")),
             };
         }
@@ -48,6 +54,10 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, upgrade: &'static
         let answer = service_fn(|_| std::future::ready(Ok::<_, Infallible>(old.clone())));
         return drop(http1::Builder::new().serve_connection(TokioIo::new(stream), answer).await);
     }
+    multiplex(stream).await;
+}
+
+async fn multiplex(stream: impl AsyncRead + AsyncWrite + Unpin) {
     let handshake = h2::server::Builder::new().max_concurrent_streams(STREAMS).handshake(stream);
     let mut connection = handshake.await.unwrap();
     while let Some(Ok((request, caller))) = connection.accept().await {
@@ -64,6 +74,10 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, upgrade: &'static
 async fn respond(mut request: Request<RecvStream>, mut caller: SendResponse<Bytes>) {
     let body = match request.uri().path() {
         "/refuse" => return caller.send_reset(Reason::REFUSED_STREAM),
+        "/malformed" => {
+            let head = Response::builder().header("content-length", "none").body(()).unwrap();
+            return drop(caller.send_response(head, true));
+        }
         "/fail" => return caller.send_reset(Reason::INTERNAL_ERROR),
         "/bytes" => "x".repeat(request.uri().query().unwrap().parse().unwrap()),
         "/echo" => {
@@ -101,18 +115,46 @@ async fn plain() -> Http {
 async fn over_tls_a_lookup_keeps_its_host_credentials_body_and_digest() {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let authority = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&authority, identity.cert.pem()).unwrap();
+    std::fs::write(&authority, identity.cert.pem() + &identity.signing_key.serialize_pem())
+        .unwrap();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(identity.cert.der().clone()).unwrap();
+    let verifier = rustls::server::WebPkiClientVerifier::builder(roots.into()).build().unwrap();
     let (chain, key) = (vec![identity.cert.der().clone()], identity.signing_key.into());
-    let config = rustls::ServerConfig::builder().with_no_client_auth();
+    let config = rustls::ServerConfig::builder().with_client_cert_verifier(verifier);
     let mut config = config.with_single_cert(chain, key).unwrap();
     config.alpn_protocols = vec![b"h2".into()];
+    // So the first that the client hears of its certificate is the server's settings.
+    config.send_tls13_tickets = 0;
     let url = serve(Some(Arc::new(config).into())).await;
     let http = Http::trusting(&url, authority.path()).unwrap().header("host", "risk.test").unwrap();
+    let http = http.client_certificate(authority.path(), authority.path()).unwrap();
     let http = multiplexing(http.header("authorization", "secret").unwrap()).await;
 
     let answer = http.call(HttpRequest::post("/echo?a=1").json(&5), &Call::lookup()).await.unwrap();
     assert_eq!(answer.body, r#"https://risk.test/echo?a=1 Ok("secret") b"5""#);
     assert_eq!(answer.header("content-digest"), Some("late"));
+}
+
+#[tokio::test]
+async fn a_header_has_the_value_that_it_has_over_http1() {
+    let request = HttpRequest::post("/echo").json(&5).header("authorization", " a b\t");
+    for http in [plain().await, plain().await.header("authorization", "a b ").unwrap()] {
+        let answer = http.call(request.clone(), &Call::lookup()).await.unwrap();
+        assert!(answer.body.ends_with(br#"Ok("a b") b"5""#), "{:?}", answer.body);
+    }
+}
+
+#[tokio::test]
+async fn a_malformed_answer_ends_the_use_of_http2_and_fails_no_lookup() {
+    let http = plain().await;
+    let (malformed, sound) = tokio::join!(get(&http, "/malformed"), get(&http, "/"));
+    assert_eq!([malformed.unwrap().body, sound.unwrap().body], ["old", "new"]);
+    // This outlasts the pause before a connection is replaced.
+    for _ in 0..15 {
+        assert_eq!(get(&http, "/").await.unwrap().body, "old");
+        sleep(Duration::from_millis(100)).await;
+    }
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
+use hyper::header::{self, HeaderMap, HeaderName, HeaderValue, InvalidHeaderValue};
 use hyper::http::response::Parts;
 use hyper::{Method, Request};
 use twinrun_handler::Wire;
@@ -20,6 +20,12 @@ const USER_AGENT: &str = concat!("twinrun/", env!("CARGO_PKG_VERSION"));
 /// These decide where a message ends and what becomes of its connection, so they are hyper's.
 const FRAMING: [&str; 6] =
     ["connection", "content-length", "expect", "keep-alive", "transfer-encoding", "upgrade"];
+
+/// White space round a value is no part of it (RFC 9110, section 5.5). An HTTP/1.1 server strips it,
+/// but an HTTP/2 server may keep it, or drop the whole header.
+pub fn header_value(text: &str) -> Result<HeaderValue, InvalidHeaderValue> {
+    text.trim_matches([' ', '\t']).try_into()
+}
 
 pub fn outgoing(
     request: &HttpRequest,
@@ -46,7 +52,7 @@ pub fn outgoing(
     for (name, value) in &request.headers {
         let name = HeaderName::from_bytes(name.as_bytes())?;
         anyhow::ensure!(!FRAMING.contains(&name.as_str()), "a handler may not set {name}");
-        headers.try_append(name, value.try_into()?)?;
+        headers.try_append(name, header_value(value)?)?;
     }
     for (name, value) in service_headers {
         headers.try_insert(name, value.clone())?;
@@ -82,8 +88,8 @@ pub fn answer(head: &Parts, body: Bytes, trailers: Option<&HeaderMap>) -> HttpRe
     HttpResponse { status: head.status.as_u16(), headers, body }
 }
 
-/// A server may name the protocols that it supports in any answer (RFC 9110, section 7.8). Proxies
-/// drop that header, so it speaks of the very server at the other end of the socket.
+/// A server may name the protocols that it supports in any answer (RFC 9110, section 7.8). A proxy
+/// may pass that header on, so it is only a reason to try.
 pub fn offers_http2(head: &Parts) -> bool {
     let lists = head.headers.get_all(header::UPGRADE).iter().flat_map(HeaderValue::to_str);
     lists.flat_map(|list| list.split(',')).any(|protocol| protocol.trim() == "h2c")

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hyper::Uri;
-use hyper::header::{HOST, HeaderMap, HeaderName, HeaderValue};
+use hyper::header::{HOST, HeaderMap, HeaderName};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use twinrun_handler::http::{HttpRequest, HttpResponse};
@@ -124,7 +124,7 @@ impl Http {
         if matches!(name.as_str(), "content-length" | "transfer-encoding") {
             return Err(bad(format_args!("{name} depends on each request's body, so remove it")));
         }
-        let mut value = HeaderValue::try_from(value)
+        let mut value = message::header_value(value)
             .map_err(|_| bad(format_args!("the value of {name} holds a control character")))?;
         value.set_sensitive(true);
         self.headers.insert(name, value);

@@ -41,7 +41,11 @@ const STREAM_WINDOW: u32 = 2 * BODY_BYTES as u32;
 const CONNECTION_WINDOW: u32 = 8 * STREAM_WINDOW;
 
 #[derive(Default)]
-pub struct Multiplexer(ThreadLocal<Arc<Mutex<Local>>>);
+pub struct Multiplexer {
+    threads: ThreadLocal<Arc<Mutex<Local>>>,
+    /// Set for good once the server has broken the protocol, as nginx does by passing on `Upgrade`.
+    is_given_up: AtomicBool,
+}
 
 #[derive(Default)]
 struct Local {
@@ -66,7 +70,8 @@ struct Health {
 }
 
 /// A lookup that has been sent.
-pub struct Stream {
+pub struct Stream<'a> {
+    multiplexer: &'a Multiplexer,
     response: ResponseFuture,
     health: Arc<Health>,
     answers_before: u64,
@@ -74,11 +79,12 @@ pub struct Stream {
 
 impl Multiplexer {
     /// Gives `None` if the request has not been sent, and so must go over HTTP/1.1.
-    pub fn send(&self, request: impl FnOnce() -> Option<Outgoing>) -> Option<Stream> {
-        let Local { connection, .. } = &mut *self.0.get()?.lock();
+    pub fn send(&self, request: impl FnOnce() -> Option<Outgoing>) -> Option<Stream<'_>> {
+        let Local { connection, .. } = &mut *self.threads.get()?.lock();
         let Multiplexed { sender, origin, health, progress } = connection.as_mut()?;
         let readiness = sender.poll_ready(&mut Context::from_waker(Waker::noop()));
-        if matches!(readiness, Poll::Ready(Err(_))) || health.is_suspect.load(Relaxed) {
+        let is_unfit = health.is_suspect.load(Relaxed) || self.is_given_up.load(Relaxed);
+        if is_unfit || matches!(readiness, Poll::Ready(Err(_))) {
             *connection = None;
             return None;
         }
@@ -105,14 +111,17 @@ impl Multiplexer {
             let _ = sending.send_data(body, true);
         }
         let answers_before = health.answers.load(Relaxed);
-        Some(Stream { response, health: health.clone(), answers_before })
+        Some(Stream { multiplexer: self, response, health: health.clone(), answers_before })
     }
 
     /// Starts to open this thread's connection, unless it has one or has tried lately.
     pub fn open(&self, endpoint: &Arc<Endpoint>, host: &[u8]) {
-        let shared = self.0.get_or_default();
+        let shared = self.threads.get_or_default();
         let (mut local, now) = (shared.lock(), Instant::now());
-        if local.connection.is_some() || local.next_attempt > Some(now) {
+        if local.connection.is_some()
+            || local.next_attempt > Some(now)
+            || self.is_given_up.load(Relaxed)
+        {
             return;
         }
         local.next_attempt = Some(now + RETRY_AFTER);
@@ -151,6 +160,8 @@ async fn drive(
         .initial_connection_window_size(CONNECTION_WINDOW)
         .max_header_list_size(HEAD_BYTES as u32)
         .header_table_size(HEAD_BYTES as u32)
+        // Late answers to lookups that have timed out would count as the server's errors.
+        .max_local_error_reset_streams(None)
         .handshake(stream)
         .await?;
     // A server sends its settings before any pong. So it does speak HTTP/2, and its limits are known.
@@ -181,12 +192,19 @@ async fn close_when_idle(local: &Weak<Mutex<Local>>, health: Weak<Health>) {
     }
 }
 
-impl Stream {
-    /// Gives `None` if the server says that it has not processed the request (RFC 9113, section 8.7).
+impl Stream<'_> {
+    /// Gives `None` if the server says that it has not processed the request (RFC 9113, section 8.7),
+    /// or if its answer is not valid HTTP/2. Its owner never asked for that protocol, so no lookup may fail by it.
     pub async fn answer(mut self) -> Option<Result<HttpResponse, Failure>> {
         let (head, body) = match (&mut self.response).await {
             Ok(response) => response.into_parts(),
             Err(error) if is_unprocessed(&error) => return None,
+            Err(error) if error.is_library() => {
+                if !self.multiplexer.is_given_up.swap(true, Relaxed) {
+                    tracing::warn!(%error, "a service's HTTP/2 is not valid, so its lookups go over HTTP/1.1");
+                }
+                return None;
+            }
             Err(error) => return Some(Err(message::broken(error.into()))),
         };
         self.health.answers.fetch_add(1, Relaxed);
@@ -194,7 +212,7 @@ impl Stream {
     }
 }
 
-impl Drop for Stream {
+impl Drop for Stream<'_> {
     /// If nothing has been answered in all of this lookup's time, the server may be gone.
     fn drop(&mut self) {
         if self.health.answers.load(Relaxed) == self.answers_before {

@@ -122,20 +122,16 @@ impl Tls {
         Ok(())
     }
 
-    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        stream: S,
-    ) -> io::Result<TlsStream<S>> {
-        self.connect_offering(stream, Vec::new()).await
-    }
-
-    /// Fails unless the server chooses HTTP/2.
+    /// Fails unless the server chooses HTTP/2. Such a server speaks first, so its settings show that it
+    /// has accepted the client.
     pub async fn connect_for_http2<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: S,
     ) -> io::Result<TlsStream<S>> {
         // A server that is offered nothing that it speaks fails the handshake, and logs an error.
-        let stream = self.connect_offering(stream, vec![b"h2".into(), b"http/1.1".into()]).await?;
+        let protocols = vec![b"h2".into(), b"http/1.1".into()];
+        let connector = TlsConnector::from(self.settings.lock().config.clone());
+        let stream = connector.with_alpn(protocols).connect(self.name.clone(), stream).await?;
         match stream.get_ref().1.alpn_protocol() {
             Some(b"h2") => Ok(stream),
             _ => Err(io::Error::other("the server does not offer HTTP/2")),
@@ -145,14 +141,13 @@ impl Tls {
     /// Under TLS 1.3 a client's handshake ends before the server has looked at its certificate. A
     /// request that was written then, to a server that hangs up, would have an unknown outcome. So
     /// this waits for a session ticket, which servers send once they have accepted the client.
-    async fn connect_offering<S: AsyncRead + AsyncWrite + Unpin>(
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: S,
-        protocols: Vec<Vec<u8>>,
     ) -> io::Result<TlsStream<S>> {
         let Settings { config, identity, .. } = self.settings.lock().clone();
         let (connector, began) = (TlsConnector::from(config), Instant::now());
-        let mut stream = connector.with_alpn(protocols).connect(self.name.clone(), stream).await?;
+        let mut stream = connector.connect(self.name.clone(), stream).await?;
         let is_early = stream.get_ref().1.protocol_version() == Some(ProtocolVersion::TLSv1_3);
         if is_early && identity.was_asked.load(Relaxed) {
             let verdict = poll_fn(|context| {
