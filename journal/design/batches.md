@@ -66,6 +66,8 @@ A call that is alone goes as a plain request, at once. A keeper sends a batch's 
 
 The TypeScript runs warmed up with 500 calls in flight, which leaves the new client's path for a request colder. Warmed up with one caller, a lone call took 929 to 1,155 µs before and 939 to 1,115 after,
 and Python's 922 to 1,257 and 748 to 1,109. Threads gain least, as each call still wakes one.
+With 4 in flight from the start, the two TypeScript clients ran side by side for seven periods of 6 s. In the last four a call took 240, 244, 276 and 219 µs before, and 220, 228, 256 and 208 after.
+The spacing cost 3 to 14% of their rate.
 
 | Python, one run each | Before | After |
 | --- | --- | --- |
