@@ -147,6 +147,18 @@ fn no_version_is_used_twice(cluster: &Cluster, disk: &Path) {
     }
 }
 
+/// A peer that has made its link itself keeps that one, so a second process would never hear from it.
+/// This way the second process takes over the links, which is the harder case.
+fn have_the_first_keeper_dial_its_peers(cluster: &mut Cluster) {
+    let peers = ["keeper-1", "keeper-2"];
+    peers.iter().for_each(|peer| cluster.signal(peer, Signal::STOP).unwrap());
+    cluster.restart("keeper-0").unwrap();
+    let first = Http::of(cluster.manifest(), "keeper-0");
+    eventually("its lanes have run", || first.get("/metrics").0 == 200);
+    peers.iter().for_each(|peer| cluster.signal(peer, Signal::CONT).unwrap());
+    cluster.wait_until_ready().unwrap();
+}
+
 #[test]
 fn a_replaced_keepers_old_machine_boots_again_and_changes_nothing() {
     let dir = tempfile::tempdir().unwrap();
@@ -155,6 +167,7 @@ fn a_replaced_keepers_old_machine_boots_again_and_changes_nothing() {
     fs::rename(data_dir(&cluster, "keeper-0"), &old_machine).unwrap();
     cluster.restart("keeper-0").unwrap();
     cluster.wait_until_ready().unwrap();
+    have_the_first_keeper_dial_its_peers(&mut cluster);
     no_version_is_used_twice(&cluster, &old_machine);
     let log = cluster.manifest().node("keeper-0").unwrap().log.with_extension("twin.log");
     assert!(fs::read_to_string(log).unwrap().contains("another disk has replaced this one"));
