@@ -116,6 +116,7 @@ Each file is named after its symptom.
 - [A node's surroundings](design/surroundings.md)
 - [The tail on one host](design/tail-latency.md)
 - [Runs of the simulator and of chaos](design/test-runs.md)
+- [The beat, and cores of their own](design/the-beat.md)
 - [Threads and batches](design/threads-and-batches.md)
 - [Threads and links](design/threads-and-links.md)
 - [Work that was set aside](design/work-set-aside.md)
