@@ -50,6 +50,18 @@ In the third pair the workers, which know nothing of the archive, also took 9% m
 - The first cut in a new SeaweedFS took 13 s, which looked like keepers competing. But `curl`'s second object there took 19 s too.
 - A copied disk has its original's timeline, so a keeper that opens one must not start its archiver.
 
+## What a second tester found
+
+On real processes, with a folder and a bank that never deduplicates.
+
+| Story | What happened | Now |
+| --- | --- | --- |
+| A timeline was replaced, its replacement paid, and the first was replaced again. | Nothing was listed, the first replacement ran on, and a retry paid twice. | Replacements are found by their salt, and their effects are listed. The restore is refused until they are fenced. It does not fence them itself, as one may be production. |
+| The archive was down, and one keeper restarted on an empty folder, as on a mount point with no volume. | It began an archive there, which released 12 payouts. A restore of the real one showed none. | The first cut needs a mark from most keepers. Asking the replicas whether they knew of an archive would have failed after a full stop. |
+| `--replaces` met a damaged base. | It fenced the running cluster, and then refused. | It replays before it fences, and again if cuts were added meanwhile. |
+| The heartbeat was damaged. | No keeper took over from a dead archiver. | A heartbeat that cannot be read counts as none. |
+| All disks were rolled back in place. | The shards used the same terms and indexes again, so the chain went on with another log. Effects went out, and the replay failed at the seam. | Open. A replica would have to confirm the last cut's digest, and not just its entry's ID. |
+
 ## What is left
 
 - A shard with no leader stops all cuts, and so all effects.

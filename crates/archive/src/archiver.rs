@@ -176,7 +176,12 @@ impl Task {
     }
 
     async fn take_turn(&mut self) -> anyhow::Result<()> {
-        if !self.is_its_turn().await? {
+        if self.last.is_none() {
+            let view = self.source.client.view();
+            let keepers: Vec<_> = view.with_role(Role::Keeper).map(|(id, _)| id).collect();
+            self.timeline.check_shared(self.keeper, &keepers).await?;
+        }
+        if !self.is_its_turn().await {
             return Ok(());
         }
         if !self.has_checked_storage {
@@ -195,18 +200,19 @@ impl Task {
         Ok(())
     }
 
-    async fn is_its_turn(&mut self) -> anyhow::Result<bool> {
+    async fn is_its_turn(&mut self) -> bool {
         let silence = match &self.last {
-            Some(last) if last.archiver == self.keeper => return Ok(true),
+            Some(last) if last.archiver == self.keeper => return true,
             Some(_) => self.settings.archive_cut_every + TAKE_OVER_AFTER,
             None => Duration::ZERO,
         };
         let view = self.source.client.view();
         let rank = view.with_role(Role::Keeper).filter(|(id, _)| *id < self.keeper).count();
         if self.progress_at.elapsed() < silence {
-            return Ok(false);
+            return false;
         }
-        let heartbeat = self.timeline.find(HEARTBEAT).await?;
+        // Nobody would replace a damaged heartbeat, and at worst two keepers now try for one cut.
+        let heartbeat = self.timeline.find(HEARTBEAT).await.unwrap_or_default();
         let number = self.last.as_ref().map(|it| it.number + 1);
         if let Some((cut, beat)) = heartbeat
             && Some(cut) == number
@@ -214,7 +220,7 @@ impl Task {
         {
             self.progress_at = Instant::now();
         }
-        Ok(self.progress_at.elapsed() >= silence + STAGGER * rank as u32)
+        self.progress_at.elapsed() >= silence + STAGGER * rank as u32
     }
 
     async fn next_cut(&self) -> anyhow::Result<Cut> {

@@ -6,6 +6,7 @@
 //! | `log/SHARD/FIRST-LAST-TERM` | The entries of one [`Segment`] |
 //! | `bases/CUT-ID/manifest` | A [`Base`] |
 //! | `bases/CUT-ID/SHARD/PART` | A [`BasePart`] |
+//! | `keepers/ID` | Nothing. That keeper reached this place before its first cut |
 //! | `heartbeat` | A slow cut's number, and one that changes while its log is being uploaded |
 //!
 //! Only the heartbeat is ever replaced. Names sort by age, and a cut needs nothing from before its
@@ -22,6 +23,7 @@ use twinrun_proto::timeline::Beginning;
 use twinrun_proto::{NodeId, ShardId, Timestamp};
 
 pub const CUTS: &str = "cuts";
+pub const KEEPERS: &str = "keepers";
 pub const HEARTBEAT: &str = "heartbeat";
 /// How many records, or folders of them, share a folder. S3 lists that many in one answer.
 pub const FAN_OUT: u64 = 1000;

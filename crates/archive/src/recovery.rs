@@ -7,6 +7,7 @@ use tokio::runtime::Runtime;
 use twinrun_backup::Backup;
 use twinrun_client::admin::rfc3339;
 use twinrun_keeper::image::{EffectRow, LaterEffect};
+use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::{Name, TimelineId, Timestamp};
 
 use crate::Location;
@@ -16,6 +17,8 @@ use crate::timeline::Timeline;
 
 /// After this many unreadable records in a row, it is the storage that is at fault.
 const SKIPPED_RECORDS: usize = 8;
+const CANNOT_LIST: &str =
+    "cannot list the effects after the cut, which `--ignore-later` does without";
 
 /// Whether this is an archive's address, or a folder with a timeline in it.
 pub fn is_archive(place: &Path) -> bool {
@@ -38,6 +41,8 @@ pub struct Recovery {
     until: Option<Timestamp>,
     target: Cut,
     last: Cut,
+    /// Other timelines that have carried on the same books since the cut, each with its last cut.
+    successors: Vec<(Timeline, Cut)>,
 }
 
 impl Recovery {
@@ -51,17 +56,60 @@ impl Recovery {
         let (timeline, last) =
             runtime.block_on(choose_timeline(Location::parse(place)?, timeline))?;
         let target = runtime.block_on(choose_cut(&timeline, &last, until))?;
-        Ok(Self { runtime, timeline, until, target, last })
+        Ok(Self { runtime, timeline, until, target, last, successors: Vec::new() })
     }
 
     pub fn cluster(&self) -> &Name {
         &self.target.manifest.cluster
     }
 
+    /// As [`Self::replay`], and stops the old cluster for good.
+    pub fn replace(
+        &mut self,
+        dir: &Path,
+        later: Later,
+    ) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
+        if later == Later::List {
+            self.successors = self.runtime.block_on(self.find_successors())?;
+        }
+        // A fence cannot be undone, so an archive that cannot be restored must be refused before it.
+        let (replayed, known) = (self.replay(dir, later)?, self.last.number);
+        self.fence()?;
+        if self.last.number == known {
+            return Ok(replayed);
+        }
+        drop(replayed);
+        std::fs::read_dir(dir)?.try_for_each(|file| std::fs::remove_file(file?.path()))?;
+        self.replay(dir, later)
+    }
+
+    /// A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.
+    async fn find_successors(&self) -> anyhow::Result<Vec<(Timeline, Cut)>> {
+        let mut found = timelines(&self.timeline.location, |id| id != self.timeline.id)
+            .await
+            .context(CANNOT_LIST)?;
+        found.retain(|(_, last)| {
+            matches!(last.beginning, Beginning::Restore { kind: RestoreKind::Replacement, .. })
+                && last.manifest.salt == self.target.manifest.salt
+                && last.time() > self.target.time()
+        });
+        for (timeline, last) in &found {
+            // It may be production, so only a command that names it may fence it.
+            ensure!(
+                matches!(timeline.find(&record_name(last.number + 1)).await?, Some(Record::Fence)),
+                "timeline {0} has carried on these books until {1}, and may still send effects; to \
+                 go back past it, first fence it by a restore with `--replaces --timeline {0}`",
+                timeline.id,
+                rfc3339(last.time())
+            );
+        }
+        Ok(found)
+    }
+
     /// Takes the timeline's next number, so that its cluster can archive nothing more, and so send no
     /// effect that the archive lacks. A second call, as for the next keeper, finds the same last cut.
-    pub fn fence(&mut self) -> anyhow::Result<()> {
-        let Self { runtime, timeline, until, target, last } = self;
+    fn fence(&mut self) -> anyhow::Result<()> {
+        let Self { runtime, timeline, until, target, last, .. } = self;
         runtime.block_on(async {
             loop {
                 let next = record_name(last.number + 1);
@@ -84,11 +132,7 @@ impl Recovery {
         let backup = replay.save(dir)?;
         let mut rows: Vec<_> = match later {
             Later::Ignore => Vec::new(),
-            Later::List => {
-                let cannot =
-                    "cannot list the effects after the cut, which `--ignore-later` does without";
-                self.later_effects(replay).context(cannot)?.into_values().collect()
-            }
+            Later::List => self.later_effects(replay).context(CANNOT_LIST)?.into_values().collect(),
         };
         rows.sort_by_key(|row| (row.issued, row.key));
         let marks = rows.iter().map(|row| LaterEffect {
@@ -101,17 +145,41 @@ impl Recovery {
     }
 
     fn later_effects(&self, mut replay: Replay) -> anyhow::Result<Effects> {
-        let (known, mut later, mut end) = (replay.effects()?, Effects::new(), self.last.clone());
-        while end.chain.first_cut > self.target.number {
-            // Nothing that was issued in a gap is sent before the next chain has a base.
-            if let Some(base) = end.chain.first_base {
-                later.extend(Replay::load(self.reader(), base)?.effects_through(end.number)?);
-            }
-            end = self.runtime.block_on(self.timeline.cut(end.chain.first_cut - 1))?;
+        let (known, mut later) = (replay.effects()?, Effects::new());
+        for (timeline, last) in &self.successors {
+            self.add_chains(&mut later, timeline, 0, last.number)?;
         }
-        later.extend(replay.effects_through(end.number)?);
+        let end =
+            self.add_chains(&mut later, &self.timeline, self.target.number, self.last.number)?;
+        later.extend(replay.effects_through(end)?);
         later.retain(|key, _| !known.contains_key(key));
         Ok(later)
+    }
+
+    /// Adds the effects up to the cut `end` of the chains that begin after the cut `after`. Returns the
+    /// last cut before those chains.
+    fn add_chains(
+        &self,
+        effects: &mut Effects,
+        timeline: &Timeline,
+        after: u64,
+        mut end: u64,
+    ) -> anyhow::Result<u64> {
+        while end > after {
+            let chain = self.runtime.block_on(timeline.cut(end))?.chain;
+            if chain.first_cut <= after {
+                break;
+            }
+            // Nothing that was issued in a gap is sent before the next chain has a base.
+            if let Some(base) = chain.first_base {
+                effects.extend(
+                    Replay::load(Reader { timeline, ..self.reader() }, base)?
+                        .effects_through(end)?,
+                );
+            }
+            end = chain.first_cut - 1;
+        }
+        Ok(end)
     }
 
     fn reader(&self) -> Reader<'_> {
@@ -123,17 +191,26 @@ fn timeline_named(name: &str) -> Option<TimelineId> {
     u64::from_str_radix(name, 16).ok().map(TimelineId).filter(|id| id.to_string() == name)
 }
 
+/// Those that have a cut, each with its last.
+async fn timelines(
+    location: &Location,
+    is_wanted: impl Fn(TimelineId) -> bool,
+) -> anyhow::Result<Vec<(Timeline, Cut)>> {
+    let (names, mut found) = (location.list("").await?, Vec::new());
+    for id in names.iter().filter_map(|name| timeline_named(name)).filter(|id| is_wanted(*id)) {
+        let timeline = Timeline { location: location.clone(), id };
+        found.extend(timeline.last_cut().await?.map(|cut| (timeline, cut)));
+    }
+    Ok(found)
+}
+
 /// With its last cut. It never guesses, as the newest timeline may be that of a staging copy.
 async fn choose_timeline(
     location: Location,
     wanted: Option<&str>,
 ) -> anyhow::Result<(Timeline, Cut)> {
-    let (mut names, mut found, shown) = (location.list("").await?, Vec::new(), location.show(""));
-    names.retain(|name| wanted.is_none_or(|it| it == name));
-    for id in names.iter().filter_map(|name| timeline_named(name)) {
-        let timeline = Timeline { location: location.clone(), id };
-        found.extend(timeline.last_cut().await?.map(|cut| (timeline, cut)));
-    }
+    let mut found = timelines(&location, |id| wanted.is_none_or(|it| it == id.to_string())).await?;
+    let shown = location.show("");
     if found.len() > 1 {
         found.sort_by_key(|(_, cut)| cut.time());
         let line = |(timeline, cut): &(Timeline, Cut)| {

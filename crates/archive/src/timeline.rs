@@ -7,10 +7,10 @@ use anyhow::{Context, bail, ensure};
 use object_store::PutMode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::{Seal, TimelineId, codec};
+use twinrun_proto::{NodeId, Seal, TimelineId, codec};
 
 use crate::Location;
-use crate::layout::{CUT_LEVELS, CUTS, Cut, FAN_OUT, HEARTBEAT, Record, record_name};
+use crate::layout::{CUT_LEVELS, CUTS, Cut, FAN_OUT, HEARTBEAT, KEEPERS, Record, record_name};
 
 const FORMAT: u32 = 1;
 
@@ -42,6 +42,21 @@ impl Timeline {
             !self.create(HEARTBEAT, &(0u64, 0u64)).await?,
             "the storage ignores `If-None-Match`, as it let {} be created twice",
             self.show(HEARTBEAT)
+        );
+        Ok(())
+    }
+
+    /// Records that `own` reaches this place, and fails until most of `keepers` have. A keeper whose
+    /// volume is not mounted sees an empty folder. Cuts there would release effects that no restore finds.
+    pub async fn check_shared(&self, own: NodeId, keepers: &[NodeId]) -> anyhow::Result<()> {
+        self.create(&format!("{KEEPERS}/{}", own.0), &()).await?;
+        let names = self.location.list(&self.path(KEEPERS)).await?;
+        let present = keepers.iter().filter(|it| names.contains(&it.0.to_string())).count();
+        ensure!(
+            present > keepers.len() / 2,
+            "{} has no cut, and only {present} of {} keepers have reached it; they must all share it",
+            self.show(""),
+            keepers.len()
         );
         Ok(())
     }

@@ -141,11 +141,11 @@ impl Point {
             Recovery::plan(&archive.to_string_lossy(), self.timeline.as_deref(), self.until)?;
         // A fence cannot be undone, so a mistake in the flags must be found before it.
         keeper.map(|it| it.check_fit(recovery.cluster())).transpose()?;
-        if kind == RestoreKind::Replacement {
-            recovery.fence()?;
-        }
         let later = if self.ignore_later { Later::Ignore } else { Later::List };
-        let (backup, rows) = recovery.replay(scratch, later)?;
+        let (backup, rows) = match kind {
+            RestoreKind::Replacement => recovery.replace(scratch, later)?,
+            RestoreKind::Copy => recovery.replay(scratch, later)?,
+        };
         let reports = rows.into_iter().map(LaterEffect::from);
         Ok((backup, (later == Later::List).then(|| reports.collect())))
     }

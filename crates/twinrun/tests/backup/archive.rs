@@ -156,6 +156,76 @@ fn a_restore_to_an_earlier_time_lists_what_came_later_and_never_sends_it_again()
 }
 
 #[test]
+fn a_timeline_that_is_replaced_twice_lists_what_its_first_replacement_paid() {
+    let (dir, archive, old) = start("24h");
+    old.fund("a", 100);
+    await_archive(&old);
+    drop(old);
+    let ids = || {
+        let id = |it: &PathBuf| it.file_name().unwrap().to_str().unwrap().to_owned();
+        Vec::from_iter(sorted_files(&archive).iter().map(id))
+    };
+    let replace = |id: &str, folder: &str| {
+        restore(&archive, &dir.path().join(folder), &["--replaces", "--timeline", id])
+    };
+    let original = ids().remove(0);
+    replace(&original, "first").unwrap();
+    let first = Site::start(&dir.path().join("first"), archived(&archive, "24h"));
+    first.run("service resume *");
+    await_archive(&first);
+    first.invoke("account/a payout", "between", payout(1));
+    eventually("it is paid", || first.payouts() == 1);
+
+    let successor = ids().into_iter().find(|it| *it != original).unwrap();
+    let refused = replace(&original, "second").unwrap_err();
+    assert!(refused.contains(&format!("--timeline {successor}")), "{refused}");
+    replace(&successor, "unused").unwrap();
+    let report = replace(&original, "second").unwrap();
+    assert_eq!(report["later_effects"][0]["key"], first.payout_keys()[0]);
+}
+
+#[test]
+fn a_keeper_that_sees_an_empty_folder_begins_no_archive_of_its_own() {
+    let (dir, _, mut site) = start("24h");
+    await_archive(&site);
+    let unmounted = dir.path().join("unmounted");
+    fs::create_dir(&unmounted).unwrap();
+    let mut keeper = site.cluster.manifest().node("keeper-2").unwrap().clone();
+    keeper.argv.retain(|it| !it.starts_with("--archive="));
+    keeper.argv.push(format!("--archive={}", unmounted.display()));
+    site.cluster.set_command(&keeper.name, &keeper.argv);
+    site.cluster.restart(&keeper.name).unwrap();
+    eventually("it says why", || {
+        assert!(
+            sorted_files(&unmounted)
+                .iter()
+                .all(|it| !twinrun_files::exists(&it.join("cuts")).unwrap())
+        );
+        fs::read_to_string(&keeper.log).unwrap().contains("only 1 of 3 keepers")
+    });
+}
+
+#[test]
+fn a_damaged_heartbeat_and_a_refused_restore_do_not_stop_the_cluster() {
+    let (dir, archive, mut site) = start("24h");
+    await_archive(&site);
+    let timeline = sorted_files(&archive).remove(0);
+    for base in sorted_files(&timeline.join("bases")) {
+        fs::write(base.join("manifest"), "").unwrap();
+    }
+    let refused = restore(&archive, &dir.path().join("new"), &["--replaces"]).unwrap_err();
+    assert!(refused.contains("is damaged"), "{refused}");
+    // One of them is the archiver.
+    for keeper in ["keeper-0", "keeper-1", "keeper-2"] {
+        site.cluster.wait_until_ready().unwrap();
+        site.cluster.kill(keeper).unwrap();
+        fs::write(timeline.join("heartbeat"), "").unwrap();
+        await_archive(&site);
+        site.cluster.restart(keeper).unwrap();
+    }
+}
+
+#[test]
 fn a_forced_recovery_gets_a_new_base_and_effects_are_listed_across_the_gap() {
     let (dir, archive, mut site) = start("24h");
     site.fund("a", 100);
