@@ -165,7 +165,7 @@ paths:
     post:
       operationId: readAll
       summary: Read several entities as of one instant
-      description: It shows all or none of each atomic call. The states may have 2 MiB in all. Name a fee account, or else the busiest entity, first.
+      description: It shows all or none of each atomic call, and both sides or neither of each posting between these entities. The states may have 2 MiB in all.
       parameters:
         - $ref: '#/components/parameters/prefer'
       requestBody:

@@ -96,7 +96,7 @@ impl Client {
     /// The states of up to 1,000 entities as of one instant, in the order given. It shows all or none of
     /// each atomic call, and every commit that was acknowledged before this call.
     ///
-    /// The first entity has taken every posting that the others have made to it.
+    /// Each of them has taken every posting that any of them has made to it.
     pub async fn get_all<S: DeserializeOwned>(
         &self,
         entities: &[Entity],

@@ -111,7 +111,7 @@ impl Admission {
                 Err(refusal) => out.refuse(asker, request.seal(), *refusal),
             },
             EntityAsk::ReadAll { entities, nonce } => {
-                queues.loans.read_all(env, asker, (entities, nonce), out)
+                queues.read_all(env, asker, (entities, nonce), out)
             }
             EntityAsk::Read { entity, nonce } if queues.loans.is_lent(&entity) => {
                 out.counters.reads += 1;

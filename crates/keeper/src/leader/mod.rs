@@ -29,6 +29,7 @@ mod listing;
 mod operator;
 mod padded_keys;
 mod policies;
+mod postings;
 mod proposal;
 mod questions;
 mod queues;

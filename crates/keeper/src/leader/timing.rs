@@ -109,8 +109,8 @@ pub const SWEEP_LOANS_EVERY: Duration = ms(20);
 pub const KEEP_RECALLED_FOR: Backoff = Backoff::new(ms(50), ms(6400));
 /// One that has all its entities is in its host's line, and would only have to start again.
 pub const KEEP_RECALLED_IN_LINE_FOR: Duration = ms(2000);
-/// A read of several entities waits this long for its first one. Its caller may well have gone by then.
-pub const DEFER_READ_FOR: Duration = ms(5000);
+/// A read of several entities is refused after this long. Its caller may well have gone by then.
+pub const GIVE_UP_READ_AFTER: Duration = ms(5000);
 /// A delegated invocation's host is asked about it after this long, in case it has lost it.
 pub const INQUIRE_OF_HOST: Backoff = Backoff::new(ms(1000), ms(64_000));
 /// A loan that is still wanted back after this long is asked for through the log, as its host may

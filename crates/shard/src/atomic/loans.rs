@@ -54,18 +54,19 @@ impl<'e> Turns<'_, 'e> {
         Ok(self.post_step((host, entity), &LoanStep::Return { loan, version }, None)?)
     }
 
-    pub(super) fn read_all(&mut self, entities: Vec<Entity>, nonce: Seal) -> Result<(), Halt> {
-        let host = entities.first().ok_or(Halt::Void("a read of nothing"))?.clone();
-        let is_here = self.cx.layout().owns(&host) && !self.cx.tables.is_lent(host.as_str())?;
-        ensure(is_here, "a read of an entity that is elsewhere")?;
+    pub(super) fn read_all(
+        &mut self,
+        host: &Entity,
+        entities: Vec<Entity>,
+        nonce: Seal,
+    ) -> Result<(), Halt> {
+        ensure(self.cx.layout().owns(host), "a read whose host is elsewhere")?;
         let mut states = Vec::with_capacity(entities.len());
-        for entity in entities {
-            states.push(if entity == host {
-                EntityState { record: self.cx.tables.record(&entity)?, entity }
-            } else {
-                let borrowed = self.cx.tables.get(&BorrowedKey { host: &host, entity: &entity })?;
-                borrowed.ok_or(Halt::Void("a read of an entity that is not borrowed"))?.state
-            });
+        for entity in &entities {
+            let borrowed = self.cx.tables.get(&BorrowedKey { host, entity })?;
+            states.push(
+                borrowed.ok_or(Halt::Void("a read of an entity that is not borrowed"))?.state,
+            );
         }
         self.cx.output.answer(Answer::Readings(Readings { nonce, states }));
         Ok(())

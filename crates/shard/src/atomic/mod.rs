@@ -48,7 +48,7 @@ impl Turns<'_, '_> {
             Atomic::Return { entity, host } => self.give_back(entity, host),
             Atomic::Deliver(send) => self.deliver(logs, send),
             Atomic::Delegate { host, hosted } => self.delegate(host, &hosted),
-            Atomic::Read { entities, nonce } => self.read_all(entities, nonce),
+            Atomic::Read { host, entities, nonce } => self.read_all(&host, entities, nonce),
             Atomic::Inquire(id) => self.inquire(id),
         }
     }

@@ -91,9 +91,9 @@ fn versions(rig: &mut Rig) -> [u64; 2] {
 #[test]
 fn nothing_reads_or_changes_a_lent_entity_until_it_is_back() {
     let (mut rig, _) = lent_to_ann();
-    let read_with = |first: &str, other: &str| {
-        let entities: Vec<Entity> = vec![account(first), account(other)];
-        Item::Atomic(Atomic::Read { entities, nonce: Seal(1) })
+    let read_with = |host: &str, entity: &str| {
+        let entities: Vec<Entity> = vec![account(entity)];
+        Item::Atomic(Atomic::Read { host: account(host), entities, nonce: Seal(1) })
     };
     let read = || Item::Read { entity: account("bob"), nonce: Seal(1) };
     assert!(!is_void(&mut rig, read_with("ann", "bob")));

@@ -26,8 +26,9 @@ pub enum Atomic {
         host: Entity,
         hosted: Box<Hosted>,
     },
-    /// Reads these entities. The first is this shard's, and has borrowed the others.
+    /// Reads these entities, which are all lent to this host of this shard.
     Read {
+        host: Entity,
         entities: Vec<Entity>,
         nonce: Seal,
     },

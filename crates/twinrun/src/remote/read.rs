@@ -7,7 +7,7 @@ use super::output::{Output, or_blank, table};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Such as account/alice account/bob. Name a fee account, or else the busiest, first
+    /// Such as account/alice account/bob
     #[arg(required = true)]
     entities: Vec<Entity>,
 }

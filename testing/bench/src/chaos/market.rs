@@ -76,6 +76,8 @@ async fn buy_until(client: &Client, payer: usize, end: Instant) -> anyhow::Resul
 async fn trial_balance(client: &Client) -> anyhow::Result<i64> {
     let mut entities = vec![Entity::new("fees", HOUSE)?];
     entities.extend((0..TRADERS).map(|nth| entity(&trader(nth))));
+    let house = rand::random_range(0..entities.len());
+    entities.swap(0, house);
     let states = persist(|| client.get_all::<Balance>(&entities)).await?;
     let balances: Vec<_> =
         states.into_iter().map(|it| it.map_or(0, |it| it.state.balance)).collect();
@@ -83,7 +85,7 @@ async fn trial_balance(client: &Client) -> anyhow::Result<i64> {
         balances.iter().sum::<i64>() == FUNDS * TRADERS as i64,
         "a trial balance is {balances:?}"
     );
-    Ok(balances[0])
+    Ok(balances[house])
 }
 
 /// Asks until there is an answer, however long the faults last.

@@ -30,7 +30,7 @@ fn check_read(read: &Snapshot, closing: &Closing) -> Result<(), Failure> {
         format!("the purses hold {total} in {read:?}")
     })?;
     let fees: i64 = read.purses.iter().map(|(_, purse)| purse.fees).sum();
-    let has_jar = read.purses[0].0.starts_with(JAR);
+    let has_jar = read.purses.iter().any(|(key, _)| key.starts_with(JAR));
     ensure(fees == 0 || !has_jar, "Total", || format!("{fees} fees are on their way in {read:?}"))?;
     read.purses.iter().try_for_each(|(key, purse)| {
         let is_kept = closing[key].lines.starts_with(&purse.lines);

@@ -11,6 +11,7 @@ use std::time::Duration;
 pub(crate) use handlers::register;
 use handlers::{Leg, Purse};
 use rand::Rng;
+use rand::seq::SliceRandom;
 use twinrun_backup::Cut;
 use twinrun_client::calls::Patience;
 use twinrun_client::{Answer, Error, Invocation, Question};
@@ -55,7 +56,7 @@ impl PurseTask {
     ];
 }
 
-/// Starts the key of the purse that takes postings, and is never called.
+/// Starts the keys of the two purses that take most postings.
 const JAR: &str = "jar";
 
 /// What clients have asked of the purses, and seen.
@@ -90,8 +91,8 @@ fn purse(key: &str) -> Entity {
     Entity::new(Purse::TYPE, key).expect("the simulator's names are valid")
 }
 
-fn jar(generation: usize) -> Name {
-    format!("{JAR}{generation}").into()
+fn jars(generation: usize) -> [Name; 2] {
+    ["", "b"].map(|suffix| format!("{JAR}{generation}{suffix}").into())
 }
 
 impl Order {
@@ -187,10 +188,28 @@ impl Cluster {
         let (order, keys) = (orders.len(), self.purse_keys(generation));
         let payer = random_leg(&mut self.world.dice, order, &keys, &[]);
         let payer = Leg { amount: 0, onward: Vec::new(), ..payer };
-        let onward = vec![Leg { to: jar(generation), ..payer.clone() }];
-        let leg = Leg { jar: Some(jar(generation)), onward, ..payer };
+        let [jar, _] = jars(generation);
+        let onward = vec![Leg { to: jar.clone(), ..payer.clone() }];
+        let leg = Leg { jar: Some(jar), onward, ..payer };
         let job = self.record.purses.orders.push_mut(Order::new(leg)).job(PATIENT);
         self.submit(Duration::ZERO, job);
+    }
+
+    /// Starts a payment that only posts a fee: to either jar, or else to its own payer.
+    pub fn post_fee(&mut self, is_to_payer: bool) {
+        let Purses { generation, ref orders, .. } = self.record.purses;
+        let (order, keys) = (orders.len(), self.purse_keys(generation));
+        let dice = &mut self.world.dice;
+        let payer = random_leg(dice, order, &keys, &[]);
+        let jar = Some(if is_to_payer { payer.to.clone() } else { pick(dice, &jars(generation)) });
+        let leg = Leg { amount: 0, onward: Vec::new(), jar, ..payer };
+        let job = self.record.purses.orders.push_mut(Order::new(leg)).job(PATIENT);
+        self.submit(Duration::ZERO, job);
+    }
+
+    /// How many reads of the purses have been answered with their states.
+    pub fn answered_reads(&self) -> usize {
+        self.record.purses.reads.len()
     }
 
     /// How many of those payments no client knows the end of.
@@ -208,15 +227,17 @@ impl Cluster {
         let keys = self.purse_keys(generation);
         let dice = &mut self.world.dice;
         if task == PurseTask::ReadAll {
-            let with_jar = dice.random_ratio(1, 3);
-            return self.read_all(generation, with_jar, patience);
+            let with_jars = dice.random_ratio(2, 3);
+            return self.read_all(generation, with_jars, patience);
         } else if task == PurseTask::ReadOne {
             let entity = purse(&pick(dice, &keys));
             let question = Question::Read(entity.clone());
             return Job { question, patience, purpose: Purpose::Purses(Some(entity)) };
         }
         let looks_up = dice.random_ratio(1, 8);
-        let jar = dice.random_bool(0.5).then(|| jar(generation));
+        // Some fees go to an ordinary purse, which may be the one that pays them.
+        let receivers = if dice.random_ratio(1, 4) { &keys[..] } else { &jars(generation) };
+        let jar = dice.random_bool(0.5).then(|| pick(dice, receivers));
         let mut leg = Leg { amount: 0, jar, looks_up, ..random_leg(dice, order, &keys, &[]) };
         if task != PurseTask::Pay && leg.to != keys[0] {
             let fee = Leg { order, amount: 3, onward: Vec::new(), looks_up: false, ..leg.clone() };
@@ -326,14 +347,13 @@ impl Cluster {
         (0..self.plan.accounts + 2).map(|nth| format!("p{generation}-{nth}").into()).collect()
     }
 
-    /// Any of the purses may be the one that borrows the others.
-    fn read_all(&mut self, generation: usize, with_jar: bool, patience: Patience) -> Job {
-        let mut others: Vec<_> = self.purse_keys(generation).iter().map(|key| purse(key)).collect();
-        let first = match with_jar {
-            true => purse(&jar(generation)),
-            false => others.swap_remove(self.world.dice.random_range(0..others.len())),
-        };
-        let question = Question::ReadAll { first, others };
+    /// Names the purses in any order.
+    fn read_all(&mut self, generation: usize, with_jars: bool, patience: Patience) -> Job {
+        let jars = jars(generation).into_iter().filter(|_| with_jars);
+        let keys = self.purse_keys(generation).into_iter().chain(jars);
+        let mut purses: Vec<_> = keys.map(|key| purse(&key)).collect();
+        purses.shuffle(&mut self.world.dice);
+        let question = Question::read_all(&purses).expect("the purses are few");
         Job { question, patience, purpose: Purpose::Purses(None) }
     }
 }

@@ -38,7 +38,7 @@ fn cycles_among_three_purses_all_end_soon_and_use_no_retry() -> Result<(), Failu
 }
 
 #[test]
-fn a_read_has_every_fee_though_its_first_entity_hosts_the_payments() -> Result<(), Failure> {
+fn a_read_has_every_fee_though_the_fee_account_hosts_the_payments() -> Result<(), Failure> {
     (0..SEEDS).try_for_each(|seed| {
         let mut cluster = crowded(seed);
         for _ in 0..40 {
@@ -48,6 +48,22 @@ fn a_read_has_every_fee_though_its_first_entity_hosts_the_payments() -> Result<(
         }
         cluster.run_for(SECOND);
         assert_eq!(cluster.open_orders(), 0, "seed {seed}");
+        cluster.audit()
+    })
+}
+
+#[test]
+fn reads_in_any_order_have_every_fee_while_fees_never_stop() -> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = crowded(seed);
+        for ms in 0..600 {
+            cluster.post_fee(ms % 20 == 0);
+            if ms % 50 == 0 && ms < 300 {
+                cluster.read_purses();
+            }
+            cluster.run_for(SECOND / 1000);
+        }
+        assert_eq!(cluster.answered_reads(), 6, "seed {seed}");
         cluster.audit()
     })
 }
@@ -65,7 +81,7 @@ fn a_read_that_waits_for_a_stalled_fee_account_holds_up_no_payment() -> Result<(
         cluster.read_purses();
     }
     assert_eq!(count(&cluster, "an invocation has kept a recalled loan too long"), 0);
-    assert!(count(&cluster, "a read has waited too long for its first entity") > 0);
+    assert!(count(&cluster, "a read of several entities is refused") > 0);
     cluster.audit()
 }
 

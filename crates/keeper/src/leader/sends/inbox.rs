@@ -243,6 +243,11 @@ impl Inbox {
         Ok(())
     }
 
+    /// Some queued sends are not yet in their entities' queues.
+    pub fn is_loading(&self) -> bool {
+        self.loading.is_some()
+    }
+
     pub fn backlog(&self) -> usize {
         self.backlog
     }

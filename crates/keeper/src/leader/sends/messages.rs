@@ -10,6 +10,7 @@ use twinrun_proto::proof::{Proof, Proven};
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId, TrackedSend};
 use twinrun_proto::{Entity, Seal, Sealed, ShardId};
 
+use crate::leader::postings::{PostingsAnswer, PostingsQuery};
 use crate::out::Caller;
 
 pub type Waiters = SmallVec<[(u64, Caller); 2]>;
@@ -69,6 +70,8 @@ pub enum StreamMessage {
     Flooded,
     /// Requests for loans, recalls and invitations.
     Loans(Sealed<Vec<(Parties, Signal)>>),
+    PostingsQuery(Sealed<PostingsQuery>),
+    PostingsAnswer(Sealed<PostingsAnswer>),
     /// These entities of the sender are far behind with their sends.
     FarBehind(Vec<Entity>),
     /// Follows the offers on their link, with the time on the asker's clock. Its answer shows that

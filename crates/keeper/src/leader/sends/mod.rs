@@ -7,6 +7,7 @@
 //! | `replies` | Gives callers their outcomes, and then the proof of their sends. |
 //! | `inbox` | Takes other shards' batches, and retries parked sends. |
 //! | `guesses` | Starts on a batch before it is proven. |
+//! | `postings` | Tells a read which postings are on their way. |
 
 mod arriving;
 mod awaited;
@@ -15,6 +16,7 @@ mod inbox;
 mod inquiries;
 mod messages;
 mod outbox;
+mod postings;
 mod replies;
 #[cfg(test)]
 mod tests;
@@ -24,7 +26,7 @@ use std::collections::VecDeque;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Proven, Statement};
 use twinrun_proto::stream::{Batch, Epoch, Receipt, Report};
-use twinrun_proto::{Moment, NodeId, Seal, ShardId};
+use twinrun_proto::{Moment, NodeId, Seal, Sealed, ShardId};
 use twinrun_shard::rows::OutstandingKey;
 use twinrun_shard::sends::is_pending;
 use twinrun_shard::{AnyStatement, Applied, Tables};
@@ -141,6 +143,16 @@ impl Sends {
                 outbox.handle_report(report, proposal)
             }
             Loans(signals) => queues.loans.add_signals(signals),
+            // Its asker repeats it.
+            PostingsQuery(_) if inbox.is_loading() => {}
+            PostingsQuery(query) => {
+                if let Some(query) = query.open() {
+                    let answer = postings::answer(&query, (outbox, queues), tables)?;
+                    let message = PostingsAnswer(Sealed::new(answer));
+                    self.queued.hold(proposal.next_entry(), Outgoing::Answer { to: from, message });
+                }
+            }
+            PostingsAnswer(answer) => queues.loans.note_postings(now, answer),
             Flooded => budget.brake.note_flooded_receiver(now),
             FarBehind(entities) => {
                 budget.far_behind.note(now, entities.into_iter().map(Receiver::Entity))

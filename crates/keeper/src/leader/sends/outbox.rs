@@ -308,6 +308,11 @@ impl Outbox {
         self.streams.get(&to)?.receipt.as_ref().filter(|it| self.is_current(&it.statement))
     }
 
+    /// How far this shard has taken its stream, by the receipts that are yet to be logged.
+    pub fn taken_ahead_of_log(&self, to: ShardId) -> Option<u64> {
+        self.streams.get(&to)?.taken.back().map(|(positions, _)| positions.end)
+    }
+
     /// How many sends wait behind their streams' windows.
     pub fn backlog(&self) -> usize {
         self.streams.values().map(Stream::backlog).sum()

@@ -3,10 +3,6 @@
 //! All the invocations of one host share its loans. A loan goes back when none of them needs it, or
 //! when it is recalled and none of them has a right to keep it.
 //!
-//! Reads share loans only with each other. A part makes its postings once it is back at its own shard,
-//! so a read of a state that was written under its loan would lack them. A host's reads and its
-//! invocations therefore recall a loan from each other, as two hosts do.
-//!
 //! Cycles are broken by age, as in wound-wait: an invocation keeps a loan only from younger ones. One
 //! that gives way has computed nothing, so it loses only time, and it keeps its age. It asks again
 //! once its other entities have come. One that has them all waits for nothing but its run, and has that first.
@@ -69,11 +65,8 @@ pub struct Need<T> {
 #[derive(Default)]
 struct Loan {
     needs: BTreeSet<(Priority, NeedId)>,
-    /// Those that came after its recall or may not share it, and wait for the next loan.
+    /// Those that came after its recall, and wait for the next loan.
     next: BTreeSet<(Priority, NeedId)>,
-    /// The oldest need decides that when the loan comes. Until then all share the request, which
-    /// must have the oldest's priority.
-    is_for_reads: Option<bool>,
     asked_at: Moment,
     is_insisting: bool,
     /// The size of the state, once the loan has come.
@@ -153,14 +146,10 @@ impl<T> Borrower<T> {
 
     /// Has a need share this loan, or else wait for the next. Returns whether it has the entity now.
     fn join(&mut self, now: Moment, id: NeedId, parties: Parties) -> bool {
-        let Need { priority, is_read, .. } = self.needs[id];
+        let priority = self.needs[id].priority;
         let loan = self.loans.entry(parties.clone()).or_insert_with(|| Loan::new(now));
         let has_come = loan.bytes.is_some();
-        if has_come && *loan.is_for_reads.get_or_insert(is_read) != is_read {
-            loan.next.insert((priority, id));
-            self.note_recall(now, parties, priority);
-            return false;
-        } else if has_come
+        if has_come
             && loan.recall.is_some_and(|(waiting, _)| waiting <= priority)
             && !loan.needs.contains(&(priority, id))
         {
@@ -193,6 +182,12 @@ impl<T> Borrower<T> {
         })
     }
 
+    /// An entity that a need does not have now.
+    pub fn lacking(&self, id: NeedId) -> Option<Entity> {
+        let mut borrowed = self.borrowed(id).map(|(entity, _)| entity);
+        self.needs[id].entities.iter().find(|it| borrowed.next().as_ref() != Some(it)).cloned()
+    }
+
     /// The need with this priority, if it has asked for this loan and not had it.
     pub fn find_waiting(&self, parties: &Parties, priority: Priority) -> Option<NeedId> {
         let loan = self.loans.get(parties).filter(|loan| loan.bytes.is_none())?;
@@ -206,8 +201,12 @@ impl<T> Borrower<T> {
 
     /// A need gives up its loans, and keeps its age until it is gathered again.
     pub fn release(&mut self, id: NeedId) {
+        self.release_some(id, |_| true);
+    }
+
+    pub fn release_some(&mut self, id: NeedId, is_released: impl Fn(&Entity) -> bool) {
         let Some(need) = self.needs.get(id) else { return };
-        for parties in need.parties() {
+        for parties in need.parties().filter(|it| is_released(&it.entity)) {
             if let Some(loan) = self.loans.get_mut(&parties)
                 && !loan.next.remove(&(need.priority, id))
                 && loan.needs.remove(&(need.priority, id))
@@ -226,12 +225,6 @@ impl<T> Borrower<T> {
         }
         let took = (now - loan.asked_at).min(LONGEST_USUAL_WAIT);
         self.usual_wait = (self.usual_wait * (AVERAGED_OVER - 1) + took) / AVERAGED_OVER;
-        let is_read = |(_, id): &(Priority, NeedId)| self.needs[*id].is_read;
-        loan.is_for_reads = loan.needs.first().map(is_read);
-        loan.next.extend(loan.needs.extract_if(.., |it| Some(is_read(it)) != loan.is_for_reads));
-        if let Some(&(priority, _)) = loan.next.first() {
-            loan.note_recall(now, priority);
-        }
         let mut complete = Vec::new();
         for (_, id) in &loan.needs {
             self.needs[*id].awaited -= 1;

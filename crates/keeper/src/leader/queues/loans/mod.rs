@@ -7,8 +7,9 @@
 //! | `demand` | Chooses the host of an invocation that calls a busy entity. |
 //! | `delegating` | Hands invocations to that host. |
 //! | `callers` | Takes an invocation from its first call to its run on the borrowed states. |
-//! | `postings` | Knows which postings a read must wait for. |
+//! | `postings` | Lists the postings that wait in this shard's queues. |
 //! | `reads` | Reads lent entities, and several entities at once. |
+//! | `survey` | Asks the shards of a read which postings are on their way. |
 //!
 //! A loan's items are logged only in [`Queues::poll_loans`], just before the entry is taken, and their effect is
 //! read from the rows in [`Queues::check_loans`], once it is applied. So what the lender and the
@@ -21,6 +22,7 @@ mod demand;
 mod lender;
 mod postings;
 mod reads;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -33,7 +35,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::SendId;
-use twinrun_proto::{Entity, InvocationId, Moment, Seal, Sealed};
+use twinrun_proto::{Entity, InvocationId, Moment, Sealed};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::Tables;
 use twinrun_shard::entry::{Atomic, Item};
@@ -46,7 +48,7 @@ use crate::leader::budget::Budget;
 use self::delegating::Delegations;
 use self::demand::{Demand, should_host};
 use self::lender::{Lender, Question};
-use self::reads::DeferredRead;
+use self::reads::Reads;
 use super::{Queues, Slot};
 
 use crate::env::Env;
@@ -54,7 +56,7 @@ use crate::leader::invocation::{Invocation, NeedId, Sender};
 use crate::leader::proposal::Proposal;
 use crate::leader::sends::{ArrivingSend, Envelope, StreamMessage};
 use crate::leader::timing::{SIGNAL_AGAIN, SWEEP_LOANS_EVERY};
-use crate::out::{Asker, Out};
+use crate::out::Out;
 
 #[derive(Default)]
 pub struct Loans {
@@ -65,10 +67,7 @@ pub struct Loans {
     actions: Actions,
     /// Loans that an item has touched, until their rows have been read.
     unchecked: Vec<Unchecked>,
-    deferred_reads: Vec<DeferredRead>,
-    /// Reads of several entities that have had all their loans.
-    reads: Vec<NeedId>,
-    has_new_reads: bool,
+    reads: Reads,
     refused: Vec<(Slot, Reply)>,
     delegations: Delegations,
     /// The postings that a run has failed to commit, each with its receiver and its sender. Most are parked.
@@ -83,7 +82,7 @@ pub struct Loans {
 /// What entities are borrowed for.
 enum Task {
     Invocation { slot: Slot, seed: [u8; 16] },
-    Read { asker: Asker, entities: Vec<Entity>, nonce: Seal, deadline: Moment },
+    Read,
 }
 
 enum Arrival {
@@ -185,9 +184,8 @@ impl Loans {
             || !(self.arrivals.is_empty()
                 && self.refused.is_empty()
                 && self.actions.items.is_empty())
-            || self.has_new_reads
             || self.delegations.has_changes();
-        if is_due { now } else { self.sweep_at }
+        if is_due { now } else { self.sweep_at.min(self.reads.due.unwrap_or(Moment::NEVER)) }
     }
 
     fn add_arrival(&mut self, arrival: Arrival) {
@@ -258,7 +256,7 @@ impl Queues {
 
         self.log_delegations(now, budget);
         self.turn_away_refused(budget, proposal, out);
-        self.log_reads(env, tables, proposal, out)?;
+        self.poll_reads(env, proposal, out);
 
         let Self { loans: Loans { lender, borrower, actions, .. }, entities, runs, .. } = self;
         let running = |entity: &Entity| {
@@ -302,10 +300,7 @@ impl Queues {
         for id in take(&mut self.loans.borrower.met) {
             match self.loans.borrower.needs.get(id).map(|need| &need.purpose) {
                 Some(&Task::Invocation { slot, .. }) => self.queue_caller(id, slot),
-                Some(Task::Read { .. }) => {
-                    self.loans.reads.push(id);
-                    self.loans.has_new_reads = true;
-                }
+                Some(Task::Read) => self.loans.reads.note_borrowed(now, id),
                 None => {}
             }
         }

@@ -1,32 +1,81 @@
 //! Reads that need an entity to be back, or several to be borrowed.
+//!
+//! A read of several entities borrows them all, and is answered only if no posting is on its way from one
+//! of them to one of them. While it has the loans, no such posting is made or committed, and each can only
+//! move from its sender's stream to its receiver's queue. One survey of their shards could miss a posting
+//! as it moves, but two in a row cannot.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinrun_proto::atomic::loan::{Parties, Priority, Signal};
 use twinrun_proto::client::Reply;
-use twinrun_proto::disk::Damaged;
 use twinrun_proto::limits::{BORROWED_BYTES, READ_ENTITIES};
 use twinrun_proto::outcome::Refusal;
-use twinrun_proto::{Entity, Moment, Seal};
-use twinrun_shard::Tables;
+use twinrun_proto::{Entity, Moment, Seal, Sealed};
 use twinrun_shard::entry::{Atomic, Item};
 
 use super::borrower::Need;
 use super::lender::Question;
-use super::postings::Backlog;
+use super::survey::Survey;
 use super::{Arrival, Loans, Task, too_many_waiting};
 use crate::env::Env;
 use crate::leader::invocation::NeedId;
+use crate::leader::postings::{Delay, Pending, PostingsAnswer};
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::Queues;
-use crate::leader::timing::DEFER_READ_FOR;
+use crate::leader::timing::GIVE_UP_READ_AFTER;
 use crate::out::{Asker, Out};
 
-/// A read of several entities that has no loans, and waits for its first entity.
-pub struct DeferredRead {
-    id: NeedId,
-    /// The postings that it found waiting there.
-    backlog: Option<Backlog>,
+/// The type of the host to which reads have their entities lent. No user's type can have this name, so
+/// the host has no invocations, and nothing writes to a loan that a read has.
+const READER: &str = "(read)";
+
+/// A read that must ask again or start again first pauses for one part in so many of its age.
+const PAUSES_PER_AGE: u32 = 16;
+
+/// This shard's reads of several entities.
+#[derive(Default)]
+pub struct Reads {
+    open: BTreeMap<NeedId, Read>,
+    /// They all have this host, and so share their loans.
+    host: Option<Entity>,
+    surveys: u64,
+    pub due: Option<Moment>,
+}
+
+struct Read {
+    asker: Asker,
+    /// As the client has named them.
+    entities: Vec<Entity>,
+    nonce: Seal,
+    since: Moment,
+    stage: Stage,
+    survey: Option<Survey>,
+    /// The receivers that it has returned since it last had no loans.
+    returned: BTreeSet<Entity>,
+    /// The last entity that it has found with postings to take.
+    receiver: Option<Entity>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// It has no loans, and looks for postings to wait for. If it borrowed at once, it would stop all
+    /// its entities for as long as one receiver is held or behind.
+    Looking,
+    /// It waits for the postings that it has found, and has no loan of their receivers.
+    Waiting,
+    Borrowing,
+    /// It has had all its loans, and makes the first of the two surveys.
+    Checking,
+    Confirming,
+}
+
+impl Reads {
+    pub fn note_borrowed(&mut self, now: Moment, id: NeedId) {
+        if let Some(read) = self.open.get_mut(&id).filter(|it| it.stage == Stage::Borrowing) {
+            (read.stage, self.due) = (Stage::Checking, Some(now));
+        }
+    }
 }
 
 impl Loans {
@@ -43,29 +92,12 @@ impl Loans {
         }
     }
 
-    /// Starts a read of several entities, of which the first is this shard's.
-    pub fn read_all(
-        &mut self,
-        env: &Env,
-        asker: Asker,
-        (entities, nonce): (Vec<Entity>, Seal),
-        out: &mut Out,
-    ) {
-        // Clients check both, so this is damage.
-        if entities.len() > READ_ENTITIES || entities.iter().any(|it| it.check().is_err()) {
-            return out.reply(asker, Reply::Garbled);
-        } else if self.borrower.needs.len() >= env.config.tuning.open_invocations {
-            return out.reply(asker, too_many_waiting());
+    pub fn note_postings(&mut self, now: Moment, answer: Sealed<PostingsAnswer>) {
+        let Some(answer) = answer.open() else { return };
+        for survey in self.reads.open.values_mut().filter_map(|read| read.survey.as_mut()) {
+            survey.note(&answer);
+            self.reads.due = Some(now);
         }
-        let host = entities[0].clone();
-        let others: BTreeSet<_> = entities.iter().filter(|it| **it != host).cloned().collect();
-        let priority = Priority { since: env.now.wall, tie_breaker: nonce };
-        let deadline = env.now.moment + DEFER_READ_FOR;
-        let mut need = Need::new(Task::Read { asker, entities, nonce, deadline }, host, priority);
-        need.is_read = true;
-        need.entities.extend(others);
-        let id = self.borrower.needs.insert(need);
-        self.defer_read(id);
     }
 
     /// Lends nothing to a read whose requests pass the limit at this shard alone. Its host would find
@@ -100,92 +132,161 @@ impl Loans {
         priority: Priority,
         out: &mut Out,
     ) {
-        if let Some(id) = self.borrower.find_waiting(&parties, priority) {
-            self.refuse_read(id, too_large(), out);
-        }
-        self.borrower.ask_again(parties);
-    }
-
-    fn refuse_read(&mut self, id: NeedId, reply: Reply, out: &mut Out) {
-        if let Task::Read { asker, .. } = self.borrower.needs[id].purpose {
-            out.reply(asker, reply);
+        if let Some(id) = self.borrower.find_waiting(&parties, priority)
+            && let Some(read) = self.reads.open.remove(&id)
+        {
+            out.reply(read.asker, too_large());
             self.borrower.remove(id);
         }
-    }
-
-    fn defer_read(&mut self, id: NeedId) {
-        self.deferred_reads.push(DeferredRead { id, backlog: None });
-        (self.is_active, self.has_new_reads) = (true, true);
+        self.borrower.ask_again(parties);
     }
 }
 
 impl Queues {
-    pub(super) fn log_reads(
+    /// Starts a read of several entities, of which the first is this shard's.
+    pub fn read_all(
         &mut self,
         env: &Env,
-        tables: &mut Tables,
-        proposal: &mut Proposal,
+        asker: Asker,
+        (entities, nonce): (Vec<Entity>, Seal),
         out: &mut Out,
-    ) -> Result<(), Damaged> {
-        self.loans.has_new_reads = false;
-        self.start_deferred_reads(env.now.moment, out);
-        for id in std::mem::take(&mut self.loans.reads) {
-            let postings = self.postings_for(&self.loans.borrower.needs[id]);
-            let awaits_postings = !postings.are_taken();
-            // Such a wait would keep all the other entities from their own work.
-            let waits_in_vain = awaits_postings && (postings.are_stuck() || postings.await_loans());
-            let Loans { lender, borrower, reads, .. } = &mut self.loans;
-            let Need { host, entities, priority, .. } = &borrower.needs[id];
-            if waits_in_vain || borrower.borrowed(id).count() < entities.len() {
-                borrower.release(id);
-                self.loans.defer_read(id);
-            } else if lender.is_lent(host) || awaits_postings {
-                lender.note_own_work(host, *priority);
-                reads.push(id);
-            } else {
-                let sizes: crate::Map<_, _> = borrower.borrowed(id).collect();
-                let host_bytes = tables.state_size(host)?;
-                let Some(Task::Read { asker, entities, nonce, .. }) =
-                    borrower.remove(id).map(|it| it.purpose)
-                else {
-                    unreachable!("only reads are listed");
-                };
-                let bytes = entities.iter().map(|it| *sizes.get(it).unwrap_or(&host_bytes)).sum();
-                if bytes > BORROWED_BYTES {
-                    out.reply(asker, too_large());
-                } else if proposal.questions.admit(env, asker, bytes, out) {
-                    out.counters.reads += 1;
-                    let names = entities.iter().map(|it| it.as_str().len()).sum();
-                    proposal.push_sized(Item::Atomic(Atomic::Read { entities, nonce }), names);
-                }
-            }
+    ) {
+        let Self { loans: Loans { borrower, reads, is_active, .. }, layout, .. } = self;
+        // Clients check the names, and the lane has routed by the first, so this is damage.
+        if entities.len() > READ_ENTITIES
+            || entities.iter().any(|it| it.check().is_err())
+            || !layout.owns(&entities[0])
+        {
+            return out.reply(asker, Reply::Garbled);
+        } else if borrower.needs.len() >= env.config.tuning.open_invocations {
+            return out.reply(asker, too_many_waiting());
         }
-        Ok(())
+        let host = reads.host.get_or_insert_with(|| {
+            let mut hosts = (0..u64::MAX).map(|nth| Entity::decoded(&format!("{READER}/{nth}")));
+            hosts.find(|host| layout.owns(host)).expect("this shard has a slot")
+        });
+        let priority = Priority { since: env.now.wall, tie_breaker: nonce };
+        let mut need = Need::new(Task::Read, host.clone(), priority);
+        need.is_read = true;
+        need.entities.extend(entities.iter().cloned().collect::<BTreeSet<_>>());
+        let (since, stage) = (env.now.moment, Stage::Looking);
+        let (survey, returned, receiver) = Default::default();
+        let read = Read { asker, entities, nonce, since, stage, survey, returned, receiver };
+        reads.open.insert(borrower.needs.insert(need), read);
+        (*is_active, reads.due) = (true, Some(since));
     }
 
-    /// Borrows for the reads whose first entity is back and has worked off its postings. One that
-    /// borrowed sooner would stop all its other entities for as long as that one is held or behind.
-    fn start_deferred_reads(&mut self, now: Moment, out: &mut Out) {
-        for mut read in std::mem::take(&mut self.loans.deferred_reads) {
-            let need = &self.loans.borrower.needs[read.id];
-            let (host, postings) = (&need.host, self.postings_for(need));
-            let has_backlog = postings.overlap(read.backlog.get_or_insert_with(|| postings.ends()));
-            if postings.are_stuck() {
-                let message = format!("a posting to {host} is parked or paused");
-                self.loans.refuse_read(read.id, Reply::Unavailable { message }, out);
-            } else if !has_backlog && !self.loans.is_lent(host) {
-                self.loans.borrower.gather(now, read.id);
-            } else if matches!(need.purpose, Task::Read { deadline, .. } if now < deadline) {
-                self.loans.lender.note_own_work(host, need.priority);
-                self.loans.deferred_reads.push(read);
-            } else {
-                tracing::debug!("a read has waited too long for its first entity");
-                let message = match has_backlog {
-                    true => format!("{host} has postings to take, and is held or behind"),
-                    false => format!("{host} is lent to an atomic call that has yet to end"),
-                };
-                self.loans.refuse_read(read.id, Reply::Unavailable { message }, out);
+    pub(super) fn poll_reads(&mut self, env: &Env, proposal: &mut Proposal, out: &mut Out) {
+        let now = env.now.moment;
+        if self.loans.reads.due.take_if(|due| *due <= now).is_none() {
+            return;
+        }
+        for (id, mut read) in std::mem::take(&mut self.loans.reads.open) {
+            match self.advance_read(now, id, &mut read) {
+                Ok(true) => self.log_read(env, (id, read), proposal, out),
+                Err(message) => {
+                    tracing::debug!(cause = message, "a read of several entities is refused");
+                    out.reply(read.asker, Reply::Unavailable { message });
+                }
+                Ok(false) => {
+                    let mut due = read.since + GIVE_UP_READ_AFTER;
+                    if let Some(survey) = &mut read.survey {
+                        survey.ask_if_due(env, proposal.shard, out);
+                        due = due.min(survey.ask_at);
+                    }
+                    let reads = &mut self.loans.reads;
+                    reads.due = Some(reads.due.map_or(due, |other| other.min(due)));
+                    reads.open.insert(id, read);
+                    continue;
+                }
             }
+            self.loans.borrower.remove(id);
+        }
+    }
+
+    /// Returns whether the borrowed states are now known to be exact, or why the read is refused.
+    fn advance_read(&mut self, now: Moment, id: NeedId, read: &mut Read) -> Result<bool, String> {
+        let Loans { borrower, reads, .. } = &mut self.loans;
+        let (mut watched, mut ask_at) = (Vec::new(), now);
+        if let Some(Survey { pending, .. }) = read.survey.take_if(|it| it.awaited().is_none()) {
+            let worst = pending.iter().max_by_key(|it| it.delay);
+            if let Some(Pending { receiver, delay, .. }) = worst {
+                if *delay == Delay::ParkedOrPaused {
+                    return Err(format!("a posting to {receiver} is parked or paused"));
+                }
+                read.receiver = Some(receiver.clone());
+            }
+            let receivers: BTreeSet<_> = pending.iter().map(|it| it.receiver.clone()).collect();
+            read.stage = match (read.stage, worst.map(|it| it.delay)) {
+                // A loan that it has lost comes back only in `Borrowing`, so the others were never away.
+                (Stage::Checking | Stage::Confirming, _) if borrower.lacking(id).is_some() => {
+                    Stage::Looking
+                }
+                (Stage::Checking, None) => Stage::Confirming,
+                (Stage::Confirming, None) => return Ok(true),
+                // They post while they are back. The other entities must not wait for that to end.
+                (Stage::Checking | Stage::Confirming, _) if receivers.is_subset(&read.returned) => {
+                    Stage::Looking
+                }
+                (_, None) => Stage::Borrowing,
+                (stage, Some(delay)) => {
+                    if delay == Delay::BehindCalls {
+                        borrower.release(id);
+                    }
+                    if stage == Stage::Waiting {
+                        ask_at = now + (now - read.since) / PAUSES_PER_AGE;
+                    } else if stage != Stage::Looking {
+                        borrower.release_some(id, |entity| receivers.contains(entity));
+                        read.returned.extend(receivers);
+                    }
+                    watched = pending.iter().flat_map(|it| it.ends).collect();
+                    Stage::Waiting
+                }
+            };
+            if read.stage == Stage::Looking {
+                borrower.release(id);
+                read.returned.clear();
+                ask_at = now + (now - read.since) / PAUSES_PER_AGE;
+            } else if read.stage == Stage::Borrowing {
+                borrower.gather(now, id);
+            }
+        }
+        if now >= read.since + GIVE_UP_READ_AFTER {
+            let awaited = read.survey.as_ref().and_then(Survey::awaited).cloned();
+            let awaited = awaited.or_else(|| borrower.lacking(id));
+            return Err(match (&read.receiver, awaited) {
+                (Some(receiver), _) => {
+                    format!("postings to {receiver} are still on their way")
+                }
+                (None, Some(entity)) => format!("{entity} is held, lent or out of reach"),
+                (None, None) => "its entities are wanted by older calls".into(),
+            });
+        }
+        if read.survey.is_none() && read.stage != Stage::Borrowing {
+            reads.surveys += 1;
+            let (survey, entities) = ((self.office.1, reads.surveys), &borrower.needs[id].entities);
+            read.survey = Some(Survey::new(survey, entities, watched, ask_at));
+        }
+        Ok(false)
+    }
+
+    fn log_read(
+        &self,
+        env: &Env,
+        (id, Read { asker, entities, nonce, .. }): (NeedId, Read),
+        proposal: &mut Proposal,
+        out: &mut Out,
+    ) {
+        let borrower = &self.loans.borrower;
+        let sizes: crate::Map<_, _> = borrower.borrowed(id).collect();
+        let bytes = entities.iter().map(|it| sizes[it]).sum();
+        if bytes > BORROWED_BYTES {
+            out.reply(asker, too_large());
+        } else if proposal.questions.admit(env, asker, bytes, out) {
+            out.counters.reads += 1;
+            let names = entities.iter().map(|it| it.as_str().len()).sum();
+            let host = borrower.needs[id].host.clone();
+            proposal.push_sized(Item::Atomic(Atomic::Read { host, entities, nonce }), names);
         }
     }
 }

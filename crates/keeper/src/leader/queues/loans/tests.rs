@@ -135,25 +135,6 @@ fn those_in_line_keep_a_recalled_loan_and_newcomers_wait_for_the_next() {
 }
 
 #[test]
-fn a_read_and_an_invocation_of_one_host_take_turns_with_a_loan() {
-    let (mut borrower, _) = half_way();
-    let mut read = Need::new((), account("host"), since(4));
-    (read.entities, read.is_read) = (vec![account("a")], true);
-    let read = borrower.needs.insert(read);
-    borrower.gather(Moment(0), read);
-    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "return a");
-    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "borrow a");
-    borrower.note_arrival(Moment(0), parties("b", "host"), 1);
-    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "");
-    assert_eq!(borrower.met, []);
-    borrower.note_arrival(Moment(0), parties("a", "host"), 1);
-    assert_eq!(borrower.met, [read]);
-    borrower.remove(read);
-    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "return a");
-    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "borrow a");
-}
-
-#[test]
 fn a_read_that_passes_the_limit_at_one_shard_gets_no_loan_there() {
     let mut loans = Loans::default();
     for (priority, keys) in [(since(1), ["a", "b", "c"]), (since(2), ["d", "d", "e"])] {
