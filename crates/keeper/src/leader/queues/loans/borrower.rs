@@ -27,6 +27,8 @@ use crate::leader::timing::{KEEP_RECALLED_FOR, KEEP_RECALLED_IN_LINE_FOR};
 const AVERAGED_OVER: u32 = 64;
 /// A wait of this many times that average is no sign of a blocked entity.
 const USUAL_WAITS: u32 = 4;
+/// With its surveys and its wait for postings, a read takes about this many times as long as a call.
+const READ_LENGTH: u32 = 4;
 /// A longer wait is for a blocked entity, and says nothing about the others.
 const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(250);
 
@@ -97,7 +99,10 @@ impl<T> Need<T> {
     ) -> Option<Duration> {
         let patience = USUAL_WAITS * usual_wait + KEEP_RECALLED_FOR.pause(self.timeouts);
         // A read that has all its entities waits for postings, and those may wait for one of its loans.
-        match self.is_met && can_run && !self.is_read {
+        if self.is_read {
+            return (self.priority < recall).then_some(READ_LENGTH * patience);
+        }
+        match self.is_met && can_run {
             true => Some(patience.max(KEEP_RECALLED_IN_LINE_FOR)),
             false => (self.priority < recall).then_some(patience),
         }

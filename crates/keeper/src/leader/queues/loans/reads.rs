@@ -244,6 +244,7 @@ impl Queues {
                 }
             };
             if read.stage == Stage::Looking {
+                tracing::debug!("a read of several entities starts again");
                 borrower.release(id);
                 read.returned.clear();
                 ask_at = now + (now - read.since) / PAUSES_PER_AGE;
