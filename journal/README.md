@@ -28,6 +28,7 @@ Each file is named after its symptom.
 - [The rate of atomic payments](design/atomic-rate.md)
 - [Checking atomic calls from outside](design/checking-atomic-calls.md)
 - [Reads of several entities beside atomic calls](design/reads-beside-calls.md)
+- [Reads that are exact in any order](design/reads-in-any-order.md)
 - [Backup](design/backup.md)
 - [The continuous archive](design/archive.md)
 - [The baseline](design/baseline.md)

@@ -16,7 +16,7 @@ Reads now share loans only with each other. None of the next 476 reads was wrong
 | Give a loan to reads or to invocations by whoever asks first | Two of the first 120 simulator seeds never ended. An old invocation waited behind a young read's request, which went out with the young priority, so wound-wait no longer broke every cycle. |
 | Share the request, and let the oldest decide when the loan comes | Chosen. |
 
-A posting from the first entity to itself is still missed while it is on its way. To wait for it, a read would have to stop that entity's other handlers.
+A posting from the first entity to itself was still missed while it was on its way, until reads [borrowed all their entities](reads-in-any-order.md).
 
 ## A read that stopped every account
 

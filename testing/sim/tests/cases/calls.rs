@@ -69,6 +69,20 @@ fn reads_in_any_order_have_every_fee_while_fees_never_stop() -> Result<(), Failu
 }
 
 #[test]
+fn a_read_lets_purses_go_on_that_never_stop_posting_to_themselves() -> Result<(), Failure> {
+    let mut cluster = crowded(0);
+    cluster.read_purses();
+    for _ in 0..600 {
+        cluster.post_fee(true);
+        cluster.run_for(SECOND / 4000);
+    }
+    cluster.run_for(SECOND);
+    assert!(count(&cluster, "a read of several entities starts again") > 0);
+    assert_eq!((cluster.answered_reads(), cluster.open_orders()), (1, 0));
+    cluster.audit()
+}
+
+#[test]
 fn a_read_that_waits_for_a_stalled_fee_account_holds_up_no_payment() -> Result<(), Failure> {
     let mut cluster = crowded(0);
     let jar = Some("purse/jar0".parse().unwrap());

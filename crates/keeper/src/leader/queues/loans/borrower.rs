@@ -60,6 +60,8 @@ pub struct Need<T> {
     awaited: usize,
     /// It has had all its entities, and so is in its host's line or in a run.
     is_met: bool,
+    /// It has been met since it last gave up all its loans.
+    was_met: bool,
     /// How often it has had to give way for having kept a loan too long.
     timeouts: u32,
 }
@@ -80,8 +82,20 @@ struct Loan {
 
 impl<T> Need<T> {
     pub fn new(purpose: T, host: Entity, priority: Priority) -> Self {
-        let (entities, host_demand, is_read, awaited, is_met, timeouts) = Default::default();
-        Self { purpose, host, entities, priority, host_demand, is_read, awaited, is_met, timeouts }
+        let (entities, host_demand, is_read, awaited, is_met, was_met, timeouts) =
+            Default::default();
+        Self {
+            purpose,
+            host,
+            entities,
+            priority,
+            host_demand,
+            is_read,
+            awaited,
+            is_met,
+            was_met,
+            timeouts,
+        }
     }
 
     fn parties(&self) -> impl Iterator<Item = Parties> {
@@ -100,7 +114,8 @@ impl<T> Need<T> {
         let patience = USUAL_WAITS * usual_wait + KEEP_RECALLED_FOR.pause(self.timeouts);
         // A read that has all its entities waits for postings, and those may wait for one of its loans.
         if self.is_read {
-            return (self.priority < recall).then_some(READ_LENGTH * patience);
+            let length = if self.was_met { READ_LENGTH } else { 1 };
+            return (self.priority < recall).then_some(length * patience);
         }
         match self.is_met && can_run {
             true => Some(patience.max(KEEP_RECALLED_IN_LINE_FOR)),
@@ -146,6 +161,7 @@ impl<T> Borrower<T> {
         }
         let need = &mut self.needs[id];
         (need.awaited, need.is_met) = (awaited, awaited == 0);
+        need.was_met |= need.is_met;
         self.met.extend(need.is_met.then_some(id));
     }
 
@@ -207,6 +223,9 @@ impl<T> Borrower<T> {
     /// A need gives up its loans, and keeps its age until it is gathered again.
     pub fn release(&mut self, id: NeedId) {
         self.release_some(id, |_| true);
+        if let Some(need) = self.needs.get_mut(id) {
+            need.was_met = false;
+        }
     }
 
     pub fn release_some(&mut self, id: NeedId, is_released: impl Fn(&Entity) -> bool) {

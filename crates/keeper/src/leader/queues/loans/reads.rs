@@ -53,8 +53,10 @@ struct Read {
     survey: Option<Survey>,
     /// The receivers that it has returned since it last had no loans.
     returned: BTreeSet<Entity>,
-    /// The last entity that it has found with postings to take.
+    /// The entity whose postings keep it from ending, if any do.
     receiver: Option<Entity>,
+    /// New postings have made it start again.
+    is_outrun: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -170,8 +172,9 @@ impl Queues {
         need.is_read = true;
         need.entities.extend(entities.iter().cloned().collect::<BTreeSet<_>>());
         let (since, stage) = (env.now.moment, Stage::Looking);
-        let (survey, returned, receiver) = Default::default();
-        let read = Read { asker, entities, nonce, since, stage, survey, returned, receiver };
+        let (survey, returned, receiver, is_outrun) = Default::default();
+        let read =
+            Read { asker, entities, nonce, since, stage, survey, returned, receiver, is_outrun };
         reads.open.insert(borrower.needs.insert(need), read);
         (*is_active, reads.due) = (true, Some(since));
     }
@@ -226,6 +229,7 @@ impl Queues {
                 (Stage::Confirming, None) => return Ok(true),
                 // They post while they are back. The other entities must not wait for that to end.
                 (Stage::Checking | Stage::Confirming, _) if receivers.is_subset(&read.returned) => {
+                    read.is_outrun = true;
                     Stage::Looking
                 }
                 (_, None) => Stage::Borrowing,
@@ -249,6 +253,7 @@ impl Queues {
                 read.returned.clear();
                 ask_at = now + (now - read.since) / PAUSES_PER_AGE;
             } else if read.stage == Stage::Borrowing {
+                read.receiver.take_if(|_| !read.is_outrun);
                 borrower.gather(now, id);
             }
         }
