@@ -64,3 +64,5 @@ Instructions were not counted, as `twinrun-cost` crashed under valgrind at both 
 
 - A payment costs keepers three times what a call of `halvard` does, and the profile is flat. Joint outcomes and steps of loans are still decoded into owned values.
 - A host's runs do not overlap, as a crew does not keep what it writes to borrowed states.
+- One payer commits 25,000 a second at its peak, and 7,000 when 90,000 are offered. In `twinrun-cost`, where computing is free, all 90,000 commit in 21 ticks at the median, and the busiest leader spends 32 µs on each, against 30 at 26,000 a second.
+  So the peak is about what that lane can compute, and the rate alone does not make a call dearer. The fall needs a lane that is behind, and its cause was not found.
