@@ -34,3 +34,6 @@ would save the mount. It was not built: it is a case for one kernel's behaviour,
 
 The test is still as strict for the first fault: with the call that drops the cached pages taken out, it failed in 1.3 s. Unchanged, it passed four runs of five. In the other, the open after the remount failed and the image stayed busy,
 probably because another program's mount namespace had taken a copy of the mount.
+
+That guess was right. When it failed again, the kernel's log showed the file system alive for 28 s after its `umount`. Beside a loop of `unshare --mount sleep 1`, the test failed in the same line in three runs of three.
+`.ci/real-disks` now runs in a mount namespace of its own, and beside the same loop it passed three of three.
