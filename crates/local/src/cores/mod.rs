@@ -42,12 +42,14 @@ enum Party {
 
 const WORKERS: Range<Party> = Party::Workers(0)..Party::Rest;
 
+/// How many cores' time each party uses.
+type Work = BTreeMap<Party, f64>;
+
 struct Table {
     all: Cores,
     shares: Shares<Party>,
     group_size: Option<usize>,
-    /// In cores.
-    work: BTreeMap<Party, f64>,
+    work: Work,
     /// As of the last review.
     at: Instant,
     time_idle: Duration,
@@ -119,8 +121,8 @@ impl Table {
     }
 
     fn cores_due_to_workers(&self) -> f64 {
-        let of_workers: f64 = self.work.range(WORKERS).map(|(_, work)| work).sum();
-        (self.all.0.len() as f64 * of_workers / self.work.values().sum::<f64>()).max(1.0)
+        (self.all.0.len() as f64 * of_workers(&self.work) / self.work.values().sum::<f64>())
+            .max(1.0)
     }
 
     /// Notes each party's work since the last review, and returns whether the cluster should take cores.
@@ -138,21 +140,28 @@ impl Table {
         let idle = in_cores(time_idle, std::mem::replace(&mut self.time_idle, time_idle));
         let (all, own) = (self.all.0.len() as f64, work.values().sum::<f64>());
         *work.entry(Party::Rest).or_default() += (all - idle - own).max(0.0);
-        level_workers(&mut work);
-        for (party, work) in &mut work {
-            let before = self.work.get(party).copied().unwrap_or(*work);
-            *work = before + LATEST_WEIGHT * (*work - before);
-        }
-        self.work = work;
+        self.work = smoothed(&self.work, work);
         own >= BUSY * all && own >= MOST * (all - idle)
     }
 }
 
-/// Keepers move their work from worker to worker sooner than cores could follow it.
-fn level_workers(work: &mut BTreeMap<Party, f64>) {
-    let total: f64 = work.range(WORKERS).map(|(_, work)| work).sum();
-    let mean = total / work.range(WORKERS).count() as f64;
-    work.range_mut(WORKERS).for_each(|(_, work)| *work = mean);
+/// The workers count as a whole, which their groups share equally. Keepers move work among them sooner than
+/// cores could follow it, and the groups may have changed since `before`.
+fn smoothed(before: &Work, mut latest: Work) -> Work {
+    let blend = |before: f64, latest: f64| before + LATEST_WEIGHT * (latest - before);
+    let groups = latest.range(WORKERS).count() as f64;
+    let of_group = blend(of_workers(before), of_workers(&latest)) / groups;
+    for (party, work) in &mut latest {
+        *work = match party {
+            Party::Workers(_) => of_group,
+            _ => blend(before.get(party).copied().unwrap_or(*work), *work),
+        };
+    }
+    latest
+}
+
+fn of_workers(work: &Work) -> f64 {
+    work.range(WORKERS).map(|(_, work)| work).sum()
 }
 
 /// How many workers share a core, on which they keep their caches. The size is kept until it is clearly
@@ -175,5 +184,13 @@ fn workers_share_cores_only_while_they_need_far_fewer_or_more_than_one_each() {
         (1, 200, 10.0, Some(20)),
     ] {
         assert_eq!(group_size(Some(current), workers, cores), expected, "{workers} on {cores}");
+    }
+}
+
+#[test]
+fn regrouping_the_workers_does_not_change_their_work() {
+    let in_groups = |count| (0..count).map(|it| (Party::Workers(it), 6.0 / count as f64)).collect();
+    for (before, after) in [(12, 1), (1, 12)] {
+        assert_eq!(of_workers(&smoothed(&in_groups(before), in_groups(after))), 6.0);
     }
 }
