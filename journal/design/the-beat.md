@@ -91,3 +91,10 @@ each go from 2 or 3 ms to 15 or more. Past the peak it still commits less: `hot`
 In one run, nine shards carried 240 where six did not, but they cost the keepers a tenth to a quarter more, and were no better at the p99.
 
 Not built: a split that follows a lane's busy share in place of a fixed rate, one dispatch for each pass in place of two, and compression off the leader's thread.
+
+## After a tester's review
+
+Pooling the workers halved their smoothed work, so the cores were dealt back and forth, and handlers of 1 ms had a p99 of 40 ms at 2,400 a second. Their work is now smoothed as a whole.
+
+Three findings are open. A lane polls after each heartbeat while its calls only wait, which cost a keeper a quarter of a core in a dev build. A local worker that restarts itself while
+it is held to one core keeps one handler thread. And, by reading, a keeper that is given back all cores just as it frees its lanes can keep the narrow share until its next load.
