@@ -12,6 +12,10 @@ use anyhow::Context;
 use rustix::thread::sched_setaffinity;
 use twinrun_cores::Cores;
 
+/// The variable for a worker's `--threads`, and the most that it accepts.
+const THREADS: &str = "TWINRUN_THREADS";
+const MOST_THREADS: usize = 256;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
     Keeper,
@@ -33,6 +37,10 @@ pub(crate) fn spawn(
     if kind != Kind::Keeper {
         // Huge pages would double the size of each small process, and there are many.
         command.env("MIMALLOC_ALLOW_THP", "0");
+    }
+    if let (Kind::Worker, Some(cores), None) = (kind, cores, std::env::var_os(THREADS)) {
+        // A worker that restarts itself would otherwise count only the cores that it is then held to.
+        command.env(THREADS, cores.0.len().min(MOST_THREADS).to_string());
     }
     // Out of the terminal's reach, so that Ctrl-C leaves the order of stopping to us.
     command.process_group(0);
@@ -78,4 +86,13 @@ fn spawn_on_lasting_thread(command: Command) -> io::Result<Child> {
     let (done, spawned) = mpsc::channel();
     SPAWNER.send((command, done)).expect("the spawning thread never ends");
     spawned.recv().expect("the spawning thread answers every order")
+}
+
+#[test]
+fn a_worker_that_may_be_held_to_fewer_cores_is_told_how_many_threads_to_keep() {
+    let cores = Cores::allowed();
+    let expected = std::env::var(THREADS).unwrap_or(cores.0.len().min(MOST_THREADS).to_string());
+    let argv = ["sh", "-c", &format!("test \"${THREADS}\" = {expected}")].map(String::from);
+    let mut worker = spawn(&argv, Path::new("/dev/null"), Kind::Worker, Some(&cores)).unwrap();
+    assert!(worker.wait().unwrap().success());
 }
