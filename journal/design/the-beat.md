@@ -23,6 +23,14 @@ so only rows of one table should be compared, and only roughly. [Performance](..
 Polling halves the latency, and cores raise the peak. The beat is shorter in proportion while a lane has under 30 inputs in it, so a lone call never waits.
 That counts inputs and not time, so it does not bring the old fault back.
 
+At first a lane polled whenever it had open calls, so each heartbeat cost 1.5 ms of polling while those calls only waited. It now polls only for 20 ms after a dispatch.
+These are the cores that the busiest of three keepers used, in a dev build. The host was crowded, so a mock of `/proc/stat` showed the keepers spare cores.
+
+| A lane polls | No calls | 1 call waits for the bank | 12 do | 4 wait for a paused handler |
+| --- | --- | --- | --- | --- |
+| With any open call | 0.04 | 0.14 | 0.27 | 0.25 |
+| After a dispatch | 0.04 | 0.08 | 0.10 | 0.13 |
+
 A lane for each shard did as well as four lanes. So **no shard changes lanes**: a follower that becomes a leader has a thread already, and only that thread's core changes.
 
 ## Who gives out the cores

@@ -11,16 +11,19 @@ pub(super) const BEAT: Duration = Duration::from_micros(1500);
 /// A lane is busy from this many inputs in a beat. With fewer, the beat is shorter in proportion, so the
 /// steps of a lone call do not wait.
 const BUSY_INPUTS: u32 = 30;
+/// A call that is open for this long after a dispatch waits for something slow, such as a bank.
+const IN_MOTION_FOR: Duration = Duration::from_millis(20);
 
 pub(super) struct Beat {
     last: Instant,
     length: Duration,
     inputs: u32,
+    in_motion_until: Instant,
 }
 
 impl Beat {
     pub fn new(now: Instant) -> Self {
-        Self { last: now, length: Duration::ZERO, inputs: 0 }
+        Self { last: now, length: Duration::ZERO, inputs: 0, in_motion_until: now }
     }
 
     pub fn next(&self) -> Instant {
@@ -31,6 +34,15 @@ impl Beat {
         self.length == BEAT
     }
 
+    /// Whether the lane's open calls are about to bring more inputs.
+    pub fn is_in_motion(&self) -> bool {
+        self.last < self.in_motion_until
+    }
+
+    pub fn note_dispatch(&mut self) {
+        self.in_motion_until = self.last + IN_MOTION_FOR;
+    }
+
     pub fn count_input(&mut self) {
         self.inputs += 1;
     }
@@ -38,8 +50,24 @@ impl Beat {
     /// Batches start now.
     pub fn strike(&mut self, now: Instant) {
         let length = BEAT * self.inputs.min(BUSY_INPUTS) / BUSY_INPUTS;
-        *self = Self { last: now, length, inputs: 0 };
+        *self = Self { last: now, length, inputs: 0, ..*self };
     }
+}
+
+#[test]
+fn heartbeats_do_not_keep_a_lane_in_motion_while_its_calls_wait() {
+    let start = Instant::now();
+    let mut beat = Beat::new(start);
+    beat.note_dispatch();
+    for (after, is_in_motion) in
+        [(BEAT, true), (IN_MOTION_FOR, false), (IN_MOTION_FOR + BEAT, false)]
+    {
+        beat.count_input();
+        beat.strike(start + after);
+        assert_eq!(beat.is_in_motion(), is_in_motion, "{after:?}");
+    }
+    beat.note_dispatch();
+    assert!(beat.is_in_motion());
 }
 
 #[test]
