@@ -104,5 +104,5 @@ Not built: a split that follows a lane's busy share in place of a fixed rate, on
 
 Pooling the workers halved their smoothed work, so the cores were dealt back and forth, and handlers of 1 ms had a p99 of 40 ms at 2,400 a second. Their work is now smoothed as a whole.
 
-Three findings are open. A lane polls after each heartbeat while its calls only wait, which cost a keeper a quarter of a core in a dev build. A local worker that restarts itself while
-it is held to one core keeps one handler thread. And, by reading, a keeper that is given back all cores just as it frees its lanes can keep the narrow share until its next load.
+A local worker that restarted itself while it was held to one core kept one handler thread, so it is now told how many to keep. By reading, a keeper that was given back all cores just as it
+freed its lanes could keep the narrow share, so it now looks once more. That race has no test.

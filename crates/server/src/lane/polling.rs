@@ -54,7 +54,7 @@ impl Polling {
     }
 
     pub async fn follow_machine(self: Arc<Self>) {
-        let (mut last, mut bound) = (Reading::take(), BTreeMap::new());
+        let (mut last, mut bound, mut has_held) = (Reading::take(), BTreeMap::new(), false);
         loop {
             tokio::time::sleep(REVIEW_EVERY).await;
             let Some(earlier) = std::mem::replace(&mut last, Reading::take()) else { continue };
@@ -68,8 +68,11 @@ impl Polling {
             self.most.store(allowance.pollers, Relaxed);
             let mut lanes = self.take_pollers();
             lanes.truncate(if allowance.may_bind { allowance.pollers } else { 0 });
-            if !(lanes.is_empty() && bound.is_empty()) {
-                let cores = &last.as_ref().unwrap_or(&earlier).cores;
+            let cores = &last.as_ref().unwrap_or(&earlier).cores;
+            // The last review may have undone a change of cores that came just before it held the threads.
+            let may_be_stale = has_held && *cores != earlier.cores;
+            has_held = may_be_stale || !(lanes.is_empty() && bound.is_empty());
+            if has_held {
                 rebind(&mut bound, &lanes, cores);
                 // This thread is left alone, as its cores tell which the keeper may use. The others are
                 // held again at each review, since new ones inherit cores, and outsiders change them.
