@@ -29,6 +29,7 @@ It has the old key if it ran before the moment, and the salted one otherwise. A 
 | Salt only entities that are created after the switch | The backup does not say when a later entity was created. |
 | Draw a salt at the upgrade, and refuse `--replaces` for a backup that has none | The backup that the upgrade begins with is the likeliest to be needed. |
 | Refuse to send an unsalted cluster's effects until it is copied | It stops the payouts of every old cluster, though few share a service. |
+| Salt only the calls with dated keys, which no old release can have run | Those keys are random, so they never met. Keys such as `rent` still would. |
 | Send both keys | A service takes one. |
 
 Each would bring double payments to every old cluster that is restored, to spare those that share one deduplicating account with another old cluster.
