@@ -442,6 +442,18 @@ scenario('a parked send is listed', async () => {
   await shows('#sends', 'None.');
 });
 
+scenario('slow disks are named, and the network is not blamed', async () => {
+  await cluster.call('faults', { node: 'keepers', kind: 'slow_disk', ms: 3000 });
+  try {
+    await cluster.underLoad('a', 'deposit', DEPOSIT, () => headline(/^(?!.*network).*not going through.*Check the slow disks of keeper-0 .*keeper-1 .*keeper-2/));
+    await picture('slow disks');
+  } finally {
+    await cluster.call('faults', undefined, { method: 'DELETE' });
+  }
+  await cluster.invoke('a', 'deposit', DEPOSIT);
+  await until(async () => !/slow disk|no leader/.test(await page.innerText('#findings')) && (await page.locator('.node.up', { hasText: 'keeper' }).count()) === 3);
+});
+
 scenario('losing keepers is explained at each step', async () => {
   const errors = page.locator('#figures div', { hasText: 'Errors' }).locator('dd');
   await headline(/ready|going through/);
@@ -461,19 +473,6 @@ scenario('losing keepers is explained at each step', async () => {
   await picture('a keeper waits');
   cluster.restart('keeper-2');
   await until(async () => (await page.locator('.node.up', { hasText: 'keeper' }).count()) === 3);
-});
-
-// Leaders move for a while after this, and each counts a refusal that it proposes. So no exact count may follow.
-scenario('slow disks are named, and the network is not blamed', async () => {
-  await cluster.call('faults', { node: 'keepers', kind: 'slow_disk', ms: 3000 });
-  try {
-    await cluster.underLoad('a', 'deposit', DEPOSIT, () => headline(/^(?!.*network).*not going through.*Check the slow disks of keeper-0 .*keeper-1 .*keeper-2/));
-    await picture('slow disks');
-  } finally {
-    await cluster.call('faults', undefined, { method: 'DELETE' });
-  }
-  await cluster.invoke('a', 'deposit', DEPOSIT);
-  await until(async () => !/slow disk|no leader/.test(await page.innerText('#findings')) && (await page.locator('.node.up', { hasText: 'keeper' }).count()) === 3);
 });
 
 scenario('the death of the keeper that serves the page is named', async () => {

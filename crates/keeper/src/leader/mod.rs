@@ -459,6 +459,7 @@ impl Leader {
         match statement {
             AnyStatement::Concluded(statement) => self.conclude(now, (statement, seal), out),
             AnyStatement::Refused { id, why, message } => {
+                out.counters.refused += 1;
                 let reply = Reply::refused(why, message.clone());
                 turn_away(id, (&reply, message), self.parts(), out);
             }

@@ -307,7 +307,6 @@ impl<G: Guessed> Endings<'_, G> {
             Some(Ending::Refuse { message, .. })
                 if invocation.request.send_id().is_none() && !invocation.is_suspended() =>
             {
-                self.out.counters.refused += 1;
                 self.out.meter.record_error(self.env.now.wall, &invocation.request, message);
                 invocation.rare().refused_askers = Some(invocation.askers.len());
             }

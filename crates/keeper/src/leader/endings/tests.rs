@@ -83,6 +83,14 @@ fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
     }
 }
 
+/// The next leader would count it again, if the entry were lost with this one.
+#[test]
+fn a_refusal_is_not_counted_before_its_proof() {
+    let mut rig = Rig::new();
+    "call:1 go a:b".split(' ').for_each(|word| rig.play(word));
+    assert_eq!((rig.logged.len(), rig.out.counters.refused), (1, 0));
+}
+
 #[test]
 fn an_invocation_that_is_put_off_waits_however_often_its_entity_is_woken() {
     let request =
