@@ -18,7 +18,7 @@ Only the chosen options were built. The others were weighed by reasoning.
 | What says that effects must wait? | A logged policy, which a keeper with `--archive` sets | Each keeper's flag | A keeper that was started without the flag would pay unseen. |
 | How is a restore made? | Replay into scratch stores, write an ordinary backup, and restore that | Giving the keepers the base and the log | All of the backup's checks and its restore apply unchanged. It costs a second copy on disk. |
 | How does a split's child get a base? | The replay forks its parent | A new base after each split | Effects would wait for hours. A base is only refused while a fork is under way. |
-| How is the repeat of a later effect known? | By entity, service and cause, once for each | By its key | A timer or a send that runs again gets a new ID, and its effect a new key. |
+| How is the repeat of a later effect known? | By entity, service and cause, once for each. That [proved too little](restoring-past-payouts.md) | By its key | A timer or a send that runs again gets a new ID, and its effect a new key. |
 
 ## Measured
 
@@ -66,5 +66,4 @@ On real processes, with a folder and a bank that never deduplicates.
 
 - A shard with no leader stops all cuts, and so all effects.
 - A base is not compressed, and is begun again when another keeper takes over.
-- Later effects are listed by `restore` alone, and not by the restored cluster until they are repeated.
 - The simulator checks the rule with a stand-in. The archiver and the replay are tested only on real processes.

@@ -6,9 +6,10 @@ use anyhow::{Context, bail, ensure};
 use tokio::runtime::Runtime;
 use twinrun_backup::Backup;
 use twinrun_client::admin::rfc3339;
-use twinrun_keeper::image::{EffectRow, LaterEffect};
+use twinrun_keeper::image::EffectRow;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::{Name, TimelineId, Timestamp};
+use twinrun_shard::rows::Kind;
 
 use crate::Location;
 use crate::layout::{Cut, Record, record_name};
@@ -135,13 +136,7 @@ impl Recovery {
             Later::List => self.later_effects(replay).context(CANNOT_LIST)?.into_values().collect(),
         };
         rows.sort_by_key(|row| (row.issued, row.key));
-        let marks = rows.iter().map(|row| LaterEffect {
-            key: row.key,
-            entity: row.entity.clone(),
-            service: row.effect.service.clone(),
-            cause: row.cause.clone(),
-        });
-        Ok((backup.followed_by(marks.collect()), rows))
+        Ok((backup.followed_by(rows.clone()), rows))
     }
 
     fn later_effects(&self, mut replay: Replay) -> anyhow::Result<Effects> {
@@ -152,7 +147,8 @@ impl Recovery {
         let end =
             self.add_chains(&mut later, &self.timeline, self.target.number, self.last.number)?;
         later.extend(replay.effects_through(end)?);
-        later.retain(|key, _| !known.contains_key(key));
+        // An unbooked effect is only a restore's note of one that another timeline issued.
+        later.retain(|key, row| !known.contains_key(key) && row.origin.kind != Kind::Unbooked);
         Ok(later)
     }
 

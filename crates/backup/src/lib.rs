@@ -30,7 +30,7 @@ use anyhow::ensure;
 use rayon::prelude::*;
 use serde::Serialize;
 use twinrun_client::admin::rfc3339;
-use twinrun_keeper::image::{Content, LaterEffect};
+use twinrun_keeper::image::{Content, EffectRow};
 use twinrun_proto::{Name, ShardId};
 
 pub use self::cut::{Cut, Inconsistent};
@@ -47,7 +47,7 @@ pub struct Backup {
     dir: PathBuf,
     manifest: Manifest,
     cut: Cut,
-    later: Vec<LaterEffect>,
+    later: Vec<EffectRow>,
 }
 
 /// What a backup holds.
@@ -85,7 +85,7 @@ impl Backup {
 
     /// Adds the effects that the old cluster issued after the cut. Its replacement will not send them again.
     #[must_use]
-    pub fn followed_by(self, later: Vec<LaterEffect>) -> Self {
+    pub fn followed_by(self, later: Vec<EffectRow>) -> Self {
         Self { later, ..self }
     }
 

@@ -7,13 +7,14 @@
 //! No history is drawn here. The keepers agree on a new one when they first meet, so two restores
 //! of one backup are two histories.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use rayon::prelude::*;
-use twinrun_keeper::image::{LaterEffect, restored_log};
+use twinrun_keeper::image::{AfterCut, EffectRow, restored_log};
 use twinrun_net::Identity;
 use twinrun_net::config::Config;
 use twinrun_proto::disk::{Disk, LogWrite};
@@ -111,7 +112,10 @@ impl Backup {
         view.paused_handlers = self.manifest.paused_handlers.clone();
         view.inherit_retention(self.manifest.retention);
         view.services = self.manifest.services.clone();
-        view.services.entry(OTHER_SERVICES.into()).or_default();
+        // With a policy of its own, a service that has later effects is resumed only by its name.
+        for service in self.later_services(kind).into_iter().chain([OTHER_SERVICES.into()]) {
+            view.services.entry(service).or_default();
+        }
         view.services
             .values_mut()
             .for_each(|policy| (policy.paused, policy.paused_by_restore) = (true, true));
@@ -119,8 +123,12 @@ impl Backup {
     }
 
     /// A copy's effects are its own, and the archive that it was made from may still be growing.
-    fn later_for(&self, kind: RestoreKind) -> &[LaterEffect] {
+    fn later_for(&self, kind: RestoreKind) -> &[EffectRow] {
         if kind == RestoreKind::Replacement { &self.later } else { &[] }
+    }
+
+    fn later_services(&self, kind: RestoreKind) -> BTreeSet<Name> {
+        self.later_for(kind).iter().map(|it| it.effect.service.clone()).collect()
     }
 
     /// Returns the log that goes with the store.
@@ -139,12 +147,15 @@ impl Backup {
         store.checkpoint(head.encode());
         wait_while(disk, || store.is_saving())?;
         let held = self.cut.surveys()[usize::from(shard.0)].held();
-        let is_held = |it: &&LaterEffect| {
+        let is_held = |it: &&EffectRow| {
             held.slots.is_some_and(|slots| {
                 slots.contains(Slot::of(&it.entity, self.manifest.slots.roots()))
             })
         };
-        let later: Vec<_> = self.later_for(kind).iter().filter(is_held).cloned().collect();
+        let services = self.later_services(kind).into_iter().map(AfterCut::Service);
+        let effects = self.later_for(kind).iter().filter(is_held);
+        let later: Vec<_> =
+            services.chain(effects.map(|it| AfterCut::Effect(Box::new(it.clone())))).collect();
         Ok(restored_log(shard, &head, &held.effects, &later, self.manifest.taken))
     }
 }

@@ -16,12 +16,10 @@ use twinrun_shard::split::{Layout, LayoutKey, Splitting, SplittingKey};
 
 use twinrun_shard::entry::{Entry, Item, Sending};
 pub use twinrun_shard::migration::convert;
+pub use twinrun_shard::rows::{AfterCut, EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
 use twinrun_shard::rows::{
     BatchKey, BookKey, Hold, HoldKey, InboundKey, Outbound, OutboundKey, PoliciesKey, QueuedKey,
     ReleasedKey, TimerKey,
-};
-pub use twinrun_shard::rows::{
-    EffectRow, Inbound, LaterEffect, Queued, Stage, Timer, Unacknowledged,
 };
 pub use twinrun_shard::sends::first_position;
 pub use twinrun_shard::{Head, Sum};
@@ -132,8 +130,8 @@ impl Content {
     }
 }
 
-/// The log of a shard that is restored to `head`, whose store has these effects. The old cluster went
-/// on to issue the `later` ones.
+/// The log of a shard that is restored to `head`, whose store has these effects. `later` tells what
+/// the old cluster went on to do.
 ///
 /// The rows stay exactly as they were proven. What must change is logged, so the new replicas
 /// change it as they would anything else, and vouch for the result themselves.
@@ -141,7 +139,7 @@ pub fn restored_log(
     shard: ShardId,
     head: &Head,
     effects: &[EffectKey],
-    later: &[LaterEffect],
+    later: &[AfterCut],
     at: Timestamp,
 ) -> Vec<LogWrite> {
     let later = later.iter().map(|it| Item::RestoredLater(Box::new(it.clone())));

@@ -18,6 +18,9 @@ const SHORTEST_CLAIM: Duration = Duration::from_secs(15);
 /// retransmitting while the process is frozen, so a claim's expiry alone would not stop a request.
 pub const TRANSMIT_TIME: Duration = Duration::from_secs(10);
 
+/// Stands for the operator's name on an effect that the books lack because a restore undid its commit.
+pub const BY_RESTORE: &str = "(a restore)";
+
 /// How long after a claim is granted its sender may still begin to write.
 pub fn claim_lifetime(timeout: Duration) -> Duration {
     (timeout / 2).max(SHORTEST_CLAIM)

@@ -6,7 +6,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::order::Policies;
 
 use crate::context::Context;
-use crate::rows::{KeyWindow, PoliciesKey};
+use crate::rows::{KeyWindow, PoliciesKey, UnbookedKey};
 
 pub fn log(cx: &mut Context, sealed: Sealed<Policies>) -> Result<AdminAnswer, Damaged> {
     let Some(policies) = sealed.open() else {
@@ -20,6 +20,12 @@ pub fn log(cx: &mut Context, sealed: Sealed<Policies>) -> Result<AdminAnswer, Da
     let merged = slot.row.iter().fold(policies, Policies::merged_with);
     let revision = merged.revision;
     cx.tables.replace(&slot, Some(&merged));
+    let mut unbooked = cx.tables.open(&UnbookedKey)?;
+    if let Some(services) = &mut unbooked.row {
+        services.retain(|name| merged.services.get(name).is_none_or(|it| it.paused_by_restore));
+        unbooked.row.take_if(|it| it.is_empty());
+        cx.tables.save(&unbooked);
+    }
     let window = KeyWindow { keep_s: merged.retention.keep_keys_s, ..cx.tables.key_window()? };
     cx.tables.set_key_window(window)?;
     Ok(AdminAnswer::PoliciesLogged { revision, shards: cx.layout().routes.count() })

@@ -8,7 +8,7 @@ use futures_util::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, Page, ShardAsk};
-use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement};
+use twinrun_proto::effect::{BY_RESTORE, ClaimReport, EffectKey, Settlement};
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, ShardId, limits};
 
@@ -119,6 +119,27 @@ impl Admin {
             other => Err(other.into()),
         })
         .await
+    }
+
+    /// Fails while the books lack an effect that a replaced cluster may have sent to this service. Only a
+    /// restore lists such effects, so none can appear after this check.
+    pub(super) async fn check_all_booked(&self, service: &str) -> Result<(), Error> {
+        let is_unbooked = |it: &&EffectReport| {
+            it.service == service && it.settlement.as_ref().is_some_and(|it| it.by == BY_RESTORE)
+        };
+        let mut next = Some(Cursor::default());
+        while let Some(cursor) = next {
+            let page = self.effects(EffectState::Conflict, cursor, PAGE_ITEMS).await?;
+            if let Some(EffectReport { key, .. }) = page.items.iter().find(is_unbooked) {
+                return Err(Error::Conflict(format!(
+                    "the books lack effects that the replaced cluster may have sent to {service}, such \
+                     as {key}, so a handler could issue them again; book and close each one that \
+                     `twinrun effects list --state conflict` shows"
+                )));
+            }
+            next = page.next;
+        }
+        Ok(())
     }
 
     pub async fn effect(&self, key: EffectKey) -> Result<EffectReport, Error> {

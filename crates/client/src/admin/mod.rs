@@ -107,6 +107,9 @@ impl Admin {
             ));
         }
         let before = self.client.view().services.get(name).copied().unwrap_or_default();
+        if before.paused_by_restore && edit.paused == Some(false) {
+            self.check_all_booked(name).await?;
+        }
         let is_checked = name != OTHER_SERVICES && services::may_be_misspelt(&edit, before);
         let policies = self.order(Change::EditService(name.into(), edit)).await?;
         if is_checked {

@@ -5,15 +5,12 @@
 //! where this one can only say that it is unknown. The invocation's later effects may then differ
 //! from those that had their keys, or be the same. The old key would lose a different effect, and a
 //! new key would perform the same one twice. So they are never sent, and are left to an operator.
-//!
-//! So is the repeat of an effect that the old cluster issued after the cut, if an archive tells of it.
 
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::EffectKey;
 
 use super::{EffectRow, Effects, Stage};
 use crate::admitted::Admitted;
-use crate::rows::{Kind, LaterEffect, LaterEffects, LaterEffectsKey};
+use crate::rows::Kind;
 
 impl Effects<'_, '_> {
     /// A restore or an operator is taking over this effect, which its invocation may still await.
@@ -29,10 +26,8 @@ impl Effects<'_, '_> {
         by: &Admitted,
         row: &mut EffectRow,
     ) -> Result<(), Damaged> {
-        row.detail = match self.take_later_effect(row)? {
-            Some(key) => {
-                format!("the replaced cluster issued it as {key}, and it is not sent again")
-            }
+        row.detail = match self.doubt_as_repeat(row)? {
+            Some(why) => why,
             None if self.follows_inherited_unknown(by, row.effect.ordinal)? => {
                 "it follows an inline effect that a restore left unknown, and is not sent".into()
             }
@@ -41,29 +36,6 @@ impl Effects<'_, '_> {
         row.origin.kind = Kind::KeyInDoubt { is_inline: row.stage == Stage::Inline };
         (row.maybe_performed, row.is_stopped) = (true, true);
         Ok(())
-    }
-
-    pub fn restored_later(&mut self, later: LaterEffect) -> Result<(), Damaged> {
-        let LaterEffect { key, entity, service, cause } = &later;
-        let mut slot = self.cx.tables.open(&LaterEffectsKey { entity, service, cause })?;
-        let none = || LaterEffects { entity: entity.clone(), keys: Vec::new() };
-        slot.row.get_or_insert_with(none).keys.push(*key);
-        self.cx.tables.save(&slot);
-        Ok(())
-    }
-
-    /// Each stops one repeat, so a timer that pays every month goes on once it has caught up.
-    fn take_later_effect(&mut self, row: &EffectRow) -> Result<Option<EffectKey>, Damaged> {
-        if !self.cx.entry.is_restored {
-            return Ok(None);
-        }
-        let (entity, service, cause) = (&row.entity, &row.effect.service, &row.cause);
-        let mut slot = self.cx.tables.open(&LaterEffectsKey { entity, service, cause })?;
-        let Some(LaterEffects { keys, .. }) = &mut slot.row else { return Ok(None) };
-        let key = keys.remove(keys.iter().position(|key| *key == row.key).unwrap_or(0));
-        slot.row.take_if(|it| it.keys.is_empty());
-        self.cx.tables.save(&slot);
-        Ok(Some(key))
     }
 
     /// An effect with a lower ordinal was made before the handler could hear of the inherited one.

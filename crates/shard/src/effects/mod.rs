@@ -22,6 +22,7 @@ mod settlement;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod unbooked;
 
 use std::time::Duration;
 

@@ -136,7 +136,7 @@ pub enum Item {
     Keys(KeyStep),
     Atomic(Atomic),
     /// The cluster that this one replaces issued this effect after the cut that was restored.
-    RestoredLater(Box<crate::rows::LaterEffect>),
+    RestoredLater(Box<crate::rows::AfterCut>),
 }
 
 /// The items about dated idempotency keys.

@@ -82,6 +82,7 @@ enum EncodedOrigin {
     Inherited,
     KeyInDoubt { is_inline: bool },
     Built(BuildId, Kind),
+    Unbooked,
 }
 
 impl From<Origin> for EncodedOrigin {
@@ -89,6 +90,7 @@ impl From<Origin> for EncodedOrigin {
         match (build, kind) {
             (Some(build), kind) => Self::Built(build, kind),
             (None, Kind::Committed) => Self::Committed,
+            (None, Kind::Unbooked) => Self::Unbooked,
             (None, Kind::Inline) => Self::Inline,
             (None, Kind::Inherited) => Self::Inherited,
             (None, Kind::KeyInDoubt { is_inline }) => Self::KeyInDoubt { is_inline },
@@ -101,6 +103,7 @@ impl From<EncodedOrigin> for Origin {
         let (build, kind) = match encoded {
             EncodedOrigin::Built(build, kind) => (Some(build), kind),
             EncodedOrigin::Committed => (None, Kind::Committed),
+            EncodedOrigin::Unbooked => (None, Kind::Unbooked),
             EncodedOrigin::Inline => (None, Kind::Inline),
             EncodedOrigin::Inherited => (None, Kind::Inherited),
             EncodedOrigin::KeyInDoubt { is_inline } => (None, Kind::KeyInDoubt { is_inline }),
@@ -122,6 +125,8 @@ pub enum Kind {
     KeyInDoubt {
         is_inline: bool,
     },
+    /// The replaced cluster issued it after the cut, and no invocation of this one did.
+    Unbooked,
 }
 
 /// Who is to learn the outcome of an effect.
@@ -327,8 +332,10 @@ impl EffectRow {
             Kind::KeyInDoubt { .. } => format!("{detail}; {KEY_IN_DOUBT}"),
             _ => detail,
         };
-        let inline =
-            !matches!(origin.kind, Kind::Committed | Kind::KeyInDoubt { is_inline: false });
+        let inline = !matches!(
+            origin.kind,
+            Kind::Committed | Kind::Unbooked | Kind::KeyInDoubt { is_inline: false }
+        );
         let Effect { service, memo, request, .. } = effect;
         let claimed_by = self.last_sender;
         EffectInfo {

@@ -4,13 +4,20 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::{Entity, Name};
 
+use super::EffectRow;
+
+/// What a restore tells a shard about those effects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LaterEffect {
-    pub key: EffectKey,
-    pub entity: Entity,
-    pub service: Name,
-    pub cause: Option<Name>,
+pub enum AfterCut {
+    /// Every shard is told of each service that has one.
+    Service(Name),
+    /// One of this shard's entities issued it.
+    Effect(Box<EffectRow>),
 }
+
+/// Its row has the services that had such effects, and have not been resumed since.
+#[derive(Serialize)]
+pub struct UnbookedKey;
 
 /// What an effect has in common with its repeat. Its key is not that, as the sends and timers that run
 /// again after a restore get new IDs.

@@ -31,7 +31,7 @@ pub use self::home::Home;
 pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey};
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
-pub use self::later_effects::{LaterEffect, LaterEffects, LaterEffectsKey};
+pub use self::later_effects::{AfterCut, LaterEffects, LaterEffectsKey, UnbookedKey};
 pub use self::loans::{Borrowed, BorrowedKey, Delegation, DelegationKey, Loan, LoanKey};
 pub use self::sends::*;
 pub use self::split::*;
@@ -96,6 +96,7 @@ book! {
         b'd' StrikesKey => Strikes,
         b'k' KeyWindowKey => KeyWindow,
         b'p' PoliciesKey => twinrun_proto::order::Policies,
+        b'u' UnbookedKey => Vec<twinrun_proto::Name>,
     }
     moves {
         b'B' BorrowedKey<'_> => Borrowed: host,

@@ -142,8 +142,8 @@ fn a_restore_to_an_earlier_time_lists_what_came_later_and_never_sends_it_again()
     });
 
     let new = Site::start(&dir.path().join("new"), archived(&archive, "24h"));
-    new.run("service resume *");
     assert_eq!(pay_all(&new), json!({"balance": 98, "outcome": "unknown"}));
+    eventually("the repeats have booked them", || resume_bank(&new).is_ok());
     new.invoke("account/a payout", "new", payout(4));
     eventually("the repeats are unknown, and the new one is paid", || {
         new.export().all("effect").iter().map(|it| &it["state"]).eq(["unknown"; 3])
@@ -153,6 +153,49 @@ fn a_restore_to_an_earlier_time_lists_what_came_later_and_never_sends_it_again()
     assert!(refused.contains("several timelines"), "{refused}");
     let id = timeline.file_name().unwrap().to_str().unwrap();
     restore(&archive, &dir.path().join("third"), &["--copy", "--timeline", id]).unwrap();
+}
+
+fn resume_bank(site: &Site) -> Result<String, String> {
+    site.try_run(&[&"service", &"resume", &"bank"])
+}
+
+#[test]
+fn a_later_payout_is_not_sent_again_when_another_call_leads_to_it() {
+    let (dir, archive, old) = start("24h");
+    old.fund("a", 100);
+    let time = await_archive(&old);
+    await_archive(&old);
+    old.invoke("specimen/s wire_later", "ann's call", json!(3));
+    old.invoke("account/a payout", "sweep", payout(1));
+    eventually("they are paid", || old.payouts() == 2);
+    drop(old);
+    restore(&archive, &dir.path().join("new"), &["--replaces", "--until", &time]).unwrap();
+
+    let new = Site::start(&dir.path().join("new"), |_| {});
+    let keys_in = |state: &str| {
+        let export = new.export();
+        let effects = export.all("effect").into_iter().filter(|it| it["state"] == state);
+        Vec::from_iter(effects.map(|it| it["key"].as_str().unwrap().to_owned()))
+    };
+    new.run("service resume *");
+    new.invoke("specimen/s wire_later", "bob's call", json!(3));
+    new.invoke("specimen/t wire_later", "on another entity", json!(3));
+    new.invoke("account/a payout", "sweep", payout(2));
+    eventually("all three are unknown", || {
+        assert_eq!(new.payouts(), 0);
+        keys_in("unknown").len() == 3
+    });
+    let unbooked = keys_in("conflict");
+    assert_eq!(unbooked.len(), 2);
+    for (key, performed) in unbooked.iter().zip([true, false]) {
+        let refused = resume_bank(&new).unwrap_err();
+        assert!(refused.contains("the books lack"), "{refused}");
+        new.run(&format!("effects settle {key} --performed {performed} --close --by test"));
+    }
+    resume_bank(&new).unwrap();
+    new.invoke("specimen/s wire_later", "ann's call", json!(3));
+    new.invoke("account/a payout", "new", payout(4));
+    eventually("only the new one is paid", || keys_in("unknown").len() == 4 && new.payouts() == 1);
 }
 
 #[test]
