@@ -98,6 +98,7 @@ pub enum ShardAsk {
     Sample {
         after: Bytes,
     },
+    CallSearch(crate::Sealed<crate::atomic::search::SearchAsk>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -193,6 +194,7 @@ pub enum AdminAnswer {
     Sample(Page<StoredValue>),
     Outline(crate::Sealed<crate::archive::Outline>),
     Log(Vec<crate::disk::LogEntry>),
+    CallSearch(crate::Sealed<crate::atomic::search::SearchAnswer>),
 }
 
 /// A page may be short, or even empty, and still have a next.

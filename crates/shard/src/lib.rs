@@ -40,6 +40,7 @@ use std::collections::VecDeque;
 
 use apply::Cached;
 use arena::with_arena;
+pub use atomic::search as call_search;
 use bumpalo::Bump;
 use context::{Context, EntryInfo};
 pub use effects::{check_closing, check_settlement, no_such_effect};

@@ -134,6 +134,8 @@ pub enum Note {
         id: InvocationId,
         reason: String,
     },
+    /// A search may have paused, listed or resumed atomic calls.
+    CallSearch,
 }
 
 #[derive(Debug)]

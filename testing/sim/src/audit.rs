@@ -57,6 +57,7 @@ impl Cluster {
         let steps: [Step; _] = [
             Self::recover,
             Self::finish_splits,
+            Self::search_for_half_done_calls,
             Self::conclude_invocations,
             Self::conclude_errands,
             Self::check_diaries,

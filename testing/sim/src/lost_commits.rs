@@ -79,6 +79,7 @@ impl Cluster {
             }
         }
         self.plan.kinds = kinds;
+        self.persist(deadline, Self::search_for_half_done_calls)?;
         self.await_calls();
         // For the sends that were on their way.
         self.run_for(5 * SECOND);

@@ -49,6 +49,9 @@ struct Arguments {
     /// Begin with a spare shard of release 0.4, so that the first split copies its rows.
     #[arg(long)]
     spare: bool,
+    /// Begin with a recovery that loses commits, as otherwise one seed in 16 does.
+    #[arg(long, conflicts_with_all = ["diaries", "tickets", "archive"])]
+    lost_commits: bool,
     /// Begin with a recovery that takes a shard back to before a split.
     #[arg(long, conflicts_with = "diaries")]
     lost_split: bool,
@@ -165,6 +168,7 @@ fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Fail
     if arguments.spare {
         plan = plan.with_spare();
     }
+    plan.loses_commits |= arguments.lost_commits;
     if arguments.lost_split {
         plan = plan.with_lost_split();
     }

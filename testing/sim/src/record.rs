@@ -48,6 +48,8 @@ pub(crate) struct Record {
     pub exposed_keys: BTreeSet<Name>,
     /// Each shard that a recovery took back to before a split, with a child that already had its slots.
     pub undone_splits: BTreeSet<[twinrun_proto::ShardId; 2]>,
+    /// A recovery has been ordered, and no search for half-done calls has followed it.
+    pub is_call_search_due: bool,
     /// The first thing that was wrong on its face.
     pub failure: Option<Failure>,
 }

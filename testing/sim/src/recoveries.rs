@@ -1,15 +1,22 @@
 //! The simulated operator's `twinrun recover`.
 
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Answer, Question};
-use twinrun_keeper::recovery::{self, Presence, Refusal, ReplicaReport, RollCall, ShardPlan};
-use twinrun_proto::admin::{AdminAsk, LaneAsk};
+use twinrun_keeper::recovery::{
+    self, CallSearch, Presence, Refusal, ReplicaReport, RollCall, ShardPlan,
+};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, ShardAsk};
+use twinrun_proto::atomic::search::SearchId;
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{NodeId, ShardId};
 
-use crate::{Cluster, Host};
+use crate::audit::unfinished;
+use crate::workload::PATIENT;
+use crate::{Cluster, Failure, Host};
 
 const ANSWER_WITHIN: Patience = Patience::insisting(Duration::from_secs(1));
 
@@ -68,8 +75,34 @@ impl Cluster {
         self.record.undone_splits.iter().any(|[parent, _]| *parent == shard)
     }
 
+    /// Ends a recovery, once every shard serves.
+    pub(crate) fn search_for_half_done_calls(&mut self) -> Result<(), Failure> {
+        if self.record.is_call_search_due {
+            let id = SearchId(self.world.now.0);
+            let search = async { CallSearch::new(&mut *self, id).run().await };
+            let Poll::Ready(found) = pin!(search).poll(&mut Context::from_waker(Waker::noop()))
+            else {
+                unreachable!("the simulator's questions return with their answers");
+            };
+            found.map_err(|why| unfinished(why, "the search for half-done calls does not end"))?;
+            self.record.is_call_search_due = false;
+        }
+        Ok(())
+    }
+
     pub fn order_recovery(&mut self, plan: &recovery::Plan) {
+        self.record.is_call_search_due |= !plan.shards.is_empty();
         plan.asks().for_each(|ask| _ = self.ask(ANSWER_WITHIN, [question(ask)]));
+    }
+}
+
+impl recovery::Leaders for &mut Cluster {
+    async fn ask(&mut self, shard: ShardId, ask: ShardAsk) -> Result<AdminAnswer, String> {
+        self.ask_shard(PATIENT, shard, ask).ok_or_else(|| "no answer".into())
+    }
+
+    async fn sleep(&mut self, time: Duration) {
+        self.run_for(time);
     }
 }
 

@@ -145,6 +145,9 @@ impl Leader {
             must_restate_view: false,
             proposal,
         };
+        if shard != ShardId::DIRECTORY {
+            leader.queues.loans.load_search(tables, &mut leader.proposal)?;
+        }
         leader.follow_policies(env);
         tracing::info!(%shard, term, "a leader takes office");
         out.counters.elections += 1;
@@ -568,6 +571,7 @@ impl Leader {
                     out.meter.record_answered_effect(service);
                 }
             }
+            Note::CallSearch => self.queues.loans.follow_search(tables)?,
             Note::Withdrawn { id, reason } => {
                 let reply = Reply::Unavailable { message: reason.clone() };
                 turn_away(id, (&reply, reason), self.parts(), out);
@@ -605,6 +609,7 @@ impl Leader {
             }
             SendNote::Parked(send) => {
                 queues.close(send.invocation());
+                queues.loans.note_parked_send(send, tables)?;
                 sends.inbox.note_parked(now, send, tables)?;
             }
             SendNote::Relayed(sends) => budget.brake.note_made(sends),

@@ -1,6 +1,7 @@
 //! Lists effects, sends and timers for an operator, and logs the operator's decisions about them.
 
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, SendAction, ShardAsk, TimerInfo};
+use twinrun_proto::atomic::search::{SearchAnswer, SearchAsk};
 use twinrun_proto::client::Reply;
 use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::disk::Damaged;
@@ -8,7 +9,8 @@ use twinrun_proto::effect::EffectKey;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Sealed, Timestamp, codec, limits};
-use twinrun_shard::entry::Item;
+use twinrun_shard::entry::{Atomic, Item};
+use twinrun_shard::history::parts_of_calls;
 use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, Timer, TimerKey};
 use twinrun_shard::{Tables, check_closing, check_settlement, no_such_effect};
 
@@ -105,6 +107,24 @@ pub fn handle(
         }
         ShardAsk::Sample { after } => {
             AdminAnswer::Sample(twinrun_shard::sample::page(tables, &after)?)
+        }
+        ShardAsk::CallSearch(sealed) => {
+            AdminAnswer::CallSearch(Sealed::new(match sealed.clone().open() {
+                Some(SearchAsk::Status) => {
+                    SearchAnswer::Status(queues.loans.search_status(tables)?)
+                }
+                Some(SearchAsk::Parts { since, page }) => {
+                    parts_of_calls(tables, proposal.shard, since, page)?
+                }
+                // The replicas refuse a damaged one.
+                Some(SearchAsk::Step(..)) | None => {
+                    let bytes = codec::with_encoded(&sealed, <[u8]>::len);
+                    if proposal.questions.admit(env, asker, 0, out) {
+                        proposal.push_sized(Item::Atomic(Atomic::Search(Box::new(sealed))), bytes);
+                    }
+                    return Ok(());
+                }
+            }))
         }
         ShardAsk::Withhold(key) => {
             proposal.ask(env, (asker, 0), Item::WithholdAt { key, time: env.witnessed }, out);

@@ -3,10 +3,12 @@
 //! Silence does not show that a keeper is gone, so only the operator can say that. `twinrun recover`
 //! and the simulator's operator both take the roll call, make the plan here, and send its orders.
 
+mod calls;
 mod plan;
 mod refusal;
 mod roll;
 
+pub use calls::{CallSearch, Leaders};
 pub use plan::{Plan, ShardPlan};
 pub use refusal::Refusal;
 pub use roll::{Presence, ReplicaReport, RollCall};

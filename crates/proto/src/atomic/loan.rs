@@ -9,6 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Part;
+use super::search::Decision;
 use crate::outcome::Crew;
 use crate::proof::End;
 use crate::request::Record;
@@ -19,6 +20,15 @@ use crate::{BuildId, Entity, InvocationId, Seal, Timestamp, codec};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoanId(pub Seal);
 
+/// How a host came to a part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decided {
+    pub loan: LoanId,
+    /// The seal of the state that the part follows.
+    pub base: Seal,
+    pub decision: Decision,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LoanStep {
     /// To the host, which alone may change this state until it returns the loan. It answers a request
@@ -27,7 +37,7 @@ pub enum LoanStep {
     /// To the host, from a lender that has waited long. A host that has no such loan returns it anyway.
     Remind(LoanId),
     /// To the lender: the host has decided on this commit, which this build has computed.
-    Commit(LoanId, Part, BuildId),
+    Commit(Decided, Part, BuildId),
     /// To the lender. It follows the commits up to this version.
     Return { loan: LoanId, version: u64 },
     /// To the entity of a [hosted](crate::atomic::Hosted) invocation, which has ended.
@@ -38,7 +48,7 @@ pub enum LoanStep {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HostedEnd {
-    Committed(LoanId, Part, BuildId, Crew),
+    Committed(Decided, Part, BuildId, Crew),
     Rejected(End),
     /// It has no outcome and never will, for this reason. Its ID is not used up.
     Withdrawn(String),
@@ -85,11 +95,11 @@ impl LoanStep {
     }
 
     /// The commit that it brings to its receiver.
-    pub fn commit(&self) -> Option<(LoanId, &Part)> {
+    pub fn commit(&self) -> Option<(&Decided, &Part)> {
         match self {
-            Self::Commit(loan, part, _)
-            | Self::Conclude { end: HostedEnd::Committed(loan, part, ..), .. } => {
-                Some((*loan, part))
+            Self::Commit(decided, part, _)
+            | Self::Conclude { end: HostedEnd::Committed(decided, part, ..), .. } => {
+                Some((decided, part))
             }
             _ => None,
         }

@@ -6,6 +6,7 @@
 //! a [`Joint`] outcome, which is logged as one turn.
 
 pub mod loan;
+pub mod search;
 
 use std::collections::BTreeMap;
 

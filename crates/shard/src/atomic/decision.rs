@@ -1,10 +1,11 @@
 //! The turn that decides an atomic call, and the commit of each of its parts.
 
-use twinrun_proto::atomic::loan::{HostedEnd, LoanId, LoanStep};
+use twinrun_proto::atomic::loan::{Decided, HostedEnd, LoanStep};
+use twinrun_proto::atomic::search::{Caller, Decision};
 use twinrun_proto::atomic::{Joint, Part};
 use twinrun_proto::outcome::{Ending, Member, Outcome};
 use twinrun_proto::proof::End;
-use twinrun_proto::request::Record;
+use twinrun_proto::request::{Purpose, Record};
 use twinrun_proto::{BuildId, Entity, Seal, codec};
 
 use crate::admitted::Admitted;
@@ -20,11 +21,12 @@ struct Loans(Vec<Slot<Borrowed>>);
 
 impl Loans {
     /// Moves an entity's borrowed state on to a part's. `None` if it is not borrowed.
-    fn write(&mut self, part: &Part) -> Option<LoanId> {
+    fn write(&mut self, part: &Part, decision: &Decision) -> Option<Decided> {
         let mut rows = self.0.iter_mut().filter_map(|slot| slot.row.as_mut());
         let borrowed = rows.find(|row| row.state.entity == part.subject.entity)?;
+        let base = Record::seal_of(borrowed.state.record.as_ref());
         borrowed.state.record = part.record().map(|record| record.to_record());
-        Some(borrowed.loan)
+        Some(Decided { loan: borrowed.loan, base, decision: decision.clone() })
     }
 }
 
@@ -45,21 +47,28 @@ impl<'e> Turns<'_, 'e> {
         check_commits(joint, (&host, version), &loans)?;
 
         let cause = admitted.cause(self.cx.entry.version);
+        let send =
+            admitted.send.as_ref().map(|it| it.send).filter(|it| it.purpose != Purpose::Hosted);
+        let decision = &Decision {
+            at: self.cx.entry.at,
+            parts: joint.parts.len() as u32 + 1,
+            send: send.map(|it| (host.clone(), Caller::content_of_send(it.handler, it.body))),
+        };
         for part in &joint.parts {
-            match loans.write(part) {
-                Some(loan) => {
+            match loans.write(part, decision) {
+                Some(decided) => {
                     let ends = (host.clone(), part.subject.entity.clone());
-                    self.post_step(ends, &LoanStep::Commit(loan, part.clone(), *build), cause)?;
+                    self.post_step(ends, &LoanStep::Commit(decided, part.clone(), *build), cause)?;
                 }
-                None => self.commit_to_host(logs, admitted, part, *build)?,
+                None => self.commit_to_host(logs, admitted, (part, decision), *build)?,
             }
         }
-        match loans.write(&joint.own) {
-            Some(loan) => self.end_hosted(
+        match loans.write(&joint.own, decision) {
+            Some(decided) => self.end_hosted(
                 admitted,
-                HostedEnd::Committed(loan, joint.own.clone(), *build, crew.clone()),
+                HostedEnd::Committed(decided, joint.own.clone(), *build, crew.clone()),
             )?,
-            None => self.commit_part(logs, admitted, &joint.own, (*build, crew))?,
+            None => self.commit_part(logs, admitted, (&joint.own, decision), (*build, crew))?,
         }
         loans.0.iter().for_each(|slot| self.cx.tables.save(slot));
         Ok(())
@@ -70,11 +79,12 @@ impl<'e> Turns<'_, 'e> {
         &mut self,
         logs: &mut CommitLogs,
         admitted: &Admitted,
-        part: &Part,
+        (part, decision): (&Part, &Decision),
         computed_by: (BuildId, &[Member]),
     ) -> Result<(), Halt> {
         let state = &mut self.cx.tables.state(admitted.subject.entity)?;
         let commit = &mut CommitRef::of(&part.outcome, self.arena).ok_or(Halt::Void(MALFORMED))?;
+        commit.decision = Some(decision);
         self.commit(logs, admitted, state, commit, computed_by)
     }
 
@@ -83,14 +93,14 @@ impl<'e> Turns<'_, 'e> {
         &mut self,
         logs: &mut CommitLogs,
         hosted: &Admitted<'e>,
-        part: &Part,
+        (part, decision): (&Part, &Decision),
         build: BuildId,
     ) -> Result<(), Halt> {
         // It has an ID of its own, and the cause of the send that brought the invocation.
         let subject = self.borrow(&part.subject);
         let admitted =
             Admitted { subject, is_call_to_host: true, ..self.admit(hosted.subject, false)? };
-        self.commit_part(logs, &admitted, part, (build, &[]))
+        self.commit_part(logs, &admitted, (part, decision), (build, &[]))
     }
 
     /// The leader put the borrowed states on the tape, so each replica compares them with its own.

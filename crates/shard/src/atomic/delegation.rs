@@ -107,9 +107,9 @@ impl<'e> Turns<'_, 'e> {
         self.cx.tables.delete(&slot);
         match (end, delegation) {
             // This shard may have lost the delegation with other commits, but its part must still commit.
-            (HostedEnd::Committed(_, part, build, crew), _) => {
+            (HostedEnd::Committed(decided, part, build, crew), _) => {
                 let admitted = self.readmit(&part.subject, diverged)?;
-                self.commit_part(logs, &admitted, &part, (build, &crew))?;
+                self.commit_part(logs, &admitted, (&part, &decided.decision), (build, &crew))?;
             }
             (_, None) => {}
             (HostedEnd::Rejected(end), Some(Delegation { request, .. })) => {

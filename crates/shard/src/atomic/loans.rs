@@ -1,22 +1,39 @@
 //! Both sides of a loan, from the lending to the return.
 
-use twinrun_proto::atomic::loan::{LoanId, LoanStep};
+use twinrun_proto::atomic::loan::{Decided, LoanId, LoanStep};
 use twinrun_proto::atomic::{EntityState, Part};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::Readings;
-use twinrun_proto::request::Purpose;
+use twinrun_proto::request::{Purpose, Record};
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Entity, Seal, codec};
 
+use super::search::{name_call, step_with_part};
 use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
 use crate::output::Answer;
 use crate::rows::{Borrowed, BorrowedKey, Loan, LoanKey, Parked, Retry};
-
+use crate::sends::Received;
+use crate::tables::Tables;
 use crate::turns::{CommitLogs, Turns};
 
-const ORPHANED_COMMIT: &str =
-    "a part of an atomic call does not follow its entity's state, as a shard has lost commits";
+/// Whether a part was computed on just the state that its entity has, and may still commit.
+pub(super) fn follows_state(
+    tables: &mut Tables,
+    decided: &Decided,
+    part: &Part,
+) -> Result<bool, Damaged> {
+    let entity = &part.subject.entity;
+    Ok(Record::seal_of(tables.record(entity)?.as_ref()) == decided.base
+        && tables.hold(entity)?.is_none()
+        && !has_ended(tables, part)?)
+}
+
+/// A shard that has forgotten a delegation may have ended its invocation in another way.
+fn has_ended(tables: &mut Tables, Part { subject, .. }: &Part) -> Result<bool, Damaged> {
+    Ok(subject.idempotency_key().is_some()
+        && tables.conclusion(&subject.entity, subject.key_id())?.is_some())
+}
 
 impl<'e> Turns<'_, 'e> {
     pub(super) fn lend(&mut self, entity: Entity, host: Entity, term: u64) -> Result<(), Halt> {
@@ -30,7 +47,7 @@ impl<'e> Turns<'_, 'e> {
         let entry = self.cx.entry;
         let id = LoanId(Seal::of(&(entry.shard, entry.index, entry.at)));
         let step = LoanStep::Lend { term, loan: id, record: self.cx.tables.record(&entity)? };
-        let loan = Loan { entity, host, id };
+        let loan = Loan { entity, host, id, since: entry.at };
         self.cx.tables.replace(&slot, Some(&loan));
         Ok(self.post_step((loan.entity, loan.host), &step, None)?)
     }
@@ -78,15 +95,43 @@ impl<'e> Turns<'_, 'e> {
         let received = received.ok_or(Halt::Void("the step of a loan is not in the queue"))?;
         let step: LoanStep =
             codec::decode(received.send.body).map_err(|_| Halt::Void("a malformed step"))?;
-        let (from, to) = (Entity::decoded(received.send.from), Entity::decoded(received.send.to));
-        if let Some((loan, part)) = step.commit()
-            && !self.take_commit(loan, part, LoanStep::returns_loan(received.send.handler))?
+        if let Some((decided, part)) = step.commit()
+            && !self.take_commit(decided, part, LoanStep::returns_loan(received.send.handler))?
         {
-            let parked = Parked::new(ORPHANED_COMMIT.into(), Retry::Never);
-            self.inbox.set_aside(self.cx, &received, parked);
+            let call = name_call(received.send.cause(self.cx.entry.version));
+            let reason = format!(
+                "a part of {call} does not follow its entity's state, as a shard has lost commits"
+            );
+            self.inbox.set_aside(self.cx, &received, Parked::new(reason, Retry::Never));
             // The host must stop using its copy.
-            return Ok(self.post_step((to, from), &LoanStep::Remind(loan), None)?);
+            let ends = (Entity::decoded(received.send.to), Entity::decoded(received.send.from));
+            return Ok(self.post_step(ends, &LoanStep::Remind(decided.loan), None)?);
         }
+        self.take_step(logs, received, step)
+    }
+
+    /// A part needs no loan to commit on the very state that it was computed on. The leader logs this
+    /// while the entity has no run.
+    pub(super) fn complete(&mut self, logs: &mut CommitLogs, id: SendId) -> Result<(), Halt> {
+        let Some(received) = self.inbox.find_queued(self.cx, id)? else { return Ok(()) };
+        if let Some(step) = received.parked().and(step_with_part(&received.send.to_pending()))
+            && let Some((decided, part)) = step.commit()
+            && follows_state(self.cx.tables, decided, part)?
+            && !self.cx.tables.is_lent(received.send.to)?
+        {
+            tracing::debug!("a part whose loan was lost is completed");
+            return self.take_step(logs, received, step);
+        }
+        Ok(())
+    }
+
+    fn take_step(
+        &mut self,
+        logs: &mut CommitLogs,
+        received: Received<'e>,
+        step: LoanStep,
+    ) -> Result<(), Halt> {
+        let (from, to) = (Entity::decoded(received.send.from), Entity::decoded(received.send.to));
         match step {
             LoanStep::Lend { loan, record, .. } => {
                 let slot = self.cx.tables.open(&BorrowedKey { host: &to, entity: &from })?;
@@ -99,9 +144,9 @@ impl<'e> Turns<'_, 'e> {
                     self.post_step((to, from), &LoanStep::Return { loan, version: 0 }, None)?;
                 }
             }
-            LoanStep::Commit(_, part, build) => {
+            LoanStep::Commit(decided, part, build) => {
                 let admitted = Admitted::new(self.borrow(&part.subject), false, Some(received));
-                return self.commit_part(logs, &admitted, &part, (build, &[]));
+                return self.commit_part(logs, &admitted, (&part, &decided.decision), (build, &[]));
             }
             LoanStep::Return { loan, version } => {
                 let slot = self.cx.tables.open(&LoanKey(to.as_str()))?;
@@ -123,34 +168,31 @@ impl<'e> Turns<'_, 'e> {
 
     /// Returns whether this part is its entity's next commit. It always is, unless this shard or the
     /// host's has lost commits. If so and it `is_last`, the loan ends.
-    fn take_commit(&mut self, loan: LoanId, part: &Part, is_last: bool) -> Result<bool, Halt> {
-        let entity = &part.subject.entity;
+    fn take_commit(&mut self, decided: &Decided, part: &Part, is_last: bool) -> Result<bool, Halt> {
+        let (entity, loan) = (&part.subject.entity, decided.loan);
         let slot = self.cx.tables.open(&LoanKey(entity.as_str()))?;
-        // A host that has forgotten an invocation runs it a second time.
-        let is_repeat = part.subject.idempotency_key().is_some()
-            && self.cx.tables.conclusion(entity, part.subject.key_id())?.is_some();
-        if slot.row.as_ref().is_none_or(|it| it.id != loan) || is_repeat {
+        if slot.row.as_ref().is_none_or(|it| it.id != loan) || has_ended(self.cx.tables, part)? {
             return Ok(false);
         }
-        let (version, next) =
-            (part.record().map(|it| it.version), self.stored_version(entity)? + 1);
+        let state = self.cx.tables.state(self.cx.tables.locate(entity))?;
+        let (version, next) = (part.record().map(|it| it.version), state.version + 1);
         if version > Some(next) {
             self.check_lost(entity, loan, next)?;
         }
-        if version == Some(next) && is_last {
+        let follows = version == Some(next) && state.seal == decided.base;
+        if follows && is_last {
             self.cx.tables.delete(&slot);
         }
-        Ok(version == Some(next))
+        Ok(follows)
     }
 
     /// A step has passed the commit with this version. That is the leader's mistake if the commit is
     /// still in the queue. Otherwise a forced recovery has lost it.
     fn check_lost(&mut self, entity: &Entity, loan: LoanId, version: u64) -> Result<(), Halt> {
         let is_it = |send: &PendingSend| {
-            let step = (send.purpose == Purpose::Loan && send.to == *entity)
-                .then(|| codec::decode::<LoanStep>(&send.body).ok());
+            let step = (send.to == *entity).then(|| step_with_part(send));
             step.flatten().as_ref().and_then(LoanStep::commit).is_some_and(|(of, part)| {
-                of == loan && part.record().is_some_and(|it| it.version == version)
+                of.loan == loan && part.record().is_some_and(|it| it.version == version)
             })
         };
         ensure(!self.inbox.has_waiting(self.cx, is_it)?, "a step of a loan out of turn")

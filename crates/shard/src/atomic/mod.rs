@@ -26,6 +26,7 @@
 mod decision;
 mod delegation;
 mod loans;
+pub mod search;
 #[cfg(test)]
 mod tests;
 
@@ -38,6 +39,7 @@ use twinrun_proto::{Entity, codec};
 
 use crate::context::Halt;
 use crate::entry::Atomic;
+use crate::output::Answer;
 use crate::turns::{CommitLogs, Turns};
 
 impl Turns<'_, '_> {
@@ -50,6 +52,13 @@ impl Turns<'_, '_> {
             Atomic::Delegate { host, hosted } => self.delegate(host, &hosted),
             Atomic::Read { host, entities, nonce } => self.read_all(&host, entities, nonce),
             Atomic::Inquire(id) => self.inquire(id),
+            Atomic::Recovered => Ok(search::note_recovery(self.cx)?),
+            Atomic::Search(ask) => {
+                let answer = search::take_step(self.cx, *ask)?;
+                self.cx.output.answer(Answer::Admin(Box::new(answer)));
+                Ok(())
+            }
+            Atomic::Complete(send) => self.complete(logs, send),
         }
     }
 

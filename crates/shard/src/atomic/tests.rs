@@ -5,11 +5,12 @@ use twinrun_proto::dated::KeyId;
 use twinrun_proto::outcome::{Commit, Ending, Outcome};
 use twinrun_proto::proof::{End, Place, Proof, Proven, Statement};
 use twinrun_proto::request::{Cancellation, Record, Subject};
-use twinrun_proto::stream::{PendingSend, SendId};
+use twinrun_proto::stream::{Batch, Epoch, PendingSend, Predecessor, SendId, StreamId};
 use twinrun_proto::{Entity, NodeId, Seal, codec};
 
-use crate::entry::{Atomic, Item, Receiving};
+use crate::entry::{Atomic, Item, Receiving, Sending};
 use crate::rig::{Rig, SHARD, account, commit, request};
+use crate::rows::QueuedKey;
 use crate::{Answer, AnyStatement, Applied};
 
 fn is_void(rig: &mut Rig, item: Item) -> bool {
@@ -23,11 +24,15 @@ fn post(rig: &mut Rig, item: Item) -> Vec<(SendId, PendingSend)> {
     for statement in statements {
         let AnyStatement::Batch(statement) = statement else { continue };
         sends.extend(statement.sends().flatten());
-        let place = Place { shard: SHARD, term: 1, index: 1 };
-        let proof = Proof::of(place, [1, 2].map(NodeId), statement.seal());
-        assert!(!is_void(rig, Item::Receiving(Receiving::Accept(Proven { statement, proof }))));
+        accept(rig, statement);
     }
     sends
+}
+
+fn accept(rig: &mut Rig, statement: Batch) {
+    let place = Place { shard: SHARD, term: 1, index: 1 };
+    let proof = Proof::of(place, [1, 2].map(NodeId), statement.seal());
+    assert!(!is_void(rig, Item::Receiving(Receiving::Accept(Proven { statement, proof }))));
 }
 
 fn deliver((id, _): &(SendId, PendingSend)) -> Item {
@@ -156,6 +161,37 @@ fn a_loan_is_returned_although_its_host_has_run_an_invocation_twice() {
     post_and_deliver(&mut rig, give_back("bob", "ann"));
     assert!(!rig.state.tables.is_lent("account/bob").unwrap());
     assert_eq!(versions(&mut rig), [1, 1]);
+}
+
+#[test]
+fn a_part_whose_loan_is_lost_is_completed_only_on_the_state_that_it_follows() {
+    for has_moved_on in [false, true] {
+        let (mut rig, seal) = lent_to_ann();
+        let pay = pay(&mut rig, seal, 2);
+        let commit = post(&mut rig, pay).remove(0);
+        // As after a recovery, the entity is not lent when the part comes.
+        let (mut lender, _) = lent_to_ann();
+        post_and_deliver(&mut lender, give_back("bob", "ann"));
+        let Applied { statements, .. } = rig.apply(vec![Item::Sending(Sending::Restate {
+            to: SHARD,
+            first: commit.0.position,
+            sends: 1,
+            bytes: 1,
+        })]);
+        let [AnyStatement::Batch(batch)] = &statements[..] else { panic!("it is not restated") };
+        let stream = StreamId { epoch: Epoch(7), ..batch.stream };
+        accept(&mut lender, Batch { stream, predecessor: Predecessor::None, ..batch.clone() });
+        let id = stream.at(commit.0.position);
+        assert!(!is_void(&mut lender, Item::Atomic(Atomic::Deliver(id))));
+        assert_eq!(versions(&mut lender), [0, 1]);
+        if has_moved_on {
+            let deposit = deposit(&mut lender, "bob", "second");
+            lender.apply(vec![deposit]);
+        }
+        assert!(!is_void(&mut lender, Item::Atomic(Atomic::Complete(id))));
+        let is_parked = lender.state.tables.get(&QueuedKey(id)).unwrap().is_some();
+        assert_eq!((versions(&mut lender), is_parked), ([0, 2], has_moved_on));
+    }
 }
 
 #[test]

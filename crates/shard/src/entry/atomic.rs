@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::atomic::Hosted;
+use twinrun_proto::atomic::search::SearchAsk;
 use twinrun_proto::stream::SendId;
-use twinrun_proto::{Entity, InvocationId, Seal};
+use twinrun_proto::{Entity, InvocationId, Seal, Sealed};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Atomic {
@@ -34,4 +35,10 @@ pub enum Atomic {
     },
     /// Asks the host of a delegated invocation whether it still has it.
     Inquire(InvocationId),
+    /// The shard has just been through a forced recovery, and waits for a search.
+    Recovered,
+    /// A step of a [search](crate::call_search). It is answered.
+    Search(Box<Sealed<SearchAsk>>),
+    /// Commits this parked part, if it follows its entity's state.
+    Complete(SendId),
 }

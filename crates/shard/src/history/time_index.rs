@@ -64,7 +64,8 @@ pub fn extend(
 fn read_latest_in(tables: &mut Tables, shard: ShardId, block: u64) -> Result<Timestamp, Damaged> {
     let mut numbers = block * BLOCK_PAGES..(block + 1) * BLOCK_PAGES;
     numbers.try_fold(Timestamp::default(), |latest, number| {
-        let of_page = |commits: &[Commit]| commits.iter().map(|it| it.at).fold(latest, Ord::max);
+        let of_page =
+            |commits: &[Commit]| commits.iter().map(Commit::latest_time).fold(latest, Ord::max);
         page(tables, PageId { shard, number }, of_page)?
             .ok_or_else(|| Damaged("a page of history is missing".into()))
     })

@@ -32,14 +32,18 @@ impl Writer {
         commit: &CommitRef,
         links: &mut Links,
     ) -> Result<(), Damaged> {
-        self.block.note_commit(commit.record.at);
+        let decided_at = commit.decision.map(|decision| decision.at).unwrap_or_default();
+        self.block.note_commit(commit.record.at.max(decided_at));
         let page = self.open_page(cx)?;
         let (out, RecordRef { version, at, .. }) = (&mut page.commits, commit.record);
         let levels = 1 + (version.trailing_zeros() / LEVEL_BITS) as usize;
         out.put_bytes(entity.as_bytes());
         out.put_varint(version);
         out.put_word(at.0);
-        out.put_bytes(commit.handler.as_bytes());
+        match commit.decision {
+            None => out.put_bytes(commit.handler.as_bytes()),
+            Some(decision) => out.put_bytes(decision.appended_to(commit.handler).as_bytes()),
+        }
         out.push(cause.is_some().into());
         if let Some([key, separator, origin]) = cause.map(|it| it.pieces(entity)) {
             out.put_varint((key.len() + separator.len() + origin.len()) as u64);

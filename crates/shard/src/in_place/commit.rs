@@ -6,6 +6,7 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use bytes::Bytes;
 use smallvec::SmallVec;
+use twinrun_proto::atomic::search::Decision;
 use twinrun_proto::client::Sends;
 use twinrun_proto::codec;
 use twinrun_proto::effect::{Effect, Findings};
@@ -30,6 +31,8 @@ pub struct CommitRef<'a> {
     pub sends: &'a [OutgoingRef<'a>],
     /// `None` if both are empty, as they usually are.
     pub effects_and_findings: Option<Box<(Vec<Effect>, Findings)>>,
+    /// Set if it is a part of an atomic call.
+    pub decision: Option<&'a Decision>,
 }
 
 /// An [`Outgoing`] that borrows from its encoding.
@@ -62,7 +65,16 @@ impl<'a> CommitRef<'a> {
             return None;
         }
         let sends = sends.into_bump_slice();
-        Some(Self { record, encoded_record, handler, events, result, sends, effects_and_findings })
+        Some(Self {
+            record,
+            encoded_record,
+            handler,
+            events,
+            result,
+            sends,
+            effects_and_findings,
+            decision: None,
+        })
     }
 }
 

@@ -1,11 +1,12 @@
-//! The rows of atomic calls. Each moves with its entity in a split.
+//! The rows of atomic calls. Those of an entity move with it in a split.
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::atomic::EntityState;
 use twinrun_proto::atomic::loan::LoanId;
+use twinrun_proto::atomic::search::SearchId;
 use twinrun_proto::request::Request;
 use twinrun_proto::stream::SendId;
-use twinrun_proto::{Entity, InvocationId};
+use twinrun_proto::{Entity, InvocationId, Timestamp};
 
 #[derive(Serialize)]
 pub struct LoanKey<'a>(pub &'a str);
@@ -16,6 +17,7 @@ pub struct Loan {
     pub entity: Entity,
     pub host: Entity,
     pub id: LoanId,
+    pub since: Timestamp,
 }
 
 #[derive(Serialize)]
@@ -44,4 +46,15 @@ pub struct Delegation {
     pub send: SendId,
     /// A caller was told that it is too late to cancel it, so it may no longer be forgotten.
     pub is_uncancelled: bool,
+}
+
+#[derive(Serialize)]
+pub struct CallPauseKey;
+
+/// The shard takes part in no atomic call until a [search](crate::call_search) has ended. A split copies it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CallPause {
+    /// It may have lost parts of the calls that were decided from this time on.
+    pub lost_since: Option<Timestamp>,
+    pub search: Option<SearchId>,
 }

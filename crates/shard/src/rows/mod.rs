@@ -32,7 +32,9 @@ pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey};
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::later_effects::{AfterCut, LaterEffects, LaterEffectsKey, UnbookedKey};
-pub use self::loans::{Borrowed, BorrowedKey, Delegation, DelegationKey, Loan, LoanKey};
+pub use self::loans::{
+    Borrowed, BorrowedKey, CallPause, CallPauseKey, Delegation, DelegationKey, Loan, LoanKey,
+};
 pub use self::sends::*;
 pub use self::split::*;
 pub use self::timers::{LiveTimer, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey};
@@ -93,6 +95,7 @@ book! {
         b'v' ViewKey => View,
     }
     is_copied {
+        b'a' CallPauseKey => CallPause,
         b'd' StrikesKey => Strikes,
         b'k' KeyWindowKey => KeyWindow,
         b'p' PoliciesKey => twinrun_proto::order::Policies,

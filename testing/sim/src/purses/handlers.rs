@@ -29,6 +29,10 @@ impl State for Purse {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Line {
     pub order: usize,
+    /// Tells it from the other legs of its order. The first is 0.
+    pub leg: u64,
+    /// How many of its own calls have succeeded.
+    pub calls: usize,
     pub change: i64,
     pub sends_thanks: bool,
 }
@@ -37,6 +41,8 @@ pub struct Line {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Leg {
     pub order: usize,
+    /// Its caller gives it its number.
+    pub number: u64,
     pub to: Name,
     pub amount: i64,
     pub onward: Vec<Leg>,
@@ -64,16 +70,20 @@ pub fn register(app: App) -> App {
         .bounce("returned", returned)
 }
 
-async fn pay(cx: Context<Purse>, leg: Leg) -> Result<Written> {
+async fn pay(cx: Context<Purse>, mut leg: Leg) -> Result<Written> {
     if leg.looks_up {
         cx.lookup(Poll(leg.order)).await?;
     }
     let mut purse = cx.state().await;
     let mut results = Vec::new();
+    for (number, onward) in (8 * leg.number + 1..).zip(&mut leg.onward) {
+        onward.number = number;
+    }
     for calls in leg.onward.chunks(if leg.is_sequential { 1 } else { usize::MAX }) {
         let calls = calls.iter().map(|onward| cx.call(&onward.to, pay, onward.clone()));
         results.extend(Box::pin(join_all(calls)).await);
     }
+    let calls = results.iter().flatten().count();
     let (mut change, mut written) = (leg.amount, Written::new());
     for (onward, result) in leg.onward.iter().zip(results) {
         if result.is_ok() || !onward.is_optional {
@@ -93,7 +103,13 @@ async fn pay(cx: Context<Purse>, leg: Leg) -> Result<Written> {
         return Err(Error::decline("refused"));
     }
     written.push((cx.key().into(), purse.lines.len()));
-    purse.lines.push(Line { order: leg.order, change, sends_thanks: leg.sends_thanks });
+    purse.lines.push(Line {
+        order: leg.order,
+        leg: leg.number,
+        calls,
+        change,
+        sends_thanks: leg.sends_thanks,
+    });
     Ok(written)
 }
 

@@ -5,6 +5,7 @@
 
 mod checks;
 mod handlers;
+mod torn;
 
 use std::time::Duration;
 
@@ -17,13 +18,12 @@ use twinrun_client::calls::Patience;
 use twinrun_client::{Answer, Error, Invocation, Question};
 use twinrun_handler::State;
 use twinrun_keeper::image::{Content, Head};
-use twinrun_proto::admin::SendAction;
 use twinrun_proto::atomic::EntityState;
 use twinrun_proto::disk::Row;
 use twinrun_proto::proof::End;
 use twinrun_proto::{Entity, Moment, Name};
 
-use crate::audit::{TIME_TO_FINISH, unfinished};
+use crate::audit::unfinished;
 use crate::hosts::{Job, Purpose};
 use crate::plan::pick;
 use crate::workload::{PATIENT, random_gap, random_patience};
@@ -255,31 +255,6 @@ impl Cluster {
         Job { question, patience, purpose: Purpose::Payment(order) }
     }
 
-    /// Lost commits may have torn any order. Each must still end, and other purses are used from now on.
-    pub(crate) fn abandon_purses(&mut self) -> Result<(), Failure> {
-        if self.record.purses.orders.is_empty() {
-            return Ok(());
-        }
-        self.record.purses.orders.iter_mut().for_each(|order| order.end = None);
-        self.persist(self.world.now + TIME_TO_FINISH, |it| {
-            it.discard_torn_parts();
-            it.conclude_orders()
-        })?;
-        self.record.purses =
-            Purses { generation: self.record.purses.generation + 1, ..Purses::default() };
-        Ok(())
-    }
-
-    fn discard_torn_parts(&mut self) {
-        for parked in self.parked_sends().into_iter().flatten() {
-            if parked.send.is_some_and(|send| send.to.kind() == Purse::TYPE)
-                && parked.reason.contains("has lost commits")
-            {
-                self.intervene(parked.id, SendAction::Discard);
-            }
-        }
-    }
-
     fn conclude_orders(&mut self) -> Result<(), Failure> {
         let mut before = usize::MAX;
         while self.open_orders() < std::mem::replace(&mut before, self.open_orders()) {
@@ -370,6 +345,7 @@ fn random_leg(dice: &mut Dice, order: usize, keys: &[Name], callers: &[Name]) ->
     let callers = [callers, std::slice::from_ref(&to)].concat();
     Leg {
         order,
+        number: 0,
         to,
         amount: dice.random_range(1..1000),
         onward: (0..count).map(|_| random_leg(dice, order, keys, &callers)).collect(),

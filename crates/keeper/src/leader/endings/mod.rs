@@ -33,7 +33,6 @@ use crate::env::Env;
 use crate::out::Out;
 
 const CANNOT_RESUME: &str = "this build cannot resume the invocation";
-const CALLS_KEEP_CHANGING: &str = "the handler calls other entities each time that it runs";
 
 pub struct Endings<'a, G> {
     pub env: &'a Env,
@@ -345,8 +344,8 @@ impl<G: Guessed> Endings<'_, G> {
 
     fn borrow(&mut self, slot: Slot, wanted: Wanted) {
         match self.queues.borrow_for(self.env, slot, wanted) {
-            true => self.queues.keep_place(slot),
-            false => self.put_off(slot, CALLS_KEEP_CHANGING.into()),
+            Ok(()) => self.queues.keep_place(slot),
+            Err(why) => self.put_off(slot, why.into()),
         }
     }
 

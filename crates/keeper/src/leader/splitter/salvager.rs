@@ -63,7 +63,8 @@ impl Salvager {
         let salvage = tables.get(&SalvageKey)?.unwrap_or_default();
         let recoveries = proposal.term / TERMS_PER_RECOVERY;
         let is_recovered = recoveries > salvage.recoveries && shard != ShardId::DIRECTORY;
-        if is_recovered {
+        // A restore begins the terms again, and the count with them.
+        if is_recovered || recoveries < salvage.recoveries {
             log(SalvageStep::Recovered(recoveries), proposal);
         }
 

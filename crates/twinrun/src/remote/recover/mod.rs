@@ -1,5 +1,6 @@
 //! `twinrun recover`
 
+mod calls;
 mod keepers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ const RISK: &str = "\
 Each shard will go on from the log of its source.
   - A commit that only the lost or gone disks hold is lost, although it was acknowledged.
   - Its idempotency key is forgotten, so a repeat of it runs again.
+  - A send or an atomic call may keep only some of its commits. `twinrun sends` lists those.
   - An effect whose claim is lost may be performed a second time.
 Do this only if the missing keepers, or two of a shard's disks, are gone for good. If one
 keeper is missing and can be started, even with an empty disk, start it instead.";
@@ -65,10 +67,10 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
     let registered = registered_keepers(args.config.or_else(|| target.config_file()))?;
     let keepers = Keepers::find(&access).await?;
     let gone = args.gone.iter().map(|name| name.as_str().into()).collect();
-    let roll = RollCall { registered, gone, present: keepers.call_roll().await? };
+    let mut roll = RollCall { registered, gone, present: keepers.call_roll().await? };
     let is_wanted = |shard| args.shards.is_empty() || args.shards.contains(&shard);
     let plan = Plan::new(&roll, is_wanted).map_err(refuse)?;
-    if plan.shards.is_empty() {
+    if plan.shards.is_empty() && !(all_serve(&roll, &plan) && calls::is_search_due(target).await?) {
         return Err(Problem::new(Code::NotFound, "no such shard is waiting for a leader").into());
     }
     let steps: Vec<_> = plan.shards.iter().map(|shard| step(&roll, &plan, shard)).collect();
@@ -88,10 +90,26 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
         }
     }
     let why = "the wait has ended, and the recovery may go on: see `twinrun status`";
-    let served = await_service(&keepers, &plan, roll);
+    let served = await_service(&keepers, &plan, &mut roll);
     let served = tokio::time::timeout(target.wait.unwrap_or(Duration::MAX), served).await;
     served.map_err(|_| Error::Unavailable(why.into()))??;
-    output.show(&json!({"recovered": steps}), || "Every shard of the plan serves again.".into())
+    let half_done = match all_serve(&roll, &plan) {
+        true => Some(calls::search(target).await?),
+        false => None,
+    };
+    output.show(&json!({"recovered": steps, "half_done_calls": half_done}), || {
+        let calls = match half_done {
+            Some(0) => "No atomic call is half done.".into(),
+            Some(count) => format!("Half-done atomic calls: {count}. See `twinrun sends`."),
+            None => "Their atomic calls wait. Recover again once every shard serves.".into(),
+        };
+        format!("Every shard of the plan serves again.\n{calls}")
+    })
+}
+
+/// The search for half-done calls needs every shard.
+fn all_serve(roll: &RollCall, plan: &Plan) -> bool {
+    plan.view.slots.shards().all(|shard| roll.replicas(shard).any(|(_, it)| it.has_leader))
 }
 
 fn registered_keepers(file: Option<PathBuf>) -> Result<BTreeSet<Name>, Problem> {
@@ -120,7 +138,7 @@ fn refuse(refusal: Refusal) -> Error {
 }
 
 /// A shard that has a leader is awaited for as long as its other keepers take to copy it.
-async fn await_service(keepers: &Keepers, plan: &Plan, mut roll: RollCall) -> Result<(), Error> {
+async fn await_service(keepers: &Keepers, plan: &Plan, roll: &mut RollCall) -> Result<(), Error> {
     let planned = plan.shards.iter().map(|it| (it.order.shard, Instant::now()));
     let mut led_at: BTreeMap<_, _> = planned.collect();
     let mut stopped = Vec::new();
@@ -167,7 +185,11 @@ fn describe(steps: &[Step]) -> String {
         let [keepers, without] = [&it.keepers, &it.without].map(|names| names.join(", "));
         [it.shard.to_string(), keepers, it.source.to_string(), end, without]
     };
-    table(["SHARD", "KEEPERS", "SOURCE", "ITS LOG ENDS AT", "WITHOUT"], steps.iter().map(row), "")
+    table(
+        ["SHARD", "KEEPERS", "SOURCE", "ITS LOG ENDS AT", "WITHOUT"],
+        steps.iter().map(row),
+        "Every shard serves, but atomic calls wait for an earlier recovery to end.",
+    )
 }
 
 fn shard(text: &str) -> Result<ShardId, &'static str> {

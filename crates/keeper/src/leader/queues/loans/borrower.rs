@@ -59,7 +59,7 @@ pub struct Need<T> {
     /// How many of the loans that it shares have yet to come.
     awaited: usize,
     /// It has had all its entities, and so is in its host's line or in a run.
-    is_met: bool,
+    pub is_met: bool,
     /// It has been met since it last gave up all its loans.
     was_met: bool,
     /// How often it has had to give way for having kept a loan too long.

@@ -33,14 +33,20 @@ const MOST_WANTED: usize = 2 * PARTS as usize;
 
 impl Queues {
     /// A run of this invocation has called entities that it did not have. It comes back into line once
-    /// they are borrowed. Returns false if it has wanted too many.
-    pub fn borrow_for(&mut self, env: &Env, slot: Slot, wanted: Wanted) -> bool {
+    /// they are borrowed. Otherwise this says why it may not borrow.
+    pub fn borrow_for(
+        &mut self,
+        env: &Env,
+        slot: Slot,
+        wanted: Wanted,
+    ) -> Result<(), &'static str> {
+        self.loans.search.objection(&self.open[slot].request).map_or(Ok(()), Err)?;
         let now = env.now.moment;
         let id = self.add_need(slot, wanted, env.now.wall);
         let (invocation, loans) = (&self.open[slot], &mut self.loans);
         let need = &mut loans.borrower.needs[id];
         if need.entities.len() > MOST_WANTED {
-            return false;
+            return Err("the handler calls other entities each time that it runs");
         }
         let demand = loans.demand.count(&need.host);
         // A send must keep its place in line, and a retry its count of divergences.
@@ -56,7 +62,7 @@ impl Queues {
             }
             _ => loans.borrower.gather(now, id),
         }
-        true
+        Ok(())
     }
 
     /// Opens an invocation that another entity has delegated to one of this shard's.
@@ -67,6 +73,7 @@ impl Queues {
         let slot = self.open.insert(Invocation::new(send, None, env.now.moment));
 
         match hosted {
+            _ if self.loans.search.is_paused => self.refuse(slot, super::search::paused()),
             Ok(Hosted { request, mut wanted, since, brings_loan }) if !has_prelude => {
                 wanted.entities.push(request.subject.entity.clone());
                 let id = self.add_need(slot, wanted, since);

@@ -44,6 +44,10 @@ impl Delegations {
         self.has_news || !self.freed.is_empty() && !self.unlogged.is_empty()
     }
 
+    pub fn has_unlogged(&self) -> bool {
+        !self.unlogged.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.unlogged.is_empty() && self.inquiries.iter().all(VecDeque::is_empty)
     }
@@ -108,6 +112,10 @@ impl Queues {
     /// Asks about the invocations that have long had no end, which a forced recovery may have lost.
     pub(super) fn inquire_of_hosts(&mut self, now: Moment, budget: &mut Budget) {
         let loans = &mut self.loans;
+        // The answer could fail an invocation whose parked part is about to be completed.
+        if loans.search.is_paused {
+            return;
+        }
         for round in 0..INQUIRY_ROUNDS {
             while let Some((_, slot)) = loans.delegations.inquiries[round]
                 .pop_front_if(|(due, slot)| *due <= now || self.open.get(*slot).is_none())

@@ -73,6 +73,7 @@ impl Lender {
         !self.changed.is_empty()
     }
 
+    /// An entity that is its own host is not lent. It is only kept from running for one entry.
     pub fn add_request(
         &mut self,
         Parties { entity, host }: Parties,
@@ -174,7 +175,17 @@ impl Lender {
                 }
                 Some((_, host, term)) => {
                     (lending.host, lending.is_unconfirmed) = (Some(host.clone()), true);
-                    actions.items.push(Atomic::Lend { entity, host: host.clone(), term: *term });
+                    match *host == entity {
+                        true => {
+                            lending.hosts_waiting.pop_first();
+                            actions.idle.push(entity)
+                        }
+                        false => actions.items.push(Atomic::Lend {
+                            entity,
+                            host: host.clone(),
+                            term: *term,
+                        }),
+                    }
                 }
             }
         }

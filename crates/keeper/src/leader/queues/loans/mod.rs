@@ -9,6 +9,7 @@
 //! | `callers` | Takes an invocation from its first call to its run on the borrowed states. |
 //! | `postings` | Lists the postings that wait in this shard's queues. |
 //! | `reads` | Reads lent entities, and several entities at once. |
+//! | `search` | Holds calls back after a forced recovery, and completes parked parts. |
 //! | `survey` | Asks the shards of a read which postings are on their way. |
 //!
 //! A loan's items are logged only in [`Queues::poll_loans`], just before the entry is taken, and their effect is
@@ -22,6 +23,7 @@ mod demand;
 mod lender;
 mod postings;
 mod reads;
+mod search;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -49,6 +51,7 @@ use self::delegating::Delegations;
 use self::demand::{Demand, should_host};
 use self::lender::{Lender, Question};
 use self::reads::Reads;
+use self::search::Search;
 use super::{Queues, Slot};
 
 use crate::env::Env;
@@ -68,6 +71,7 @@ pub struct Loans {
     /// Loans that an item has touched, until their rows have been read.
     unchecked: Vec<Unchecked>,
     reads: Reads,
+    search: Search,
     refused: Vec<(Slot, Reply)>,
     delegations: Delegations,
     /// The postings that a run has failed to commit, each with its receiver and its sender. Most are parked.
@@ -112,6 +116,8 @@ enum Unchecked {
 struct Actions {
     questions: Vec<Question>,
     items: Vec<Atomic>,
+    /// The entities that have asked for themselves, and now have no run and no host.
+    idle: Vec<Entity>,
     /// Each with how often it has gone unanswered.
     signals: Vec<(Parties, Signal, u32)>,
 }
@@ -254,6 +260,9 @@ impl Queues {
             self.inquire_of_hosts(now, budget);
         }
 
+        if self.loans.search.is_paused {
+            self.refuse_borrowers();
+        }
         self.log_delegations(now, budget);
         self.turn_away_refused(budget, proposal, out);
         self.poll_reads(env, proposal, out);
@@ -266,6 +275,7 @@ impl Queues {
         borrower.poll((now, proposal.term), is_in_use, |host| !lender.is_lent(host), actions);
         let is_busy = |it: &Entity| Ok(!running(it).is_empty() || tables.hold(it)?.is_some());
         lender.poll(now, is_busy, actions)?;
+        self.complete_parts(budget, out);
         self.loans.act(env, proposal, out);
         self.loans.is_active = !(self.loans.is_idle() && self.loans.unchecked.is_empty());
         Ok(())
@@ -318,9 +328,10 @@ impl Queues {
         match arrival {
             Arrival::Signal(
                 parties,
-                Signal::Borrow { term, priority, host_demand, is_repeat, .. },
+                Signal::Borrow { term, priority, host_demand, is_repeat, is_read },
             ) => {
-                if !self.layout.owns(&parties.entity) || env.is_disk_full {
+                let is_paused = loans.search.is_paused && !is_read;
+                if !self.layout.owns(&parties.entity) || env.is_disk_full || is_paused {
                     return;
                 }
                 if is_repeat && loans.lender.note_repeat(&parties) {

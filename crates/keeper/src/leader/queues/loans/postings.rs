@@ -20,6 +20,7 @@ impl Loans {
 
     #[inline]
     pub fn note_ended_send(&mut self, id: SendId) {
+        self.search.note_ended_send(id);
         if !self.failed_postings.is_empty() {
             self.failed_postings.remove(&id);
         }

@@ -1,0 +1,160 @@
+//! Keeps atomic calls from running twice after a forced recovery, and completes those that it can.
+//! [`twinrun_shard::call_search`] has the rule.
+
+use std::collections::BTreeMap;
+
+use twinrun_proto::atomic::loan::{Parties, Priority};
+use twinrun_proto::atomic::search::{Caller, SearchStatus};
+use twinrun_proto::client::Reply;
+use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
+use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::stream::SendId;
+use twinrun_proto::{Entity, InvocationId, Seal, Timestamp};
+use twinrun_shard::Tables;
+use twinrun_shard::call_search::{half_done_calls, step_with_part, unfinished_calls};
+use twinrun_shard::entry::{Atomic, Item};
+use twinrun_shard::rows::{CallPauseKey, Queued, QueuedKey, SalvageKey};
+
+use super::borrower::Need;
+use super::{Loans, Task, Unchecked};
+use crate::Map;
+use crate::leader::budget::Budget;
+use crate::leader::proposal::Proposal;
+use crate::leader::queues::Queues;
+use crate::out::Out;
+
+const PAUSED: &str = "atomic calls wait until `twinrun recover` has listed those that are half \
+    done; if that command has ended, run it again";
+const HALF_DONE: &str = "a forced recovery has left this atomic call half done; it can run again \
+    once an operator has discarded its line in `twinrun sends`";
+
+#[derive(Default)]
+pub struct Search {
+    pub is_paused: bool,
+    /// The lines that list half-done calls, by the seal of the caller.
+    half_done: BTreeMap<Seal, Vec<SendId>>,
+    /// Parked parts that wait for their entities to have no run, each with the ID of its invocation.
+    parked_parts: Map<Entity, Vec<(SendId, InvocationId)>>,
+}
+
+impl Search {
+    /// Why this invocation may make no atomic call now.
+    pub fn objection(&self, request: &EncodedRequest) -> Option<&'static str> {
+        if self.is_paused || self.half_done.is_empty() {
+            return self.is_paused.then_some(PAUSED);
+        }
+        let entity = request.entity().as_str();
+        let of_send = || {
+            let send = request.decode();
+            Caller::Send { entity, content: Caller::content_of_send(&send.handler, &send.body) }
+        };
+        let caller =
+            request.idempotency_key().map_or_else(of_send, |key| Caller::Client { entity, key });
+        self.half_done.contains_key(&Seal::of(&caller)).then_some(HALF_DONE)
+    }
+
+    #[inline]
+    pub fn note_ended_send(&mut self, id: SendId) {
+        if let Some(lines) = self.half_done.get_mut(&Seal(id.position)) {
+            lines.retain(|line| *line != id);
+            if lines.is_empty() {
+                self.half_done.remove(&Seal(id.position));
+            }
+        }
+    }
+}
+
+pub(super) fn paused() -> Reply {
+    Reply::Unavailable { message: PAUSED.into() }
+}
+
+impl Loans {
+    /// For a new leader, before it logs anything else.
+    pub fn load_search(
+        &mut self,
+        tables: &mut Tables,
+        proposal: &mut Proposal,
+    ) -> Result<(), Damaged> {
+        self.follow_search(tables)?;
+        let known = tables.get(&SalvageKey)?.unwrap_or_default().recoveries;
+        if proposal.term / TERMS_PER_RECOVERY > known {
+            proposal.push(Item::Atomic(Atomic::Recovered));
+            self.search.is_paused = true;
+        }
+        Ok(())
+    }
+
+    /// A step of a search has been applied to `tables`.
+    pub fn follow_search(&mut self, tables: &mut Tables) -> Result<(), Damaged> {
+        (self.search.is_paused, self.is_active) = (tables.get(&CallPauseKey)?.is_some(), true);
+        self.search.half_done.clear();
+        for line in half_done_calls(tables)? {
+            self.search.half_done.entry(Seal(line.position)).or_default().push(line);
+        }
+        Ok(())
+    }
+
+    /// A parked part is completed at once, before other work moves its entity's state on.
+    pub fn note_parked_send(&mut self, id: SendId, tables: &mut Tables) -> Result<(), Damaged> {
+        if self.search.is_paused
+            && let Some(parked) = tables.get(&QueuedKey(id))?
+        {
+            self.complete_when_idle(&parked);
+        }
+        Ok(())
+    }
+
+    /// Also begins to complete the parked parts that an earlier leader has left.
+    pub fn search_status(&mut self, tables: &mut Tables) -> Result<SearchStatus, Damaged> {
+        let (pause, shards) = (tables.get(&CallPauseKey)?, tables.layout()?.routes.count());
+        let mut is_quiet = false;
+        if self.search.is_paused {
+            let unfinished = unfinished_calls(tables)?;
+            unfinished.parts.iter().for_each(|part| self.complete_when_idle(part));
+            is_quiet = !unfinished.has_steps
+                && unfinished.parts.is_empty()
+                && !self.delegations.has_unlogged()
+                && self.borrower.needs.values().all(|need| need.is_read);
+        }
+        let lost_since = pause.and_then(|pause| pause.lost_since);
+        Ok(SearchStatus { is_paused: pause.is_some(), lost_since, is_quiet, shards })
+    }
+
+    fn complete_when_idle(&mut self, Queued { id, send, .. }: &Queued) {
+        let step = step_with_part(send);
+        let Some((_, part)) = step.as_ref().and_then(|step| step.commit()) else { return };
+        let waiting = self.search.parked_parts.entry(send.to.clone()).or_default();
+        if waiting.iter().all(|(it, _)| it != id) {
+            waiting.push((*id, part.subject.id()));
+        }
+        let to_itself = Parties { entity: send.to.clone(), host: send.to.clone() };
+        self.lender.add_request(to_itself, Priority::since(Timestamp::default()), 0);
+        self.is_active = true;
+    }
+}
+
+impl Queues {
+    /// An invocation that has all its entities is left to run, and the search waits for it.
+    pub(super) fn refuse_borrowers(&mut self) {
+        let waiting = |need: &Need<Task>| match need.purpose {
+            Task::Invocation { slot, .. } if !need.is_met => Some(slot),
+            _ => None,
+        };
+        for slot in Vec::from_iter(self.loans.borrower.needs.values().filter_map(waiting)) {
+            self.refuse(slot, paused());
+        }
+    }
+
+    /// Logs the parked parts of the entities that the lender has just found idle.
+    pub(super) fn complete_parts(&mut self, budget: &mut Budget, out: &mut Out) {
+        for entity in std::mem::take(&mut self.loans.actions.idle) {
+            for (send, invocation) in
+                self.loans.search.parked_parts.remove(&entity).unwrap_or_default()
+            {
+                self.withdraw_unless_delegated(invocation, budget, out);
+                self.loans.actions.items.push(Atomic::Complete(send));
+            }
+            self.loans.unchecked.push(Unchecked::Lent(entity));
+        }
+    }
+}

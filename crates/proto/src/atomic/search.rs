@@ -1,0 +1,154 @@
+//! The search for the atomic calls that a forced recovery has left half done.
+//!
+//! Each part of a call is in its shard's history with the call's [`Decision`], which says how many parts
+//! there are. So while no call is under way, the histories together show which calls lack some.
+
+use std::fmt::Write;
+
+use serde::{Deserialize, Serialize};
+
+use crate::commits::Cause;
+use crate::{Entity, Name, Seal, Timestamp};
+
+/// What all the parts of one call have in common, besides their cause.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Decision {
+    /// By the host's log.
+    pub at: Timestamp,
+    /// The caller's own is among them.
+    pub parts: u32,
+    /// If a send has started the call: its receiver, and [its content](Caller::content_of_send).
+    /// Otherwise the cause names the caller.
+    pub send: Option<(Entity, Seal)>,
+}
+
+impl Decision {
+    /// In a history, this follows the name of the part's handler, which has no control character.
+    pub fn appended_to(&self, handler: &str) -> String {
+        let mut text = String::with_capacity(64);
+        _ = write!(text, "{handler}\n{:x} {}", self.at.0, self.parts);
+        if let Some((to, content)) = &self.send {
+            _ = write!(text, " {:x} {to}", content.0);
+        }
+        text
+    }
+
+    /// Separates a handler's name from the decision that may follow it.
+    pub fn split_off(text: &str) -> (&str, Option<Self>) {
+        let Some((handler, suffix)) = text.split_once('\n') else { return (text, None) };
+        (handler, Self::parse(suffix))
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (mut words, hex) = (text.splitn(4, ' '), |word| u64::from_str_radix(word, 16).ok());
+        let (at, parts) = (Timestamp(hex(words.next()?)?), words.next()?.parse().ok()?);
+        let content = words.next().and_then(hex).map(Seal);
+        Some(Self { at, parts, send: words.next().map(Entity::decoded).zip(content) })
+    }
+}
+
+/// An invocation that makes an atomic call, named so that a repeat of it has the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub enum Caller<'a> {
+    Client {
+        entity: &'a str,
+        key: &'a str,
+    },
+    /// A send's ID would not do, as a timer that fires again makes a new send.
+    Send {
+        entity: &'a str,
+        content: Seal,
+    },
+}
+
+impl Caller<'_> {
+    pub fn content_of_send(handler: &str, body: &[u8]) -> Seal {
+        Seal::of(&(handler, Seal::of_bytes(body)))
+    }
+
+    pub fn entity(&self) -> Entity {
+        let (Self::Client { entity, .. } | Self::Send { entity, .. }) = self;
+        Entity::decoded(entity)
+    }
+}
+
+/// One run of an atomic call that its host has committed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Call {
+    pub decision: Decision,
+    /// The text of a [`Cause`], with its origin written out.
+    pub cause: Option<Name>,
+}
+
+impl Call {
+    pub fn cause(&self) -> Option<Cause<'_>> {
+        self.cause.as_deref().map(|text| Cause::parse(text, ""))
+    }
+
+    pub fn caller(&self) -> Option<Caller<'_>> {
+        if let Some((to, content)) = &self.decision.send {
+            return Some(Caller::Send { entity: to.as_str(), content: *content });
+        }
+        let Cause { idempotency_key: key, origin } = self.cause()?;
+        Some(Caller::Client { entity: origin?, key })
+    }
+}
+
+/// A call with some of its commits, each as an entity and a version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptParts {
+    pub call: Call,
+    pub parts: Vec<(Entity, u64)>,
+}
+
+/// Chosen at random. A shard follows only the search that has paused it last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SearchId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SearchAsk {
+    Status,
+    /// For the parts that were decided from this time on. `page` is the `next` of the answer before.
+    Parts {
+        since: Timestamp,
+        page: Option<u64>,
+    },
+    /// It is logged, and answered as any command is.
+    Step(SearchId, SearchStep),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SearchStep {
+    Pause,
+    /// Of these half-done calls, the shard lists those whose callers it holds.
+    List(Vec<KeptParts>),
+    Resume,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SearchAnswer {
+    Status(SearchStatus),
+    Parts { found: Vec<KeptParts>, next: Option<u64> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SearchStatus {
+    pub is_paused: bool,
+    /// The shard may have lost parts of the calls that were decided from this time on.
+    pub lost_since: Option<Timestamp>,
+    /// It has no call that may yet be decided, and no part that may yet commit.
+    pub is_quiet: bool,
+    /// How many shards it knows of.
+    pub shards: u16,
+}
+
+#[test]
+fn a_decision_reads_back_from_behind_its_handler() {
+    let receiver = Entity::new("account", "ann and bob").unwrap();
+    for send in [None, Some((receiver, Seal(7)))] {
+        let decision = Decision { at: Timestamp(99), parts: 65, send };
+        let text = decision.appended_to("pay");
+        assert_eq!(Decision::split_off(&text), ("pay", Some(decision)));
+    }
+    assert_eq!(Decision::split_off("pay"), ("pay", None));
+}

@@ -1,0 +1,159 @@
+//! A shard's part in the [search for half-done calls](twinrun_proto::atomic::search).
+//!
+//! A recovered shard may hold invocations that it has run already, in commits that it has lost. So it is
+//! *paused*, and takes part in no atomic call, until a search has listed the calls that are half done.
+//!
+//! Such a call is listed as a parked send to its caller. So it moves, is backed up, raises an alert and is
+//! discarded as any other is. Until then its caller makes no atomic call when it is repeated.
+
+use std::time::Duration;
+
+use twinrun_proto::admin::{AdminAnswer, SendAction};
+use twinrun_proto::atomic::loan::LoanStep;
+use twinrun_proto::atomic::search::{KeptParts, SearchAsk, SearchStep};
+use twinrun_proto::commits::Cause;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::limits::CLOCK_SKEW;
+use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
+use twinrun_proto::{Seal, Sealed, ShardId, codec};
+
+use super::loans::follows_state;
+use crate::context::Context;
+use crate::history;
+use crate::output::Note;
+use crate::rows::{
+    BatchKey, BookKey, CallPause, CallPauseKey, InterventionKey, Key, LoanKey, Parked, Queued,
+    QueuedKey, Retry,
+};
+use crate::tables::Tables;
+
+/// A lost commit follows all that the log has kept, but may be dated before them. Two clocks can each
+/// be off by the tolerated skew, and a leader that is cut off goes on logging for less than that.
+const MISDATED_BY: Duration = CLOCK_SKEW.saturating_mul(3);
+
+/// The first item of a recovered shard.
+pub(super) fn note_recovery(cx: &mut Context) -> Result<(), Damaged> {
+    // A part that was decided before the log's end and had yet to arrive was for an entity that is lent.
+    let mut since = history::last_commit_at(cx.tables, cx.entry.shard)?;
+    for row in cx.tables.book_under(&[LoanKey::PREFIX])? {
+        since = since.min(LoanKey::decode(&row.value)?.since);
+    }
+    since.0 = since.0.saturating_sub(MISDATED_BY.as_micros() as u64);
+    let slot = cx.tables.open(&CallPauseKey)?;
+    let earlier = slot.row.and_then(|pause| pause.lost_since);
+    let lost_since = Some(earlier.map_or(since, |earlier| earlier.min(since)));
+    cx.tables.replace(&slot, Some(&CallPause { lost_since, search: None }));
+    Ok(())
+}
+
+pub(super) fn take_step(cx: &mut Context, ask: Sealed<SearchAsk>) -> Result<AdminAnswer, Damaged> {
+    let Some(SearchAsk::Step(search, step)) = ask.open() else {
+        return Ok(AdminAnswer::Refused("the order was damaged on its way".into()));
+    };
+    let slot = cx.tables.open(&CallPauseKey)?;
+    let is_followed = slot.row.is_some_and(|pause| pause.search == Some(search));
+    match step {
+        SearchStep::Pause => {
+            let lost_since = slot.row.and_then(|pause| pause.lost_since);
+            cx.tables.replace(&slot, Some(&CallPause { lost_since, search: Some(search) }));
+        }
+        SearchStep::List(calls) if is_followed => calls.iter().try_for_each(|it| list(cx, it))?,
+        SearchStep::Resume if is_followed => cx.tables.delete(&slot),
+        SearchStep::Resume if slot.row.is_none() => {}
+        _ => return Ok(AdminAnswer::Refused("another recovery has begun meanwhile".into())),
+    }
+    cx.output.note(Note::CallSearch);
+    Ok(AdminAnswer::Done)
+}
+
+fn list(cx: &mut Context, KeptParts { call, parts }: &KeptParts) -> Result<(), Damaged> {
+    let Some((caller, owned)) = call.caller().zip(cx.layout().owned) else { return Ok(()) };
+    let (entity, epoch) = (caller.entity(), Epoch(Seal::of(call).0));
+    // The directory makes no sends, so no send has this ID.
+    let id = StreamId { from: ShardId::DIRECTORY, to: owned.root, epoch }.at(Seal::of(&caller).0);
+    let is_known = cx.tables.size_of(&QueuedKey(id))? > 0
+        || cx.tables.size_of(&InterventionKey::new(id, SendAction::Discard))? > 0;
+    if is_known || !cx.layout().owns(&entity) {
+        return Ok(());
+    }
+    let kept = parts.iter().map(|(entity, version)| format!("version {version} of {entity}"));
+    let reason = format!(
+        "{}{} is half done, as a shard has lost commits; of its {} parts, these remain: {}",
+        name_call(call.cause()),
+        if call.decision.send.is_some() { ", which a send or a timer has started," } else { "" },
+        call.decision.parts,
+        Vec::from_iter(kept).join(", "),
+    );
+    let send = PendingSend {
+        from: entity.clone(),
+        to: entity,
+        handler: "(half done)".into(),
+        body: Default::default(),
+        purpose: Purpose::Loan,
+        bounce: None,
+        cause: call.cause.clone(),
+        is_direct: false,
+    };
+    let parked = Some(Parked::new(reason, Retry::Never));
+    cx.tables.insert(&QueuedKey(id), &Queued { id, send, since: cx.entry.at, parked });
+    Ok(())
+}
+
+/// Names a call to an operator as its parts' histories do.
+pub(super) fn name_call(cause: Option<Cause>) -> String {
+    match cause {
+        Some(Cause { idempotency_key: key, origin: Some(origin) }) => {
+            format!("an atomic call under the key {key:?} of {origin}")
+        }
+        _ => "an atomic call".into(),
+    }
+}
+
+/// The lines that list half-done calls. The position of each is the seal of its caller.
+pub fn half_done_calls(tables: &mut Tables) -> Result<Vec<SendId>, Damaged> {
+    let Some(owned) = tables.layout()?.owned else { return Ok(Vec::new()) };
+    let prefix = [&QueuedKey::prefix_of(owned.root)[..], &ShardId::DIRECTORY.0.to_be_bytes()];
+    let rows = tables.book_under(&prefix.concat())?;
+    rows.iter().map(|row| Ok(QueuedKey::decode(&row.value)?.id)).collect()
+}
+
+/// What a shard's rows hold of atomic calls that have not come to rest.
+#[derive(Default)]
+pub struct Unfinished {
+    /// A delegation or a part is on its way.
+    pub has_steps: bool,
+    /// The parked parts that follow their entities' states, and so can be completed.
+    pub parts: Vec<Queued>,
+}
+
+/// It reads the whole queue and every stream.
+pub fn unfinished_calls(tables: &mut Tables) -> Result<Unfinished, Damaged> {
+    let (mut unfinished, layout) = (Unfinished::default(), tables.layout()?);
+    let counts =
+        |send: &PendingSend| send.purpose == Purpose::Hosted || step_with_part(send).is_some();
+    for row in tables.book_under(&[BatchKey::PREFIX])? {
+        let batch = BatchKey::decode(&row.value)?.batch;
+        unfinished.has_steps |= batch.sends().flatten().any(|(_, send)| counts(&send));
+    }
+    for row in tables.book_under(&[QueuedKey::PREFIX])? {
+        let queued = QueuedKey::decode(&row.value)?;
+        if !layout.owns(&queued.send.to) {
+            continue;
+        } else if queued.parked.is_none() {
+            unfinished.has_steps |= counts(&queued.send);
+        } else if let Some(step) = step_with_part(&queued.send)
+            && let Some((decided, part)) = step.commit()
+            && follows_state(tables, decided, part)?
+        {
+            unfinished.parts.push(queued);
+        }
+    }
+    Ok(unfinished)
+}
+
+/// The step that this send holds, if that brings a commit.
+pub fn step_with_part(send: &PendingSend) -> Option<LoanStep> {
+    let body = Some(&send.body).filter(|_| send.purpose == Purpose::Loan)?;
+    codec::decode::<LoanStep>(body).ok().filter(|step| step.commit().is_some())
+}

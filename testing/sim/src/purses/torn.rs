@@ -1,0 +1,94 @@
+//! What a forced recovery may leave of the orders.
+//!
+//! Each must be whole, absent or listed by name, and must stay so however often it is repeated.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use twinrun_client::{Answer, Question};
+use twinrun_handler::State;
+use twinrun_proto::admin::SendAction;
+use twinrun_proto::commits::Cause;
+
+use super::handlers::{Line, Purse};
+use super::{Purses, purse};
+use crate::audit::{TIME_TO_FINISH, unfinished};
+use crate::workload::PATIENT;
+use crate::{Cluster, Failure};
+
+impl Cluster {
+    /// Lost commits may have torn any order. Each must still end, and other purses are used from now on.
+    pub(crate) fn abandon_purses(&mut self) -> Result<(), Failure> {
+        if self.record.purses.orders.is_empty() {
+            return Ok(());
+        }
+        self.record.purses.orders.iter_mut().for_each(|order| order.end = None);
+        // Those that are half done do not end yet.
+        _ = self.conclude_orders();
+        // For the sends that were parked during the search.
+        self.run_for(Duration::from_secs(10));
+        self.persist(self.world.now + TIME_TO_FINISH, Self::check_torn_orders)?;
+        self.persist(self.world.now + TIME_TO_FINISH, |it| {
+            it.discard_torn_parts();
+            it.conclude_orders()
+        })?;
+        self.record.purses =
+            Purses { generation: self.record.purses.generation + 1, ..Purses::default() };
+        Ok(())
+    }
+
+    pub(super) fn discard_torn_parts(&mut self) {
+        for parked in self.parked_sends().into_iter().flatten() {
+            if parked.send.is_some_and(|send| send.to.kind() == Purse::TYPE)
+                && parked.reason.contains("has lost commits")
+            {
+                self.intervene(parked.id, SendAction::Discard);
+            }
+        }
+    }
+
+    fn check_torn_orders(&mut self) -> Result<(), Failure> {
+        let parked = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
+        let sends = parked.into_iter().filter_map(|it| it.send);
+        let causes = sends.filter(|it| it.handler == "(half done)").filter_map(|it| it.cause);
+        let listed: BTreeSet<usize> =
+            causes.filter_map(|it| Cause::parse(&it, "").idempotency_key.parse().ok()).collect();
+        let mut kept = BTreeMap::<_, Vec<Line>>::new();
+        for key in self.purse_keys(self.record.purses.generation) {
+            let answer = self.ask(PATIENT, [Question::Read(purse(&key))]).remove(0);
+            let Ok(Answer::State(record)) = answer else {
+                return Err(unfinished(answer, "a purse cannot be read"));
+            };
+            let purse = record.and_then(|it| serde_json::from_slice::<Purse>(&it.value).ok());
+            for line in purse.unwrap_or_default().lines {
+                kept.entry(line.order).or_default().push(line);
+            }
+        }
+        // No shard's own history has the commits that a child has kept and its parent has lost.
+        let is_exact = self.record.undone_splits.is_empty();
+        for (order, lines) in kept {
+            // Each line but the first leg's is counted by its caller's.
+            let runs = lines.iter().filter(|line| line.leg == 0).count();
+            let called: usize = lines.iter().map(|line| line.calls).sum();
+            let total: i64 = lines.iter().map(|line| line.change).sum();
+            let is_whole = runs > 0 && runs + called == lines.len() && total == 0;
+            // A lost commit that only made a send makes it again, and that starts the order again.
+            let is_posted = self.record.purses.orders[order].is_posted;
+            let legs = BTreeSet::from_iter(lines.iter().map(|line| line.leg));
+            let wrong = match (is_whole, listed.contains(&order)) {
+                _ if legs.len() < lines.len() && !(is_posted && is_whole) => "has run a part twice",
+                (false, false) => "is half done, and not listed",
+                (true, true) => "is whole, and listed as half done",
+                (false, true) => {
+                    tracing::info!("a half-done call is listed");
+                    continue;
+                }
+                (true, false) => continue,
+            };
+            if is_exact {
+                return Err(Failure::new("Atomicity", format!("order {order} {wrong}: {lines:?}")));
+            }
+        }
+        Ok(())
+    }
+}
