@@ -27,6 +27,7 @@ Each file is named after its symptom.
 - [Atomic calls](design/atomic-calls.md)
 - [The rate of atomic payments](design/atomic-rate.md)
 - [Checking atomic calls from outside](design/checking-atomic-calls.md)
+- [Atomic calls that a forced recovery leaves half done](design/half-done-calls.md)
 - [Reads of several entities beside atomic calls](design/reads-beside-calls.md)
 - [Reads that are exact in any order](design/reads-in-any-order.md)
 - [Backup](design/backup.md)

@@ -95,7 +95,7 @@ book! {
         b'v' ViewKey => View,
     }
     is_copied {
-        b'a' CallPauseKey => CallPause,
+        b'j' CallPauseKey => CallPause,
         b'd' StrikesKey => Strikes,
         b'k' KeyWindowKey => KeyWindow,
         b'p' PoliciesKey => twinrun_proto::order::Policies,

@@ -23,7 +23,8 @@ use super::target::Target;
 const RISK: &str = "\
 Each shard will go on from the log of its source.
   - A commit that only the lost or gone disks hold is lost, although it was acknowledged.
-  - Its idempotency key is forgotten, so a repeat of it runs again.
+  - Its idempotency key is forgotten, so a repeat of it runs again. So does a send or a timer that
+    is back in its queue, and its own sends are then made a second time.
   - A send or an atomic call may keep only some of its commits. `twinrun sends` lists those.
   - An effect whose claim is lost may be performed a second time.
 Do this only if the missing keepers, or two of a shard's disks, are gone for good. If one
@@ -67,10 +68,11 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
     let registered = registered_keepers(args.config.or_else(|| target.config_file()))?;
     let keepers = Keepers::find(&access).await?;
     let gone = args.gone.iter().map(|name| name.as_str().into()).collect();
-    let mut roll = RollCall { registered, gone, present: keepers.call_roll().await? };
+    let roll = RollCall { registered, gone, present: keepers.call_roll().await? };
     let is_wanted = |shard| args.shards.is_empty() || args.shards.contains(&shard);
     let plan = Plan::new(&roll, is_wanted).map_err(refuse)?;
-    if plan.shards.is_empty() && !(all_serve(&roll, &plan) && calls::is_search_due(target).await?) {
+    let is_search_due = while_all_have_leaders(&keepers, &plan, calls::is_search_due(target));
+    if plan.shards.is_empty() && is_search_due.await? != Some(true) {
         return Err(Problem::new(Code::NotFound, "no such shard is waiting for a leader").into());
     }
     let steps: Vec<_> = plan.shards.iter().map(|shard| step(&roll, &plan, shard)).collect();
@@ -90,13 +92,10 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
         }
     }
     let why = "the wait has ended, and the recovery may go on: see `twinrun status`";
-    let served = await_service(&keepers, &plan, &mut roll);
+    let served = await_service(&keepers, &plan, roll);
     let served = tokio::time::timeout(target.wait.unwrap_or(Duration::MAX), served).await;
     served.map_err(|_| Error::Unavailable(why.into()))??;
-    let half_done = match all_serve(&roll, &plan) {
-        true => Some(calls::search(target).await?),
-        false => None,
-    };
+    let half_done = while_all_have_leaders(&keepers, &plan, calls::search(target)).await?;
     output.show(&json!({"recovered": steps, "half_done_calls": half_done}), || {
         let calls = match half_done {
             Some(0) => "No atomic call is half done.".into(),
@@ -107,9 +106,29 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
     })
 }
 
-/// The search for half-done calls needs every shard.
-fn all_serve(roll: &RollCall, plan: &Plan) -> bool {
-    plan.view.slots.shards().all(|shard| roll.replicas(shard).any(|(_, it)| it.has_leader))
+/// Gives up work that needs every shard once one has no leader. That shard may have seemed to have one at
+/// the roll call, and now needs a recovery too.
+async fn while_all_have_leaders<T>(
+    keepers: &Keepers,
+    plan: &Plan,
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<Option<T>> {
+    let watch = async {
+        let mut led_at = Instant::now();
+        while led_at.elapsed() < LAST_ELECTION {
+            sleep(LOOK_EVERY).await;
+            let roll = RollCall { present: keepers.call_roll().await?, ..RollCall::default() };
+            let has_leader = |shard| roll.replicas(shard).any(|(_, replica)| replica.has_leader);
+            if plan.view.slots.shards().all(has_leader) {
+                led_at = Instant::now();
+            }
+        }
+        Ok(None)
+    };
+    tokio::select! {
+        done = work => done.map(Some),
+        stopped = watch => stopped,
+    }
 }
 
 fn registered_keepers(file: Option<PathBuf>) -> Result<BTreeSet<Name>, Problem> {
@@ -138,7 +157,7 @@ fn refuse(refusal: Refusal) -> Error {
 }
 
 /// A shard that has a leader is awaited for as long as its other keepers take to copy it.
-async fn await_service(keepers: &Keepers, plan: &Plan, roll: &mut RollCall) -> Result<(), Error> {
+async fn await_service(keepers: &Keepers, plan: &Plan, mut roll: RollCall) -> Result<(), Error> {
     let planned = plan.shards.iter().map(|it| (it.order.shard, Instant::now()));
     let mut led_at: BTreeMap<_, _> = planned.collect();
     let mut stopped = Vec::new();
