@@ -32,6 +32,7 @@ Each file is named after its symptom.
 - [Reads that are exact in any order](design/reads-in-any-order.md)
 - [Backup](design/backup.md)
 - [The continuous archive](design/archive.md)
+- [Disks that forget what the archive has](design/forgotten-commits.md)
 - [Restoring to before a payout](design/restoring-past-payouts.md)
 - [The baseline](design/baseline.md)
 - [Measuring without fooling ourselves](design/benchmark.md)

@@ -60,7 +60,7 @@ On real processes, with a folder and a bank that never deduplicates.
 | The archive was down, and one keeper restarted on an empty folder, as on a mount point with no volume. | It began an archive there, which released 12 payouts. A restore of the real one showed none. | The first cut needs a mark from most keepers. Asking the replicas whether they knew of an archive would have failed after a full stop. |
 | `--replaces` met a damaged base. | It fenced the running cluster, and then refused. | It replays before it fences, and again if cuts were added meanwhile. |
 | The heartbeat was damaged. | No keeper took over from a dead archiver. | A heartbeat that cannot be read counts as none. |
-| All disks were rolled back in place. | The shards used the same terms and indexes again, so the chain went on with another log. Effects went out, and the replay failed at the seam. | Open. A replica would have to confirm the last cut's digest, and not just its entry's ID. |
+| All disks were rolled back in place. | The shards used the same terms and indexes again, so the chain went on with another log. Effects went out, and the replay failed at the seam. | [The cut sees it, and effects wait for a restore](forgotten-commits.md). |
 
 ## What is left
 

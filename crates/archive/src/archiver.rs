@@ -126,6 +126,16 @@ impl Task {
                 Ok(None) => self.take_turn().await,
                 Err(error) => Err(error),
             };
+            if self.last.as_ref().is_some_and(|it| it.chain.abandoned.is_some())
+                && outcome.is_ok()
+                && Instant::now() >= quiet_until
+            {
+                tracing::error!(
+                    "the keepers' disks have forgotten commits that the archive has, so no effect is \
+                     sent until the cluster is restored from it"
+                );
+                quiet_until = Instant::now() + WARN_EVERY;
+            }
             let Err(error) = outcome else {
                 sleep_until(next).await;
                 continue;
@@ -223,7 +233,7 @@ impl Task {
         self.progress_at.elapsed() >= silence + STAGGER * rank as u32
     }
 
-    async fn next_cut(&self) -> anyhow::Result<Cut> {
+    async fn next_cut(&mut self) -> anyhow::Result<Cut> {
         let (client, previous) = (&self.source.client, self.last.as_ref());
         let number = previous.map_or(1, |it| it.number + 1);
         let draft = Draft::take(&self.source, previous).await?;
@@ -235,13 +245,20 @@ impl Task {
             None => None,
         };
         let (chain, parts) = match continued {
+            // A base that is ahead of the last cut may hold commits that a restart has since lost.
+            Some((parts, chain)) if previous.is_some_and(|it| has_restarted(it, &parts)) => {
+                (self.copying, self.copied) = (JoinSet::new(), None);
+                (chain, parts)
+            }
             Some((parts, chain)) => (self.with_new_base(chain, &parts), parts),
             None => {
-                if previous.is_some() {
+                let abandoned = previous
+                    .and_then(|it| it.chain.abandoned.or(draft.has_forgotten.then_some(it.number)));
+                if previous.is_some() && abandoned.is_none() {
                     tracing::warn!("the archive has a gap, so effects wait for a new base");
                 }
                 (
-                    Chain { first_cut: number, first_base: None, latest_base: None },
+                    Chain { first_cut: number, first_base: None, latest_base: None, abandoned },
                     draft.without_log(),
                 )
             }
@@ -296,4 +313,9 @@ impl Task {
             None
         });
     }
+}
+
+/// Whether most keepers of some shard have restarted since the cut `previous`.
+fn has_restarted(previous: &Cut, parts: &[Part]) -> bool {
+    previous.parts.iter().zip(parts).any(|(old, new)| old.lineage.tip() != new.lineage.tip())
 }

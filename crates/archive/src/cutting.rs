@@ -11,8 +11,8 @@ use twinrun_keeper::image::Head;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, CutId};
 use twinrun_proto::archive::{ArchiveAsk, Archived, Outline};
 use twinrun_proto::disk::{LogEntry, LogId, TERMS_PER_RECOVERY};
-use twinrun_proto::{NodeId, ShardId};
-use twinrun_replication::entry;
+use twinrun_proto::{NodeId, Seal, ShardId, codec};
+use twinrun_replication::{Lineage, entry};
 
 use crate::layout::{Cut, OBJECT_BYTES, Part, Segment};
 use crate::timeline::Timeline;
@@ -24,6 +24,8 @@ const REPLICA_PATIENCE: Patience = Patience::yielding(Duration::from_millis(500)
 /// A cut whose heads fit together, and whose log is yet to be uploaded.
 pub struct Draft {
     pub manifest: Manifest,
+    /// Whether a shard has gone on without commits that the cut before has.
+    pub has_forgotten: bool,
     tips: Vec<Tip>,
 }
 
@@ -31,25 +33,34 @@ struct Tip {
     shard: ShardId,
     leader: NodeId,
     head: Head,
+    lineage: Lineage,
 }
+
+/// The entry after which a stretch of log begins, with its seal, as far as the archive knows those.
+type Seam = (Option<LogId>, Option<Seal>);
 
 impl Draft {
     pub async fn take(source: &Source, previous: Option<&Cut>) -> anyhow::Result<Self> {
         let (extent, id) = (Extent::find(&source.client).await?, CutId(rand::random()));
         let outlines = extent.shards().map(|shard| outline(&source.client, id, shard));
         let mut time = previous.map(Cut::time).unwrap_or_default();
-        let (mut tips, mut surveys) = (Vec::new(), Vec::new());
+        let (mut tips, mut surveys, mut has_forgotten) = (Vec::new(), Vec::new(), false);
         for (shard, outline) in extent.shards().zip(try_join_all(outlines).await?) {
             let head = Head::decode(shard, &outline.head)?;
-            let before = previous.and_then(|it| it.part(shard)).map(|it| it.head.last_entry());
-            ensure!(before <= Some(head.last_entry()), "shard {shard} is behind the archive");
+            let lineage: Lineage = codec::decode(&outline.lineage)?;
+            if let Some(before) = previous.and_then(|it| it.part(shard)) {
+                let has_diverged = lineage.diverges_after(&before.lineage).is_some();
+                let is_behind = head.last_entry() < before.head.last_entry();
+                ensure!(has_diverged || !is_behind, "shard {shard} is behind the archive");
+                has_forgotten |= has_diverged;
+            }
             let survey = Survey::new(shard, &extent.view.slots, extent.split, head);
             surveys.push(survey.of_outline(&outline.rows)?);
-            tips.push(Tip { shard, leader: outline.leader, head });
+            tips.push(Tip { shard, leader: outline.leader, head, lineage });
             time = time.max(outline.at);
         }
         let (manifest, _) = extent.check(&source.cluster, surveys, time)?;
-        Ok(Self { manifest, tips })
+        Ok(Self { manifest, has_forgotten, tips })
     }
 
     /// The parts of a cut that follows `previous`, or `None` if no log leads from that one to this.
@@ -59,26 +70,33 @@ impl Draft {
         timeline: &Timeline,
         previous: &Cut,
     ) -> anyhow::Result<Option<Vec<Part>>> {
-        let uploads = self.tips.iter().map(|tip| {
-            let after = previous.part(tip.shard).map(|it| it.head.last_entry());
-            tip.upload_log(client, timeline, after)
-        });
+        if self.has_forgotten {
+            return Ok(None);
+        }
+        let uploads =
+            self.tips.iter().map(|tip| tip.upload_log(client, timeline, previous.part(tip.shard)));
         Ok(try_join_all(uploads).await?.into_iter().collect())
     }
 
     /// The parts of a cut that begins a chain.
     pub fn without_log(&self) -> Vec<Part> {
-        self.tips.iter().map(|tip| Part { head: tip.head, segments: Vec::new() }).collect()
+        self.tips.iter().map(|tip| tip.part(None, Vec::new())).collect()
     }
 }
 
 impl Tip {
+    fn part(&self, last_seal: Option<Seal>, segments: Vec<Segment>) -> Part {
+        Part { head: self.head, lineage: self.lineage.clone(), last_seal, segments }
+    }
+
     async fn upload_log(
         &self,
         client: &Client,
         timeline: &Timeline,
-        mut after: Option<LogId>,
+        before: Option<&Part>,
     ) -> anyhow::Result<Option<Part>> {
+        let mut after = before.map(|it| it.head.last_entry());
+        let mut last_seal = before.and_then(|it| it.last_seal);
         let through = self.head.last_entry();
         // A base may hold commits that the recovery has lost.
         if after.unwrap_or(LogId::FIRST).term / TERMS_PER_RECOVERY
@@ -90,21 +108,22 @@ impl Tip {
         followers.retain(|it| *it != self.leader);
         let (mut segments, mut entries, mut bytes) = (Vec::new(), Vec::<LogEntry>::new(), 0);
         while after != Some(through) {
-            let Some(more) = self.fetch(client, &mut followers, after).await? else {
+            let Some(more) = self.fetch(client, &mut followers, (after, last_seal)).await? else {
                 return Ok(None);
             };
             bytes += more.iter().map(|entry| entry.data.len()).sum::<usize>();
             entries.extend(more);
-            let last = entry::id(entries.last().expect("an empty answer is refused"));
-            after = Some(last);
+            let last = entries.last().expect("an empty answer is refused");
+            let (last, seal) = (entry::id(last), entry::parse(last).expect("it is checked").seal);
+            (after, last_seal) = (Some(last), Some(seal));
             if bytes >= OBJECT_BYTES || last == through {
-                let segment = Segment { first: entries[0].index, last };
+                let segment = Segment { first: entries[0].index, last, seal };
                 timeline.create(&segment.name(self.shard), &entries).await?;
                 segments.push(segment);
                 (entries, bytes) = (Vec::new(), 0);
             }
         }
-        Ok(Some(Part { head: self.head, segments }))
+        Ok(Some(self.part(last_seal, segments)))
     }
 
     /// The next entries, or `None` if no replica has them. The leader has the most to do, so it is
@@ -113,7 +132,7 @@ impl Tip {
         &self,
         client: &Client,
         followers: &mut Vec<NodeId>,
-        after: Option<LogId>,
+        after: Seam,
     ) -> anyhow::Result<Option<Vec<LogEntry>>> {
         while let Some(follower) = followers.last() {
             match self.fetch_from(&client.with_patience(REPLICA_PATIENCE), *follower, after).await {
@@ -133,10 +152,10 @@ impl Tip {
         &self,
         client: &Client,
         keeper: NodeId,
-        after: Option<LogId>,
+        (after, after_seal): Seam,
     ) -> anyhow::Result<Vec<LogEntry>> {
         let through = self.head.last_entry();
-        let ask = AdminAsk::Archive(self.shard, ArchiveAsk::Log { after, through });
+        let ask = AdminAsk::Archive(self.shard, ArchiveAsk::Log { after, after_seal, through });
         match client.admin().ask(Destination::Keeper(keeper), ask).await? {
             AdminAnswer::Log(entries) if !entries.is_empty() => {
                 entry::check(self.shard, after.unwrap_or(LogId::FIRST), &entries, through.term)
@@ -163,7 +182,8 @@ async fn outline(client: &Client, cut: CutId, shard: ShardId) -> anyhow::Result<
 /// Tells every replica of a cut that is in the archive. One that misses this hears of the next.
 pub fn announce(client: &Client, cut: &Cut) -> impl Future<Output = ()> + use<> {
     let (view, admin) = (client.view(), client.with_patience(REPLICA_PATIENCE).admin());
-    let restorable_to = cut.chain.latest_base.map(|_| cut.time());
+    let restorable_to =
+        cut.chain.latest_base.filter(|_| cut.chain.abandoned.is_none()).map(|_| cut.time());
     let mut asks = Vec::new();
     for (shard, part) in cut.manifest.shards().zip(&cut.parts) {
         let stored =

@@ -3,7 +3,7 @@
 //! | Name | Content |
 //! | --- | --- |
 //! | `cuts/000000/001/234` | The [`Record`] with the number 1234 |
-//! | `log/SHARD/FIRST-LAST-TERM` | The entries of one [`Segment`] |
+//! | `log/SHARD/FIRST-LAST-TERM-SEAL` | The entries of one [`Segment`] |
 //! | `bases/CUT-ID/manifest` | A [`Base`] |
 //! | `bases/CUT-ID/SHARD/PART` | A [`BasePart`] |
 //! | `keepers/ID` | Nothing. That keeper reached this place before its first cut |
@@ -20,7 +20,8 @@ use twinrun_backup::Manifest;
 use twinrun_keeper::image::Head;
 use twinrun_proto::disk::LogId;
 use twinrun_proto::timeline::Beginning;
-use twinrun_proto::{NodeId, ShardId, Timestamp};
+use twinrun_proto::{NodeId, Seal, ShardId, Timestamp};
+use twinrun_replication::Lineage;
 
 pub const CUTS: &str = "cuts";
 pub const KEEPERS: &str = "keepers";
@@ -61,18 +62,25 @@ pub struct Cut {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Part {
     pub head: Head,
+    /// Tells the log up to that head from another with the same terms and indexes.
+    pub lineage: Lineage,
+    /// Of the head's entry, if this chain has that.
+    pub last_seal: Option<Seal>,
     /// The log since the cut before, or since its charter if the shard is newer than that cut.
     pub segments: Vec<Segment>,
 }
 
 /// Cuts with no gap in the log between them. A new chain begins when keepers have dropped entries
-/// that the archive lacked, or after a forced recovery.
+/// that the archive lacked, after a forced recovery, and when they have forgotten entries that it has.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Chain {
     pub first_cut: u64,
     /// Until the chain has a base, none of its cuts can be restored.
     pub first_base: Option<BaseId>,
     pub latest_base: Option<BaseId>,
+    /// The last cut before the cluster first forgot archived commits. It may have paid for those, so no
+    /// later cut releases an effect.
+    pub abandoned: Option<u64>,
 }
 
 /// Consecutive entries of one shard. Whoever uploads them, the same name has the same content.
@@ -80,6 +88,8 @@ pub struct Chain {
 pub struct Segment {
     pub first: u64,
     pub last: LogId,
+    /// Of the last entry. Disks that were rolled back give other entries the same IDs.
+    pub seal: Seal,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +125,8 @@ impl Cut {
 
 impl Segment {
     pub fn name(self, shard: ShardId) -> String {
-        format!("log/{}/{:020}-{:020}-{}", shard.0, self.first, self.last.index, self.last.term)
+        let Self { first, last: LogId { term, index }, seal: Seal(seal) } = self;
+        format!("log/{}/{first:020}-{index:020}-{term}-{seal:016x}", shard.0)
     }
 }
 

@@ -14,10 +14,12 @@
 //! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
 //! | `replay` | Applies the log to a base. |
 //! | `recovery` | Chooses a cut, fences the timeline, and finds what came later. |
+//! | `forgotten` | Finds the effects that disks forgot, when they were rolled back or lost. |
 
 mod archiver;
 mod base;
 mod cutting;
+mod forgotten;
 mod layout;
 mod location;
 mod policy;

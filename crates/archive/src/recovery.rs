@@ -11,13 +11,14 @@ use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::{Name, TimelineId, Timestamp};
 use twinrun_shard::rows::Kind;
 
-use crate::Location;
 use crate::layout::{Cut, Record, record_name};
 use crate::replay::{Effects, Reader, Replay};
 use crate::timeline::Timeline;
+use crate::{Location, forgotten};
 
 /// After this many unreadable records in a row, it is the storage that is at fault.
 const SKIPPED_RECORDS: usize = 8;
+const END_OF_TIME: &str = "2200-01-01T00:00:00Z";
 const CANNOT_LIST: &str =
     "cannot list the effects after the cut, which `--ignore-later` does without";
 
@@ -146,7 +147,10 @@ impl Recovery {
         }
         let end =
             self.add_chains(&mut later, &self.timeline, self.target.number, self.last.number)?;
-        later.extend(replay.effects_through(end)?);
+        if self.target.chain.abandoned.is_none() {
+            later.extend(replay.effects_through(end)?);
+        }
+        later.extend(forgotten::effects(self.reader(), &self.target)?);
         // An unbooked effect is only a restore's note of one that another timeline issued.
         later.retain(|key, row| !known.contains_key(key) && row.origin.kind != Kind::Unbooked);
         Ok(later)
@@ -167,7 +171,7 @@ impl Recovery {
                 break;
             }
             // Nothing that was issued in a gap is sent before the next chain has a base.
-            if let Some(base) = chain.first_base {
+            if let Some(base) = chain.first_base.filter(|_| chain.abandoned.is_none()) {
                 effects.extend(
                     Replay::load(Reader { timeline, ..self.reader() }, base)?
                         .effects_through(end)?,
@@ -228,6 +232,13 @@ async fn choose_cut(
     last: &Cut,
     until: Option<Timestamp>,
 ) -> anyhow::Result<Cut> {
+    if let (None, Some(abandoned)) = (until, last.chain.abandoned) {
+        bail!(
+            "the cluster forgot commits that the archive has, and went on without them; give \
+             `--until {}` to keep those, or `--until {END_OF_TIME}` to keep the ones made since",
+            rfc3339(timeline.cut(abandoned).await?.time())
+        );
+    }
     let mut number = last.number;
     if let Some(until) = until.filter(|until| *until < last.time()) {
         // It steps back in growing strides, so that it reads no cut that is far older than it needs.
@@ -252,6 +263,11 @@ async fn choose_cut(
         if cut.chain.latest_base.is_some() {
             return Ok(cut);
         }
+        ensure!(
+            cut.chain.abandoned != Some(cut.chain.first_cut - 1),
+            "that cut has no base yet, as the cluster had just forgotten commits; give another \
+             `--until`, or let the cluster run until its base is complete"
+        );
         number = cut.chain.first_cut - 1;
     }
     let by = until.map(|until| format!(" by {}", rfc3339(until))).unwrap_or_default();

@@ -49,6 +49,8 @@ pub struct Replay<'a> {
     shards: Vec<Shard>,
     /// The last cut that has been replayed.
     cut: Cut,
+    /// The shards whose claims are collected, each with the index after which they are.
+    wanted: BTreeMap<ShardId, u64>,
     storage: Storage,
     _scratch: TempDir,
 }
@@ -63,6 +65,8 @@ struct Shard {
     charters: BTreeMap<ShardId, Charter>,
     /// The effects that have been claimed, once those are wanted.
     claimed: Option<Effects>,
+    /// Only claims after this index count.
+    claimed_after: u64,
 }
 
 impl<'a> Replay<'a> {
@@ -78,7 +82,7 @@ impl<'a> Replay<'a> {
             Shard::new(shard, &cut, disk, store, head)
         };
         let shards = heads.into_par_iter().enumerate().map(load).collect::<Result<_, _>>()?;
-        Ok(Self { reader, shards, cut, storage, _scratch: scratch })
+        Ok(Self { reader, shards, cut, wanted: BTreeMap::new(), storage, _scratch: scratch })
     }
 
     pub fn advance_to(&mut self, number: u64) -> anyhow::Result<()> {
@@ -100,9 +104,21 @@ impl<'a> Replay<'a> {
     }
 
     /// Goes on to a cut, and gives every effect that may have been sent on the way or since.
-    pub fn effects_through(mut self, number: u64) -> anyhow::Result<Effects> {
-        self.shards.iter_mut().for_each(|shard| shard.claimed = Some(Effects::new()));
+    pub fn effects_through(self, number: u64) -> anyhow::Result<Effects> {
+        self.effects_between(|_| Some(0), number)
+    }
+
+    /// The same for the shards to which `after` gives an index, and for what they sent after it.
+    pub fn effects_between(
+        mut self,
+        after: impl Fn(ShardId) -> Option<u64>,
+        number: u64,
+    ) -> anyhow::Result<Effects> {
+        let end = self.reader.runtime.block_on(self.reader.timeline.cut(number))?;
+        self.wanted = end.manifest.shards().filter_map(|id| Some((id, after(id)?))).collect();
+        self.shards.iter_mut().for_each(|shard| shard.collect_claims(&self.wanted));
         self.advance_to(number)?;
+        self.shards.retain(|shard| shard.claimed.is_some());
         let mut effects = self.effects()?;
         effects.extend(self.shards.iter_mut().flat_map(|it| it.claimed.take()).flatten());
         Ok(effects)
@@ -129,9 +145,9 @@ impl<'a> Replay<'a> {
             let statement = parent.charters.remove(&child)?;
             // The child's digests do not depend on which of its parent's proofs it is given.
             let charter = Proven { statement, proof: parent.state.head().agreement()?.proof };
-            Some((parent.forks.remove(&child)?, charter, parent.claimed.is_some()))
+            Some((parent.forks.remove(&child)?, charter))
         });
-        let (fork, charter, wants_claims) = origin
+        let (fork, charter) = origin
             .with_context(|| format!("the archived log does not show how shard {child} began"))?;
         let mut disk = Box::new(self.storage.lane(|| {}));
         let (mut staging, mut staged) = (disk.stage_fork(child, &fork), Ok(None));
@@ -140,8 +156,9 @@ impl<'a> Replay<'a> {
             matches!(staged, Ok(None))
         })?;
         let store = staged?.expect("the wait has ended");
-        let shard = Shard::new(child, &self.cut, disk, store, Head::of_charter(&charter))?;
-        Ok(Shard { claimed: wants_claims.then(Effects::new), ..shard })
+        let mut shard = Shard::new(child, &self.cut, disk, store, Head::of_charter(&charter))?;
+        shard.collect_claims(&self.wanted);
+        Ok(shard)
     }
 }
 
@@ -177,9 +194,16 @@ impl Shard {
         let shape = Shape { copies: cut.manifest.copies, shards: cut.manifest.slots.roots() };
         let state =
             ShardState::new(id, shape, store, head, Faults::new(0)).begun_from(cut.beginning);
-        let (unsaved_bytes, forks, charters, claimed) = Default::default();
-        let mut shard = Self { id, state, disk, unsaved_bytes, forks, charters, claimed };
+        let (unsaved_bytes, forks, charters, claimed, claimed_after) = Default::default();
+        let mut shard =
+            Self { id, state, disk, unsaved_bytes, forks, charters, claimed, claimed_after };
         shard.checkpoint().map(|()| shard)
+    }
+
+    fn collect_claims(&mut self, wanted: &BTreeMap<ShardId, u64>) {
+        if let Some(after) = wanted.get(&self.id) {
+            (self.claimed, self.claimed_after) = (Some(Effects::new()), *after);
+        }
     }
 
     fn replay(&mut self, Reader { timeline, runtime }: Reader, cuts: &[Cut]) -> anyhow::Result<()> {
@@ -220,7 +244,9 @@ impl Shard {
                 _ => {}
             }
         }
-        if let Some(claimed) = &mut self.claimed {
+        if let Some(claimed) = &mut self.claimed
+            && logged.index > self.claimed_after
+        {
             for key in claims {
                 // The same entry may hand the effect's slot to a child, which hides its row from `get`.
                 let tables = &mut self.state.tables;

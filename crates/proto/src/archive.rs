@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::CutId;
 use crate::disk::{LogId, Row};
-use crate::{NodeId, Timestamp};
+use crate::{NodeId, Seal, Timestamp};
 
 /// A leader claims no effect later than this after the last cut that it knows to be in the archive.
 /// So a cluster that has been replaced falls silent, even if it cannot reach the archive to learn that.
@@ -22,8 +22,9 @@ pub enum ArchiveAsk {
     /// For the shard's leader. Takes the cut, unless it is taken. Answered with `Outline`.
     Outline(CutId),
     /// For any replica: the first entries of this stretch of the log, or `NotFound`. Without `after`,
-    /// the stretch begins after the charter of a split's child.
-    Log { after: Option<LogId>, through: LogId },
+    /// the stretch begins after the charter of a split's child. A replica whose entry at that index is not
+    /// `after`, with the seal `after_seal`, refuses.
+    Log { after: Option<LogId>, after_seal: Option<Seal>, through: LogId },
     /// For every replica.
     Stored(Archived),
 }
@@ -42,5 +43,7 @@ pub struct Outline {
     pub leader: NodeId,
     pub at: Timestamp,
     pub head: Bytes,
+    /// The encoded lineage of the log up to that head.
+    pub lineage: Bytes,
     pub rows: Vec<Row>,
 }

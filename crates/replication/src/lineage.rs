@@ -228,6 +228,16 @@ impl Lineage {
             || other.generations.iter().any(|it| self.rules_out(it))
     }
 
+    /// For the lineages of two committed logs: the last index that they share, if this log has gone on from
+    /// there in place of entries that the `earlier` one has. A log that is only behind has not.
+    pub fn diverges_after(&self, earlier: &Self) -> Option<u64> {
+        let first_own = |one: &Self, other: &Self| {
+            one.generations.iter().find(|it| other.lacks(it)).map(|it| it.begins.index)
+        };
+        let own = first_own(self, earlier).filter(|index| *index <= earlier.committed)?;
+        Some(first_own(earlier, self).map_or(own, |theirs| theirs.min(own)) - 1)
+    }
+
     /// Whether only one of the two logs can have begun this term with a certain generation. If both have
     /// entries of the term, those are different entries, although they may have the same IDs.
     pub(crate) fn differs_in_term(&self, other: &Self, term: u64) -> bool {
@@ -283,6 +293,21 @@ mod tests {
         let generations = generations.iter().map(generation).collect();
         let last = LogId { term: last_term, index: committed };
         Lineage { generations, known_after: 0, ..Lineage::unknown(last) }
+    }
+
+    #[test]
+    fn a_log_diverges_where_either_has_an_election_of_its_own() {
+        let (founding, restart) = ((1, 1, 7), (2, 50, 8));
+        let earlier = lineage(&[founding, restart], 2, 100);
+        for (case, log, expected) in [
+            ("behind", lineage(&[founding], 1, 40), None),
+            ("restarted", lineage(&[founding, restart, (3, 101, 9)], 3, 200), None),
+            ("one entry lost", lineage(&[founding, restart, (3, 100, 9)], 3, 200), Some(99)),
+            ("the same IDs again", lineage(&[founding, (2, 50, 9)], 2, 200), Some(49)),
+            ("a tail that was replaced", lineage(&[founding, (2, 55, 9)], 2, 60), Some(49)),
+        ] {
+            assert_eq!(log.diverges_after(&earlier), expected, "{case}");
+        }
     }
 
     #[test]

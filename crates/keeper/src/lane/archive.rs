@@ -56,9 +56,16 @@ impl Lane {
                     None => AdminAnswer::Refused("its leader is newer than the cut".into()),
                 }
             }
-            ArchiveAsk::Log { after, through } => {
-                let replica = self.replicas.get(&shard);
-                match replica.and_then(|it| it.log_between(&self.local, after, through)) {
+            ArchiveAsk::Log { after, after_seal, through } => {
+                let (replica, local) = (self.replicas.get(&shard), &self.local);
+                let is_another_log = replica
+                    .zip(after)
+                    .is_some_and(|(it, id)| it.contradicts(local, id, after_seal));
+                match replica.and_then(|it| it.log_between(local, after, through)) {
+                    _ if is_another_log => AdminAnswer::Refused(
+                        "its disks have forgotten commits that the archive has, so restore that"
+                            .into(),
+                    ),
                     Some(entries) => AdminAnswer::Log(entries),
                     None => AdminAnswer::NotFound("the replica lacks that part of the log".into()),
                 }

@@ -2,7 +2,8 @@
 
 use twinrun_proto::archive::{Archived, Outline};
 use twinrun_proto::disk::{Damaged, LogEntry, LogId};
-use twinrun_proto::limits;
+use twinrun_proto::{Seal, codec, limits};
+use twinrun_replication::entry;
 
 use super::{Local, Replica};
 use crate::env::Env;
@@ -21,8 +22,19 @@ impl Replica {
         for prefix in OUTLINE_PREFIXES {
             rows.extend(self.state.tables.store.book(&[prefix]..&[prefix + 1], usize::MAX)?);
         }
-        let head = self.state.head().encode();
-        Ok(Some(Outline { leader: env.config.node, at: env.wall(), head, rows }))
+        let lineage = self.replicator.lineage().through(self.state.head().last_entry());
+        let (head, lineage) = (self.state.head().encode(), codec::encode(&lineage));
+        Ok(Some(Outline { leader: env.config.node, at: env.wall(), head, lineage, rows }))
+    }
+
+    /// Whether the log has another entry in this one's place. Keepers that are all reverted with their
+    /// memory hold no election, so their lineage does not show that.
+    pub fn contradicts(&self, local: &Local, id: LogId, seal: Option<Seal>) -> bool {
+        let log = self.replicator.log();
+        let read = |range, bytes| local.disk.read(self.shard, range, bytes);
+        let own_seal = || Some(entry::parse(log.read(id.index, 0, &read).ok()?.first()?)?.seal);
+        let differs = |seal| id != log.base() && own_seal().is_some_and(|own| own != seal);
+        log.id(id.index).is_some_and(|own| own != id || seal.is_some_and(differs))
     }
 
     /// A log that holds the entry `through` matches the leader's up to there, so a follower can answer

@@ -40,15 +40,15 @@ pub fn restore(archive: &Path, dir: &Path, flags: &[&str]) -> Result<Value, Stri
     twinrun(&args).map(|report| serde_json::from_str(&report).unwrap())
 }
 
-fn status(site: &Site) -> Value {
+pub fn status(site: &Site) -> Value {
     json!(site.runtime.block_on(site.client.admin().cluster()).unwrap())
 }
 
-fn payout(amount: u64) -> Value {
+pub fn payout(amount: u64) -> Value {
     json!({"amount": amount, "destination": "elsewhere"})
 }
 
-fn start(base_every: &str) -> (TempDir, PathBuf, Site) {
+pub fn start(base_every: &str) -> (TempDir, PathBuf, Site) {
     let dir = TempDir::new().unwrap();
     let archive = dir.path().join("archive");
     fs::create_dir(&archive).unwrap();
@@ -56,7 +56,7 @@ fn start(base_every: &str) -> (TempDir, PathBuf, Site) {
     (dir, archive, site)
 }
 
-fn sorted_files(dir: &Path) -> Vec<PathBuf> {
+pub fn sorted_files(dir: &Path) -> Vec<PathBuf> {
     let mut files = twinrun_files::list(dir).unwrap();
     files.sort();
     files
@@ -271,6 +271,8 @@ fn a_damaged_heartbeat_and_a_refused_restore_do_not_stop_the_cluster() {
 #[test]
 fn a_forced_recovery_gets_a_new_base_and_effects_are_listed_across_the_gap() {
     let (dir, archive, mut site) = start("24h");
+    // Every commit now needs the keeper that will survive, so the recovery forgets none.
+    site.cluster.kill("keeper-0").unwrap();
     site.fund("a", 100);
     let time = await_archive(&site);
     site.invoke("account/a payout", "before", payout(1));

@@ -5,6 +5,7 @@ mod calls;
 mod cuts;
 mod effects;
 mod fixture;
+mod forgotten;
 mod histories;
 mod keys;
 mod lost_commits;

@@ -1,0 +1,40 @@
+//! Finds the effects that a cluster may have sent before its disks forgot them.
+//!
+//! Each shard's log agrees with the abandoned one up to some index. An effect that ended by then is in
+//! the books. Any other that the abandoned log claimed, or left open, may have been sent unbooked.
+
+use twinrun_proto::ShardId;
+
+use crate::layout::{Base, Cut};
+use crate::replay::{Effects, Reader, Replay};
+
+/// Empty unless the cluster had forgotten commits by the cut `target`.
+pub fn effects(reader: Reader, target: &Cut) -> anyhow::Result<Effects> {
+    let (Reader { timeline, runtime, .. }, mut effects) = (reader, Effects::new());
+    let Some(mut end) = target.chain.abandoned else { return Ok(effects) };
+    let cut = |number| runtime.block_on(timeline.cut(number));
+    let abandoned = cut(end)?;
+    let forgotten_after = |shard| match (target.part(shard), abandoned.part(shard)?) {
+        (Some(now), before) => now.lineage.diverges_after(&before.lineage),
+        (None, _) => Some(0),
+    };
+    let precedes_the_loss = |Base { heads }| {
+        let mut heads = (0..).map(ShardId).zip(heads);
+        heads.all(|(shard, head)| forgotten_after(shard).is_none_or(|kept| head.index() <= kept))
+    };
+    while end > 0 {
+        let chain = cut(end)?.chain;
+        let (mut next, mut start, mut is_complete) = (chain.latest_base, None, false);
+        while let Some(base) = next.filter(|_| !is_complete) {
+            let manifest = runtime.block_on(timeline.read(&base.manifest_name()))?;
+            is_complete = precedes_the_loss(manifest);
+            (start, next) = (next, cut(base.after_cut)?.chain.latest_base);
+        }
+        // A chain with no base has released no effect.
+        if let Some(base) = start {
+            effects.extend(Replay::load(reader, base)?.effects_between(forgotten_after, end)?);
+        }
+        end = if is_complete { 0 } else { chain.first_cut - 1 };
+    }
+    Ok(effects)
+}

@@ -1,0 +1,114 @@
+//! A cluster whose disks have forgotten commits that its archive has.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::archive::{archived, await_archive, payout, restore, sorted_files, start, status};
+use crate::lost_commits::{accept_the_loss, lose_two_disks};
+use crate::site::{Site, eventually};
+
+const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
+
+/// The folders themselves stay, so no keeper can tell that it has been given a copy.
+fn overwrite_disks(from: &Path, to: &Path) {
+    for keeper in KEEPERS {
+        let (from, to) = (from.join(keeper).join("."), to.join(keeper));
+        fs::create_dir_all(&to).unwrap();
+        for old in sorted_files(&to) {
+            fs::remove_dir_all(&old).or_else(|_| fs::remove_file(&old)).unwrap();
+        }
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    }
+}
+
+fn pay(site: &Site, key: &str, amount: u64) {
+    site.invoke("account/a payout", key, payout(amount));
+    eventually("it is paid", || site.payout_references().iter().any(|(_, paid)| paid == key));
+    eventually("it has ended", || site.export().all("effect").is_empty());
+    await_archive(site);
+}
+
+fn pay_twice(site: &Site) {
+    pay(site, "lost", 10);
+    pay(site, "retried", 20);
+}
+
+/// The cluster still has the payout `kept` of 1, and has forgotten those of [`pay_twice`].
+fn assert_nothing_is_repeated_or_hidden(dir: &Path, archive: &Path, site: Site) {
+    let paid = site.payouts();
+    site.fund("since", 7);
+    let mut refused = String::new();
+    eventually("a restore must choose between the two books", || {
+        let outcome = restore(archive, &dir.join("unchosen"), &["--copy"]);
+        _ = fs::remove_dir_all(dir.join("unchosen"));
+        refused = outcome.err().unwrap_or_default();
+        refused.contains("forgot commits")
+    });
+    let restored = |time: &str, folder: &str| {
+        restore(archive, &dir.join(folder), &["--replaces", "--until", time]).unwrap()
+    };
+    let times = refused.split("`--until ").skip(1).map(|it| it.split('`').next().unwrap());
+    let [before, since] = times.collect::<Vec<_>>()[..] else { panic!("{refused}") };
+
+    site.invoke("account/a payout", "retried", payout(20));
+    eventually("a cut that can be restored holds the retry", || {
+        _ = fs::remove_dir_all(dir.join("copy"));
+        restore(archive, &dir.join("copy"), &["--copy", "--until", since])
+            .is_ok_and(|report| report["effects"] == 1)
+    });
+    eventually("it waits", || status(&site)["effects"]["bank"]["waiting"]["archive"] == 1);
+    assert_eq!(site.payouts(), paid);
+    drop(site);
+
+    let report = restored(before, "before");
+    assert_eq!([&report["entities"], &report["later_effects"]], [&json!(1), &json!([])]);
+    let report = restored(since, "since");
+    let later = report["later_effects"].as_array().unwrap().iter();
+    assert_eq!(Vec::from_iter(later.map(|it| &it["idempotency_key"])), ["lost"]);
+
+    let site = Site::start(&dir.join("since"), |_| {});
+    site.run("service resume *");
+    site.invoke("account/a payout", "lost", payout(10));
+    eventually("both repeats are unknown", || {
+        site.export().all("effect").iter().map(|it| &it["state"]).eq(["unknown"; 2])
+    });
+    assert_eq!((site.balance("a"), site.balance("since"), site.payouts()), (69, 7, 0));
+}
+
+#[test]
+fn disks_that_are_rolled_back_repeat_no_payout_and_hide_none() {
+    let (dir, archive, site) = start("24h");
+    let (disks, snapshot) = (dir.path().join("old"), dir.path().join("snapshot"));
+    site.fund("a", 100);
+    pay(&site, "kept", 1);
+    drop(site);
+    overwrite_disks(&disks, &snapshot);
+    pay_twice(&Site::start(&disks, archived(&archive, "300ms")));
+    overwrite_disks(&snapshot, &disks);
+
+    // The logs grow past the archive's, with the same terms and indexes, before an archiver sees them.
+    let site = Site::start(&disks, |_| {});
+    (0..100).for_each(|_| assert_eq!(site.balance("a"), 99));
+    (0..400).for_each(|account| assert_eq!(site.balance(&account.to_string()), 0));
+    drop(site);
+    let site = Site::start(&disks, archived(&archive, "24h"));
+    assert_nothing_is_repeated_or_hidden(dir.path(), &archive, site);
+}
+
+#[test]
+fn a_forced_recovery_repeats_no_archived_payout_and_hides_none() {
+    let (dir, archive, mut site) = start("24h");
+    site.cluster.kill("keeper-0").unwrap();
+    site.fund("a", 100);
+    pay(&site, "kept", 1);
+    site.cluster.restart("keeper-0").unwrap();
+    site.cluster.wait_until_ready().unwrap();
+    site.cluster.kill("keeper-2").unwrap();
+    pay_twice(&site);
+    lose_two_disks(&mut site, &dir.path().join("old"));
+    accept_the_loss(&mut site);
+    assert_nothing_is_repeated_or_hidden(dir.path(), &archive, site);
+}
