@@ -177,6 +177,9 @@ impl Plan {
     #[must_use]
     pub fn with_archive(mut self) -> Self {
         self.troubles.retain(|trouble| *trouble != Trouble::Restore);
+        if self.troubles.is_empty() && self.rounds > 0 {
+            self.troubles = Trouble::FAILOVERS.to_vec();
+        }
         Self { has_archive: true, loses_commits: false, ..self }
     }
 
