@@ -25,4 +25,5 @@ Only the chosen options were built. The others were weighed by reasoning.
 
 ## What is left
 
-The archive must have an effect's issue before it is sent, and not its claim. So if disks lose only commits after the last cut, a claim among them goes unnoticed, and that effect is sent again under its key.
+The archive must have an effect's issue before it is sent, and not its claim. So a forced recovery makes its shard's open effects unknown.
+But a rollback that undoes only commits after the last cut looks like a restart, and an effect whose claim it undoes is sent again under its key.

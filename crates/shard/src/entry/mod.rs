@@ -98,7 +98,7 @@ pub enum Item {
     Publish(Box<View>, Seal),
     Change(Box<Change>),
 
-    /// This effect was open in the backup that the shard is restored from.
+    /// This effect was open in the backup that the shard is restored from, or at a forced recovery.
     Restored(EffectKey),
     /// Only in entries before protocol 6.
     Withhold(EffectKey),
