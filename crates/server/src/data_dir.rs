@@ -8,7 +8,6 @@ mod format_1;
 mod home;
 mod lock;
 mod unowned;
-mod vote_file;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -7,6 +7,7 @@
 //! `cargo test --release -p twinrun-replication --test model -- --ignored` goes deeper.
 
 mod group;
+mod leases;
 mod recovery;
 
 use rand::SeedableRng;
