@@ -214,6 +214,12 @@ impl Lineage {
         LogId { term: self.last_term, index: self.last_index }
     }
 
+    /// The number of this log's last forced recovery. Its term may show a later one, which only another
+    /// run of the cluster has had.
+    pub fn recoveries(&self) -> u64 {
+        self.forced.last().map_or(0, |last| last.term / TERMS_PER_RECOVERY)
+    }
+
     /// Whether a forced recovery of this log did without a better one, which ends at `last`. Any entry
     /// of that one may have been confirmed, as a replica learns of a commit only from a later entry.
     pub fn gave_up(&self, last: LogId) -> bool {

@@ -145,14 +145,19 @@ impl Leader {
             must_restate_view: false,
             proposal,
         };
-        if shard != ShardId::DIRECTORY {
-            leader.queues.loans.load_search(tables, &mut leader.proposal)?;
-        }
         leader.follow_policies(env);
         tracing::info!(%shard, term, "a leader takes office");
         out.counters.elections += 1;
         out.announce(Leadership { shard, term, leader: env.config.node });
         Ok(leader)
+    }
+
+    /// Must come before a new leader's first poll.
+    pub fn note_recoveries(&mut self, recoveries: u64, tables: &mut Tables) -> Result<(), Damaged> {
+        match self.proposal.shard {
+            ShardId::DIRECTORY => Ok(()),
+            _ => self.queues.loans.load_search(recoveries, tables, &mut self.proposal),
+        }
     }
 
     /// What operators are shown. It includes calls that have waited long, or a hang would look idle.

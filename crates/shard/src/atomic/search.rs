@@ -37,7 +37,11 @@ pub(super) fn note_recovery(cx: &mut Context) -> Result<(), Damaged> {
     // A part that was decided before the log's end and had yet to arrive was for an entity that is lent.
     let mut since = history::last_commit_at(cx.tables, cx.entry.shard)?;
     for row in cx.tables.book_under(&[LoanKey::PREFIX])? {
-        since = since.min(LoanKey::decode(&row.value)?.since);
+        let loan = LoanKey::decode(&row.value)?;
+        // The rows of a split's other half are only in some replicas' stores.
+        if cx.layout().owns(&loan.entity) {
+            since = since.min(loan.since);
+        }
     }
     since.0 = since.0.saturating_sub(MISDATED_BY.as_micros() as u64);
     let slot = cx.tables.open(&CallPauseKey)?;

@@ -8,6 +8,8 @@ use crate::errands::Poll;
 
 /// Purses start empty and may go this far into debt, so their sum is always zero.
 const OVERDRAFT: i64 = 3000;
+/// No leg makes more calls, so legs can be numbered as the nodes of a heap are.
+const MOST_ONWARD: u64 = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Purse {
@@ -35,6 +37,12 @@ pub struct Line {
     pub calls: usize,
     pub change: i64,
     pub sends_thanks: bool,
+}
+
+impl Line {
+    pub fn caller(&self) -> Option<u64> {
+        Some(self.leg.checked_sub(1)? / MOST_ONWARD)
+    }
 }
 
 /// Gives a purse an amount, and has it pay others.
@@ -76,7 +84,7 @@ async fn pay(cx: Context<Purse>, mut leg: Leg) -> Result<Written> {
     }
     let mut purse = cx.state().await;
     let mut results = Vec::new();
-    for (number, onward) in (8 * leg.number + 1..).zip(&mut leg.onward) {
+    for (number, onward) in (MOST_ONWARD * leg.number + 1..).zip(&mut leg.onward) {
         onward.number = number;
     }
     for calls in leg.onward.chunks(if leg.is_sequential { 1 } else { usize::MAX }) {

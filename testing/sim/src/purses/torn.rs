@@ -67,11 +67,12 @@ impl Cluster {
         // No shard's own history has the commits that a child has kept and its parent has lost.
         let is_exact = self.record.undone_splits.is_empty();
         for (order, lines) in kept {
-            // Each line but the first leg's is counted by its caller's.
-            let runs = lines.iter().filter(|line| line.leg == 0).count();
-            let called: usize = lines.iter().map(|line| line.calls).sum();
-            let total: i64 = lines.iter().map(|line| line.change).sum();
-            let is_whole = runs > 0 && runs + called == lines.len() && total == 0;
+            let mut missing_callees = BTreeMap::<_, isize>::new();
+            for line in &lines {
+                *missing_callees.entry(line.leg).or_default() += line.calls as isize;
+                line.caller().inspect(|leg| *missing_callees.entry(*leg).or_default() -= 1);
+            }
+            let is_whole = missing_callees.values().all(|count| *count == 0);
             // A lost commit that only made a send makes it again, and that starts the order again.
             let is_posted = self.record.purses.orders[order].is_posted;
             let legs = BTreeSet::from_iter(lines.iter().map(|line| line.leg));

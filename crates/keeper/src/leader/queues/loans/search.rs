@@ -6,14 +6,14 @@ use std::collections::BTreeMap;
 use twinrun_proto::atomic::loan::{Parties, Priority};
 use twinrun_proto::atomic::search::{Caller, SearchStatus};
 use twinrun_proto::client::Reply;
-use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
+use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, InvocationId, Seal, Timestamp};
 use twinrun_shard::Tables;
 use twinrun_shard::call_search::{half_done_calls, step_with_part, unfinished_calls};
 use twinrun_shard::entry::{Atomic, Item};
-use twinrun_shard::rows::{CallPauseKey, Queued, QueuedKey, SalvageKey};
+use twinrun_shard::rows::{CallPauseKey, Phase, Queued, QueuedKey, SalvageKey, SplittingKey};
 
 use super::borrower::Need;
 use super::{Loans, Task, Unchecked};
@@ -69,15 +69,16 @@ pub(super) fn paused() -> Reply {
 }
 
 impl Loans {
-    /// For a new leader, before it logs anything else.
+    /// For a new leader, whose log has been through so many forced recoveries.
     pub fn load_search(
         &mut self,
+        recoveries: u64,
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<(), Damaged> {
         self.follow_search(tables)?;
         let known = tables.get(&SalvageKey)?.unwrap_or_default().recoveries;
-        if proposal.term / TERMS_PER_RECOVERY > known {
+        if recoveries > known {
             proposal.push(Item::Atomic(Atomic::Recovered));
             self.search.is_paused = true;
         }
@@ -106,7 +107,11 @@ impl Loans {
 
     /// Also begins to complete the parked parts that an earlier leader has left.
     pub fn search_status(&mut self, tables: &mut Tables) -> Result<SearchStatus, Damaged> {
-        let (pause, shards) = (tables.get(&CallPauseKey)?, tables.layout()?.routes.count());
+        // A child that has been recovered pauses itself only once it has its slots, so it is waited for.
+        let started =
+            tables.get(&SplittingKey)?.filter(|it| !matches!(it.phase, Phase::Forking(_)));
+        let shards = tables.layout()?.routes.count().max(started.map_or(0, |it| it.child.0 + 1));
+        let pause = tables.get(&CallPauseKey)?;
         let mut is_quiet = false;
         if self.search.is_paused {
             let unfinished = unfinished_calls(tables)?;
