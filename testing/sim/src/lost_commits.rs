@@ -79,6 +79,8 @@ impl Cluster {
             }
         }
         self.plan.kinds = kinds;
+        // The command may be slow to get to its search, or be interrupted.
+        self.run_for(SECOND * (self.plan.seed % 3) as u32);
         self.persist(deadline, Self::search_for_half_done_calls)?;
         self.await_calls();
         // For the sends that were on their way.
