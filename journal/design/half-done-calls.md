@@ -34,7 +34,13 @@ The search starts 15 s before the recovered shard's last commit or oldest loan. 
 ## Checks
 
 The simulator repeats every order after the recovery. Each must then be whole, absent or listed, none that is whole may be listed, and no leg may be there twice.
-RESULTS
+In 550 seeds of `--purses --lost-commits`, 1,612 calls were listed and 27 parts completed. Four seeds failed, and pass now:
+
+- Two replicas disagreed on where the search starts, as one still had the loans of a split's other half.
+- A rehearsal's disk raised a shard's term as a recovery would, and the shard paused with no command to come. It now goes by its log's lineage.
+- The check itself took an order for whole whose missing leg changed no balance.
+
+`call-half-done.patch` is caught within 9 seeds. `call-unpaused.patch` got past 80, as the simulated operator searched at once. With one who can be 2 s late, it is caught within 12.
 
 On real processes, the tester's load met 12 recoveries, with five keepers. Eleven left half-done calls, from 3 to 112. The calls were then repeated. No part ran twice, and each call that the feed showed as half done was listed.
 
