@@ -21,3 +21,13 @@ The cause is that the books lack the payout, so the rule waits for the books. A 
 The restore's pause carries the rule across shards, so they need no new protocol.
 
 Effects that are issued meanwhile become `unknown`. Had they stayed `pending`, the resumption would have sent the very repeat.
+
+## Three stops of a restore
+
+| Stop | Chosen | Instead of | Why |
+| --- | --- | --- | --- |
+| A damaged last cut | Restore the cut before, and replay the log that a listing finds for its effects | Skipping the cut | It may have released payouts. Its log is stored before it is, and only its heads are lost. |
+| A damaged base | The base before it in the same chain | | The replay must reach the same proven heads. A later chain's first base has no stand-in, as a newer one lacks the effects between. |
+| `--copy` of a suspended invocation | End it, and run its repair handlers | Letting it go on, or giving it its old salt | Under a new salt, `next_effect_id` would name an effect that does not exist. A salt for each step would cost every dispatch. |
+
+A damaged cut in the middle is still refused.

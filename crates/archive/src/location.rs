@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, bail, ensure};
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -93,6 +94,15 @@ impl Location {
         let listed = listed.map_err(|error| self.failure("list", folder, &error))?;
         let paths = listed.objects.iter().map(|it| &it.location).chain(&listed.common_prefixes);
         Ok(paths.filter_map(Path::filename).map(String::from).collect())
+    }
+
+    /// The last parts of the names of the objects that are in the folder of `name`, and sort after it.
+    pub(crate) async fn list_after(&self, name: &str) -> anyhow::Result<Vec<String>> {
+        let (folder, _) = name.rsplit_once('/').unwrap_or_default();
+        let listing = self.store.list_with_offset(Some(&folder.into()), &name.into());
+        let listed = self.watch(folder, listing.try_collect::<Vec<_>>()).await;
+        let listed = listed.map_err(|error| self.failure("list", folder, &error))?;
+        Ok(listed.iter().filter_map(|it| it.location.filename()).map(String::from).collect())
     }
 
     pub(crate) fn show(&self, name: &str) -> String {

@@ -12,7 +12,7 @@ use twinrun_proto::{Name, TimelineId, Timestamp};
 use twinrun_shard::rows::Kind;
 
 use crate::layout::{Cut, Record, record_name};
-use crate::replay::{Effects, Reader, Replay};
+use crate::replay::{Effects, Reader, Replay, effects_of_damaged_cut};
 use crate::timeline::Timeline;
 use crate::{Location, forgotten};
 
@@ -96,9 +96,10 @@ impl Recovery {
                 && last.time() > self.target.time()
         });
         for (timeline, last) in &found {
+            let fence = record_name(timeline.fence_number(last).await?);
             // It may be production, so only a command that names it may fence it.
             ensure!(
-                matches!(timeline.find(&record_name(last.number + 1)).await?, Some(Record::Fence)),
+                matches!(timeline.find(&fence).await?, Some(Record::Fence)),
                 "timeline {0} has carried on these books until {1}, and may still send effects; to \
                  go back past it, first fence it by a restore with `--replaces --timeline {0}`",
                 timeline.id,
@@ -114,10 +115,12 @@ impl Recovery {
         let Self { runtime, timeline, until, target, last, .. } = self;
         runtime.block_on(async {
             loop {
-                let next = record_name(last.number + 1);
+                let number = timeline.fence_number(last).await?;
+                let next = record_name(number);
                 match timeline.find(&next).await? {
                     Some(Record::Fence) => break,
-                    Some(Record::Cut(cut)) => *last = cut,
+                    // If a damaged record lies between, this refuses it before the fence is written.
+                    Some(Record::Cut(_)) => *last = timeline.cut(last.number + 1).await?,
                     None => drop(timeline.create(&next, &Record::Fence).await?),
                 }
             }
@@ -129,7 +132,7 @@ impl Recovery {
     /// that may have been sent, oldest first.
     pub fn replay(&self, dir: &Path, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
         let base = self.target.chain.latest_base.expect("only such a cut is chosen");
-        let mut replay = Replay::load(self.reader(), base)?;
+        let mut replay = Replay::load_or_earlier(self.reader(), base)?;
         replay.advance_to(self.target.number)?;
         let backup = replay.save(dir)?;
         let mut rows: Vec<_> = match later {
@@ -144,6 +147,7 @@ impl Recovery {
         let (known, mut later) = (replay.effects()?, Effects::new());
         for (timeline, last) in &self.successors {
             self.add_chains(&mut later, timeline, 0, last.number)?;
+            later.extend(effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?);
         }
         let end =
             self.add_chains(&mut later, &self.timeline, self.target.number, self.last.number)?;
@@ -151,6 +155,7 @@ impl Recovery {
             later.extend(replay.effects_through(end)?);
         }
         later.extend(forgotten::effects(self.reader(), &self.target)?);
+        later.extend(effects_of_damaged_cut(self.reader(), &self.last)?);
         // An unbooked effect is only a restore's note of one that another timeline issued.
         later.retain(|key, row| !known.contains_key(key) && row.origin.kind != Kind::Unbooked);
         Ok(later)

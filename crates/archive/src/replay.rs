@@ -3,6 +3,8 @@
 //! Entries hold the outcomes that workers agreed on, so no handler runs. Each cut's heads are proven,
 //! so a replay that reaches them has the very rows that the cluster had.
 
+mod tail;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -24,6 +26,7 @@ use twinrun_shard::split::Charter;
 use twinrun_shard::{AnyStatement, ShardState};
 use twinrun_storage::Storage;
 
+pub use self::tail::effects_of_damaged_cut;
 use crate::layout::{Base, BaseId, BasePart, Cut};
 use crate::timeline::Timeline;
 
@@ -83,6 +86,24 @@ impl<'a> Replay<'a> {
         };
         let shards = heads.into_par_iter().enumerate().map(load).collect::<Result<_, _>>()?;
         Ok(Self { reader, shards, cut, wanted: BTreeMap::new(), storage, _scratch: scratch })
+    }
+
+    /// Falls back on the bases before this one in its chain. Each leads to the same proven heads.
+    pub fn load_or_earlier(reader: Reader<'a>, mut base: BaseId) -> anyhow::Result<Self> {
+        let mut first_refusal = None;
+        loop {
+            let refusal = match Self::load(reader, base) {
+                Ok(replay) => return Ok(replay),
+                Err(refusal) => refusal,
+            };
+            let before = reader.runtime.block_on(reader.timeline.cut(base.after_cut));
+            let Some(earlier) = before.ok().and_then(|cut| cut.chain.latest_base) else {
+                return Err(first_refusal.unwrap_or(refusal));
+            };
+            tracing::warn!("{refusal:#}; trying the base before it");
+            first_refusal.get_or_insert(refusal);
+            base = earlier;
+        }
     }
 
     pub fn advance_to(&mut self, number: u64) -> anyhow::Result<()> {

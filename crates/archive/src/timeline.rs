@@ -14,6 +14,16 @@ use crate::layout::{CUT_LEVELS, CUTS, Cut, FAN_OUT, HEARTBEAT, KEEPERS, Record, 
 
 const FORMAT: u32 = 1;
 
+/// The storage has answered, and the object is not what was written under its name.
+#[derive(Debug)]
+pub struct NotIntact(String);
+
+impl std::fmt::Display for NotIntact {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 #[derive(Clone)]
 pub struct Timeline {
     pub location: Location,
@@ -68,13 +78,16 @@ impl Timeline {
     pub async fn find<T: DeserializeOwned>(&self, name: &str) -> anyhow::Result<Option<T>> {
         let (path, shown) = (self.path(name), self.show(name));
         let Some(object) = self.location.get(&path).await? else { return Ok(None) };
-        let damaged = || format!("{shown} is damaged");
+        let damaged = || NotIntact(format!("{shown} is damaged"));
         let (sealed, seal) = object.split_last_chunk().with_context(damaged)?;
         ensure!(Seal::of_bytes(sealed).0.to_le_bytes() == *seal, damaged());
         let (format, written_as): (u32, &str) =
             codec::decode_start(sealed).with_context(damaged)?;
         ensure!(format <= FORMAT, "{shown} has format {format}; run a newer build");
-        ensure!(written_as == path, "{shown} is foreign: it was written as {written_as}");
+        ensure!(
+            written_as == path,
+            NotIntact(format!("{shown} is foreign: it was written as {written_as}"))
+        );
         let (_, _, content): (u32, &str, T) = codec::decode(sealed).with_context(damaged)?;
         Ok(Some(content))
     }
@@ -87,12 +100,18 @@ impl Timeline {
         }
     }
 
-    /// With its number. It is found by listing, as a search would take a missing record for the end.
+    /// With its number.
     pub async fn last_record(&self) -> anyhow::Result<Option<(u64, Record)>> {
+        let Some(number) = self.last_number().await? else { return Ok(None) };
+        Ok(Some((number, self.read(&record_name(number)).await?)))
+    }
+
+    /// It is found by listing, as a search would take a missing record for the end.
+    async fn last_number(&self) -> anyhow::Result<Option<u64>> {
         let mut unvisited = vec![(self.path(CUTS), 0, 0)];
         while let Some((folder, level, number)) = unvisited.pop() {
             if level == CUT_LEVELS {
-                return Ok(Some((number, self.read(&record_name(number)).await?)));
+                return Ok(Some(number));
             }
             let mut names = self.location.list(&folder).await?;
             names.sort_unstable();
@@ -104,12 +123,33 @@ impl Timeline {
         Ok(None)
     }
 
+    /// If the very last cut is not intact, this is the one before it.
     pub async fn last_cut(&self) -> anyhow::Result<Option<Cut>> {
-        match self.last_record().await? {
-            Some((_, Record::Cut(cut))) => Ok(Some(cut)),
-            Some((number, Record::Fence)) => self.cut(number - 1).await.map(Some),
-            None => Ok(None),
+        let Some(mut number) = self.last_number().await? else { return Ok(None) };
+        if let Ok(Record::Fence) = self.read(&record_name(number)).await {
+            number -= 1;
         }
+        match self.cut(number).await {
+            Err(error) if error.is::<NotIntact>() && number > 1 => self.cut(number - 1).await,
+            cut => cut,
+        }
+        .map(Some)
+    }
+
+    /// Says what is wrong with the record after this cut, if that is there and is not intact.
+    pub async fn damage_after(&self, cut: &Cut) -> anyhow::Result<Option<NotIntact>> {
+        let found = self.find::<Record>(&record_name(cut.number + 1)).await;
+        found.err().map(anyhow::Error::downcast).transpose()
+    }
+
+    /// The number that a fence has or would get, given the result of [`Self::last_cut`].
+    pub async fn fence_number(&self, last: &Cut) -> anyhow::Result<u64> {
+        Ok(last.number + 1 + u64::from(self.damage_after(last).await?.is_some()))
+    }
+
+    /// The names of one folder's objects that sort after `name`, which is in that folder.
+    pub async fn names_after(&self, name: &str) -> anyhow::Result<Vec<String>> {
+        self.location.list_after(&self.path(name)).await
     }
 
     async fn put(

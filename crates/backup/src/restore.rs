@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use rayon::prelude::*;
 use twinrun_keeper::image::{AfterCut, EffectRow, restored_log};
 use twinrun_net::Identity;
@@ -56,24 +56,7 @@ impl Keeper {
 }
 
 impl Backup {
-    /// A suspended invocation runs again from its start, and under a new salt it would be given other
-    /// IDs for the effects that it has issued.
-    pub fn check_restorable_as(&self, kind: RestoreKind) -> anyhow::Result<()> {
-        let mut suspended = self.cut.surveys().iter().flat_map(|survey| &survey.held().suspended);
-        if let (RestoreKind::Copy, Some(entity)) = (kind, suspended.next()) {
-            bail!(
-                "a copy cannot be made of this backup, as it has invocations that are suspended on \
-                 inline effects, whose keys would change ({} in all, such as on {:?}); take another \
-                 backup once they have ended",
-                suspended.count() + 1,
-                entity.as_str()
-            );
-        }
-        Ok(())
-    }
-
     pub fn restore(&self, keeper: &Keeper, kind: RestoreKind) -> anyhow::Result<()> {
-        self.check_restorable_as(kind)?;
         keeper.check_fit(&self.manifest.cluster)?;
         let Keeper { identity, config, data_dir: path } = keeper;
         let data_dir = DataDir::at(path);
@@ -154,8 +137,13 @@ impl Backup {
         };
         let services = self.later_services(kind).into_iter().map(AfterCut::Service);
         let effects = self.later_for(kind).iter().filter(is_held);
-        let later: Vec<_> =
+        let mut later: Vec<_> =
             services.chain(effects.map(|it| AfterCut::Effect(Box::new(it.clone())))).collect();
+        if kind == RestoreKind::Copy {
+            later.extend(
+                BTreeSet::from_iter(&held.suspended).into_iter().cloned().map(AfterCut::Resumed),
+            );
+        }
         Ok(restored_log(shard, &head, &held.effects, &later, self.manifest.taken))
     }
 }

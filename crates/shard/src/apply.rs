@@ -15,6 +15,7 @@ use crate::effects::Effects;
 use crate::entry::{Attestors, Item, KeyStep, Receiving};
 use crate::in_place::{ContentRef, ItemRef, TurnRef};
 use crate::output::{Answer, AnyStatement};
+use crate::rows::AfterCut;
 use crate::sends::{self, Cursors, Inbox, Outbox, Timers};
 use crate::turns::{CommitLogs, Turns, check_crew};
 use crate::{history, keys, policies, split};
@@ -171,7 +172,11 @@ impl<'e> Parts<'_, 'e> {
                 })?
             }
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
-            Item::RestoredLater(later) => Effects { cx, outbox }.restored_later(*later)?,
+            Item::RestoredLater(later) => match *later {
+                AfterCut::Service(service) => Effects { cx, outbox }.doubt_service(service)?,
+                AfterCut::Effect(row) => Effects { cx, outbox }.list_as_unbooked(*row)?,
+                AfterCut::Resumed(entity) => Turns { cx, inbox, outbox, arena }.abandon(&entity)?,
+            },
             Item::Withhold(key) => answer(cx, |cx| Effects { cx, outbox }.withhold(key))?,
             Item::WithholdAt { key, time } => {
                 answer(cx, |cx| Effects { cx, outbox }.withhold_at(key, time))?

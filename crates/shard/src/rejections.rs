@@ -114,6 +114,15 @@ impl<'e> Turns<'_, 'e> {
         Ok(())
     }
 
+    /// Ends the invocation that was suspended on this entity when a copy was made of its cluster.
+    pub fn abandon(&mut self, entity: &twinrun_proto::Entity) -> Result<(), Halt> {
+        let suspended = self.cx.tables.hold(entity)?.and_then(|hold| hold.suspended);
+        let suspended = suspended.ok_or(Halt::Void("the end of no suspended invocation"))?;
+        let admitted = self.admit(self.borrow(&suspended.request.subject), true)?;
+        let message = "it was waiting for an inline effect when this cluster was copied".into();
+        Ok(self.reject(&admitted, End::Failed { message })?)
+    }
+
     pub fn borrow(&self, subject: &Subject) -> &'e SubjectRef<'e> {
         SubjectRef::of(subject, self.cx.tables.hasher(), self.arena)
     }

@@ -119,7 +119,6 @@ pub fn run(Args { source, kind, dir, output, point, keeper }: Args) -> anyhow::R
         ensure!(point == Point::default(), "{} is not an archive", source.display());
         (Backup::open(&source)?, None)
     };
-    backup.check_restorable_as(kind)?;
     let keepers = match keeper {
         Some(keeper) => vec![keeper],
         None => configure_local_cluster(&dir.expect("clap requires one of them"), backup.copies())?,

@@ -8,24 +8,20 @@
 //! An operator who has booked one by hand has not made its client's key used. So the first effect with
 //! the same entity, service and cause is not sent either, however late it comes.
 
+use twinrun_proto::Name;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{BY_RESTORE, EffectKey, Salt, Settlement};
 
 use super::{EffectRow, Effects, Row, Stage};
 use crate::output::Note;
-use crate::rows::{AfterCut, Kind, LaterEffects, LaterEffectsKey, UnbookedKey};
+use crate::rows::{Kind, LaterEffects, LaterEffectsKey, UnbookedKey};
 
 impl Effects<'_, '_> {
-    pub fn restored_later(&mut self, later: AfterCut) -> Result<(), Damaged> {
-        match later {
-            AfterCut::Effect(old) => self.list_as_unbooked(*old),
-            AfterCut::Service(service) => {
-                let mut slot = self.cx.tables.open(&UnbookedKey)?;
-                slot.row.get_or_insert_default().push(service);
-                self.cx.tables.save(&slot);
-                Ok(())
-            }
-        }
+    pub fn doubt_service(&mut self, service: Name) -> Result<(), Damaged> {
+        let mut slot = self.cx.tables.open(&UnbookedKey)?;
+        slot.row.get_or_insert_default().push(service);
+        self.cx.tables.save(&slot);
+        Ok(())
     }
 
     /// Says why this new effect must not be sent, if it may repeat one of the old cluster's.
@@ -63,7 +59,7 @@ impl Effects<'_, '_> {
     }
 
     /// In effect the restore has settled it as not performed, which the service may contradict.
-    fn list_as_unbooked(&mut self, old: EffectRow) -> Result<(), Damaged> {
+    pub fn list_as_unbooked(&mut self, old: EffectRow) -> Result<(), Damaged> {
         let EffectRow { key, entity, idempotency_key, cause, effect, issued, .. } = old;
         let (by, note) = (BY_RESTORE.into(), String::new());
         let stage =

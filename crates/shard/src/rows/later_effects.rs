@@ -6,13 +6,16 @@ use twinrun_proto::{Entity, Name};
 
 use super::EffectRow;
 
-/// What a restore tells a shard about those effects.
+/// What a restore tells a shard about the old cluster's life after the cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AfterCut {
-    /// Every shard is told of each service that has one.
+    /// Every shard is told of each service that had a later effect.
     Service(Name),
     /// One of this shard's entities issued it.
     Effect(Box<EffectRow>),
+    /// The old cluster goes on with the invocation that is suspended on this entity. A copy ends it, as
+    /// under the copy's salt it would be given other IDs for the effects that it has issued.
+    Resumed(Entity),
 }
 
 /// Its row has the services that had such effects, and have not been resumed since.

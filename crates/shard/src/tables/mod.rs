@@ -350,6 +350,11 @@ impl Tables {
         Ok(self.list::<K>(&[], usize::MAX)?.into_iter().map(|(_, row)| row))
     }
 
+    /// As [`Self::all`], with the entries that have no proof yet, and the rows that a split has moved.
+    pub fn all_applied<K: BookKey>(&mut self) -> Result<Vec<K::Row>, Damaged> {
+        self.book_under(&[K::PREFIX])?.iter().map(|row| crate::rows::decode(&row.value)).collect()
+    }
+
     /// Every row of the book whose key starts with `prefix`, as the overlay shows it, in key order.
     pub(crate) fn book_under(&mut self, prefix: &[u8]) -> Result<Vec<Row>, Damaged> {
         let end = match prefix.iter().rposition(|byte| *byte < u8::MAX) {

@@ -338,3 +338,41 @@ fn a_damaged_missing_or_foreign_object_is_refused_by_name() {
         restore(&archive, &earlier, &["--copy", "--until", &time, "--ignore-later"]).unwrap();
     assert_eq!([&report["entities"], &report["later_effects"]], [&json!(0), &Value::Null]);
 }
+
+#[test]
+fn a_restore_gets_past_a_damaged_base_and_last_cut_and_hides_no_payout() {
+    let (dir, archive, site) = start("300ms");
+    site.fund("a", 100);
+    await_archive(&site);
+    let timeline = sorted_files(&archive).remove(0);
+    let manifests = || {
+        let bases = sorted_files(&timeline.join("bases")).into_iter();
+        Vec::from_iter(bases.map(|it| it.join("manifest")).filter(|it| fs::metadata(it).is_ok()))
+    };
+    eventually("there are more bases", || manifests().len() > 2);
+    site.invoke("account/a payout", "last", payout(1));
+    eventually("it is paid", || site.payouts() == 1);
+    let paid = site.payout_keys().remove(0);
+    drop(site);
+
+    let mut folders = (0..).map(|nth: u32| dir.path().join(nth.to_string()));
+    let mut restore_as = |kind| restore(&archive, &folders.next().unwrap(), &[kind]).unwrap();
+    let whole = restore_as("--copy");
+    // The last of them may be newer than the last cut.
+    manifests().iter().rev().take(2).for_each(|it| fs::write(it, "").unwrap());
+    assert_eq!(restore_as("--copy"), whole);
+
+    // The archive is cut back until its last cut is the one that released the payout.
+    let mut cuts = sorted_files(&timeline.join("cuts/000000/000"));
+    cuts.retain(|it| !it.to_str().unwrap().contains('#'));
+    while let Some(last) = cuts.pop() {
+        fs::write(&last, "damaged").unwrap();
+        if restore_as("--copy")["ids"] != whole["ids"] {
+            break;
+        }
+        fs::remove_file(last).unwrap();
+    }
+    let report = restore_as("--replaces");
+    assert_eq!(report["later_effects"][0]["key"], paid);
+    assert_eq!(restore_as("--replaces"), report, "the next keeper gets the same");
+}

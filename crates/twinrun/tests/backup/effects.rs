@@ -5,7 +5,7 @@ use tempfile::TempDir;
 use twinrun_proto::admin::ShardAsk;
 use twinrun_proto::{Sealed, ShardId};
 
-use crate::site::{Export, Site, eventually};
+use crate::site::{Export, Site, eventually, invocation};
 
 fn payout(amount: u64) -> Value {
     json!({"amount": amount, "destination": "elsewhere"})
@@ -67,6 +67,31 @@ fn effects_that_were_open_are_unknown_and_new_ones_wait() {
     let balances = || ["a", "b", "c", "d", "e"].map(|account| new.balance(account));
     eventually("two are refunded", || balances() == [100, 98, 100, 96, 95]);
     assert_eq!(new.payouts(), 1);
+}
+
+#[test]
+fn a_copy_ends_the_invocations_that_wait_for_inline_payouts_and_books_those() {
+    let dir = TempDir::new().unwrap();
+    let slow_bank = ["--bank-delay-ms".to_owned(), "600000".to_owned()];
+    let old = Site::start(&dir.path().join("old"), |options| options.mock_args.extend(slow_bank));
+    old.fund("a", 100);
+    old.submit("account/a payout_now", "inline", payout(2));
+    old.submit("specimen/s send_payment", "sent", json!("t"));
+    eventually("the bank has both", || old.payouts() == 2);
+    let (backup, sent) = (dir.path().join("backup"), old.payout_keys());
+    old.backup(&backup);
+    drop(old);
+
+    let copy = Site::restore_as("--copy", &backup, &dir.path().join("copy"), |_| {});
+    copy.run("service resume *");
+    eventually("both are repaired", || states(&copy.export()) == ["unknown"; 2]);
+    let listed = copy.run("effects list");
+    assert!(sent.iter().all(|key| listed.contains(key)), "{listed}");
+    let repeat = invocation("account/a payout_now", "inline", payout(2));
+    let ended = copy.runtime.block_on(copy.client.invoke_raw(repeat)).unwrap().conclusion;
+    assert!(sent.contains(&ended.orphans[0].to_string()), "{ended:?}");
+    assert_eq!(copy.invoke("account/a payout_now", "next", payout(5))["outcome"], "paid");
+    assert_eq!((copy.payouts(), copy.balance("a")), (1, 93));
 }
 
 #[test]

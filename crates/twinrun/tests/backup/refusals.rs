@@ -106,17 +106,15 @@ pub fn restore_keeper_as(
 }
 
 #[test]
-fn a_restore_says_what_it_is_and_a_copy_has_no_suspended_invocation() {
+fn a_restore_says_what_it_is() {
     let dir = TempDir::new().unwrap();
     let (backup, target) = (dir.path().join("backup"), dir.path().join("new"));
     let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/migration/release-0.4.tar.gz");
     let fixture = flate2::read::GzDecoder::new(fs::File::open(fixture).unwrap());
     tar::Archive::new(fixture).unpack(&dir).unwrap();
-    for (flags, cause) in [
-        (&[][..], "<--replaces|--copy>"),
-        (&["--replaces", "--copy"], "cannot be used with"),
-        (&["--copy"], "suspended on inline effects, whose keys would change (2 in all"),
-    ] {
+    for (flags, cause) in
+        [(&[][..], "<--replaces|--copy>"), (&["--replaces", "--copy"], "cannot be used with")]
+    {
         let mut words: Vec<&dyn AsRef<std::ffi::OsStr>> =
             vec![&"restore", &backup, &"--dir", &target];
         flags.iter().for_each(|flag| words.push(flag));
