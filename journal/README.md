@@ -64,6 +64,7 @@ Each file is named after its symptom.
 - [A keeper that is given its shards back](design/handing-back.md)
 - [Keeping a degraded keeper out of the lead](design/slow-leaders.md)
 - [A restart that keeps its vote](design/vote-records.md)
+- [Vote records with no switch](design/vote-leases.md)
 - [Keeping handlers from going around the runtime](design/handler-boundary.md)
 - [Telling one cluster's history from another's](design/histories.md)
 - [Holding the log for a keeper that is away](design/holding-the-log.md)

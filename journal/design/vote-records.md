@@ -91,3 +91,5 @@ So the records made two harmless stories lose commits.
 Without records a silent voter is demoted after 1.5 s, so the default also does not have the stop in the last row of the table of demotions.
 
 With records, these gave no answer and a clean audit: an old, empty, copied or swapped disk beside a current record, and an old disk beside its own record once that was copied, damaged, cut short, removed, locked or made a folder. So did an old disk beside a full tmpfs.
+
+The records have since become [the only way](vote-leases.md).
