@@ -105,7 +105,7 @@ impl Versions {
 
     /// As the next build will have them, for rehearsing an upgrade.
     #[must_use]
-    pub fn and_the_next(self) -> Self {
+    pub const fn and_the_next(self) -> Self {
         Self { newest: Version(self.newest.0 + 1), ..self }
     }
 
