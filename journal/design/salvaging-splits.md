@@ -57,3 +57,6 @@ In 124, 126, 191 and 224 the recovered leader logs a send ahead of an earlier on
 In 191 a send of the child was running when the parent's last entries brought older ones, and the leader logged their batch first. Holding the parent's streams should end this too.
 
 Of seeds 366 to 1065, four fail, each by a void item.
+
+The void items are gone. Before it takes a batch that a recovered shard restates, a leader now logs the batches that it has from later shards, and withdraws its guesses at them.
+Just before that change, seeds 148 and 302 of the first 400 failed by a void item. After it, none of seeds 100 to 699 does. In seed 399 the recovery does not end, before and after.

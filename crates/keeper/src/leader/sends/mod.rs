@@ -23,7 +23,7 @@ mod tests;
 
 use std::collections::VecDeque;
 
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::proof::{Proven, Statement};
 use twinrun_proto::stream::{Batch, Epoch, Receipt, Report};
 use twinrun_proto::{Moment, NodeId, Seal, Sealed, ShardId};
@@ -105,6 +105,15 @@ impl Sends {
             Announcement(..) | Offer(..) | Confirmation(..) | Inquiry(..) if env.is_disk_full => {}
             Announcement(batch, seal) => inbox.handle_announcement(now, batch, seal, queues),
             Offer(batch, waiters) => {
+                // A recovered parent restates batches that are older than those of its children. Replicas
+                // let such sends run late only if they are logged behind those that this leader has begun.
+                if batch.proof.place.term >= TERMS_PER_RECOVERY {
+                    let roots = env.view.shape.shards;
+                    for child in env.view.shards().filter(|it| *it > from && it.0 >= roots) {
+                        inbox.withdraw_guesses(now, child, queues);
+                        proposal.accept_all_from(child);
+                    }
+                }
                 let seal = batch.statement.seal();
                 let offer = (*batch, seal, waiters);
                 inbox.handle_offer(now, offer, (tables, queues), proposal, outgoing)?
