@@ -66,3 +66,5 @@ Instructions were not counted, as `twinrun-cost` crashed under valgrind at both 
 - A host's runs do not overlap, as a crew does not keep what it writes to borrowed states.
 - One payer commits 25,000 a second at its peak, and 7,000 when 90,000 are offered. In `twinrun-cost`, where computing is free, all 90,000 commit in 21 ticks at the median, and the busiest leader spends 32 µs on each, against 30 at 26,000 a second.
   So the peak is about what that lane can compute, and the rate alone does not make a call dearer. The fall needs a lane that is behind, and its cause was not found.
+- Four shared cores did not show that fall. A development build committed 8,400 a second of 12,000 offered and 7,600 of 45,000, and the rest got 429. No function of Twinrun's own took over 1.4% of that profile.
+  One guess is untested: a shard's limit on open calls has a floor of 1,024, of which one caller may hold half, and 512 calls of 70 ms each are 7,300 a second.

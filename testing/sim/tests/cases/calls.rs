@@ -259,3 +259,28 @@ fn a_cancellation_races_with_each_step_of_a_delegation() -> Result<(), Failure> 
     assert!(count(&cluster, "an invocation is delegated") > 0);
     cluster.audit()
 }
+
+#[test]
+fn a_busy_entity_that_waits_for_a_bank_does_not_keep_its_callers() -> Result<(), Failure> {
+    let mut cluster = crowded(0);
+    cluster.set_bank_paused(true);
+    cluster.invoke("shop", Operation::Deposit { amount: 10 });
+    cluster.run_for(SECOND);
+    let payers = Vec::from_iter((0..20).map(|nth| format!("p{nth}")));
+    payers.iter().for_each(|payer| _ = cluster.invoke(payer, Operation::Deposit { amount: 10 }));
+    cluster.invoke("shop", Operation::PayoutNow { destination: "bank".into(), amount: 1 });
+    cluster.run_for(SECOND / 10);
+    for payer in &payers {
+        cluster.invoke(payer, Operation::Pay { legs: vec![("shop".into(), 1)] });
+        cluster.run_for(SECOND / 200);
+    }
+    assert!(count(&cluster, "an invocation is delegated") > 0);
+    let deposit = |payer: &String| cluster.invoke(payer, Operation::Deposit { amount: 1 });
+    let deposits = Vec::from_iter(payers.iter().map(deposit));
+    cluster.run_for(SECOND / 2);
+    assert!(
+        deposits.iter().all(|key| matches!(cluster.answer(key), Some(Answer::Committed { .. })))
+    );
+    cluster.set_bank_paused(false);
+    cluster.audit()
+}

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use slotmap::SlotMap;
 use twinrun_proto::atomic::loan::{Parties, Priority, Signal};
+use twinrun_proto::disk::Damaged;
 use twinrun_proto::{Entity, Moment};
 use twinrun_shard::entry::Atomic;
 
@@ -300,14 +301,15 @@ impl<T> Borrower<T> {
         crate::tighten(&mut self.loans);
     }
 
-    /// `is_in_use` says whether a host has a run on borrowed states, and `can_run` whether it is not lent.
+    /// `is_in_use` says whether a host has a run on borrowed states, and `can_run` whether it is neither
+    /// lent nor held for an inline effect.
     pub fn poll(
         &mut self,
         (now, term): (Moment, u64),
         is_in_use: impl Fn(&Entity) -> bool,
-        can_run: impl Fn(&Entity) -> bool,
+        mut can_run: impl FnMut(&Entity) -> Result<bool, Damaged>,
         actions: &mut Actions,
-    ) {
+    ) -> Result<(), Damaged> {
         for parties in std::mem::take(&mut self.changed) {
             let Some(loan) = self.loans.get_mut(&parties) else { continue };
             match loan.needs.first() {
@@ -332,10 +334,11 @@ impl<T> Borrower<T> {
             if is_in_use(&parties.host) {
                 self.recalled.push(parties);
             } else {
-                let can_run = can_run(&parties.host);
+                let can_run = can_run(&parties.host)?;
                 self.review_recall(now, parties, can_run, actions);
             }
         }
+        Ok(())
     }
 
     fn review_recall(

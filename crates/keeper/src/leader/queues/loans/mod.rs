@@ -272,7 +272,8 @@ impl Queues {
             entities.find(entity.into()).map_or(&[][..], |queue| &entities[queue].running)
         };
         let is_in_use = |host: &Entity| running(host).iter().any(|run| runs[*run].has_loans);
-        borrower.poll((now, proposal.term), is_in_use, |host| !lender.is_lent(host), actions);
+        let can_run = |host: &Entity| Ok(!lender.is_lent(host) && tables.hold(host)?.is_none());
+        borrower.poll((now, proposal.term), is_in_use, can_run, actions)?;
         let is_busy = |it: &Entity| Ok(!running(it).is_empty() || tables.hold(it)?.is_some());
         lender.poll(now, is_busy, actions)?;
         self.complete_parts(budget, out);

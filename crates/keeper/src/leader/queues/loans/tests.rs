@@ -42,7 +42,7 @@ fn poll_lender(lender: &mut Lender, is_busy: bool) -> String {
 
 fn poll_borrower(borrower: &mut Borrower<()>, after: Duration, is_in_use: bool) -> String {
     let mut actions = Actions::default();
-    borrower.poll((Moment(0) + after, 1), |_| is_in_use, |_| true, &mut actions);
+    borrower.poll((Moment(0) + after, 1), |_| is_in_use, |_| Ok(true), &mut actions).unwrap();
     describe(actions)
 }
 
