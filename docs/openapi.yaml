@@ -431,7 +431,7 @@ paths:
   /v1/retention:
     get:
       operationId: getRetention
-      summary: How long idempotency keys are kept
+      summary: How long idempotency keys and history are kept
       responses: &retention
         '200':
           description: The policy
@@ -439,7 +439,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [keep_keys_s, refuse_undated_keys, archive]
+                required: [keep_keys_s, refuse_undated_keys, archive, keep_history_s, keep_history_on_disk_s, keep_archive_s]
                 additionalProperties: false
                 properties: &retentionSettings
                   keep_keys_s:
@@ -447,10 +447,13 @@ paths:
                     description: A dated key is kept for this many seconds after its date, and then gets 410 `key_expired`
                   refuse_undated_keys: {type: boolean, description: Whether a new undated key gets 400}
                   archive: {type: boolean, description: Whether effects wait for an archive. A keeper that has one turns this on}
+                  keep_history_s: {type: integer, description: A commit is deleted after this many seconds. 0 keeps it for ever}
+                  keep_history_on_disk_s: {type: integer, description: 'A commit moves to the archive, if there is one, after this many seconds'}
+                  keep_archive_s: {type: integer, description: The archive can be restored to any time in the last so many seconds. 0 is for ever}
         default: *problem
     post:
       operationId: setRetention
-      summary: Change how long idempotency keys are kept. A setting that is left out keeps its value
+      summary: Change how long idempotency keys and history are kept. A setting that is left out keeps its value
       security: *admin
       parameters:
         - $ref: '#/components/parameters/revision'

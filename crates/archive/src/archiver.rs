@@ -13,14 +13,16 @@ use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until};
 use twinrun_backup::Source;
 use twinrun_client::Client;
+use twinrun_net::Node;
+use twinrun_proto::NodeId;
 use twinrun_proto::archive::LONGEST_CUT_PERIOD;
 use twinrun_proto::view::Role;
-use twinrun_proto::{Name, NodeId};
 
 use crate::cutting::{Draft, announce};
+use crate::keeper::Keeper;
 use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_name};
 use crate::timeline::Timeline;
-use crate::{Location, base, policy};
+use crate::{Location, base, expiry, history, policy};
 
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
 /// How late a cut may be before the first of the other keepers tries.
@@ -73,10 +75,15 @@ impl Archiver {
     }
 
     /// Returns only if the keeper must stop, as its cluster has been replaced. It needs a `LocalSet`.
-    pub async fn run(self, client: Client, cluster: Name, keeper: NodeId) -> anyhow::Error {
+    pub async fn run(self, node: Node, client: Client) -> anyhow::Error {
+        let (cluster, keeper) = (node.identity().cluster, node.id());
         let Self { settings, location } = self;
         spawn_local(policy::uphold(client.clone()));
         let timeline = Timeline { location, id: client.view().history };
+        history::serve(&node, client.clone(), timeline.location.clone());
+        let tending = Keeper { id: keeper, client: client.clone(), timeline: timeline.clone() };
+        spawn_local(history::tend_led_shards(tending.clone()));
+        spawn_local(expiry::run(tending));
         let megabyte = NonZeroU64::new(1_000_000).expect("it is not zero");
         let bytes_per_second = settings.archive_base_rate.saturating_mul(megabyte);
         let mut task = Task {

@@ -8,8 +8,10 @@
 //! | `bases/CUT-ID/SHARD/PART` | A [`BasePart`] |
 //! | `keepers/ID` | Nothing. That keeper reached this place before its first cut |
 //! | `heartbeat` | A slow cut's number, and one that changes while its log is being uploaded |
+//! | `oldest-cut` | The number of the first cut that has not expired, once any has |
+//! | `history/` | See [`history`](crate::history) |
 //!
-//! Only the heartbeat is ever replaced. Names sort by age, and a cut needs nothing from before its
+//! Only the last three are ever replaced. Names sort by age, and a cut needs nothing from before its
 //! base, so old objects can be dropped by their names alone.
 
 use std::fmt;
@@ -24,6 +26,8 @@ use twinrun_proto::{NodeId, Seal, ShardId, Timestamp};
 use twinrun_replication::Lineage;
 
 pub const CUTS: &str = "cuts";
+pub const BASES: &str = "bases";
+pub const OLDEST_CUT: &str = "oldest-cut";
 pub const KEEPERS: &str = "keepers";
 pub const HEARTBEAT: &str = "heartbeat";
 /// How many records, or folders of them, share a folder. S3 lists that many in one answer.
@@ -142,7 +146,7 @@ impl BaseId {
 
 impl fmt::Display for BaseId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "bases/{:012}-{:016x}", self.after_cut, self.random)
+        write!(f, "{BASES}/{:012}-{:016x}", self.after_cut, self.random)
     }
 }
 

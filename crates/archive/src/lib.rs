@@ -12,14 +12,21 @@
 //! | `archiver` | A keeper's loop: which keeper archives, and when. |
 //! | `policy` | Makes the shards hold their effects for the archive. |
 //! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
+//! | `history` | Moves old history here, and serves it. |
+//! | `expiry` | Deletes what the retention policy no longer wants. |
+//! | `choosing` | Finds the cut for a time. |
 //! | `replay` | Applies the log to a base. |
 //! | `recovery` | Chooses a cut, fences the timeline, and finds what came later. |
 //! | `forgotten` | Finds the effects that disks forgot, when they were rolled back or lost. |
 
 mod archiver;
 mod base;
+mod choosing;
 mod cutting;
+mod expiry;
 mod forgotten;
+mod history;
+mod keeper;
 mod layout;
 mod location;
 mod policy;

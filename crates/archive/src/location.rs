@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{anyhow, bail, ensure};
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -35,7 +36,7 @@ impl Location {
         }
         ensure!(!text.contains("://"), "an archive is a folder, or {S3_SCHEME}BUCKET/PREFIX");
         let folder = std::fs::canonicalize(text).or_else(|_| std::path::absolute(text))?;
-        let files = LocalFileSystem::new().with_fsync(true);
+        let files = LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true);
         let store = Arc::new(PrefixStore::new(files, Path::from_absolute_path(&folder)?));
         Ok(Self { store, shown: text.into(), folder: Some(folder), credentials: Vec::new() })
     }
@@ -103,6 +104,40 @@ impl Location {
         let listed = self.watch(folder, listing.try_collect::<Vec<_>>()).await;
         let listed = listed.map_err(|error| self.failure("list", folder, &error))?;
         Ok(listed.iter().filter_map(|it| it.location.filename()).map(String::from).collect())
+    }
+
+    pub(crate) async fn delete(&self, names: Vec<String>) -> anyhow::Result<()> {
+        let first = names.first().cloned().unwrap_or_default();
+        self.delete_each(&first, stream::iter(names).map(|name| Ok(name.into())).boxed()).await
+    }
+
+    /// A folder may have millions of objects, so their names are never all in memory.
+    pub(crate) async fn delete_under(
+        &self,
+        folder: &str,
+        picks: impl Fn(&str) -> bool + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let prefix = format!("{folder}/");
+        let is_picked = move |path: &Path| {
+            std::future::ready(path.as_ref().strip_prefix(&prefix).is_some_and(&picks))
+        };
+        let paths = self.store.list(Some(&folder.into())).map_ok(|object| object.location);
+        self.delete_each(folder, paths.try_filter(is_picked).boxed()).await
+    }
+
+    async fn delete_each(
+        &self,
+        shown: &str,
+        paths: BoxStream<'static, Result<Path, Error>>,
+    ) -> anyhow::Result<()> {
+        let mut outcomes = self.store.delete_stream(paths);
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(_) | Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(self.failure("delete", shown, &error)),
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn show(&self, name: &str) -> String {

@@ -14,10 +14,8 @@ use twinrun_shard::rows::Kind;
 use crate::layout::{Cut, Record, record_name};
 use crate::replay::{Effects, Reader, Replay, effects_of_damaged_cut};
 use crate::timeline::Timeline;
-use crate::{Location, forgotten};
+use crate::{Location, choosing, forgotten};
 
-/// After this many unreadable records in a row, it is the storage that is at fault.
-const SKIPPED_RECORDS: usize = 8;
 const END_OF_TIME: &str = "2200-01-01T00:00:00Z";
 const CANNOT_LIST: &str =
     "cannot list the effects after the cut, which `--ignore-later` does without";
@@ -244,22 +242,12 @@ async fn choose_cut(
             rfc3339(timeline.cut(abandoned).await?.time())
         );
     }
-    let mut number = last.number;
-    if let Some(until) = until.filter(|until| *until < last.time()) {
-        // It steps back in growing strides, so that it reads no cut that is far older than it needs.
-        let (mut early, mut late, mut stride) = (0, last.number, 1u64);
-        while early + 1 < late {
-            let probe = late - stride.min((late - early) / 2);
-            match readable_cut_up_to(timeline, probe).await? {
-                cut if cut.time() > until => {
-                    (late, stride) = (cut.number, stride.saturating_mul(2))
-                }
-                _ => early = probe,
-            }
-        }
-        number = early;
-    }
-    while number > 0 {
+    let oldest = choosing::oldest(timeline).await;
+    let mut number = match until {
+        Some(until) => choosing::last_by(timeline, oldest, last, until).await?,
+        None => last.number,
+    };
+    while number >= oldest {
         let cut = timeline.cut(number).await?;
         ensure!(
             until.is_none_or(|it| cut.time() <= it),
@@ -276,20 +264,6 @@ async fn choose_cut(
         number = cut.chain.first_cut - 1;
     }
     let by = until.map(|until| format!(" by {}", rfc3339(until))).unwrap_or_default();
+    ensure!(oldest == 1, "the cuts that {} had{by} have expired", timeline.show(""));
     bail!("{} had no complete base{by}, and so has no such cut to restore", timeline.show(""))
-}
-
-/// A search must get past a damaged record that the restore may not need. One that it does need is
-/// read again, and refused then.
-async fn readable_cut_up_to(timeline: &Timeline, number: u64) -> anyhow::Result<Cut> {
-    let refusal = match timeline.cut(number).await {
-        Ok(cut) => return Ok(cut),
-        Err(refusal) => refusal,
-    };
-    for earlier in (1..number).rev().take(SKIPPED_RECORDS) {
-        if let Ok(cut) = timeline.cut(earlier).await {
-            return Ok(cut);
-        }
-    }
-    Err(refusal)
 }

@@ -40,9 +40,30 @@ impl Timeline {
         self.put(name, content, PutMode::Create).await
     }
 
+    pub async fn replace(&self, name: &str, content: &impl Serialize) -> anyhow::Result<()> {
+        self.put(name, content, PutMode::Overwrite).await.map(drop)
+    }
+
+    pub async fn list(&self, folder: &str) -> anyhow::Result<Vec<String>> {
+        self.location.list(&self.path(folder)).await
+    }
+
+    pub async fn delete(&self, names: impl Iterator<Item = String>) -> anyhow::Result<()> {
+        self.location.delete(names.map(|name| self.path(&name)).collect()).await
+    }
+
+    /// Deletes the objects anywhere under `folder` that `picks` by the rest of their names.
+    pub async fn delete_under(
+        &self,
+        folder: &str,
+        picks: impl Fn(&str) -> bool + Send + 'static,
+    ) -> anyhow::Result<()> {
+        self.location.delete_under(&self.path(folder), picks).await
+    }
+
     /// Says that the log up to this cut is being uploaded.
     pub async fn beat(&self, cut: u64) -> anyhow::Result<()> {
-        self.put(HEARTBEAT, &(cut, rand::random::<u64>()), PutMode::Overwrite).await.map(drop)
+        self.replace(HEARTBEAT, &(cut, rand::random::<u64>())).await
     }
 
     /// Some servers ignore the condition, and would let an archiver write over a fence.
@@ -60,7 +81,7 @@ impl Timeline {
     /// volume is not mounted sees an empty folder. Cuts there would release effects that no restore finds.
     pub async fn check_shared(&self, own: NodeId, keepers: &[NodeId]) -> anyhow::Result<()> {
         self.create(&format!("{KEEPERS}/{}", own.0), &()).await?;
-        let names = self.location.list(&self.path(KEEPERS)).await?;
+        let names = self.list(KEEPERS).await?;
         let present = keepers.iter().filter(|it| names.contains(&it.0.to_string())).count();
         ensure!(
             present > keepers.len() / 2,

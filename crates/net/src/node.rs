@@ -13,7 +13,9 @@ use anyhow::{Context, ensure};
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
+use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::catalog::Catalog;
+use twinrun_proto::commits::ColdAsk;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::sample::StoredValue;
@@ -87,6 +89,7 @@ struct Shared {
     allow_faults: bool,
     catalog: OnceLock<Catalog>,
     sample_reader: OnceLock<SampleReader>,
+    archive_reader: OnceLock<ArchiveReader>,
     http_answers: OnceLock<fn() -> BTreeMap<u16, u64>>,
     disk_caveat: OnceLock<&'static str>,
     shuns_workers: AtomicBool,
@@ -97,6 +100,9 @@ struct Shared {
 
 /// Reads stored values as a worker's build would. It fails with the first that the build cannot use.
 pub type SampleReader = Box<dyn Fn(Vec<StoredValue>) -> Reading + Send + Sync>;
+/// Answers a question about history from the archive.
+pub type ArchiveReader = Box<dyn Fn(ColdAsk) -> Answering + Send + Sync>;
+type Answering = Pin<Box<dyn Future<Output = AdminAnswer> + Send>>;
 type Reading = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
 
 impl Node {
@@ -185,6 +191,7 @@ impl Node {
             allow_faults: args.allow_faults,
             catalog: OnceLock::new(),
             sample_reader: OnceLock::new(),
+            archive_reader: OnceLock::new(),
             http_answers: OnceLock::new(),
             disk_caveat: OnceLock::new(),
             shuns_workers: AtomicBool::new(false),
@@ -291,6 +298,11 @@ impl Node {
     /// A worker sets this before it listens.
     pub fn sample_reader(&self) -> &OnceLock<SampleReader> {
         &self.0.sample_reader
+    }
+
+    /// A keeper that has an archive sets this.
+    pub fn archive_reader(&self) -> &OnceLock<ArchiveReader> {
+        &self.0.archive_reader
     }
 
     /// A keeper sets this to what counts its HTTP port's answers to invocations, by status.

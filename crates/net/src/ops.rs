@@ -56,6 +56,11 @@ async fn answer(node: &Node, ask: NodeAsk) -> AdminAnswer {
         NodeAsk::DiskCaveat => {
             AdminAnswer::DiskCaveat(node.disk_caveat().get().map(ToString::to_string))
         }
+        NodeAsk::ColdHistory(ask) => match (node.archive_reader().get(), ask.open()) {
+            (Some(read), Some(ask)) => read(ask).await,
+            (None, _) => refuse("has no --archive, which is where that history has moved"),
+            (_, None) => refuse("got a question that was damaged on its way"),
+        },
         _ if !node.allows_faults() => refuse("was started without --allow-faults"),
         NodeAsk::Inject(fault) => {
             inject(node, fault).map_or_else(AdminAnswer::Refused, |()| AdminAnswer::Done)

@@ -99,6 +99,7 @@ pub enum ShardAsk {
         after: Bytes,
     },
     CallSearch(crate::Sealed<crate::atomic::search::SearchAsk>),
+    Relocate(crate::Sealed<commits::Relocation>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +142,8 @@ pub enum NodeAsk {
     DiskCaveat,
     /// For a worker of this build. It is refused if the build cannot read one of the values whole.
     ReadSample(crate::BuildId, Vec<StoredValue>),
+    /// For a keeper that has an archive.
+    ColdHistory(Box<crate::Sealed<commits::ColdAsk>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -195,6 +198,9 @@ pub enum AdminAnswer {
     Outline(crate::Sealed<crate::archive::Outline>),
     Log(Vec<crate::disk::LogEntry>),
     CallSearch(crate::Sealed<crate::atomic::search::SearchAnswer>),
+    Spans(crate::Sealed<commits::SpanList>),
+    /// The commits are in the archive, and this is the question for it.
+    Cold(Box<crate::Sealed<commits::ColdAsk>>),
 }
 
 /// A page may be short, or even empty, and still have a next.

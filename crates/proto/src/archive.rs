@@ -27,6 +27,8 @@ pub enum ArchiveAsk {
     Log { after: Option<LogId>, after_seal: Option<Seal>, through: LogId },
     /// For every replica.
     Stored(Archived),
+    /// For any replica. Answered with the span's `Rows`, which are `None` while it reads them.
+    Span(crate::commits::Span),
 }
 
 /// How much of one shard's log the archive has.

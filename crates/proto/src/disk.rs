@@ -329,6 +329,24 @@ pub trait Store: Send {
     /// As [`Store::shed`], for the old rows of a dated table. None is read or written again.
     fn expire(&mut self, _table: Table, _expiry: Expiry) {}
 
+    /// As [`Store::shed`], for rows of [`Table::History`], which go as whole files. Rows that were written
+    /// further apart than about `period_s` are not merged into one.
+    fn drop_history(&mut self, _is_dropped: Option<RowFn<bool>>, _period_s: Option<u32>) {}
+
+    /// Whether a checkpoint would free files, even if no row has changed since the last.
+    fn wants_checkpoint(&self) -> bool {
+        false
+    }
+
+    /// Those of these rows that exist now. Another thread waits for the disk.
+    fn read_apart(&mut self, table: Table, keys: Vec<Bytes>) -> Box<dyn Task<Vec<Row>>> {
+        let read = |key: Bytes| {
+            let value = self.get(table, &key).transpose()?;
+            Some(value.map(|value| Row { table, key, value: value.into_owned().into() }))
+        };
+        Box::new(Finished(Some(keys.into_iter().filter_map(read).collect())))
+    }
+
     /// Frees the memory of a few rows that were shed. Returns whether there may be more.
     fn evict(&mut self) -> bool {
         false
@@ -355,6 +373,14 @@ pub type VisitRow<'a> = dyn FnMut(&[u8], &[u8]) + 'a;
 pub trait Task<T>: Send {
     /// `None` until the work is done. It is not called again after that, or after an error.
     fn poll(&mut self) -> Result<Option<T>, Damaged>;
+}
+
+struct Finished<T>(Option<Result<T, Damaged>>);
+
+impl<T: Send> Task<T> for Finished<T> {
+    fn poll(&mut self) -> Result<Option<T>, Damaged> {
+        self.0.take().transpose()
+    }
 }
 
 /// [`Store::add_up`] for a store that has no threads of its own.

@@ -80,6 +80,8 @@ impl Version {
     pub const FORKED_SPLITS: Self = Self::RELEASE_0_5;
     /// The row of a dated key is stored under its date, and expires.
     pub const DATED_KEYS: Self = Self::RELEASE_0_5;
+    /// A full page of history is added to the sum of its span.
+    pub const HISTORY_SPANS: Self = Self::RELEASE_0_5;
     /// A salvage marks a gap in the parent's feed if the child has kept its own rows.
     pub const FEED_GAPS: Self = Self::RELEASE_0_5;
     /// A child that has no slots yet runs all that its parent forwards, effects' outcomes included.

@@ -3,7 +3,7 @@
 use twinrun_net::{Peer, Scope};
 use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk, ShardAsk};
 use twinrun_proto::client::Ask;
-use twinrun_proto::commits::PastAsk;
+use twinrun_proto::commits::{ColdAsk, PastAsk};
 use twinrun_proto::view::{Change, Role, View};
 
 /// An error tells the caller why not.
@@ -69,6 +69,11 @@ fn scope_needed(ask: &Ask) -> Scope {
             AdminAsk::Shard(_, ShardAsk::Past(PastAsk::Feed(_)) | ShardAsk::WatchFeed(_)) => {
                 Scope::Feed
             }
+            AdminAsk::Node(_, NodeAsk::ColdHistory(ref ask)) => match ask.clone().open() {
+                Some(ColdAsk::History { .. }) => Scope::Read,
+                Some(ColdAsk::Scan { .. }) => Scope::Feed,
+                Some(ColdAsk::Check(_)) | None => Scope::Admin,
+            },
             AdminAsk::Lane(LaneAsk::Status | LaneAsk::Ping)
             | AdminAsk::Directory(Change::Nothing)
             | AdminAsk::Node(_, NodeAsk::Catalog | NodeAsk::HttpAnswers | NodeAsk::DiskCaveat)
@@ -77,7 +82,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 ShardAsk::Effects { .. }
                 | ShardAsk::Effect(_)
                 | ShardAsk::Slots
-                | ShardAsk::Past(PastAsk::History(_))
+                | ShardAsk::Past(PastAsk::History(_) | PastAsk::Spans(_))
                 | ShardAsk::ParkedSends { .. }
                 | ShardAsk::Interventions { .. }
                 | ShardAsk::Timers { .. },

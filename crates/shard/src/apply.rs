@@ -12,7 +12,7 @@ use crate::address::EntityRef;
 use crate::context::{Context, Halt, ensure};
 use crate::directory::ViewRow;
 use crate::effects::Effects;
-use crate::entry::{Attestors, Item, KeyStep, Receiving};
+use crate::entry::{Attestors, HistoryStep, Item, KeyStep, Receiving};
 use crate::in_place::{ContentRef, ItemRef, TurnRef};
 use crate::output::{Answer, AnyStatement};
 use crate::rows::AfterCut;
@@ -196,6 +196,13 @@ impl<'e> Parts<'_, 'e> {
             Item::Past(ask) => {
                 history.flush(cx);
                 answer(cx, |cx| history::past_commits(cx, ask))?
+            }
+            Item::History(HistoryStep::Tend { retention, time }) => {
+                history.flush(cx);
+                history::tend(cx, history, retention, time)?
+            }
+            Item::History(HistoryStep::Relocate(sealed)) => {
+                answer(cx, |cx| history::relocate(cx, *sealed))?
             }
             Item::Barrier => answer(cx, |_| Ok::<_, Halt>(AdminAnswer::Done))?,
             Item::Policies(sealed) => answer(cx, |cx| policies::log(cx, *sealed))?,

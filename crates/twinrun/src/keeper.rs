@@ -14,7 +14,7 @@ pub struct Args {
 
 pub fn run(Args { server, archive }: Args) -> anyhow::Result<()> {
     let sidecar = Archiver::new(archive)?.map(|archiver| -> Sidecar {
-        Box::new(|node, client| Box::pin(archiver.run(client, node.identity().cluster, node.id())))
+        Box::new(|node, client| Box::pin(archiver.run(node, client)))
     });
     twinrun_server::run(server, sidecar)
 }

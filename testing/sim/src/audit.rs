@@ -79,7 +79,8 @@ impl Cluster {
         self.check_rejections()?;
         self.check_views()?;
         self.persist(deadline, |it| it.check_orders())?;
-        self.check_blame()
+        self.check_blame()?;
+        self.persist(self.world.now + TIME_TO_FINISH, Self::check_history_expiry)
     }
 
     /// Repeats a step until it passes. What is still wrong at the deadline is the failure.

@@ -84,6 +84,9 @@ impl Cluster {
             cluster.set_bank_paused(false);
         }
         cluster.run_until(Duration::from_secs(30), Self::has_formed);
+        if cluster.plan.moves_history {
+            cluster.start_moving_history();
+        }
         if cluster.plan.has_archive {
             cluster.start_archive();
         }
@@ -204,6 +207,7 @@ impl Cluster {
             self.guard_against_spinning();
             match event {
                 Event::AskAround(keeper) => self.ask_around(keeper),
+                Event::MoveHistory => self.move_history(),
                 Event::Archived => self.publish_cut(),
                 Event::Bank(call) => self.outside.serve(&mut self.world, call),
                 Event::Arrival(packet) if self.world.is_current(packet.to) => {
@@ -276,6 +280,9 @@ impl Cluster {
                     (&finished.purpose, &finished.result)
                 {
                     self.note_pushed(*host, *shard, report.clone());
+                }
+                if let Purpose::Move(shard, span) = &finished.purpose {
+                    self.continue_move(*shard, span.as_deref().copied(), &finished.result);
                 }
                 if let Purpose::Archive = finished.purpose {
                     self.continue_cut(&finished.result);

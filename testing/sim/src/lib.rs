@@ -9,6 +9,7 @@
 //! | `arrivals` | keepers that wait to be admitted on copies of disks |
 //! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
 //! | `archive` | a stand-in for the archiver, and the check that effects wait for it |
+//! | `cold_history` | a stand-in for the tasks that move history to the archive |
 //! | `workload`, `errands`, `diaries`, `tickets`, `purses`, `operator` | what clients and an operator ask |
 //! | `audit` | everything must finish, and the record must pass every check |
 //! | `excuses`, `runbook`, `lost_commits` | what the audit lets pass, and after which fault |
@@ -23,6 +24,7 @@ mod bank_faults;
 mod brakes;
 mod clocks;
 mod cluster;
+mod cold_history;
 mod diaries;
 mod disk;
 mod errands;

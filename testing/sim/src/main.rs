@@ -40,6 +40,9 @@ struct Arguments {
     /// Make effects wait for an archive.
     #[arg(long)]
     archive: bool,
+    /// Move history off the disks after a second, and let it expire at the end.
+    #[arg(long)]
+    cold_history: bool,
     /// Add atomic calls, postings and reads of several entities to the workload.
     #[arg(long)]
     purses: bool,
@@ -177,6 +180,9 @@ fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Fail
     }
     if arguments.diaries {
         plan = plan.with_diaries();
+    }
+    if arguments.cold_history {
+        plan = plan.with_cold_history();
     }
     if arguments.archive {
         plan = plan.with_archive();

@@ -164,8 +164,16 @@ impl Cluster {
         shard: ShardId,
         ask: ShardAsk,
     ) -> Option<AdminAnswer> {
-        let ask = Box::new(AdminAsk::Shard(shard, ask));
-        match self.ask(patience, [Question::Admin(Destination::Leader(shard), ask)]).pop()? {
+        self.ask_admin(patience, Destination::Leader(shard), AdminAsk::Shard(shard, ask))
+    }
+
+    pub(crate) fn ask_admin(
+        &mut self,
+        patience: Patience,
+        to: Destination,
+        ask: AdminAsk,
+    ) -> Option<AdminAnswer> {
+        match self.ask(patience, [Question::Admin(to, Box::new(ask))]).pop()? {
             Ok(Answer::Admin(answer)) => Some(*answer),
             _ => None,
         }

@@ -95,6 +95,7 @@ pub(crate) struct Outside {
     /// The effects that the bank, a restore, or a sender that damages requests has put in doubt.
     pub doubted: BTreeSet<EffectKey>,
     pub inherited: Inherited,
+    pub(crate) cold_history: crate::cold_history::ColdHistory,
     pub(crate) archive: Option<crate::archive::Archive>,
 }
 
@@ -123,6 +124,7 @@ impl Outside {
             doubted,
             inherited: Inherited::default(),
             archive: None,
+            cold_history: Default::default(),
         }
     }
 

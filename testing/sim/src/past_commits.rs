@@ -7,7 +7,6 @@ use twinrun_proto::commits::{
 use twinrun_proto::{Entity, Seal, ShardId};
 
 use crate::audit::unfinished;
-use crate::workload::PATIENT;
 use crate::{Cluster, Failure};
 
 /// All that one shard feeds.
@@ -181,7 +180,7 @@ impl Cluster {
     }
 
     fn feed_part(&mut self, shard: ShardId, ask: FeedAsk) -> Result<Option<FeedPart>, Failure> {
-        let part = match self.ask_shard(PATIENT, shard, ShardAsk::Past(PastAsk::Feed(ask))) {
+        let part = match self.ask_past(shard, ShardAsk::Past(PastAsk::Feed(ask))) {
             Some(AdminAnswer::Feed(sealed)) => sealed.open(),
             Some(AdminAnswer::NotFound(_)) => return Ok(None),
             _ => None,
@@ -194,7 +193,7 @@ impl Cluster {
         loop {
             let through = commits.last().map_or(u64::MAX, |oldest| oldest.version - 1);
             let ask = HistoryAsk { entity: entity.clone(), through, before: None, limit: 50 };
-            let part = match self.ask_shard(PATIENT, shard, ShardAsk::Past(PastAsk::History(ask))) {
+            let part = match self.ask_past(shard, ShardAsk::Past(PastAsk::History(ask))) {
                 Some(AdminAnswer::History(sealed)) => sealed.open(),
                 _ => None,
             };

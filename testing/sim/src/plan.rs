@@ -47,6 +47,8 @@ pub struct Plan {
     /// Clients also use dated keys, which expire, and some keepers must fetch keys from their disks.
     pub has_tickets: bool,
     pub has_archive: bool,
+    /// History leaves the disks after a second, and expires at the end.
+    pub moves_history: bool,
     /// Clients also make atomic calls, and read several entities at once.
     pub has_purses: bool,
     /// Keepers have a place for vote records. Otherwise each restart is as a reboot.
@@ -98,6 +100,7 @@ impl Plan {
             has_diaries: false,
             has_tickets: false,
             has_archive: false,
+            moves_history: false,
             has_purses: false,
             records_votes: false,
             // Scripts get a replica to copy a snapshot by keeping it away.
@@ -181,6 +184,11 @@ impl Plan {
             self.troubles = Trouble::FAILOVERS.to_vec();
         }
         Self { has_archive: true, loses_commits: false, ..self }
+    }
+
+    #[must_use]
+    pub fn with_cold_history(self) -> Self {
+        Self { moves_history: true, ..self }
     }
 
     /// Adds the purses to the workload.

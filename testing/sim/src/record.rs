@@ -107,6 +107,7 @@ impl Record {
                 | Purpose::Errand(_)
                 | Purpose::Diary(_)
                 | Purpose::Archive
+                | Purpose::Move(..)
                 | Purpose::Unheeded
                 | Purpose::Report(..)
                 | Purpose::Order(_),

@@ -15,7 +15,6 @@ use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{NodeId, ShardId};
 
 use crate::audit::unfinished;
-use crate::workload::PATIENT;
 use crate::{Cluster, Failure, Host};
 
 const ANSWER_WITHIN: Patience = Patience::insisting(Duration::from_secs(1));
@@ -102,7 +101,7 @@ impl Cluster {
 
 impl recovery::Leaders for &mut Cluster {
     async fn ask(&mut self, shard: ShardId, ask: ShardAsk) -> Result<AdminAnswer, String> {
-        self.ask_shard(PATIENT, shard, ask).ok_or_else(|| "no answer".into())
+        self.ask_past(shard, ask).ok_or_else(|| "no answer".into())
     }
 
     async fn sleep(&mut self, time: Duration) {

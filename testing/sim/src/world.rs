@@ -72,6 +72,7 @@ pub(crate) enum Mail {
 pub(crate) enum Event {
     /// The archive has stored a cut.
     Archived,
+    MoveHistory,
     /// A keeper that waits to be admitted asks its peers.
     AskAround(Host),
     /// Dropped unless the process is still in this life.

@@ -39,6 +39,15 @@ fn no_effect_is_sent_before_the_archive_has_it() {
 }
 
 #[test]
+fn history_is_whole_after_it_has_left_the_disks() {
+    for seed in 0..12 {
+        if let (_, Err(failure)) = run(Plan::random(seed).with_cold_history()) {
+            panic!("seed {seed} with --cold-history fails {failure}");
+        }
+    }
+}
+
+#[test]
 fn atomic_calls_are_strictly_serializable() {
     for seed in 0..16 {
         if let (_, Err(failure)) = run(Plan::random(seed).with_purses()) {

@@ -119,7 +119,7 @@ impl Admin {
         let mut tries = 0;
         loop {
             let shard = self.client.view().shard_of(&ask.entity);
-            match self.ask_shard(shard, ShardAsk::Past(PastAsk::History(ask.clone()))).await {
+            match self.ask_past(shard, ShardAsk::Past(PastAsk::History(ask.clone()))).await {
                 Ok(AdminAnswer::History(sealed)) => return Ok(sealed),
                 Ok(other) => return Err(unexpected(&other)),
                 Err(Error::Conflict(why)) if tries == MOVE_TRIES => {
@@ -192,7 +192,11 @@ impl<'a> Reading<'a> {
     async fn backwards(&mut self, mut version: u64) -> Result<Option<u64>, Error> {
         let after = self.selection.after.unwrap_or_default();
         while has_room(&self.commits, self.limit) {
-            let part = self.ask(version, self.selection.before, self.room()).await?;
+            let part = match self.ask(version, self.selection.before, self.room()).await {
+                // An archive that is down must not hide the commits that are still on the disks.
+                Err(Error::Unavailable(_)) if !self.commits.is_empty() => break,
+                part => part?,
+            };
             for commit in part.commits {
                 if commit.at < after {
                     return Ok(None);
@@ -219,6 +223,11 @@ impl<'a> Reading<'a> {
             window = window.min(self.room());
             let through = version.saturating_add(u64::from(window) - 1);
             let part = self.ask(through, self.selection.before, window).await?;
+            // These have expired since the first version was chosen.
+            if let Some(expired) = part.missing_through.filter(|it| *it >= version) {
+                (version, self.missing_through) = (expired + 1, Some(expired));
+                continue;
+            }
             let reaches_back = part.commits.last().is_none_or(|oldest| oldest.version <= version);
             if !reaches_back && part.missing_through.is_none() {
                 window = (window / 2).max(1);
@@ -278,8 +287,10 @@ impl<'a> Reading<'a> {
     ) -> Result<HistoryPart, Error> {
         let part = self.ask_source(through, before, limit).await?;
         if let Some(newest) = self.newest {
-            let found = self.ask_source(newest.version, None, 1).await?.commits;
-            if found.first().map(Anchor::of) != Some(newest) {
+            let found = self.ask_source(newest.version, None, 1).await?;
+            if found.missing_through >= Some(newest.version) {
+                return Err(Error::NotFound("the commits at the cursor have expired".into()));
+            } else if found.commits.first().map(Anchor::of) != Some(newest) {
                 return Err(lost_commits());
             }
         }

@@ -22,6 +22,7 @@ mod sample;
 mod sends;
 mod services;
 mod shards;
+mod spans;
 mod tallies;
 
 use std::sync::Arc;

@@ -70,6 +70,14 @@ impl Lane {
                     None => AdminAnswer::NotFound("the replica lacks that part of the log".into()),
                 }
             }
+            ArchiveAsk::Span(span) => {
+                let Self { env, local, out, replicas, .. } = self;
+                let rows = replicas.get_mut(&shard).and_then(|replica| {
+                    let polled = replica.poll_span(span);
+                    polled.map_err(|damage| replica.rebuild(env, local, out, &damage)).ok()?
+                });
+                rows.unwrap_or_else(|| AdminAnswer::NotFound("the replica lacks that span".into()))
+            }
             ArchiveAsk::Stored(archived) => {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.note_archived(archived);

@@ -23,6 +23,7 @@ mod budget;
 mod effects;
 mod endings;
 mod feed_watchers;
+mod history_upkeep;
 mod invocation;
 mod key_expiry;
 mod listing;
@@ -68,6 +69,7 @@ use self::effects::Effects;
 pub use self::effects::{Backlog, Message as EffectMessage};
 use self::endings::{Endings, Waits, turn_away};
 use self::feed_watchers::FeedWatchers;
+use self::history_upkeep::HistoryUpkeep;
 use self::policies::ShardPolicies;
 use self::proposal::Proposal;
 pub use self::queues::Suspensions;
@@ -101,6 +103,7 @@ pub struct Leader {
     timers: Timers,
     splitter: Splitter,
     feed_watchers: FeedWatchers,
+    history: HistoryUpkeep,
     /// For the directory: a keeper waits for an entry that states the view.
     must_restate_view: bool,
 }
@@ -142,6 +145,7 @@ impl Leader {
             timers: Timers::new(),
             splitter: Splitter::load(now, shard, tables)?,
             feed_watchers: FeedWatchers::default(),
+            history: HistoryUpkeep::default(),
             must_restate_view: false,
             proposal,
         };
@@ -321,6 +325,7 @@ impl Leader {
         self.follow_policies(env);
         scheduler.follow(self.proposal.shard, self.policies.overriding.as_ref());
         self.policies.offer_lost(env, out);
+        self.history.poll(env, self.queues.view.retention, tables, &mut self.proposal)?;
         for id in self.queues.set_slow_work_aside(now, scheduler, &mut self.budget) {
             let message = "too many calls wait for entities that are held or slow";
             let reply = Reply::Unavailable { message: message.into() };

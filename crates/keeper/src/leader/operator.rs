@@ -9,7 +9,7 @@ use twinrun_proto::effect::EffectKey;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Sealed, Timestamp, codec, limits};
-use twinrun_shard::entry::{Atomic, Item};
+use twinrun_shard::entry::{Atomic, HistoryStep, Item};
 use twinrun_shard::history::parts_of_calls;
 use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, Timer, TimerKey};
 use twinrun_shard::{Tables, check_closing, check_settlement, no_such_effect};
@@ -109,10 +109,10 @@ pub fn handle(
             AdminAnswer::Sample(twinrun_shard::sample::page(tables, &after)?)
         }
         ShardAsk::CallSearch(sealed) => {
-            AdminAnswer::CallSearch(Sealed::new(match sealed.clone().open() {
-                Some(SearchAsk::Status) => {
-                    SearchAnswer::Status(queues.loans.search_status(tables)?)
-                }
+            match sealed.clone().open() {
+                Some(SearchAsk::Status) => AdminAnswer::CallSearch(Sealed::new(
+                    SearchAnswer::Status(queues.loans.search_status(tables)?),
+                )),
                 Some(SearchAsk::Parts { since, page }) => {
                     parts_of_calls(tables, proposal.shard, since, page)?
                 }
@@ -124,7 +124,7 @@ pub fn handle(
                     }
                     return Ok(());
                 }
-            }))
+            }
         }
         ShardAsk::Withhold(key) => {
             proposal.ask(env, (asker, 0), Item::WithholdAt { key, time: env.witnessed }, out);
@@ -142,6 +142,10 @@ pub fn handle(
                 }
                 _ => proposal.ask(env, (asker, bytes), Item::Past(ask), out),
             }
+            return Ok(());
+        }
+        ShardAsk::Relocate(sealed) => {
+            proposal.ask(env, (asker, 0), Item::History(HistoryStep::Relocate(sealed.into())), out);
             return Ok(());
         }
         ShardAsk::WatchFeed(seen) => return watchers.add(env, asker, seen, tables, out),

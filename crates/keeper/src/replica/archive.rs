@@ -1,9 +1,13 @@
 //! What a replica gives the archive, and what it learns from it.
 
+use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::archive::{Archived, Outline};
-use twinrun_proto::disk::{Damaged, LogEntry, LogId};
+use twinrun_proto::commits::Span;
+use twinrun_proto::disk::{Damaged, LogEntry, LogId, Table};
 use twinrun_proto::{Seal, codec, limits};
 use twinrun_replication::entry;
+use twinrun_shard::history::cold;
+use twinrun_shard::rows::SpanKey;
 
 use super::{Local, Replica};
 use crate::env::Env;
@@ -55,6 +59,21 @@ impl Replica {
         let mut entries = log.read(after.index + 1, ANSWER_BYTES, &read).ok()?;
         entries.retain(|entry| entry.index <= through.index);
         Some(entries)
+    }
+
+    /// Starts to read a span's rows, or gives them once they are read. `None` if there is no such span.
+    pub fn poll_span(&mut self, span: Span) -> Result<Option<AdminAnswer>, Damaged> {
+        let (tables, reading) = (&mut self.state.tables, self.upkeep.span_reading.take());
+        if span.archived_by.is_some() || tables.get_agreed(&SpanKey::of(&span))? != Some(span) {
+            return Ok(None);
+        }
+        let mut task = match reading {
+            Some((of, task)) if of == span => task,
+            _ => tables.store.read_apart(Table::History, cold::keys_of(&span)),
+        };
+        let rows = task.poll()?;
+        self.upkeep.span_reading = rows.is_none().then_some((span, task));
+        Ok(Some(AdminAnswer::Rows(rows.map(|rows| codec::encode(&rows)))))
     }
 
     pub fn note_archived(&mut self, archived: Archived) {

@@ -3,7 +3,8 @@
 use rand::Rng;
 use twinrun_proto::Moment;
 use twinrun_proto::archive::Archived;
-use twinrun_proto::disk::{Damaged, Scan};
+use twinrun_proto::commits::Span;
+use twinrun_proto::disk::{Damaged, Row, Scan, Task};
 use twinrun_proto::slots::SlotRange;
 use twinrun_replication::{Log, Replicator};
 use twinrun_shard::split::KeptKey;
@@ -16,6 +17,8 @@ use crate::env::Env;
 
 /// The scrub reads a chunk in this many pieces.
 const PIECES: usize = 8;
+
+type RowsToCome = Box<dyn Task<Vec<Row>>>;
 
 struct Scrub {
     scan: Box<dyn Scan>,
@@ -34,6 +37,8 @@ pub struct Upkeep {
     jitter: f64,
     hold: LogHold,
     pub archived: Archived,
+    /// A span of history that is being read for the archive.
+    pub span_reading: Option<(Span, RowsToCome)>,
     scrub: Option<Scrub>,
     scrub_at: Moment,
 }
@@ -50,6 +55,7 @@ impl Upkeep {
             jitter,
             hold: LogHold::default(),
             archived: Archived::default(),
+            span_reading: None,
             scrub: None,
             scrub_at,
         }
@@ -91,7 +97,7 @@ impl Upkeep {
         let is_due = env.now.moment >= self.checkpoint_at
             || logged as f64 >= tuning.checkpoint_bytes as f64 * self.jitter;
         if is_due
-            && head.index() > self.checkpointed
+            && (head.index() > self.checkpointed || state.tables.store.wants_checkpoint())
             && let Some(membership) = log.membership_at(head.index())
         {
             let lineage = replicator.lineage_through(head.last_entry());

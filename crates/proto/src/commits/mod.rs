@@ -4,6 +4,7 @@
 
 mod cause;
 pub mod protocol_4;
+mod spans;
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::cause::Cause;
+pub use self::spans::{ColdAsk, Extent, Relocation, Scan, Span, SpanList, SpansAsk};
 use crate::names::check_identifier;
 use crate::slots::SlotRange;
 use crate::{Entity, Name, Seal, Timestamp};
@@ -22,6 +24,7 @@ pub const WATCH_TIME: Duration = Duration::from_secs(5);
 pub enum PastAsk {
     History(HistoryAsk),
     Feed(FeedAsk),
+    Spans(SpansAsk),
 }
 
 impl PastAsk {
@@ -34,13 +37,16 @@ impl PastAsk {
                 .entity_type
                 .as_ref()
                 .is_none_or(|it| check_identifier("type", it).is_ok()),
+            Self::Spans(_) => true,
         }
     }
 
     /// The answer may have fewer commits, although there are more.
     pub fn limit(&self) -> u32 {
-        let (Self::History(HistoryAsk { limit, .. }) | Self::Feed(FeedAsk { limit, .. })) = self;
-        *limit
+        match self {
+            Self::History(HistoryAsk { limit, .. }) | Self::Feed(FeedAsk { limit, .. }) => *limit,
+            Self::Spans(ask) => ask.limit.into(),
+        }
     }
 }
 

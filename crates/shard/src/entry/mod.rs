@@ -137,6 +137,18 @@ pub enum Item {
     Atomic(Atomic),
     /// The cluster that this one replaces issued this effect after the cut that was restored.
     RestoredLater(Box<crate::rows::AfterCut>),
+    History(HistoryStep),
+}
+
+/// The items by which history leaves a shard.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum HistoryStep {
+    /// Closes and expires the spans that are due at this time, by this policy and by the logged one.
+    Tend {
+        retention: twinrun_proto::retention::Retention,
+        time: WitnessedTime,
+    },
+    Relocate(Box<twinrun_proto::Sealed<twinrun_proto::commits::Relocation>>),
 }
 
 /// The items about dated idempotency keys.

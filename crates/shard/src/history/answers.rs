@@ -1,34 +1,56 @@
 //! Answers questions about past commits. They are items in the log, like reads.
 
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::commits::{FeedAsk, FeedPart, FeedPosition, HistoryAsk, HistoryPart, PastAsk};
+use twinrun_proto::commits::{
+    ColdAsk, Extent, FeedAsk, FeedPosition, HistoryAsk, HistoryPart, PastAsk, Scan, SpanList,
+    SpansAsk,
+};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Sealed, Timestamp};
 
 use super::gathered::Gathered;
 use super::page::Commit;
-use super::reader::latest;
+use super::reader::{Position, latest};
+use super::retention::settled_extents;
 use super::{feed, protocol_5, time_index};
 use crate::context::Context;
+use crate::rows::PageId;
+use crate::tables::Tables;
 
 pub fn past_commits(cx: &mut Context, asked: PastAsk) -> Result<AdminAnswer, Damaged> {
     match asked {
         PastAsk::History(asked) if !cx.layout().owns(&asked.entity) => Ok(moving()),
         PastAsk::History(asked) => history_part(cx, asked),
         PastAsk::Feed(asked) => feed_part(cx, asked),
+        PastAsk::Spans(asked @ SpansAsk { origin, page, limit }) => {
+            let spans = cx.tables.spans(PageId { shard: origin, number: page }, limit.into())?;
+            let extents = settled_extents(cx.tables, cx.entry.shard)?;
+            Ok(AdminAnswer::Spans(Sealed::new(SpanList { asked, spans, extents })))
+        }
     }
 }
 
+pub fn is_wanted(asked: &HistoryAsk, commit: &Commit) -> bool {
+    commit.version <= asked.through && asked.before.is_none_or(|time| commit.at < time)
+}
+
 fn history_part(cx: &mut Context, asked: HistoryAsk) -> Result<AdminAnswer, Damaged> {
-    let HistoryAsk { entity, through, before, limit } = &asked;
-    let is_wanted = |it: &Commit| it.version <= *through && before.is_none_or(|time| it.at < time);
+    let HistoryAsk { entity, limit, .. } = &asked;
     let mut found = Gathered::with_room((*limit).max(1));
-    let missing_through = match latest(cx.tables, entity, is_wanted)? {
+    let missing_through = match latest(cx.tables, entity, |it| is_wanted(&asked, it))? {
         Ok(start) => {
             let next = found.walk(cx.tables, entity, start)?;
-            let Some(oldest) = found.commits.last() else { return Ok(not_kept()) };
-            next.is_none().then_some(oldest.version - 1)
+            let Position { version, page: PageId { shard: origin, number: page } } = start;
+            let (shard, extent) = (cx.entry.shard, cx.tables.extent(origin)?);
+            match found.commits.last() {
+                Some(oldest) => next.is_none().then_some(oldest.version - 1),
+                None if page < extent.kept_from => Some(version),
+                None if page < extent.local_from => {
+                    return Ok(cold(ColdAsk::History { asked, shard, version, origin, page }));
+                }
+                None => return Ok(not_kept()),
+            }
         }
         Err(version) => Some(version),
     };
@@ -40,20 +62,46 @@ fn feed_part(cx: &mut Context, asked: FeedAsk) -> Result<AdminAnswer, Damaged> {
     let (tables, shard, since) = (&mut *cx.tables, cx.entry.shard, asked.filter.since);
     let seek =
         if cx.entry.version >= Version::TIME_INDEX { time_index::seek } else { protocol_5::seek };
+    let extent = tables.extent(shard)?;
     let start = match asked.from {
-        FeedPosition::START if since > Timestamp(0) => seek(tables, shard, since)?,
+        FeedPosition::START if since > extent.newest_dropped => {
+            FeedPosition { page: seek(tables, shard, since)?.page.max(extent.local_from), read: 0 }
+        }
+        FeedPosition::START if since > extent.newest_expired => {
+            seek_archived(tables, extent, since)?
+        }
         from => from,
     };
-    let mut found = Gathered::with_room(asked.limit);
-    let Some((next, is_at_end)) = feed::scan(tables, shard, start, &asked.filter, &mut found)?
-    else {
-        return Ok(not_kept());
-    };
-    let from_mark = feed::mark(tables, shard, asked.from)?;
-    let next_mark = if next == asked.from { from_mark } else { feed::mark(tables, shard, next)? };
-    let (commits, owned) = (found.commits, feed::slots(tables)?);
-    let part = FeedPart { asked, from_mark, commits, next, next_mark, is_at_end, owned };
-    Ok(AdminAnswer::Feed(Sealed::new(part)))
+    let owned = feed::slots(tables)?;
+    if start.page >= extent.local_from {
+        let part = feed::part(tables, shard, (asked, start), owned)?;
+        return Ok(part.map_or_else(not_kept, |part| AdminAnswer::Feed(Sealed::new(part))));
+    }
+    Ok(match tables.span_at(PageId { shard, number: start.page })? {
+        Some(span) if span.first <= start.page => {
+            cold(ColdAsk::Scan { span, start, scan: Scan::Feed { asked, owned } })
+        }
+        _ => AdminAnswer::NotFound(
+            "the retention policy has expired commits that were asked for".into(),
+        ),
+    })
+}
+
+/// The start of the first archived span that has a commit from this time on.
+pub fn seek_archived(
+    tables: &mut Tables,
+    extent: Extent,
+    time: Timestamp,
+) -> Result<FeedPosition, Damaged> {
+    let early = time_index::bisect(extent.local_from - extent.kept_from, |nth| {
+        let page = PageId { shard: extent.origin, number: extent.kept_from + nth };
+        Ok(tables.span_at(page)?.is_some_and(|span| span.newest < time))
+    })?;
+    Ok(FeedPosition { page: extent.kept_from + early, read: 0 })
+}
+
+pub fn cold(ask: ColdAsk) -> AdminAnswer {
+    AdminAnswer::Cold(Box::new(Sealed::new(ask)))
 }
 
 // Verdicts cover these two texts, so they must not change.

@@ -7,14 +7,14 @@
 //! A split's child may keep commits that its parent has lost, and no shard feeds those. The parent's
 //! pages then have a *gap*, which no reader passes who wants commits from before its time.
 
-use twinrun_proto::commits::{FeedFilter, FeedPosition};
+use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedPosition};
 use twinrun_proto::disk::{Damaged, Row, Table};
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Seal, ShardId};
 
 use super::gathered::Gathered;
-use super::reader::{page, page_bytes, parse};
-use crate::rows::{Key, OpenPage, OpenPageKey, PageId, UnsettledReleaseKey};
+use super::reader::{Pages, page, parse};
+use crate::rows::{ExtentKey, Key, OpenPage, OpenPageKey, PageId, UnsettledReleaseKey};
 use crate::tables::Tables;
 
 /// Where the shard's next commit goes.
@@ -29,19 +29,36 @@ pub fn slots(tables: &mut Tables) -> Result<Option<SlotRange>, Damaged> {
     Ok(unsettled.or(tables.layout()?.owned))
 }
 
+/// Answers a question whose first commit is not before `start`. `None` as for [`scan`].
+pub fn part(
+    pages: &mut impl Pages,
+    shard: ShardId,
+    (asked, start): (FeedAsk, FeedPosition),
+    owned: Option<SlotRange>,
+) -> Result<Option<FeedPart>, Damaged> {
+    let mut found = Gathered::with_room(asked.limit);
+    let Some((next, is_at_end)) = scan(pages, shard, start, &asked.filter, &mut found)? else {
+        return Ok(None);
+    };
+    let from_mark = mark(pages, shard, asked.from)?;
+    let next_mark = if next == asked.from { from_mark } else { mark(pages, shard, next)? };
+    let commits = found.commits;
+    Ok(Some(FeedPart { asked, from_mark, commits, next, next_mark, is_at_end, owned }))
+}
+
 /// Gathers the commits from `from` on. Gives where it stopped, and whether that is the end, or
 /// `None` if the shard has no such place, or has a gap there.
 pub fn scan(
-    tables: &mut Tables,
+    pages: &mut impl Pages,
     shard: ShardId,
     from: FeedPosition,
     filter: &FeedFilter,
     found: &mut Gathered,
 ) -> Result<Option<(FeedPosition, bool)>, Damaged> {
-    let (open, mut at) = (open_page(tables)?, from);
+    let (open, mut at) = (pages.last()?, from);
     while at.page <= open {
         let mut is_at_gap = false;
-        let length = page(tables, PageId { shard, number: at.page }, |commits| {
+        let length = page(pages, PageId { shard, number: at.page }, |commits| {
             for commit in commits.iter().skip(at.read) {
                 if found.is_full() {
                     break;
@@ -71,16 +88,22 @@ pub fn scan(
 }
 
 /// Of a place that the shard has.
-pub fn mark(tables: &mut Tables, shard: ShardId, at: FeedPosition) -> Result<Seal, Damaged> {
-    let mut seal = |number, count| {
-        let of_first = |bytes: &[u8]| {
-            let (_, rest) = parse(bytes, count)?;
-            Ok(Seal::of_bytes(&bytes[..bytes.len() - rest.len()]))
-        };
-        page_bytes(tables, PageId { shard, number }, of_first).map(|it| it.unwrap_or(no_commits()))
+pub fn mark(pages: &mut impl Pages, shard: ShardId, at: FeedPosition) -> Result<Seal, Damaged> {
+    let before = match (at.page.checked_sub(1), pages.first(shard)?) {
+        (None, _) => no_commits(),
+        (_, (first, dropped)) if first == at.page => dropped,
+        (Some(number), _) => seal_of(pages, PageId { shard, number }, usize::MAX)?,
     };
-    let before = at.page.checked_sub(1).map_or(Ok(no_commits()), |it| seal(it, usize::MAX))?;
-    Ok(mark_of(shard, at, before, seal(at.page, at.read)?))
+    Ok(mark_of(shard, at, before, seal_of(pages, PageId { shard, number: at.page }, at.read)?))
+}
+
+/// Of the first `count` commits of a page.
+pub fn seal_of(pages: &mut impl Pages, id: PageId, count: usize) -> Result<Seal, Damaged> {
+    let of_first = |bytes: &[u8]| {
+        let (_, rest) = parse(bytes, count)?;
+        Ok(Seal::of_bytes(&bytes[..bytes.len() - rest.len()]))
+    };
+    Ok(pages.bytes(id, of_first)?.unwrap_or(no_commits()))
 }
 
 /// Finds the end of a shard's feed among its rows, which may come in any order.
@@ -100,6 +123,10 @@ impl FeedEnd {
         if *table == Table::Metadata && key[..] == OpenPageKey.raw()[..] {
             let open = OpenPageKey::decode(value)?;
             self.open = Some((open.end()?, Seal::of_bytes(&open.commits)));
+        } else if *table == Table::Metadata && key[..] == ExtentKey(self.shard).raw()[..] {
+            let extent = ExtentKey::decode(value)?;
+            let dropped = extent.local_from.checked_sub(1).map(|it| (it, extent.last_dropped));
+            self.last_full = self.last_full.max(dropped);
         } else if *table == Table::History
             && let Some(id) = PageId::of_key(key).filter(|id| id.shard == self.shard)
         {
@@ -132,8 +159,4 @@ fn mark_of(shard: ShardId, at: FeedPosition, page_before: Seal, own_page: Seal) 
 
 fn no_commits() -> Seal {
     Seal::of_bytes(&[])
-}
-
-pub fn open_page(tables: &mut Tables) -> Result<u64, Damaged> {
-    Ok(tables.get(&OpenPageKey)?.map_or(0, |page| page.id.number))
 }

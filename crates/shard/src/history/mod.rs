@@ -7,8 +7,11 @@
 //! An entity's commits are chained from its state row, newest first, as a skip list whose levels
 //! follow from the versions: see [`Links`]. The only index is by time, and
 //! has one row for many pages.
+//!
+//! Consecutive pages form [spans](twinrun_proto::commits::Span), which expire or move to the archive.
 
 mod answers;
+pub mod cold;
 pub(crate) mod feed;
 pub(crate) mod gathered;
 mod page;
@@ -16,6 +19,8 @@ mod parts;
 mod protocol_4;
 mod protocol_5;
 mod reader;
+mod retention;
+mod spans;
 #[cfg(test)]
 mod tests;
 mod time_index;
@@ -28,5 +33,7 @@ pub use self::page::Commit;
 pub(crate) use self::parts::last_commit_at;
 pub use self::parts::parts_of_calls;
 pub(crate) use self::protocol_4::commits_of_protocol_4;
+pub use self::retention::due;
+pub(crate) use self::retention::{relocate, tend};
 pub(crate) use self::writer::Writer;
 pub use crate::rows::{Links, OpenPage, PageId};

@@ -1,13 +1,16 @@
 //! Finds the parts of atomic calls among a shard's own commits.
 
-use twinrun_proto::atomic::search::{Call, Decision, KeptParts, SearchAnswer};
-use twinrun_proto::commits::Cause;
-use twinrun_proto::disk::Damaged;
-use twinrun_proto::{Entity, ShardId, Timestamp};
+use std::ops::Range;
 
-use super::feed::open_page;
+use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::atomic::search::{Call, Decision, KeptParts, SearchAnswer};
+use twinrun_proto::commits::{Cause, ColdAsk, FeedPosition, Scan};
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::{Entity, Sealed, ShardId, Timestamp};
+
+use super::answers::{cold, seek_archived};
 use super::page::Commit;
-use super::reader::page;
+use super::reader::{Pages, page};
 use super::time_index;
 use crate::rows::PageId;
 use crate::tables::Tables;
@@ -21,12 +24,35 @@ pub fn parts_of_calls(
     shard: ShardId,
     since: Timestamp,
     first: Option<u64>,
-) -> Result<SearchAnswer, Damaged> {
+) -> Result<AdminAnswer, Damaged> {
+    let extent = tables.extent(shard)?;
     let first = match first {
-        Some(first) => first,
-        None => time_index::seek(tables, shard, since)?.page,
+        Some(first) => first.max(extent.kept_from),
+        None if since > extent.newest_dropped => {
+            time_index::seek(tables, shard, since)?.page.max(extent.local_from)
+        }
+        None => seek_archived(tables, extent, since)?.page,
     };
-    let (next, end) = (first.saturating_add(PAGES_AT_ONCE), open_page(tables)? + 1);
+    if let Some(span) =
+        tables.span_at(PageId { shard, number: first })?.filter(|it| it.archived_by.is_some())
+    {
+        let (start, scan) = (FeedPosition { page: first, read: 0 }, Scan::PartsOfCalls { since });
+        return Ok(cold(ColdAsk::Scan { span, start, scan }));
+    }
+    let (next, end) = (first.saturating_add(PAGES_AT_ONCE), tables.last()? + 1);
+    let found = parts_in(tables, shard, first..next.min(end), since)?;
+    Ok(AdminAnswer::CallSearch(Sealed::new(SearchAnswer::Parts {
+        found,
+        next: (next < end).then_some(next),
+    })))
+}
+
+pub fn parts_in(
+    pages: &mut impl Pages,
+    shard: ShardId,
+    numbers: Range<u64>,
+    since: Timestamp,
+) -> Result<Vec<KeptParts>, Damaged> {
     let part = |commit: &Commit| {
         let decision = Decision::split_off(commit.handler).1.filter(|it| it.at >= since)?;
         let cause = commit.cause.map(|text| Cause::parse(text, commit.entity).text(""));
@@ -34,19 +60,20 @@ pub fn parts_of_calls(
         Some(KeptParts { call: Call { decision, cause }, parts })
     };
     let mut found = Vec::new();
-    for number in first..next.min(end) {
-        page(tables, PageId { shard, number }, |all| found.extend(all.iter().filter_map(part)))?;
+    for number in numbers {
+        page(pages, PageId { shard, number }, |all| found.extend(all.iter().filter_map(part)))?;
     }
-    Ok(SearchAnswer::Parts { found, next: (next < end).then_some(next) })
+    Ok(found)
 }
 
 /// The time of the shard's last commit, or else the beginning of time.
 pub fn last_commit_at(tables: &mut Tables, shard: ShardId) -> Result<Timestamp, Damaged> {
-    for number in (0..=open_page(tables)?).rev() {
+    let extent = tables.extent(shard)?;
+    for number in (extent.local_from..=tables.last()?).rev() {
         let last = page(tables, PageId { shard, number }, |all| all.last().map(|it| it.at))?;
         if let Some(at) = last.flatten() {
             return Ok(at);
         }
     }
-    Ok(Timestamp::default())
+    Ok(extent.newest_dropped)
 }

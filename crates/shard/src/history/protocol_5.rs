@@ -7,9 +7,8 @@ use twinrun_proto::commits::FeedPosition;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::{ShardId, Timestamp};
 
-use super::feed::open_page;
 use super::page::Commit;
-use super::reader::page;
+use super::reader::{Pages, page};
 use crate::rows::PageId;
 use crate::tables::Tables;
 
@@ -18,7 +17,7 @@ use crate::tables::Tables;
 const DISORDER: Duration = Duration::from_secs(30);
 
 pub fn seek(tables: &mut Tables, shard: ShardId, time: Timestamp) -> Result<FeedPosition, Damaged> {
-    let (mut low, mut high) = (0, open_page(tables)?);
+    let (mut low, mut high) = (0, tables.last()?);
     let mut is_early = |number| {
         let are_early = |commits: &[Commit]| commits.iter().all(|it| time - it.at > DISORDER);
         Ok(page(tables, PageId { shard, number }, are_early)?.unwrap_or(true))

@@ -149,7 +149,8 @@ fn fill_page(rig: &mut Rig, number: u64, at: Timestamp) {
 
 #[test]
 fn a_search_for_a_time_skips_no_commit_however_many_late_ones_follow() {
-    use super::time_index::{BLOCK_PAGES, seek};
+    use super::time_index::seek;
+    use crate::rows::BLOCK_PAGES;
     let (mut rig, minute) = (Rig::new(), |n: u64| Timestamp(n * 60_000_000));
     rig.version = Version::RELEASE_0_3;
     let time_of = |page| if page <= 70 || page >= 300 { minute(page) } else { minute(0) };

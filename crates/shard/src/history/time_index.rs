@@ -4,17 +4,17 @@
 //! crew, which may take as long as an outage. So each *block* of pages has a row with the latest time
 //! of any commit up to its end. Those times only rise, and can be bisected.
 
-use twinrun_proto::commits::{FeedFilter, FeedPosition};
+use std::ops::Range;
+
+use twinrun_proto::commits::{Extent, FeedFilter, FeedPosition};
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::{ShardId, Timestamp, codec};
 
-use super::feed::open_page;
 use super::page::Commit;
-use super::reader::page;
-use crate::rows::{PageId, decode};
+use super::reader::{Pages, page};
+use crate::rows::{BLOCK_PAGES, PageId, decode};
 use crate::tables::Tables;
 
-pub const BLOCK_PAGES: u64 = 32;
 /// Earlier releases wrote no index, so each new block also makes up for some of theirs.
 const BLOCKS_AT_ONCE: usize = 4;
 
@@ -43,7 +43,7 @@ pub fn extend(
     let newest = number / BLOCK_PAGES;
     let mut time_before = |block: u64| match block.checked_sub(1) {
         Some(before) => latest_time(tables, shard, before),
-        None => Ok(Some(Timestamp::default())),
+        None => Ok(Some(tables.extent(shard)?.newest_dropped)),
     };
     let first = match time_before(newest)? {
         Some(_) => newest,
@@ -53,27 +53,49 @@ pub fn extend(
     for block in (first..=newest).take(BLOCKS_AT_ONCE) {
         latest = latest.max(match known.filter(|_| block == newest) {
             Some(known) => known,
-            None => read_latest_in(tables, shard, block)?,
+            None => read_latest_in(tables, shard, block * BLOCK_PAGES..(block + 1) * BLOCK_PAGES)?,
         });
         let row = codec::encode(&latest);
-        tables.replace_bytes(Table::History, &key(shard, block), None, Some(&row));
+        tables.put_raw(Table::History, &key(shard, block), Some(&row))?;
     }
     Ok(())
 }
 
-fn read_latest_in(tables: &mut Tables, shard: ShardId, block: u64) -> Result<Timestamp, Damaged> {
-    let mut numbers = block * BLOCK_PAGES..(block + 1) * BLOCK_PAGES;
+/// No commit in these full pages is later than this, and one in them or before them has this time.
+pub fn latest_in(
+    tables: &mut Tables,
+    shard: ShardId,
+    pages: Range<u64>,
+) -> Result<Timestamp, Damaged> {
+    // The last page's own block may have no row yet.
+    let last_block = (pages.end - 1) / BLOCK_PAGES;
+    let indexed =
+        last_block.checked_sub(1).map_or(Ok(None), |it| latest_time(tables, shard, it))?;
+    let first = indexed.map_or(pages.start, |_| pages.start.max(last_block * BLOCK_PAGES));
+    Ok(read_latest_in(tables, shard, first..pages.end)?.max(indexed.unwrap_or_default()))
+}
+
+/// It leaves out the pages that have been dropped.
+fn read_latest_in(
+    tables: &mut Tables,
+    shard: ShardId,
+    pages: Range<u64>,
+) -> Result<Timestamp, Damaged> {
+    let Extent { local_from, counted, .. } = tables.extent(shard)?;
+    let mut numbers = pages.start.max(local_from)..pages.end;
     numbers.try_fold(Timestamp::default(), |latest, number| {
         let of_page =
             |commits: &[Commit]| commits.iter().map(Commit::latest_time).fold(latest, Ord::max);
         page(tables, PageId { shard, number }, of_page)?
+            // A salvage may take pages from a child after it has counted them.
+            .or((number < counted).then_some(latest))
             .ok_or_else(|| Damaged("a page of history is missing".into()))
     })
 }
 
 /// A place that lies before every commit from this time on.
 pub fn seek(tables: &mut Tables, shard: ShardId, time: Timestamp) -> Result<FeedPosition, Damaged> {
-    let open = open_page(tables)?;
+    let open = tables.last()?;
     // A reader that starts now needs no index, which may be far from complete.
     if time == FeedFilter::NOW {
         return Ok(FeedPosition { page: open, read: 0 });
@@ -83,7 +105,7 @@ pub fn seek(tables: &mut Tables, shard: ShardId, time: Timestamp) -> Result<Feed
 }
 
 /// The first of so many blocks of which `holds` is false, as it must be of all that follow.
-fn bisect(
+pub fn bisect(
     blocks: u64,
     mut holds: impl FnMut(u64) -> Result<bool, Damaged>,
 ) -> Result<u64, Damaged> {
@@ -100,10 +122,13 @@ fn latest_time(
     shard: ShardId,
     block: u64,
 ) -> Result<Option<Timestamp>, Damaged> {
+    let extent = tables.extent(shard)?;
+    if (block + 1) * BLOCK_PAGES <= extent.local_from {
+        return Ok(Some(extent.newest_dropped));
+    }
     tables.read_bytes(Table::History, &key(shard, block), |row| row.map(decode))?.transpose()
 }
 
-/// One byte longer than any page's.
 fn key(shard: ShardId, block: u64) -> Vec<u8> {
-    [&PageId { shard, number: block }.key()[..], b"t"].concat()
+    PageId { shard, number: block * BLOCK_PAGES }.block_key()
 }

@@ -7,6 +7,7 @@ use twinrun_proto::request::RecordRef;
 use twinrun_proto::version::Version;
 
 use super::page::{Commit, LEVEL_BITS, PAGE_BYTES};
+use super::spans;
 use super::time_index::{self, OpenBlock};
 use crate::context::Context;
 use crate::in_place::{CommitRef, Put, put_links};
@@ -77,7 +78,12 @@ impl Writer {
     pub fn close_page(&mut self, cx: &mut Context) -> Result<(), Damaged> {
         let page = self.open_page(cx)?;
         if !page.commits.is_empty() {
+            let sum_before = cx.tables.sum.seal();
             cx.tables.replace_bytes(Table::History, &page.id.key(), None, Some(&page.commits));
+            if cx.entry.version >= Version::HISTORY_SPANS {
+                let added = (cx.tables.sum.seal() - sum_before, page.commits.len());
+                spans::note_page(cx.tables, (page.id, cx.entry.at), added)?;
+            }
             page.commits.clear();
             page.commits.shrink_to(4 * PAGE_BYTES);
             let closed = page.id;

@@ -26,7 +26,7 @@ use twinrun_proto::{BuildId, Entity, InvocationId, Seal};
 pub use self::effects::{
     BY_HANDLER, EffectRow, EffectStage, Kind, OpenClaim, Origin, Received, Stage,
 };
-pub use self::history::{Links, OpenPage, PageId};
+pub use self::history::{BLOCK_PAGES, ExtentKey, Links, OpenPage, PageId, SpanKey};
 pub use self::home::Home;
 pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey};
 pub(crate) use self::key::decode;
@@ -93,6 +93,8 @@ book! {
         b'Y' InheritanceKey => Inheritance,
         b'Z' CancellationKey => twinrun_proto::slots::Cancellation,
         b'v' ViewKey => View,
+        b'x' ExtentKey => twinrun_proto::commits::Extent,
+        b'w' SpanKey => twinrun_proto::commits::Span,
     }
     is_copied {
         b'j' CallPauseKey => CallPause,

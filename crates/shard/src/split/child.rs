@@ -8,8 +8,8 @@ use twinrun_proto::slots::SlotMap;
 use crate::context::Context;
 use crate::output::{Lost, Note};
 use crate::rows::{
-    BookKey, BucketKey, Home, Inheritance, InheritanceKey, KeptKey, Layout, LossesKey, Queued,
-    QueuedKey, STAYING_PREFIXES, decode,
+    BookKey, BucketKey, ExtentKey, Home, Inheritance, InheritanceKey, KeptKey, Layout, LossesKey,
+    Queued, QueuedKey, STAYING_PREFIXES, SpanKey, decode,
 };
 use crate::tables::Tables;
 
@@ -18,8 +18,8 @@ use crate::tables::Tables;
 pub(crate) fn leave_parent(tables: &mut Tables) -> Result<(), Damaged> {
     let routes = tables.layout()?.routes.clone();
     // The files that the child shares may still hold rows that the parent has shed. They hold all its
-    // dated rows, too.
-    let of_files = [KeptKey::PREFIX, BucketKey::PREFIX];
+    // dated rows and its history, too.
+    let of_files = [KeptKey::PREFIX, BucketKey::PREFIX, ExtentKey::PREFIX, SpanKey::PREFIX];
     for &prefix in STAYING_PREFIXES.iter().filter(|prefix| !of_files.contains(prefix)) {
         let rows = tables.store.book(&[prefix][..]..&[prefix + 1][..], usize::MAX)?;
         for Row { table, key, value } in rows {

@@ -86,7 +86,8 @@ impl Tables {
 
     /// Every agreed row. They add up to [`Tables::stored_sum`].
     pub fn scan(&mut self) -> Box<dyn Scan> {
-        let left_out = [self.shed_rows(), self.dropped_rows()].map(Result::transpose);
+        let left_out =
+            [self.shed_rows(), self.dropped_rows(), self.dropped_history()].map(Result::transpose);
         let leave_out = |all, is_shed| Box::new(KeptRows { all, is_shed }) as _;
         left_out.into_iter().flatten().fold(self.store.scan(), leave_out)
     }

@@ -12,7 +12,7 @@ use twinrun_proto::disk::{Damaged, Expiry, RowFn, Table};
 use twinrun_proto::time::Date;
 
 use super::Tables;
-use crate::rows::{BookKey, Bucket, BucketKey, KeyWindow, KeyWindowKey, decode};
+use crate::rows::{BookKey, Bucket, BucketKey, KeyWindow, KeyWindowKey, PoliciesKey, decode};
 use crate::sum::Sum;
 
 /// How many buckets, and how many groups of files, the time for which keys are kept is divided into.
@@ -70,6 +70,11 @@ impl Tables {
             let period_s = keep_s.div_ceil(FILE_PERIODS);
             self.store.expire(Table::DatedIds, Expiry { before, period_s });
         }
+        if let (Ok(dropped), Ok(policies)) = (self.dropped_history(), self.get_agreed(&PoliciesKey))
+        {
+            self.store
+                .drop_history(dropped, policies.and_then(|it| it.retention.history_period_s()));
+        }
     }
 
     pub(crate) fn set_key_window(&mut self, window: KeyWindow) -> Result<(), Damaged> {
@@ -114,6 +119,9 @@ impl Tables {
 
     #[inline]
     pub(super) fn is_dropped(&mut self, table: Table, key: &[u8]) -> Result<bool, Damaged> {
+        if table == Table::History {
+            return self.has_dropped_history(key);
+        }
         Ok(table.is_dated() && self.key_window()?.has_dropped(table, key))
     }
 

@@ -3,9 +3,11 @@
 mod conclusions;
 mod expiry;
 mod overlay;
+mod spans;
 mod state;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -361,11 +363,16 @@ impl Tables {
             Some(at) => [&prefix[..at], &[prefix[at] + 1]].concat(),
             None => vec![u8::MAX],
         };
-        let stored = self.store.book(prefix..&end[..], usize::MAX)?;
+        self.book_between(prefix..&end[..], usize::MAX)
+    }
+
+    /// The first rows of the book among these keys, as the overlay shows them.
+    fn book_between(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
+        let changes = || self.overlay.changes(Table::Metadata).filter(|it| keys.contains(&it.0));
+        // Each change may hide one stored row.
+        let stored = self.store.book(keys.clone(), limit.saturating_add(changes().count()))?;
         let mut rows: BTreeMap<_, _> = stored.into_iter().map(|row| (row.key, row.value)).collect();
-        for (key, value) in
-            self.overlay.changes(Table::Metadata).filter(|it| it.0.starts_with(prefix))
-        {
+        for (key, value) in changes() {
             match value {
                 Some(value) => {
                     rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))
@@ -375,6 +382,7 @@ impl Tables {
         }
         Ok(rows
             .into_iter()
+            .take(limit)
             .map(|(key, value)| Row { table: Table::Metadata, key, value })
             .collect())
     }
@@ -427,6 +435,8 @@ impl Tables {
             self.replace_bytes(table, key, old.as_deref(), value);
             if let Some(date) = table.date_of(key) {
                 self.dated_changes.note(date, sum_before.0, self.sum.0);
+            } else if table == Table::History {
+                self.note_history_change(key, self.sum.seal() - sum_before.seal())?;
             }
         }
         Ok(())

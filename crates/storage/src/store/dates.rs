@@ -2,6 +2,8 @@
 //!
 //! Rows are written at about their dates, so each run has a narrow range of them. A lookup skips the
 //! runs whose range lacks its date, and a run is deleted whole once its newest row has expired.
+//!
+//! A run of history has the dates of its writing, which only keep it from being merged with far newer ones.
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::time::Date;

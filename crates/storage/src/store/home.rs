@@ -324,8 +324,8 @@ fn open_runs(
     }
     for some in others.chunks(RUNS_JOINED_AT_THE_START) {
         let bundles = some.iter().map(open).collect::<Result<Vec<_>, Damaged>>()?;
-        // Only the bundler knows which of a dated table's runs belong together.
-        for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled() && !table.is_dated())
+        // Only the bundler knows which runs with dates belong together.
+        for alike in bundles.chunk_by(|a, b| a.is_spilled() && b.is_spilled() && b.dates.is_none())
         {
             layers.push(Layer::Saved(match alike {
                 [alone] => alone.clone(),

@@ -113,6 +113,10 @@ pub struct Layers {
     pub is_abandoned: AtomicBool,
     /// Picks the rows that merges leave out.
     pub is_unwanted: Mutex<Option<RowFn<bool>>>,
+    /// Picks the rows of history that have been dropped.
+    pub is_dropped: Mutex<Option<RowFn<bool>>>,
+    /// Whether the saved checkpoint may list runs that have since been dropped.
+    pub has_dropped_runs: AtomicBool,
     /// For each table, [`Expiry::period_s`].
     periods_s: PerTable<AtomicU32>,
     reads_often: AtomicBool,
@@ -130,6 +134,8 @@ impl Layers {
             is_saving: AtomicBool::new(false),
             is_abandoned: AtomicBool::new(false),
             is_unwanted: Mutex::default(),
+            is_dropped: Mutex::default(),
+            has_dropped_runs: AtomicBool::new(false),
             periods_s: Table::ALL.map(|_| u32::MAX.into()),
             reads_often: AtomicBool::new(false),
             damage: OnceLock::new(),
@@ -177,9 +183,30 @@ impl Layers {
         by_period(all, |it| it.dates, self.periods_s[table as usize].load(Ordering::Relaxed))
     }
 
+    pub fn set_period(&self, table: Table, period_s: u32) {
+        self.periods_s[table as usize].store(period_s.max(1), Ordering::Relaxed);
+    }
+
+    /// Drops the bundles of history that have no other rows than dropped ones. Rows lie in the order of
+    /// their hashes, so a bundle that must stay nearly always shows that in its first block.
+    pub fn drop_history(&self) -> Result<(), Damaged> {
+        let Some(is_dropped) = self.is_dropped.lock().clone() else { return Ok(()) };
+        'bundles: for bundle in self.bundles(Table::History) {
+            for run in bundle.runs.iter().rev() {
+                if !run.has_only(|key| is_dropped(Table::History, key, &[]))? {
+                    continue 'bundles;
+                }
+            }
+            let dropped = Layer::Saved(bundle);
+            self.tables[Table::History as usize].lock().retain(|layer| !layer.is(&dropped));
+            self.has_dropped_runs.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     /// Drops the bundles whose rows have all expired.
     pub fn expire(&self, table: Table, Expiry { before, period_s }: Expiry) {
-        self.periods_s[table as usize].store(period_s.max(1), Ordering::Relaxed);
+        self.set_period(table, period_s);
         let has_expired = |layer: &mut Layer| layer.dates().is_some_and(|it| it.newest < before);
         let _freed_after_the_lock: Vec<_> =
             self.tables[table as usize].lock().extract_if(.., has_expired).collect();

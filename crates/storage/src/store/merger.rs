@@ -110,6 +110,11 @@ struct Merger {
 
 impl Merger {
     fn merge_if_due(&self, layers: &Layers, table: Table) {
+        if table == Table::History
+            && let Err(damage) = layers.drop_history()
+        {
+            return layers.report(damage);
+        }
         if let Some((sources, is_oldest)) = self.choose(layers, table) {
             self.merge(layers, table, &sources, is_oldest);
         }
@@ -120,12 +125,12 @@ impl Merger {
 
     fn merge(&self, layers: &Layers, table: Table, sources: &[Layer], is_oldest: bool) {
         let dir = folder(&self.stores, layers.shard);
-        let is_unwanted = layers.is_unwanted.lock().clone();
+        let unwanted = [&layers.is_unwanted, &layers.is_dropped].map(|it| it.lock().clone());
         let plan = RunPlan {
             to: self.destination(&dir),
             table,
             keeps_deletions: !is_oldest,
-            leaves_out: &|key, value| is_unwanted.as_ref().is_some_and(|it| it(table, key, value)),
+            leaves_out: &|key, value| unwanted.iter().flatten().any(|it| it(table, key, value)),
         };
         self.install(layers, table, sources, plan.write(sources, layers.hasher));
     }

@@ -32,6 +32,7 @@ use crate::frame::{self, FramePosition};
 use crate::volume::{self, Volume};
 
 pub const EXTENSION: &str = "run";
+const SEARCH_AHEAD_BYTES: u64 = 64 << 10;
 
 /// Goes to the recycler when its last user lets go, unless the saved checkpoint includes it.
 /// So only background threads may drop one.
@@ -228,6 +229,23 @@ impl Run {
         }
         note_vain_read();
         Ok(None)
+    }
+
+    /// Whether every key is of this kind. It reads no further than the first that is not.
+    pub fn has_only(&self, is_of_kind: impl Fn(&[u8]) -> bool) -> Result<bool, Damaged> {
+        for block in self.read_blocks(SEARCH_AHEAD_BYTES) {
+            let block = block?;
+            let mut rest = &block[..];
+            while !rest.is_empty() {
+                let row =
+                    row::decode(rest).ok_or_else(|| self.file.damaged("a row is malformed"))?;
+                if !is_of_kind(row.key) {
+                    return Ok(false);
+                }
+                rest = &rest[row.encoded_bytes..];
+            }
+        }
+        Ok(true)
     }
 
     /// The rows of the span that was read at `offset`.

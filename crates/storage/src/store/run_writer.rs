@@ -1,8 +1,11 @@
 //! Writes rows as a run.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
+use twinrun_proto::Timestamp;
 use twinrun_proto::disk::{Hasher, Key, Table};
+use twinrun_proto::time::Date;
 
 use super::bundle::{Bundle, Guide};
 use super::dates::Dates;
@@ -50,7 +53,7 @@ impl RunPlan<'_> {
             last_hash: 0,
             rows: 0,
             row_bytes: 0,
-            dates: None,
+            dates: (self.table == Table::History).then(|| dates_of_writing(&sources)).flatten(),
         };
         merge(&sources, hasher, |key, value| match value {
             None if !self.keeps_deletions => Ok(()),
@@ -59,6 +62,17 @@ impl RunPlan<'_> {
         })?;
         writer.finish()
     }
+}
+
+/// When the rows of these sources were first written to a run. An earlier release did not say.
+fn dates_of_writing(sources: &[Source]) -> Option<Dates> {
+    let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let now = Dates::of_one(Date::of(Timestamp::default() + since_epoch));
+    let of_one = |source: &Source| match source {
+        Source::Frozen(_) => Some(now),
+        Source::Run(run) => run.dates,
+    };
+    sources.iter().filter_map(of_one).reduce(Dates::union)
 }
 
 struct RunWriter<'a> {

@@ -46,6 +46,8 @@ pub enum Job {
     Shed(Arc<Layers>, RowFn<bool>),
     /// Drops expired runs. It waits its turn too.
     Expire(Arc<Layers>, Table, Expiry),
+    /// Lets the merger drop runs of history, and gives their period. It waits its turn too.
+    DropHistory(Arc<Layers>, Option<RowFn<bool>>, u32),
     Load(ShardId, Sender<Loaded>),
     Remove(ShardId),
     /// Checks this store's saved checkpoint, which no other job can replace meanwhile.
@@ -102,6 +104,11 @@ impl Saver {
                 layers.expire(table, expiry);
                 self.mergers.consider(&layers, table);
             }
+            Job::DropHistory(layers, is_dropped, period_s) => {
+                *layers.is_dropped.lock() = is_dropped;
+                layers.set_period(Table::History, period_s);
+                self.mergers.consider(&layers, Table::History);
+            }
             Job::Load(shard, reply) => {
                 let cache = self.cache.clone();
                 _ = reply.send(self.home(shard).load(&cache));
@@ -139,7 +146,6 @@ impl Saver {
     fn adopt(&mut self, layers: &Arc<Layers>) {
         self.owners.insert(layers.shard, Arc::downgrade(layers));
         self.mergers.consider(layers, Table::Ids);
-        self.mergers.consider(layers, Table::History);
     }
 
     fn spill(

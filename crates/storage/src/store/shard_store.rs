@@ -12,7 +12,7 @@ use twinrun_proto::disk::{
     Damaged, Expiry, Hasher, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
 };
 
-use super::background::add_up;
+use super::background::{Background, add_up};
 use super::changes::Changes;
 use super::fetches::Fetches;
 use super::fork::Fork;
@@ -144,6 +144,7 @@ impl Store for ShardStore {
 
     fn checkpoint(&mut self, head: Bytes) {
         self.freeze_all();
+        self.layers.has_dropped_runs.store(false, Ordering::Relaxed);
         self.layers.is_saving.store(true, Ordering::Release);
         let (layers, wake) = (self.layers.clone(), self.wake.clone());
         let takes_over = mem::take(&mut self.is_staged);
@@ -201,6 +202,29 @@ impl Store for ShardStore {
 
     fn expire(&mut self, table: Table, expiry: Expiry) {
         self.queue(Job::Expire(self.layers.clone(), table, expiry));
+    }
+
+    fn drop_history(&mut self, is_dropped: Option<RowFn<bool>>, period_s: Option<u32>) {
+        self.queue(Job::DropHistory(self.layers.clone(), is_dropped, period_s.unwrap_or(u32::MAX)));
+    }
+
+    fn wants_checkpoint(&self) -> bool {
+        self.layers.has_dropped_runs.load(Ordering::Relaxed)
+    }
+
+    fn read_apart(&mut self, table: Table, keys: Vec<Bytes>) -> Box<dyn Task<Vec<Row>>> {
+        let (hasher, layers) = (self.layers.hasher, self.layers.of(table));
+        let recent = |key: &Bytes| Some(self.tables.get(table, hasher.key(key))?.map(Vec::from));
+        let recent = Vec::from_iter(keys.iter().map(recent));
+        Box::new(Background::start(&self.shared, self.layers.shard, move |_| {
+            let mut rows = Vec::new();
+            for (key, recent) in keys.into_iter().zip(recent) {
+                let value =
+                    recent.map_or_else(|| Layer::find(&layers, table, hasher.key(&key)), Ok)?;
+                rows.extend(value.map(|value| Row { table, key, value: value.into() }));
+            }
+            Ok(rows)
+        }))
     }
 
     fn evict(&mut self) -> bool {

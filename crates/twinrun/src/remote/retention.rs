@@ -1,7 +1,7 @@
 //! `twinrun retention`
 
 use twinrun_client::Client;
-use twinrun_client::admin::RetentionEdit;
+use twinrun_client::admin::{Retention, RetentionEdit};
 
 use super::output::{Output, fields};
 
@@ -13,6 +13,15 @@ pub struct Args {
     /// What to do with a new key that has no date. Those that are accepted are kept for ever
     #[arg(long, value_name = "ACTION")]
     undated_keys: Option<Undated>,
+    /// How long commits are kept at all, such as 2555d, or `forever`. Older ones are deleted for good
+    #[arg(long, value_name = "TIME", value_parser = seconds_or_forever)]
+    keep_history: Option<u32>,
+    /// How long commits stay on the keepers' disks before they move to the archive, if there is one
+    #[arg(long, value_name = "TIME", value_parser = whole_seconds)]
+    keep_history_on_disk: Option<u32>,
+    /// How far back the archive can be restored, or `forever`. Older bases, log and cuts are deleted
+    #[arg(long, value_name = "TIME", value_parser = seconds_or_forever)]
+    keep_archive: Option<u32>,
     /// Let effects go out without an archive. First restart every keeper without `--archive`
     #[arg(long)]
     no_archive: bool,
@@ -27,7 +36,14 @@ enum Undated {
 pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
     let refuse_undated_keys = args.undated_keys.map(|it| it == Undated::Refuse);
     let archive = args.no_archive.then_some(false);
-    let edit = RetentionEdit { keep_keys_s: args.keep_keys, refuse_undated_keys, archive };
+    let edit = RetentionEdit {
+        keep_keys_s: args.keep_keys,
+        refuse_undated_keys,
+        archive,
+        keep_history_s: args.keep_history,
+        keep_history_on_disk_s: args.keep_history_on_disk,
+        keep_archive_s: args.keep_archive,
+    };
     let retention = match edit == RetentionEdit::default() {
         true => client.admin().retention().await?,
         false => client.admin().set_retention(edit).await?,
@@ -35,13 +51,32 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     output.show(&retention, || {
         let time = in_largest_unit(retention.keep_keys_s);
         let undated = if retention.refuse_undated_keys { "refused" } else { "kept for ever" };
-        let archive = if retention.archive { "effects wait for it" } else { "none" };
+        let archive = match retention.archive {
+            true => {
+                format!("kept for {}, and effects wait for it", lifetime(retention.keep_archive_s))
+            }
+            false => "none".into(),
+        };
         fields([
             ("dated keys", format!("kept for {time}")),
             ("undated keys", undated.into()),
-            ("archive", archive.into()),
+            ("history", describe_history(retention)),
+            ("archive", archive),
         ])
     })
+}
+
+fn describe_history(retention: Retention) -> String {
+    let kept = lifetime(retention.keep_history_s);
+    let on_disk = in_largest_unit(retention.keep_history_on_disk_s);
+    match retention.archive {
+        true => format!("kept for {kept}, and moved to the archive after {on_disk}"),
+        false => format!("kept for {kept}, on the keepers' disks"),
+    }
+}
+
+fn lifetime(seconds: u32) -> String {
+    if seconds == 0 { "ever".into() } else { in_largest_unit(seconds) }
 }
 
 /// `humantime` would write 45 days in months, hours, minutes and seconds.
@@ -53,4 +88,13 @@ fn in_largest_unit(seconds: u32) -> String {
 
 fn whole_seconds(text: &str) -> Result<u32, humantime::DurationError> {
     Ok(humantime::parse_duration(text)?.as_secs().try_into().unwrap_or(u32::MAX))
+}
+
+fn seconds_or_forever(text: &str) -> anyhow::Result<u32> {
+    if text == "forever" {
+        return Ok(0);
+    }
+    let seconds = whole_seconds(text)?;
+    anyhow::ensure!(seconds > 0, "give at least a second, or `forever`");
+    Ok(seconds)
 }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod calls;
+mod cold_history;
 mod cuts;
 mod effects;
 mod fixture;

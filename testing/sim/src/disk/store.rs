@@ -196,6 +196,15 @@ impl Store for VirtualStore {
         });
     }
 
+    fn drop_history(&mut self, is_dropped: Option<RowFn<bool>>, _: Option<u32>) {
+        let Some(is_dropped) = is_dropped else { return };
+        let salt = self.drive.lock().salt();
+        self.rows.0[Table::History as usize].retain(|key, _| {
+            Seal::of_bytes(key).then(salt).0.is_multiple_of(3)
+                || !is_dropped(Table::History, key, &[])
+        });
+    }
+
     /// Real merges drop rows at times of their own, so each replica keeps others of them.
     fn evict(&mut self) -> bool {
         let Some(is_unwanted) =

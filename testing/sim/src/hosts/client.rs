@@ -44,13 +44,18 @@ pub enum Purpose {
     Report(Host, twinrun_proto::ShardId, twinrun_proto::effect::ClaimReport),
     Order(Box<crate::orders::Step>),
     Archive,
+    /// A step in moving one of this shard's spans of history, with that span once it is known.
+    Move(twinrun_proto::ShardId, Option<Box<twinrun_proto::commits::Span>>),
     Unheeded,
 }
 
 impl Purpose {
     /// Whether the simulator waits for such a call to end.
     pub fn is_counted(&self) -> bool {
-        !matches!(self, Self::Unheeded | Self::Archive | Self::Report(..) | Self::Order(_))
+        !matches!(
+            self,
+            Self::Unheeded | Self::Archive | Self::Move(..) | Self::Report(..) | Self::Order(_)
+        )
     }
 }
 

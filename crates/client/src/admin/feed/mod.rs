@@ -15,7 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedPosition, PastAsk};
-use twinrun_proto::{Sealed, ShardId};
+use twinrun_proto::{Sealed, ShardId, Timestamp};
 
 pub use self::cursor::FeedCursor;
 pub(super) use self::progress::FeedPage;
@@ -62,8 +62,7 @@ impl Admin {
         // Until the reader has a cursor, each repeat of its request would take a later "now", and
         // skip the commits in between.
         let starts_now = cursor.filter.since == FeedFilter::NOW;
-        let mut reading = Reading::begin(self, cursor, limit).await?;
-        reading.fill().await?;
+        let mut reading = Reading::filled(self, cursor, limit).await?;
         if !starts_now {
             reading.await_commits(give_up).await?;
         }
@@ -71,7 +70,7 @@ impl Admin {
     }
 
     async fn ask_feed(&self, shard: ShardId, ask: FeedAsk) -> Result<Sealed<FeedPart>, Error> {
-        match self.ask_shard(shard, ShardAsk::Past(PastAsk::Feed(ask))).await? {
+        match self.ask_past(shard, ShardAsk::Past(PastAsk::Feed(ask))).await? {
             AdminAnswer::Feed(sealed) => Ok(sealed),
             other => Err(unexpected(&other)),
         }
@@ -79,6 +78,28 @@ impl Admin {
 }
 
 impl<'a> Reading<'a> {
+    /// A reader who has named no start begins at the earliest time since which no commit has expired.
+    async fn filled(admin: &'a Admin, cursor: FeedCursor, limit: u32) -> Result<Self, Error> {
+        let mut since = cursor.filter.since;
+        let wants_oldest = cursor.history.is_none() && since == Timestamp::default();
+        loop {
+            let mut reading = Self::begin(admin, cursor.clone(), limit).await?;
+            reading.twins.step(|it| it.cursor.filter.since = since)?;
+            match reading.fill().await {
+                Err(error @ Error::NotFound(_)) if wants_oldest => {
+                    let extents = admin.all_extents().await?;
+                    if extents.iter().any(Vec::is_empty) {
+                        return Err(Error::Unavailable("a shard is splitting".into()));
+                    }
+                    let expired = extents.iter().flatten().filter(|it| it.kept_from > 0);
+                    let whole_from = expired.map(|it| Timestamp(it.newest_expired.0 + 1)).max();
+                    since = whole_from.filter(|it| *it > since).ok_or(error)?;
+                }
+                filled => return filled.map(|()| reading),
+            }
+        }
+    }
+
     async fn begin(admin: &'a Admin, cursor: FeedCursor, limit: u32) -> Result<Self, Error> {
         let (mut twins, view) = (Twins::new(cursor, limit), admin.client.view());
         let timeline = twins.step_by(&admin.client.sealed_slots().await?, |it, slots| {

@@ -14,7 +14,7 @@ struct Connection(Client);
 
 impl Leaders for Connection {
     async fn ask(&mut self, shard: ShardId, ask: ShardAsk) -> Result<AdminAnswer, String> {
-        self.0.admin().ask_shard(shard, ask).await.map_err(|error| error.to_string())
+        self.0.admin().ask_past(shard, ask).await.map_err(|error| error.to_string())
     }
 
     async fn sleep(&mut self, time: Duration) {

@@ -1,0 +1,37 @@
+//! A keeper, as its tasks that tend the archive see it.
+
+use std::time::Duration;
+
+use twinrun_client::Client;
+use twinrun_proto::admin::ReplicaRole;
+use twinrun_proto::retention::Retention;
+use twinrun_proto::{NodeId, ShardId};
+
+use crate::timeline::Timeline;
+
+#[derive(Clone)]
+pub struct Keeper {
+    pub id: NodeId,
+    pub client: Client,
+    pub timeline: Timeline,
+}
+
+impl Keeper {
+    pub async fn led_shards(&self) -> Vec<ShardId> {
+        let replicas =
+            self.client.admin().lanes_of(self.id).await.into_iter().flat_map(|it| it.shards);
+        replicas.filter(|it| it.role == ReplicaRole::Leader).map(|it| it.shard).collect()
+    }
+
+    pub fn retention(&self) -> Retention {
+        self.client.view().retention
+    }
+
+    /// Waits for this long, or until the policy changes.
+    pub async fn pause(&self, seconds: u32) {
+        let policy = self.retention();
+        for _ in (0..seconds).take_while(|_| self.retention() == policy) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+}

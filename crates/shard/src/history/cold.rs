@@ -1,0 +1,174 @@
+//! Reads history that has left the shard, by the same rules as that which has not.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::atomic::search::SearchAnswer;
+use twinrun_proto::commits::{FeedPart, FeedPosition, HistoryAsk, HistoryPart, Scan, Span};
+use twinrun_proto::disk::{Damaged, Row};
+use twinrun_proto::{Seal, Sealed, ShardId, codec};
+
+use super::answers::{is_wanted, not_kept};
+use super::feed;
+use super::gathered::Gathered;
+use super::page::Commit;
+use super::parts::parts_in;
+use super::reader::{Pages, Position, Search, follow, take_commit};
+use crate::rows::PageId;
+use crate::sum::Sum;
+
+/// The keys of the rows that a span on the disks may have.
+pub fn keys_of(span: &Span) -> Vec<Bytes> {
+    let pages = (span.first..span.end).map(|number| PageId { shard: span.origin, number });
+    pages.flat_map(PageId::row_keys).map(Bytes::from).collect()
+}
+
+/// The pages of a span of level 0, which are those that the shard's replicas agreed on.
+pub struct SpanPages {
+    span: Span,
+    pages: BTreeMap<u64, Bytes>,
+}
+
+impl SpanPages {
+    /// `None` unless the rows add up to the span's seal.
+    pub fn checked(span: Span, rows: &[Row]) -> Option<Self> {
+        let mut sum = Sum::default();
+        sum.add_rows(rows);
+        let page = |row: &Row| Some((PageId::of_key(&row.key)?.number, row.value.clone()));
+        (sum.seal() == span.seal)
+            .then(|| Self { span, pages: rows.iter().filter_map(page).collect() })
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = &Bytes> {
+        self.pages.values()
+    }
+
+    pub fn scan(mut self: &Self, start: FeedPosition, scan: Scan) -> Result<AdminAnswer, Damaged> {
+        let Span { origin, end, .. } = self.span;
+        Ok(match scan {
+            Scan::Feed { asked, owned } => {
+                match feed::part(&mut self, origin, (asked, start), owned)? {
+                    Some(part) => {
+                        AdminAnswer::Feed(Sealed::new(FeedPart { is_at_end: false, ..part }))
+                    }
+                    None => not_kept(),
+                }
+            }
+            Scan::PartsOfCalls { since } => {
+                let found = parts_in(&mut self, origin, start.page..end, since)?;
+                AdminAnswer::CallSearch(Sealed::new(SearchAnswer::Parts { found, next: Some(end) }))
+            }
+        })
+    }
+}
+
+impl Pages for &SpanPages {
+    fn bytes<T>(
+        &mut self,
+        id: PageId,
+        mut look: impl FnMut(&[u8]) -> Result<T, Damaged>,
+    ) -> Result<Option<T>, Damaged> {
+        self.pages.get(&id.number).map(|page| look(page)).transpose()
+    }
+
+    fn first(&mut self, _: ShardId) -> Result<(u64, Seal), Damaged> {
+        Ok((self.span.first, self.span.page_before))
+    }
+
+    fn last(&mut self) -> Result<u64, Damaged> {
+        Ok(self.span.end)
+    }
+}
+
+/// One commit's bytes, as they lay in its page.
+#[derive(Clone)]
+pub struct StoredCommit(Bytes);
+
+impl StoredCommit {
+    /// The commits of a page, or of any other run of them.
+    pub fn all_in(page: &Bytes) -> Result<Vec<Self>, Damaged> {
+        let (mut commits, mut rest) = (Vec::new(), page.clone());
+        while !rest.is_empty() {
+            let length = rest.len() - take_commit(&rest)?.1.len();
+            commits.push(Self(rest.split_to(length)));
+        }
+        Ok(commits)
+    }
+
+    /// Its entity and version.
+    pub fn key(&self) -> (&[u8], u64) {
+        codec::decode_start(&self.0).expect("a commit begins with these")
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn decoded(&self) -> Commit<'_> {
+        take_commit(&self.0).expect("it has been decoded before").0
+    }
+}
+
+/// Answers a question about one entity from commits that the caller fetches one at a time.
+pub struct Lookup {
+    asked: HistoryAsk,
+    stage: Stage,
+    found: Gathered,
+}
+
+enum Stage {
+    Searching(Search),
+    Walking(Position),
+    /// With the last version whose commit is not kept, or else 0.
+    Ended(u64),
+}
+
+impl Lookup {
+    /// Every commit after `version`, which is on this page, is too late.
+    pub fn new(asked: HistoryAsk, version: u64, page: PageId) -> Self {
+        let stage = Stage::Searching(Search::new(version, [page].into_iter().collect()));
+        Self { found: Gathered::with_room(asked.limit.max(1)), asked, stage }
+    }
+
+    /// The version and page of the commit to [`hear`](Self::hear) of next, unless the answer is whole.
+    pub fn wanted(&mut self) -> Option<(u64, PageId)> {
+        let position = match &self.stage {
+            Stage::Searching(search) => {
+                search.next().map_err(|version| self.stage = Stage::Ended(version)).ok()?
+            }
+            Stage::Walking(position) if !self.found.is_full() => *position,
+            Stage::Walking(_) | Stage::Ended(_) => return None,
+        };
+        Some((position.version, position.page))
+    }
+
+    /// `None` if that commit is not kept.
+    pub fn hear(&mut self, commit: Option<&StoredCommit>) {
+        match (&mut self.stage, commit.map(StoredCommit::decoded)) {
+            (Stage::Searching(search), commit) => {
+                let too_late = commit.filter(|it| !is_wanted(&self.asked, it)).map(|it| it.links);
+                if let Some(start) = search.hear(too_late) {
+                    self.stage = Stage::Walking(start);
+                }
+            }
+            (Stage::Walking(_), Some(commit)) => {
+                self.found.add(&commit);
+                let next = follow(commit.version - 1, &commit.links, 0);
+                self.stage = next.map_or(Stage::Ended(commit.version - 1), Stage::Walking);
+            }
+            (Stage::Walking(position), None) => self.stage = Stage::Ended(position.version),
+            (Stage::Ended(_), _) => {}
+        }
+    }
+
+    /// An answer may be cut short once it has a commit.
+    pub fn has_commits(&self) -> bool {
+        !self.found.commits.is_empty()
+    }
+
+    pub fn into_part(self) -> HistoryPart {
+        let missing_through = if let Stage::Ended(it) = self.stage { Some(it) } else { None };
+        HistoryPart { asked: self.asked, commits: self.found.commits, missing_through }
+    }
+}

@@ -1,0 +1,204 @@
+//! History that has moved to the archive, or has expired.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+use twinrun_client::admin::{FeedCursor, Order, Selection, parse_rfc3339};
+use twinrun_client::{Ended, Error};
+use twinrun_proto::commits::Extent;
+
+use crate::archive::{archived, await_archive, restore, sorted_files, start};
+use crate::site::{Site, eventually, invocation};
+
+const ACCOUNTS: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
+
+fn deposit(site: &Site, round: usize, each: usize) {
+    let mut calls = tokio::task::JoinSet::new();
+    for (account, nth) in ACCOUNTS.iter().flat_map(|it| (0..each).map(move |nth| (it, nth))) {
+        let (target, key) = (format!("account/{account} deposit"), format!("{round}-{nth}"));
+        let (client, call) = (site.client.clone(), invocation(&target, &key, json!({"amount": 1})));
+        calls.spawn_on(async move { client.invoke::<Value>(call).await }, site.runtime.handle());
+    }
+    let endings = site.runtime.block_on(calls.join_all());
+    assert!(endings.iter().all(|it| matches!(it, Ok(Ended::Committed(_)))));
+}
+
+fn history(site: &Site, account: &str, selection: Selection) -> Result<Vec<Value>, Error> {
+    let (admin, entity) = (site.client.admin(), format!("account/{account}").parse().unwrap());
+    let (mut commits, mut cursor) = (Vec::new(), None);
+    loop {
+        let page = site.runtime.block_on(admin.history(&entity, (cursor, selection), 50))?;
+        assert!(page.is_intact());
+        commits.extend(page.commits.iter().map(|it| json!(it)));
+        cursor = page.next;
+        if cursor.is_none() {
+            return Ok(commits);
+        }
+    }
+}
+
+/// By entity, oldest first, with the cursor at the end.
+fn feed(
+    site: &Site,
+    mut cursor: FeedCursor,
+) -> Result<(BTreeMap<String, Vec<Value>>, FeedCursor), Error> {
+    let (admin, mut commits) = (site.client.admin(), BTreeMap::<_, Vec<_>>::new());
+    loop {
+        let page = site.runtime.block_on(admin.changes(cursor, 150, Default::default()))?;
+        page.commits
+            .iter()
+            .for_each(|it| commits.entry(it.entity.to_string()).or_default().push(json!(it)));
+        cursor = page.next;
+        if !page.more {
+            return Ok((commits, cursor));
+        }
+    }
+}
+
+fn extents(site: &Site) -> Vec<Extent> {
+    site.runtime.block_on(site.client.admin().all_extents()).unwrap().concat()
+}
+
+/// Waits until `time_of` has passed the last commit of every account.
+fn await_all(
+    site: &Site,
+    commits: &BTreeMap<String, Vec<Value>>,
+    time_of: fn(&Extent) -> twinrun_proto::Timestamp,
+) {
+    eventually("history has left the disks", || {
+        let (extents, view) = (extents(site), site.client.view());
+        commits.iter().all(|(entity, commits)| {
+            let last = parse_rfc3339(commits.last().unwrap()["at"].as_str().unwrap()).unwrap();
+            let shard = view.shard_of(&entity.parse().unwrap());
+            extents.iter().any(|it| it.origin == shard && time_of(it) >= last)
+        })
+    });
+}
+
+fn objects(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    let within = |path: PathBuf| match twinrun_files::is_dir(&path).unwrap() {
+        true => objects(&path, extension),
+        false => Vec::from_iter(path.extension().is_some_and(|it| it == extension).then_some(path)),
+    };
+    fs::read_dir(folder)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|it| it.path())
+        .flat_map(within)
+        .collect()
+}
+
+#[test]
+fn archived_history_reads_as_before_after_a_split_and_a_restore_and_damage_is_refused_by_name() {
+    let (dir, archive, site) = start("24h");
+    deposit(&site, 0, 40);
+    let (first, middle) = feed(&site, FeedCursor::default()).unwrap();
+    site.halve(site.client.view().shard_of(&"account/a".parse().unwrap()).0);
+    deposit(&site, 1, 40);
+    let (all, end) = feed(&site, FeedCursor::default()).unwrap();
+    let second = feed(&site, middle.clone()).unwrap().0;
+    assert!(all.len() == ACCOUNTS.len() && all.values().all(|commits| commits.len() == 80));
+    site.run("retention --keep-history-on-disk 1s");
+    await_all(&site, &all, |extent| extent.newest_dropped);
+    let backup = dir.path().join("backup");
+    site.backup(&backup);
+    let exported: FeedCursor =
+        site.export().all("cut")[0]["cursor"].as_str().unwrap().parse().unwrap();
+
+    let at = |commit: &Value| parse_rfc3339(commit["at"].as_str().unwrap()).unwrap();
+    let turn = second.values().map(|commits| at(&commits[0])).min();
+    let check = |site: &Site| {
+        assert_eq!(feed(site, FeedCursor::default()).unwrap().0, all);
+        assert_eq!(feed(site, FeedCursor::since(turn.unwrap())).unwrap().0, second);
+        for account in ACCOUNTS {
+            for (expected, after, before) in
+                [(&all, None, None), (&first, None, turn), (&second, turn, None)]
+            {
+                let selection = Selection { after, before, order: Some(Order::OldestFirst) };
+                assert_eq!(
+                    history(site, account, selection).unwrap(),
+                    expected[&format!("account/{account}")]
+                );
+            }
+        }
+    };
+    check(&site);
+    assert_eq!(feed(&site, middle).unwrap().0, second);
+    site.run("retention --keep-history-on-disk 1h");
+    deposit(&site, 2, 1);
+    for cursor in [end, exported] {
+        assert_eq!(feed(&site, cursor).unwrap().0.values().flatten().count(), ACCOUNTS.len());
+    }
+    assert_eq!(history(&site, "a", Selection::default()).unwrap().len(), 81);
+    drop(site);
+
+    // These keepers have nothing in their caches.
+    let copy =
+        Site::restore_as("--copy", &backup, &dir.path().join("copy"), archived(&archive, "24h"));
+    let intact = Vec::from_iter(
+        objects(&archive, "pages").into_iter().map(|it| (fs::read(&it).unwrap(), it)),
+    );
+    for complaint in ["is damaged", "is foreign", "is missing"] {
+        for (nth, (bytes, path)) in intact.iter().enumerate() {
+            match complaint {
+                "is damaged" => fs::write(path, &bytes[1..]).unwrap(),
+                "is foreign" => fs::write(path, &intact[(nth + 1) % intact.len()].0).unwrap(),
+                _ => fs::remove_file(path).unwrap(),
+            }
+        }
+        let refusals = [
+            history(&copy, "a", Selection::default()).err(),
+            feed(&copy, FeedCursor::default()).err(),
+        ];
+        for refusal in refusals {
+            let is_named = matches!(&refusal, Some(Error::Unavailable(why)) if why.contains(&format!(".pages {complaint}")));
+            assert!(is_named, "{refusal:?}");
+        }
+    }
+    intact.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    check(&copy);
+}
+
+#[test]
+fn expired_history_and_cuts_leave_the_archive_and_the_rest_can_be_restored() {
+    let (dir, archive, site) = start("300ms");
+    let unread = feed(&site, FeedCursor::default()).unwrap().1;
+    deposit(&site, 0, 3);
+    let (all, early) = (feed(&site, FeedCursor::default()).unwrap().0, await_archive(&site));
+    site.run("retention --keep-history-on-disk 1s");
+    await_all(&site, &all, |extent| extent.newest_dropped);
+    let timeline = sorted_files(&archive).remove(0);
+    let oldest =
+        ["bases", "cuts/000000/000", "log/0"].map(|it| sorted_files(&timeline.join(it)).remove(0));
+    site.run("retention --keep-history 1s --keep-archive 1s");
+    eventually("the old objects are deleted", || {
+        objects(&archive, "pages").is_empty()
+            && !oldest.iter().any(|it| twinrun_files::exists(it).unwrap())
+    });
+    eventually("the early cut is refused", || {
+        let scratch = tempfile::tempdir().unwrap();
+        restore(&archive, scratch.path(), &["--copy", "--until", &early])
+            .is_err_and(|it| it.contains("have expired"))
+    });
+    site.run("retention --keep-history forever --keep-archive forever");
+    deposit(&site, 1, 1);
+
+    assert!(matches!(feed(&site, unread), Err(Error::NotFound(_))));
+    let rest = feed(&site, FeedCursor::default()).unwrap().0;
+    assert_eq!(
+        Vec::from_iter(rest.values().flatten().map(|it| &it["version"])),
+        [4; ACCOUNTS.len()]
+    );
+    let (admin, entity) = (site.client.admin(), "account/a".parse().unwrap());
+    let page =
+        site.runtime.block_on(admin.history(&entity, (None, Selection::default()), 9)).unwrap();
+    assert_eq!((page.commits.len(), page.missing_through), (1, Some(3)));
+    await_archive(&site);
+    assert_eq!(
+        restore(&archive, &dir.path().join("copy"), &["--copy"]).unwrap()["entities"],
+        ACCOUNTS.len()
+    );
+}
