@@ -32,4 +32,14 @@ The model of this has 25,266 states. 1,500 simulator seeds passed, four in five 
 
 `keeper-pairs` ran once, as a release build on 4 cores at 18,000 calls a second, which overloaded them. Five of nine pairs missed 2 s.
 Four said "never", which is only the scenario's patience of 4 s. No replica gave up its vote or installed a snapshot.
-In two restarts, every replica had its vote within 0.2 s of the ports' opening, and the directory served by then. A busy shard took 3.2 to 3.3 s, which fits the replay of its log, but that was not profiled.
+In two restarts, every replica had its vote within 0.2 s of the ports' opening, and the directory served by then. A busy shard took 3.2 to 3.3 s, which fits the replay of its log.
+
+Smaller checkpoints bear that out. These are single runs with one shard, 100,000 accounts and 10,000 calls a second, on 4 cores of a busy host:
+
+| A checkpoint every | The six pairs with a restart | Keepers' CPU seconds for 1,000 calls |
+| --- | --- | --- |
+| 128 MiB | 2.2 to 3.9 s, and one over 4 s | 0.056 |
+| 32 MiB | 0.9 to 1.7 s, and one of 3.4 s | 0.048 |
+
+The processor time includes the replays, so it does not show what a payment would pay in a steady state with many accounts. The size stays at 128 MiB until that is measured.
+A profile of one restart was flat: no function had over 5% of the busiest lane's time.
