@@ -182,12 +182,15 @@ async fn outline(client: &Client, cut: CutId, shard: ShardId) -> anyhow::Result<
 /// Tells every replica of a cut that is in the archive. One that misses this hears of the next.
 pub fn announce(client: &Client, cut: &Cut) -> impl Future<Output = ()> + use<> {
     let (view, admin) = (client.view(), client.with_patience(REPLICA_PATIENCE).admin());
-    let restorable_to =
-        cut.chain.latest_base.filter(|_| cut.chain.abandoned.is_none()).map(|_| cut.time());
+    let needs_restore = cut.chain.abandoned.is_some();
+    let restorable_to = cut.chain.latest_base.filter(|_| !needs_restore).map(|_| cut.time());
     let mut asks = Vec::new();
     for (shard, part) in cut.manifest.shards().zip(&cut.parts) {
-        let stored =
-            ArchiveAsk::Stored(Archived { through: part.head.last_entry(), restorable_to });
+        let stored = ArchiveAsk::Stored(Archived {
+            through: part.head.last_entry(),
+            restorable_to,
+            needs_restore,
+        });
         let holders = view.nodes.keys().filter(|node| {
             view.placement.get(&shard).is_some_and(|placement| placement.is_held_by(**node))
         });

@@ -154,8 +154,15 @@ impl Recovery {
         }
         later.extend(forgotten::effects(self.reader(), &self.target)?);
         later.extend(effects_of_damaged_cut(self.reader(), &self.last)?);
+        // A key that is used again after a loss may be given another request, which books nothing of the first.
+        let is_known = |row: &EffectRow| {
+            known.get(&row.key).is_some_and(|it| {
+                (&it.effect.service, &it.effect.request)
+                    == (&row.effect.service, &row.effect.request)
+            })
+        };
         // An unbooked effect is only a restore's note of one that another timeline issued.
-        later.retain(|key, row| !known.contains_key(key) && row.origin.kind != Kind::Unbooked);
+        later.retain(|_, row| !is_known(row) && row.origin.kind != Kind::Unbooked);
         Ok(later)
     }
 

@@ -426,6 +426,8 @@ pub struct ShardStatus {
     pub voters: Vec<NodeId>,
     /// The time of the last cut that it knows the archive to have, if that can be restored.
     pub restorable_to: Option<Timestamp>,
+    /// Whether that cut shows that the cluster has forgotten commits that the archive has.
+    pub needs_restore: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,6 +37,8 @@ pub struct Archived {
     pub through: LogId,
     /// The time of the cut that ends there, unless it has no base to be restored from.
     pub restorable_to: Option<Timestamp>,
+    /// Whether the cluster has forgotten commits that the archive has, so that only a restore releases effects.
+    pub needs_restore: bool,
 }
 
 /// One shard's part of a cut, with just enough of its rows to tell whether the parts fit together.

@@ -124,7 +124,11 @@ impl Cluster {
             self.archive().effects.extend(effects);
             let view = self.newest_view();
             for (shard, through) in heads {
-                let stored = ArchiveAsk::Stored(Archived { through, restorable_to: Some(time) });
+                let stored = ArchiveAsk::Stored(Archived {
+                    through,
+                    restorable_to: Some(time),
+                    needs_restore: false,
+                });
                 for keeper in view.replicas(shard) {
                     let ask = Box::new(AdminAsk::Archive(shard, stored));
                     let question = Question::Admin(Destination::Keeper(keeper), ask);

@@ -17,19 +17,30 @@ pub struct ArchiveReport {
     /// The time of the last cut that can be restored, if a keeper has heard of one since it started.
     pub restorable_to: Option<String>,
     pub behind_s: Option<u64>,
+    #[serde(skip)]
+    needs_restore: bool,
 }
 
 impl ArchiveReport {
     /// `None` if the cluster has no archive.
     pub fn new<'a>(view: &View, lanes: impl Iterator<Item = &'a LaneStatus>) -> Option<Self> {
-        let latest = lanes.flat_map(|lane| &lane.shards).filter_map(|it| it.restorable_to).max();
+        let shards: Vec<_> = lanes.flat_map(|lane| &lane.shards).collect();
+        let latest = shards.iter().filter_map(|it| it.restorable_to).max();
         view.retention.archive.then(|| Self {
             restorable_to: latest.map(rfc3339),
             behind_s: latest.map(|at| (wall_clock() - at).as_secs()),
+            needs_restore: shards.iter().any(|it| it.needs_restore),
         })
     }
 
     pub fn warning(&self) -> Option<String> {
+        if self.needs_restore {
+            return Some(
+                "the keepers' disks have forgotten commits that the archive has, so no effect is sent \
+                 until you restore it with `twinrun restore --replaces`"
+                    .into(),
+            );
+        }
         let state = match self.behind_s {
             Some(seconds) if seconds < LATE_AFTER.as_secs() => return None,
             Some(seconds) => format!("is {seconds} s behind"),

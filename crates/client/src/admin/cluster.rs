@@ -447,6 +447,7 @@ mod tests {
             let (role, term, agreed, open) = (ReplicaRole::Follower, 1, 1, 0);
             twinrun_proto::admin::ShardStatus {
                 restorable_to: None,
+                needs_restore: false,
                 shard,
                 role,
                 term,

@@ -111,6 +111,7 @@ impl Replica {
             open: self.leader.as_ref().map_or(0, |leader| leader.unanswered() as u64),
             voters: members.into_iter().flat_map(|it| it.voters()).map(|it| it.node).collect(),
             restorable_to: self.upkeep.archived.restorable_to,
+            needs_restore: self.upkeep.archived.needs_restore,
         }
     }
 

@@ -60,6 +60,7 @@ fn assert_nothing_is_repeated_or_hidden(dir: &Path, archive: &Path, site: Site) 
             .is_ok_and(|report| report["effects"] == 1)
     });
     eventually("it waits", || status(&site)["effects"]["bank"]["waiting"]["archive"] == 1);
+    eventually("the status says why", || site.run("status").contains("forgotten commits"));
     assert_eq!(site.payouts(), paid);
     drop(site);
 
@@ -111,4 +112,28 @@ fn a_forced_recovery_repeats_no_archived_payout_and_hides_none() {
     lose_two_disks(&mut site, &dir.path().join("old"));
     accept_the_loss(&mut site);
     assert_nothing_is_repeated_or_hidden(dir.path(), &archive, site);
+}
+
+#[test]
+fn a_forgotten_payout_is_listed_although_its_key_has_since_had_another_request() {
+    let (dir, archive, site) = start("24h");
+    let (disks, snapshot) = (dir.path().join("old"), dir.path().join("snapshot"));
+    site.fund("a", 100);
+    await_archive(&site);
+    drop(site);
+    overwrite_disks(&disks, &snapshot);
+    pay(&Site::start(&disks, archived(&archive, "24h")), "sweep", 10);
+    overwrite_disks(&snapshot, &disks);
+
+    let site = Site::start(&disks, archived(&archive, "24h"));
+    site.invoke("account/a payout", "sweep", payout(30));
+    let (copy, mut report) = (dir.path().join("copy"), json!(null));
+    eventually("a cut holds the second request", || {
+        _ = fs::remove_dir_all(&copy);
+        let flags = ["--copy", "--until", "2200-01-01T00:00:00Z"];
+        report = restore(&archive, &copy, &flags).unwrap_or_default();
+        report["effects"] == 1
+    });
+    let later = report["later_effects"].as_array().unwrap().iter();
+    assert_eq!(Vec::from_iter(later.map(|it| &it["idempotency_key"])), ["sweep"]);
 }

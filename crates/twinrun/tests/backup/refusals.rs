@@ -121,6 +121,8 @@ fn a_restore_says_what_it_is() {
         let error = twinrun(&words).unwrap_err();
         assert!(error.contains(cause) && !twinrun_files::exists(&target).unwrap(), "{error}");
     }
+    // It has two invocations that are suspended on inline effects.
+    twinrun(&[&"restore", &backup, &"--dir", &target, &"--copy"]).unwrap();
 }
 
 #[test]
