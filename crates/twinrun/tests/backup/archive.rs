@@ -141,6 +141,20 @@ fn a_restore_to_an_earlier_time_lists_what_came_later_and_never_sends_it_again()
         stopped == 3
     });
 
+    // Repeats that come only once the service runs are not sent either.
+    restore(&archive, &dir.path().join("late"), &["--replaces", "--until", &time]).unwrap();
+    let late = Site::start(&dir.path().join("late"), |_| {});
+    for key in &keys[0] {
+        late.run(&format!("effects settle {key} --performed true --close --by test"));
+    }
+    resume_bank(&late).unwrap();
+    assert_eq!(pay_all(&late), json!({"balance": 98, "outcome": "unknown"}));
+    eventually("the repeats are unknown", || {
+        assert_eq!(late.payouts(), 0);
+        late.export().all("effect").iter().filter(|it| it["state"] == "unknown").count() == 3
+    });
+    drop(late);
+
     let new = Site::start(&dir.path().join("new"), archived(&archive, "24h"));
     assert_eq!(pay_all(&new), json!({"balance": 98, "outcome": "unknown"}));
     eventually("the repeats have booked them", || resume_bank(&new).is_ok());
