@@ -823,13 +823,14 @@ components:
           type: array
           items:
             type: object
-            required: [entity, version, at, handler, origin, idempotency_key, events]
+            required: [entity, version, at, handler, origin, idempotency_key, token, events]
             properties:
               entity: {type: string}
               version: {type: integer}
               at: {type: string, format: date-time}
               handler: {type: string}
               origin: {type: [string, 'null'], description: The entity on which a client began the invocation that led to it}
+              token: {type: [string, 'null'], description: 'The token that the client showed, as its name and the first digits of its SHA-256, such as `checkout:3fa9c1`'}
               idempotency_key: {type: [string, 'null'], description: Of that invocation}
               events: {type: array, items: {}}
     Queried:

@@ -52,6 +52,8 @@ export interface Commit<Event = unknown> {
   idempotencyKey: string | null;
   /** The entity on which that invocation began. A key is unique only for one entity. */
   origin: string | null;
+  /** The token that its client showed: a name, a colon, and the first digits of a SHA-256. */
+  token: string | null;
   events: Event[];
 }
 

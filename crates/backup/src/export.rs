@@ -8,6 +8,7 @@ use serde_json::value::RawValue;
 use twinrun_client::admin::{FeedCursor, rfc3339};
 use twinrun_keeper::image::{Content, Timer, Unacknowledged};
 use twinrun_proto::admin::{EffectInfo, EffectState};
+use twinrun_proto::commits::Cause;
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::request::{Bounce, Purpose, Record};
 use twinrun_proto::stream::{PendingSend, SendId};
@@ -43,6 +44,7 @@ enum Line {
         effect: Option<String>,
         declined: bool,
         parked: Option<String>,
+        token: Option<Name>,
     },
     Timer {
         due: String,
@@ -50,6 +52,7 @@ enum Line {
         to: Entity,
         handler: Name,
         input: Json,
+        token: Option<Name>,
     },
     Effect {
         key: String,
@@ -60,6 +63,7 @@ enum Line {
         inline: bool,
         issued: String,
         memo: Json,
+        token: Option<Name>,
     },
     /// Tells a whole export from one that was cut short.
     End,
@@ -129,12 +133,16 @@ impl Backup {
                 return Ok(line.into_iter().collect());
             }
             Content::Timer(Timer {
-                key, from, send: Outgoing { to, handler, body, .. }, ..
+                key,
+                from,
+                send: Outgoing { to, handler, body, .. },
+                cause,
+                ..
             }) => {
                 let due = rfc3339(Timestamp(key.due));
-                Line::Timer { due, from, to, handler, input: Json(body) }
+                Line::Timer { due, from, to, handler, input: Json(body), token: token_in(&cause) }
             }
-            Content::Effect(row) => effect_line(row.describe()),
+            Content::Effect(row) => effect_line(token_in(&row.cause), row.describe()),
             _ => return Ok(Vec::new()),
         }])
     }
@@ -146,7 +154,7 @@ fn send_line(
     declined: bool,
     parked: Option<String>,
 ) -> anyhow::Result<Option<Line>> {
-    let PendingSend { from, to, handler, body, purpose, .. } = send;
+    let PendingSend { from, to, handler, body, purpose, cause, .. } = send;
     let (kind, input, effect) = match purpose {
         Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) | Purpose::Posting => {
             ("send", Some(body), None)
@@ -158,11 +166,25 @@ fn send_line(
         Purpose::Hosted | Purpose::Loan => return Ok(None),
     };
     let input = input.map(Json);
-    Ok(Some(Line::Send { kind, from, to, handler, input, effect, declined, parked }))
+    Ok(Some(Line::Send {
+        kind,
+        from,
+        to,
+        handler,
+        input,
+        effect,
+        declined,
+        parked,
+        token: token_in(&cause),
+    }))
 }
 
-fn effect_line(effect: EffectInfo) -> Line {
+fn token_in(cause: &Option<Name>) -> Option<Name> {
+    cause.as_deref().and_then(Cause::token_in).map(Name::from)
+}
+
+fn effect_line(token: Option<Name>, effect: EffectInfo) -> Line {
     let EffectInfo { key, entity, idempotency_key, service, state, inline, .. } = effect;
     let (key, issued, memo) = (key.to_string(), rfc3339(effect.issued), Json(effect.memo));
-    Line::Effect { key, entity, idempotency_key, service, state, inline, issued, memo }
+    Line::Effect { key, entity, idempotency_key, service, state, inline, issued, memo, token }
 }

@@ -51,8 +51,9 @@ fn resolve(question: Question, stored: &Answer) -> Result<Question, Error> {
         (Question::Invoke(request), Answer::Unused) => {
             let key = portable_key(request.idempotency_key().unwrap_or_default())?;
             let Request { subject, handler, body, trace } = request.decode();
-            let request = EncodedRequest::of_call(subject.entity, key, &handler, &body);
-            Question::Invoke(request.traced(trace.as_deref()))
+            let mut portable = EncodedRequest::of_call(subject.entity, key, &handler, &body);
+            portable.set_token(request.token().copied());
+            Question::Invoke(portable.traced(trace.as_deref()))
         }
         (Question::Recall { entity, key }, Answer::Unused) => {
             Question::Recall { entity, key: portable_key(&key)?.into() }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use hyper::StatusCode;
 use serde_json::json;
 use twinrun_client::Client;
-use twinrun_net::{Scope, TokenDigest};
-use twinrun_proto::NodeId;
+use twinrun_net::{Rights, TokenDigest};
+use twinrun_proto::{NodeId, TokenId};
 
+use crate::access::Held;
 use crate::metrics::{self, Vitals};
 use crate::request::Request;
 use crate::response::{self, Response};
@@ -21,12 +22,12 @@ pub struct Host {
     /// What an operator should know about its disk, which does not keep it from serving.
     pub disk_caveat: Option<&'static str>,
     /// Its running time must reveal nothing about the valid tokens.
-    pub scope_of: Box<ScopeOf>,
+    pub rights_of: Box<RightsOf>,
     pub is_ready: Box<dyn Fn() -> bool + Send + Sync>,
     pub vitals: Box<dyn Fn() -> Vitals + Send + Sync>,
 }
 
-type ScopeOf = dyn Fn(TokenDigest) -> Option<Scope> + Send + Sync;
+type RightsOf = dyn Fn(TokenDigest) -> Option<Arc<Rights>> + Send + Sync;
 
 /// One thread's way to the cluster. Give each accepted connection to [`serve_until`](crate::serve_until).
 #[derive(Clone)]
@@ -41,38 +42,40 @@ impl Api {
         Self { client, host: host.into() }
     }
 
-    pub(crate) fn scope_of(&self, token: TokenDigest) -> Result<Scope, Problem> {
-        (self.host.scope_of)(token).ok_or_else(Problem::invalid_token)
+    pub(crate) fn rights_of(&self, token: TokenDigest) -> Held {
+        (self.host.rights_of)(token).ok_or_else(Problem::invalid_token)
     }
 
     pub(crate) async fn answer(
         &self,
-        route: Route,
+        (route, token): (&Route, Option<TokenId>),
         request: Request<'_>,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Response, Problem> {
         let client = &self.client;
         match route {
             Route::Invoke(entity, handler) => {
-                entities::invoke(client, entity, &handler, request).await
+                entities::invoke(client, (entity.clone(), handler), token, request).await
             }
-            Route::Query(entity, name) => entities::query(client, entity, &name, request).await,
-            Route::Read(entity) => entities::read(client, &entity, request).await,
-            Route::Cancel(entity, key) => entities::cancel(client, &entity, &key, request).await,
-            Route::Recall(entity, key) => entities::recall(client, &entity, &key, request).await,
+            Route::Query(entity, name) => {
+                entities::query(client, entity.clone(), name, request).await
+            }
+            Route::Read(entity) => entities::read(client, entity, request).await,
+            Route::Cancel(entity, key) => entities::cancel(client, entity, key, request).await,
+            Route::Recall(entity, key) => entities::recall(client, entity, key, request).await,
             Route::Batch => unreachable!("its answer is a stream, which `respond` starts"),
             Route::Health => self.health(),
             Route::Dashboard(file) => Ok(file.serve()),
             // Boxed, so that the rare requests do not enlarge the future of every request.
-            Route::History(entity) => Box::pin(commits::history(client, &entity, request)).await,
+            Route::History(entity) => Box::pin(commits::history(client, entity, request)).await,
             Route::Changes { is_posted } => {
-                Box::pin(commits::changes(client, is_posted, request, hung_up)).await
+                Box::pin(commits::changes(client, *is_posted, request, hung_up)).await
             }
             Route::ReadAll => Box::pin(reads::read_all(client, request)).await,
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
             Route::OpenApi => Box::pin(openapi::serve(client)).await,
             Route::Operator(command) => {
-                Box::pin(operator::run(client, &self.host, command, request)).await
+                Box::pin(operator::run(client, &self.host, command.clone(), request)).await
             }
         }
     }

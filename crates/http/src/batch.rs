@@ -9,15 +9,16 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::{unconstrained, yield_now};
+use twinrun_net::TokenDigest;
 use twinrun_net::budget::Lease;
-use twinrun_net::{Scope, TokenDigest};
 
-use crate::access::Need;
+use crate::access::{self, Need};
 use crate::api::Api;
 use crate::budget::{NoRoom, Room};
 use crate::line::{self, Line, Shared};
 use crate::request::{HEAD_BYTES, Request};
 use crate::response::{self, Message, Piece, Response};
+use crate::route::Route;
 use crate::{Code, Problem, metrics, relay};
 
 const CALLS_MAX: usize = 10_000;
@@ -41,7 +42,7 @@ struct Ended {
     line: Line,
     answer: Result<Response, Problem>,
     /// `None` if it was refused before it could run.
-    need: Option<Need>,
+    route: Option<Route>,
 }
 
 impl Batch {
@@ -86,12 +87,11 @@ impl Batch {
     }
 
     async fn call(&self, line: Line) -> Ended {
-        let mut need = None;
+        let mut started = None;
         let answer = async {
             let request = Request::Line(&line, &self.shared);
             let route = request.route();
-            let needed = Need::of(&line.method(), &route);
-            needed.check(&self.scope())?;
+            let token = Need::of(&line.method(), route.as_ref().ok()).check(self.rights())?;
             let route = route?;
             if !route.is_batchable() {
                 return Err(Problem::bad_request("a batch carries only calls about entities"));
@@ -100,23 +100,23 @@ impl Batch {
                 return Err(Problem::new(Code::TooLarge, why));
             }
             request.check_parameters(route.parameters())?;
-            need = Some(needed);
-            self.api.answer(route, request, pending()).await
+            self.api.answer((started.insert(route), token), request, pending()).await
         }
         .await;
-        Ended { line, answer, need }
+        Ended { line, answer, route: started }
     }
 
-    fn scope(&self) -> Result<Scope, Problem> {
-        self.api.scope_of(self.token)
+    fn rights(&self) -> access::Held {
+        self.api.rights_of(self.token)
     }
 
     /// Gives how many calls there were, and their answers. Their places pass to the piece, so a
     /// caller that does not read it is disconnected once others need them.
     fn write(&self, ended: impl Iterator<Item = Ended>, held: &mut Held) -> (usize, Piece) {
         let (mut text, mut leases, mut count, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
-        for Ended { line, answer, need } in ended {
-            let allowed = need.map_or(Ok(()), |need| need.check_after_running(&self.scope()));
+        for Ended { line, answer, route } in ended {
+            let need = route.as_ref().map(|route| Need::of(&line.method(), Some(route)));
+            let allowed = need.map_or(Ok(()), |need| need.check_after_running(self.rights()));
             let mut response = allowed.and(answer).unwrap_or_else(Response::from);
             match self.room.reserve(response.body.len()) {
                 Ok(lease) => leases.extend(lease),

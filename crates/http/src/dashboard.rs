@@ -45,7 +45,7 @@ impl File {
         Self { kind: PAGE, text }
     }
 
-    pub fn serve(self) -> Response {
+    pub fn serve(&self) -> Response {
         let mut response = response::bytes(StatusCode::OK, self.kind, self.text.into());
         response.headers.push((CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY)));
         response

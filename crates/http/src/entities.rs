@@ -3,6 +3,7 @@
 use hyper::StatusCode;
 use serde_json::value::RawValue;
 use twinrun_client::{Client, Committed, Ended, Entity, Error, Patience, Queried, Question};
+use twinrun_proto::TokenId;
 
 use crate::relay::{self, Relayed};
 use crate::request::Request;
@@ -14,11 +15,14 @@ pub(crate) type Json = Box<RawValue>;
 
 pub(crate) async fn invoke(
     client: &Client,
-    entity: Entity,
-    handler: &str,
+    (entity, handler): (Entity, &str),
+    token: Option<TokenId>,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
-    let question = relay::invocation(entity, handler, &request)?;
+    let mut question = relay::invocation(entity, handler, &request)?;
+    if let Question::Invoke(sealed) = &mut question {
+        sealed.set_token(token);
+    }
     // A handler that asks to be tried again is the caller's to retry, at the caller's pace.
     let client = client.with_patience(Patience::yielding(request.wait()));
     let relayed = Relayed::ask(&client, question, &request).await?;

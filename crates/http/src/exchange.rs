@@ -31,11 +31,11 @@ pub(crate) async fn respond(
     let answered = async {
         request::check_host(&head)?;
         let token = request::bearer_token(&head);
-        let scope = || api.scope_of(token.ok_or_else(Problem::no_token)?);
+        let rights = || api.rights_of(token.ok_or_else(Problem::no_token)?);
         let route = Route::parse(&head.method, head.uri.path());
-        let need = Need::of(&head.method, &route);
-        need.check(&scope().inspect(|_| caller.note_valid_token()))?;
-        let route = route?;
+        let need = Need::of(&head.method, route.as_ref().ok());
+        need.check(rights().inspect(|_| caller.note_valid_token()))?;
+        let route = route.as_ref().map_err(Problem::clone)?;
         let (body, lease) = match route.scope() {
             Some(_) => request::read_body(&head, &mut body, route.body_limit(), caller).await?,
             // Nothing that is open to strangers takes a body.
@@ -45,9 +45,9 @@ pub(crate) async fn respond(
         let request = Request::new(&head, &body).inspect_err(|_| is_damaged = true)?;
         request.check_parameters(route.parameters())?;
         // The token may have been withdrawn while the body came.
-        need.check(&scope())?;
+        let token_id = need.check(rights())?;
         preconditions::check_before_running(&head)?;
-        if let (Route::Batch, Some(token)) = (&route, token) {
+        if let (Route::Batch, Some(token)) = (route, token) {
             let shared = Shared {
                 request_digest: binding::stated_digest(&head).into(),
                 wait: request.preferred_wait(),
@@ -56,8 +56,8 @@ pub(crate) async fn respond(
             let batch = Batch { api: api.clone(), token, room: caller.room.clone(), shared };
             return Box::pin(batch.start(request, lease)).await.map(Answer::Streamed);
         }
-        let answer = api.answer(route, request, hung_up).await;
-        need.check_after_running(&scope())?;
+        let answer = api.answer((route, token_id), request, hung_up).await;
+        need.check_after_running(rights())?;
         preconditions::apply_to_read(&head, answer?).map(Answer::Whole)
     };
     let message = match answered.await.unwrap_or_else(|problem| Answer::Whole(problem.into())) {

@@ -38,7 +38,7 @@ pub(crate) enum Route {
     Dashboard(File),
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Command {
     Placement(Entity),
     Cluster,

@@ -1,11 +1,13 @@
 //! Whom a node trusts. `reload` keeps it up to date with the node's files.
 
+use std::sync::Arc;
+
 use rustls::pki_types::CertificateDer;
 use twinrun_proto::NodeId;
 
 use crate::config::Config;
 use crate::tls::{Credentials, Https};
-use crate::{Identity, Scope, TokenDigest};
+use crate::{Identity, Rights, TokenDigest};
 
 #[derive(Clone)]
 pub(crate) struct Access {
@@ -21,7 +23,7 @@ pub(crate) struct Access {
 #[derive(Clone)]
 pub(crate) enum Evidence {
     Certificate(CertificateDer<'static>, Identity),
-    Token(TokenDigest, Scope),
+    Token(TokenDigest, Arc<Rights>),
 }
 
 impl Access {
@@ -29,10 +31,12 @@ impl Access {
         self.https.as_ref().unwrap_or(&self.credentials.https)
     }
 
-    pub fn scope_of(&self, token: TokenDigest) -> Option<Scope> {
+    pub fn rights_of(&self, token: TokenDigest) -> Option<&Arc<Rights>> {
         let grants = self.config.iter().flat_map(|config| &config.tokens);
-        let scopes = grants.filter(|grant| grant.sha256 == token).map(|grant| grant.scope);
-        scopes.reduce(|widest, scope| if scope.includes(widest) { scope } else { widest })
+        let all = grants.filter(|grant| grant.sha256 == token).map(|grant| &grant.rights);
+        all.reduce(
+            |widest, rights| if rights.scope.includes(widest.scope) { rights } else { widest },
+        )
     }
 
     /// A founder's address in the file outranks the one in the view. Otherwise keepers that had
@@ -58,7 +62,7 @@ impl Access {
             Evidence::Certificate(certificate, peer) => {
                 self.credentials.trusts(certificate) && self.admit(peer).is_ok()
             }
-            Evidence::Token(token, scope) => self.scope_of(*token) == Some(*scope),
+            Evidence::Token(token, rights) => self.rights_of(*token) == Some(rights),
         }
     }
 }

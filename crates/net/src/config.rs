@@ -12,7 +12,7 @@ use twinrun_proto::view::{Node, REPLICAS, Role, View};
 use twinrun_proto::{Name, Seal};
 
 use crate::identity::role_name;
-use crate::{Identity, Scope, Token, TokenDigest};
+use crate::{Grant, Identity, Token};
 
 pub const KEEPER_PORT: u16 = 7400;
 pub const WORKER_PORT: u16 = 7500;
@@ -56,13 +56,6 @@ pub struct Founder {
     pub zone: Option<Name>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Grant {
-    pub scope: Scope,
-    pub sha256: TokenDigest,
-}
-
 /// It does not quote the line, where someone may have pasted a secret.
 #[derive(Debug, thiserror::Error)]
 #[error("line {line}: {fix}")]
@@ -86,7 +79,7 @@ struct Written {
     _lanes: Option<u16>,
     founders: Spanned<Vec<WrittenFounder>>,
     #[serde(default)]
-    tokens: Vec<Grant>,
+    tokens: Vec<Spanned<Grant>>,
     #[serde(default)]
     certificates: Vec<Issued>,
 }
@@ -119,7 +112,7 @@ impl Config {
             shards: written.shards.map(Spanned::into_inner),
             founders: written.founders.into_inner().into_iter().map(founder).collect(),
             seeds: written.seeds.into_iter().map(Spanned::into_inner).collect(),
-            tokens: written.tokens,
+            tokens: written.tokens.into_iter().map(Spanned::into_inner).collect(),
             revoked: written.revoked,
             certificates: written.certificates,
         })
@@ -218,13 +211,6 @@ impl Issued {
     }
 }
 
-impl Grant {
-    /// An entry to append to the file.
-    pub fn render(&self) -> String {
-        format!("\n[[tokens]]\nscope = \"{}\"\nsha256 = \"{}\"\n", self.scope, self.sha256)
-    }
-}
-
 impl Written {
     fn check(&self) -> Result<(), (Range<usize>, String)> {
         fn at<T>(
@@ -239,6 +225,13 @@ impl Written {
         self.shards.iter().try_for_each(|shards| at(shards, check_shards(*shards.get_ref())))?;
         at(&self.founders, check_founders(self.founders.get_ref().len()))?;
         self.seeds.iter().try_for_each(|seed| at(seed, check_address(seed.get_ref())))?;
+
+        for limited in self.tokens.iter().filter(|it| it.get_ref().rights.handlers.is_some()) {
+            let entries =
+                self.tokens.iter().filter(|it| it.get_ref().sha256 == limited.get_ref().sha256);
+            let fix = "this token has a second entry, which would undo its limit; delete one";
+            at(limited, require(entries.count() == 1, fix.into()))?;
+        }
 
         let mut seen = BTreeSet::new();
         let mut unique = |what, value: &str| {

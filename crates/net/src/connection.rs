@@ -1,5 +1,6 @@
 //! An authenticated TLS stream, before it carries messages.
 
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -11,7 +12,7 @@ use twinrun_proto::view::Role;
 
 use crate::access::Evidence;
 use crate::{
-    Frames, Identity, Message, Node, Outbox, Purpose, Receiver, Scope, Sender, link, outbox,
+    Frames, Identity, Message, Node, Outbox, Purpose, Receiver, Rights, Sender, link, outbox,
 };
 
 /// A link whose host acknowledges nothing for this long is closed. Dialling again finds a healed
@@ -24,7 +25,7 @@ pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Peer {
     Node(Identity),
-    Client(Scope),
+    Client(Arc<Rights>),
 }
 
 impl Peer {
@@ -49,7 +50,7 @@ impl fmt::Display for Peer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Node(identity) => identity.name.fmt(f),
-            Self::Client(scope) => write!(f, "a client with the {scope} scope"),
+            Self::Client(rights) => write!(f, "a client with the token {}", rights.token),
         }
     }
 }
@@ -76,7 +77,7 @@ impl Connection {
     ) -> Self {
         let peer = match &evidence {
             Evidence::Certificate(_, identity) => Peer::Node(identity.clone()),
-            Evidence::Token(_, scope) => Peer::Client(*scope),
+            Evidence::Token(_, rights) => Peer::Client(rights.clone()),
         };
         Self {
             purpose,

@@ -129,8 +129,8 @@ fn authenticate(access: &Access, stream: &Stream, hello: &Hello) -> Result<Evide
         return access.admit(&peer).map(|()| evidence);
     }
     let token = hello.token.as_ref().ok_or("a token is needed")?.digest();
-    let scope = access.scope_of(token).ok_or(hello::UNKNOWN_TOKEN)?;
-    Ok(Evidence::Token(token, scope))
+    let rights = access.rights_of(token).ok_or(hello::UNKNOWN_TOKEN)?;
+    Ok(Evidence::Token(token, rights.clone()))
 }
 
 /// A client may stay on an older version. A node may not, once the cluster has left that version.

@@ -28,7 +28,7 @@ use crate::config::{Config, KEEPER_PORT, WORKER_PORT, split_address};
 use crate::identity::role_name;
 use crate::listen::reserve;
 use crate::reload::{Files, FilesInForce};
-use crate::{Clock, Dialer, Identity, Listener, Scope, TokenDigest, files, own_address};
+use crate::{Clock, Dialer, Identity, Listener, Rights, TokenDigest, files, own_address};
 
 const STRANGERS: usize = 8;
 
@@ -337,8 +337,8 @@ impl Node {
     }
 
     /// What a client's token allows at this moment, if anything.
-    pub fn scope_of(&self, token: TokenDigest) -> Option<Scope> {
-        self.0.access.borrow().scope_of(token)
+    pub fn rights_of(&self, token: TokenDigest) -> Option<Arc<Rights>> {
+        self.0.access.borrow().rights_of(token).cloned()
     }
 
     /// Ask again for each connection, as the certificate can be replaced.

@@ -16,12 +16,13 @@ use anyhow::{Context, anyhow, ensure};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use twinrun_files::exists;
+use twinrun_proto::Name;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::view::Role;
 
-use crate::config::{Config, Founder, Grant, Issued};
+use crate::config::{Config, Founder, Issued};
 use crate::identity::hosts_of;
-use crate::{Authority, Identity, Scope, Token, files, register};
+use crate::{Authority, Grant, Identity, Scope, Token, files, register};
 
 /// How long a node's certificate lasts, unless the operator says otherwise.
 pub const CERTIFICATE_DAYS: u32 = 730;
@@ -71,7 +72,7 @@ impl Folder {
         ensure!(!self.exists()?, "{} already holds a cluster", self.0.display());
         let scopes = [Scope::Metrics, Scope::Read, Scope::Invoke, Scope::Feed, Scope::Admin];
         let tokens = scopes.map(|it| (it, Token::generate()));
-        let grants = tokens.iter().map(|(scope, it)| Grant { scope: *scope, sha256: it.digest() });
+        let grants = tokens.iter().map(|(scope, it)| Grant::of_scope(*scope, it.digest()));
         let config = Config {
             copies,
             shards,
@@ -128,16 +129,21 @@ impl Folder {
     }
 
     /// Writes a new token, and appends its digest to the configuration.
-    pub fn add_token(&self, name: &str, scope: Scope) -> anyhow::Result<()> {
-        check_identifier("token name", name)?;
+    pub fn add_token(
+        &self,
+        name: &str,
+        scope: Scope,
+        handlers: Option<Vec<Name>>,
+    ) -> anyhow::Result<Grant> {
+        let token = Token::generate();
+        let grant =
+            Grant::new(name, scope, token.digest(), handlers).map_err(|why| anyhow!(why))?;
         let _lock = self.lock()?;
         let path = self.token_file(name);
         ensure!(!exists(&path)?, "{} exists; choose another name", path.display());
-        let token = Token::generate();
-        let entry = Grant { scope, sha256: token.digest() }.render();
-        let text = format!("{}\n# {name}{entry}", files::read(&self.config_file())?);
+        let text = files::read(&self.config_file())? + &grant.render();
         files::replace(&path, token.expose())?;
-        files::replace(&self.config_file(), text)
+        files::replace(&self.config_file(), text).map(|()| grant)
     }
 
     /// Issues new credentials to every node that has some here and is not revoked.

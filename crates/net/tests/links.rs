@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
-use twinrun_net::config::{Config, Founder, Grant};
+use twinrun_net::Grant;
+use twinrun_net::config::{Config, Founder};
 use twinrun_net::*;
 use twinrun_proto::admin::{AdminAnswer, NodeAsk};
 use twinrun_proto::client::{Call, ToClient};
@@ -47,7 +48,7 @@ impl Cluster {
             shards: Some(12),
             founders: (1..=3).map(founder).collect(),
             seeds: vec![],
-            tokens: vec![Grant { scope: Scope::Invoke, sha256: token.digest() }],
+            tokens: vec![Grant::of_scope(Scope::Invoke, token.digest())],
             revoked: vec![],
         };
         let (dir, authority) = (TempDir::new().unwrap(), Authority::found().unwrap());
@@ -362,7 +363,7 @@ async fn a_deleted_token_is_refused_whatever_else_cannot_be_reloaded() {
     for spoil in spoilers {
         let mut cluster = Cluster::new();
         let (node, _) = cluster.start(Role::Keeper, "keeper").await;
-        assert_eq!(node.scope_of(cluster.token.digest()), Some(Scope::Invoke));
+        assert_eq!(node.rights_of(cluster.token.digest()).map(|it| it.scope), Some(Scope::Invoke));
         let own = cluster.dir.path().join("keeper.pem");
         spoil(&mut cluster, own);
         cluster.config.tokens.clear();
@@ -371,7 +372,7 @@ async fn a_deleted_token_is_refused_whatever_else_cannot_be_reloaded() {
     }
     let deadline = std::time::Instant::now() + Duration::from_secs(30);
     for (case, (cluster, node)) in spoiled.iter().enumerate() {
-        while node.scope_of(cluster.token.digest()).is_some() || node.rejected_files() != 1 {
+        while node.rights_of(cluster.token.digest()).is_some() || node.rejected_files() != 1 {
             assert!(std::time::Instant::now() < deadline, "case {case}");
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
@@ -393,7 +394,7 @@ async fn a_faulty_file_withdraws_what_it_no_longer_has_and_nothing_else() {
         let (cluster, leaked, entry) = with_a_leaked_token();
         let sound = cluster.config.render();
         let (node, _) = cluster.start(Role::Keeper, "keeper").await;
-        assert_eq!(node.scope_of(leaked.digest()), Some(Scope::Admin));
+        assert_eq!(node.rights_of(leaked.digest()).map(|it| it.scope), Some(Scope::Admin));
         let faulty = format!("revoked = [\n'stolen',\n{mistake}\n{sound}{}", withdraw(&entry));
         files::replace(&cluster.dir.path().join("twinrun.toml"), faulty).unwrap();
         cases.push((cluster, node, leaked));
@@ -404,8 +405,8 @@ async fn a_faulty_file_withdraws_what_it_no_longer_has_and_nothing_else() {
             assert!(std::time::Instant::now() < deadline);
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        assert_eq!(node.scope_of(leaked.digest()), None);
-        assert_eq!(node.scope_of(cluster.token.digest()), Some(Scope::Invoke));
+        assert_eq!(node.rights_of(leaked.digest()).map(|it| it.scope), None);
+        assert_eq!(node.rights_of(cluster.token.digest()).map(|it| it.scope), Some(Scope::Invoke));
         assert_eq!(node.config().unwrap().revoked, ["stolen"]);
     }
 }
@@ -423,12 +424,12 @@ fn with_a_leaked_token() -> (Cluster, Token, String) {
 async fn a_comment_in_another_encoding_keeps_no_deleted_token_alive() {
     let mut cluster = Cluster::new();
     let (node, _) = cluster.start(Role::Keeper, "keeper").await;
-    assert!(node.scope_of(cluster.token.digest()).is_some());
+    assert!(node.rights_of(cluster.token.digest()).is_some());
     cluster.config.tokens.clear();
     let latin_1 = [b"# Deleted by Ren\xe9.\n", cluster.config.render().as_bytes()].concat();
     files::replace(&cluster.dir.path().join("twinrun.toml"), latin_1).unwrap();
     let deadline = std::time::Instant::now() + Duration::from_secs(30);
-    while node.scope_of(cluster.token.digest()).is_some() {
+    while node.rights_of(cluster.token.digest()).is_some() {
         assert!(std::time::Instant::now() < deadline);
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
@@ -440,16 +441,16 @@ async fn a_file_that_is_saved_as_utf_16_withdraws_only_the_token_that_it_lacks()
         let (cluster, leaked, _) = with_a_leaked_token();
         let sound = cluster.config.render();
         let (node, _) = cluster.start(Role::Keeper, "keeper").await;
-        assert_eq!(node.scope_of(leaked.digest()), Some(Scope::Admin));
+        assert_eq!(node.rights_of(leaked.digest()).map(|it| it.scope), Some(Scope::Admin));
         let wide: Vec<_> = format!("\u{feff}{sound}").encode_utf16().flat_map(bytes_of).collect();
         let path = cluster.dir.path().join("twinrun.toml");
         files::replace(&path, wide).unwrap();
         let deadline = std::time::Instant::now() + Duration::from_secs(30);
-        while node.scope_of(leaked.digest()).is_some() {
+        while node.rights_of(leaked.digest()).is_some() {
             assert!(std::time::Instant::now() < deadline);
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        assert_eq!(node.scope_of(cluster.token.digest()), Some(Scope::Invoke));
+        assert_eq!(node.rights_of(cluster.token.digest()).map(|it| it.scope), Some(Scope::Invoke));
         assert_eq!(files::read(&path).unwrap(), sound);
     }
 }
@@ -466,7 +467,7 @@ async fn a_file_that_is_empty_while_it_is_saved_withdraws_nothing_unless_it_stay
         }
     };
     files::replace(&cluster.dir.path().join("twinrun.toml"), "").unwrap();
-    until(&|| node.scope_of(cluster.token.digest()).is_none()).await;
+    until(&|| node.rights_of(cluster.token.digest()).is_none()).await;
     assert!(began.elapsed() >= Duration::from_secs(10), "the token was withdrawn at once");
 }
 

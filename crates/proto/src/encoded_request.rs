@@ -9,7 +9,7 @@ use crate::cursor::{Cursor, Put};
 use crate::dated::{KeyId, date_of};
 use crate::request::{Origin, Purpose, Request};
 use crate::stream::{SendId, StreamId};
-use crate::{Entity, InvocationId, Seal, codec};
+use crate::{Entity, InvocationId, Seal, TokenId, codec};
 
 /// A payment's request fits, and so takes one allocation in all.
 const INLINE_BYTES: usize = 128;
@@ -21,7 +21,7 @@ const INLINE_BYTES: usize = 128;
 #[derive(Clone, Debug)]
 pub struct EncodedRequest(Arc<Parts>);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Parts {
     entity: Entity,
     id: InvocationId,
@@ -34,6 +34,7 @@ struct Parts {
     body_bytes: u32,
     sort: Sort,
     is_intact: bool,
+    token: Option<TokenId>,
     bytes: SmallVec<[u8; INLINE_BYTES]>,
 }
 
@@ -82,7 +83,7 @@ const CLIENT: [u8; 1] = [0];
 
 impl EncodedRequest {
     pub fn new(request: &Request) -> Self {
-        Self::read(&codec::encode(request)).expect("it was just encoded")
+        Self::read(&codec::encode(request), None).expect("it was just encoded")
     }
 
     /// A client's request, newly sealed.
@@ -125,13 +126,13 @@ impl EncodedRequest {
             }
             entity_and_origin.len() + seal.len()
         });
-        Self::with_hashes(bytes, subject_bytes, entity, source, (handler, body), true)
+        Self::with_hashes(bytes, subject_bytes, entity, source, (handler, body), (true, None))
     }
 
     /// `None` unless these are exactly the bytes that the codec writes for some request. It would
     /// also read a number that is spelled at needless length, but the copies would then encode the
     /// request otherwise, and find that it fails its seal.
-    fn read(encoded: &[u8]) -> Option<Self> {
+    fn read(encoded: &[u8], token: Option<TokenId>) -> Option<Self> {
         let (start, mut rest) = (Cursor(encoded), Cursor(encoded));
         let entity = rest.text()?;
         let (source, origin_bytes) = if rest.skip(CLIENT) {
@@ -163,7 +164,14 @@ impl EncodedRequest {
                 _ => seal == Seal::of_pieces([entity_and_origin, call]),
             };
             let (bytes, entity) = (SmallVec::from_slice(encoded), Entity::decoded(entity));
-            Self::with_hashes(bytes, subject_bytes, entity, source, (handler, body), is_intact)
+            Self::with_hashes(
+                bytes,
+                subject_bytes,
+                entity,
+                source,
+                (handler, body),
+                (is_intact, token),
+            )
         })
     }
 
@@ -174,7 +182,7 @@ impl EncodedRequest {
         entity: Entity,
         Source { id, send, sort }: Source,
         (handler, body): (&str, &[u8]),
-        is_intact: bool,
+        (is_intact, token): (bool, Option<TokenId>),
     ) -> Self {
         let subject = &bytes[..subject_bytes];
         Self(Arc::new(Parts {
@@ -188,6 +196,7 @@ impl EncodedRequest {
             body_bytes: body.len() as u32,
             sort,
             is_intact,
+            token,
             entity,
             bytes,
         }))
@@ -196,7 +205,22 @@ impl EncodedRequest {
     /// The same with another `traceparent`, which no seal covers.
     #[must_use]
     pub fn traced(&self, trace: Option<&str>) -> Self {
-        Self::new(&Request { trace: trace.map(Into::into), ..self.decode() })
+        let mut traced = Self::new(&Request { trace: trace.map(Into::into), ..self.decode() });
+        traced.set_token(self.token().copied());
+        traced
+    }
+
+    /// The token that its caller showed. It is no part of the request, so any token can repeat a
+    /// request, and workers are not sent it.
+    #[inline]
+    pub fn token(&self) -> Option<&TokenId> {
+        self.0.token.as_ref()
+    }
+
+    /// A keeper believes this only from another keeper. On a client's link it sets the link's own token.
+    #[inline]
+    pub fn set_token(&mut self, token: Option<TokenId>) {
+        Arc::make_mut(&mut self.0).token = token;
     }
 
     /// Names a handler together with its entity's type, whatever the build.
@@ -322,16 +346,23 @@ impl PartialEq for EncodedRequest {
 
 impl Eq for EncodedRequest {}
 
-/// On a link it has its length in front, so that it can be taken in one piece.
+/// On a link it has its length in front, so that it can be taken in one piece. Its token follows.
 impl Serialize for EncodedRequest {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(self.bytes())
+        struct Whole<'a>(&'a [u8]);
+        impl Serialize for Whole<'_> {
+            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                to.serialize_bytes(self.0)
+            }
+        }
+        (Whole(self.bytes()), self.token()).serialize(to)
     }
 }
 
 impl<'a> Deserialize<'a> for EncodedRequest {
     fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
-        let read = Self::read(Deserialize::deserialize(from)?);
+        let (encoded, token) = Deserialize::deserialize(from)?;
+        let read = Self::read(encoded, token);
         read.ok_or_else(|| serde::de::Error::custom("a request is malformed"))
     }
 }
@@ -406,7 +437,7 @@ mod tests {
             let (removed, lengthened) = (vec![], vec![bytes[at] | 0x80, 0]);
             for replacement in flipped.chain([removed, lengthened, vec![bytes[at], 0]]) {
                 let damaged = [&bytes[..at], &replacement, &bytes[at + 1..]].concat();
-                let Some(read) = EncodedRequest::read(&damaged) else { continue };
+                let Some(read) = EncodedRequest::read(&damaged, None) else { continue };
                 assert_eq!(codec::encode(&read.decode()), damaged);
                 assert_eq!(read.is_intact(), read.decode().is_intact());
             }

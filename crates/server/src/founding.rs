@@ -334,9 +334,9 @@ pub async fn answer(
     node: &Node,
     reply: impl AsyncFnOnce(StandingAsk) -> Result<Affiliation, NotFounded>,
 ) {
-    let is_admin = link.peer == Peer::Client(Scope::Admin);
+    let is_admin = matches!(&link.peer, Peer::Client(it) if it.scope == Scope::Admin);
     let may_found = is_admin || link.peer.role() == Some(Role::Keeper);
-    let may_read = !matches!(link.peer, Peer::Client(scope) if !scope.includes(Scope::Read));
+    let may_read = !matches!(&link.peer, Peer::Client(it) if !it.scope.includes(Scope::Read));
     let (sender, mut receiver) = link.split();
     let standing = match timeout(ASK_TIME, receiver.recv()).await {
         Ok(Ok(StandingAsk::Found)) if !may_found => Err(NotFounded::Forbidden),

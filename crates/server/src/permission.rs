@@ -1,6 +1,6 @@
 //! Who may ask what. Every call passes here before a lane sees it.
 
-use twinrun_net::{Peer, Scope};
+use twinrun_net::{Peer, Resource, Rights, Scope};
 use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk, ShardAsk};
 use twinrun_proto::client::Ask;
 use twinrun_proto::commits::{ColdAsk, PastAsk};
@@ -33,12 +33,39 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
                 || "a worker may only join, and report on its own claims".into(),
             )
         }
-        Peer::Client(has) => {
-            let needs = scope_needed(ask);
-            require(has.includes(needs), || {
-                format!("this needs the {needs} scope, and the token has {has}")
-            })
-        }
+        Peer::Client(rights) => rights.check(scope_needed(ask), resource(rights, ask)),
+    }
+}
+
+/// Puts the link's token on a call, in place of whatever the caller says. Only a keeper is believed, as
+/// its HTTP server asks for callers whose tokens it has checked.
+#[inline]
+pub(crate) fn attribute(caller: &Peer, ask: &mut Ask) {
+    let token = match caller {
+        Peer::Node(node) if node.role == Role::Keeper => return,
+        Peer::Node(_) => None,
+        Peer::Client(rights) => Some(rights.token),
+    };
+    if let Ask::Invoke(request) = ask {
+        request.set_token(token);
+    }
+}
+
+fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {
+    match ask {
+        // This spares most payments the search for their handler's name.
+        _ if rights.handlers.is_none() => Resource::Other,
+        Ask::Invoke(request) => Resource::Handler(request.entity(), request.handler()),
+        Ask::Recall { entity, .. } => Resource::Key(entity),
+        Ask::Cancel(cancellation) => Resource::Key(&cancellation.entity),
+        Ask::Subscribe | Ask::Introduce(_) | Ask::Doubt(_) => Resource::Discovery,
+        Ask::Admin(admin, ..) => match **admin {
+            AdminAsk::Directory(Change::Nothing) | AdminAsk::Node(_, NodeAsk::Catalog) => {
+                Resource::Discovery
+            }
+            _ => Resource::Other,
+        },
+        _ => Resource::Other,
     }
 }
 
@@ -98,12 +125,25 @@ fn require(allowed: bool, why_not: impl FnOnce() -> String) -> Result<(), String
 
 #[cfg(test)]
 mod tests {
-    use twinrun_net::Identity;
+    use twinrun_net::{Grant, Identity, TokenDigest};
     use twinrun_proto::encoded_request::EncodedRequest;
     use twinrun_proto::view::{Node, Shape};
     use twinrun_proto::{BuildId, Entity, Incarnation, NodeId, Seal, ShardId};
 
     use super::*;
+
+    fn client(scope: Scope) -> Peer {
+        Peer::Client(Grant::of_scope(scope, TokenDigest::of("abc")).rights)
+    }
+
+    #[test]
+    fn a_client_cannot_name_another_token_than_its_own() {
+        let mut request = EncodedRequest::of_call("a/b".parse().unwrap(), "k", "pay", b"1");
+        request.set_token(twinrun_proto::TokenId::decoded("admin:000000"));
+        let mut ask = Ask::Invoke(request);
+        attribute(&client(Scope::Invoke), &mut ask);
+        assert!(matches!(ask, Ask::Invoke(it) if it.token().unwrap().as_str() == "invoke:ba7816"));
+    }
 
     #[test]
     fn each_caller_gets_exactly_its_rights() {
@@ -112,11 +152,11 @@ mod tests {
             Peer::Node(Identity { cluster, role, name: name.into(), serial, expires: 0 })
         };
         let callers = [
-            ('m', Peer::Client(Scope::Metrics)),
-            ('f', Peer::Client(Scope::Feed)),
-            ('r', Peer::Client(Scope::Read)),
-            ('i', Peer::Client(Scope::Invoke)),
-            ('a', Peer::Client(Scope::Admin)),
+            ('m', client(Scope::Metrics)),
+            ('f', client(Scope::Feed)),
+            ('r', client(Scope::Read)),
+            ('i', client(Scope::Invoke)),
+            ('a', client(Scope::Admin)),
             ('w', node(Role::Worker, "w")),
             ('k', node(Role::Keeper, "k")),
         ];
@@ -180,7 +220,7 @@ mod tests {
 
     #[test]
     fn an_invoke_token_cannot_depose_a_leader() {
-        let allowed = check(&Peer::Client(Scope::Invoke), &Ask::Distrust(ShardId(0)));
+        let allowed = check(&client(Scope::Invoke), &Ask::Distrust(ShardId(0)));
         assert!(allowed.is_err(), "a complaint with no evidence is heard");
     }
 }

@@ -3,7 +3,7 @@
 use twinrun_proto::commits::Cause;
 use twinrun_proto::outcome::{dated_input_seal, input_seal};
 use twinrun_proto::version::Version;
-use twinrun_proto::{Entity, Seal};
+use twinrun_proto::{Entity, Seal, TokenId};
 
 use crate::in_place::SubjectRef;
 use crate::rows::{Hold, Suspended};
@@ -20,24 +20,39 @@ pub struct Admitted<'e> {
     pub is_call_to_host: bool,
     pub retried: bool,
     pub send: Option<Received<'e>>,
+    /// Its client's. A send has its own in its cause.
+    pub token: Option<&'e str>,
 }
 
 impl<'e> Admitted<'e> {
     /// For an invocation whose entity is neither held nor lent, or whose end does not depend on that.
     #[inline]
     pub fn new(subject: &'e SubjectRef<'e>, retried: bool, send: Option<Received<'e>>) -> Self {
-        Self { subject, hold: None, is_lent: false, is_call_to_host: false, retried, send }
+        Self {
+            subject,
+            hold: None,
+            is_lent: false,
+            is_call_to_host: false,
+            retried,
+            send,
+            token: None,
+        }
     }
 
     pub fn entity(&self) -> Entity {
         self.subject.entity.to_entity()
     }
 
+    /// Its client's token, for a row that outlasts this entry.
+    pub fn token_id(&self) -> Option<TokenId> {
+        self.token.and_then(TokenId::decoded)
+    }
+
     /// The client's invocation that led to this one, or that this one is.
     #[inline]
     pub fn cause(&self, version: Version) -> Option<Cause<'e>> {
         match self.subject.idempotency_key() {
-            Some(key) => Some(Cause::new(key, self.subject.entity.name, version)),
+            Some(key) => Some(Cause::new(self.token, key, self.subject.entity.name, version)),
             None => self.send.as_ref()?.send.cause(version),
         }
     }

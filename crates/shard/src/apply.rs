@@ -204,6 +204,7 @@ impl<'e> Parts<'_, 'e> {
             Item::History(HistoryStep::Relocate(sealed)) => {
                 answer(cx, |cx| history::relocate(cx, *sealed))?
             }
+            Item::Caller(token) => cx.caller = token.map(|it| &*arena.alloc_str(it.as_str())),
             Item::Barrier => answer(cx, |_| Ok::<_, Halt>(AdminAnswer::Done))?,
             Item::Policies(sealed) => answer(cx, |cx| policies::log(cx, *sealed))?,
             Item::Publish(view, seal) => self.view.publish(cx, *view, seal)?,

@@ -32,12 +32,14 @@ pub struct Context<'e> {
     pub entry: EntryInfo,
     pub tables: &'e mut Tables,
     pub output: Output,
+    /// The token of the entry's last [`Item::Caller`](crate::entry::Item::Caller).
+    pub caller: Option<&'e str>,
     layout: Arc<Layout>,
 }
 
 impl<'e> Context<'e> {
     pub fn new(entry: EntryInfo, tables: &'e mut Tables, output: Output) -> Result<Self, Damaged> {
-        Ok(Self { entry, layout: tables.layout()?, tables, output })
+        Ok(Self { entry, layout: tables.layout()?, tables, output, caller: None })
     }
 
     pub fn layout(&self) -> &Layout {

@@ -93,7 +93,10 @@ impl<'e> Turns<'_, 'e> {
         let mut admitted = Admitted::new(subject, retried, None);
         match subject.send_id() {
             Some(id) => admitted.send = Some(self.inbox.find_send(cx, id, subject)?),
-            None => ensure(!cx.tables.is_concluded(entity, &subject.id)?, "the ID is used")?,
+            None => {
+                ensure(!cx.tables.is_concluded(entity, &subject.id)?, "the ID is used")?;
+                admitted.token = cx.caller;
+            }
         }
         if cx.tables.may_have_locks()? {
             let is_delegated =
@@ -198,8 +201,6 @@ impl<'e> Turns<'_, 'e> {
             if send.delay.is_some() {
                 continue;
             }
-            let relayed = cause.filter(|_| !is_direct).map(|it| it.text(from));
-            let cause = relayed.as_deref().or(cause.map(|it| it.idempotency_key));
             let write = |out: &mut _| send.put_pending(from, cause, is_direct, out);
             let id = self.outbox.post_encoded(self.cx, send.to, write)?;
             undelayed.push((id.stream.to, id.position));

@@ -68,10 +68,14 @@ enum Later {
     },
     /// Make a token, and add its digest to the configuration
     Token {
+        /// What commits and the audit log call it
         name: String,
         /// What it allows
         #[arg(long)]
         scope: Scope,
+        /// Allow nothing but this handler or query, and those named with it. Repeatable
+        #[arg(long = "handler", value_name = "TYPE/HANDLER")]
+        handlers: Option<Vec<twinrun_proto::Name>>,
         #[command(flatten)]
         place: NodeSite,
     },
@@ -113,10 +117,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(Later::Worker { names, issuing }) => {
             names.iter().try_for_each(|name| issuing.issue(Role::Worker, name, &[]))
         }
-        Some(Later::Token { name, scope, place }) => {
+        Some(Later::Token { name, scope, handlers, place }) => {
             let folder = place.folder();
-            folder.add_token(&name, scope)?;
+            let id = folder.add_token(&name, scope, handlers)?.rights.token;
             println!("wrote {}", folder.token_file(&name).display());
+            println!("Commits and the audit log will name it {id}.");
             println!("Copy {} to every keeper.", folder.config_file().display());
             Ok(())
         }

@@ -273,6 +273,7 @@ def _commits(page: Answer) -> list[Commit]:
             it["idempotency_key"],
             it["events"],
             it["origin"],
+            it.get("token"),
         )
         for it in page["commits"]
     ]

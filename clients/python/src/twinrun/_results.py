@@ -59,6 +59,8 @@ class Commit:
     events: list[Any]
     origin: str | None
     """The entity on which that invocation began. A key is unique only for one entity."""
+    token: str | None = None
+    """The token that its client showed: a name, a colon, and the first digits of a SHA-256."""
 
 
 @dataclass(frozen=True)

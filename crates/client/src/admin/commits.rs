@@ -25,6 +25,8 @@ pub struct CommitReport {
     pub origin: Option<Name>,
     /// Of that invocation.
     pub idempotency_key: Option<Name>,
+    /// The token that the client showed: its name, a colon, and the first digits of its SHA-256.
+    pub token: Option<Name>,
     /// A JSON array, kept as text so that no number is rounded.
     pub events: Box<RawValue>,
 }
@@ -114,7 +116,17 @@ fn report(
     let cause = cause.as_deref().map(|text| Cause::parse(text, &entity));
     let origin = cause.and_then(|it| it.origin).map(Name::from);
     let idempotency_key = cause.map(|it| it.idempotency_key.into());
-    Ok(CommitReport { entity, version, at: rfc3339(at), handler, origin, idempotency_key, events })
+    let token = cause.and_then(|it| it.token).map(Name::from);
+    Ok(CommitReport {
+        entity,
+        version,
+        at: rfc3339(at),
+        handler,
+        origin,
+        idempotency_key,
+        token,
+        events,
+    })
 }
 
 pub(super) fn lost_commits() -> Error {

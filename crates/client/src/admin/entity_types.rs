@@ -39,8 +39,13 @@ impl Admin {
     /// Succeeds only if the entity's type is known to exist.
     pub(crate) async fn prove_type(&self, entity: &Entity, wait: Duration) -> Result<(), Error> {
         let verdict = self.ask_about_type(entity, ASKING_TIME.min(wait)).await;
-        if verdict == Some(Ok(())) || self.client.get_raw(entity).await?.is_some() {
+        if verdict == Some(Ok(())) {
             return Ok(());
+        }
+        match self.client.get_raw(entity).await {
+            // A token that is limited to some handlers reads no state.
+            Ok(None) | Err(Error::Forbidden(_)) => {}
+            read => return read.map(drop),
         }
         // A client hears of a new view only when a shard moves, so its own may lack the newest build, or
         // any. Only the directory's view is recent enough for a refusal.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use twinrun_proto::client::Reply;
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, SendId, StreamId};
 use twinrun_proto::{InvocationId, Moment, Seal, ShardId, limits};
@@ -185,9 +186,10 @@ impl Proposal {
         }
     }
 
-    /// Turns of one attempt share their attestors. `send` is the turn's invocation, if it is one.
+    /// Turns of one attempt share their attestors.
     #[inline]
-    pub fn push_turn(&mut self, by: &Arc<Attestors>, send: Option<SendId>, turn: EncodedTurn) {
+    pub fn push_turn(&mut self, by: &Arc<Attestors>, request: &EncodedRequest, turn: EncodedTurn) {
+        let send = request.send_id();
         send.into_iter().for_each(|send| self.accept_through(send));
         let is_same_crew = self.attestors.as_ref() == Some(by);
         if !is_same_crew {
@@ -195,6 +197,9 @@ impl Proposal {
         }
         let request_bytes = turn.request.map_or(0, |request| request.body.len());
         let entry = self.room_for(turn.outcome.len() + request_bytes);
+        if send.is_none() {
+            entry.set_caller(request.token());
+        }
         if !(is_same_crew && entry.takes_turns()) {
             entry.start_turns(&logged(by));
         }

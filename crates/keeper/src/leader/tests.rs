@@ -56,7 +56,7 @@ fn with_holds(mut book: Book, requests: impl Iterator<Item = Request>, is_answer
         let (effects, next_ordinal) = Default::default();
         let suspended =
             Some(Box::new(Suspended { request, build, tape, awaits, effects, next_ordinal }));
-        let hold = Hold { entity, suspended, orphans: Vec::new() };
+        let hold = Hold { entity, suspended, orphans: Vec::new(), extras: Default::default() };
         book.insert(&HoldKey(&hold.entity), &hold);
     }
     book

@@ -89,7 +89,7 @@ impl Call {
         if let Some((to, content)) = &self.decision.send {
             return Some(Caller::Send { entity: to.as_str(), content: *content });
         }
-        let Cause { idempotency_key: key, origin } = self.cause()?;
+        let Cause { idempotency_key: key, origin, .. } = self.cause()?;
         Some(Caller::Client { entity: origin?, key })
     }
 }

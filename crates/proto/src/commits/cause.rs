@@ -1,29 +1,40 @@
 //! What a commit goes back to.
 
 use crate::Name;
+use crate::cursor::Put;
 use crate::stream::PendingSend;
 use crate::version::Version;
 
 /// The client's invocation that led to a commit, through any number of sends, timers and effects.
 ///
-/// It is stored as one text: the key and, since protocol 5, a separator and the entity.
+/// It is stored as one text, in which no key can be mistaken for a mark, as none has a control character:
+///
+/// 1. if it has a token: a tab, one byte for the length of the token's ID, and that ID;
+/// 2. the key;
+/// 3. since protocol 5: a newline and the entity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cause<'a> {
     pub idempotency_key: &'a str,
     /// The entity that the client invoked.
     pub origin: Option<&'a str>,
+    /// The text of the client's [`TokenId`](crate::TokenId).
+    pub token: Option<&'a str>,
 }
 
 impl<'a> Cause<'a> {
-    /// No key has a control character.
-    const SEPARATOR: &'static str = "\n";
+    const SEPARATOR: char = '\n';
+    const TOKEN_MARK: u8 = b'\t';
 
     /// As an entry of this version records it.
-    pub fn new(idempotency_key: &'a str, origin: &'a str, version: Version) -> Self {
-        Self {
-            idempotency_key,
-            origin: Some(origin).filter(|_| version >= Version::COMMIT_ORIGINS),
-        }
+    #[inline]
+    pub fn new(
+        token: Option<&'a str>,
+        idempotency_key: &'a str,
+        origin: &'a str,
+        version: Version,
+    ) -> Self {
+        let origin = Some(origin).filter(|_| version >= Version::COMMIT_ORIGINS);
+        Self { idempotency_key, origin, token }
     }
 
     pub fn of_send(send: &'a PendingSend, version: Version) -> Option<Self> {
@@ -31,33 +42,98 @@ impl<'a> Cause<'a> {
         Some(Self::carried(text, from, send.is_direct, version))
     }
 
-    /// Reads the text in a send. A direct one carries only the key, as its sender is the origin.
+    /// Reads the text in a send. A direct one carries no origin, as that is its sender.
     #[inline]
     pub fn carried(text: &'a str, from: &'a str, is_direct: bool, version: Version) -> Self {
-        if is_direct { Self::new(text, from, version) } else { Self::parse(text, from) }
+        if !is_direct {
+            return Self::parse(text, from);
+        }
+        let (token, key) = Self::split_token(text);
+        Self::new(token, key, from, version)
+    }
+
+    /// What a send carries of it.
+    #[inline]
+    #[must_use]
+    pub fn for_send(self, is_direct: bool) -> Self {
+        Self { origin: self.origin.filter(|_| !is_direct), ..self }
     }
 
     /// Reads the text in a row of the entity `holder`.
     pub fn parse(text: &'a str, holder: &'a str) -> Self {
-        match text.split_once(Self::SEPARATOR) {
-            Some((idempotency_key, "")) => Self { idempotency_key, origin: Some(holder) },
-            Some((idempotency_key, origin)) => Self { idempotency_key, origin: Some(origin) },
-            None => Self { idempotency_key: text, origin: None },
+        let (token, text) = Self::split_token(text);
+        let (idempotency_key, origin) = match text.split_once(Self::SEPARATOR) {
+            Some((key, "")) => (key, Some(holder)),
+            Some((key, origin)) => (key, Some(origin)),
+            None => (text, None),
+        };
+        Self { idempotency_key, origin, token }
+    }
+
+    /// The token that the text of a cause names.
+    pub fn token_in(text: &'a str) -> Option<&'a str> {
+        Self::split_token(text).0
+    }
+
+    #[inline]
+    fn split_token(text: &'a str) -> (Option<&'a str>, &'a str) {
+        if let [Self::TOKEN_MARK, length, ..] = *text.as_bytes()
+            && let Some(marked) = text.get(2..)
+            && let Some((token, rest)) = marked.split_at_checked(length.into())
+        {
+            return (Some(token), rest);
         }
+        (None, text)
     }
 
     /// Its text in a row of the entity `holder`. A send's holder is its sender.
     pub fn text(self, holder: &str) -> Name {
-        self.pieces(holder).concat().into()
+        let as_name = |text: &[u8]| Name::from_utf8_lossy(text);
+        crate::codec::with_written(|out| self.put_text(holder, out), as_name)
     }
 
-    /// The pieces of its text in a row of the entity `holder`, whose own name it leaves out.
+    /// Appends the encoding of an optional [`Self::text`], with no allocation.
     #[inline]
-    pub fn pieces(self, holder: &str) -> [&'a str; 3] {
-        match self.origin {
-            Some(origin) if origin == holder => [self.idempotency_key, Self::SEPARATOR, ""],
-            Some(origin) => [self.idempotency_key, Self::SEPARATOR, origin],
-            None => [self.idempotency_key, "", ""],
+    pub fn put(cause: Option<Self>, holder: &str, out: &mut Vec<u8>) {
+        out.push(cause.is_some().into());
+        if let Some(cause) = cause {
+            let token = cause.token.map_or(0, |token| 2 + token.len());
+            let origin = cause.origin_for(holder).map_or(0, |origin| 1 + origin.len());
+            out.put_varint((token + cause.idempotency_key.len() + origin) as u64);
+            cause.put_text(holder, out);
+        }
+    }
+
+    #[inline]
+    fn put_text(self, holder: &str, out: &mut Vec<u8>) {
+        if let Some(token) = self.token {
+            out.extend_from_slice(&[Self::TOKEN_MARK, token.len() as u8]);
+            out.extend_from_slice(token.as_bytes());
+        }
+        out.extend_from_slice(self.idempotency_key.as_bytes());
+        if let Some(origin) = self.origin_for(holder) {
+            out.push(Self::SEPARATOR as u8);
+            out.extend_from_slice(origin.as_bytes());
+        }
+    }
+
+    /// The holder's own name is left out.
+    #[inline]
+    fn origin_for(self, holder: &str) -> Option<&'a str> {
+        self.origin.map(|origin| if origin == holder { "" } else { origin })
+    }
+}
+
+#[test]
+fn a_cause_is_read_as_it_was_written() {
+    // The first ID's length is the separator's byte.
+    for token in [Some("pay:3fa9c1"), Some("checkout:3fa9c1"), None] {
+        for origin in [Some("account/ann"), Some("account/bob"), None] {
+            let (cause, mut put) = (Cause { idempotency_key: "ké", origin, token }, Vec::new());
+            let text = cause.text("account/ann");
+            assert_eq!(Cause::parse(&text, "account/ann"), cause);
+            Cause::put(Some(cause), "account/ann", &mut put);
+            assert_eq!(put, crate::codec::encode(&Some(text)));
         }
     }
 }

@@ -130,7 +130,7 @@ fn make_api(keeper: &Keeper) -> Api {
         keeper: node.id(),
         allows_faults: node.allows_faults(),
         disk_caveat: node.disk_caveat().get().copied(),
-        scope_of: Box::new(move |token| tokens.scope_of(token)),
+        rights_of: Box::new(move |token| tokens.rights_of(token)),
         is_ready: Box::new(move || lanes.are_ready()),
         vitals: Box::new(move || keeper.vitals()),
     };

@@ -83,6 +83,7 @@ impl Client {
             self.replies.send(&call.answer(Reply::Forbidden { message }));
             return None;
         }
+        permission::attribute(&self.caller, &mut call.ask);
         if let Ask::Admin(admin, _) = &call.ask
             && let AdminAsk::Node(target, ask) = &**admin
         {

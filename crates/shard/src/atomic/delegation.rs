@@ -11,7 +11,7 @@ use twinrun_proto::outcome::Crew;
 use twinrun_proto::proof::End;
 use twinrun_proto::request::{Purpose, Subject};
 use twinrun_proto::stream::{PendingSend, SendId};
-use twinrun_proto::{Entity, InvocationId, codec};
+use twinrun_proto::{Entity, InvocationId, TokenId, codec};
 
 use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
@@ -24,7 +24,12 @@ const LOST_AT_HOST: &str = "a forced recovery has lost the outcome of this atomi
     the entities that it calls may have kept their parts, so look at their histories";
 
 impl<'e> Turns<'_, 'e> {
-    pub(super) fn delegate(&mut self, host: Entity, hosted: &Hosted) -> Result<(), Halt> {
+    pub(super) fn delegate(
+        &mut self,
+        host: Entity,
+        hosted: &Hosted,
+        token: Option<TokenId>,
+    ) -> Result<(), Halt> {
         let (request, subject) = (&hosted.request, &hosted.request.subject);
         let key = subject.idempotency_key().filter(|_| request.is_intact());
         let key = key.ok_or(Halt::Void("a damaged request"))?;
@@ -32,6 +37,8 @@ impl<'e> Turns<'_, 'e> {
         ensure(host != subject.entity && admitted.suspended().is_none(), "a needless delegation")?;
         let slot = self.cx.tables.open_lock(&DelegationKey(admitted.subject.id.id))?;
         let from = subject.entity.as_str();
+        let cause =
+            Cause::new(token.as_ref().map(TokenId::as_str), key, from, self.cx.entry.version);
         let send = PendingSend {
             from: subject.entity.clone(),
             to: host.clone(),
@@ -40,11 +47,12 @@ impl<'e> Turns<'_, 'e> {
             body: codec::encode(hosted),
             purpose: Purpose::Hosted,
             bounce: None,
-            cause: Some(Cause::new(key, from, self.cx.entry.version).text(from)),
+            cause: Some(cause.text(from)),
             is_direct: false,
         };
         let send = self.outbox.post(self.cx, &send)?;
-        let delegation = Delegation { request: request.clone(), host, send, is_uncancelled: false };
+        let delegation =
+            Delegation { request: request.clone(), host, send, is_uncancelled: false, token };
         self.cx.tables.replace(&slot, Some(&delegation));
         Ok(())
     }
@@ -107,8 +115,10 @@ impl<'e> Turns<'_, 'e> {
         self.cx.tables.delete(&slot);
         match (end, delegation) {
             // This shard may have lost the delegation with other commits, but its part must still commit.
-            (HostedEnd::Committed(decided, part, build, crew), _) => {
-                let admitted = self.readmit(&part.subject, diverged)?;
+            (HostedEnd::Committed(decided, part, build, crew), delegation) => {
+                let token = delegation.and_then(|it| it.token);
+                let token = token.map(|it| &*self.arena.alloc_str(it.as_str()));
+                let admitted = Admitted { token, ..self.readmit(&part.subject, diverged)? };
                 self.commit_part(logs, &admitted, (&part, &decided.decision), (build, &crew))?;
             }
             (_, None) => {}

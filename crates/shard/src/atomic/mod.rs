@@ -49,7 +49,7 @@ impl Turns<'_, '_> {
             Atomic::Remind(entity) => self.remind(entity),
             Atomic::Return { entity, host } => self.give_back(entity, host),
             Atomic::Deliver(send) => self.deliver(logs, send),
-            Atomic::Delegate { host, hosted } => self.delegate(host, &hosted),
+            Atomic::Delegate { host, hosted, token } => self.delegate(host, &hosted, token),
             Atomic::Read { host, entities, nonce } => self.read_all(&host, entities, nonce),
             Atomic::Inquire(id) => self.inquire(id),
             Atomic::Recovered => Ok(search::note_recovery(self.cx)?),

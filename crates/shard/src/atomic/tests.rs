@@ -200,7 +200,7 @@ fn a_delegated_invocation_can_be_ended_only_by_its_host() {
         let (mut rig, request) = (Rig::new(), request(&account("ann"), "pay"));
         let (id, wanted) = (request.subject.id(), Wanted { entities: Vec::new(), seed: [0; 16] });
         let hosted = Box::new(Hosted { request, wanted, since: rig.now, brings_loan: false });
-        let delegate = Item::Atomic(Atomic::Delegate { host: account("bob"), hosted });
+        let delegate = Item::Atomic(Atomic::Delegate { host: account("bob"), hosted, token: None });
         let (send, _) = post(&mut rig, delegate).remove(0);
         let at_home = deposit(&mut rig, "ann", "pay");
         assert!(is_void(&mut rig, at_home));

@@ -16,7 +16,7 @@ use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
 use crate::in_place::{OriginRef, SubjectRef};
 use crate::output::{Note, SendNote};
-use crate::rows::{Awaited, Hold, HoldKey, QueuedKey, Suspended, UncancelledKey};
+use crate::rows::{Awaited, Hold, HoldExtra, HoldKey, QueuedKey, Suspended, UncancelledKey};
 
 /// A suspended invocation whose only effect is proven not to have happened, which is no answer to give
 /// a handler. It holds its entity no longer.
@@ -53,6 +53,8 @@ impl Effects<'_, '_> {
                 (Some(Awaited { key, call, asked }), u32::from(ordinal) + 1);
             let suspended = Suspended { request, build, tape, awaits, effects, next_ordinal };
             hold.suspended = Some(Box::new(suspended));
+            hold.extras = Default::default();
+            admitted.token_id().into_iter().for_each(|it| hold.extras.set(HoldExtra::Token(it)));
         })?;
         if is_in_doubt {
             // It is never sent, so no later step would resume the invocation.
@@ -235,7 +237,12 @@ impl Effects<'_, '_> {
         change: impl FnOnce(&mut Hold) -> T,
     ) -> Result<T, Damaged> {
         let mut slot = self.cx.tables.open_lock(&HoldKey(entity))?;
-        let none = || Hold { entity: entity.clone(), suspended: None, orphans: Vec::new() };
+        let none = || Hold {
+            entity: entity.clone(),
+            suspended: None,
+            orphans: Vec::new(),
+            extras: Default::default(),
+        };
         let result = change(slot.row.get_or_insert_with(none));
         slot.row.take_if(|hold| hold.suspended.is_none() && hold.orphans.is_empty());
         self.cx.tables.save(&slot);

@@ -26,6 +26,7 @@ pub enum Atomic {
     Delegate {
         host: Entity,
         hosted: Box<Hosted>,
+        token: Option<twinrun_proto::TokenId>,
     },
     /// Reads these entities, which are all lent to this host of this shard.
     Read {

@@ -138,6 +138,8 @@ pub enum Item {
     /// The cluster that this one replaces issued this effect after the cut that was restored.
     RestoredLater(Box<crate::rows::AfterCut>),
     History(HistoryStep),
+    /// The token of the clients' invocations in the turns that follow, until the entry's next such item.
+    Caller(Option<twinrun_proto::TokenId>),
 }
 
 /// The items by which history leaves a shard.

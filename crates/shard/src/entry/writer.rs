@@ -7,7 +7,7 @@
 use twinrun_proto::cursor::Put;
 use twinrun_proto::request::Request;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Seal, Timestamp, codec};
+use twinrun_proto::{Seal, Timestamp, TokenId, codec};
 
 use super::{Attestors, Item, packing};
 
@@ -25,6 +25,8 @@ pub struct EntryWriter {
     rest: Vec<u8>,
     /// If the last item holds turns: where their count lies in `rest`, and that count.
     turns: Option<(usize, usize)>,
+    /// That of the last [`Item::Caller`].
+    caller: Option<TokenId>,
 }
 
 /// A [`Turn`](crate::entry::Turn) whose subject and outcome are encoded.
@@ -51,6 +53,15 @@ impl EntryWriter {
     pub fn push_first(&mut self, item: &Item) {
         self.items += 1;
         codec::encode_into(item, &mut self.first);
+    }
+
+    /// Says whose the next client's invocation is. That takes no bytes if it is the last one's too.
+    #[inline]
+    pub fn set_caller(&mut self, token: Option<&TokenId>) {
+        if self.caller.as_ref() != token {
+            self.caller = token.copied();
+            self.push(&Item::Caller(self.caller));
+        }
     }
 
     /// Whether the last item holds turns, so that more may be pushed.

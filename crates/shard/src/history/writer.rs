@@ -45,13 +45,7 @@ impl Writer {
             None => out.put_bytes(commit.handler.as_bytes()),
             Some(decision) => out.put_bytes(decision.appended_to(commit.handler).as_bytes()),
         }
-        out.push(cause.is_some().into());
-        if let Some([key, separator, origin]) = cause.map(|it| it.pieces(entity)) {
-            out.put_varint((key.len() + separator.len() + origin.len()) as u64);
-            out.extend_from_slice(key.as_bytes());
-            out.extend(separator.bytes());
-            out.extend_from_slice(origin.as_bytes());
-        }
+        Cause::put(cause, entity, out);
         out.put_bytes(commit.events);
         put_links(&links[..levels.min(links.len())], out);
         for level in 0..levels {

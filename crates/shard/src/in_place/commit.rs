@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use twinrun_proto::atomic::search::Decision;
 use twinrun_proto::client::Sends;
 use twinrun_proto::codec;
+use twinrun_proto::commits::Cause;
 use twinrun_proto::effect::{Effect, Findings};
 use twinrun_proto::outcome::Member;
 use twinrun_proto::outcome::Outgoing;
@@ -90,7 +91,13 @@ impl<'a> OutgoingRef<'a> {
 
     /// Appends the [`PendingSend`](twinrun_proto::stream::PendingSend) that this becomes.
     #[inline]
-    pub fn put_pending(&self, from: &str, cause: Option<&str>, is_direct: bool, out: &mut Vec<u8>) {
+    pub fn put_pending(
+        &self,
+        from: &str,
+        cause: Option<Cause>,
+        is_direct: bool,
+        out: &mut Vec<u8>,
+    ) {
         out.put_bytes(from.as_bytes());
         out.extend_from_slice(self.call);
         let (purpose, bounce) = Outgoing::purpose_of(self.bounce);
@@ -99,7 +106,7 @@ impl<'a> OutgoingRef<'a> {
             _ => codec::encode_into(&purpose, out),
         }
         out.put_optional(bounce);
-        out.put_optional(cause);
+        Cause::put(cause.map(|it| it.for_send(is_direct)), from, out);
         out.push(is_direct.into());
     }
 }

@@ -65,6 +65,7 @@ pub fn row(old: released::rows::EffectRow) -> EffectRow {
 
 pub fn hold(old: released::rows::Hold) -> Result<Hold, Damaged> {
     Ok(Hold {
+        extras: Default::default(),
         entity: old.entity,
         suspended: old.suspended.map(|old| suspended(*old).map(Box::new)).transpose()?,
         orphans: old.orphans.iter().map(unchanged).collect(),

@@ -46,6 +46,7 @@ pub struct Delegation {
     pub send: SendId,
     /// A caller was told that it is too late to cancel it, so it may no longer be forgotten.
     pub is_uncancelled: bool,
+    pub token: Option<twinrun_proto::TokenId>,
 }
 
 #[derive(Serialize)]

@@ -21,7 +21,7 @@ use twinrun_proto::slots::Slot;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Entity, InvocationId, Seal};
+use twinrun_proto::{BuildId, Entity, Extras, InvocationId, Seal, TokenId};
 
 pub use self::effects::{
     BY_HANDLER, EffectRow, EffectStage, Kind, OpenClaim, Origin, Received, Stage,
@@ -167,9 +167,20 @@ pub struct Hold {
     pub suspended: Option<Box<Suspended>>,
     /// While there are any, only repair handlers run.
     pub orphans: Vec<EffectKey>,
+    pub extras: Extras<HoldExtra>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum HoldExtra {
+    /// That of the client whose invocation is suspended.
+    Token(TokenId),
 }
 
 impl Hold {
+    pub fn token(&self) -> Option<TokenId> {
+        self.extras.get(|HoldExtra::Token(token)| Some(*token))
+    }
+
     /// Whether this invocation may take a turn.
     pub fn admits(&self, subject: &Subject) -> bool {
         match &self.suspended {

@@ -71,7 +71,8 @@ fn a_history_names_each_commit_with_its_cause_and_its_events() {
     assert_eq!(versions(&ann), [6, 5, 4, 3, 2, 1]);
     assert_eq!(ann[5]["events"], json!([{"amount": large, "balance": large}]));
     let credit = json!({"entity": "account/bob", "version": 5, "at": bob[0]["at"], "handler": "credit",
-        "origin": "account/ann", "idempotency_key": "pay-5", "events": [{"amount": 5, "balance": 15}]});
+        "origin": "account/ann", "idempotency_key": "pay-5", "token": rig.token_id(),
+        "events": [{"amount": 5, "balance": 15}]});
     assert_eq!((bob.len(), &bob[0]), (5, &credit));
     let before = format!("&before={}", ann[2]["at"].as_str().unwrap());
     assert_eq!(versions(&history("ann", &before)), [3, 2, 1]);

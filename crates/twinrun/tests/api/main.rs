@@ -25,6 +25,7 @@ mod rust_client;
 mod schemas;
 mod sends;
 mod stalling;
+mod tokens;
 mod turns;
 mod warnings;
 mod worker_faults;

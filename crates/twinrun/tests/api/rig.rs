@@ -81,13 +81,23 @@ impl Rig {
         self.cluster.manifest().token.expose().into()
     }
 
-    /// Returns once every keeper accepts it.
+    /// What commits and the audit log call [`Self::token`].
+    pub fn token_id(&self) -> String {
+        format!("admin:{:.6}", self.cluster.manifest().token.digest().to_string())
+    }
+
     pub fn new_token(&self, scope: &str) -> String {
-        let (folder, name) = (Folder::at(self.dir().join("config")), format!("test-{scope}"));
-        folder.add_token(&name, serde_json::from_value(scope.into()).unwrap()).unwrap();
-        let token = std::fs::read_to_string(folder.token_file(&name)).unwrap().trim().to_owned();
+        self.named_token(&format!("test-{scope}"), scope, None)
+    }
+
+    /// Returns once every keeper accepts it.
+    pub fn named_token(&self, name: &str, scope: &str, handlers: Option<&[&str]>) -> String {
+        let folder = Folder::at(self.dir().join("config"));
+        let handlers = handlers.map(|names| names.iter().map(|it| (*it).into()).collect());
+        folder.add_token(name, serde_json::from_value(scope.into()).unwrap(), handlers).unwrap();
+        let token = std::fs::read_to_string(folder.token_file(name)).unwrap().trim().to_owned();
         let accepted =
-            |_| self.request("GET", "/metrics").token(Some(&token)).send("").status == 200;
+            |_| self.request("GET", "/metrics").token(Some(&token)).send("").status != 401;
         eventually("the token is accepted", || self.keepers.iter().all(accepted).then_some(()));
         token
     }

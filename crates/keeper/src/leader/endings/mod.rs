@@ -335,7 +335,7 @@ impl<G: Guessed> Endings<'_, G> {
             attestations: agreed.attestations,
             request: suspended.as_deref(),
         };
-        self.proposal.push_turn(attestors, request.send_id(), turn);
+        self.proposal.push_turn(attestors, request, turn);
         if suspended.is_some() {
             self.queues.open[slot].set_aside(self.budget);
         }

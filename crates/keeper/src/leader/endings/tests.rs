@@ -99,7 +99,8 @@ fn an_invocation_that_is_put_off_waits_however_often_its_entity_is_woken() {
     let (awaits, effects, next_ordinal) = Default::default();
     let suspended =
         Some(Box::new(Suspended { request, build, tape, awaits, effects, next_ordinal }));
-    let hold = Hold { entity: entity(), suspended, orphans: Vec::new() };
+    let hold =
+        Hold { entity: entity(), suspended, orphans: Vec::new(), extras: Default::default() };
     let mut book = Book::default();
     book.insert(&HoldKey(&hold.entity), &hold);
     let mut rig = Rig::on(book);

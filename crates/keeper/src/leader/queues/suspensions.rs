@@ -40,13 +40,15 @@ impl Suspensions {
         let limit = env.config.tuning.open_invocations.div_ceil(PORTION_SHARE);
         let portion = tables.portion::<HoldKey>(&self.after, limit.max(1))?;
         for (_, hold) in portion.rows {
+            let token = hold.token();
             let Some(suspended) = hold.suspended else { continue };
             // A send must not count as a call. Its hold gives it its turn, so it never joins a queue
             // again, and who sent it no longer matters.
             let purpose = suspended.request.subject.purpose();
             let sender = purpose.map(|purpose| Sender::new("", false, purpose));
-            let invocation =
-                Invocation::new(EncodedRequest::new(&suspended.request), sender, env.now.moment);
+            let mut request = EncodedRequest::new(&suspended.request);
+            request.set_token(token);
+            let invocation = Invocation::new(request, sender, env.now.moment);
             let slot = self.open.insert(Invocation { stage: Stage::Suspended, ..invocation });
             if sender.is_none() {
                 self.calls.push(slot);

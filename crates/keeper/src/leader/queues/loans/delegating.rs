@@ -97,7 +97,8 @@ impl Queues {
                 since: priority.since,
                 brings_loan: term.is_some(),
             });
-            actions.items.push(Atomic::Delegate { host, hosted });
+            let token = invocation.request.token().copied();
+            actions.items.push(Atomic::Delegate { host, hosted, token });
             self.open[slot].rare().delegation_permit =
                 Some(budget.issue(account, None, Amount::ONE));
             self.note_delegated(now, slot);

@@ -1,0 +1,70 @@
+//! How commits and the audit log name a client's token.
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::cursor::as_text;
+
+/// The longest name of a token.
+pub const NAME_BYTES: usize = 32;
+/// How many hexadecimal digits of the token's SHA-256 follow its name.
+const DIGEST_DIGITS: usize = 6;
+const ID_BYTES: usize = NAME_BYTES + 1 + DIGEST_DIGITS;
+
+/// A token's name and the start of its SHA-256, such as `checkout:3fa9c1`. It is no secret.
+///
+/// It is stored whole, so it needs no table that could be lost or changed, and the digits tell apart
+/// tokens that have had the same name. It is held inline, because every payment carries one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct TokenId {
+    length: u8,
+    bytes: [u8; ID_BYTES],
+}
+
+impl TokenId {
+    /// `None` if the name is too long.
+    pub fn new(name: &str, sha256: &str) -> Option<Self> {
+        Self::decoded(&format!("{name}:{sha256:.DIGEST_DIGITS$}"))
+    }
+
+    /// For the text of an ID. `None` if it is too long to be one.
+    #[inline]
+    pub fn decoded(text: &str) -> Option<Self> {
+        let mut bytes = [0; ID_BYTES];
+        bytes.get_mut(..text.len())?.copy_from_slice(text.as_bytes());
+        Some(Self { length: text.len() as u8, bytes })
+    }
+
+    #[inline]
+    pub fn as_str(&self) -> &str {
+        as_text(&self.bytes[..self.length.into()]).expect("it was copied from a text")
+    }
+}
+
+impl fmt::Display for TokenId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.as_str())
+    }
+}
+
+impl fmt::Debug for TokenId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self.as_str(), f)
+    }
+}
+
+impl Serialize for TokenId {
+    #[inline]
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(self.as_str())
+    }
+}
+
+impl<'a> Deserialize<'a> for TokenId {
+    #[inline]
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        let id = Self::decoded(Deserialize::deserialize(from)?);
+        id.ok_or_else(|| serde::de::Error::custom("a token's ID is too long"))
+    }
+}

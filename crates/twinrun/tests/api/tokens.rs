@@ -1,0 +1,106 @@
+//! Tokens that are limited to handlers, and the token that each commit names.
+
+use serde_json::{Value, json};
+use twinrun_net::TokenDigest;
+
+use crate::access::withdraw;
+use crate::cli::run;
+use crate::rig::{Rig, eventually};
+
+fn id(name: &str, token: &str) -> String {
+    format!("{name}:{:.6}", TokenDigest::of(token).to_string())
+}
+
+fn tokens_in(rig: &Rig, account: &str) -> Vec<Value> {
+    let page = rig.get(&format!("/v1/entities/account/{account}/history?order=oldest")).ok();
+    page["commits"].as_array().unwrap().iter().map(|it| it["token"].clone()).collect()
+}
+
+#[test]
+fn a_limited_token_runs_its_handlers_and_nothing_else_on_any_path() {
+    let rig = Rig::start(|_| {});
+    rig.fund("ann", 100);
+    let token = rig.named_token("checkout", "invoke", Some(&["account/transfer", "account/QUERY"]));
+    let (payment, mint) = (r#"{"amount":1,"to":"bob"}"#, r#"{"amount":4000000000}"#);
+    let calls = [
+        ("POST", "/v1/entities/account/ann/transfer", payment, 200),
+        ("GET", "/v1/entities/account/ann/queries/QUERY", "", 200),
+        ("GET", "/v1/entities/account/ann/invocations/k", "", 200),
+        ("POST", "/v1/entities/account/new/invocations/late/cancel", "", 200),
+        ("POST", "/v1/entities/account/ann/deposit", mint, 403),
+        ("POST", "/v1/entities/account/ann/%64eposit", mint, 403),
+        ("POST", "/v1/entities/other/ann/transfer", payment, 403),
+        ("GET", "/v1/entities/account/ann/queries/other", "", 403),
+        ("GET", "/v1/entities/other/ann/invocations/k", "", 403),
+        ("POST", "/v1/entities/other/ann/invocations/k/cancel", "", 403),
+        ("GET", "/v1/entities/account/ann", "", 403),
+        ("GET", "/v1/entities/account/ann/history", "", 403),
+        ("POST", "/v1/reads", r#"{"entities":["account/ann"]}"#, 403),
+        ("GET", "/v1/sends", "", 403),
+    ];
+    for (method, path, body, status) in calls {
+        let alone = rig.request(method, path).token(Some(&token)).header("idempotency-key", "k");
+        assert_eq!(alone.header("prefer", "wait=60").send(body).status, status, "{path}");
+        let line = json!({"id": "1", "method": method, "path": path, "key": "k", "body": body});
+        let batch = rig.agent.post(format!("{}/v1/batch", rig.url())).header("prefer", "wait=60");
+        let answer =
+            batch.header("authorization", format!("Bearer {token}")).send(line.to_string());
+        let answer = answer.unwrap().body_mut().read_to_string().unwrap();
+        assert_eq!(answer.parse::<Value>().unwrap()["status"], status, "{path}: {answer}");
+    }
+    // The command line uses the Rust client's links.
+    for (status, line) in [
+        (0, &*format!("invoke account/ann transfer {payment} --key link")),
+        (0, "query account/ann QUERY"),
+        (0, "get account/ann --key link"),
+        (0, "cancel account/new later"),
+        (6, &format!("invoke account/ann deposit {mint}")),
+        (6, "query account/ann other"),
+        (6, "get other/ann --key link"),
+        (6, "cancel other/ann later"),
+        (6, "get account/ann"),
+        (6, "read account/ann"),
+        (6, "history account/ann"),
+    ] {
+        run(&rig, status, &format!("{line} --token-file config/tokens/checkout.token"));
+    }
+    assert_eq!(rig.balance("ann"), 98);
+    let checkout = &*id("checkout", &token);
+    assert_eq!(tokens_in(&rig, "ann"), [&rig.token_id(), checkout, checkout]);
+    assert_eq!(tokens_in(&rig, "bob"), [checkout, checkout]);
+}
+
+#[test]
+fn a_commit_names_its_token_through_a_failover_a_revocation_and_the_reuse_of_its_name() {
+    let mut rig = Rig::start(|_| {});
+    rig.fund("ann", 100);
+    let first = rig.named_token("shop", "invoke", None);
+    let invoke = |rig: &Rig, token: &str, handler: &str, wait: &str, body: Value| {
+        let request = rig.invocation(&format!("account/ann/{handler}"), handler);
+        request.token(Some(token)).header("prefer", wait).send(body.to_string())
+    };
+    invoke(&rig, &first, "ATOMIC", "wait=60", json!(ABODY)).ok();
+
+    run(&rig, 0, "service pause bank");
+    let payout = json!({"amount": 1, "destination": "iban"});
+    invoke(&rig, &first, "payout_now", "wait=1", payout.clone());
+    rig.await_list("/v1/effects?state=pending", "effects", 1);
+    assert!(run(&rig, 0, "export").contains(&id("shop", &first)));
+    withdraw(&rig, &first);
+    std::fs::remove_file(rig.dir().join("config/tokens/shop.token")).unwrap();
+    let second = rig.named_token("shop", "invoke", None);
+    let leader = rig.get("/v1/placement/account/ann").ok()["leader"].as_str().unwrap().to_owned();
+    rig.cluster.kill(&leader).unwrap();
+    rig.keepers.retain(|keeper| *keeper != leader);
+    run(&rig, 0, "service resume bank --wait 60");
+
+    // Another token's repeat is given the outcome, and does not take the commit over.
+    let repeat = || invoke(&rig, &second, "payout_now", "wait=60", payout.clone());
+    eventually("the payout ends", || (repeat().status == 200).then_some(()));
+    invoke(&rig, &second, "deposit", "wait=60", json!({"amount": 1})).ok();
+    let (first, second) = (&*id("shop", &first), &*id("shop", &second));
+    assert_eq!(tokens_in(&rig, "ann"), [&rig.token_id(), first, first, second]);
+    assert_eq!(tokens_in(&rig, "bob"), [first]);
+    let feed = run(&rig, 0, "changes");
+    assert!(feed.contains(first) && feed.contains(second) && !feed.contains(r#""token":null"#));
+}
