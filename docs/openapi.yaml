@@ -396,6 +396,33 @@ paths:
                       properties: {due: *text, from: *text, to: *text, handler: *text, input: {}}
                   next: *maybeText
         default: *problem
+  /v1/audit:
+    get:
+      operationId: listAuditLog
+      summary: List operators' changes, oldest first. It needs the feed scope
+      parameters:
+        - {name: since, in: query, description: 'Without a cursor, start at this time', schema: {type: string, format: date-time}}
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, next]
+                additionalProperties: false
+                properties:
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      required: [at, token, action, details]
+                      additionalProperties: false
+                      properties: {at: *text, token: *maybeText, action: *text, details: {type: object}}
+                  next: *maybeText
+        default: *problem
   /v1/handlers:
     get:
       operationId: listPausedHandlers
@@ -721,7 +748,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: 'Every scope includes metrics, invoke and feed each include read, and admin includes all'}
+    token: {type: http, scheme: bearer, description: 'Every scope includes metrics, invoke and feed each include read, and admin includes all. A token that is limited to handlers gets 403 for anything but those handlers, the keys of their entity types, and this document'}
   parameters:
     type: {name: type, in: path, required: true, schema: {$ref: '#/components/schemas/Identifier'}}
     key: {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/Key'}}

@@ -36,6 +36,7 @@ const LANE_PATIENCE: Patience = Patience::insisting(Duration::from_secs(3));
 const BREATHER: Duration = Duration::from_millis(2);
 /// A keeper gives up a cut after 10 seconds without a question about it.
 const KEEP_OPEN_EVERY: Duration = Duration::from_secs(2);
+const AUDIT_TIME: Duration = Duration::from_secs(5);
 
 /// The cluster to back up.
 pub struct Source {
@@ -56,6 +57,7 @@ pub async fn take(
     let cannot = || format!("cannot make the folder {}", dir.display());
     fs::DirBuilder::new().mode(0o700).create(dir).with_context(cannot)?;
     fs::File::open(dir.join("..")).and_then(|parent| parent.sync_all()).with_context(cannot)?;
+    await_audit_copies(&source.client).await;
     let mut attempts = 1;
     loop {
         match attempt(source, dir).await {
@@ -69,6 +71,17 @@ pub async fn take(
         attempts += 1;
         sleep(RETRY_AFTER).await;
     }
+}
+
+/// Keepers copy the directory's audit records into shard 0 just after each change. A backup must not
+/// depend on the directory, so it goes ahead if that does not answer.
+async fn await_audit_copies(client: &Client) {
+    let copied = async {
+        while client.admin().uncopied_audit_records().await.is_ok_and(|it| !it.is_empty()) {
+            sleep(AUDIT_TIME / 100).await;
+        }
+    };
+    _ = tokio::time::timeout(AUDIT_TIME, copied).await;
 }
 
 /// Another cut is no cure for this machine's disk, or for a token that lacks the right.

@@ -75,7 +75,7 @@ impl Api {
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
             Route::OpenApi => Box::pin(openapi::serve(client)).await,
             Route::Operator(command) => {
-                Box::pin(operator::run(client, &self.host, command.clone(), request)).await
+                Box::pin(operator::run(client, &self.host, (command.clone(), token), request)).await
             }
         }
     }

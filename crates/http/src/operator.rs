@@ -4,8 +4,8 @@ use hyper::StatusCode;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
 use twinrun_client::admin::{
-    Admin, Cursor, Decision, Deployment, Listing, PAGE_ITEMS, PolicyReport, ServiceEdit, Signature,
-    policies,
+    Admin, AuditCursor, Cursor, Decision, Deployment, Listing, PAGE_ITEMS, PolicyReport,
+    ServiceEdit, Signature, parse_rfc3339, policies,
 };
 use twinrun_client::{Client, Patience};
 use twinrun_handler::author::Wire;
@@ -51,10 +51,11 @@ struct Share {
 pub(crate) async fn run(
     client: &Client,
     host: &Host,
-    command: Command,
+    (command, token): (Command, Option<twinrun_proto::TokenId>),
     request: Request<'_>,
 ) -> Result<Response, Problem> {
-    let mut admin = client.with_patience(Patience::insisting(request.wait())).admin();
+    let mut admin =
+        client.with_patience(Patience::insisting(request.wait())).admin().on_behalf_of(token);
     if command.is_order() {
         let revision = issued_at(&admin, &request).await?;
         admin = admin.as_of(revision);
@@ -112,6 +113,13 @@ pub(crate) async fn run(
         Command::Timers => {
             let (cursor, limit) = page(&request)?;
             return Ok(listed("timers", admin.timers(cursor, limit).await?));
+        }
+        Command::Audit => {
+            let since =
+                request.query::<String>("since")?.as_deref().map(parse_rfc3339).transpose()?;
+            let from = request.query("cursor")?.or(since.map(AuditCursor::since));
+            let limit = request.query("limit")?.unwrap_or(DEFAULT_PAGE);
+            json!(admin.audit_log(from.unwrap_or_default(), limit).await?)
         }
         Command::PausedHandlers => json!({"paused": admin.directory_view().await?.paused_handlers}),
         Command::PauseHandler(name, is_paused) => {

@@ -48,6 +48,7 @@ pub(crate) enum Command {
     Sends,
     Intervene(SendId, SendAction),
     Timers,
+    Audit,
     PausedHandlers,
     PauseHandler(String, bool),
     Retention,
@@ -152,6 +153,7 @@ impl Route {
             Self::History(_) => &["after", "before", "order", "cursor", "limit"],
             Self::Changes { is_posted: false } => &["since", "type", "cursor", "limit"],
             Self::Changes { is_posted: true } => &["since", "type", "limit"],
+            Self::Operator(Command::Audit) => &["since", "cursor", "limit"],
             Self::Operator(Command::Timers) => &["cursor", "limit"],
             Self::Operator(Command::Effects | Command::Sends) => &["state", "cursor", "limit"],
             Self::Operator(Command::Divergences) => &["blamed", "limit"],
@@ -177,6 +179,7 @@ impl Command {
             }
             ("POST", ["sends", id, "retry"]) => Self::Intervene(identify(id)?, SendAction::Retry),
             ("GET", ["timers"]) => Self::Timers,
+            ("GET", ["audit"]) => Self::Audit,
             ("GET", ["handlers"]) => Self::PausedHandlers,
             ("POST", ["handlers", kind, handler, action @ ("pause" | "resume")]) => {
                 Self::PauseHandler(
@@ -231,6 +234,7 @@ impl Command {
             Placement(_) | Cluster | Effects | Effect(_) | Sends | Timers | PausedHandlers
             | Services | Divergences | Divergence(_) | SavedDivergence(_) | Machines
             | Machine(_) | Builds | Retention => Scope::Read,
+            Audit => Scope::Feed,
             Settle(_) | Intervene(..) | PauseHandler(..) | SetService(_) | Quarantine(_)
             | Release(_) | ClearAlarm | Activate(_) | Try(_) | RollBack(_) | Faults | Inject
             | ClearFaults | Revision | SetRetention => Scope::Admin,

@@ -73,7 +73,7 @@ impl Router {
             Ask::Cancel(cancellation) => Some(view.shard_of(&cancellation.entity)),
             Ask::Distrust(shard) | Ask::Doubt(shard) => Some(*shard),
             Ask::Subscribe | Ask::Introduce(_) => None,
-            Ask::Admin(ask, _) => match &**ask {
+            Ask::Admin(ask, ..) => match &**ask {
                 AdminAsk::Shard(shard, _)
                 | AdminAsk::Backup(_, shard, _)
                 | AdminAsk::Archive(shard, _)

@@ -12,7 +12,7 @@ use twinrun_proto::view::{Node, REPLICAS, Role, View};
 use twinrun_proto::{Name, Seal};
 
 use crate::identity::role_name;
-use crate::{Grant, Identity, Token};
+use crate::{Grant, Identity};
 
 pub const KEEPER_PORT: u16 = 7400;
 pub const WORKER_PORT: u16 = 7500;
@@ -97,7 +97,7 @@ impl Config {
         let at = |span: Range<usize>, fix: String| {
             let line = 1 + text.bytes().take(span.start).filter(|byte| *byte == b'\n').count();
             // The parser quotes a value that is in the wrong place.
-            Mistake { line, fix: Token::redact(&fix) }
+            Mistake { line, fix: twinrun_proto::token::redact(&fix) }
         };
         let written: Written = toml::from_str(text)
             .map_err(|error| at(error.span().unwrap_or_default(), error.message().into()))?;

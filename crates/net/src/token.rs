@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::token::PREFIX;
 
 /// What a token allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -14,7 +15,7 @@ pub enum Scope {
     Read,
     /// Read, and invoke handlers.
     Invoke,
-    /// Read, and follow the change feed, which has every commit of every entity.
+    /// Read, and follow the change feed, which has every commit of every entity, and the audit log.
     Feed,
     /// All of those, and settle effects, change the cluster and inject faults.
     Admin,
@@ -42,8 +43,6 @@ impl fmt::Display for Scope {
     }
 }
 
-const PREFIX: &str = "twr_";
-
 /// A secret. Formatting it does not show it.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -52,14 +51,6 @@ pub struct Token(String);
 impl Token {
     pub fn generate() -> Self {
         Self(format!("{PREFIX}{}", hex::encode(rand::random::<[u8; 32]>())))
-    }
-
-    /// The text with the secret part of each token left out.
-    pub(crate) fn redact(text: &str) -> String {
-        let mut pieces = text.split(PREFIX);
-        let first = pieces.next().unwrap_or_default().to_owned();
-        let rests = pieces.map(|it| it.trim_start_matches(|c: char| c.is_ascii_hexdigit()));
-        rests.fold(first, |text, rest| format!("{text}{PREFIX}...{rest}"))
     }
 
     pub fn expose(&self) -> &str {

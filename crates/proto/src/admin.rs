@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
+use crate::audit::{AuditKey, AuditRecord};
 use crate::catalog::Catalog;
 use crate::disk::LogId;
 use crate::divergence::{Divergence, DivergenceId};
@@ -100,6 +101,13 @@ pub enum ShardAsk {
     },
     CallSearch(crate::Sealed<crate::atomic::search::SearchAsk>),
     Relocate(crate::Sealed<commits::Relocation>),
+    /// This shard's part of the audit log, or the directory's.
+    Audit {
+        after: AuditKey,
+        limit: u32,
+    },
+    /// From a keeper: copies of the directory's records, which backups would otherwise lack.
+    KeepAudit(Vec<AuditRecord>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -201,6 +209,7 @@ pub enum AdminAnswer {
     Spans(crate::Sealed<commits::SpanList>),
     /// The commits are in the archive, and this is the question for it.
     Cold(Box<crate::Sealed<commits::ColdAsk>>),
+    Audit(Page<AuditRecord>),
 }
 
 /// A page may be short, or even empty, and still have a next.

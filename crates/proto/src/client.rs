@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminAnswer, AdminAsk};
+use crate::audit::Sender;
 use crate::bundle::Bundle;
 use crate::encoded_request::EncodedRequest;
 use crate::outcome::Refusal;
@@ -42,7 +43,7 @@ pub enum Ask {
     /// This leader sent a reply whose proof failed, so it should hand over. Not answered.
     Distrust(ShardId),
     /// Made by [`Ask::admin`], with its seal.
-    Admin(Box<AdminAsk>, Seal),
+    Admin(Box<AdminAsk>, Seal, Box<Sender>),
     /// A client that gives the same random name on all its links gets each receipt
     /// straight from the keeper that made it, which saves a hop. Not answered.
     Introduce(Seal),
@@ -119,13 +120,17 @@ pub enum Reply {
 
 impl Ask {
     pub fn admin(ask: AdminAsk) -> Self {
+        Self::admin_from(Sender::default(), ask)
+    }
+
+    pub fn admin_from(sender: Sender, ask: AdminAsk) -> Self {
         let seal = Seal::of(&ask);
-        Self::Admin(Box::new(ask), seal)
+        Self::Admin(Box::new(ask), seal, Box::new(sender))
     }
 
     /// Whether this is an operator's question or command that fails its seal.
     pub fn is_damaged_admin(&self) -> bool {
-        matches!(self, Self::Admin(ask, seal) if Seal::of(ask) != *seal)
+        matches!(self, Self::Admin(ask, seal, _) if Seal::of(ask) != *seal)
     }
 
     /// The seal of the request, if this is an invocation.

@@ -22,6 +22,8 @@ pub mod activity;
 pub mod admin;
 pub mod archive;
 pub mod atomic;
+pub mod audit;
+mod audited_asks;
 mod backoff;
 pub mod bundle;
 pub mod catalog;

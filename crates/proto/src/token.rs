@@ -6,6 +6,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::cursor::as_text;
 
+/// How every token begins.
+pub const PREFIX: &str = "twr_";
 /// The longest name of a token.
 pub const NAME_BYTES: usize = 32;
 /// How many hexadecimal digits of the token's SHA-256 follow its name.
@@ -40,6 +42,14 @@ impl TokenId {
     pub fn as_str(&self) -> &str {
         as_text(&self.bytes[..self.length.into()]).expect("it was copied from a text")
     }
+}
+
+/// The text with the secret part of each token left out.
+pub fn redact(text: &str) -> String {
+    let mut pieces = text.split(PREFIX);
+    let first = pieces.next().unwrap_or_default().to_owned();
+    let rests = pieces.map(|it| it.trim_start_matches(|c: char| c.is_ascii_hexdigit()));
+    rests.fold(first, |text, rest| format!("{text}{PREFIX}...{rest}"))
 }
 
 impl fmt::Display for TokenId {

@@ -12,6 +12,7 @@
 //! [`twinrun_storage`] has threads of its own, which write and sync the log and the stores.
 
 mod args;
+mod audit;
 mod certificates;
 mod data_dir;
 mod dialling;

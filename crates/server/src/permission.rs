@@ -8,7 +8,7 @@ use twinrun_proto::view::{Change, Role, View};
 
 /// An error tells the caller why not.
 pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
-    if let Ask::Admin(admin, _) = ask
+    if let Ask::Admin(admin, ..) = ask
         && let AdminAsk::Directory(Change::Join(node)) = &**admin
     {
         let is_itself =
@@ -19,9 +19,9 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
         // A keeper's HTTP server checks its callers' tokens before it asks for them.
         Peer::Node(node) if node.role == Role::Keeper => Ok(()),
         Peer::Node(worker) => {
-            let is_own_report = matches!(ask, Ask::Admin(admin, _) if matches!(&**admin,
+            let is_own_report = matches!(ask, Ask::Admin(admin, ..) if matches!(&**admin,
                 AdminAsk::Shard(_, ShardAsk::Report(it)) if it.token.worker == worker.id()));
-            let is_for_own_claims = matches!(ask, Ask::Admin(admin, _) if matches!(**admin,
+            let is_for_own_claims = matches!(ask, Ask::Admin(admin, ..) if matches!(**admin,
                 AdminAsk::Shard(_, ShardAsk::Claims(of, _)) if of == worker.id()));
             // By these it finds the shard to which a split has moved a claim, and whether its effect has ended.
             let is_tracing_a_claim = matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Slots | ShardAsk::Effect(_))));
@@ -33,6 +33,7 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
                 || "a worker may only join, and report on its own claims".into(),
             )
         }
+        Peer::Client(_) if writes_audit_log(ask) => Err("only keepers write the audit log".into()),
         Peer::Client(rights) => rights.check(scope_needed(ask), resource(rights, ask)),
     }
 }
@@ -46,9 +47,15 @@ pub(crate) fn attribute(caller: &Peer, ask: &mut Ask) {
         Peer::Node(_) => None,
         Peer::Client(rights) => Some(rights.token),
     };
-    if let Ask::Invoke(request) = ask {
-        request.set_token(token);
+    match ask {
+        Ask::Invoke(request) => request.set_token(token),
+        Ask::Admin(_, _, sender) => sender.token = token,
+        _ => {}
     }
+}
+
+fn writes_audit_log(ask: &Ask) -> bool {
+    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::KeepAudit(_))))
 }
 
 fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {
@@ -72,7 +79,7 @@ fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {
 /// Whether this is a worker that checks its new program against stored data before it joins. Only a
 /// worker of the active build may, as any entity's state can be dispatched to that one anyway.
 pub(crate) fn is_check_before_joining(caller: &Peer, ask: &Ask, view: &View) -> bool {
-    matches!(ask, Ask::Admin(admin, _) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Sample { .. })))
+    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Sample { .. })))
         && matches!(caller, Peer::Node(worker) if view.deploys_by_restart(worker.id()))
 }
 
@@ -92,7 +99,7 @@ fn scope_needed(ask: &Ask) -> Scope {
         Ask::Invoke(request) if request.is_query() => Scope::Read,
         Ask::Invoke(_) | Ask::Cancel(_) => Scope::Invoke,
         Ask::Distrust(_) => Scope::Admin,
-        Ask::Admin(admin, _) => match **admin {
+        Ask::Admin(admin, ..) => match **admin {
             AdminAsk::Shard(_, ShardAsk::Past(PastAsk::Feed(_)) | ShardAsk::WatchFeed(_)) => {
                 Scope::Feed
             }
@@ -101,6 +108,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 Some(ColdAsk::Scan { .. }) => Scope::Feed,
                 Some(ColdAsk::Check(_)) | None => Scope::Admin,
             },
+            AdminAsk::Shard(_, ShardAsk::Audit { .. }) => Scope::Feed,
             AdminAsk::Lane(LaneAsk::Status | LaneAsk::Ping)
             | AdminAsk::Directory(Change::Nothing)
             | AdminAsk::Node(_, NodeAsk::Catalog | NodeAsk::HttpAnswers | NodeAsk::DiskCaveat)
@@ -184,6 +192,7 @@ mod tests {
             (admin(AdminAsk::Node(NodeId(1), NodeAsk::ClearFaults)), "ak"),
             (admin(AdminAsk::Directory(pause)), "ak"),
             (admin(AdminAsk::Shard(ShardId(0), ShardAsk::Sample { after: "".into() })), "ak"),
+            (admin(AdminAsk::Shard(ShardId(0), ShardAsk::KeepAudit(Vec::new()))), "k"),
             (claims_of("w"), "awk"),
             (claims_of("other"), "ak"),
             (admin(AdminAsk::Directory(Change::Nothing)), "friak"),

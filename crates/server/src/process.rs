@@ -128,6 +128,7 @@ async fn serve(
     // A copy of a disk has the timeline of its original, and must not write to that one's archive.
     let sidecar_ended = sidecar::start(sidecar.filter(|_| as_copy.is_none()), &node, &lanes)?;
     tokio::spawn(deal_links(listener, node.clone(), lanes.clone(), as_copy));
+    tokio::spawn(crate::audit::keep_copied(node.clone(), lanes.clone()));
     tokio::spawn(dial_peers(node.clone(), lanes.clone()));
     let listing = tokio::spawn(keep_listed(node.clone(), lanes.clone()));
 

@@ -18,7 +18,7 @@ use crate::output::{Answer, AnyStatement};
 use crate::rows::AfterCut;
 use crate::sends::{self, Cursors, Inbox, Outbox, Timers};
 use crate::turns::{CommitLogs, Turns, check_crew};
-use crate::{history, keys, policies, split};
+use crate::{audit, history, keys, policies, split};
 
 /// Decoded copies of the rows that nearly every entry changes. Each entry writes its changes to them
 /// through, so they can be dropped between any two entries, and must be when one is undone.
@@ -205,6 +205,14 @@ impl<'e> Parts<'_, 'e> {
                 answer(cx, |cx| history::relocate(cx, *sealed))?
             }
             Item::Caller(token) => cx.caller = token.map(|it| &*arena.alloc_str(it.as_str())),
+            Item::Audited(operation, change) => {
+                cx.has_refused = false;
+                self.decoded_item(*change)?;
+                if !self.cx.has_refused {
+                    audit::record(self.cx, *operation)?;
+                }
+            }
+            Item::AuditCopies(records) => answer(cx, |cx| audit::keep_copies(cx, &records))?,
             Item::Barrier => answer(cx, |_| Ok::<_, Halt>(AdminAnswer::Done))?,
             Item::Policies(sealed) => answer(cx, |cx| policies::log(cx, *sealed))?,
             Item::Publish(view, seal) => self.view.publish(cx, *view, seal)?,
@@ -268,6 +276,7 @@ fn answer<'e, E>(
     find: impl FnOnce(&mut Context<'e>) -> Result<AdminAnswer, E>,
 ) -> Result<(), E> {
     let answer = find(cx)?;
+    cx.has_refused = matches!(answer, AdminAnswer::Refused(_) | AdminAnswer::NotFound(_));
     cx.output.answer(Answer::Admin(Box::new(answer)));
     Ok(())
 }

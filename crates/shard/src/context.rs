@@ -34,12 +34,21 @@ pub struct Context<'e> {
     pub output: Output,
     /// The token of the entry's last [`Item::Caller`](crate::entry::Item::Caller).
     pub caller: Option<&'e str>,
+    /// Whether the last answer to an operator says that nothing was changed.
+    pub has_refused: bool,
     layout: Arc<Layout>,
 }
 
 impl<'e> Context<'e> {
     pub fn new(entry: EntryInfo, tables: &'e mut Tables, output: Output) -> Result<Self, Damaged> {
-        Ok(Self { entry, layout: tables.layout()?, tables, output, caller: None })
+        Ok(Self {
+            entry,
+            layout: tables.layout()?,
+            tables,
+            output,
+            caller: None,
+            has_refused: false,
+        })
     }
 
     pub fn layout(&self) -> &Layout {

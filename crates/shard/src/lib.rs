@@ -10,6 +10,7 @@ mod admitted;
 mod apply;
 mod arena;
 mod atomic;
+mod audit;
 mod context;
 pub mod directory;
 mod effects;

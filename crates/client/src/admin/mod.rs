@@ -2,6 +2,7 @@
 //! use these, and what they return serializes to the JSON that both show.
 
 mod archive;
+mod audit;
 mod builds;
 mod catalog;
 mod cluster;
@@ -35,9 +36,10 @@ use twinrun_proto::order::Revision;
 pub use twinrun_proto::order::ServiceEdit;
 pub use twinrun_proto::retention::{Retention, RetentionEdit};
 use twinrun_proto::view::{Change, OTHER_SERVICES, Role, ServicePolicy, View};
-use twinrun_proto::{Name, NodeId, ShardId, Timestamp};
+use twinrun_proto::{Name, NodeId, ShardId, Timestamp, TokenId};
 
 pub use self::archive::ArchiveReport;
+pub use self::audit::{AuditCursor, AuditPage, AuditReport};
 pub use self::builds::{BuildList, BuildReport, Deployment};
 pub use self::cluster::{Cluster, NodeReport, Placement, Recovering, ShardReport, sum_counters};
 pub use self::commits::{CommitPage, CommitReport};
@@ -68,11 +70,13 @@ pub struct Admin {
     hasty: Client,
     /// See [`Admin::as_of`].
     issued_at: Option<Revision>,
+    /// See [`Admin::on_behalf_of`].
+    token: Option<TokenId>,
 }
 
 impl Admin {
     pub(crate) fn new(client: Client) -> Self {
-        Self { hasty: client.with_patience(BRIEFLY), client, issued_at: None }
+        Self { hasty: client.with_patience(BRIEFLY), client, issued_at: None, token: None }
     }
 
     /// The view of whichever keeper answers first, unless the client has seen a newer one.
@@ -149,11 +153,12 @@ impl Admin {
         shard: ShardId,
         question: ShardAsk,
     ) -> Result<AdminAnswer, Error> {
-        ask(&self.client, Destination::Leader(shard), AdminAsk::Shard(shard, question)).await
+        self.ask(Destination::Leader(shard), AdminAsk::Shard(shard, question)).await
     }
 
     pub async fn ask(&self, to: Destination, question: AdminAsk) -> Result<AdminAnswer, Error> {
-        ask(&self.client, to, question).await
+        let Some(token) = self.token else { return ask(&self.client, to, question).await };
+        answer_to(&self.client, Question::AdminFor(to, Box::new((question, token)))).await
     }
 
     /// A keeper that has just answered, and so is neither down nor paused.
@@ -171,7 +176,11 @@ impl Admin {
 }
 
 async fn ask(client: &Client, to: Destination, ask: AdminAsk) -> Result<AdminAnswer, Error> {
-    match client.ask(Question::Admin(to, Box::new(ask))).await? {
+    answer_to(client, Question::Admin(to, Box::new(ask))).await
+}
+
+async fn answer_to(client: &Client, question: Question) -> Result<AdminAnswer, Error> {
+    match client.ask(question).await? {
         Answer::Admin(answer) => match *answer {
             AdminAnswer::NotFound(message) => Err(Error::NotFound(message)),
             AdminAnswer::Refused(message) => Err(Error::Conflict(message)),

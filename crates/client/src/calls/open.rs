@@ -6,6 +6,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAsk, NodeAsk, ShardAsk};
+use twinrun_proto::audit::Sender;
 use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
 use twinrun_proto::commits::WATCH_TIME;
@@ -103,7 +104,13 @@ impl<T> Open<T> {
                 (leader(&entity), Ask::Cancel(Cancellation::new(entity, key)))
             }
             Question::View(destination) => (destination, Ask::Subscribe),
-            Question::Admin(destination, ask) => (destination, Ask::admin(*ask)),
+            Question::Admin(destination, ask) => {
+                (destination, Ask::admin_from(Sender { token: None, nonce: nonce() }, *ask))
+            }
+            Question::AdminFor(destination, asked) => {
+                let (ask, token) = *asked;
+                (destination, Ask::admin_from(Sender { token: Some(token), nonce: nonce() }, ask))
+            }
         };
         Self {
             tag,
@@ -141,14 +148,14 @@ impl<T> Open<T> {
 
     /// A fault that arrived twice would be injected twice. Everything else is safe to repeat.
     pub fn may_send(&self) -> bool {
-        let Ask::Admin(ask, _) = &self.call.ask else { return true };
+        let Ask::Admin(ask, ..) = &self.call.ask else { return true };
         self.live_sends == 0 || !matches!(**ask, AdminAsk::Node(_, NodeAsk::Inject(_)))
     }
 
     /// Returns how long to wait for a reply.
     pub fn note_send(&mut self, now: Moment, link: NodeId) -> Duration {
         let is_watch = matches!(&self.call.ask,
-            Ask::Admin(ask, _) if matches!(**ask, AdminAsk::Shard(_, ShardAsk::WatchFeed(_))));
+            Ask::Admin(ask, ..) if matches!(**ask, AdminAsk::Shard(_, ShardAsk::WatchFeed(_))));
         let silence = RESEND.pause(self.tries) + if is_watch { WATCH_TIME } else { Duration::ZERO };
         (self.sent_on, self.sent_at) = (Some(link), now);
         if self.tries == 0 {

@@ -41,6 +41,8 @@ pub enum Question {
     View(Destination),
     /// Answered with [`Answer::Admin`].
     Admin(Destination, Box<AdminAsk>),
+    /// The same, which a keeper asks for the holder of this token.
+    AdminFor(Destination, Box<(AdminAsk, twinrun_proto::TokenId)>),
 }
 
 impl Question {

@@ -29,7 +29,9 @@ impl Topic {
             Question::ReadAll { first, others } => Self(Seal::of(&(first, others))),
             Question::Recall { entity, key } => Self::new("recall", entity, Some(key)),
             Question::Cancel { entity, key } => Self::new("cancel", entity, Some(key)),
-            Question::View(_) | Question::Admin(..) => Self(Seal::default()),
+            Question::View(_) | Question::Admin(..) | Question::AdminFor(..) => {
+                Self(Seal::default())
+            }
         }
     }
 

@@ -59,7 +59,7 @@ impl Lane {
             for change in
                 balancer.plan(now, &self.env.view, self.env.config.tuning.keeper_dead_after)
             {
-                self.change_view(Asker::Nobody, change);
+                self.change_view(Asker::Nobody, change, None);
             }
         }
     }

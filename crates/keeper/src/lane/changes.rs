@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use twinrun_proto::audit::Operation;
 use twinrun_proto::view::Change;
 use twinrun_proto::{Moment, ShardId};
 
@@ -32,8 +33,14 @@ impl Changes {
 }
 
 impl Lane {
-    pub(super) fn change_view(&mut self, asker: Asker, change: Change) {
+    pub(super) fn change_view(
+        &mut self,
+        asker: Asker,
+        change: Change,
+        operation: Option<Operation>,
+    ) {
         self.ask_leader(asker, ShardId::DIRECTORY, |leader, env, _, _, out| {
+            leader.audit(asker, operation);
             leader.handle_change(env, asker, change, out);
             Ok(())
         });

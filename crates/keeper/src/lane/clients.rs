@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, Counters, LaneAsk, LaneStatus};
+use twinrun_proto::audit::Sender;
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::outcome::Refusal;
 
@@ -39,7 +40,7 @@ impl Lane {
             Ask::Distrust(shard) => self.distrust_self(shard),
             Ask::Doubt(_) => self.checks_replies_until = self.env.now.moment + CHECK_REPLIES_FOR,
             Ask::Admin(..) if ask.is_damaged_admin() => self.out.reply(asker, Reply::Garbled),
-            Ask::Admin(ask, _) => self.handle_admin(asker, *ask),
+            Ask::Admin(ask, _, sender) => self.handle_admin(asker, *ask, *sender),
         }
     }
 
@@ -85,17 +86,21 @@ impl Lane {
         }
     }
 
-    fn handle_admin(&mut self, asker: Asker, ask: AdminAsk) {
+    fn handle_admin(&mut self, asker: Asker, ask: AdminAsk, sender: Sender) {
+        let operation = ask.operation(sender);
         let answer = match ask {
             AdminAsk::Shard(shard, ask) => {
                 return self.ask_leader(asker, shard, |leader, env, _, tables, out| {
+                    leader.audit(asker, operation);
                     leader.handle_operator(env, (asker, ask), tables, out)
                 });
             }
             AdminAsk::Backup(cut, shard, ask) => return self.serve_cut(asker, cut, shard, ask),
             AdminAsk::Archive(shard, ask) => return self.serve_archiver(asker, shard, ask),
-            AdminAsk::Directory(change) => return self.change_view(asker, change),
-            AdminAsk::Lane(LaneAsk::Recover(order)) => self.take_recovery_order(order),
+            AdminAsk::Directory(change) => return self.change_view(asker, change, operation),
+            AdminAsk::Lane(LaneAsk::Recover(order)) => {
+                self.take_recovery_order(order, sender.token)
+            }
             AdminAsk::Lane(ask) => {
                 return self.survey(Gathering::Answers { asker, ask, parts: Vec::new() });
             }

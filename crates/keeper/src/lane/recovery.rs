@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use twinrun_proto::Sealed;
 use twinrun_proto::admin::{AdminAnswer, RecoveryOrder};
 use twinrun_proto::proof::Statement;
 use twinrun_proto::view::View;
+use twinrun_proto::{Sealed, TokenId};
 
 use super::Lane;
 use crate::recovery::Presence;
@@ -28,9 +28,13 @@ impl Lane {
         AdminAnswer::Done
     }
 
-    pub(super) fn take_recovery_order(&mut self, order: RecoveryOrder) -> AdminAnswer {
+    pub(super) fn take_recovery_order(
+        &mut self,
+        order: RecoveryOrder,
+        token: Option<TokenId>,
+    ) -> AdminAnswer {
         let (now, shard) = (self.env.now.moment, order.shard);
-        match self.replicas.get_mut(&shard).map(|it| it.force_recovery(now, order)) {
+        match self.replicas.get_mut(&shard).map(|it| it.force_recovery(now, order, token)) {
             Some(Ok(())) => AdminAnswer::Done,
             Some(Err(why)) => AdminAnswer::Refused(why),
             None => AdminAnswer::NotFound(format!("this keeper does not hold shard {shard}")),

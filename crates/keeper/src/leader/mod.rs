@@ -15,10 +15,12 @@
 //! | `effects`, `timers`, `splitter` | Claims effects, fires timers, and leads a split. |
 //! | `policies` | Says which pauses, declarations, builds and quarantines the other parts follow. |
 //! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit. |
+//! | `audit` | Records a forced recovery or a restore. `questions` has every other operator's change recorded. |
 //! | `timing` | Every timeout, with its reason. |
 
 mod admission;
 mod arrivals;
+mod audit;
 mod budget;
 mod effects;
 mod endings;
@@ -49,6 +51,7 @@ use std::collections::VecDeque;
 
 use twinrun_proto::admin::{ServiceQueue, ShardAsk};
 use twinrun_proto::archive::Archived;
+use twinrun_proto::audit::Operation;
 use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::effect::ClaimReport;
@@ -205,6 +208,21 @@ impl Leader {
             (&mut self.queues, &mut self.budget, &mut self.proposal),
             out,
         )
+    }
+
+    /// Comes before an operator's change is handled.
+    pub fn audit(&mut self, asker: Asker, operation: Option<Operation>) {
+        operation.into_iter().for_each(|it| self.proposal.questions.audit(asker, it));
+    }
+
+    /// For a leader that has just taken office.
+    pub fn record_interruptions(
+        &mut self,
+        env: &Env,
+        recovered_by: Option<twinrun_proto::TokenId>,
+        tables: &mut Tables,
+    ) -> Result<(), Damaged> {
+        audit::record_interruptions(env, recovered_by, tables, &mut self.proposal)
     }
 
     pub fn handle_operator(

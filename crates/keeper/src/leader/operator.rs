@@ -2,6 +2,7 @@
 
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, SendAction, ShardAsk, TimerInfo};
 use twinrun_proto::atomic::search::{SearchAnswer, SearchAsk};
+use twinrun_proto::audit::AuditKey;
 use twinrun_proto::client::Reply;
 use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::disk::Damaged;
@@ -11,7 +12,7 @@ use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Sealed, Timestamp, codec, limits};
 use twinrun_shard::entry::{Atomic, HistoryStep, Item};
 use twinrun_shard::history::parts_of_calls;
-use twinrun_shard::rows::{EffectRow, InterventionKey, QueuedKey, Timer, TimerKey};
+use twinrun_shard::rows::{EffectRow, InterventionKey, Key, QueuedKey, Timer, TimerKey};
 use twinrun_shard::{Tables, check_closing, check_settlement, no_such_effect};
 
 use super::effects::{Effects, handle_brought_report};
@@ -104,6 +105,13 @@ pub fn handle(
                 Some(TimerInfo { due: Timestamp(key.due), from, to, handler, input })
             };
             AdminAnswer::Timers(page::<TimerKey, _, _>(tables, &after, limit, describe)?)
+        }
+        ShardAsk::Audit { after, limit } => {
+            AdminAnswer::Audit(page::<AuditKey, _, _>(tables, &after.raw(), limit, Some)?)
+        }
+        ShardAsk::KeepAudit(records) => {
+            proposal.ask(env, (asker, 0), Item::AuditCopies(records), out);
+            return Ok(());
         }
         ShardAsk::Sample { after } => {
             AdminAnswer::Sample(twinrun_shard::sample::page(tables, &after)?)

@@ -88,6 +88,7 @@ impl Proposal {
             item => item.candidate().and_then(|candidate| candidate.subject.send_id()),
         };
         send.into_iter().for_each(|send| self.accept_through(send));
+        let item = self.questions.audited(item);
         self.room_for(bytes).push(&item);
     }
 

@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 
 use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::audit::Operation;
 use twinrun_proto::client::Reply;
+use twinrun_shard::entry::Item;
 
 use crate::Tuning;
 use crate::env::Env;
@@ -18,6 +20,10 @@ pub struct Questions {
     /// leader has made itself.
     askers: VecDeque<(Asker, usize, Option<Box<AdminAnswer>>)>,
     answer_bytes: usize,
+    /// Operators' changes that have arrived, and whose items have not been logged.
+    unlogged_operations: Vec<(Asker, Operation)>,
+    /// That of the last question, whose item is to be logged next.
+    next_operation: Option<Box<Operation>>,
 }
 
 impl Questions {
@@ -45,10 +51,30 @@ impl Questions {
     pub fn push(&mut self, asker: Asker, answer_bytes: usize) {
         self.askers.push_back((asker, answer_bytes, None));
         self.answer_bytes += answer_bytes;
+        if let Some(at) = self.unlogged_operations.iter().position(|(of, _)| *of == asker) {
+            self.next_operation = Some(Box::new(self.unlogged_operations.swap_remove(at).1));
+        }
+    }
+
+    /// Whatever item is logged to answer this asker, however late and by whichever part of the leader,
+    /// will carry this operation into the audit log.
+    pub fn audit(&mut self, asker: Asker, operation: Operation) {
+        self.unlogged_operations.retain(|(of, _)| *of != asker);
+        self.unlogged_operations.push((asker, operation));
+    }
+
+    /// Joins the item that is logged next to its operation, if it has one.
+    pub fn audited(&mut self, item: Item) -> Item {
+        match self.next_operation.take() {
+            Some(operation) => Item::Audited(operation, Box::new(item)),
+            None => item,
+        }
     }
 
     /// Keeps the leader's own answer to the last question, to be given in place of the log's.
     pub fn hold_answer(&mut self, answer: AdminAnswer) {
+        // Its item is a barrier, which changes nothing.
+        self.next_operation = None;
         self.askers.back_mut().expect("a question was admitted").2 = Some(Box::new(answer));
     }
 

@@ -1,7 +1,7 @@
 //! A replica's part in an operator's forced recovery.
 
-use twinrun_proto::Moment;
 use twinrun_proto::admin::RecoveryOrder;
+use twinrun_proto::{Moment, TokenId};
 use twinrun_replication::VotingStatus;
 use twinrun_replication::membership::DiskId;
 use twinrun_shard::split::KeptKey;
@@ -31,7 +31,12 @@ impl Replica {
     }
 
     /// The error says why the order no longer fits this replica.
-    pub fn force_recovery(&mut self, now: Moment, order: RecoveryOrder) -> Result<(), String> {
+    pub fn force_recovery(
+        &mut self,
+        now: Moment,
+        order: RecoveryOrder,
+        token: Option<TokenId>,
+    ) -> Result<(), String> {
         let shard = self.shard;
         if self.has_leader(now) {
             // A repeat of an order that has succeeded must not be reported as a failure.
@@ -41,6 +46,7 @@ impl Replica {
             return Err(format!("the log of shard {shard} has changed since the roll call"));
         }
         tracing::warn!(%shard, "an operator forces recovery");
+        self.recovered_by = token;
         self.replicator.force_election(now, order);
         Ok(())
     }

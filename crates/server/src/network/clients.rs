@@ -84,7 +84,7 @@ impl Client {
             return None;
         }
         permission::attribute(&self.caller, &mut call.ask);
-        if let Ask::Admin(admin, _) = &call.ask
+        if let Ask::Admin(admin, ..) = &call.ask
             && let AdminAsk::Node(target, ask) = &**admin
         {
             let slot = self.relays.clone().try_acquire_owned().ok();

@@ -140,6 +140,10 @@ pub enum Item {
     History(HistoryStep),
     /// The token of the clients' invocations in the turns that follow, until the entry's next such item.
     Caller(Option<twinrun_proto::TokenId>),
+    /// An operator's change, which is recorded in the audit log unless it is refused.
+    Audited(Box<twinrun_proto::audit::Operation>, Box<Item>),
+    /// Copies of the directory's part of the audit log.
+    AuditCopies(Vec<twinrun_proto::audit::AuditRecord>),
 }
 
 /// The items by which history leaves a shard.

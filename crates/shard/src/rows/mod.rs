@@ -74,6 +74,7 @@ macro_rules! book {
 
 book! {
     stays {
+        b'A' twinrun_proto::audit::AuditKey => twinrun_proto::audit::AuditRecord,
         b'C' CharterKey => Charter,
         b'D' InterventionKey => twinrun_proto::admin::InterventionRecord,
         b'E' EpochKey => Epoch,
@@ -87,6 +88,7 @@ book! {
         b'P' PastStreamKey => u64,
         b'R' ReleasedKey => Positions,
         b'S' BatchKey => Unacknowledged,
+        b'T' RecordedKey => twinrun_proto::Timestamp,
         b'U' UnsettledReleaseKey => UnsettledRelease,
         b'V' SalvageKey => Salvage,
         b'X' SplittingKey => Splitting,
@@ -150,6 +152,10 @@ pub struct Strikes {
 
 #[derive(Serialize)]
 pub struct OpenPageKey;
+
+/// Finds when the operation with this ID was put in the audit log.
+#[derive(Serialize)]
+pub struct RecordedKey(pub Seal);
 
 #[derive(Serialize)]
 pub struct ViewKey;

@@ -1,5 +1,6 @@
 //! The subcommands that talk to a running cluster, for callers and for operators.
 
+mod audit;
 mod build;
 mod cancel;
 mod changes;
@@ -55,6 +56,8 @@ pub enum Command {
     History(Remote<history::Args>),
     /// Write the change feed as JSON Lines
     Changes(Remote<changes::Args>),
+    /// List operators' changes, each with its time and token
+    Audit(Remote<audit::Args>),
     /// Show the health of every node, and the cluster's counters
     Status(Remote<status::Args>),
     /// List and settle effects in doubt
@@ -115,6 +118,7 @@ pub fn run(command: Command) -> ! {
         Command::Changes(Remote { args, output, target }) => {
             finish(changes::run(args, &target), output)
         }
+        Command::Audit(remote) => remote.run(audit::run),
         Command::Status(remote) => remote.run(status::run),
         Command::Effects(remote) => remote.run(effects::run),
         Command::Sends(remote) => remote.run(sends::run),

@@ -1,6 +1,7 @@
 //! A real cluster, driven from outside: by HTTP, by the Rust client and by the command line.
 
 mod access;
+mod audit;
 mod bad_requests;
 mod batches;
 mod cancel;

@@ -20,11 +20,12 @@ fn tokens_in(rig: &Rig, account: &str) -> Vec<Value> {
 fn a_limited_token_runs_its_handlers_and_nothing_else_on_any_path() {
     let rig = Rig::start(|_| {});
     rig.fund("ann", 100);
-    let token = rig.named_token("checkout", "invoke", Some(&["account/transfer", "account/QUERY"]));
+    let token =
+        rig.named_token("checkout", "invoke", Some(&["account/transfer", "account/covers"]));
     let (payment, mint) = (r#"{"amount":1,"to":"bob"}"#, r#"{"amount":4000000000}"#);
     let calls = [
         ("POST", "/v1/entities/account/ann/transfer", payment, 200),
-        ("GET", "/v1/entities/account/ann/queries/QUERY", "", 200),
+        ("GET", "/v1/entities/account/ann/queries/covers?input=%7B%22amount%22:1%7D", "", 200),
         ("GET", "/v1/entities/account/ann/invocations/k", "", 200),
         ("POST", "/v1/entities/account/new/invocations/late/cancel", "", 200),
         ("POST", "/v1/entities/account/ann/deposit", mint, 403),
@@ -41,7 +42,7 @@ fn a_limited_token_runs_its_handlers_and_nothing_else_on_any_path() {
     for (method, path, body, status) in calls {
         let alone = rig.request(method, path).token(Some(&token)).header("idempotency-key", "k");
         assert_eq!(alone.header("prefer", "wait=60").send(body).status, status, "{path}");
-        let line = json!({"id": "1", "method": method, "path": path, "key": "k", "body": body});
+        let line = json!({"method": method, "path": path, "key": "k", "body_text": body});
         let batch = rig.agent.post(format!("{}/v1/batch", rig.url())).header("prefer", "wait=60");
         let answer =
             batch.header("authorization", format!("Bearer {token}")).send(line.to_string());
@@ -51,7 +52,7 @@ fn a_limited_token_runs_its_handlers_and_nothing_else_on_any_path() {
     // The command line uses the Rust client's links.
     for (status, line) in [
         (0, &*format!("invoke account/ann transfer {payment} --key link")),
-        (0, "query account/ann QUERY"),
+        (0, r#"query account/ann covers {"amount":1}"#),
         (0, "get account/ann --key link"),
         (0, "cancel account/new later"),
         (6, &format!("invoke account/ann deposit {mint}")),
@@ -79,7 +80,7 @@ fn a_commit_names_its_token_through_a_failover_a_revocation_and_the_reuse_of_its
         let request = rig.invocation(&format!("account/ann/{handler}"), handler);
         request.token(Some(token)).header("prefer", wait).send(body.to_string())
     };
-    invoke(&rig, &first, "ATOMIC", "wait=60", json!(ABODY)).ok();
+    invoke(&rig, &first, "pay", "wait=60", json!({"legs": [{"to": "bob", "amount": 1}]})).ok();
 
     run(&rig, 0, "service pause bank");
     let payout = json!({"amount": 1, "destination": "iban"});

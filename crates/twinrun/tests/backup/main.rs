@@ -1,6 +1,7 @@
 //! `twinrun backup`, `restore` and `export`, on real clusters.
 
 mod archive;
+mod audit;
 mod calls;
 mod cold_history;
 mod cuts;

@@ -87,7 +87,7 @@ async fn answer(
 ) {
     let (sender, mut receiver) = link.split();
     while let Ok(Call { number, ask }) = receiver.recv().await {
-        let Ask::Admin(ask, _) = ask else {
+        let Ask::Admin(ask, ..) = ask else {
             let view = Reply::View(view.clone().into(), view.seal());
             sender.send(&ToClient::reply(number, None, view));
             continue;

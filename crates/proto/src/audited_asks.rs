@@ -1,0 +1,121 @@
+//! What the [audit log](crate::audit) says of each thing that an operator can ask.
+//!
+//! Every `match` here names every variant, so a new kind of ask does not compile until it is either
+//! described or declared to be no operator's change.
+
+use serde_json::{Value, json};
+
+use crate::Seal;
+use crate::admin::{AdminAsk, SendAction, ShardAsk};
+use crate::audit::{Operation, Sender};
+use crate::order::ServiceEdit;
+use crate::view::Change;
+
+/// An action's name, and its details.
+type Description = (&'static str, Value);
+
+impl AdminAsk {
+    /// `None` if this is no operator's change, or is damaged and will be refused.
+    pub fn operation(&self, sender: Sender) -> Option<Operation> {
+        let (action, details) = match self {
+            Self::Directory(Change::Order(order)) => of_change(&order.clone().open()?.change)?,
+            // A split can also be asked for without an order.
+            Self::Directory(change) => of_change(change)?,
+            Self::Shard(_, ask) => of_shard_ask(ask)?,
+            // No log takes these. A forced recovery is recorded by the leader that it brings about.
+            Self::Lane(_) | Self::Node(..) | Self::Backup(..) | Self::Archive(..) => return None,
+        };
+        // A client chooses its nonce, so that alone must not make another change pass for a resend.
+        Some(Operation::new(Seal::of(&(sender, self)), sender.token, action, &details))
+    }
+}
+
+fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
+    use ShardAsk::*;
+    Some(match ask {
+        Settle { dry_run: true, .. } => return None,
+        Settle { key, settlement: it, closes, dry_run: false, .. } => (
+            if *closes { "effect.close" } else { "effect.settle" },
+            json!({"effect": key.to_string(), "performed": it.performed, "by": it.by, "note": it.note}),
+        ),
+        Withhold(key) => ("effect.withhold", json!({"effect": key.to_string()})),
+        Intervene(order) => {
+            let order = order.clone().open()?;
+            let action = match order.action {
+                SendAction::Bounce => "send.bounce",
+                SendAction::Discard => "send.discard",
+                SendAction::Retry => "send.retry",
+            };
+            (action, json!({"send": order.id.to_string(), "by": order.by, "note": order.note}))
+        }
+        // These pass on what the directory has recorded.
+        LogPolicies(_) | KeepAudit(_) => return None,
+        // These come from workers.
+        Report(_) | Claims(..) => return None,
+        // These only read.
+        Effects { .. } | Effect(_) | ParkedSends { .. } | Interventions { .. } => return None,
+        Timers { .. } | CatchUp | Past(_) | WatchFeed(_) | Slots => return None,
+        Sample { .. } | Audit { .. } => return None,
+    })
+}
+
+fn of_change(change: &Change) -> Option<Description> {
+    use Change::*;
+    Some(match change {
+        SetService(name, policy) => ("service.edit", json!({"service": name, "set": policy})),
+        EditService(name, edit) => {
+            ("service.edit", json!({"service": name, "set": settings(*edit)}))
+        }
+        EditRetention(edit) => {
+            let mut set = json!(edit);
+            set.as_object_mut().into_iter().for_each(|it| it.retain(|_, value| !value.is_null()));
+            ("retention.edit", json!({"set": set}))
+        }
+        PauseHandler { name, is_paused: true } => ("handler.pause", json!({"handler": name})),
+        PauseHandler { name, is_paused: false } => ("handler.resume", json!({"handler": name})),
+        Remove(name) => ("node.remove", json!({"node": name})),
+        Drain { keeper, is_draining: true } => ("node.drain", json!({"node": keeper})),
+        Drain { keeper, is_draining: false } => ("node.undrain", json!({"node": keeper})),
+        Quarantine { machine, note } => {
+            ("machine.quarantine", json!({"machine": machine, "note": note}))
+        }
+        Release { machine } => ("machine.release", json!({"machine": machine})),
+        ClearAlarm => ("alarm.clear", json!({})),
+        FinishUpgrade(version) => ("upgrade.finish", json!({"version": version})),
+        ActivateBuild(build) => ("build.activate", json!({"build": build.to_string()})),
+        TryBuild(it) => {
+            ("build.try", json!({"build": it.build.to_string(), "percent": it.percent}))
+        }
+        RollBack(build) => ("build.rollback", json!({"build": build.to_string()})),
+        Split { shard, offset } => {
+            ("shard.split", json!({"shard": shard.to_string(), "offset": offset}))
+        }
+        CancelSplit(split) => ("shard.cancel_split", json!({"shard": split.parent.to_string()})),
+        // Keepers send these to each other, and are not recorded. An admin token can send them too.
+        Strike(_)
+        | Remand(_)
+        | FinishSplit(_)
+        | DropSplit(_)
+        | Move { .. }
+        | Settle(_)
+        | Prefer { .. }
+        | EndCancellation { .. }
+        | Reinstate(_) => {
+            ("directory.change", json!({"change": format!("{:.200}", format!("{change:?}"))}))
+        }
+        // Only a node can join, and an order within an order is refused.
+        Join(_) | Order(_) | Nothing => return None,
+    })
+}
+
+/// A `null` takes a setting away.
+fn settings(edit: ServiceEdit) -> Value {
+    let ServiceEdit { paused, deduplicates_for_s, max_per_s, max_in_flight } = edit;
+    let settings = [
+        ("paused", paused.map(Value::from)),
+        ("deduplicates_for_s", deduplicates_for_s.map(Value::from)),
+        ("max_per_s", max_per_s.map(Value::from)),
+        ("max_in_flight", max_in_flight.map(Value::from)),
+    ];
+    settings.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
+}
