@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::Seal;
 use crate::admin::{AdminAsk, SendAction, ShardAsk};
+use crate::atomic::search::{SearchAsk, SearchStep};
 use crate::audit::{Operation, Sender};
 use crate::order::ServiceEdit;
 use crate::view::Change;
@@ -48,6 +49,14 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
             };
             (action, json!({"send": order.id.to_string(), "by": order.by, "note": order.note}))
         }
+        CallSearch(ask) => match ask.clone().open()? {
+            SearchAsk::Step(_, SearchStep::Pause) => ("calls.pause", json!({})),
+            SearchAsk::Step(_, SearchStep::List(calls)) => {
+                ("calls.list", json!({"calls": calls.len()}))
+            }
+            SearchAsk::Step(_, SearchStep::Resume) => ("calls.resume", json!({})),
+            SearchAsk::Status | SearchAsk::Parts { .. } => return None,
+        },
         // These pass on what the directory has recorded.
         LogPolicies(_) | KeepAudit(_) => return None,
         // These come from workers.

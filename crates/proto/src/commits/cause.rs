@@ -75,6 +75,11 @@ impl<'a> Cause<'a> {
         Self::split_token(text).0
     }
 
+    /// The part of that text which every repeat of the invocation has too, whichever token sends it.
+    pub fn without_token(text: &'a str) -> &'a str {
+        Self::split_token(text).1
+    }
+
     #[inline]
     fn split_token(text: &'a str) -> (Option<&'a str>, &'a str) {
         if let [Self::TOKEN_MARK, length, ..] = *text.as_bytes()

@@ -107,7 +107,7 @@ fn list(cx: &mut Context, KeptParts { call, parts }: &KeptParts) -> Result<(), D
 /// Names a call to an operator as its parts' histories do.
 pub(super) fn name_call(cause: Option<Cause>) -> String {
     match cause {
-        Some(Cause { idempotency_key: key, origin: Some(origin) }) => {
+        Some(Cause { idempotency_key: key, origin: Some(origin), .. }) => {
             format!("an atomic call under the key {key:?} of {origin}")
         }
         _ => "an atomic call".into(),

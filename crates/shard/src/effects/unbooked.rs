@@ -109,5 +109,6 @@ impl Effects<'_, '_> {
 }
 
 fn repeats_of(row: &EffectRow) -> LaterEffectsKey<'_> {
-    LaterEffectsKey { entity: &row.entity, service: &row.effect.service, cause: &row.cause }
+    let cause = row.cause.as_deref().map(twinrun_proto::commits::Cause::without_token);
+    LaterEffectsKey { entity: &row.entity, service: &row.effect.service, cause }
 }

@@ -55,7 +55,9 @@ pub fn parts_in(
 ) -> Result<Vec<KeptParts>, Damaged> {
     let part = |commit: &Commit| {
         let decision = Decision::split_off(commit.handler).1.filter(|it| it.at >= since)?;
-        let cause = commit.cause.map(|text| Cause::parse(text, commit.entity).text(""));
+        // A part whose shard has lost its delegation has no token, and belongs to the same call.
+        let cause = commit.cause.map(Cause::without_token);
+        let cause = cause.map(|text| Cause::parse(text, commit.entity).text(""));
         let parts = vec![(Entity::decoded(commit.entity), commit.version)];
         Some(KeptParts { call: Call { decision, cause }, parts })
     };

@@ -28,7 +28,8 @@ pub struct UnbookedKey;
 pub struct LaterEffectsKey<'a> {
     pub entity: &'a Entity,
     pub service: &'a Name,
-    pub cause: &'a Option<Name>,
+    /// Without its token, as a restored cluster has new ones.
+    pub cause: Option<&'a str>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -77,6 +77,13 @@ fn recover_misses_a_keeper_that_no_seed_knows_of_and_then_goes_on_from_its_log()
     let http = Http::of(cluster.manifest(), NEWCOMER);
     eventually("the shard serves", || !http.balance("ann").is_null());
     assert_eq!(http.balance("ann"), 2);
+    let log = command(dir.path(), "audit --wait 60").unwrap();
+    let recoveries = log.lines().filter(|line| line.contains(" recover "));
+    assert_eq!(recoveries.clone().count(), 3, "{log}");
+    assert!(
+        recoveries.clone().any(|line| line.contains(" admin:")) && log.contains("node.drain"),
+        "{log}"
+    );
 }
 
 /// The replacement has the keeper's address, and its old machine has the only copy of a deposit.
