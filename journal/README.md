@@ -124,6 +124,7 @@ Each file is named after its symptom.
 - [The beat, and cores of their own](design/the-beat.md)
 - [Threads and batches](design/threads-and-batches.md)
 - [Threads and links](design/threads-and-links.md)
+- [Who did it](design/who-did-it.md)
 - [Work that was set aside](design/work-set-aside.md)
 - [The worker process](design/worker-process.md)
 - [What a worker spends](design/worker-speed.md)

@@ -59,8 +59,8 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
         },
         // These pass on what the directory has recorded.
         LogPolicies(_) | KeepAudit(_) => return None,
-        // These come from workers.
-        Report(_) | Claims(..) => return None,
+        // These come from workers and from archivers.
+        Report(_) | Claims(..) | Relocate(_) => return None,
         // These only read.
         Effects { .. } | Effect(_) | ParkedSends { .. } | Interventions { .. } => return None,
         Timers { .. } | CatchUp | Past(_) | WatchFeed(_) | Slots => return None,

@@ -33,7 +33,9 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
                 || "a worker may only join, and report on its own claims".into(),
             )
         }
-        Peer::Client(_) if writes_audit_log(ask) => Err("only keepers write the audit log".into()),
+        Peer::Client(_) if is_for_keepers(ask) => {
+            Err("only keepers copy audit records and move history".into())
+        }
         Peer::Client(rights) => rights.check(scope_needed(ask), resource(rights, ask)),
     }
 }
@@ -54,8 +56,8 @@ pub(crate) fn attribute(caller: &Peer, ask: &mut Ask) {
     }
 }
 
-fn writes_audit_log(ask: &Ask) -> bool {
-    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::KeepAudit(_))))
+fn is_for_keepers(ask: &Ask) -> bool {
+    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::KeepAudit(_) | ShardAsk::Relocate(_))))
 }
 
 fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {

@@ -280,6 +280,13 @@ impl<T> Calls<T> {
                 let next = open.note_send_queued(now);
                 return self.proceed(now, link, number, next);
             }
+            // A follower forbids a call too, and its answer may come after the call has gone to the leader.
+            (Reply::Forbidden { .. }, Some(open))
+                if open.sent_on != Some(link)
+                    && seal == reply.seal(number, open.call.ask.request_seal()) =>
+            {
+                return open.note_idle_send();
+            }
             _ => {}
         }
         // A keeper that the call has left has no say.

@@ -309,6 +309,11 @@ impl<T> Open<T> {
         }
     }
 
+    /// One of its sends is known to have started nothing.
+    pub fn note_idle_send(&mut self) {
+        self.idle_sends += 1;
+    }
+
     /// A refusal speaks for one send only. Another may lie at a paused keeper, or have run already.
     fn refused(&mut self, refusal: Error) -> Next {
         self.idle_sends += 1;
