@@ -399,7 +399,8 @@ paths:
   /v1/audit:
     get:
       operationId: listAuditLog
-      summary: List operators' changes, oldest first. It needs the feed scope
+      summary: List operators' changes, oldest first
+      security: [{token: [feed]}]
       parameters:
         - {name: since, in: query, description: 'Without a cursor, start at this time', schema: {type: string, format: date-time}}
         - $ref: '#/components/parameters/cursor'
