@@ -26,6 +26,11 @@ tests:
     promql_expr_test: [{expr: 'count(ALERTS{alertname="DiskFull",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]
   - interval: 1m
     input_series:
+      - {series: 'twinrun_disk_full_in_seconds{instance="k0"}', values: 700000x39 600000x50}
+    alert_rule_test: [{alertname: DiskFilling, eval_time: 39m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="DiskFilling",alertstate="firing"})', eval_time: 72m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
       - {series: 'twinrun_disk_damage_timestamp_seconds{instance="k0"}', values: 0x9 590x80}
     alert_rule_test: [{alertname: DiskDamaged, eval_time: 9m}]
     promql_expr_test: [{expr: 'count(ALERTS{alertname="DiskDamaged",alertstate="firing"})', eval_time: 10m, exp_samples: *fired}]

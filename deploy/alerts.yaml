@@ -46,6 +46,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.instance }} is full"}
 
+      - alert: DiskFilling
+        expr: twinrun_disk_full_in_seconds < 7 * 86400
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanizeDuration }}"}
+
       - alert: DiskDamaged
         expr: twinrun_disk_damage_timestamp_seconds > 0 and time() - twinrun_disk_damage_timestamp_seconds < 6 * 3600
         labels: {severity: page}

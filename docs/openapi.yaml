@@ -899,6 +899,7 @@ components:
               state: {type: string, enum: [up, slow, recovering, quarantined, down]}
               machine: *text
               zone: *text
+              disk_full_in_days: {type: number, description: "At the rate of the last hours, if a keeper's disk has been filling"}
               build: *text
               counters: {type: object, description: "A keeper's own, since its process started", additionalProperties: *count}
               answers: {type: object, description: How often that process has answered an invocation with each HTTP status, additionalProperties: *count}

@@ -114,6 +114,7 @@ Each file is named after its symptom.
 - [Callers that stall](design/stalling-callers.md)
 - [What to do about a late copy](design/stalls.md)
 - [Forgetting keys without running one twice](design/dated-keys.md)
+- [Taking old history off the keepers](design/cold-history.md)
 - [One disk read for a new key](design/one-read-for-a-new-key.md)
 - [Storage: the log, state and IDs](design/storage.md)
 - [A list of what releases have stored, and one way to add fields](design/stored-formats.md)

@@ -85,6 +85,9 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     page.gauge("ready", "Whether /healthz answers 200", [(None, (host.is_ready)().into())]);
     let is_disk_full = lanes.iter().any(|lane| lane.is_disk_full);
     page.gauge("disk_full", "Whether this keeper's disk is full", [(None, is_disk_full.into())]);
+    let full_in = lanes.iter().filter_map(|lane| lane.disk_full_in).min();
+    let help = "How long this keeper's disk will last at its recent growth, if it grows";
+    page.gauge("disk_full_in_seconds", help, full_in.map(|time| (None, time.as_secs())));
     page.vitals((host.vitals)());
     page.counters(&lanes);
     page.replicas(&replicas);

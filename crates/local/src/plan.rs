@@ -42,6 +42,8 @@ pub struct Options {
     pub services: BTreeMap<String, String>,
     /// More flags for each process of that kind.
     pub keeper_args: Vec<String>,
+    /// Whether the keepers have an archive in the cluster's own folder.
+    pub archives: bool,
     pub worker_args: Vec<String>,
     pub mock_args: Vec<String>,
 }
@@ -66,6 +68,7 @@ impl Options {
             takes_cores: false,
             services: BTreeMap::new(),
             keeper_args: Vec::new(),
+            archives: false,
             worker_args: Vec::new(),
             mock_args: Vec::new(),
         }
@@ -190,6 +193,11 @@ impl Planner<'_> {
         let data_dir = self.dir.join(&keeper.name);
         keeper.argv.extend(["--data-dir".into(), text(&data_dir)?, "--http".into(), http.into()]);
         keeper.argv.extend_from_slice(&self.options.keeper_args);
+        if self.options.archives {
+            let archive = self.dir.join("archive");
+            std::fs::create_dir_all(&archive)?;
+            keeper.argv.extend(["--archive".into(), text(&archive)?]);
+        }
         Ok(Member { http: Some(format!("http://{http}")), data_dir: Some(data_dir), ..keeper })
     }
 

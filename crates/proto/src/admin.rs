@@ -376,6 +376,8 @@ pub struct LaneStatus {
     /// Of the shards that it leads.
     pub queues: Vec<ServiceQueue>,
     pub is_disk_full: bool,
+    /// At the rate of the last hours, if the disk has been filling.
+    pub disk_full_in: Option<std::time::Duration>,
     /// How long the latest sync of its log took.
     pub sync_ms: u64,
     /// The keeper has been told to stop, and only finishes what is open.

@@ -37,6 +37,7 @@ impl Lane {
     pub(super) fn poll_census(&mut self) {
         let now = self.env.now.moment;
         self.report_settled_shards();
+        self.disk_trend.poll(self.env.now.moment, || self.local.disk.usage());
         if now < self.balancing.next_census {
             return;
         }

@@ -200,7 +200,7 @@ impl Run {
             keys,
             house_share,
             seed,
-            has_dated_keys: self.dated_keys,
+            has_dated_keys: self.dated_keys || self.scenario == Some(Scenario::SteadyState),
             accounts: self.accounts.accounts()?,
         };
         Ok(Options {

@@ -36,6 +36,11 @@ fn describe(cluster: &Cluster) -> String {
     parts.extend(restorable_to.map(|time| format!("archive: can be restored to {time}")));
     let disk = |node: &NodeReport| Some(format!("{}: {}", node.name, node.disk.as_ref()?));
     parts.extend(cluster.nodes.iter().filter_map(disk));
+    let days = |node: &NodeReport| Some(format!("{} {}", node.name, node.disk_full_in_days?));
+    let days = Vec::from_iter(cluster.nodes.iter().filter_map(days));
+    parts.extend(
+        (!days.is_empty()).then(|| format!("days until a disk is full: {}", days.join(", "))),
+    );
     parts.extend(cluster.warnings.iter().map(|warning| format!("warning: {warning}")));
     parts.join("\n\n")
 }

@@ -35,7 +35,11 @@ pub struct Pacer {
     pub http: Option<Arc<Http>>,
     /// Whether all that is due in one turn goes over HTTP as one batch.
     pub batches: bool,
+    /// Where to keep the invocations that are due before this time, and end.
+    pub kept: Option<(Duration, Kept)>,
 }
+
+pub type Kept = Arc<Mutex<Vec<Operation>>>;
 
 fn too_many_open() -> Reply {
     Reply::NotRun("too many open".into())
@@ -140,5 +144,11 @@ impl Pacer {
     fn finish(&self, operation: &Operation, due: Duration, reply: &Reply) {
         self.tally.lock().record(operation, reply, due, self.start.elapsed());
         self.books.record(operation, reply);
+        if let Some((until, kept)) = &self.kept
+            && due < *until
+            && matches!(reply, Reply::Committed { .. } | Reply::Declined | Reply::Rejected { .. })
+        {
+            kept.lock().push(*operation);
+        }
     }
 }

@@ -7,5 +7,5 @@ mod watch;
 
 pub use latencies::{Latencies, Millis};
 pub use tally::{Second, Tally};
-pub use usage::{Meter, Sample, Usage};
+pub use usage::{Meter, Sample, Usage, disk_bytes};
 pub use watch::Watch;

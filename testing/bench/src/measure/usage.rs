@@ -87,10 +87,13 @@ impl Meter {
             }
             usage.memory.extend((second > 0).then_some(memory));
         }
-        // Files come and go during the walk.
-        let files = self.data_dirs.iter().flat_map(walkdir::WalkDir::new);
-        let blocks = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.blocks()));
-        usage.disk_bytes = blocks.sum::<u64>() * 512;
+        usage.disk_bytes = disk_bytes(&self.data_dirs);
         usage
     }
+}
+
+pub fn disk_bytes<'a>(folders: impl IntoIterator<Item = &'a PathBuf>) -> u64 {
+    // Files come and go during the walk.
+    let files = folders.into_iter().flat_map(walkdir::WalkDir::new);
+    files.filter_map(|file| Some(file.ok()?.metadata().ok()?.blocks())).sum::<u64>() * 512
 }

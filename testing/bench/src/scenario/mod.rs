@@ -12,6 +12,7 @@ mod script;
 mod soak;
 mod split;
 mod stalls;
+mod steady_state;
 
 use std::fmt;
 
@@ -52,6 +53,8 @@ pub enum Scenario {
     Nondeterministic,
     /// An hour of pauses, skew and overload, with no corruption
     Soak,
+    /// Twelve minutes with an archive, in which keys and history leave the disks after 30 s
+    SteadyState,
     /// Thousands of inline payouts are retried while a keeper fails
     PayoutStorm,
     /// Three times the load that the cluster can take
@@ -90,6 +93,9 @@ impl Scenario {
     pub fn configure(self, options: &mut twinrun_local::Options) {
         use Scenario::*;
         options.allow_faults = true;
+        if self == SteadyState {
+            steady_state::configure(options);
+        }
         if self == Growth {
             options.spare_keepers = growth::KEEPERS.saturating_sub(options.keepers);
         }
@@ -115,6 +121,7 @@ impl Scenario {
             Self::WorkerRarelyCorrupt => corruption::rare(bench, load).await,
             Self::Nondeterministic => handlers::nondeterministic(bench, load).await,
             Self::Soak => soak::play(bench, load).await,
+            Self::SteadyState => steady_state::play(bench, load).await,
             Self::PayoutStorm => payouts::storm(bench, load).await,
             Self::Overload => overload::play(bench, load).await,
             Self::RequestHangs => handlers::harmful(bench, load, "hang").await,
