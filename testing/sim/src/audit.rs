@@ -79,8 +79,16 @@ impl Cluster {
         self.check_rejections()?;
         self.check_views()?;
         self.persist(deadline, |it| it.check_orders())?;
-        self.check_blame()?;
-        self.persist(self.world.now + TIME_TO_FINISH, Self::check_history_expiry)
+        self.check_blame()
+    }
+
+    /// No audit can follow this one, as it may let all history expire.
+    pub(crate) fn last_audit(&mut self) -> Result<(), Failure> {
+        self.audit()?;
+        match self.plan.moves_history {
+            true => self.persist(self.world.now + TIME_TO_FINISH, Self::check_history_expiry),
+            false => Ok(()),
+        }
     }
 
     /// Repeats a step until it passes. What is still wrong at the deadline is the failure.

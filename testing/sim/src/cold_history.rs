@@ -123,9 +123,7 @@ impl Cluster {
 
     /// Lets all history expire. Each shard's rows must still add up to the sum that it has agreed on.
     pub(crate) fn check_history_expiry(&mut self) -> Result<(), Failure> {
-        if !self.plan.moves_history {
-            return Ok(());
-        } else if self.newest_view().retention.keep_history_s != 1 {
+        if self.newest_view().retention.keep_history_s != 1 {
             self.keep_history(1);
         }
         for (account, _) in self.record.history.closing.clone() {
@@ -133,11 +131,12 @@ impl Cluster {
                 return Err(unfinished(account, "a history does not expire"));
             }
         }
-        (0..self.shard_count()).try_for_each(|shard| self.check_sum(ShardId(shard)))
+        let cut = CutId(self.world.dice.random());
+        (0..self.shard_count()).try_for_each(|shard| self.check_sum(cut, ShardId(shard)))
     }
 
-    fn check_sum(&mut self, shard: ShardId) -> Result<(), Failure> {
-        let (cut, mut sum) = (CutId(self.world.dice.random()), Sum::default());
+    fn check_sum(&mut self, cut: CutId, shard: ShardId) -> Result<(), Failure> {
+        let mut sum = Sum::default();
         let mut ask = |to, ask| self.ask_admin(PATIENT, to, AdminAsk::Backup(cut, shard, ask));
         let Some(AdminAnswer::Cut { keeper, head }) =
             ask(Destination::Leader(shard), BackupAsk::Cut)

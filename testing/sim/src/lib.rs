@@ -91,7 +91,7 @@ pub fn run(plan: Plan) -> (Tally, Result<(), Failure>) {
         cluster.run_for(std::time::Duration::from_secs(2));
         Ok(())
     } else {
-        cluster.audit()
+        cluster.last_audit()
     };
     (cluster.tally(), verdict)
 }
