@@ -62,7 +62,10 @@ impl Plan {
             };
             let source = &roll.present[source].replicas[&order.shard];
             let missing = source.membership.electors().filter(is_missing).count();
-            (missing >= QUORUM).then_some(source.peers_leases_last)
+            // The source may have been cut off long before the others stopped, but a replacement starts
+            // only after its original has.
+            let lasting = roll.replicas(order.shard).map(|(_, it)| it.peers_leases_last);
+            lasting.max().filter(|_| missing >= QUORUM)
         };
         self.shards.iter().filter_map(of_shard).max().unwrap_or_default()
     }
