@@ -439,6 +439,8 @@ pub struct ShardStatus {
     pub restorable_to: Option<Timestamp>,
     /// Whether that cut shows that the cluster has forgotten commits that the archive has.
     pub needs_restore: bool,
+    /// It leads, and takes part in no atomic call until a recovery has listed the half-done ones.
+    pub are_calls_paused: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

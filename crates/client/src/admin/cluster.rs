@@ -244,6 +244,7 @@ impl Cluster {
         cluster.warnings.extend(full_disks(view, statuses));
         cluster.warnings.extend(cluster.archive.as_ref().and_then(ArchiveReport::warning));
         cluster.warnings.extend(waiting_split(view));
+        cluster.warnings.extend(paused_calls(lanes()));
         cluster.warnings.extend(view.alarm.as_ref().map(|alarm| alarm.message.clone()));
         cluster
     }
@@ -319,6 +320,17 @@ fn waiting_split(view: &View) -> Option<String> {
         if view.is_forking(split.child) { "two" } else { "all" },
         keepers.join(", ")
     ))
+}
+
+fn paused_calls<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Option<String> {
+    let paused = lanes.flat_map(|lane| &lane.shards).filter(|it| it.are_calls_paused);
+    let count = BTreeSet::from_iter(paused.map(|it| it.shard)).len();
+    (count > 0).then(|| {
+        format!(
+            "atomic calls wait in {count} of the shards until `twinrun recover` has listed those \
+             that are half done; if that command has ended, run it again"
+        )
+    })
 }
 
 /// Each of [`Counters`] by its name, summed.
@@ -452,29 +464,47 @@ fn recovering(view: &View, statuses: &Statuses) -> Vec<Recovering> {
 #[cfg(test)]
 mod tests {
     use twinrun_proto::BuildId;
+    use twinrun_proto::admin::ShardStatus;
     use twinrun_proto::view::Shape;
 
     use super::*;
+
+    fn replica(shard: ShardId, leader: Option<NodeId>) -> ShardStatus {
+        ShardStatus {
+            shard,
+            role: ReplicaRole::Follower,
+            term: 1,
+            leader,
+            agreed: 1,
+            open: 0,
+            voters: Vec::new(),
+            restorable_to: None,
+            are_calls_paused: false,
+            needs_restore: false,
+        }
+    }
+
+    #[test]
+    fn atomic_calls_that_wait_for_a_recovery_are_warned_of() {
+        let keepers = ["k0", "k1", "k2"].map(|name| Node::named(name, Role::Keeper));
+        let view = View::founding(Shape { copies: 3, shards: 1 }, keepers.into());
+        for are_calls_paused in [false, true] {
+            let shards = vec![ShardStatus { are_calls_paused, ..replica(ShardId(0), None) }];
+            let lanes = vec![LaneStatus { shards, ..LaneStatus::default() }];
+            let statuses = [(NodeId::of("k0"), lanes)].into();
+            let warnings = Cluster::new(&view, &statuses, Opinions::new()).warnings;
+            assert_eq!(
+                warnings.iter().any(|it| it.contains("atomic calls wait")),
+                are_calls_paused
+            );
+        }
+    }
 
     #[test]
     fn a_keeper_is_up_only_if_it_can_do_its_work() {
         let keepers = ["k0", "k1", "k2"].map(|name| Node::named(name, Role::Keeper));
         let (keeper, view) =
             (keepers[0].id(), View::founding(Shape { copies: 3, shards: 1 }, keepers.into()));
-        let replica = |shard, leader| {
-            let (role, term, agreed, open) = (ReplicaRole::Follower, 1, 1, 0);
-            twinrun_proto::admin::ShardStatus {
-                restorable_to: None,
-                needs_restore: false,
-                shard,
-                role,
-                term,
-                leader,
-                agreed,
-                open,
-                voters: Vec::new(),
-            }
-        };
         let [directory, led] = [ShardId::DIRECTORY, ShardId(0)].map(|it| replica(it, Some(keeper)));
         for (shards, is_disk_full, expected) in [
             (vec![directory.clone(), led.clone()], false, Health::Up),

@@ -172,6 +172,10 @@ impl Leader {
         (self.budget.in_use(Class::Call) + self.budget.aside(Class::Call)).count
     }
 
+    pub fn are_calls_paused(&self) -> bool {
+        self.queues.loans.are_calls_paused()
+    }
+
     pub fn load(&self) -> u32 {
         self.budget.load.per_second()
     }

@@ -112,6 +112,7 @@ impl Replica {
             voters: members.into_iter().flat_map(|it| it.voters()).map(|it| it.node).collect(),
             restorable_to: self.upkeep.archived.restorable_to,
             needs_restore: self.upkeep.archived.needs_restore,
+            are_calls_paused: self.leader.as_ref().is_some_and(|it| it.are_calls_paused()),
         }
     }
 

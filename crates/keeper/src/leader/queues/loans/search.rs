@@ -69,6 +69,10 @@ pub(super) fn paused() -> Reply {
 }
 
 impl Loans {
+    pub fn are_calls_paused(&self) -> bool {
+        self.search.is_paused
+    }
+
     /// For a new leader, whose log has been through so many forced recoveries.
     pub fn load_search(
         &mut self,
