@@ -43,3 +43,15 @@ Smaller checkpoints bear that out. These are single runs with one shard, 100,000
 
 The processor time includes the replays, so it does not show what a payment would pay in a steady state with many accounts. The size stays at 128 MiB until that is measured.
 A profile of one restart was flat: no function had over 5% of the busiest lane's time.
+
+## What a second engineer found
+
+Each story replaces two keepers on new machines and commits. It then pauses the third, starts both originals at once, and audits each request and answer. "Loses" means 12 of 12 reads from old data.
+
+| The replacements | No records | Leases | Now |
+| --- | --- | --- | --- |
+| Are empty, and the survivor was cut off 22 s before the two stopped | loses | loses | clean: `recover` counts from each replacement's start too |
+| Are copies that `disk moved` admits | clean | loses | clean: they start 35 s after the command |
+| Are copies that pass for the originals | clean | loses | not mended |
+
+The last copies look like two machines that have rebooted. To cover them, every unanimous election after two reboots would have to wait 35 s.
