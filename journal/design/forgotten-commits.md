@@ -23,7 +23,19 @@ Only the chosen options were built. The others were weighed by reasoning.
 - A segment was named by its entries' IDs, and an object that exists counts as written. So the new log would have silently kept the old one's object. The name now has a seal.
 - A base is ahead of the last cut, so it can hold commits that are lost while no cut's are. A base that is under way is dropped at any unanimous election.
 
+## What a second tester found
+
+- The rollback's test fails with each rule disabled: seeing the loss, holding effects, and listing the forgotten ones. The recovery's test fails if open effects are not made unknown.
+- A forgotten payout of 10 was not listed once the rolled-back cluster had used its key for 30. A restore now takes an effect for known only if its request is the same too.
+- Two rollbacks under load, the second to before a split, hid none of 185 payouts under either choice. Repeating all 769 keys paid none twice.
+
 ## What is left
 
 The archive must have an effect's issue before it is sent, and not its claim. So a forced recovery makes its shard's open effects unknown.
 But a rollback that undoes only commits after the last cut looks like a restart, and an effect whose claim it undoes is sent again under its key.
+On real processes, with the archive down, the bank paid it twice. The README lists this as a loss. Neither of these rules was built:
+
+| Rule | Cost |
+| --- | --- |
+| A worker gets a claim only once a cut holds it | Each attempt waits for a cut while it counts against its service's limit, and the leader must end the claims that an outage outlasts. |
+| A restart makes open effects unknown | Every full stop would leave a whole backlog to be settled by hand. |

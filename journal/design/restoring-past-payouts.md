@@ -22,6 +22,12 @@ The restore's pause carries the rule across shards, so they need no new protocol
 
 Effects that are issued meanwhile become `unknown`. Had they stayed `pending`, the resumption would have sent the very repeat.
 
+## What a second tester found
+
+- The test above fails with each of three rules disabled: the refusal to resume, the doubt of effects issued before the resumption, and the match by cause.
+- 3,000 conflicts kept their service paused through three splits, a second restore and a settlement without `--close`. Nothing was paid twice.
+- The refusal to resume is in `Admin::set_service`, which the command line and the HTTP API both use. The directory holds no effects, and does not check again.
+
 ## Three stops of a restore
 
 | Stop | Chosen | Instead of | Why |
