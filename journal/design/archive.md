@@ -38,6 +38,7 @@ In the third pair the workers, which know nothing of the archive, also took 9% m
 - SeaweedFS was frozen for 15 s under 8,000 calls a second with dated keys, and a shard was split meanwhile. About 3,800 effects waited, and both runs passed their audit. One refused no call, and the other 5% as overloaded.
 - A folder was away for about two minutes, in which three shards logged 509 MB. The archive caught up in about 3 s, with no gap. Restoring its 4.5 million invocations took 22 s on two cores.
 - Every node was killed and every disk deleted during `payout-storm`, with the default periods. The bank had made 3,382 payouts. The restored cluster had them all, and repeating their keys paid nothing.
+- A second tester did that again, just after the storm's failover. 2.5 s of commits were lost. All 9,555 payouts were in the restored books, with 10,020 effects unknown, and repeating the bank's 10,060 keys sent nothing.
 - The planted bug `unarchived-effects` fails 20 of 20 seeds. Without it, 200 seeds pass.
 - `object_store` adds 50 crates to the program's 255. About 20 come from `url`'s tables for international names. It uses `ring`, as the links do.
 
