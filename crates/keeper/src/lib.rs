@@ -38,7 +38,6 @@ pub use peer::PeerMessage;
 pub use round_trips::RoundTrips;
 pub use routing::Router;
 pub use store_forks::StoreForks;
-pub use twinrun_replication::lease::Lease;
 pub use twinrun_scheduler::Bookings;
 pub use view_trust::ViewRank;
 

@@ -19,7 +19,7 @@ use twinrun_proto::view::View;
 
 use crate::founding::{already_founded, answer, refused};
 use crate::whereabouts::Whereabouts;
-use crate::{Args, http, vote_records};
+use crate::{Args, http};
 
 const ASK_AT_LEAST_EVERY: Duration = Duration::from_millis(500);
 
@@ -38,10 +38,6 @@ struct Gate {
     shown: Mutex<Arriving>,
     arrival: Mutex<Arrival>,
     operators_word: watch::Sender<Option<Passage>>,
-    /// Two originals that started again with their votes would serve beside their copies. So a copy that
-    /// an operator calls moved waits this long.
-    originals_leases_last: Duration,
-    outwaits_original: watch::Sender<bool>,
 }
 
 /// Returns at once for a keeper that is where it was. Fails if it is on a peer's machine.
@@ -64,11 +60,6 @@ pub(crate) async fn pass(
         shown: Mutex::new(Arriving { history, cluster, machine, is_away, waits_for: "".into() }),
         arrival: Mutex::new(arrival),
         operators_word: watch::Sender::new(None),
-        originals_leases_last: match is_away {
-            true => vote_records::originals_leases_last(node.id(), &args.data_dir),
-            false => Duration::ZERO,
-        },
-        outwaits_original: watch::Sender::new(false),
     });
     if gate.act_on(unasked)? {
         return Ok(Passage::Member);
@@ -86,7 +77,6 @@ pub(crate) async fn pass(
     let passage = tokio::select! {
         biased;
         word = word.wait_for(Option::is_some) => word?.clone().expect("it was awaited"),
-        outwaited = gate.outwait_original() => outwaited.map(|()| Passage::Member)?,
         admitted = gate.await_peers() => admitted.map(|()| Passage::Member)?,
         never = answer_all => never,
         never = http::refuse_all(args, port, node, reason) => match never {},
@@ -96,13 +86,6 @@ pub(crate) async fn pass(
 }
 
 impl Gate {
-    /// The home is recorded only afterwards, or a restart would cut the wait short.
-    async fn outwait_original(&self) -> anyhow::Result<()> {
-        self.outwaits_original.subscribe().wait_for(|it| *it).await?;
-        tokio::time::sleep(self.originals_leases_last).await;
-        self.whereabouts.settle()
-    }
-
     async fn await_peers(&self) -> anyhow::Result<()> {
         // Keepers that accept these credentials are copies too, and admit nobody.
         if self.has_other_credentials() {
@@ -147,11 +130,6 @@ impl Gate {
                 another cluster: run `twinrun disk copied` to make a new cluster from it, or else \
                 correct --credentials or --data-dir"
                 .into(),
-            _ if *self.outwaits_original.borrow() => format!(
-                "it starts {} s after {command}, when the original can no longer come back with \
-                 its votes",
-                self.originals_leases_last.as_secs()
-            ),
             (Admission::OriginalRuns, _) => format!(
                 "its data directory is a copy, and the original {name} has answered: if this one \
                  is to replace it, stop the original for good and run {command}; for a rehearsal, \
@@ -204,13 +182,9 @@ impl Gate {
         if let Admission::SharesMachine(peer) = arrival.judge(&answers) {
             bail!("{peer} runs on the same machine");
         }
+        self.whereabouts.settle()?;
         tracing::warn!("an operator says that this keeper's disk has moved here");
-        if self.originals_leases_last.is_zero() {
-            self.whereabouts.settle()?;
-            self.operators_word.send_replace(Some(Passage::Member));
-        } else {
-            self.outwaits_original.send_replace(true);
-        }
+        self.operators_word.send_replace(Some(Passage::Member));
         Ok(())
     }
 

@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use twinrun_keeper::{Lease, MachineMemory, RecordSlot, RecordWords};
+use twinrun_keeper::{MachineMemory, RecordSlot, RecordWords};
 use twinrun_net::Node;
-use twinrun_proto::{Moment, NodeId, ShardId};
+use twinrun_proto::{Moment, ShardId};
 use twinrun_shm::{Key, Segment};
 
 const RECORD_WORDS: usize = size_of::<RecordWords>() / size_of::<u64>();
@@ -36,16 +36,6 @@ pub(crate) fn open(node: &Node, data_dir: &Path) -> Option<Arc<dyn MachineMemory
     Some(Arc::new(VoteRecords { segment, uptime_at_start }))
 }
 
-/// For how long the original of this disk, which may just have stopped, could start again with its votes.
-/// It cannot at all if its records are here, where this keeper takes them over.
-pub(crate) fn originals_leases_last(keeper: NodeId, data_dir: &Path) -> Duration {
-    twinrun_shm::remove_idle(SEGMENT_WORDS, REMOVE_AFTER);
-    match Key::of(keeper, data_dir).exists() {
-        true => Duration::ZERO,
-        false => Lease::left_to_peers(Duration::ZERO),
-    }
-}
-
 impl MachineMemory for VoteRecords {
     fn uptime_at_start(&self) -> Duration {
         self.uptime_at_start
@@ -69,15 +59,4 @@ impl RecordSlot for Slot {
     fn store(&mut self, words: RecordWords) {
         self.words().iter().zip(words).for_each(|(place, word)| place.store(word, Relaxed));
     }
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn a_moved_disk_outwaits_its_original_unless_it_takes_over_the_records() {
-    let (keeper, data_dir) = (NodeId(1), tempfile::tempdir().unwrap());
-    assert!(originals_leases_last(keeper, data_dir.path()) > Duration::from_secs(30));
-    let key = Key::of(keeper, data_dir.path());
-    drop(Segment::attach(key, SEGMENT_WORDS).unwrap());
-    assert!(originals_leases_last(keeper, data_dir.path()).is_zero());
-    key.remove();
 }

@@ -28,18 +28,12 @@ impl Key {
         Self(TAG << 24 | (hash >> 40) as libc::key_t)
     }
 
-    pub fn exists(self) -> bool {
-        self.id().is_some()
-    }
-
     /// Does to the segment what a reboot would.
     pub fn remove(self) {
-        self.id().into_iter().for_each(remove);
-    }
-
-    fn id(self) -> Option<c_int> {
         // SAFETY: the call takes no pointer.
-        checked(unsafe { libc::shmget(self.0, 0, 0) }).ok()
+        if let Ok(id) = checked(unsafe { libc::shmget(self.0, 0, 0) }) {
+            remove(id);
+        }
     }
 }
 

@@ -62,10 +62,7 @@ impl Plan {
             };
             let source = &roll.present[source].replicas[&order.shard];
             let missing = source.membership.electors().filter(is_missing).count();
-            // The source may have been cut off long before the others stopped, but a replacement starts
-            // only after its original has.
-            let lasting = roll.replicas(order.shard).map(|(_, it)| it.peers_leases_last);
-            lasting.max().filter(|_| missing >= QUORUM)
+            (missing >= QUORUM).then_some(source.peers_leases_last)
         };
         self.shards.iter().filter_map(of_shard).max().unwrap_or_default()
     }

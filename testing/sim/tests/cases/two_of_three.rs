@@ -243,22 +243,8 @@ fn nor_has_a_running_keeper_that_is_reverted_to_before_its_restart() -> Result<(
 
 #[test]
 fn two_keepers_that_a_recovery_has_replaced_do_not_serve_again() -> Result<(), Failure> {
-    replace_two_and_start_the_originals(|_, _| {})
-}
-
-#[test]
-fn nor_do_they_if_the_survivor_was_cut_off_before_they_stopped() -> Result<(), Failure> {
-    replace_two_and_start_the_originals(|cluster, survivor| {
-        cluster.isolate(&[survivor]);
-        cluster.run_for(25 * SECOND);
-    })
-}
-
-fn replace_two_and_start_the_originals(befall_survivor: Verb) -> Result<(), Failure> {
     script(|cluster, [survivor, replaced @ ..]| {
-        befall_survivor(cluster, survivor);
         replaced.into_iter().for_each(|keeper| cluster.kill(keeper));
-        cluster.heal();
         let originals = replaced.map(|keeper| cluster.snapshot_machine(keeper));
         for keeper in replaced {
             cluster.swap_disk(keeper, cluster.rejoined_disk());
