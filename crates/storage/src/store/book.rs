@@ -4,7 +4,7 @@
 //! and enters the ordered map and the list of changes only if it is still there when either is
 //! needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::ops::{Bound, Range};
 
 use hashbrown::HashTable;
@@ -16,7 +16,7 @@ use super::changes::Changes;
 
 /// These two bound the memory of the recent rows, and the time to settle them.
 const RECENT_ROWS_MAX: usize = if cfg!(test) { 8 } else { 2048 };
-const RECENT_VALUE_BYTES_MAX: usize = if cfg!(test) { 100 } else { 4096 };
+const RECENT_BYTES_MAX: usize = if cfg!(test) { 200 } else { 4 << 20 };
 
 /// How many rows one call of [`Book::evict`] looks at.
 const EVICTED_ROWS_MAX: usize = if cfg!(test) { 4 } else { 256 };
@@ -27,7 +27,17 @@ type OwnedKey = SmallVec<[u8; 24]>;
 pub struct Book {
     /// They hide any settled row with the same key.
     recent: HashTable<Recent>,
-    settled: BTreeMap<OwnedKey, Vec<u8>>,
+    /// Of their values.
+    recent_bytes: usize,
+    settled: Settled,
+}
+
+#[derive(Default)]
+struct Settled {
+    /// Each with its key's hash.
+    rows: BTreeMap<OwnedKey, (u64, Box<[u8]>)>,
+    /// One for each row. Most searches are for a row that is not there, and need not go down the tree.
+    hashes: HashTable<u64>,
 }
 
 struct Recent {
@@ -38,41 +48,43 @@ struct Recent {
 
 impl Book {
     /// Adds a row that is on disk already.
-    pub fn load(&mut self, key: &[u8], value: &[u8]) {
-        self.settled.insert(OwnedKey::from_slice(key), value.to_vec());
+    pub fn load(&mut self, key: Key, value: &[u8]) {
+        self.settled.insert(Recent::new(key, value));
     }
 
     pub fn get(&self, key: Key) -> Option<&[u8]> {
-        let recent = self.recent.find(key.hash, has(key)).map(|row| &row.value);
-        recent.or_else(|| self.settled.get(key.bytes)).map(Vec::as_slice)
+        let recent = self.recent.find(key.hash, has(key)).map(|row| &row.value[..]);
+        recent.or_else(|| self.settled.get(key))
     }
 
     pub fn put(&mut self, key: Key, value: &[u8], changes: &mut Changes) {
         match self.recent.entry(key.hash, has(key), |row| row.hash) {
-            Entry::Occupied(row) => value.clone_into(&mut row.into_mut().value),
-            Entry::Vacant(room) => {
-                let (hash, key) = (key.hash, OwnedKey::from_slice(key.bytes));
-                room.insert(Recent { hash, key, value: value.to_vec() });
+            Entry::Occupied(row) => {
+                self.recent_bytes -= row.get().value.len();
+                value.clone_into(&mut row.into_mut().value);
             }
+            Entry::Vacant(room) => _ = room.insert(Recent::new(key, value)),
         }
-        if self.recent.len() > RECENT_ROWS_MAX || value.len() > RECENT_VALUE_BYTES_MAX {
+        self.recent_bytes += value.len();
+        if self.recent.len() > RECENT_ROWS_MAX || self.recent_bytes > RECENT_BYTES_MAX {
             self.settle(changes);
         }
     }
 
     pub fn remove(&mut self, key: Key, changes: &mut Changes) {
         if let Ok(row) = self.recent.find_entry(key.hash, has(key)) {
-            row.remove();
+            self.recent_bytes -= row.remove().0.value.len();
         }
-        if self.settled.remove(key.bytes).is_some() {
+        if self.settled.remove(key) {
             changes.push(key, None);
         }
     }
 
     pub fn settle(&mut self, changes: &mut Changes) {
-        for Recent { hash, key, value } in self.recent.drain() {
-            changes.push(Key { hash, bytes: &key }, Some(&value));
-            self.settled.insert(key, value);
+        self.recent_bytes = 0;
+        for row in self.recent.drain() {
+            changes.push(Key { hash: row.hash, bytes: &row.key }, Some(&row.value));
+            self.settled.insert(row);
         }
     }
 
@@ -83,24 +95,56 @@ impl Book {
         first: &[u8],
         is_unwanted: impl Fn(&[u8], &[u8]) -> bool,
     ) -> Option<Vec<u8>> {
-        let mut rows = self.settled.range::<[u8], _>((Bound::Included(first), Bound::Unbounded));
+        let mut rows = self.settled.from(first);
         let some = rows.by_ref().take(EVICTED_ROWS_MAX);
-        let gone: Vec<_> = some.filter(|(k, v)| is_unwanted(k, v)).map(|it| it.0.clone()).collect();
+        let gone = some.filter(|(key, (_, value))| is_unwanted(key, value));
+        let gone: Vec<_> = gone.map(|(key, (hash, _))| (*hash, key.clone())).collect();
         let next = rows.next().map(|(key, _)| key.to_vec());
-        gone.iter().for_each(|key| _ = self.settled.remove(key));
+        for (hash, key) in gone {
+            self.settled.remove(Key { hash, bytes: &key });
+        }
         next
     }
 
     pub fn list(&mut self, keys: Range<&[u8]>, limit: usize, changes: &mut Changes) -> Vec<Row> {
         self.settle(changes);
-        let rows = self.settled.range::<[u8], _>((Bound::Included(keys.start), Bound::Unbounded));
+        let rows = self.settled.from(keys.start);
         let rows = rows.take_while(|(key, _)| key.as_slice() < keys.end).take(limit);
-        let to_row = |(key, value): (&OwnedKey, &Vec<u8>)| Row {
+        let to_row = |(key, (_, value)): (&OwnedKey, &(u64, Box<[u8]>))| Row {
             table: Table::Metadata,
             key: key.to_vec().into(),
             value: value.clone().into(),
         };
         rows.map(to_row).collect()
+    }
+}
+
+impl Recent {
+    fn new(key: Key, value: &[u8]) -> Self {
+        Self { hash: key.hash, key: OwnedKey::from_slice(key.bytes), value: value.to_vec() }
+    }
+}
+
+impl Settled {
+    fn get(&self, key: Key) -> Option<&[u8]> {
+        self.hashes.find(key.hash, |hash| *hash == key.hash)?;
+        self.rows.get(key.bytes).map(|(_, value)| &value[..])
+    }
+
+    fn from(&self, first: &[u8]) -> btree_map::Range<'_, OwnedKey, (u64, Box<[u8]>)> {
+        self.rows.range::<[u8], _>((Bound::Included(first), Bound::Unbounded))
+    }
+
+    fn insert(&mut self, Recent { hash, key, value }: Recent) {
+        if self.rows.insert(key, (hash, value.into())).is_none() {
+            self.hashes.insert_unique(hash, hash, |hash| *hash);
+        }
+    }
+
+    /// Returns whether there was such a row.
+    fn remove(&mut self, key: Key) -> bool {
+        let hash = self.hashes.find_entry(key.hash, |hash| *hash == key.hash).ok();
+        hash.filter(|_| self.rows.remove(key.bytes).is_some()).map(|it| it.remove()).is_some()
     }
 }
 

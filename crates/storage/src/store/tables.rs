@@ -50,7 +50,7 @@ impl Tables {
         })?;
         merge(&Layer::sources(&layers.of(Table::Metadata)), hasher, |key, value| {
             if let Some(value) = value {
-                tables.book.load(key.bytes, value);
+                tables.book.load(key, value);
             }
             Ok(())
         })?;
