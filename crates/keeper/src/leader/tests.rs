@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinrun_proto::admin::{AdminAnswer, Intervention, SendAction, ShardAsk};
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::{Origin, Purpose, Request};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::tape::Tape;
@@ -13,13 +14,14 @@ use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Awaited, Hold, HoldKey, Parked, Queued, QueuedKey, Retry, Suspended};
 
-use super::budget::{Budget, Class};
+use super::budget::{Budget, Class, STARTS_IN_A_FLUSH};
 use super::effects::Effects;
 use super::operator;
 use super::proposal::Proposal;
 use super::queues::{Queues, Suspensions};
 use super::rig::{Book, keeper_with};
 use super::sends::Inbox;
+use super::waiting_calls::WaitingCalls;
 use crate::Config;
 use crate::env::Env;
 use crate::out::{Asker, Out};
@@ -212,4 +214,22 @@ fn parked_sends_are_tried_within_a_minute_although_leaders_change() {
     }
     assert!(tried[0], "none is tried");
     assert!(tried[1], "no leader tries the last");
+}
+
+#[test]
+fn a_burst_starts_over_several_flushes_and_none_of_it_is_refused() {
+    let (env, mut state) = keeper_with(Book::default());
+    let (mut queues, (mut budget, _)) = load(&env, &mut state.tables);
+    let (mut waiting, scheduler) = (WaitingCalls::default(), &mut scheduler_of(&env));
+    let burst = 2 * STARTS_IN_A_FLUSH + 1;
+    for number in 0..burst as u64 {
+        let call = (Asker::Nobody, EncodedRequest::new(&payout_by_call(number)));
+        waiting.admit(&env, call, (&mut queues, &mut budget), scheduler).unwrap();
+    }
+    let mut started = vec![budget.in_use(Class::Call).count];
+    while waiting.has_ready(&env, &queues, &budget) {
+        assert!(waiting.poll(&env, (&mut queues, &mut budget), scheduler).is_empty());
+        started.push(budget.in_use(Class::Call).count);
+    }
+    assert_eq!(started, [STARTS_IN_A_FLUSH, 2 * STARTS_IN_A_FLUSH, burst]);
 }

@@ -9,7 +9,7 @@ use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::{InvocationId, Moment, Seal};
 use twinrun_scheduler::Scheduler;
 
-use super::budget::{Account, Amount, Budget, Class, Lines};
+use super::budget::{Account, Amount, Budget, Class, Lines, STARTS_IN_A_FLUSH};
 use super::invocation::Invocation;
 use super::questions::disk_is_full;
 use super::queues::{Queues, STUCK_CALLS, Slot};
@@ -66,7 +66,10 @@ impl WaitingCalls {
         });
         match line {
             Some(line) => self.lines.push(line, slot),
-            None => queues.start_call(scheduler, now, slot),
+            None => {
+                budget.starts_left -= 1;
+                queues.start_call(scheduler, now, slot);
+            }
         }
         Ok(())
     }
@@ -79,6 +82,7 @@ impl WaitingCalls {
         scheduler: &mut Scheduler,
     ) -> Vec<(InvocationId, Box<Reply>)> {
         let (now, mut refused) = (env.now.moment, Vec::new());
+        budget.starts_left = STARTS_IN_A_FLUSH;
         self.overloaded.retain(|_, until| now < *until);
         while let Some((_, slot)) = { self.lines.pop(may_leave(env, queues, budget)) } {
             let Some(call) = queues.open.get(slot) else { continue };
@@ -88,6 +92,7 @@ impl WaitingCalls {
                         .permit
                         .iter_mut()
                         .for_each(|it| budget.exchange(it, Class::Call));
+                    budget.starts_left -= 1;
                     queues.start_call(scheduler, now, slot);
                 }
                 Verdict::Wait(line) => self.lines.push(line, slot),
@@ -98,7 +103,7 @@ impl WaitingCalls {
     }
 
     pub fn has_ready(&self, env: &Env, queues: &Queues, budget: &Budget) -> bool {
-        self.lines.next(may_leave(env, queues, budget)).is_some()
+        budget.starts_left == 0 || self.lines.next(may_leave(env, queues, budget)).is_some()
     }
 
     /// Whether a line takes one more call. Each that it does not take keeps it closed for longer.
@@ -155,7 +160,10 @@ fn judge(
     } else if is_stuck && !budget.has_room_aside(STUCK_CALLS, ahead, size) {
         Reply::Overloaded
     } else if admits(ahead, size) {
-        return Verdict::Start;
+        return match budget.starts_left {
+            0 => Verdict::Wait(shared_line(request, caller)),
+            _ => Verdict::Start,
+        };
     } else if !admits(Amount::NONE, Amount::bytes(size.bytes))
         || !budget.has_room_aside(Class::Call.of(handler), Amount::NONE, size)
     {

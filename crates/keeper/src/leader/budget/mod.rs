@@ -43,8 +43,13 @@ use crate::{ClientId, Tuning};
 /// A backlog of sends is large at this many times the limit on open calls.
 const BACKLOG_FACTOR: usize = 2;
 
+/// How many calls one flush starts. Larger batches are no cheaper. They outgrow the processor's cache,
+/// and each long flush gathers a longer one, until sends wait so long that they need rows.
+pub const STARTS_IN_A_FLUSH: usize = 320;
+
 pub struct Budget {
     pools: [Pool; Class::ALL.len()],
+    pub starts_left: usize,
     pub load: Load,
     pub brake: Brake,
     pub far_behind: FarBehind,
@@ -74,6 +79,7 @@ impl Budget {
             (tuning.open_invocations, limits(Class::BackgroundSend, tuning));
         Self {
             pools: Class::ALL.map(|class| Pool::new(class, limits(class, tuning))),
+            starts_left: STARTS_IN_A_FLUSH,
             load: Load::new(calls),
             brake: Brake::new(background.count, BACKLOG_FACTOR * calls),
             far_behind: FarBehind::default(),
