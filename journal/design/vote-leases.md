@@ -1,5 +1,7 @@
 # Vote records with no switch
 
+**This design is commit `e73f49ef`, which was [reverted](#why-it-was-reverted).**
+
 **The problem.** [Vote records](vote-records.md) were off, as two stories lost commits: a record was put back in place beside an old disk, and two keepers that `recover` had replaced were started again.
 That entry says that no rule can tell those from a plain restart. That is so for the two keepers. But one story needs a record that files can restore, and the other a recovery that is quicker than the record's life.
 
@@ -48,10 +50,15 @@ A profile of one restart was flat: no function had over 5% of the busiest lane's
 
 Each story replaces two keepers on new machines and commits. It then pauses the third, starts both originals at once, and audits each request and answer. "Loses" means 12 of 12 reads from old data.
 
-| The replacements | No records | Leases | Now |
+| The replacements | No records | Leases | Mended leases |
 | --- | --- | --- | --- |
 | Are empty, and the survivor was cut off 22 s before the two stopped | loses | loses | clean: `recover` counts from each replacement's start too |
 | Are copies that `disk moved` admits | clean | loses | clean: they start 35 s after the command |
 | Are copies that pass for the originals | clean | loses | not mended |
 
 The last copies look like two machines that have rebooted. To cover them, every unanimous election after two reboots would have to wait 35 s.
+
+## Why it was reverted
+
+The last story is harmless without leases, and a copied disk must stay as harmless as it was. So the leases went, and with them the two mends, which are commit `970c802a`.
+The first story therefore loses again, as it did before.

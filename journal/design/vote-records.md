@@ -92,4 +92,4 @@ Without records a silent voter is demoted after 1.5 s, so the default also does 
 
 With records, these gave no answer and a clean audit: an old, empty, copied or swapped disk beside a current record, and an old disk beside its own record once that was copied, damaged, cut short, removed, locked or made a folder. So did an old disk beside a full tmpfs.
 
-The records have since become [the only way](vote-leases.md).
+[A second design](vote-leases.md) made them the default, and was reverted.

@@ -10,8 +10,8 @@ pub trait MachineMemory: Send + Sync {
     /// What the machine's monotonic clock read at this process's `Moment(0)`.
     fn uptime_at_start(&self) -> Duration;
 
-    /// The place of a shard's vote record, and what it holds.
-    fn open(&self, shard: ShardId) -> (Box<dyn RecordSlot>, RecordWords);
+    /// The place of a shard's vote record, and what it holds. `None` if there is no room for it.
+    fn open(&self, shard: ShardId) -> Option<(Box<dyn RecordSlot>, RecordWords)>;
 }
 
 pub trait RecordSlot: Send {

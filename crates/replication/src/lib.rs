@@ -15,7 +15,6 @@
 //! | [`message`] | What replicas say to each other. |
 //! | [`consensus`] | Every rule that safety rests on. It has no timers, and is model-checked. |
 //! | [`promises`] | When a restarted process may go on as the same replica. It is model-checked too. |
-//! | [`lease`] | For how long it may. That is model-checked as well. |
 //! | [`vote_record`] | How those promises are kept in the machine's memory. |
 //! | [`replicator`] | Drives the consensus: timers, verdicts, pacing, and which change to make next. |
 //! | [`timing`] | Every timeout, with its reason. |
@@ -23,7 +22,6 @@
 pub mod consensus;
 pub mod entry;
 pub mod forks;
-pub mod lease;
 pub mod lineage;
 pub mod log;
 pub mod membership;

@@ -1,5 +1,5 @@
-//! Every timeout of the replication layer. Safety rests on none of them, except for a restarted
-//! replica's [`LEASE`], and [`CLOCKS_AGREE_WITHIN`], which bounds how far its machine can be reverted unnoticed.
+//! Every timeout of the replication layer. Safety rests on none of them, except that
+//! [`CLOCKS_AGREE_WITHIN`] bounds how far a machine can be reverted with its memory unnoticed.
 
 use std::time::Duration;
 
@@ -60,12 +60,9 @@ pub const OUT_OF_REACH_AFTER: Duration = ms(5000);
 /// An absent voter is logged out of the quorum after this long. Until then it can come back to stand in
 /// for one that dies. From then on, one of the other two can reboot or lose its disk.
 pub const DEMOTE_AFTER: Duration = ms(30_000);
-/// A restarted process has this long, from its replica's last contact with the group, to be in touch again.
-/// A group that serves meanwhile would demote it then anyway.
-pub const LEASE: Duration = DEMOTE_AFTER;
-/// A recovery waits this much longer, as the others may have lost touch with its source before they lost
-/// touch with each other, and their clocks may be [`CLOCKS_AGREE_WITHIN`] behind.
-pub const LEASE_SLACK: Duration = ms(5000);
+/// A keeper that has been down for longer may have been replaced. Two such keepers that were started by
+/// mistake would otherwise serve by themselves.
+pub const RECORD_LASTS: Duration = ms(300_000);
 /// A replica that goes on from its vote record tells each peer so this often, until that answers.
 pub const ANNOUNCE_EVERY: Duration = ms(50);
 /// It keeps its vote if its machine's monotonic clock has kept up with a peer's wall clock this closely.

@@ -7,7 +7,7 @@ use crate::membership::DiskId;
 use crate::promises::Promises;
 
 /// It is part of the seal, so a build that lays the words out in another way finds no record.
-const LAYOUT: Seal = Seal(2);
+const LAYOUT: Seal = Seal(1);
 
 /// A record as it lies in memory. The last word seals the others, as a kill can tear a write.
 pub type RecordWords = [u64; 17];
@@ -17,8 +17,8 @@ pub struct VoteRecord {
     pub promises: Promises,
     /// When the machine's monotonic clock read zero, by its wall clock when the incarnation began.
     pub booted_at: Timestamp,
-    /// What that clock read when its [`Lease`](crate::lease::Lease) was last renewed, in whole seconds.
-    pub renewed_at_s: u64,
+    /// What that clock read when the record was last stored, in whole seconds.
+    pub stored_at_s: u64,
     /// How many restarts of this incarnation its peers have confirmed.
     pub restarts: u64,
     /// The same for the other electors, as far as they have said.
@@ -40,7 +40,7 @@ impl VoteRecord {
             index,
             lineage.0,
         ]);
-        words[7..10].copy_from_slice(&[self.booted_at.0, self.renewed_at_s, self.restarts]);
+        words[7..10].copy_from_slice(&[self.booted_at.0, self.stored_at_s, self.restarts]);
         words[10..16].copy_from_slice(
             self.peers_restarts.map(|(peer, count)| [peer.0, count]).as_flattened(),
         );
@@ -51,7 +51,7 @@ impl VoteRecord {
     /// `None` if the words are blank, torn or damaged.
     pub fn decode(words: RecordWords) -> Option<Self> {
         let [disk, incarnation, synced_term, latest_term, term, index, lineage, rest @ ..] = words;
-        let [booted_at, renewed_at_s, restarts, peers @ .., found] = rest;
+        let [booted_at, stored_at_s, restarts, peers @ .., found] = rest;
         (found == seal(words)).then(|| Self {
             promises: Promises {
                 disk: DiskId(disk),
@@ -62,7 +62,7 @@ impl VoteRecord {
                 lineage: Seal(lineage),
             },
             booted_at: Timestamp(booted_at),
-            renewed_at_s,
+            stored_at_s,
             restarts,
             peers_restarts: [0, 2, 4].map(|at| (Incarnation(peers[at]), peers[at + 1])),
         })

@@ -15,6 +15,13 @@ pub struct Args {
     /// data directory from its copies where the volume has no serial number of its own
     #[arg(long, value_name = "FILE", env = "TWINRUN_MACHINE_ID_FILE")]
     pub machine_id_file: Option<PathBuf>,
+    // With it, any two keepers of three serve after pauses and restarts. It is off because a record cannot
+    // show that its machine was not reverted with its memory, or that its keeper was not replaced, and either
+    // can then lose commits. Turn it on where neither can happen. See journal/design/vote-records.md.
+    /// A folder on a tmpfs, such as /dev/shm, by which the keeper keeps its votes when it restarts
+    /// without a reboot. Unsafe on a machine that may be reverted to a snapshot of its memory
+    #[arg(long, value_name = "DIR", env = "TWINRUN_VOTE_RECORDS")]
+    pub vote_records: Option<PathBuf>,
     #[command(flatten)]
     pub node: NodeArgs,
     /// Where to serve the HTTP API. Any address but a loopback one serves HTTPS only.

@@ -8,6 +8,7 @@ mod format_1;
 mod home;
 mod lock;
 mod unowned;
+mod vote_file;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -28,7 +28,6 @@ mod process;
 mod sidecar;
 mod stalls;
 mod threads;
-mod vote_records;
 mod whereabouts;
 
 pub use args::Args;

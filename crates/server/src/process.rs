@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::sync::watch;
 use tokio::time::timeout;
+use twinrun_keeper::MachineMemory;
 use twinrun_net::{Listener, Node, Purpose, shutdown_signal};
 use twinrun_proto::timeline::Arriving;
 use twinrun_proto::view::{Role, View};
@@ -21,7 +22,7 @@ use crate::gate::{self, Passage};
 use crate::lane::Lanes;
 use crate::listing::keep_listed;
 use crate::whereabouts::Whereabouts;
-use crate::{Args, Sidecar, http, sidecar, threads, vote_records};
+use crate::{Args, Sidecar, http, sidecar, threads};
 
 /// How long a keeper that was told to stop waits for its peers to take over.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
@@ -100,6 +101,22 @@ fn open_storage(args: &Args, node: &Node) -> anyhow::Result<Storage> {
     Ok(Storage::open(&args.data_dir, options)?)
 }
 
+/// A keeper is as safe without it, and so starts all the same.
+fn open_memory(args: &Args, node: &Node, data_dir: &DataDir) -> Option<Arc<dyn MachineMemory>> {
+    let folder = args.vote_records.as_ref()?;
+    match data_dir.open_vote_file(folder, node.id(), || node.clock().now().moment) {
+        Ok(file) => Some(Arc::new(file)),
+        Err(error) => {
+            tracing::warn!(
+                ?folder,
+                error = format!("{error:#}"),
+                "cannot use --vote-records, so a restart counts as a reboot"
+            );
+            None
+        }
+    }
+}
+
 async fn serve(
     (args, sidecar): (&Args, Option<Sidecar>),
     node: Node,
@@ -113,8 +130,7 @@ async fn serve(
         _ = node.disk_caveat().set(caveat);
     }
     let http_listener = twinrun_net::bind(args.http)?;
-    let (memory, probation) =
-        (vote_records::open(&node, &args.data_dir), whereabouts.probation.clone());
+    let (memory, probation) = (open_memory(args, &node, &data_dir), whereabouts.probation.clone());
     let lanes = Lanes::start(&node, storage, &data_dir, view, probation, memory)?;
     let as_copy = match passage {
         Passage::Copy(answer) => Some(answer),

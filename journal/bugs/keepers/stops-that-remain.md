@@ -18,7 +18,7 @@ A and B have the same disks and memories in both, apart from how long ago A last
 
 So there is no safe fix in this fault model.
 
-**Closed** for restarts without a reboot: the machine's memory is something that a copied disk cannot take along. See [vote records](../../design/vote-records.md).
+**Closed** only with `--vote-records`, for restarts without a reboot: the machine's memory is something that a copied disk cannot take along. See [vote records](../../design/vote-records.md).
 
 ## A keeper that always misjudges logs
 

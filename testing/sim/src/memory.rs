@@ -26,7 +26,6 @@ pub struct MachineSnapshot {
     disk: Image,
     records: Records,
     uptime: Duration,
-    taken_at: Moment,
     /// The keeper, if it was running, and for how long it had been.
     process: Option<(FrozenKeeper, Duration)>,
 }
@@ -49,9 +48,9 @@ impl MachineMemory for Memory {
         self.uptime.0
     }
 
-    fn open(&self, shard: ShardId) -> (Box<dyn RecordSlot>, RecordWords) {
+    fn open(&self, shard: ShardId) -> Option<(Box<dyn RecordSlot>, RecordWords)> {
         let words = self.records.lock().get(&shard).copied().unwrap_or_default();
-        (Box::new(Slot(self.records.clone(), shard)), words)
+        Some((Box::new(Slot(self.records.clone(), shard)), words))
     }
 }
 
@@ -72,7 +71,6 @@ impl Cluster {
             disk: self.image(keeper),
             records,
             uptime: memory.uptime.0,
-            taken_at: self.world.now,
             process: None,
         }
     }
@@ -93,7 +91,7 @@ impl Cluster {
 
     /// As [`Cluster::revert_machine`], under a hypervisor that moves the monotonic clock forward again.
     pub fn revert_machine_but_not_its_clock(&mut self, keeper: Host, snapshot: MachineSnapshot) {
-        let uptime = snapshot.uptime + (self.world.now - snapshot.taken_at);
+        let uptime = self.snapshot_machine(keeper).uptime;
         self.revert_machine(keeper, MachineSnapshot { uptime, ..snapshot });
     }
 

@@ -152,7 +152,7 @@ impl Plan {
             troubles,
             kinds: [some_of(dice, Kind::LEDGER, 0.6), some_of(dice, Kind::ERRANDS, 0.3)].concat(),
             loses_commits: seed % 16 == 15,
-            records_votes: seed % 5 < 4,
+            records_votes: seed % 5 < 2,
             ..Self::calm(seed)
         }
     }

@@ -39,8 +39,8 @@ impl Cluster {
         gone: &[Host],
     ) -> Result<recovery::Plan, Refusal> {
         let names = |hosts: &[Host]| hosts.iter().map(|it| self.name(*it).clone()).collect();
-        let registered = names(&self.keepers());
-        let mut roll = RollCall { registered, gone: names(gone), ..RollCall::default() };
+        let (registered, gone) = (names(&self.keepers()), names(gone));
+        let mut roll = RollCall { registered, gone, ..RollCall::default() };
         let keepers: Vec<_> = roll.registered.iter().map(|name| NodeId::of(name)).collect();
         let asks: Vec<_> = keepers.iter().map(|it| question((*it, LaneAsk::RollCall))).collect();
         for (keeper, answer) in keepers.into_iter().zip(self.ask(ANSWER_WITHIN, asks)) {
@@ -49,10 +49,6 @@ impl Cluster {
             }
         }
         let plan = recovery::Plan::new(&roll, |shard| shards.contains(&shard))?;
-        if self.plan.records_votes && !plan.leases_last(&roll).is_zero() {
-            self.run_for(plan.leases_last(&roll));
-            return self.plan_recovery(shards, gone);
-        }
         self.note_undone_splits(&roll, &plan);
         Ok(plan)
     }

@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use twinrun_proto::admin::{LaneAsk, RecoveryOrder};
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{Name, NodeId, Sealed, ShardId};
-use twinrun_replication::membership::{QUORUM, ReplicaId};
 
 use super::refusal::Refusal;
 use super::roll::{ReplicaReport, RollCall};
@@ -49,22 +47,6 @@ impl Plan {
         let behind = roll.counted().filter(|(_, it)| it.view.version < view.version);
         let behind = behind.filter(|_| is_stopped(ShardId::DIRECTORY)).map(|it| it.0).collect();
         Ok(Self { view, shards, behind })
-    }
-
-    /// For how much longer two keepers that this plan does without could start again with their votes, and
-    /// serve beside the recovered shard. It is carried out only from a roll call that makes this zero.
-    pub fn leases_last(&self, roll: &RollCall) -> Duration {
-        let of_shard = |ShardPlan { source, order }: &ShardPlan| {
-            let is_missing = |elector: &ReplicaId| {
-                !roll.replicas(order.shard).any(|(_, it)| {
-                    it.disk == elector.disk || it.found_record == Some(elector.incarnation)
-                })
-            };
-            let source = &roll.present[source].replicas[&order.shard];
-            let missing = source.membership.electors().filter(is_missing).count();
-            (missing >= QUORUM).then_some(source.peers_leases_last)
-        };
-        self.shards.iter().filter_map(of_shard).max().unwrap_or_default()
     }
 
     /// What to ask of each keeper, in order.

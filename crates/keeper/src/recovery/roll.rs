@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::view::View;
-use twinrun_proto::{Incarnation, Name, NodeId, Sealed, ShardId, codec};
+use twinrun_proto::{Name, NodeId, Sealed, ShardId, codec};
 use twinrun_replication::membership::DiskId;
 use twinrun_replication::{Lineage, Membership};
 use twinrun_shard::split::Layout;
@@ -35,10 +34,6 @@ pub struct ReplicaReport {
     pub lineage: Lineage,
     pub membership: Membership,
     pub disk: DiskId,
-    /// Whose vote record it found in its machine's memory, and has taken over or overwritten.
-    pub found_record: Option<Incarnation>,
-    /// For how much longer its peers could start again with their votes, if they have stopped.
-    pub peers_leases_last: Duration,
     /// Its disk has been replaced or outvoted, so it gives no vote.
     pub counts_for_nothing: bool,
     pub has_leader: bool,

@@ -1,6 +1,5 @@
 //! Copies a replica's vote record to its machine's memory.
 
-use twinrun_proto::Incarnation;
 use twinrun_replication::vote_record::VoteRecord;
 use twinrun_replication::{Host, Replicator};
 
@@ -10,17 +9,15 @@ use crate::env::Env;
 pub struct Recorder {
     slot: Box<dyn RecordSlot>,
     stored: Option<VoteRecord>,
-    /// Whose record this process found. No other process can inherit that vote any more.
-    pub found: Option<Incarnation>,
 }
 
 impl Recorder {
     /// Has a replicator that was just made go on from the record of the last process, if it can.
     pub fn open(env: &Env, replicator: &mut Replicator) -> Option<Self> {
-        let (slot, words) = env.config.memory.as_ref()?.open(replicator.log().shard());
+        let (slot, words) = env.config.memory.as_ref()?.open(replicator.log().shard())?;
         let stored = VoteRecord::decode(words);
         stored.into_iter().for_each(|record| replicator.resume(record, env.uptime()));
-        Some(Self { slot, stored, found: stored.map(|it| it.promises.incarnation) })
+        Some(Self { slot, stored })
     }
 
     /// It must come between each input to the replicator and the actions that follow from it.

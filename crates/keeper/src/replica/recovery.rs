@@ -18,8 +18,6 @@ impl Replica {
             lineage: self.replicator.lineage().clone(),
             membership: self.replicator.log().membership().cloned().unwrap_or_default(),
             disk: DiskId(self.replicator.log().ballot().disk),
-            found_record: self.recorder.as_ref().and_then(|it| it.found),
-            peers_leases_last: self.replicator.peers_leases_last(now),
             counts_for_nothing: self.replicator.abstains()
                 || self.replicator.standing(now) == VotingStatus::Fenced,
             has_leader: self.has_leader(now),

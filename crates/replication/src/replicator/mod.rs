@@ -30,7 +30,6 @@ use self::results::Results;
 use self::resumption::{Resumption, Screening};
 use crate::consensus::{Consensus, Output, Peers};
 use crate::forks::Forks;
-use crate::lease::Lease;
 use crate::log::Reader;
 use crate::membership::{DiskId, ReplicaId};
 use crate::message::{Body, Health, Message, Packet, Piggyback, Verdicts};
@@ -187,13 +186,12 @@ impl Replicator {
 
     /// Before anything else: goes on as the replica that left this record, if the disk bears it out.
     pub fn resume(&mut self, record: VoteRecord, uptime: Duration) {
-        let lease = Lease::inherited(record.renewed_at_s, uptime);
-        if lease.has_lapsed(uptime) {
+        if uptime > Duration::from_secs(record.stored_at_s) + RECORD_LASTS {
             return;
         }
         if record.promises.are_kept_by(self.log(), self.forks.tip()) {
             self.consensus.reincarnate(record.promises.incarnation, None);
-            self.resumption = Resumption::from_record(record, lease, self.rng.random());
+            self.resumption = Resumption::from_record(record, self.rng.random());
             self.is_catching_up = true;
         } else if record.promises.disk == self.me().disk {
             let shard = self.log().shard();
@@ -205,11 +203,6 @@ impl Replicator {
     #[inline]
     pub fn vote_record(&mut self, host: &Host) -> &VoteRecord {
         self.resumption.record(host, Promises::of(&self.consensus, self.forks.tip()))
-    }
-
-    /// For how much longer its peers could start again with their votes, if they have stopped.
-    pub fn peers_leases_last(&self, now: Moment) -> Duration {
-        Lease::left_to_peers(now - self.led_at.unwrap_or(self.opened_at))
     }
 
     /// Whether the shard's leader has yet to log out an elector that is absent.
@@ -314,7 +307,6 @@ impl Replicator {
     }
 
     pub fn handle(&mut self, host: &Host, from: NodeId, packet: Packet) {
-        self.check_lease(host);
         let (now, shard, restarts) = (host.now, self.log().shard(), packet.restarts());
         let Some((mut message, piggyback, descent)) = packet.open(shard, from) else {
             return tracing::warn!(%shard, "a replica's message fails its seal");
@@ -363,7 +355,6 @@ impl Replicator {
                     self.cleared = cleared;
                 }
                 self.timer.note_leader(now);
-                self.resumption.lease.note_contact(host.uptime);
                 (self.led_at, self.order) = (Some(now), None);
                 self.results.repeat_after(repeat_after.unwrap_or(u64::MAX));
                 let ack_at = if is_heartbeat { now } else { now + ACK_EVERY };
@@ -373,9 +364,6 @@ impl Replicator {
                 }
             }
             (piggyback, Some(leading), Some(sender)) if term == self.term => {
-                if matches!(piggyback, Piggyback::Follower { .. }) {
-                    self.resumption.lease.note_contact(host.uptime);
-                }
                 leading.note_ack(now, &self.consensus, sender, piggyback);
             }
             _ => {}
@@ -400,7 +388,6 @@ impl Replicator {
 
     /// Acts on timers, and on the writes up to the ticket `synced` being durable.
     pub fn poll(&mut self, host: &Host, synced: u64, read: Reader) {
-        self.check_lease(host);
         self.consensus.note_synced(synced);
         self.resumption.announce(host, &mut self.consensus);
         self.follow_consensus(host);
@@ -607,13 +594,6 @@ impl Replicator {
                 leading.admits(now, &self.consensus, *sender)
             }
             _ => true,
-        }
-    }
-
-    fn check_lease(&mut self, host: &Host) {
-        if self.resumption.lease.has_lapsed(host.uptime) {
-            self.give_up_vote("it has found no leader in time after a restart");
-            self.follow_consensus(host);
         }
     }
 

@@ -8,15 +8,13 @@
 //! - Its peers may have heard from a later process of that replica. A restart is counted only once a peer
 //!   has confirmed it, as two processes that start from one record would otherwise show it the same count.
 //!
-//! A machine that loses no time, beside a peer that has missed its later processes, goes unnoticed until
-//! the record's [`Lease`] ends.
+//! A machine that loses no time, beside a peer that has missed its later processes, goes unnoticed.
 
 use twinrun_proto::{Incarnation, Moment, NodeId, Timestamp};
 
 use super::Host;
 use crate::Membership;
 use crate::consensus::{Consensus, Peers};
-use crate::lease::Lease;
 use crate::membership::ReplicaId;
 use crate::message::Body;
 use crate::promises::Promises;
@@ -35,7 +33,6 @@ pub enum Screening {
 pub struct Resumption {
     /// As it was last handed out to be stored, or as it was found.
     record: Option<VoteRecord>,
-    pub lease: Lease,
     /// While no peer has found this machine's clock right.
     is_unconfirmed: bool,
     /// Only answers that repeat this count.
@@ -48,8 +45,8 @@ pub struct Resumption {
 }
 
 impl Resumption {
-    pub fn from_record(found: VoteRecord, lease: Lease, nonce: u64) -> Self {
-        Self { record: Some(found), lease, is_unconfirmed: true, nonce, ..Self::default() }
+    pub fn from_record(found: VoteRecord, nonce: u64) -> Self {
+        Self { record: Some(found), is_unconfirmed: true, nonce, ..Self::default() }
     }
 
     pub fn is_unconfirmed(&self) -> bool {
@@ -66,20 +63,20 @@ impl Resumption {
 
     /// A new incarnation has promised nothing before, and so has nothing to show.
     pub fn record(&mut self, host: &Host, promises: Promises) -> &VoteRecord {
-        if self.record.as_ref().is_none_or(|it| it.promises.incarnation != promises.incarnation) {
-            *self = Self { lease: Lease::beginning(host.uptime), ..Self::default() };
+        if self.record.as_ref().is_some_and(|it| it.promises.incarnation != promises.incarnation) {
+            *self = Self::default();
         }
         let record = self.record.get_or_insert_with(|| VoteRecord {
             promises,
             booted_at: Timestamp(host.wall.0.saturating_sub(host.uptime.as_micros() as u64)),
-            renewed_at_s: 0,
+            stored_at_s: 0,
             restarts: 0,
             peers_restarts: [(Incarnation(0), 0); 3],
         });
         // Entries that a leader replaces stay promised until their replacements are on the disk.
         let synced_entry = promises.synced_entry.max(record.promises.synced_entry);
         record.promises = Promises { synced_entry, ..promises };
-        record.renewed_at_s = self.lease.renewed_at_s();
+        record.stored_at_s = host.uptime.as_secs();
         record
     }
 

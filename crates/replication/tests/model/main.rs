@@ -7,7 +7,6 @@
 //! `cargo test --release -p twinrun-replication --test model -- --ignored` goes deeper.
 
 mod group;
-mod leases;
 mod recovery;
 
 use rand::SeedableRng;

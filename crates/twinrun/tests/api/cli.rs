@@ -157,7 +157,7 @@ fn recover_states_its_risk_and_acts_only_when_that_is_accepted() {
     rig.fund("alice", 5);
     run(&rig, 4, "recover --accept-data-loss");
     let keepers = rig.keepers.clone();
-    keepers.iter().for_each(|keeper| rig.cluster.cut_power(keeper).unwrap());
+    keepers.iter().for_each(|keeper| rig.cluster.kill(keeper).unwrap());
     rig.keepers.truncate(2);
     keepers[..2].iter().for_each(|keeper| rig.cluster.restart(keeper).unwrap());
     eventually("both listen", || {

@@ -50,9 +50,10 @@ fn deposit_everywhere(http: &Http, round: usize) {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn two_keepers_serve_after_a_pause_and_after_a_kill_of_all_three() {
+fn two_keepers_with_vote_records_serve_after_a_pause_and_after_a_kill_of_all_three() {
     let dir = tempfile::tempdir().unwrap();
-    let options = Options { workers: 7, shards: Some(4), ..Options::new(TWINRUN, dir.path()) };
+    let mut options = Options { workers: 7, shards: Some(4), ..Options::new(TWINRUN, dir.path()) };
+    options.record_votes();
     let mut cluster = Cluster::start(options).unwrap();
     let http = Http::of(cluster.manifest(), "keeper-2");
     cluster.signal("keeper-1", Signal::STOP).unwrap();

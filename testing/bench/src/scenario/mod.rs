@@ -37,7 +37,7 @@ pub enum Scenario {
     KeeperKilled,
     /// One keeper is cut off from the other nodes for 10 s
     KeeperCut,
-    /// Two keepers are paused, killed or restarted at overlapping times, in each pair of ways
+    /// Two keepers with vote records are paused, killed or restarted at overlapping times, in each pair of ways
     KeeperPairs,
     /// One keeper is rebuilt from an empty disk
     KeeperRebuilt,
@@ -93,6 +93,9 @@ impl Scenario {
     pub fn configure(self, options: &mut twinrun_local::Options) {
         use Scenario::*;
         options.allow_faults = true;
+        if self == KeeperPairs {
+            options.record_votes();
+        }
         if self == SteadyState {
             steady_state::configure(options);
         }

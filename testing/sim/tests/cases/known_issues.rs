@@ -32,12 +32,12 @@ pub fn fund(cluster: &mut Cluster, count: usize) -> Vec<String> {
 
 #[test]
 #[should_panic(expected = "the shard has stopped")]
-fn a_keeper_may_reboot_just_after_another_has_died() {
-    let mut cluster = funded(|plan| plan.records_votes = true);
+fn a_keeper_with_no_vote_records_may_restart_just_after_another_has_died() {
+    let mut cluster = funded(|_| {});
     let keepers = cluster.keepers();
     cluster.kill(keepers[1]);
     cluster.run_for(SECOND / 5);
-    cluster.cut_power(keepers[2]);
+    cluster.kill(keepers[2]);
     cluster.restart(keepers[2]);
     cluster.run_for(15 * SECOND);
     assert_eq!(balance(&mut cluster), Some(1000), "the shard has stopped");

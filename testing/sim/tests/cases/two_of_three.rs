@@ -91,7 +91,7 @@ fn two_serve_after_all_three_were_killed() -> Result<(), Failure> {
 fn two_that_have_been_down_for_long_wait_for_the_third() -> Result<(), Failure> {
     script(|cluster, keepers| {
         keepers.into_iter().for_each(|keeper| cluster.kill(keeper));
-        cluster.run_for(31 * SECOND);
+        cluster.run_for(301 * SECOND);
         keepers[1..].iter().for_each(|keeper| cluster.restart(*keeper));
         assert!(!cluster.run_until(5 * SECOND, |it| it.is_ready(keepers[1])));
     })
@@ -238,54 +238,5 @@ fn nor_has_a_running_keeper_that_is_reverted_to_before_its_restart() -> Result<(
             cluster.run_for(SECOND);
         }
         assert_waits_for_the_witness(cluster, keepers, |it| it.revert_machine(forgetful, snapshot));
-    })
-}
-
-#[test]
-fn two_keepers_that_a_recovery_has_replaced_do_not_serve_again() -> Result<(), Failure> {
-    script(|cluster, [survivor, replaced @ ..]| {
-        replaced.into_iter().for_each(|keeper| cluster.kill(keeper));
-        let originals = replaced.map(|keeper| cluster.snapshot_machine(keeper));
-        for keeper in replaced {
-            cluster.swap_disk(keeper, cluster.rejoined_disk());
-            cluster.restart(keeper);
-        }
-        cluster.run_for(3 * SECOND);
-        cluster.recover_all().unwrap();
-        assert_eq!(deposit(cluster, 10), Some(110));
-
-        cluster.pause(survivor);
-        let replacements = replaced.map(|keeper| cluster.image(keeper));
-        for (keeper, original) in replaced.into_iter().zip(originals) {
-            cluster.revert_machine_but_not_its_clock(keeper, original);
-            cluster.restart(keeper);
-        }
-        assert_eq!(balance(cluster), None);
-        replaced.into_iter().zip(replacements).for_each(|(it, disk)| cluster.swap_disk(it, disk));
-    })
-}
-
-#[test]
-fn a_restarted_keeper_that_finds_no_leader_loses_its_vote_with_its_lease() -> Result<(), Failure> {
-    script(|cluster, [dead, paused, restarted]| {
-        cluster.kill(dead);
-        cluster.pause(paused);
-        restart(cluster, restarted);
-        cluster.run_for(31 * SECOND);
-        cluster.resume(paused);
-        assert_eq!(balance(cluster), None);
-    })
-}
-
-#[test]
-fn a_lease_is_renewed_while_the_shard_is_idle() -> Result<(), Failure> {
-    script(|cluster, [dead, survivors @ ..]| {
-        survivors.into_iter().for_each(|keeper| restart(cluster, keeper));
-        cluster.run_for(40 * SECOND);
-        cluster.kill(dead);
-        survivors.into_iter().for_each(|keeper| cluster.kill(keeper));
-        cluster.run_for(25 * SECOND);
-        survivors.into_iter().for_each(|keeper| cluster.restart(keeper));
-        assert_serves_soon(cluster);
     })
 }

@@ -68,17 +68,9 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
     let registered = registered_keepers(args.config.or_else(|| target.config_file()))?;
     let keepers = Keepers::find(&access).await?;
     let gone = args.gone.iter().map(|name| name.as_str().into()).collect();
-    let mut roll = RollCall { registered, gone, present: keepers.call_roll().await? };
+    let roll = RollCall { registered, gone, present: keepers.call_roll().await? };
     let is_wanted = |shard| args.shards.is_empty() || args.shards.contains(&shard);
-    let plan = loop {
-        let plan = Plan::new(&roll, is_wanted).map_err(refuse)?;
-        let leases_last = plan.leases_last(&roll);
-        if leases_last.is_zero() || !args.accept_data_loss {
-            break plan;
-        }
-        outwait(leases_last, target).await?;
-        roll.present = keepers.call_roll().await?;
-    };
+    let plan = Plan::new(&roll, is_wanted).map_err(refuse)?;
     let is_search_due = while_all_have_leaders(&keepers, &plan, calls::is_search_due(target));
     if plan.shards.is_empty() && is_search_due.await? != Some(true) {
         return Err(Problem::new(Code::NotFound, "no such shard is waiting for a leader").into());
@@ -152,17 +144,6 @@ fn registered_keepers(file: Option<PathBuf>) -> Result<BTreeSet<Name>, Problem> 
         ));
     }
     Ok(config.registered_keepers())
-}
-
-async fn outwait(leases_last: Duration, target: &Target) -> Result<(), Error> {
-    let seconds = leases_last.as_secs() + 1;
-    let why = format!("the lost keepers could start again with their votes for {seconds} s more");
-    if target.wait.is_some_and(|wait| wait < leases_last) {
-        return Err(Error::Unavailable(format!("nothing was done: {why}")));
-    }
-    remark(&format!("Waiting, as {why}."));
-    sleep(leases_last).await;
-    Ok(())
 }
 
 /// A script repeats a command that is `Unavailable`, which helps only if the cause passes by itself.
