@@ -123,6 +123,7 @@ Each file is named after its symptom.
 - [The tail on one host](design/tail-latency.md)
 - [Runs of the simulator and of chaos](design/test-runs.md)
 - [The beat, and cores of their own](design/the-beat.md)
+- [A bound on each pass](design/bounded-passes.md)
 - [Threads and batches](design/threads-and-batches.md)
 - [Threads and links](design/threads-and-links.md)
 - [Who did it](design/who-did-it.md)
