@@ -86,8 +86,12 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     let is_disk_full = lanes.iter().any(|lane| lane.is_disk_full);
     page.gauge("disk_full", "Whether this keeper's disk is full", [(None, is_disk_full.into())]);
     let full_in = lanes.iter().filter_map(|lane| lane.disk_full_in).min();
-    let help = "How long this keeper's disk will last at its recent growth, if it grows";
-    page.gauge("disk_full_in_seconds", help, full_in.map(|time| (None, time.as_secs())));
+    let help = "How long this keeper's disk will last at its recent growth, or 2^64 with none";
+    page.gauge(
+        "disk_full_in_seconds",
+        help,
+        [(None, full_in.map_or(u64::MAX, |time| time.as_secs()))],
+    );
     page.vitals((host.vitals)());
     page.counters(&lanes);
     page.replicas(&replicas);
