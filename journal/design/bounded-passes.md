@@ -32,6 +32,17 @@ A smaller pool of open calls is no substitute. With 2,048, `transfer` stayed at 
 
 The book now keeps the hashes of its settled rows, so that a search for an absent row skips the tree, and it settles by total size. That was not measured by itself.
 
+Commit `15960850` then took turns with `8d4ecb05` on a quiet host, with a fresh seed for each round. The later one has both changes, and also tokens in commits and spans of history.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| p99 in ms, at 150 | 19, 16, 17 | 18, 17, 19 |
+| The same at 210 | 36, 33, 50 | 39, 28, 41 |
+| `halvard` committed, at 300 | 175, 175, 213 | 233, 268, 208 |
+| The same at 450 | 213, 190, 159 | 231, 208, 184 |
+| `transfer` committed, at 400 | 241, 252, 266 | 321, 304, 319 |
+| The same at 600 | 216, 284, 287 | 248, 339, 304 |
+
 ## What gained nothing
 
 Separate runs could not tell these apart: within minutes, equal settings had a p50 of 14 and of 33 ms at 210, with little stolen time. So one cluster changed its settings each second.
