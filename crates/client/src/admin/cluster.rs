@@ -136,13 +136,16 @@ impl Admin {
     pub async fn cluster(&self) -> Result<Cluster, Error> {
         let view = self.view().await?;
         let keepers = || view.with_role(Role::Keeper).map(|(keeper, _)| keeper);
-        let lanes = keepers().map(|keeper| async move { (keeper, self.lanes_of(keeper).await) });
+        let lanes = keepers().map(|keeper| async move {
+            self.lanes_if_allowed(keeper).await.map(|lanes| (keeper, lanes))
+        });
         let answers = keepers().map(|keeper| self.http_answers_of(keeper));
         let disks = keepers().map(|keeper| self.disk_note_of(&view, keeper));
         let (statuses, answers, disks) =
             join3(join_all(lanes), join_all(answers), join_all(disks)).await;
         let mut disks: BTreeMap<_, _> = keepers().zip(disks).collect();
-        let (now_known, statuses) = (self.client.view(), statuses.into_iter().collect());
+        let (now_known, statuses) =
+            (self.client.view(), statuses.into_iter().collect::<Result<_, _>>()?);
         let opinions = self.opinions_of_workers(&now_known, &statuses).await;
         let mut cluster = Cluster::new(&now_known, &statuses, opinions);
         let mut answers: BTreeMap<_, _> = keepers().zip(answers).collect();

@@ -97,10 +97,11 @@ impl Admin {
         let asked = join_all(keepers.iter().map(|(id, _)| self.ask_lanes(*id, ask.clone()))).await;
         let (mut answers, mut unreachable) = (Vec::new(), Vec::new());
         for ((_, keeper), results) in keepers.iter().zip(asked) {
-            if matches!(results, Err(Error::Unavailable(_))) {
-                unreachable.push(keeper.name.clone());
+            match results {
+                Err(Error::Unavailable(_)) => unreachable.push(keeper.name.clone()),
+                Err(error @ Error::Forbidden(_)) => return Err(error),
+                results => answers.extend(results.into_iter().flatten()),
             }
-            answers.extend(results.into_iter().flatten());
         }
         Ok((answers, unreachable))
     }

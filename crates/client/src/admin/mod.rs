@@ -128,13 +128,20 @@ impl Admin {
 
     /// The status of each lane of one keeper, if it answers promptly.
     pub async fn lanes_of(&self, keeper: NodeId) -> Vec<LaneStatus> {
-        let answers = self.ask_lanes(keeper, LaneAsk::Status).await.into_iter().flatten();
-        answers
-            .filter_map(|answer| match answer {
-                AdminAnswer::Status(status) => Some(status),
-                _ => None,
-            })
-            .collect()
+        self.lanes_if_allowed(keeper).await.unwrap_or_default()
+    }
+
+    /// A keeper that refuses the token must not be taken for one that is down.
+    async fn lanes_if_allowed(&self, keeper: NodeId) -> Result<Vec<LaneStatus>, Error> {
+        let answers = match self.ask_lanes(keeper, LaneAsk::Status).await {
+            Err(error @ Error::Forbidden(_)) => return Err(error),
+            answers => answers.unwrap_or_default(),
+        };
+        let statuses = answers.into_iter().filter_map(|answer| match answer {
+            AdminAnswer::Status(status) => Some(status),
+            _ => None,
+        });
+        Ok(statuses.collect())
     }
 
     async fn ask_lanes(

@@ -62,6 +62,8 @@ fn a_limited_token_runs_its_handlers_and_nothing_else_on_any_path() {
         (6, "get account/ann"),
         (6, "read account/ann"),
         (6, "history account/ann"),
+        (6, "status"),
+        (6, "divergences"),
     ] {
         run(&rig, status, &format!("{line} --token-file config/tokens/checkout.token"));
     }
