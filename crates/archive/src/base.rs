@@ -7,13 +7,12 @@ use twinrun_backup::{RowSink, Source};
 use twinrun_proto::ShardId;
 
 use crate::layout::{Base, BaseId, BasePart, OBJECT_BYTES};
-use crate::policy::require_archive;
 use crate::timeline::Timeline;
 
 pub async fn take(source: &Source, timeline: &Timeline, id: BaseId) -> anyhow::Result<Base> {
     const FORKING: &str = "a split is forking a shard";
     // No cut may be restorable while a shard can still send effects that the archive lacks.
-    require_archive(&source.client).await?;
+    source.client.admin().require_archive().await?;
     let view = source.client.view();
     ensure!(!view.shards().any(|shard| view.is_forking(shard)), FORKING);
     let (_, cut) = twinrun_backup::copy(source, |shard, _| {

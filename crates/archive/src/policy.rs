@@ -2,22 +2,16 @@
 
 use std::time::Duration;
 
-use twinrun_client::admin::RetentionEdit;
-use twinrun_client::{Client, Error};
+use twinrun_client::Client;
 
 const CHECK_EVERY: Duration = Duration::from_millis(200);
-
-pub async fn require_archive(client: &Client) -> Result<(), Error> {
-    let edit = RetentionEdit { archive: Some(true), ..RetentionEdit::default() };
-    client.admin().set_retention(edit).await.map(drop)
-}
 
 /// It does not wait for the storage, so that an archive which has never worked is noticed too.
 pub async fn uphold(client: Client) {
     let mut is_logged = false;
     loop {
         if !(is_logged && client.view().retention.archive) {
-            is_logged = require_archive(&client).await.is_ok();
+            is_logged = client.admin().require_archive().await.is_ok();
         }
         tokio::time::sleep(CHECK_EVERY).await;
     }

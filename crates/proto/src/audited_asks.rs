@@ -10,6 +10,7 @@ use crate::admin::{AdminAsk, SendAction, ShardAsk};
 use crate::atomic::search::{SearchAsk, SearchStep};
 use crate::audit::{Operation, Sender};
 use crate::order::ServiceEdit;
+use crate::retention::RetentionEdit;
 use crate::view::Change;
 
 /// An action's name, and its details.
@@ -19,7 +20,20 @@ impl AdminAsk {
     /// `None` if this is no operator's change, or is damaged and will be refused.
     pub fn operation(&self, sender: Sender) -> Option<Operation> {
         let (action, details) = match self {
-            Self::Directory(Change::Order(order)) => of_change(&order.clone().open()?.change)?,
+            Self::Directory(Change::Order(order)) => {
+                let change = order.clone().open()?.change;
+                let requirement = Change::EditRetention(RetentionEdit::requiring_archive());
+                // Only keepers have no token. Those that start together send one order, and share its record.
+                if sender.token.is_none() && change == requirement {
+                    return Some(Operation::new(
+                        Seal::of(order),
+                        None,
+                        "archive.start",
+                        &json!({}),
+                    ));
+                }
+                of_change(&change)?
+            }
             // A split can also be asked for without an order.
             Self::Directory(change) => of_change(change)?,
             Self::Shard(_, ask) => of_shard_ask(ask)?,

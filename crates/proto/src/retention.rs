@@ -84,6 +84,11 @@ impl Default for Retention {
 }
 
 impl RetentionEdit {
+    /// The edit that a keeper makes when it is given an archive.
+    pub fn requiring_archive() -> Self {
+        Self { archive: Some(true), ..Self::default() }
+    }
+
     pub fn applied_to(self, retention: Retention) -> Result<Retention, String> {
         let keep_keys_s = self.keep_keys_s.unwrap_or(retention.keep_keys_s);
         if !Retention::KEEP_KEYS_S.contains(&keep_keys_s) {

@@ -72,7 +72,7 @@ impl Admin {
 
     /// A shard that has handed slots over names their new owner, so no split hides a shard. Each
     /// round asks all its shards, so that one that is down keeps a pause from no other.
-    async fn log_in_shards(&self, policies: &Policies) -> Result<(), Error> {
+    pub(super) async fn log_in_shards(&self, policies: &Policies) -> Result<(), Error> {
         let (mut shards, mut failure) = (0..self.client.view().slots.count(), None);
         while !shards.is_empty() {
             let log = |shard| self.log_in_shard(ShardId(shard), policies);

@@ -17,4 +17,15 @@ impl Admin {
         self.change(Change::EditRetention(edit)).await?;
         self.retention().await
     }
+
+    /// Returns once every shard has logged that its effects wait for the archive. It makes no change if
+    /// the policy says so already, as that would be audited, and would overtake operators' edits.
+    pub async fn require_archive(&self) -> Result<(), Error> {
+        let policies = self.current_policies().await?;
+        if policies.retention.archive {
+            return self.log_in_shards(&policies).await;
+        }
+        let change = Change::EditRetention(RetentionEdit::requiring_archive());
+        self.clone().as_of(policies.revision).change(change).await
+    }
 }

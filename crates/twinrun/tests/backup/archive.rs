@@ -65,6 +65,10 @@ pub fn sorted_files(dir: &Path) -> Vec<PathBuf> {
 #[test]
 fn an_outage_holds_effects_back_and_nothing_else_until_the_archive_is_given_up() {
     let (dir, archive, site) = start("24h");
+    await_archive(&site);
+    let log: Value = site.run("audit --json").parse().unwrap();
+    let actions = log["records"].as_array().unwrap().iter().map(|it| &it["action"]);
+    assert_eq!(Vec::from_iter(actions), ["archive.start"]);
     let away = dir.path().join("away");
     let pay_in_vain = |site: &Site, key: &str| {
         let paid = site.payouts();
