@@ -54,3 +54,18 @@ It is what a forced recovery does to plain sends, and the command states it.
 - A posting is a send, so a lost one is in a listed range.
 - A plain handler whose commit is lost runs again and makes its sends again. If such a send starts an atomic call, that call runs twice, whole each time. The first send is in a listed range.
 - After a lost split, no shard's own history has the commits that the child has kept. The line that lists that split covers them, and the simulator does not check those seeds' orders.
+
+## A part that ran twice all the same
+
+A second tester found parts twice in the feed in two of about 50 recoveries. One of the two logs has the commits:
+
+| Time | Commits under one key |
+| --- | --- |
+| 47.3 s | The fee that the payer had posted. Neither the payer's part nor its callee's is left. |
+| 57.7 s, as the search ends | A call of three parts, which a send of that lost callee starts. |
+| 62.6 s, as the tester repeats the key | The payer, its callee, the fee again, and the call of three parts again. |
+
+So the outer call had lost all its parts, and the inner one ran whole for each of two sends. That is the first and third case above. The other log has only the two parts' tags, which are adjacent in the same way.
+The six runs without sends had no such part. `a_repeat_of_an_invocation_that_was_lost_whole_makes_its_sends_again` plays it in the simulator, and finds the first sends in a listed range. The manual had not said so, and now does.
+
+A receiver cannot refuse the second send, as a repeat may run on other states and send something else.

@@ -5,6 +5,8 @@
 
 mod checks;
 mod handlers;
+#[cfg(test)]
+mod tests;
 mod torn;
 
 use std::time::Duration;
