@@ -478,6 +478,7 @@ paths:
                   keep_history_s: {type: integer, description: A commit is deleted after this many seconds. 0 keeps it for ever}
                   keep_history_on_disk_s: {type: integer, description: 'A commit moves to the archive, if there is one, after this many seconds'}
                   keep_archive_s: {type: integer, description: The archive can be restored to any time in the last so many seconds. 0 is for ever}
+                  archive_id: {type: [integer, 'null'], description: Names the object by which keepers know the archive. They set it when the archive begins}
         default: *problem
     post:
       operationId: setRetention

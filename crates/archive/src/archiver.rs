@@ -22,7 +22,7 @@ use crate::cutting::{Draft, announce};
 use crate::keeper::Keeper;
 use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_name};
 use crate::timeline::Timeline;
-use crate::{Location, base, expiry, history, policy};
+use crate::{Location, base, expiry, history, identity, policy};
 
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
 /// How late a cut may be before the first of the other keepers tries.
@@ -83,7 +83,7 @@ impl Archiver {
         history::serve(&node, client.clone(), timeline.location.clone());
         let tending = Keeper { id: keeper, client: client.clone(), timeline: timeline.clone() };
         spawn_local(history::tend_led_shards(tending.clone()));
-        spawn_local(expiry::run(tending));
+        spawn_local(expiry::run(tending.clone()));
         let megabyte = NonZeroU64::new(1_000_000).expect("it is not zero");
         let bytes_per_second = settings.archive_base_rate.saturating_mul(megabyte);
         let mut task = Task {
@@ -98,7 +98,7 @@ impl Archiver {
             copying: JoinSet::new(),
             copied: None,
         };
-        task.run().await
+        task.run(&tending).await
     }
 }
 
@@ -119,11 +119,11 @@ struct Task {
 }
 
 impl Task {
-    async fn run(&mut self) -> anyhow::Error {
+    async fn run(&mut self, keeper: &Keeper) -> anyhow::Error {
         let mut quiet_until = Instant::now() + WARN_EVERY;
         loop {
             let next = Instant::now() + self.settings.archive_cut_every;
-            let outcome = match self.follow().await {
+            let outcome = match self.follow(keeper).await {
                 Ok(Some(fence)) => {
                     let fence = self.timeline.show(&record_name(fence));
                     return anyhow!(
@@ -158,10 +158,11 @@ impl Task {
     }
 
     /// Reads on to the archive's last cut. Returns the number of the fence, if there is one.
-    async fn follow(&mut self) -> anyhow::Result<Option<u64>> {
+    async fn follow(&mut self, keeper: &Keeper) -> anyhow::Result<Option<u64>> {
+        self.timeline = identity::find_or_begin(keeper).await?;
         let mut found = None;
         if let Some(last) = &self.last {
-            // It begins with the cut that it knows, so an archive that has been emptied is begun anew.
+            // It begins with the cut that it knows, so it notices an archive that has been begun anew.
             for number in last.number.. {
                 let Some(record) = self.timeline.find(&record_name(number)).await? else { break };
                 found = Some((number, record));
@@ -193,11 +194,6 @@ impl Task {
     }
 
     async fn take_turn(&mut self) -> anyhow::Result<()> {
-        if self.last.is_none() {
-            let view = self.source.client.view();
-            let keepers: Vec<_> = view.with_role(Role::Keeper).map(|(id, _)| id).collect();
-            self.timeline.check_shared(self.keeper, &keepers).await?;
-        }
         if !self.is_its_turn().await {
             return Ok(());
         }

@@ -3,13 +3,17 @@
 //! The keeper that leads the directory does so. Two may at once, as they delete the same objects.
 
 use std::collections::BTreeMap;
+use std::iter::successors;
 use std::time::Duration;
 
 use twinrun_client::admin::wall_clock;
-use twinrun_proto::{ShardId, Timestamp};
+use twinrun_proto::disk::{Row, Table};
+use twinrun_proto::slots::SlotMap;
+use twinrun_proto::{ShardId, Timestamp, codec};
+use twinrun_shard::rows::{BookKey, ExtentKey, Key};
 
 use crate::keeper::Keeper;
-use crate::layout::{BASES, Base, BasePart, CUTS, Cut, FAN_OUT, OLDEST_CUT};
+use crate::layout::{BASES, Base, BaseId, BasePart, CUTS, Cut, FAN_OUT, OLDEST_CUT};
 use crate::timeline::Timeline;
 use crate::{choosing, history};
 
@@ -18,43 +22,18 @@ const LOOKS_PER_LIFETIME: u32 = 8;
 const LONGEST_PAUSE_S: u32 = 600;
 
 pub async fn run(keeper: Keeper) {
-    let mut deleted_before = BTreeMap::new();
     loop {
-        let policy = keeper.retention();
-        let lifetime_s =
-            [policy.keep_archive_s, policy.keep_history_s].into_iter().filter(|it| *it > 0).min();
-        if lifetime_s.is_some() && keeper.led_shards().await.contains(&ShardId::DIRECTORY) {
-            let outcomes =
-                [expire_history(&keeper, &mut deleted_before).await, expire_cuts(&keeper).await];
-            for error in outcomes.into_iter().filter_map(Result::err) {
-                tracing::warn!(error = format!("{error:#}"), "expired objects stay in the archive");
-            }
+        let lifetime_s = Some(keeper.retention().keep_archive_s).filter(|it| *it > 0);
+        if lifetime_s.is_some()
+            && let Some(keeper) = keeper.bound_to_archive()
+            && keeper.led_shards().await.contains(&ShardId::DIRECTORY)
+            && let Err(error) = expire_cuts(&keeper).await
+        {
+            tracing::warn!(error = format!("{error:#}"), "expired objects stay in the archive");
         }
         let pause_s = lifetime_s.map_or(u32::MAX, |it| it.div_ceil(LOOKS_PER_LIFETIME));
         keeper.pause(pause_s.min(LONGEST_PAUSE_S)).await;
     }
-}
-
-/// Deletes the spans that have expired on every shard that had them.
-async fn expire_history(
-    keeper: &Keeper,
-    deleted_before: &mut BTreeMap<ShardId, u64>,
-) -> anyhow::Result<()> {
-    let (admin, shards) = (keeper.client.admin(), keeper.client.view().slots.count());
-    let (extents, view) = (admin.all_extents().await?, admin.directory_view().await?);
-    // A child that was not asked has the spans that its parent had at the fork.
-    if extents.iter().any(Vec::is_empty) || view.split().is_some() || view.slots.count() != shards {
-        return Ok(());
-    }
-    for origin in view.slots.shards() {
-        let holders = extents.iter().flatten().filter(|extent| extent.origin == origin);
-        let page = holders.map(|extent| extent.kept_from).min().unwrap_or(0);
-        if page > deleted_before.get(&origin).copied().unwrap_or(0) {
-            history::delete_before(&keeper.timeline, origin, page).await?;
-            deleted_before.insert(origin, page);
-        }
-    }
-    Ok(())
 }
 
 async fn expire_cuts(keeper: &Keeper) -> anyhow::Result<()> {
@@ -69,7 +48,7 @@ async fn expire_cuts(keeper: &Keeper) -> anyhow::Result<()> {
     keep_cuts_since(&keeper.timeline, &last, since).await
 }
 
-/// Deletes the bases, log and cuts that no restore to this time or a later one needs.
+/// Deletes the bases, log, cuts and history that no restore to this time or a later one needs.
 async fn keep_cuts_since(timeline: &Timeline, last: &Cut, since: Timestamp) -> anyhow::Result<()> {
     // Only the old log can tell what a cluster has paid for commits that it has forgotten.
     if last.chain.abandoned.is_some() {
@@ -85,13 +64,8 @@ async fn keep_cuts_since(timeline: &Timeline, last: &Cut, since: Timestamp) -> a
         return Ok(());
     }
     // An earlier base is the only way round damage to this one.
-    let Base { heads } = timeline.read(&base.manifest_name()).await?;
-    for shard in (0..heads.len() as u16).map(ShardId) {
-        let mut part = 0;
-        while !timeline.read::<BasePart>(&base.part_name(shard, part)).await?.is_last {
-            part += 1;
-        }
-    }
+    let slots = last.manifest.slots.clone().with_split(last.manifest.split);
+    let first_pages = read_back(timeline, base, &slots).await?;
 
     timeline.replace(OLDEST_CUT, &oldest.number).await?;
     let start = timeline.cut(base.after_cut).await?;
@@ -106,8 +80,46 @@ async fn keep_cuts_since(timeline: &Timeline, last: &Cut, since: Timestamp) -> a
         number.is_some_and(|it| it < base.after_cut)
     };
     timeline.delete_under(CUTS, is_earlier).await?;
+    for (origin, page) in first_pages {
+        history::delete_before(timeline, origin, page).await?;
+    }
     // These go last, so that an expiry which is interrupted is begun again.
     timeline.delete_under(BASES, is_older).await
+}
+
+/// Reads a whole base, and gives each origin's first page that any of its shards has not expired.
+///
+/// No later cut names an earlier page. The running shards cannot say what a restore needs, as their
+/// policy may be a mistake that it is to undo, or that of disks which were rolled back.
+async fn read_back(
+    timeline: &Timeline,
+    base: BaseId,
+    slots: &SlotMap,
+) -> anyhow::Result<BTreeMap<ShardId, u64>> {
+    let Base { heads } = timeline.read(&base.manifest_name()).await?;
+    let mut first_pages = BTreeMap::new();
+    for shard in (0..heads.len() as u16).map(ShardId) {
+        let parent = |child: &ShardId| slots.origin_of(*child).map(|(parent, _)| parent);
+        let mut kept_from = BTreeMap::from_iter(successors(Some(shard), parent).map(|it| (it, 0)));
+        for number in 0.. {
+            let part: BasePart = timeline.read(&base.part_name(shard, number)).await?;
+            for chunk in &part.chunks {
+                for Row { table, key, value } in codec::decode::<Vec<Row>>(chunk)? {
+                    if table == Table::Metadata && key.starts_with(&[ExtentKey::PREFIX]) {
+                        let extent = ExtentKey::decode(&value)?;
+                        kept_from.insert(extent.origin, extent.kept_from);
+                    }
+                }
+            }
+            if part.is_last {
+                break;
+            }
+        }
+        for (origin, page) in kept_from {
+            first_pages.entry(origin).and_modify(|it| *it = page.min(*it)).or_insert(page);
+        }
+    }
+    Ok(first_pages)
 }
 
 /// One of the numbers between the hyphens of a name.

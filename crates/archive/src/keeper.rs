@@ -17,6 +17,14 @@ pub struct Keeper {
 }
 
 impl Keeper {
+    /// This keeper, with a timeline that it may write to. `None` until the archive has begun.
+    pub fn bound_to_archive(&self) -> Option<Self> {
+        Some(Self {
+            timeline: self.timeline.bound_to(self.retention().archive_id?),
+            ..self.clone()
+        })
+    }
+
     pub async fn led_shards(&self) -> Vec<ShardId> {
         let replicas =
             self.client.admin().lanes_of(self.id).await.into_iter().flat_map(|it| it.shards);

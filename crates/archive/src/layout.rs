@@ -7,6 +7,7 @@
 //! | `bases/CUT-ID/manifest` | A [`Base`] |
 //! | `bases/CUT-ID/SHARD/PART` | A [`BasePart`] |
 //! | `keepers/ID` | Nothing. That keeper reached this place before its first cut |
+//! | `identity/ID` | Nothing. See [`identity`](crate::identity) |
 //! | `heartbeat` | A slow cut's number, and one that changes while its log is being uploaded |
 //! | `oldest-cut` | The number of the first cut that has not expired, once any has |
 //! | `history/` | See [`history`](crate::history) |
@@ -35,6 +36,10 @@ pub const FAN_OUT: u64 = 1000;
 pub const CUT_LEVELS: u32 = 3;
 /// About the size of the largest object.
 pub const OBJECT_BYTES: usize = 8 << 20;
+
+pub fn identity_name(id: u32) -> String {
+    format!("identity/{id}")
+}
 
 pub fn record_name(number: u64) -> String {
     let (folder, last) = (number / FAN_OUT, number % FAN_OUT);

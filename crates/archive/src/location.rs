@@ -25,6 +25,8 @@ pub struct Location {
     shown: String,
     folder: Option<PathBuf>,
     credentials: Vec<String>,
+    /// The object without which this is some other place than the archive.
+    identity: Option<String>,
 }
 
 impl Location {
@@ -38,7 +40,13 @@ impl Location {
         let folder = std::fs::canonicalize(text).or_else(|_| std::path::absolute(text))?;
         let files = LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true);
         let store = Arc::new(PrefixStore::new(files, Path::from_absolute_path(&folder)?));
-        Ok(Self { store, shown: text.into(), folder: Some(folder), credentials: Vec::new() })
+        Ok(Self {
+            store,
+            shown: text.into(),
+            folder: Some(folder),
+            credentials: Vec::new(),
+            identity: None,
+        })
     }
 
     fn in_bucket(address: &str, builder: AmazonS3Builder) -> anyhow::Result<Self> {
@@ -61,7 +69,17 @@ impl Location {
         let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
         let bucket = builder.with_bucket_name(bucket).with_retry(retry).build()?;
         let store = Arc::new(PrefixStore::new(bucket, Path::parse(prefix)?));
-        Ok(Self { store, shown: format!("{S3_SCHEME}{address}"), folder: None, credentials })
+        Ok(Self {
+            store,
+            shown: format!("{S3_SCHEME}{address}"),
+            folder: None,
+            credentials,
+            identity: None,
+        })
+    }
+
+    pub(crate) fn requiring(&self, identity: String) -> Self {
+        Self { identity: Some(identity), ..self.clone() }
     }
 
     pub(crate) async fn get(&self, name: &str) -> anyhow::Result<Option<Bytes>> {
@@ -79,20 +97,29 @@ impl Location {
         content: Vec<u8>,
         mode: PutMode,
     ) -> anyhow::Result<bool> {
-        self.check_folder().await?;
-        match self.watch(name, self.store.put_opts(&name.into(), content.into(), mode.into())).await
-        {
-            Ok(_) => Ok(true),
-            Err(Error::AlreadyExists { .. }) => Ok(false),
-            Err(error) => Err(self.failure("write", name, &error)),
+        self.check_place().await?;
+        let written =
+            self.watch(name, self.store.put_opts(&name.into(), content.into(), mode.into())).await;
+        let is_new = match written {
+            Ok(_) => true,
+            Err(Error::AlreadyExists { .. }) => false,
+            Err(error) => return Err(self.failure("write", name, &error)),
+        };
+        // A volume can go during a write, and even come back and cover what was written.
+        if self.folder.is_some() {
+            self.check_place().await?;
+            ensure!(self.has(name).await?, "{} is gone since it was written", self.show(name));
         }
+        Ok(is_new)
     }
 
     /// The last parts of the names of the objects and folders that are directly in `folder`.
     pub(crate) async fn list(&self, folder: &str) -> anyhow::Result<Vec<String>> {
-        self.check_folder().await?;
+        self.check_place().await?;
         let listed = self.watch(folder, self.store.list_with_delimiter(Some(&folder.into()))).await;
         let listed = listed.map_err(|error| self.failure("list", folder, &error))?;
+        // An empty listing would otherwise pass for an archive that has no cut yet.
+        self.check_place().await?;
         let paths = listed.objects.iter().map(|it| &it.location).chain(&listed.common_prefixes);
         Ok(paths.filter_map(Path::filename).map(String::from).collect())
     }
@@ -144,9 +171,25 @@ impl Location {
         format!("{}/{name}", self.shown.trim_end_matches('/'))
     }
 
-    /// The library would make the folder, and so archive to the keeper's own disk while the real
-    /// volume is not mounted.
-    async fn check_folder(&self) -> anyhow::Result<()> {
+    async fn has(&self, name: &str) -> anyhow::Result<bool> {
+        match self.watch(name, self.store.head(&name.into())).await {
+            Ok(_) => Ok(true),
+            Err(Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(self.failure("read", name, &error)),
+        }
+    }
+
+    async fn check_place(&self) -> anyhow::Result<()> {
+        if let Some(identity) = &self.identity {
+            ensure!(
+                self.has(identity).await?,
+                "{} is missing, so this is not the cluster's archive; mount its volume or, if it is \
+                 lost for good, begin another with `twinrun retention --no-archive`",
+                self.show(identity)
+            );
+            return Ok(());
+        }
+        // The library would make the folder.
         let Some(folder) = &self.folder else { return Ok(()) };
         let found = self.watch("", tokio::fs::metadata(folder)).await;
         found.map(drop).map_err(|error| anyhow!("cannot open the archive {}: {error}", self.shown))

@@ -7,10 +7,12 @@ use anyhow::{Context, bail, ensure};
 use object_store::PutMode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::{NodeId, Seal, TimelineId, codec};
+use twinrun_proto::{Seal, TimelineId, codec};
 
 use crate::Location;
-use crate::layout::{CUT_LEVELS, CUTS, Cut, FAN_OUT, HEARTBEAT, KEEPERS, Record, record_name};
+use crate::layout::{
+    CUT_LEVELS, CUTS, Cut, FAN_OUT, HEARTBEAT, Record, identity_name, record_name,
+};
 
 const FORMAT: u32 = 1;
 
@@ -31,6 +33,14 @@ pub struct Timeline {
 }
 
 impl Timeline {
+    /// The same timeline, whose writes and listings fail anywhere but in the archive with this ID.
+    pub fn bound_to(&self, archive_id: u32) -> Self {
+        Self {
+            location: self.location.requiring(self.path(&identity_name(archive_id))),
+            id: self.id,
+        }
+    }
+
     pub fn show(&self, name: &str) -> String {
         self.location.show(&self.path(name))
     }
@@ -73,21 +83,6 @@ impl Timeline {
             !self.create(HEARTBEAT, &(0u64, 0u64)).await?,
             "the storage ignores `If-None-Match`, as it let {} be created twice",
             self.show(HEARTBEAT)
-        );
-        Ok(())
-    }
-
-    /// Records that `own` reaches this place, and fails until most of `keepers` have. A keeper whose
-    /// volume is not mounted sees an empty folder. Cuts there would release effects that no restore finds.
-    pub async fn check_shared(&self, own: NodeId, keepers: &[NodeId]) -> anyhow::Result<()> {
-        self.create(&format!("{KEEPERS}/{}", own.0), &()).await?;
-        let names = self.list(KEEPERS).await?;
-        let present = keepers.iter().filter(|it| names.contains(&it.0.to_string())).count();
-        ensure!(
-            present > keepers.len() / 2,
-            "{} has no cut, and only {present} of {} keepers have reached it; they must all share it",
-            self.show(""),
-            keepers.len()
         );
         Ok(())
     }

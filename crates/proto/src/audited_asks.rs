@@ -32,6 +32,12 @@ impl AdminAsk {
                         &json!({}),
                     ));
                 }
+                // The keepers' choice of the archive's ID is a step of that start.
+                if sender.token.is_none()
+                    && matches!(change, Change::EditRetention(it) if it.archive_id.is_some())
+                {
+                    return None;
+                }
                 of_change(&change)?
             }
             // A split can also be asked for without an order.

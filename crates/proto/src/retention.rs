@@ -28,6 +28,8 @@ pub struct Retention {
     pub keep_history_on_disk_s: u32,
     /// The archive can be restored to any time in the last so many seconds. 0 is for ever.
     pub keep_archive_s: u32,
+    /// Names the object by which keepers know the archive, once that has begun.
+    pub archive_id: Option<u32>,
 }
 
 /// Some of the settings of a [`Retention`]. Those that are `None` keep their values.
@@ -40,6 +42,8 @@ pub struct RetentionEdit {
     pub keep_history_s: Option<u32>,
     pub keep_history_on_disk_s: Option<u32>,
     pub keep_archive_s: Option<u32>,
+    /// The first one stays until the archive is turned off.
+    pub archive_id: Option<u32>,
 }
 
 impl Retention {
@@ -79,6 +83,7 @@ impl Default for Retention {
             keep_history_s: 0,
             keep_history_on_disk_s: DAY_S,
             keep_archive_s: 0,
+            archive_id: None,
         }
     }
 }
@@ -110,6 +115,7 @@ impl RetentionEdit {
             keep_history_s,
             keep_history_on_disk_s,
             keep_archive_s: self.keep_archive_s.unwrap_or(retention.keep_archive_s),
+            archive_id: retention.archive_id.or(self.archive_id).filter(|_| archive),
         })
     }
 }

@@ -398,7 +398,7 @@ impl View {
     /// Gives a restored cluster's first view the retention of the cluster that was backed up.
     pub fn inherit_retention(&mut self, retention: Retention) {
         // An archive is of one timeline.
-        self.retention = Retention { archive: false, ..retention };
+        self.retention = Retention { archive: false, archive_id: None, ..retention };
         // Policies carry their retention only if they list it as changed.
         self.added.revisions.recent.insert(Subject::Retention, 0);
     }

@@ -42,6 +42,7 @@ pub async fn tend_led_shards(keeper: Keeper) {
     loop {
         running.retain(|_, task| !task.is_finished());
         for shard in keeper.led_shards().await.into_iter().filter(|it| *it != ShardId::DIRECTORY) {
+            let Some(keeper) = keeper.bound_to_archive() else { break };
             for job in [Job::Move, Job::Merge] {
                 let start = || spawn_local(Mover { keeper: keeper.clone(), shard }.perform(job));
                 running.entry((shard, job)).or_insert_with(start);
@@ -179,8 +180,8 @@ impl Mover {
         if others.is_empty() { vec![self.keeper.id] } else { others }
     }
 
-    /// Has one of `checkers` read the span back, and puts that one first. This keeper may have written
-    /// to its own disk, if the archive's volume is not mounted.
+    /// Has one of `checkers` read the span back, and puts that one first. The shard is about to drop
+    /// its own copies, so one machine's word is not enough.
     async fn have_checked(&self, span: Span, checkers: &mut [NodeId]) -> anyhow::Result<()> {
         let (admin, mut refusals) =
             (self.keeper.client.with_patience(CHECK_PATIENCE).admin(), Vec::new());

@@ -22,7 +22,7 @@ pub struct Args {
     /// How far back the archive can be restored, or `forever`. Older bases, log and cuts are deleted
     #[arg(long, value_name = "TIME", value_parser = seconds_or_forever)]
     keep_archive: Option<u32>,
-    /// Let effects go out without an archive. First restart every keeper without `--archive`
+    /// Give up the archive, and let effects go out. Keepers that still have `--archive` begin one anew
     #[arg(long)]
     no_archive: bool,
 }
@@ -43,6 +43,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         keep_history_s: args.keep_history,
         keep_history_on_disk_s: args.keep_history_on_disk,
         keep_archive_s: args.keep_archive,
+        archive_id: None,
     };
     let retention = match edit == RetentionEdit::default() {
         true => client.admin().retention().await?,

@@ -247,12 +247,11 @@ fn a_timeline_that_is_replaced_twice_lists_what_its_first_replacement_paid() {
 
 #[test]
 fn a_keeper_that_sees_an_empty_folder_begins_no_archive_of_its_own() {
-    let (dir, _, mut site) = start("24h");
-    await_archive(&site);
+    let dir = TempDir::new().unwrap();
+    let mut site = Site::start(&dir.path().join("old"), |_| {});
     let unmounted = dir.path().join("unmounted");
     fs::create_dir(&unmounted).unwrap();
     let mut keeper = site.cluster.manifest().node("keeper-2").unwrap().clone();
-    keeper.argv.retain(|it| !it.starts_with("--archive="));
     keeper.argv.push(format!("--archive={}", unmounted.display()));
     site.cluster.set_command(&keeper.name, &keeper.argv);
     site.cluster.restart(&keeper.name).unwrap();

@@ -9,7 +9,7 @@ use twinrun_client::admin::{FeedCursor, Order, Selection, parse_rfc3339};
 use twinrun_client::{Ended, Error};
 use twinrun_proto::commits::Extent;
 
-use crate::archive::{archived, await_archive, restore, sorted_files, start};
+use crate::archive::{archived, await_archive, payout, restore, sorted_files, start};
 use crate::site::{Site, eventually, invocation};
 
 const ACCOUNTS: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
@@ -163,6 +163,29 @@ fn archived_history_reads_as_before_after_a_split_and_a_restore_and_damage_is_re
 }
 
 #[test]
+fn a_restore_to_before_an_expiry_has_its_history() {
+    let (dir, archive, site) = start("24h");
+    deposit(&site, 0, 3);
+    let all = feed(&site, FeedCursor::default()).unwrap().0;
+    site.run("retention --keep-history-on-disk 1s --keep-archive 35d");
+    await_all(&site, &all, |extent| extent.newest_dropped);
+    let (before, pages) = (await_archive(&site), objects(&archive, "pages"));
+    site.run("retention --keep-history 1s");
+    // The archive's expiry has its turns while later commits expire too.
+    for round in 1..3 {
+        deposit(&site, round, 1);
+        eventually("all history has expired", || {
+            ACCOUNTS
+                .iter()
+                .all(|it| history(&site, it, Selection::default()).is_ok_and(|it| it.is_empty()))
+        });
+    }
+    drop(site);
+    restore(&archive, &dir.path().join("copy"), &["--copy", "--until", &before]).unwrap();
+    assert!(!pages.is_empty() && pages.iter().all(|it| twinrun_files::exists(it).unwrap()));
+}
+
+#[test]
 fn expired_history_and_cuts_leave_the_archive_and_the_rest_can_be_restored() {
     let (dir, archive, site) = start("300ms");
     let unread = feed(&site, FeedCursor::default()).unwrap().1;
@@ -201,4 +224,46 @@ fn expired_history_and_cuts_leave_the_archive_and_the_rest_can_be_restored() {
         restore(&archive, &dir.path().join("copy"), &["--copy"]).unwrap()["entities"],
         ACCOUNTS.len()
     );
+}
+
+#[test]
+fn an_empty_folder_in_the_archives_place_takes_no_history_and_releases_no_payout() {
+    let (dir, archive, site) = start("24h");
+    deposit(&site, 0, 3);
+    await_archive(&site);
+    let (timeline, away) = (sorted_files(&archive).remove(0), dir.path().join("away"));
+    let keepers = ["keeper-0", "keeper-1", "keeper-2"];
+    let logs = keepers.map(|it| site.cluster.manifest().node(it).unwrap().log.clone());
+    let lose_volume = |key| {
+        let (paid, known) = (site.payouts(), logs.each_ref().map(|it| fs::read(it).unwrap().len()));
+        fs::rename(&timeline, &away).unwrap();
+        site.run("retention --keep-history-on-disk 1s");
+        site.invoke("account/a payout", key, payout(1));
+        eventually("a keeper says why history stays", || {
+            assert!(site.payouts() == paid && objects(&archive, "pages").is_empty());
+            logs.iter().zip(known).any(|(log, known)| {
+                let is_reason =
+                    |it: &str| it.contains("stays on") && it.contains("not the cluster's");
+                fs::read_to_string(log).unwrap()[known..].lines().any(is_reason)
+            })
+        });
+        assert_eq!(site.payouts(), paid);
+    };
+    lose_volume("first");
+    // A write that was under way may have made the folder again.
+    eventually("the volume is back", || {
+        _ = fs::remove_dir_all(&timeline);
+        fs::rename(&away, &timeline).is_ok()
+    });
+    eventually("it is paid", || site.payouts() == 1);
+    let all = feed(&site, FeedCursor::default()).unwrap().0;
+    await_all(&site, &all, |extent| extent.newest_dropped);
+    assert_eq!(feed(&site, FeedCursor::default()).unwrap().0["account/b"], all["account/b"]);
+
+    lose_volume("second");
+    site.run("retention --no-archive");
+    eventually("another archive is begun", || {
+        let scratch = tempfile::tempdir().unwrap();
+        site.payouts() == 2 && restore(&archive, scratch.path(), &["--copy"]).is_ok()
+    });
 }

@@ -1,0 +1,46 @@
+//! Tells the cluster's archive from any other place that is given its name.
+//!
+//! A folder whose volume is not mounted looks like an archive that has yet to begin. History that moved
+//! there would be lost, and cuts there would release effects that no restore finds. So an archive begins
+//! with an object whose random name the cluster logs, and keepers write only where they find that.
+
+use anyhow::{Context, ensure};
+use twinrun_client::admin::RetentionEdit;
+use twinrun_proto::view::Role;
+
+use crate::keeper::Keeper;
+use crate::layout::{KEEPERS, identity_name};
+use crate::timeline::Timeline;
+
+/// The timeline in the archive that the cluster has logged. If it has none, this begins one.
+pub async fn find_or_begin(keeper: &Keeper) -> anyhow::Result<Timeline> {
+    if let Some(bound) = keeper.bound_to_archive() {
+        return Ok(bound.timeline);
+    }
+    check_shared(keeper).await?;
+    let admin = keeper.client.admin();
+    let mut logged = admin.retention().await?.archive_id;
+    if logged.is_none() {
+        let id = rand::random();
+        keeper.timeline.create(&identity_name(id), &()).await?;
+        let edit = RetentionEdit { archive_id: Some(id), ..RetentionEdit::default() };
+        logged = admin.set_retention(edit).await?.archive_id;
+    }
+    Ok(keeper.timeline.bound_to(logged.context("the archive is turned off")?))
+}
+
+/// Records that this keeper reaches the place, and fails until most have. Otherwise one whose volume is
+/// not mounted could begin the archive on its own disk.
+async fn check_shared(Keeper { id, client, timeline }: &Keeper) -> anyhow::Result<()> {
+    timeline.create(&format!("{KEEPERS}/{}", id.0), &()).await?;
+    let (view, names) = (client.view(), timeline.list(KEEPERS).await?);
+    let keepers = || view.with_role(Role::Keeper);
+    let present = keepers().filter(|(it, _)| names.contains(&it.0.to_string())).count();
+    ensure!(
+        present > keepers().count() / 2,
+        "only {present} of {} keepers have reached {}; they must all share it",
+        keepers().count(),
+        timeline.show("")
+    );
+    Ok(())
+}
