@@ -9,9 +9,9 @@ use crate::admin::CutId;
 use crate::disk::{LogId, Row};
 use crate::{NodeId, Seal, Timestamp};
 
-/// A leader claims no effect later than this after the last cut that it knows to be in the archive.
-/// So a cluster that has been replaced falls silent, even if it cannot reach the archive to learn that.
-pub const CLAIM_LEASE: Duration = Duration::from_secs(30);
+/// A leader withdraws a claim that it has held for this long, and makes none this long after it last
+/// heard of a cut. It leaves a worker some of the claim's [lifetime](crate::effect::claim_lifetime).
+pub const LONGEST_CLAIM_HOLD: Duration = Duration::from_secs(10);
 /// It leaves some of the [`CUT_ALLOWANCE`] for the upload.
 pub const LONGEST_CUT_PERIOD: Duration = Duration::from_secs(3);
 /// An inline effect waits this much longer than its timeout to be sent, if it needs a cut first.

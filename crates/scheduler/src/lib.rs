@@ -445,6 +445,11 @@ impl Scheduler {
         self.cx.pool.draw_sender(entity, issuer, avoid)
     }
 
+    /// Whether a process that was picked to send an effect can still be given the claim.
+    pub fn check_sender(&mut self, worker: NodeId, process: Incarnation) -> Result<(), Shortage> {
+        self.cx.pool.check_sender(worker, process)
+    }
+
     /// A worker damaged an effect or its answer. It should send no effects for a while.
     pub fn distrust_sender(&mut self, now: Now, worker: NodeId, pause: Duration) {
         self.cx.pool.clock.advance(now);

@@ -1,6 +1,6 @@
-//! A stand-in for the archiver, and the check that no effect goes out before the archive has it.
+//! A stand-in for the archiver, and the check that no effect goes out before the archive has its claim.
 //!
-//! It reads all rows of each cut, where the real one copies the log. So it knows which effects a
+//! It reads all rows of each cut, where the real one copies the log. So it knows which claims a
 //! restore would find, without relying on the indexes that leaders go by.
 
 use std::collections::BTreeSet;
@@ -14,7 +14,7 @@ use twinrun_keeper::image::{Content, Head};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId};
 use twinrun_proto::archive::{ArchiveAsk, Archived};
 use twinrun_proto::disk::{LogId, Row};
-use twinrun_proto::effect::EffectKey;
+use twinrun_proto::effect::{Claim, EffectKey, Token};
 use twinrun_proto::retention::RetentionEdit;
 use twinrun_proto::view::Change;
 use twinrun_proto::{NodeId, ShardId, Timestamp, codec};
@@ -31,7 +31,7 @@ const SLOW_UPLOAD: Duration = Duration::from_secs(3);
 pub(crate) struct Archive {
     is_down: bool,
     /// Of all the cuts that it has.
-    effects: BTreeSet<EffectKey>,
+    claims: BTreeSet<Token>,
     first_unarchived: Option<EffectKey>,
     draft: Draft,
 }
@@ -46,13 +46,13 @@ struct Draft {
     /// Its keeper, and the last chunk that was asked for.
     source: Option<(NodeId, u64)>,
     heads: Vec<(ShardId, LogId)>,
-    effects: Vec<EffectKey>,
+    claims: Vec<Token>,
 }
 
 impl Archive {
-    pub fn note_sent(&mut self, key: EffectKey) {
-        if !self.effects.contains(&key) {
-            self.first_unarchived.get_or_insert(key);
+    pub fn note_sent(&mut self, claim: &Claim) {
+        if !self.claims.contains(&claim.token) {
+            self.first_unarchived.get_or_insert(claim.key);
         }
     }
 }
@@ -71,7 +71,7 @@ impl Draft {
             AdminAnswer::Rows(Some(rows)) => {
                 for row in codec::decode::<Vec<Row>>(rows).ok()? {
                     if let Content::Effect(effect) = Content::of(&row).ok()? {
-                        self.effects.push(effect.key);
+                        self.claims.extend(effect.claims.iter().map(|it| it.token));
                     }
                 }
             }
@@ -118,10 +118,10 @@ impl Cluster {
 
     /// The upload has ended.
     pub(crate) fn publish_cut(&mut self) {
-        let Draft { time, heads, effects, .. } = std::mem::take(&mut self.archive().draft);
+        let Draft { time, heads, claims, .. } = std::mem::take(&mut self.archive().draft);
         if !self.archive().is_down {
             debug!("archive: a cut is stored");
-            self.archive().effects.extend(effects);
+            self.archive().claims.extend(claims);
             let view = self.newest_view();
             for (shard, through) in heads {
                 let stored = ArchiveAsk::Stored(Archived {
@@ -144,9 +144,10 @@ impl Cluster {
 
     pub(crate) fn check_archive(&self) -> Result<(), Failure> {
         match self.outside.archive.as_ref().and_then(|it| it.first_unarchived) {
-            Some(key) => {
-                Err(Failure::new("Archive", format!("{key} was sent before it was archived")))
-            }
+            Some(key) => Err(Failure::new(
+                "Archive",
+                format!("{key} was sent before its claim was archived"),
+            )),
             None => Ok(()),
         }
     }

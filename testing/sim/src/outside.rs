@@ -144,7 +144,7 @@ impl Outside {
             return Err(Unsent::Unreachable("the connection was refused".into()));
         }
         self.sent.push(claim.key);
-        self.archive.iter_mut().for_each(|archive| archive.note_sent(claim.key));
+        self.archive.iter_mut().for_each(|archive| archive.note_sent(&claim));
         let (at, life) =
             (world.now + world.about(self.services.connect), world.process(from.host).life);
         world.schedule(at, Event::Bank(BankCall { from, life, claim, has_stalled: false }));

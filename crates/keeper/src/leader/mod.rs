@@ -263,6 +263,11 @@ impl Leader {
         self.effects.claims.archive.note_archived(self.proposal.term, archived);
     }
 
+    /// The claims that it holds would be in doubt if their workers stopped before the next leader came.
+    pub fn withdraw_held_claims(&mut self) {
+        self.effects.claims.archive.close_until_next_cut();
+    }
+
     pub fn restate_view(&mut self) {
         self.must_restate_view = true;
     }
@@ -452,7 +457,6 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         self.proposal.note_proven(out);
-        self.effects.claims.archive.proven = proofs.proof.proof.place.index;
         self.waits.note_proven(self.proposal.proven(), &mut self.budget);
         self.sends.release_answers(&self.proposal);
         self.prefetch_closing(&proofs);
@@ -505,10 +509,12 @@ impl Leader {
                 sends.give_receipt(Proven { statement, proof }, seal, out)
             }
             AnyStatement::Report(report) => sends.report(env, Proven { statement: *report, proof }),
-            AnyStatement::Claim(statement) => out.send_to_worker(
-                statement.token.worker,
-                ToWorker::Claim(Proven { statement, proof }),
-            ),
+            AnyStatement::Claim(statement) => {
+                let Effects { claims, view, .. } = &mut self.effects;
+                if let Some(claim) = claims.hold(now, view, Proven { statement, proof }) {
+                    out.send_to_worker(claim.statement.token.worker, ToWorker::Claim(claim));
+                }
+            }
             AnyStatement::View(view) => out.publish_view((*view).into(), seal),
             AnyStatement::Charter(charter) => {
                 sends.outbox.stop_withholding(tables, &mut self.proposal)?;

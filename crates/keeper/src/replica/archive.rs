@@ -76,6 +76,10 @@ impl Replica {
         Ok(Some(AdminAnswer::Rows(rows.map(|rows| codec::encode(&rows)))))
     }
 
+    pub fn withdraw_held_claims(&mut self) {
+        self.leader.iter_mut().for_each(|leader| leader.withdraw_held_claims());
+    }
+
     pub fn note_archived(&mut self, archived: Archived) {
         self.upkeep.archived = self.upkeep.archived.max(archived);
         if let Some(leader) = &mut self.leader {

@@ -204,8 +204,7 @@ impl Pool {
         avoid: Option<NodeId>,
     ) -> Result<(NodeId, Incarnation), Shortage> {
         let now = self.now();
-        // Pinging early keeps the workers that run no handlers eligible while effects flow.
-        self.ping_each(|it| now - it.heard > SENDER_HEARD / 2 && it.unanswered_since().is_none());
+        self.ping_quiet_senders();
         let builds = &self.view.builds;
         // A trial's own code and settings send the effect, so it must not reach past its share.
         let trial = builds.trial.filter(|trial| trial.covers(entity));
@@ -244,6 +243,28 @@ impl Pool {
         };
         let process = sender.process.filter(|_| !is_quiet(sender)).ok_or(Shortage::Passing)?;
         Ok((self.mark_drawn(best)[0].node, process))
+    }
+
+    /// The same rule for a claim that was held back since its sender was drawn.
+    pub fn check_sender(&mut self, node: NodeId, process: Incarnation) -> Result<(), Shortage> {
+        let now = self.now();
+        let sender = self.get(node).filter(|it| {
+            it.process == Some(process)
+                && it.is_reached(now)
+                && !it.is_out(now)
+                && !self.view.is_quarantined(it.member.machine)
+        });
+        let silence = now - sender.ok_or(Shortage::Lasting)?.heard;
+        if silence > SENDER_HEARD / 2 {
+            self.ping_quiet_senders();
+        }
+        if silence > SENDER_HEARD { Err(Shortage::Passing) } else { Ok(()) }
+    }
+
+    /// Pinging early keeps the workers that run no handlers eligible while effects flow.
+    fn ping_quiet_senders(&mut self) {
+        let now = self.now();
+        self.ping_each(|it| now - it.heard > SENDER_HEARD / 2 && it.unanswered_since().is_none());
     }
 
     fn allows(&self, demand: &Demand, machine: MachineId) -> bool {

@@ -1,8 +1,9 @@
 //! Effects wait for an archive that is down, and nothing else does.
 
 use twinrun_check::Operation;
-use twinrun_proto::archive::CLAIM_LEASE;
-use twinrun_sim::{Cluster, Failure, Plan};
+use twinrun_proto::archive::LONGEST_CLAIM_HOLD;
+use twinrun_proto::view::ServicePolicy;
+use twinrun_sim::{Cluster, Failure, Host, Plan};
 
 use super::{SECOND, SEEDS, balance, deposit, leader};
 
@@ -41,16 +42,78 @@ fn a_payout_waits_for_the_archive_under_a_new_leader_too() -> Result<(), Failure
 }
 
 #[test]
-fn a_cluster_that_has_lost_its_archive_stops_sending_even_what_that_has() -> Result<(), Failure> {
+fn an_archived_payout_waits_until_the_archive_has_its_claim_too() -> Result<(), Failure> {
     script(|cluster| {
         cluster.set_bank_paused(true);
         cluster.run_for(SECOND);
         pay(cluster);
         cluster.run_for(10 * SECOND);
         cluster.set_archive_down(true);
-        cluster.run_for(CLAIM_LEASE);
         cluster.set_bank_paused(false);
         assert_paid_only_once_the_archive_is_back(cluster);
+    })
+}
+
+/// Claims a payout that no cut will hold, and then does something that must not make it unknown.
+fn outage(meanwhile: impl Fn(&mut Cluster)) -> Result<(), Failure> {
+    script(|cluster| {
+        cluster.set_archive_down(true);
+        pay(cluster);
+        cluster.run_for(SECOND);
+        meanwhile(cluster);
+        assert_paid_only_once_the_archive_is_back(cluster);
+    })
+}
+
+fn restart(cluster: &mut Cluster, nodes: Vec<Host>) {
+    nodes.iter().for_each(|node| cluster.kill(*node));
+    nodes.iter().for_each(|node| cluster.restart(*node));
+}
+
+#[test]
+fn a_held_claim_is_not_in_doubt_when_its_worker_dies() -> Result<(), Failure> {
+    outage(|cluster| restart(cluster, cluster.workers()))
+}
+
+#[test]
+fn a_long_outage_leaves_no_claim_for_a_crash_to_put_in_doubt() -> Result<(), Failure> {
+    outage(|cluster| {
+        cluster.run_for(LONGEST_CLAIM_HOLD + 2 * SECOND);
+        restart(cluster, cluster.nodes());
+    })
+}
+
+#[test]
+fn keepers_that_stop_before_their_workers_leave_no_held_claim() -> Result<(), Failure> {
+    outage(|cluster| {
+        cluster.keepers().into_iter().for_each(|keeper| cluster.drain(keeper));
+        cluster.run_for(SECOND / 10);
+        restart(cluster, cluster.nodes());
+    })
+}
+
+#[test]
+fn a_pause_stops_a_payout_that_is_claimed_already() -> Result<(), Failure> {
+    outage(|cluster| {
+        cluster.set_bank_paused(true);
+        cluster.run_for(SECOND);
+        cluster.set_archive_down(false);
+        cluster.run_for(5 * SECOND);
+        cluster.set_archive_down(true);
+        cluster.set_bank_paused(false);
+    })
+}
+
+#[test]
+fn the_wait_for_a_cut_does_not_count_against_the_limits() -> Result<(), Failure> {
+    script(|cluster| {
+        cluster.set_bank_policy(ServicePolicy { max_in_flight: Some(1), ..Default::default() });
+        cluster.run_for(2 * SECOND);
+        for _ in 0..100 {
+            cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 1 });
+        }
+        // At one for each cut, they would take over 30 s.
+        assert!(cluster.run_until(20 * SECOND, |it| it.bank_requests() == 100));
     })
 }
 

@@ -1,45 +1,44 @@
-//! Keeps an effect from being claimed until the archive has it.
-//!
-//! A restore makes every effect in its cut unknown, claimed or not. So it is enough that a cut holds
-//! the entry that issued the effect: whatever was sent is then either booked or listed.
+//! What a leader knows of the archive's cuts, for [the claims that it holds](super::claims).
 
-use twinrun_proto::Timestamp;
-use twinrun_proto::archive::{Archived, CLAIM_LEASE};
+use twinrun_proto::Moment;
+use twinrun_proto::archive::{Archived, LONGEST_CLAIM_HOLD};
 use twinrun_proto::view::View;
-use twinrun_shard::rows::EffectRow;
 
 #[derive(Default)]
 pub struct ArchiveGate {
-    /// The index of the entry that the leader is acting on.
-    pub proven: u64,
     archived: Archived,
-    /// As of the last review.
-    open_below: u64,
+    has_new_cut: bool,
+    open_until: Moment,
+    /// Whether claims must wait for a cut. This and `is_open` are as of the last review.
+    pub is_required: bool,
+    /// Whether they must, and cuts that can be restored keep coming.
+    pub is_open: bool,
 }
 
 impl ArchiveGate {
-    /// Only a cut in the leader's own term is known to hold the effects that it has inherited.
+    /// An index names one of this leader's entries only in its own term.
     pub fn note_archived(&mut self, term: u64, archived: Archived) {
-        if archived.through.term == term {
-            self.archived = self.archived.max(archived);
+        if archived.through.term == term && archived > self.archived {
+            (self.archived, self.has_new_cut) = (archived, true);
         }
     }
 
-    pub fn review(&mut self, now: Timestamp, view: &View) {
-        self.open_below = match self.archived.restorable_to {
-            _ if !view.retention.archive => u64::MAX,
-            Some(at) if now < at + CLAIM_LEASE => self.archived.through.index + 1,
-            _ => 0,
-        };
+    pub fn close_until_next_cut(&mut self) {
+        (self.open_until, self.has_new_cut) = (Moment::default(), false);
     }
 
-    /// How far the archive must reach for a row that has just been read. One that has had a claim has
-    /// passed this gate before.
-    pub fn index_needed_by(&self, row: &EffectRow) -> u64 {
-        if row.last_sender.is_some() { 0 } else { self.proven }
+    /// Returns whether a cut has come since the last review.
+    pub fn review(&mut self, now: Moment, view: &View) -> bool {
+        if self.has_new_cut {
+            self.open_until = now + LONGEST_CLAIM_HOLD;
+        }
+        self.is_required = view.retention.archive;
+        self.is_open =
+            self.is_required && self.archived.restorable_to.is_some() && now < self.open_until;
+        std::mem::take(&mut self.has_new_cut)
     }
 
-    pub fn admits(&self, needed: u64) -> bool {
-        needed < self.open_below
+    pub fn holds(&self, index: u64) -> bool {
+        self.is_open && index <= self.archived.through.index
     }
 }

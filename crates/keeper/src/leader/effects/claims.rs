@@ -1,9 +1,11 @@
 //! Gets one shard's effects sent: claims each for one worker process, and finds out what became of
 //! the claim. It is told of changed rows, and returns what to log and whom to tell.
 //!
-//! Nothing here is needed for safety, as the replicas check every item against the row. A new leader
-//! needs no special path either: it finds open claims in the rows and asks their workers, as any
-//! leader does when a report is slow to come.
+//! But for [`held`], nothing here is needed for safety, as the replicas check every item against the
+//! row. A new leader needs no special path either: it finds open claims in the rows and asks their
+//! workers, as any leader does when a report is slow to come.
+
+mod held;
 
 use std::collections::{BTreeMap, BTreeSet, btree_map, btree_set};
 use std::time::Duration;
@@ -20,6 +22,7 @@ use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::{Deduplication, EffectStep};
 use twinrun_shard::rows::{EffectRow, EffectStage, Stage};
 
+use self::held::{Held, index_of};
 use super::archive_gate::ArchiveGate;
 use super::coordinator::{Demand, Grant, Message};
 use super::queue::{Ask, Queue};
@@ -40,6 +43,8 @@ pub trait Workers {
         issuer: Option<Issuer>,
         avoid: Option<NodeId>,
     ) -> Result<(NodeId, Incarnation), Shortage>;
+    /// Whether a process that was picked a while ago is still healthy, and has just been heard from.
+    fn check_sender(&mut self, worker: NodeId, incarnation: Incarnation) -> Result<(), Shortage>;
     /// Whether this process seems to have ended.
     fn is_gone(&mut self, worker: NodeId, incarnation: Incarnation) -> bool;
     /// Whether this worker has stopped answering.
@@ -78,8 +83,8 @@ struct Watch {
     ready_at: Moment,
     /// When this leader first knew of its latest claim. A worker is given its time from then on.
     claim_known: Moment,
-    /// The index that the archive must reach before it is claimed.
-    needed: u64,
+    /// Its latest claim, while that waits for a cut or for its turn at the service.
+    held: Option<Held>,
     is_queued: bool,
     /// Whether that pause had yet to end when it was last looked at.
     is_pausing: bool,
@@ -88,8 +93,16 @@ struct Watch {
 }
 
 impl Watch {
-    fn in_flight(&self) -> usize {
+    fn open_claims(&self) -> usize {
         self.row.claims.len() + usize::from(self.is_proposed)
+    }
+
+    fn in_flight(&self) -> usize {
+        self.open_claims() - usize::from(self.held.is_some())
+    }
+
+    fn has_claim(&self, token: Token) -> bool {
+        self.row.claims.iter().any(|it| it.token == token)
     }
 
     fn wants_claim(&self) -> bool {
@@ -209,12 +222,13 @@ impl Claims {
     /// `now.wall` must be a time that other machines bear out.
     pub fn poll(&mut self, now: Now, view: &View, workers: &mut impl Workers) -> Vec<Action> {
         let mut actions = Vec::new();
-        self.archive.review(now.wall, view);
+        let has_new_cut = self.archive.review(now.moment, view);
         for _ in 0..CHECKED_AT_A_TIME {
             let due = self.schedule.first().filter(|(due, _)| *due <= now.moment);
             let Some(&(_, key)) = due else { break };
             let mut watch = self.unwatch(key).expect("only watched effects are scheduled");
             check_claims(now, view, workers, &mut watch, &mut actions);
+            watch.withdraw_if_stale(now.moment, workers, &mut actions);
             self.check_deadlines(now, view, &mut watch, &mut actions);
             self.keep(now, watch);
         }
@@ -223,8 +237,16 @@ impl Claims {
             if view.policy(service).is_held_by_restore() {
                 queue.held_until = now.wall;
             }
-            self.release_archived(queue);
-            self.claim_ready(now, view, workers, (service, queue), &mut actions);
+            let (policy, shards) = (view.policy(service), view.slots.count());
+            self.review_held(view, (service, queue), &mut actions);
+            queue.follow_archive(&self.archive, has_new_cut, policy, shards);
+            let mut allowed = queue.take_allowance(now.moment, policy, shards);
+            if self.archive.is_required {
+                let room = queue.room_to_hold(now.moment);
+                self.deliver_archived(now.moment, allowed, workers, queue, &mut actions);
+                allowed = room.min(CHECKED_AT_A_TIME);
+            }
+            self.claim_ready(now, view, workers, (queue, allowed), &mut actions);
             self.coordinate(now.moment, view, (service, queue), &mut actions);
         }
         self.queues = queues;
@@ -235,23 +257,21 @@ impl Claims {
     }
 
     pub fn next_wake(&self, view: &View) -> Moment {
-        if self.queues.values().any(|queue| self.has_archived(queue)) {
-            return Moment::default();
-        }
         let queues = self.queues.iter().map(|(service, it)| it.next_wake(view.policy(service)));
         queues.fold(self.schedule.first().map_or(Moment::NEVER, |(due, _)| *due), Moment::min)
     }
 
     /// Why this effect waits to be sent, if it does.
     pub fn wait_reason(&self, now: Moment, view: &View, key: EffectKey) -> Option<WaitReason> {
-        let watch = self.watches.get(&key).filter(|watch| watch.wants_claim())?;
-        let (service, is_ready) = (&watch.row.effect.service, watch.ready_at <= now);
-        let queue = self.queues.get(service)?;
-        Some(match queue.reason(now, view.policy(service)) {
-            WaitReason::Paused => WaitReason::Paused,
-            _ if !is_ready => WaitReason::Backoff,
-            _ if queue.unarchived.contains(&(watch.needed, key)) => WaitReason::Archive,
-            reason => reason,
+        let watch = self.watches.get(&key).filter(|it| it.wants_claim() || it.held.is_some())?;
+        let service = &watch.row.effect.service;
+        let (queue, policy) = (self.queues.get(service)?, view.policy(service));
+        Some(match watch.held_claim() {
+            _ if policy.paused => WaitReason::Paused,
+            Some(claim) if self.archive.holds(index_of(claim)) => queue.reason(now, policy),
+            _ if watch.held.is_some() => WaitReason::Archive,
+            _ if watch.ready_at > now => WaitReason::Backoff,
+            _ => queue.reason_for_no_claim(now, policy),
         })
     }
 
@@ -267,15 +287,21 @@ impl Claims {
 
     pub fn status(&self, now: Moment, view: &View) -> Vec<ServiceQueue> {
         let describe = |(service, queue): (&Name, &Queue)| {
-            let ([ready, pausing], unarchived) = (queue.waiting, queue.unarchived.len() as u64);
-            let waiting = match queue.reason(now, view.policy(service)) {
-                WaitReason::Paused => vec![(WaitReason::Paused, ready + pausing)],
-                reason => vec![
-                    (reason, ready.saturating_sub(unarchived)),
-                    (WaitReason::Backoff, pausing),
-                    (WaitReason::Archive, unarchived),
-                ],
-            };
+            let ([ready, pausing], policy) = (queue.waiting, view.policy(service));
+            let (held, archived) = (queue.held as u64, queue.archived.len().min(queue.held) as u64);
+            let mut waiting = Vec::<(WaitReason, u64)>::new();
+            for (reason, count) in [
+                (queue.reason(now, policy), archived),
+                (queue.reason_for_no_claim(now, policy), ready),
+                (WaitReason::Backoff, pausing),
+                (WaitReason::Archive, held - archived),
+            ] {
+                let reason = if policy.paused { WaitReason::Paused } else { reason };
+                match waiting.iter_mut().find(|(earlier, _)| *earlier == reason) {
+                    Some((_, sum)) => *sum += count,
+                    None => waiting.push((reason, count)),
+                }
+            }
             ServiceQueue {
                 service: service.clone(),
                 in_flight: queue.in_flight as u64,
@@ -301,28 +327,8 @@ impl Claims {
         }
         if row.may_have_happened() && deduplication(now, view, row).is_none() {
             actions.push(Action::Log(EffectStep::GiveUp(key)));
-        } else if watch.ready_at <= now.moment && !self.archive.admits(watch.needed) {
-            self.queue(now.moment, &row.effect.service).unarchived.insert((watch.needed, key));
         } else if watch.ready_at <= now.moment && !std::mem::replace(&mut watch.is_queued, true) {
             self.queue(now.moment, &row.effect.service).ready.push_back(row);
-        }
-    }
-
-    fn has_archived(&self, queue: &Queue) -> bool {
-        queue.unarchived.first().is_some_and(|(needed, _)| self.archive.admits(*needed))
-    }
-
-    fn release_archived(&mut self, queue: &mut Queue) {
-        for _ in 0..CHECKED_AT_A_TIME {
-            if !self.has_archived(queue) {
-                return;
-            }
-            if let Some((_, key)) = queue.unarchived.pop_first()
-                && let Some(watch) = self.watches.get_mut(&key)
-                && !std::mem::replace(&mut watch.is_queued, true)
-            {
-                queue.ready.push_back(&watch.row);
-            }
         }
     }
 
@@ -331,11 +337,10 @@ impl Claims {
         now: Now,
         view: &View,
         workers: &mut impl Workers,
-        (service, queue): (&Name, &mut Queue),
+        (queue, mut allowed): (&mut Queue, usize),
         actions: &mut Vec<Action>,
     ) {
-        let mut allowed =
-            queue.take_allowance(now.moment, view.policy(service), view.slots.count());
+        let is_ahead = self.archive.is_required;
         // While the active build has no worker, a trial's may still send for their own entities.
         let (mut is_active_down, mut may_pass) = (false, queue.ready.len().min(CHECKED_AT_A_TIME));
         while allowed > 0
@@ -348,12 +353,6 @@ impl Claims {
             let is_safe = !watch.row.may_have_happened() || deduplication.is_some();
             if !watch.wants_claim() || !is_safe || watch.ready_at > now.moment {
                 watch.is_queued = false;
-                continue;
-            }
-            // It was queued before the archive was turned on, or before the lease ran out.
-            if !self.archive.admits(watch.needed) {
-                (watch.is_queued, allowed) = (false, allowed - 1);
-                queue.unarchived.insert((watch.needed, key));
                 continue;
             }
             let entity = &watch.row.entity;
@@ -378,6 +377,7 @@ impl Claims {
                 Err(shortage) => {
                     queue.ready.push_front(&watch.row);
                     return match shortage {
+                        Shortage::Passing if is_ahead => queue.await_sender(now.moment, 0),
                         Shortage::Passing => queue.await_sender(now.moment, allowed),
                         Shortage::Lasting => queue.note_no_worker(now.moment),
                     };
@@ -390,9 +390,14 @@ impl Claims {
             actions.push(Action::Log(EffectStep::Claim { key, token, deduplication }));
             (watch.is_queued, watch.is_proposed) = (false, true);
             queue.waiting[usize::from(watch.is_pausing)] -= 1;
-            (allowed, queue.in_flight) = (allowed - 1, queue.in_flight + 1);
             queue.ready.end_turn(&watch.row);
-            queue.pacer.note_claimed(now.moment);
+            allowed -= 1;
+            if is_ahead {
+                (watch.held, queue.held) = (Some(Held::Proposed), queue.held + 1);
+            } else {
+                queue.in_flight += 1;
+                queue.pacer.note_claimed(now.moment);
+            }
         }
     }
 
@@ -424,16 +429,19 @@ impl Claims {
         let earlier = self.unwatch(row.key);
         let latest = |row: &EffectRow| row.claims.last().map(|claim| claim.token);
         let same_claim = earlier.as_ref().filter(|earlier| latest(&earlier.row) == latest(&row));
-        let watch = Box::new(Watch {
+        let mut watch = Box::new(Watch {
             due: now.moment + pause,
             ready_at: now.moment + (row.not_before - now.wall),
             claim_known: same_claim.map_or(now.moment, |earlier| earlier.claim_known),
-            needed: self.archive.index_needed_by(&row),
-            is_queued: earlier.is_some_and(|earlier| earlier.is_queued),
+            held: None,
+            is_queued: earlier.as_ref().is_some_and(|earlier| earlier.is_queued),
             is_pausing: false,
             is_proposed: false,
             row,
         });
+        watch.held = earlier
+            .filter(|it| it.held_claim().is_some_and(|it| watch.has_claim(it.statement.token)))
+            .and_then(|it| it.held);
         self.insert(now.moment, watch);
     }
 
@@ -441,7 +449,7 @@ impl Claims {
     fn keep(&mut self, now: Now, mut watch: Box<Watch>) {
         let age = now.moment - watch.claim_known;
         let check = now.moment + (age / 2).clamp(FIRST_INQUIRY, SLOWEST_INQUIRY);
-        let needs_checks = watch.in_flight() > 0 || watch.has_deadline();
+        let needs_checks = watch.open_claims() > 0 || watch.has_deadline();
         let is_pausing = watch.wants_claim() && watch.ready_at > now.moment;
         watch.due = if needs_checks { check } else { Moment::NEVER };
         watch.due = watch.due.min(if is_pausing { watch.ready_at } else { Moment::NEVER });
@@ -449,10 +457,11 @@ impl Claims {
     }
 
     fn insert(&mut self, now: Moment, mut watch: Box<Watch>) {
-        if watch.in_flight() > 0 || watch.has_deadline() || watch.wants_claim() {
+        if watch.open_claims() > 0 || watch.has_deadline() || watch.wants_claim() {
             watch.is_pausing = watch.ready_at > now;
             let queue = self.queue(now, &watch.row.effect.service);
             queue.in_flight += watch.in_flight();
+            queue.held += usize::from(watch.held.is_some());
             queue.waiting[usize::from(watch.is_pausing)] += u64::from(watch.wants_claim());
             self.schedule.insert((watch.due, watch.row.key));
             self.watches.insert(watch.row.key, watch);
@@ -465,6 +474,7 @@ impl Claims {
         let queue = self.queues.get_mut(&watch.row.effect.service);
         let queue = queue.expect("a watched effect has a queue");
         queue.in_flight -= watch.in_flight();
+        queue.held -= usize::from(watch.held.is_some());
         queue.waiting[usize::from(watch.is_pausing)] -= u64::from(watch.wants_claim());
         Some(watch)
     }
@@ -483,9 +493,11 @@ fn check_claims(
     now: Now,
     view: &View,
     workers: &mut impl Workers,
-    Watch { row, claim_known, .. }: &mut Watch,
+    watch: &mut Watch,
     actions: &mut Vec<Action>,
 ) {
+    let held = watch.held_claim().map(|it| it.statement.token);
+    let Watch { row, claim_known, .. } = watch;
     let (key, timeout) = (row.key, row.effect.timeout);
     // A request is open at its service for as long as its worker listens. Nothing more can be sent
     // under the claims that are dropped here, and a worker that hears an answer brings it unasked.
@@ -498,7 +510,8 @@ fn check_claims(
     });
     row.maybe_performed |= row.claims.len() < open;
 
-    for claim in &row.claims {
+    // A worker hands back a claim that it is asked about before it has it.
+    for claim in row.claims.iter().filter(|it| Some(it.token) != held) {
         let token = claim.token;
         actions.push(Action::Worker(token.worker, ToWorker::Inquire { token, key }));
         let is_removed = view.removed.get(&token.worker).is_some_and(|at| *at > claim.granted);

@@ -50,6 +50,10 @@ impl Workers for Scheduler {
         Scheduler::pick_sender(self, entity, issuer, avoid)
     }
 
+    fn check_sender(&mut self, worker: NodeId, incarnation: Incarnation) -> Result<(), Shortage> {
+        Scheduler::check_sender(self, worker, incarnation)
+    }
+
     fn is_gone(&mut self, worker: NodeId, incarnation: Incarnation) -> bool {
         Scheduler::is_gone(self, worker, incarnation)
     }

@@ -95,6 +95,11 @@ impl Pacer {
         }
     }
 
+    /// The pace, rounded up, if there is one.
+    pub fn per_second(&self) -> Option<usize> {
+        self.rate.map(|rate| rate.ceil() as usize)
+    }
+
     pub fn ready_at(&self) -> Moment {
         self.next
     }

@@ -1,12 +1,13 @@
 //! One shard's effects that are ready to be sent to one service, and how many of them may go.
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 
 use twinrun_proto::admin::WaitReason;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{Moment, NodeId, Timestamp};
 
+use super::archive_gate::ArchiveGate;
 use super::coordinator::Grant;
 use super::pacer::Pacer;
 use super::ready::Ready;
@@ -17,9 +18,18 @@ use super::timing::{AWAIT_PONG, NO_WORKER, PERMIT_PAUSE, PERMIT_RETRY, RESULTS_E
 const MOST_IN_FLIGHT: usize = 2048;
 
 pub struct Queue {
+    /// The effects that can be claimed.
     pub ready: Ready,
-    /// The effects that would be ready but for the archive, by the index that it must reach.
-    pub unarchived: BTreeSet<(u64, EffectKey)>,
+    /// With an archive, how many claims have yet to go to their workers.
+    pub held: usize,
+    /// Those of them that wait for a cut, by the index that it must reach.
+    pub unarchived: VecDeque<(u64, EffectKey)>,
+    /// Those that a cut holds.
+    pub archived: Ready,
+    /// How many claims may be held. `None` without an archive.
+    window: Option<usize>,
+    /// How many held claims were delivered since the last cut, and between the two cuts before.
+    delivered: [usize; 2],
     pub in_flight: usize,
     /// Claims that a split has moved, and that their new shard may not have reported yet.
     pub moved: usize,
@@ -68,7 +78,11 @@ impl Queue {
     pub fn new(now: Moment) -> Self {
         Self {
             ready: Ready::default(),
-            unarchived: BTreeSet::new(),
+            held: 0,
+            unarchived: VecDeque::new(),
+            archived: Ready::default(),
+            window: None,
+            delivered: [0; 2],
             in_flight: 0,
             moved: 0,
             is_loading: false,
@@ -87,9 +101,42 @@ impl Queue {
         if self.is_loading { MOST_IN_FLIGHT } else { self.in_flight + self.moved }
     }
 
-    /// How many effects may be claimed now. Permits that this does not use are gone.
+    /// Enough claims are held to keep the service busy until the next cut, and no more than it will
+    /// soon take. So the window is twice what went out between two cuts, or what its limits suggest.
+    pub fn follow_archive(
+        &mut self,
+        archive: &ArchiveGate,
+        has_new_cut: bool,
+        policy: ServicePolicy,
+        shards: u16,
+    ) {
+        if has_new_cut {
+            self.delivered = [0, self.delivered[0]];
+        }
+        let limits = [policy.max_per_s, policy.max_in_flight].into_iter().flatten();
+        let shares = limits.map(|limit| limit.div_ceil(shards.max(1).into()) as usize);
+        let suggested = shares.chain(self.pacer.per_second()).fold(MOST_IN_FLIGHT, usize::min);
+        let window = 2 * self.delivered.into_iter().fold(suggested, usize::max);
+        let may_claim = archive.is_open && !policy.paused;
+        self.window = archive.is_required.then_some(if may_claim { window } else { 0 });
+    }
+
+    /// How many more effects may be claimed ahead now.
+    pub fn room_to_hold(&self, now: Moment) -> usize {
+        if self.hold_at() > now { 0 } else { self.window.unwrap_or_default() - self.held }
+    }
+
+    pub fn note_delivered(&mut self, now: Moment) {
+        self.delivered[0] += 1;
+        self.pacer.note_claimed(now);
+    }
+
+    /// How many effects may go to the service now. Permits that this does not use are gone.
     pub fn take_allowance(&mut self, now: Moment, policy: ServicePolicy, shards: u16) -> usize {
-        self.pacer.poll(now, shards, !self.ready.is_empty());
+        // A backlog that waits only for a cut is no reason to raise the pace, nor to lift it.
+        if policy.paused || !self.sendable().is_empty() || self.ready.is_empty() {
+            self.pacer.poll(now, shards, !self.sendable().is_empty());
+        }
         self.no_worker_until.take_if(|until| *until <= now);
         if policy.paused {
             self.pacer.ramp_up(now);
@@ -110,7 +157,7 @@ impl Queue {
     /// then, or under a low limit each would come after the workers had fallen quiet again.
     pub fn await_sender(&mut self, now: Moment, unused: usize) {
         self.no_worker_until = Some(now + AWAIT_PONG);
-        self.permits.granted = unused as u32;
+        self.permits.granted += unused as u32;
     }
 
     /// The next demand for permits, if one is due.
@@ -156,10 +203,19 @@ impl Queue {
             (0, false) => self.ready_at(policy),
             _ => self.no_worker_until.unwrap_or_default(),
         };
-        results.min(claims)
+        results.min(claims).min(self.hold_at())
     }
 
     /// Why the effects in `ready` are still there.
+    pub fn reason_for_no_claim(&self, now: Moment, policy: ServicePolicy) -> WaitReason {
+        match self.reason(now, policy) {
+            reason @ (WaitReason::Paused | WaitReason::NoWorker) => reason,
+            _ if self.window.is_some() && self.archived.is_empty() => WaitReason::Archive,
+            reason => reason,
+        }
+    }
+
+    /// Why the effects that could go to the service do not.
     pub fn reason(&self, now: Moment, policy: ServicePolicy) -> WaitReason {
         match self.pacer.reason(now) {
             _ if policy.paused => WaitReason::Paused,
@@ -170,16 +226,30 @@ impl Queue {
         }
     }
 
-    /// How many it would claim now if the service had no limit.
+    /// The effects that wait only for the service's limits and pace.
+    fn sendable(&self) -> &Ready {
+        if self.window.is_some() { &self.archived } else { &self.ready }
+    }
+
+    /// When an effect can next be claimed ahead.
+    fn hold_at(&self) -> Moment {
+        let has_room = self.window.is_some_and(|window| self.held < window);
+        if !has_room || self.ready.is_empty() || self.is_loading {
+            return Moment::NEVER;
+        }
+        self.no_worker_until.unwrap_or_default()
+    }
+
+    /// How many it would send now if the service had no limit.
     fn wanted(&self, now: Moment, policy: ServicePolicy) -> usize {
         if self.ready_at(policy) > now {
             return 0;
         }
-        self.ready.len().min(self.pacer.allowance(now)).min(MOST_IN_FLIGHT - self.open())
+        self.sendable().len().min(self.pacer.allowance(now)).min(MOST_IN_FLIGHT - self.open())
     }
 
     fn ready_at(&self, policy: ServicePolicy) -> Moment {
-        if policy.paused || self.ready.is_empty() || self.open() >= MOST_IN_FLIGHT {
+        if policy.paused || self.sendable().is_empty() || self.open() >= MOST_IN_FLIGHT {
             return Moment::NEVER;
         }
         self.pacer.ready_at().max(self.no_worker_until.unwrap_or_default())

@@ -44,6 +44,10 @@ impl Workers for OneWorker {
         (!self.is_gone).then_some((NodeId(9), Incarnation(1))).ok_or(Shortage::Lasting)
     }
 
+    fn check_sender(&mut self, _: NodeId, _: Incarnation) -> Result<(), Shortage> {
+        Ok(())
+    }
+
     fn is_down(&self, _: NodeId) -> bool {
         self.is_gone
     }
@@ -102,6 +106,10 @@ fn the_effects_of_a_trial_pass_those_that_wait_for_the_active_build() {
         ) -> Result<(NodeId, Incarnation), Shortage> {
             OneWorker { is_gone: self.0.is_none_or(|it| !it.covers(entity)) }
                 .pick_sender(entity, None, avoid)
+        }
+
+        fn check_sender(&mut self, _: NodeId, _: Incarnation) -> Result<(), Shortage> {
+            Ok(())
         }
 
         fn is_down(&self, _: NodeId) -> bool {
@@ -186,6 +194,10 @@ fn inline_effects_take_turns_with_a_backlog() {
             self.0.then_some((NodeId(9), Incarnation(1))).ok_or(Shortage::Passing)
         }
 
+        fn check_sender(&mut self, _: NodeId, _: Incarnation) -> Result<(), Shortage> {
+            Ok(())
+        }
+
         fn is_down(&self, _: NodeId) -> bool {
             false
         }
@@ -224,6 +236,10 @@ fn issuer_asked_for(stage: Stage, ms: u64, earlier_attempts: &[AttemptResult]) -
         ) -> Result<(NodeId, Incarnation), Shortage> {
             self.0 = issuer;
             Ok((NodeId(9), Incarnation(1)))
+        }
+
+        fn check_sender(&mut self, _: NodeId, _: Incarnation) -> Result<(), Shortage> {
+            Ok(())
         }
 
         fn is_down(&self, _: NodeId) -> bool {
