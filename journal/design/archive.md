@@ -10,7 +10,7 @@ Only the chosen options were built. The others were weighed by reasoning.
 
 | Question | Chosen | Instead of | Why |
 | --- | --- | --- | --- |
-| What must the archive have before an effect goes out? | The entry that *issued* it | The entry that claims it | A restore makes every open effect unknown, claimed or not, so the issue is enough. A claim that waited would expire in an outage, and turn an unsent payout into an unknown one. |
+| What must the archive have before an effect goes out? | The entry that *issued* it | The entry that claims it | A restore makes every open effect unknown, claimed or not, so the issue is enough. A claim that waited would expire in an outage, and turn an unsent payout into an unknown one. A rollback showed this to be too little, so [it is now the claim](held-claims.md), and the lease is gone. |
 | What silences an old cluster that cannot see the fence? | A lease of 30 s from each cut | Nothing more | Under the first rule, it could claim an archived effect at any later time. |
 | Who uploads? | One keeper, as a client that pulls from followers | A follower of each shard | Whoever publishes a cut then knows that its log is stored, with no further protocol. The price is that all log passes through one keeper. |
 | Which keeper? | The one that wrote the last cut | The directory's leader | The conditional write that makes the fence already settles races. A leader that cannot reach the storage would never be replaced. |

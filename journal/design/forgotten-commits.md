@@ -33,7 +33,7 @@ Only the chosen options were built. The others were weighed by reasoning.
 
 The archive must have an effect's issue before it is sent, and not its claim. So a forced recovery makes its shard's open effects unknown.
 But a rollback that undoes only commits after the last cut looks like a restart, and an effect whose claim it undoes is sent again under its key.
-On real processes, with the archive down, the bank paid it twice. The README lists this as a loss. Neither of these rules was built:
+On real processes, with the archive down, the bank paid it twice. Neither of these rules was built at first. [The first has been since](held-claims.md), and a forced recovery now leaves open effects alone.
 
 | Rule | Cost |
 | --- | --- |

@@ -278,7 +278,7 @@ pub enum WaitReason {
     Limit,
     /// The effect pauses between two attempts.
     Backoff,
-    /// The archive does not have it yet, or has taken no cut lately.
+    /// No cut of the archive has its claim yet.
     Archive,
 }
 

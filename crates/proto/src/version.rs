@@ -47,8 +47,6 @@ impl Version {
     pub const GUARDED_SETTLEMENTS: Self = Self::RELEASE_0_4;
     /// A build that was rolled back does not become active again by itself.
     pub const LASTING_ROLLBACKS: Self = Self::RELEASE_0_4;
-    /// With an archive, a forced recovery makes the shard's open effects unknown.
-    pub const RECOVERIES_STOP_EFFECTS: Self = Self::RELEASE_0_5;
     /// A crew's refusal of a request is logged.
     pub const LOGGED_REFUSALS: Self = Self::RELEASE_0_4;
     /// A send that may have paid is parked, and is not bounced.

@@ -198,7 +198,7 @@ pub enum Role {
 /// What an operator has said about an outside service.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServicePolicy {
-    /// No effect is claimed while this is set.
+    /// No effect is sent while this is set.
     pub paused: bool,
     /// The service performs each key once within this many seconds, so an effect whose outcome is
     /// unknown may be sent again inside that window.

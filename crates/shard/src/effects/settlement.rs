@@ -6,10 +6,9 @@
 //! effect is listed until an operator closes it.
 
 use twinrun_proto::admin::{AdminAnswer, EffectState};
-use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
+use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, News, Settlement};
 use twinrun_proto::time::WitnessedTime;
-use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal, Timestamp};
 
 use super::checks::{
@@ -41,14 +40,7 @@ impl Effects<'_, '_> {
                 (claim.progress, claim.granted) = (EffectStage::SenderLost, Timestamp::default());
             }
             if matches!(row.state(), EffectState::Pending) {
-                let entry = &this.cx.entry;
-                row.detail = if entry.term < TERMS_PER_RECOVERY
-                    || entry.version < Version::RECOVERIES_STOP_EFFECTS
-                {
-                    "it was open in the backup that this cluster was restored from".into()
-                } else {
-                    "a forced recovery may have lost the record that it was sent".into()
-                };
+                row.detail = "it was open in the backup that this cluster was restored from".into();
             }
             this.mark_as_inherited(row);
             (row.maybe_performed, row.is_stopped) = (true, true);

@@ -294,7 +294,7 @@ fn a_forced_recovery_gets_a_new_base_and_effects_are_listed_across_the_gap() {
     let time = await_archive(&site);
     site.invoke("account/a payout", "before", payout(1));
     eventually("it is paid", || site.payouts() == 1);
-    // The survivor cannot tell this one from an effect whose claim only the lost disks had.
+    // No cut has a claim for this one, so it cannot have been sent.
     site.run("service pause bank");
     site.invoke("account/a payout", "open", payout(1));
     lose_two_disks(&mut site, &dir.path().join("old"));
@@ -302,10 +302,8 @@ fn a_forced_recovery_gets_a_new_base_and_effects_are_listed_across_the_gap() {
     site.run("service resume bank");
     site.fund("b", 100);
     site.invoke("account/b payout", "after", payout(1));
-    eventually("it is paid", || site.payout_references().iter().any(|(_, key)| key == "after"));
+    eventually("both are paid", || site.payouts() == 3 && site.export().all("effect").is_empty());
     assert!(sorted_files(&sorted_files(&archive)[0].join("bases")).len() > 1);
-    let is_stopped = |it: &&Value| it["idempotency_key"] == "open" && it["state"] == "unknown";
-    assert!(site.export().all("effect").iter().any(is_stopped) && site.payouts() == 2);
 
     let report = restore(&archive, &dir.path().join("new"), &["--copy", "--until", &time]).unwrap();
     let later = report["later_effects"].as_array().unwrap().iter();

@@ -1,7 +1,6 @@
 //! Notices that a split has lost commits, and logs the steps that send its rows again.
 
 use twinrun_proto::disk::{Damaged, Scan};
-use twinrun_proto::effect::EffectKey;
 use twinrun_proto::slots::{SlotMap, Split, SplitOrder};
 use twinrun_proto::view::View;
 use twinrun_proto::{Sealed, ShardId};
@@ -64,13 +63,6 @@ impl Salvager {
         let salvage = tables.get(&SalvageKey)?.unwrap_or_default();
         let recoveries = proposal.term / TERMS_PER_RECOVERY;
         let is_recovered = recoveries > salvage.recoveries && shard != ShardId::DIRECTORY;
-        // An archive shows every lost effect that may have been sent, but not a lost claim that was
-        // made after its last cut. So the open effects become unknown, as after a restore.
-        if is_recovered && view.retention.archive {
-            for row in tables.all::<EffectKey>()? {
-                proposal.push_sized(Item::Restored(row.key), size_of::<EffectKey>());
-            }
-        }
         // A restore begins the terms again, and the count with them.
         if is_recovered || recoveries < salvage.recoveries {
             log(SalvageStep::Recovered(recoveries), proposal);
