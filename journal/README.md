@@ -33,6 +33,7 @@ Each file is named after its symptom.
 - [Backup](design/backup.md)
 - [The continuous archive](design/archive.md)
 - [Disks that forget what the archive has](design/forgotten-commits.md)
+- [A claim waits for a cut](design/held-claims.md)
 - [Restoring to before a payout](design/restoring-past-payouts.md)
 - [The baseline](design/baseline.md)
 - [Measuring without fooling ourselves](design/benchmark.md)
