@@ -19,7 +19,7 @@ pub struct Args {
 enum Action {
     /// List the services that an operator has said anything about. This is the default
     List,
-    /// Hold back a service's effects. They stay pending, and those already claimed still go out
+    /// Hold back a service's effects. They stay pending, and those that workers have still go out
     Pause { name: Name },
     /// Let its effects go out again
     Resume { name: Name },
