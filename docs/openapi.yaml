@@ -196,6 +196,63 @@ paths:
                       additionalProperties: false
                       properties: {entity: {type: string}, version: {type: integer, minimum: 0}, schema: {type: integer, minimum: 0}, state: {}}
         default: *problem
+  /v1/entities/{type}:
+    get:
+      operationId: listEntities
+      summary: List a type's entities, in the order of their keys
+      parameters:
+        - $ref: '#/components/parameters/type'
+        - {name: prefix, in: query, description: Only the keys that begin with this, schema: {type: string}}
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page. It may be empty and still have a `next`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entities, next]
+                additionalProperties: false
+                properties: {entities: {type: array, items: {type: string}}, next: {type: [string, 'null']}}
+        default: *problem
+  /v1/exports:
+    post:
+      operationId: exportStates
+      summary: The states of some types and their sends in flight, as of one consistent cut
+      security: [{token: [feed]}]
+      parameters:
+        - {name: types, in: query, required: true, description: Separated by commas, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {cursor: {type: [string, 'null']}}}
+      responses:
+        '200':
+          description: A page. It may be empty and still have a `next`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [taken, entities, sends, next]
+                additionalProperties: false
+                properties:
+                  taken: {type: string, format: date-time}
+                  entities:
+                    type: array
+                    items:
+                      type: object
+                      required: [entity, version, schema, state]
+                      properties: {entity: {type: string}, version: {type: integer}, schema: {type: integer}, state: {}}
+                  sends:
+                    type: array
+                    items:
+                      type: object
+                      required: [kind, from, to, handler, input, parked]
+                      properties: {kind: {type: string}, from: {type: string}, to: {type: string}, handler: {type: string}, input: {}, parked: {type: [string, 'null']}}
+                  next: {type: [string, 'null']}
+        default: *problem
   /v1/changes:
     get:
       operationId: changes

@@ -91,6 +91,7 @@ Each file is named after its symptom.
 - [One path for everything that leaves a shard](design/proofs.md)
 - [The Python and TypeScript clients under load](design/python-and-typescript-clients.md)
 - [Queries](design/queries.md)
+- [Listings and exports of states](design/listings.md)
 - [Reads](design/reads.md)
 - [`recover` takes a roll call, and nothing erases what it gives up](design/recovery-roll-call.md)
 - [Restarts, repairs and moves are one operation](design/recovery.md)

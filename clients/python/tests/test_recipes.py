@@ -27,7 +27,10 @@ def test_a_trial_balance_holds_while_payments_run(client: twinrun.Client, accoun
             body = {"merchant": merchant, "amount": 10, "fee_account": house, "fee": 1}
             client.invoke(accounts[payer], "purchase", body, key=str(nth))
             assert trial_balance(client, f"fees/{house}", accounts) == 4000
+            assert exported_total(client, "account", "fees", prefix=house) == 4000
 
+    exported_total = recipe("exported_total")
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(buy, range(4)))
     assert trial_balance(client, f"fees/{house}", []) == 60
+    assert list(client.list("account", prefix=f"{house}-")) == accounts

@@ -2,7 +2,7 @@ import { Call } from './call.js';
 import { HistoryCut } from './errors.js';
 import { Keepers } from './keepers.js';
 import * as operations from './operations.js';
-import type { Changes, Commit, Committed, Exact, Queried, State } from './results.js';
+import type { Changes, Commit, Committed, Exact, ExportPage, Queried, State } from './results.js';
 import type { TypedClient } from './typed.js';
 
 const TIMEOUT_MS = 30_000;
@@ -142,6 +142,26 @@ export class Client {
       cursor = next;
       if (!follow && !more) return;
     }
+  }
+
+  /** Yields a type's entities whose keys begin with `prefix`, in order. */
+  async *list(entityType: string, options: CallOptions & { prefix?: string } = {}): AsyncGenerator<string, void> {
+    for await (const page of this.#pages<{ entities: string[] }>((cursor) => operations.list(entityType, options.prefix, cursor), options)) yield* page.entities;
+  }
+
+  /** Yields these types' states as of one cut. After `CursorExpired`, start again. */
+  async *export<Value = unknown>(types: string | readonly string[], options: CallOptions = {}): AsyncGenerator<ExportPage<Exact<Value>>, void> {
+    const pages = this.#pages<ExportPage<Exact<Value>>>((cursor) => operations.exportPage([types].flat(), cursor), options);
+    for await (const { taken, entities, sends } of pages) yield { taken, entities, sends };
+  }
+
+  async *#pages<Page>(pageAt: (cursor: string | undefined) => operations.Operation, options: CallOptions): AsyncGenerator<Page, void> {
+    let cursor: string | undefined;
+    do {
+      const page = operations.unlessProblem<Page & { next: string | null }>(await this.#call(pageAt(cursor), options));
+      yield page;
+      cursor = page.next ?? undefined;
+    } while (cursor !== undefined);
   }
 
   #call(operation: operations.Operation, { timeoutMs = this.#timeoutMs, signal }: CallOptions): Promise<operations.Answer> {

@@ -112,6 +112,14 @@ export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZ
   return { method: 'POST', target, body: encode({ cursor: cursor || null }), isImmediate: !isPoll, isPoll, goesAlone: true };
 }
 
+export function list(entityType: string, prefix: string | undefined, cursor: string | undefined): Operation {
+  return { method: 'GET', target: `/v1/entities/${segment('entity type', entityType)}?${query({ prefix, cursor, limit: PAGE_SIZE })}`, goesAlone: true };
+}
+
+export function exportPage(types: readonly string[], cursor: string | undefined): Operation {
+  return { method: 'POST', target: `/v1/exports?${query({ types: types.join(',') })}`, body: encode({ cursor: cursor ?? null }), goesAlone: true };
+}
+
 const time = (at: Date | string | undefined) => (at instanceof Date ? at.toISOString() : at);
 
 function query(values: Record<string, string | number | undefined>): string {

@@ -62,3 +62,11 @@ export interface Changes<Event = unknown> {
   /** Resumes the feed after these commits. Store it together with what you make of them. */
   cursor: string;
 }
+
+export interface ExportPage<Value = unknown> {
+  /** When the cut was asked for, in RFC 3339 form. */
+  taken: string;
+  entities: (State<Value> & { entity: string })[];
+  /** Those in flight from or to the exported types. */
+  sends: { kind: string; from: string; to: string; handler: string; input: unknown; parked: string | null }[];
+}

@@ -2,19 +2,15 @@
 
 use std::io::Write;
 
-use bytes::Bytes;
 use serde::Serialize;
-use serde_json::value::RawValue;
+use twinrun_client::Client;
 use twinrun_client::admin::{FeedCursor, rfc3339};
-use twinrun_keeper::image::{Content, Timer, Unacknowledged};
+use twinrun_cut::{ExportedState, Json, SendInFlight, token_in};
+use twinrun_keeper::image::{Content, Timer};
 use twinrun_proto::admin::{EffectInfo, EffectState};
-use twinrun_proto::commits::Cause;
 use twinrun_proto::outcome::Outgoing;
-use twinrun_proto::request::{Bounce, Purpose, Record};
-use twinrun_proto::stream::{PendingSend, SendId};
-use twinrun_proto::{Entity, Name, Timestamp, codec};
+use twinrun_proto::{Entity, Name, Timestamp};
 
-use crate::cut::SendStage;
 use crate::{Backup, Summary};
 
 const FORMAT: u32 = 1;
@@ -29,23 +25,13 @@ enum Line {
         /// Where the change feed goes on. A backup of release 0.1 has none.
         cursor: Option<String>,
     },
-    Entity {
-        entity: Entity,
-        version: u64,
-        schema: u32,
-        state: Json,
+    #[serde(rename = "cut")]
+    CutOfTypes {
+        format: u32,
+        taken: String,
     },
-    Send {
-        kind: &'static str,
-        from: Entity,
-        to: Entity,
-        handler: Name,
-        input: Option<Json>,
-        effect: Option<String>,
-        declined: bool,
-        parked: Option<String>,
-        token: Option<Name>,
-    },
+    Entity(ExportedState),
+    Send(SendInFlight),
     Timer {
         due: String,
         from: Entity,
@@ -69,22 +55,38 @@ enum Line {
     End,
 }
 
-/// Passed through as text, so that no number is rounded.
-struct Json(Bytes);
+impl Line {
+    fn write(&self, mut out: impl Write) -> std::io::Result<()> {
+        serde_json::to_writer(&mut out, self)?;
+        out.write_all(b"\n")
+    }
+}
 
-impl Serialize for Json {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let text: &RawValue = serde_json::from_slice(&self.0).map_err(serde::ser::Error::custom)?;
-        text.serialize(serializer)
+/// Writes only the states of these types in a running cluster, and their sends in flight.
+pub async fn export_types(
+    client: &Client,
+    types: &[&str],
+    mut out: impl Write,
+) -> anyhow::Result<()> {
+    let mut page = twinrun_cut::export(client, types, None).await?;
+    Line::CutOfTypes { format: FORMAT, taken: page.taken }.write(&mut out)?;
+    loop {
+        let (sends, states) = (page.sends.into_iter(), page.entities.into_iter());
+        sends
+            .map(Line::Send)
+            .chain(states.map(Line::Entity))
+            .try_for_each(|it| it.write(&mut out))?;
+        if page.next.is_none() {
+            Line::End.write(&mut out)?;
+            return Ok(out.flush()?);
+        }
+        page = twinrun_cut::export(client, types, page.next).await?;
     }
 }
 
 impl Backup {
     pub fn export(&self, mut out: impl Write) -> anyhow::Result<()> {
-        let mut write = |line: Line| {
-            serde_json::to_writer(&mut out, &line).map_err(std::io::Error::from)?;
-            out.write_all(b"\n")
-        };
+        let mut write = |line: Line| line.write(&mut out);
         let ends = self.cut.surveys().iter().map(|it| (it.shard, it.feed_end.found()));
         let cursor = self.manifest.history.map(|it| FeedCursor::after_cut(it, ends).to_string());
         write(Line::Cut { format: FORMAT, summary: self.summary(), cursor })?;
@@ -113,24 +115,11 @@ impl Backup {
 
     fn lines(&self, content: Content) -> anyhow::Result<Vec<Line>> {
         Ok(vec![match content {
-            Content::Entity(entity, Record { version, schema, value, .. }) => {
-                Line::Entity { entity, version, schema, state: Json(value) }
+            Content::Entity(entity, record) => {
+                return Ok(Vec::from_iter(ExportedState::of(entity, record).map(Line::Entity)));
             }
-            Content::Batch(Unacknowledged { batch, parked, .. }) => {
-                let line = |send: Result<(SendId, _), _>| {
-                    let (SendId { stream, position }, send) = send?;
-                    match self.cut.progress((stream.from, stream.to), position) {
-                        SendStage::Taken => Ok(None),
-                        progress => {
-                            send_line(send, progress == SendStage::Declined, parked.clone())
-                        }
-                    }
-                };
-                return batch.sends().filter_map(|send| line(send).transpose()).collect();
-            }
-            Content::Queued(queued) => {
-                let line = send_line(queued.send, false, queued.parked.map(|it| it.reason))?;
-                return Ok(line.into_iter().collect());
+            Content::Batch(_) | Content::Queued(_) => {
+                return Ok(self.cut.sends_in(content)?.into_iter().map(Line::Send).collect());
             }
             Content::Timer(Timer {
                 key,
@@ -146,41 +135,6 @@ impl Backup {
             _ => return Ok(Vec::new()),
         }])
     }
-}
-
-/// The steps of atomic calls have none, unless one is parked.
-fn send_line(
-    send: PendingSend,
-    declined: bool,
-    parked: Option<String>,
-) -> anyhow::Result<Option<Line>> {
-    let PendingSend { from, to, handler, body, purpose, cause, .. } = send;
-    let (kind, input, effect) = match purpose {
-        Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) | Purpose::Posting => {
-            ("send", Some(body), None)
-        }
-        Purpose::Bounce => ("bounce", Some(codec::decode::<Bounce>(&body)?.body), None),
-        Purpose::Outcome(key) => ("outcome", None, Some(key.to_string())),
-        Purpose::Repair(key) => ("repair", None, Some(key.to_string())),
-        Purpose::Loan if parked.is_some() => ("part", None, None),
-        Purpose::Hosted | Purpose::Loan => return Ok(None),
-    };
-    let input = input.map(Json);
-    Ok(Some(Line::Send {
-        kind,
-        from,
-        to,
-        handler,
-        input,
-        effect,
-        declined,
-        parked,
-        token: token_in(&cause),
-    }))
-}
-
-fn token_in(cause: &Option<Name>) -> Option<Name> {
-    cause.as_deref().and_then(Cause::token_in).map(Name::from)
 }
 
 fn effect_line(token: Option<Name>, effect: EffectInfo) -> Line {

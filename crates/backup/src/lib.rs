@@ -2,25 +2,16 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `extent` | Says which shards a cut must hold. |
 //! | `take`, `window` | Asks a running cluster for a cut, and copies it as fast as the link allows. |
-//! | `manifest`, `shard_file` | The folder's format. |
-//! | `survey` | Checks one shard's rows against their proof. |
-//! | `cut` | Checks that the shards fit together: no send is lost, and none is made up. |
+//! | `shard_file` | The folder's format. |
 //! | `restore` | Fills a keeper's data directory. |
 //! | `export` | Writes JSON Lines. |
 //!
 //! A [`Backup`] exists only once all those checks have passed, whether it was just taken or opened.
 
-mod cut;
-mod damage;
 mod export;
-mod extent;
-mod manifest;
-mod parts;
 mod restore;
 mod shard_file;
-mod survey;
 mod take;
 mod window;
 
@@ -30,17 +21,19 @@ use anyhow::ensure;
 use rayon::prelude::*;
 use serde::Serialize;
 use twinrun_client::admin::rfc3339;
+use twinrun_cut::damage;
 use twinrun_keeper::image::{Content, EffectRow};
 use twinrun_proto::{Name, ShardId};
 
-pub use self::cut::{Cut, Inconsistent};
-pub use self::extent::Extent;
-pub use self::manifest::Manifest;
+pub use self::export::export_types;
 pub use self::restore::{Keeper, wait_while};
 use self::shard_file::Reader;
 pub use self::shard_file::{RowSink, Writer};
-pub use self::survey::Survey;
 pub use self::take::{Source, copy, take};
+pub use twinrun_cut::cut::{Cut, Inconsistent};
+pub use twinrun_cut::extent::Extent;
+pub use twinrun_cut::manifest::Manifest;
+pub use twinrun_cut::survey::Survey;
 
 /// A backup that has been verified.
 pub struct Backup {

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use rayon::prelude::*;
+use twinrun_cut::manifest::Manifest;
 use twinrun_keeper::image::{AfterCut, EffectRow, restored_log};
 use twinrun_net::Identity;
 use twinrun_net::config::Config;
@@ -26,7 +27,6 @@ use twinrun_server::DataDir;
 use twinrun_storage::Storage;
 
 use crate::Backup;
-use crate::manifest::Manifest;
 
 const POLL: Duration = Duration::from_millis(2);
 

@@ -13,7 +13,11 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until};
 use twinrun_client::admin::wall_clock;
 use twinrun_client::calls::Destination;
-use twinrun_client::{Client, Error, Patience};
+use twinrun_client::{Client, Error};
+use twinrun_cut::cut::Cut;
+use twinrun_cut::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up, not_in_cut};
+use twinrun_cut::manifest::Manifest;
+use twinrun_cut::survey::Survey;
 use twinrun_keeper::image::Head;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ReplicaRole};
 use twinrun_proto::disk::Row;
@@ -21,19 +25,11 @@ use twinrun_proto::view::REPLICAS;
 use twinrun_proto::{Name, NodeId, ShardId, codec};
 
 use crate::Backup;
-use crate::cut::Cut;
-use crate::extent::{Extent, catch_up};
-use crate::manifest::Manifest;
 use crate::shard_file::{RowSink, Writer};
-use crate::survey::Survey;
 use crate::window::Window;
 
 const ATTEMPTS: u32 = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// Only one keeper can answer for a part of a cut. If it is gone, another cut is the quicker way.
-const LANE_PATIENCE: Patience = Patience::insisting(Duration::from_secs(3));
-/// The pause when a keeper has no rows at hand.
-const BREATHER: Duration = Duration::from_millis(2);
 /// A keeper gives up a cut after 10 seconds without a question about it.
 const KEEP_OPEN_EVERY: Duration = Duration::from_secs(2);
 const AUDIT_TIME: Duration = Duration::from_secs(5);
@@ -107,7 +103,7 @@ pub async fn copy<S: RowSink>(
     let (cut, taken) = (CutId(rand::random()), wall_clock());
     let find = |(shard, term)| async move {
         let found = Part::find(&source.client, cut, shard, term).await;
-        found.with_context(|| format!("shard {shard} is not in the cut"))
+        found.map_err(|error| not_in_cut(shard, error))
     };
     let parts = try_join_all(shards().zip(terms).map(find)).await?;
 

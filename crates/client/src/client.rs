@@ -280,7 +280,7 @@ impl Client {
         &self.driver().entity_types
     }
 
-    pub(crate) fn patience(&self) -> Patience {
+    pub fn patience(&self) -> Patience {
         self.patience
     }
 

@@ -36,7 +36,7 @@ impl<'a> Need<'a> {
                 Some(_) => Resource::Other,
             },
             is_write: !method.is_safe()
-                && !matches!(route, Some(Route::Changes { .. } | Route::ReadAll)),
+                && !matches!(route, Some(Route::Changes { .. } | Route::ReadAll | Route::Export)),
         }
     }
 

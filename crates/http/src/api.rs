@@ -13,7 +13,7 @@ use crate::metrics::{self, Vitals};
 use crate::request::Request;
 use crate::response::{self, Response};
 use crate::route::Route;
-use crate::{Code, Problem, commits, entities, openapi, operator, reads};
+use crate::{Code, Problem, commits, entities, listings, openapi, operator, reads};
 
 /// What the API needs to know of the keeper that serves it.
 pub struct Host {
@@ -72,6 +72,8 @@ impl Api {
                 Box::pin(commits::changes(client, *is_posted, request, hung_up)).await
             }
             Route::ReadAll => Box::pin(reads::read_all(client, request)).await,
+            Route::List(kind) => Box::pin(listings::list(client, &kind, request)).await,
+            Route::Export => Box::pin(listings::export(client, request)).await,
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
             Route::OpenApi => Box::pin(openapi::serve(client)).await,
             Route::Operator(command) => {

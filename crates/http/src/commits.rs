@@ -34,8 +34,8 @@ struct Page<'a> {
 /// A cursor grows with the number of shards, and may not fit in a URL.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct PostedCursor {
-    cursor: Option<String>,
+pub(crate) struct PostedCursor {
+    pub cursor: Option<String>,
 }
 
 pub(crate) async fn history(
@@ -113,7 +113,7 @@ fn time(request: &Request, name: &str) -> Result<Option<Timestamp>, Problem> {
     Ok(request.query::<String>(name)?.as_deref().map(parse_rfc3339).transpose()?)
 }
 
-fn limit(request: &Request) -> Result<u32, Problem> {
+pub(crate) fn limit(request: &Request) -> Result<u32, Problem> {
     Ok(request.query("limit")?.unwrap_or(DEFAULT_PAGE))
 }
 

@@ -16,6 +16,7 @@ mod entities;
 mod exchange;
 mod hang_up;
 mod line;
+mod listings;
 mod metrics;
 mod openapi;
 mod operator;

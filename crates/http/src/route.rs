@@ -25,6 +25,8 @@ pub(crate) enum Route {
     Invoke(Entity, Name),
     Read(Entity),
     ReadAll,
+    List(Name),
+    Export,
     Query(Entity, Name),
     Recall(Entity, Name),
     Cancel(Entity, Name),
@@ -105,6 +107,8 @@ impl Route {
                 Self::Cancel(entity(kind, key)?, name(id)?)
             }
             ("GET", ["v1", "entities", kind, key, "history"]) => Self::History(entity(kind, key)?),
+            ("GET", ["v1", "entities", kind]) => Self::List(name(kind)?),
+            ("POST", ["v1", "exports"]) => Self::Export,
             ("POST", ["v1", "reads"]) => Self::ReadAll,
             ("GET" | "POST", ["v1", "changes"]) => Self::Changes { is_posted: method == "POST" },
             ("POST", ["v1", "batch"]) => Self::Batch,
@@ -124,10 +128,10 @@ impl Route {
             Self::Health | Self::Dashboard(_) => None,
             Self::Read(_) | Self::Query(..) | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
             Self::Metrics => Some(Scope::Metrics),
-            Self::History(_) | Self::ReadAll => Some(Scope::Read),
+            Self::History(_) | Self::ReadAll | Self::List(_) => Some(Scope::Read),
             // Each of its calls needs its own scope besides.
             Self::Batch => Some(Scope::Read),
-            Self::Changes { .. } => Some(Scope::Feed),
+            Self::Changes { .. } | Self::Export => Some(Scope::Feed),
             Self::Invoke(..) | Self::Cancel(..) => Some(Scope::Invoke),
             Self::Operator(command) => Some(command.scope()),
         }
@@ -138,7 +142,15 @@ impl Route {
         use Route::*;
         !matches!(
             self,
-            Batch | Changes { .. } | Operator(_) | OpenApi | Metrics | Health | Dashboard(_)
+            Batch
+                | Changes { .. }
+                | List(_)
+                | Export
+                | Operator(_)
+                | OpenApi
+                | Metrics
+                | Health
+                | Dashboard(_)
         )
     }
 
@@ -150,6 +162,8 @@ impl Route {
     pub fn parameters(&self) -> &'static [&'static str] {
         match self {
             Self::Query(..) => &["input"],
+            Self::List(_) => &["prefix", "cursor", "limit"],
+            Self::Export => &["types"],
             Self::History(_) => &["after", "before", "order", "cursor", "limit"],
             Self::Changes { is_posted: false } => &["since", "type", "cursor", "limit"],
             Self::Changes { is_posted: true } => &["since", "type", "limit"],
@@ -291,6 +305,6 @@ mod tests {
     #[test]
     fn a_wrong_method_differs_from_a_wrong_path() {
         assert_eq!(get("/v1/entities/account/alice/deposit"), Err(Code::MethodNotAllowed));
-        assert_eq!(get("/v1/entities/account"), Err(Code::NotFound));
+        assert_eq!(get("/v1/entities"), Err(Code::NotFound));
     }
 }

@@ -61,7 +61,7 @@ pub enum Peer {
     Discharge(ShardId, Sealed<Discharge>),
     /// The marker of a backup's cut. What the sender says after it is not in the cut.
     /// Sealed because it is passed on: damaged markers would each start a cut, and never die out.
-    Cut(Sealed<CutId>),
+    Cut(Sealed<CutKey>),
     /// The same for a cut of the archive.
     ArchiveCut(Sealed<CutId>),
     /// For this shard's leader, about the limits and senders of effects.
@@ -89,3 +89,7 @@ pub enum SplitReport {
     Child(Sealed<ChildReport>),
     Shed(Sealed<ShedReport>),
 }
+
+/// A cut, with the types that it is limited to. They are part of its name, so that whoever may only
+/// export states cannot read a backup.
+pub type CutKey = (CutId, Option<Vec<twinrun_proto::Name>>);

@@ -76,6 +76,7 @@ impl Router {
             Ask::Admin(ask, ..) => match &**ask {
                 AdminAsk::Shard(shard, _)
                 | AdminAsk::Backup(_, shard, _)
+                | AdminAsk::Export(_, shard, ..)
                 | AdminAsk::Archive(shard, _)
                 | AdminAsk::Lane(LaneAsk::Recover(RecoveryOrder { shard, .. })) => Some(*shard),
                 AdminAsk::Directory(_) => Some(ShardId::DIRECTORY),

@@ -31,6 +31,8 @@ pub enum AdminAsk {
     Backup(CutId, ShardId, BackupAsk),
     /// For a replica of the shard, from the keeper that archives it.
     Archive(ShardId, crate::archive::ArchiveAsk),
+    /// As `Backup`, for a cut that has only sends and the states of these types.
+    Export(CutId, ShardId, BackupAsk, Vec<Name>),
 }
 
 /// Names one consistent cut across all shards. Whoever wants the cut draws it at random.
@@ -108,6 +110,7 @@ pub enum ShardAsk {
     },
     /// From a keeper: copies of the directory's records, which backups would otherwise lack.
     KeepAudit(Vec<AuditRecord>),
+    Names(crate::listing::NamesAsk),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -210,6 +213,7 @@ pub enum AdminAnswer {
     /// The commits are in the archive, and this is the question for it.
     Cold(Box<crate::Sealed<commits::ColdAsk>>),
     Audit(Page<AuditRecord>),
+    Names(crate::Sealed<crate::listing::NamesAnswer>),
 }
 
 /// A page may be short, or even empty, and still have a next.

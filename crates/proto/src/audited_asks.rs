@@ -44,7 +44,11 @@ impl AdminAsk {
             Self::Directory(change) => of_change(change)?,
             Self::Shard(_, ask) => of_shard_ask(ask)?,
             // No log takes these. A forced recovery is recorded by the leader that it brings about.
-            Self::Lane(_) | Self::Node(..) | Self::Backup(..) | Self::Archive(..) => return None,
+            Self::Lane(_)
+            | Self::Node(..)
+            | Self::Backup(..)
+            | Self::Export(..)
+            | Self::Archive(..) => return None,
         };
         // A client chooses its nonce, so that alone must not make another change pass for a resend.
         Some(Operation::new(Seal::of(&(sender, self)), sender.token, action, &details))
@@ -83,7 +87,7 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
         Report(_) | Claims(..) | Relocate(_) => return None,
         // These only read.
         Effects { .. } | Effect(_) | ParkedSends { .. } | Interventions { .. } => return None,
-        Timers { .. } | CatchUp | Past(_) | WatchFeed(_) | Slots => return None,
+        Timers { .. } | CatchUp | Names(_) | Past(_) | WatchFeed(_) | Slots => return None,
         Sample { .. } | Audit { .. } => return None,
     })
 }

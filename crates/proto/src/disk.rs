@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ShardId;
+use crate::listing::FirstKeys;
 use crate::time::Date;
 
 /// Stored bytes failed their checksum, or are known to be gone. The keeper repairs from its peers.
@@ -313,6 +314,30 @@ pub trait Store: Send {
     /// Every row as it is now, once each, in any order, unaffected by later puts.
     fn scan(&mut self) -> Box<dyn Scan>;
 
+    /// As [`Store::scan`], for the picked rows of [`Table::Metadata`], and after them those of [`Table::State`].
+    fn scan_picked(&mut self, is_picked: RowFn<bool>) -> Box<dyn Scan> {
+        let rows = self.book(&[][..]..&[u8::MAX][..], usize::MAX).and_then(|mut rows| {
+            visit_all_states(self, &mut |key, value| {
+                let [key, value] = [key, value].map(Bytes::copy_from_slice);
+                rows.push(Row { table: Table::State, key, value });
+            })?;
+            rows.retain(|row| is_picked(row.table, &row.key, &row.value));
+            Ok(rows)
+        });
+        Box::new(Finished(Some(rows)))
+    }
+
+    /// About `max_bytes` of the lowest keys among the picked rows of [`Table::State`], as they are now.
+    fn first_keys(&mut self, is_picked: RowFn<bool>, max_bytes: usize) -> Box<dyn Task<FirstKeys>> {
+        let mut first = FirstKeys::new(max_bytes);
+        let visited = visit_all_states(self, &mut |key, value| {
+            if is_picked(Table::State, key, value) {
+                first.offer(key);
+            }
+        });
+        Box::new(Finished(Some(visited.map(|()| first.sorted()))))
+    }
+
     /// Keeps the rows as they are now for [`Disk::stage_fork`], and copies none.
     fn fork(&mut self) -> StoreFork;
 
@@ -380,6 +405,23 @@ struct Finished<T>(Option<Result<T, Damaged>>);
 impl<T: Send> Task<T> for Finished<T> {
     fn poll(&mut self) -> Result<Option<T>, Damaged> {
         self.0.take().transpose()
+    }
+}
+
+fn visit_all_states(
+    store: &mut (impl Store + ?Sized),
+    visit: &mut VisitRow,
+) -> Result<(), Damaged> {
+    let mut part = 0;
+    while store.visit_state(part, visit)? {
+        part += 1;
+    }
+    Ok(())
+}
+
+impl Scan for Finished<Vec<Row>> {
+    fn next(&mut self, _max_bytes: usize) -> Result<Option<Vec<Row>>, Damaged> {
+        self.poll()
     }
 }
 

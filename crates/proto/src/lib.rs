@@ -45,6 +45,7 @@ pub mod fault;
 pub mod incident;
 pub mod json;
 pub mod limits;
+pub mod listing;
 pub mod names;
 pub mod order;
 pub mod outcome;

@@ -111,6 +111,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 Some(ColdAsk::Check(_)) | None => Scope::Admin,
             },
             AdminAsk::Shard(_, ShardAsk::Audit { .. }) => Scope::Feed,
+            AdminAsk::Export(..) | AdminAsk::Shard(_, ShardAsk::CatchUp) => Scope::Feed,
             AdminAsk::Lane(LaneAsk::Status | LaneAsk::Ping)
             | AdminAsk::Directory(Change::Nothing)
             | AdminAsk::Node(_, NodeAsk::Catalog | NodeAsk::HttpAnswers | NodeAsk::DiskCaveat)
@@ -120,6 +121,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 | ShardAsk::Effect(_)
                 | ShardAsk::Slots
                 | ShardAsk::Past(PastAsk::History(_) | PastAsk::Spans(_))
+                | ShardAsk::Names(_)
                 | ShardAsk::ParkedSends { .. }
                 | ShardAsk::Interventions { .. }
                 | ShardAsk::Timers { .. },

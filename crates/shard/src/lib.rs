@@ -28,6 +28,7 @@ mod rejections;
 mod rig;
 pub mod rows;
 pub mod sample;
+mod selection;
 pub mod sends;
 pub mod split;
 mod sum;

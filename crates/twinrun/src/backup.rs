@@ -1,6 +1,6 @@
 //! `twinrun backup`, `restore` and `export`.
 
-use std::io::{self, BufWriter};
+use std::io::{self, BufWriter, Write};
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
@@ -27,6 +27,9 @@ pub struct BackupArgs {
 pub struct ExportArgs {
     /// A backup's folder [default: a new cut of the running cluster, by way of $TMPDIR]
     backup: Option<PathBuf>,
+    /// Only the states of these types and their sends in flight, which is quicker and takes a feed token
+    #[arg(long = "type", value_name = "TYPE", value_delimiter = ',', conflicts_with_all = ["backup", "rate"])]
+    types: Vec<String>,
     #[command(flatten)]
     live: Live,
 }
@@ -46,16 +49,17 @@ pub fn backup(BackupArgs { backup, verify, output, live }: BackupArgs) -> anyhow
     show(output, &backup.summary())
 }
 
-pub fn export(ExportArgs { backup, live }: ExportArgs) -> anyhow::Result<()> {
-    let scratch;
-    let backup = match backup {
-        Some(dir) => Backup::open(&dir)?,
-        None => {
-            scratch = tempfile::tempdir()?;
-            live.take(&scratch.path().join("cut"))?
+pub fn export(ExportArgs { backup, types, live }: ExportArgs) -> anyhow::Result<()> {
+    let out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
+    let exported = match backup {
+        Some(dir) => Backup::open(&dir)?.export(out),
+        None if types.is_empty() => {
+            let scratch = tempfile::tempdir()?;
+            live.take(&scratch.path().join("cut"))?.export(out)
         }
+        None => live.export_types(&types, out),
     };
-    match backup.export(BufWriter::with_capacity(1 << 20, io::stdout().lock())) {
+    match exported {
         // A reader such as `head` has seen enough.
         Err(error)
             if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
@@ -67,6 +71,12 @@ pub fn export(ExportArgs { backup, live }: ExportArgs) -> anyhow::Result<()> {
 }
 
 impl Live {
+    #[tokio::main(flavor = "current_thread")]
+    async fn export_types(&self, types: &[String], out: impl Write) -> anyhow::Result<()> {
+        let types = Vec::from_iter(types.iter().map(String::as_str));
+        twinrun_backup::export_types(&self.target.connect(None).await?, &types, out).await
+    }
+
     #[tokio::main(flavor = "current_thread")]
     async fn take(&self, dir: &Path) -> anyhow::Result<Backup> {
         self.take_of(cluster_named_in(&self.target.access()?.authority()?)?, dir).await

@@ -22,7 +22,16 @@ from ._errors import (
 from ._handler import Handler
 from ._invocation import Invocation
 from ._keys import new_key
-from ._results import BouncedSend, Changes, Commit, Committed, Queried, State
+from ._results import (
+    BouncedSend,
+    Changes,
+    Commit,
+    Committed,
+    ExportPage,
+    Queried,
+    SendInFlight,
+    State,
+)
 
 __all__ = [
     "AfterCommit",
@@ -36,6 +45,7 @@ __all__ = [
     "Committed",
     "CursorExpired",
     "Declined",
+    "ExportPage",
     "Handler",
     "HandlerFailed",
     "HistoryCut",
@@ -47,6 +57,7 @@ __all__ = [
     "Queried",
     "Refused",
     "Rejected",
+    "SendInFlight",
     "State",
     "TwinrunError",
     "Unavailable",

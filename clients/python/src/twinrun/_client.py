@@ -1,6 +1,7 @@
 """The blocking client and the asyncio client, which differ only in how they wait."""
 
 import asyncio
+import builtins
 import threading
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from os import PathLike
@@ -108,7 +109,7 @@ class Client(_BaseClient):
 
     def get_all(
         self, entities: Iterable[str], *, timeout: float | None = None
-    ) -> list[State | None]:
+    ) -> builtins.list[State | None]:
         """Reads up to 1,000 entities as of one instant, and gives what `get` would for each."""
         return self._run(_operations.get_all(entities), timeout)
 
@@ -186,6 +187,27 @@ class Client(_BaseClient):
                 yield page
             cursor = page.cursor
             if not (follow or has_more):
+                return
+
+    def list(
+        self, entity_type: str, *, prefix: str = "", timeout: float | None = None
+    ) -> Iterator[str]:
+        """Yields a type's entities whose keys begin with `prefix`, in order."""
+        cursor = None
+        while True:
+            operation = _operations.list_page(entity_type, prefix, cursor)
+            entities, cursor = self._run(operation, timeout)
+            yield from entities
+            if cursor is None:
+                return
+
+    def export(self, *types: str, timeout: float | None = None) -> Iterator[ExportPage]:
+        """Yields these types' states as of one cut. After `CursorExpired`, start again."""
+        cursor = None
+        while True:
+            page, cursor = self._run(_operations.export_page(types, cursor), timeout)
+            yield page
+            if cursor is None:
                 return
 
     def close(self) -> None:
@@ -268,7 +290,7 @@ class AsyncClient(_BaseClient):
 
     async def get_all(
         self, entities: Iterable[str], *, timeout: float | None = None
-    ) -> list[State | None]:
+    ) -> builtins.list[State | None]:
         return await self._run(_operations.get_all(entities), timeout)
 
     async def get(self, entity: str, *, timeout: float | None = None) -> State | None:
@@ -335,6 +357,26 @@ class AsyncClient(_BaseClient):
                 yield page
             cursor = page.cursor
             if not (follow or has_more):
+                return
+
+    async def list(
+        self, entity_type: str, *, prefix: str = "", timeout: float | None = None
+    ) -> AsyncIterator[str]:
+        cursor = None
+        while True:
+            operation = _operations.list_page(entity_type, prefix, cursor)
+            entities, cursor = await self._run(operation, timeout)
+            for entity in entities:
+                yield entity
+            if cursor is None:
+                return
+
+    async def export(self, *types: str, timeout: float | None = None) -> AsyncIterator[ExportPage]:
+        cursor = None
+        while True:
+            page, cursor = await self._run(_operations.export_page(types, cursor), timeout)
+            yield page
+            if cursor is None:
                 return
 
     async def aclose(self) -> None:

@@ -26,7 +26,16 @@ from ._errors import (
 )
 from ._handler import Handler
 from ._invocation import Invocation
-from ._results import BouncedSend, Changes, Commit, Committed, Queried, State
+from ._results import (
+    BouncedSend,
+    Changes,
+    Commit,
+    Committed,
+    ExportPage,
+    Queried,
+    SendInFlight,
+    State,
+)
 
 T = TypeVar("T", covariant=True)
 Key = str | UUID
@@ -190,6 +199,33 @@ def changes(
         )
 
     return at
+
+
+def list_page(
+    entity_type: str, prefix: str, cursor: str | None
+) -> Operation[tuple[list[str], str | None]]:
+    def decode(page: Answer) -> tuple[list[str], str | None]:
+        _raise_if_problem(page)
+        return page["entities"], page["next"]
+
+    query = _query(prefix=prefix, cursor=cursor, limit=1000)
+    target = f"/v1/entities/{_segment('entity type', entity_type)}?{query}"
+    return Operation("GET", target, decode, is_batchable=False)
+
+
+def export_page(
+    types: Iterable[str], cursor: str | None
+) -> Operation[tuple[ExportPage, str | None]]:
+    def decode(page: Answer) -> tuple[ExportPage, str | None]:
+        _raise_if_problem(page)
+        states = {it["entity"]: _state(it) for it in page["entities"]}
+        fields = ("kind", "from", "to", "handler", "input", "parked")
+        sends = [SendInFlight(*(it[name] for name in fields)) for it in page["sends"]]
+        return ExportPage(datetime.fromisoformat(page["taken"]), states, sends), page["next"]
+
+    target = f"/v1/exports?{_query(types=','.join(types))}"
+    body = _json.encode({"cursor": cursor}).encode()
+    return Operation("POST", target, decode, body=body, is_batchable=False)
 
 
 def _time(time: Time) -> str | None:

@@ -68,3 +68,22 @@ class Changes:
     commits: list[Commit]
     cursor: str
     """Resumes the feed after these commits. Store it together with what you make of them."""
+
+
+@dataclass(frozen=True)
+class SendInFlight:
+    kind: str
+    """Such as `send` or `bounce`."""
+    sender: str
+    to: str
+    handler: str
+    input: Any
+    parked: str | None
+
+
+@dataclass(frozen=True)
+class ExportPage:
+    taken: datetime
+    states: dict[str, State]
+    """By entity."""
+    sends: list[SendInFlight]

@@ -36,6 +36,11 @@ impl Admin {
         }
     }
 
+    /// The same, for a type by itself.
+    pub async fn check_type_name(&self, kind: &str) -> Result<(), Error> {
+        self.check_type(&Entity::new(kind, "any")?).await
+    }
+
     /// Succeeds only if the entity's type is known to exist.
     pub(crate) async fn prove_type(&self, entity: &Entity, wait: Duration) -> Result<(), Error> {
         let verdict = self.ask_about_type(entity, ASKING_TIME.min(wait)).await;

@@ -130,11 +130,11 @@ pub(super) fn check_limit(limit: u32) -> Result<(), Error> {
 }
 
 /// The seal makes a mistyped cursor an error, where it would otherwise skip items in silence.
-pub(super) fn show_cursor(cursor: &impl Serialize) -> String {
+pub fn show_cursor(cursor: &impl Serialize) -> String {
     URL_SAFE_NO_PAD.encode(codec::encode(&Sealed::new(cursor)))
 }
 
-pub(super) fn parse_cursor<C: Serialize + DeserializeOwned>(text: &str) -> Result<C, Error> {
+pub fn parse_cursor<C: Serialize + DeserializeOwned>(text: &str) -> Result<C, Error> {
     let sealed = codec::decode(&URL_SAFE_NO_PAD.decode(text).unwrap_or_default());
     let cursor = sealed.ok().and_then(Sealed::open);
     cursor.ok_or_else(|| Error::bad_request("the cursor is not the `next` of an earlier page"))

@@ -178,6 +178,27 @@ impl TestKit {
         std::mem::take(&mut self.direct_sends).answer(result)
     }
 
+    /// The keys of a type's entities that begin with `prefix`, in order.
+    pub fn list<S: State>(&self, prefix: &str) -> Vec<String> {
+        self.records_of::<S>()
+            .map(|(key, _)| key)
+            .filter(|key| key.starts_with(prefix))
+            .map(Into::into)
+            .collect()
+    }
+
+    /// The states of all a type's entities, by key. Only [parked](TestKit::parked) sends are in flight.
+    pub fn export<S: State>(&self) -> BTreeMap<String, S> {
+        self.records_of::<S>().map(|(key, _)| (key.into(), self.state(key))).collect()
+    }
+
+    fn records_of<S: State>(&self) -> impl Iterator<Item = (&str, &Record)> {
+        self.records
+            .iter()
+            .filter(|(it, _)| it.kind() == S::TYPE)
+            .map(|(it, record)| (it.key(), record))
+    }
+
     /// The committed state of an entity, or the default if it was never written.
     pub fn state<S: State>(&self, key: &str) -> S {
         self.records.get(&entity_of::<S>(key)).map_or_else(S::default, |record| {

@@ -95,7 +95,12 @@ impl Lane {
                     leader.handle_operator(env, (asker, ask), tables, out)
                 });
             }
-            AdminAsk::Backup(cut, shard, ask) => return self.serve_cut(asker, cut, shard, ask),
+            AdminAsk::Backup(cut, shard, ask) => {
+                return self.serve_cut(asker, &(cut, None), shard, ask);
+            }
+            AdminAsk::Export(cut, shard, ask, types) => {
+                return self.serve_cut(asker, &(cut, Some(types)), shard, ask);
+            }
             AdminAsk::Archive(shard, ask) => return self.serve_archiver(asker, shard, ask),
             AdminAsk::Directory(change) => return self.change_view(asker, change, operation),
             AdminAsk::Lane(LaneAsk::Recover(order)) => {

@@ -13,13 +13,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use twinrun_proto::admin::{AdminAnswer, BackupAsk, CutId};
+use twinrun_proto::admin::{AdminAnswer, BackupAsk};
 use twinrun_proto::client::Reply;
 use twinrun_proto::{Moment, Sealed, ShardId, codec};
 
 use super::Lane;
 use crate::out::Asker;
-use crate::peer::Peer;
+use crate::peer::{CutKey, Peer};
 use crate::replica::Export;
 
 /// Each cut that is open keeps old files on disk, and a thread for each shard.
@@ -29,8 +29,8 @@ const REMEMBERED_CUTS: usize = 64;
 
 #[derive(Default)]
 pub struct Cuts {
-    heard: VecDeque<CutId>,
-    open: Vec<(CutId, BTreeMap<ShardId, Export>)>,
+    heard: VecDeque<CutKey>,
+    open: Vec<(CutKey, BTreeMap<ShardId, Export>)>,
 }
 
 impl Cuts {
@@ -38,31 +38,42 @@ impl Cuts {
         self.open.retain(|(_, exports)| exports.values().any(|export| !export.is_abandoned(now)));
     }
 
-    fn export(&mut self, cut: CutId, shard: ShardId) -> Option<&mut Export> {
-        self.open.iter_mut().find(|(id, _)| *id == cut)?.1.get_mut(&shard)
+    fn export(&mut self, cut: &CutKey, shard: ShardId) -> Option<&mut Export> {
+        self.open.iter_mut().find(|(id, _)| id == cut)?.1.get_mut(&shard)
     }
 }
 
 impl Lane {
-    pub(super) fn take_cut(&mut self, cut: CutId) {
+    pub(super) fn take_cut(&mut self, cut: &CutKey) {
         let Self { env, out, cuts, replicas, .. } = self;
-        if cuts.heard.contains(&cut) {
+        if cuts.heard.contains(cut) {
             return;
         }
-        cuts.heard.push_front(cut);
+        cuts.heard.push_front(cut.clone());
         cuts.heard.truncate(REMEMBERED_CUTS);
         cuts.open.retain(|(_, exports)| !exports.values().all(Export::is_finished));
-        if cuts.open.len() < OPEN_CUTS {
+        // Exports have places of their own, so that they never keep a backup from starting.
+        let is_alike = |(open, _): &(CutKey, _)| open.1.is_some() == cut.1.is_some();
+        let mut taken = cuts.open.iter().filter(|it| is_alike(it)).count();
+        if taken == OPEN_CUTS && cut.1.is_some() {
+            // Readers often stop early, so the export that has been unused for longest gives way.
+            let used_at =
+                |exports: &BTreeMap<_, Export>| exports.values().map(Export::used_at).max();
+            cuts.open.sort_by_key(|it| (!is_alike(it), used_at(&it.1)));
+            cuts.open.remove(0);
+            taken -= 1;
+        }
+        if taken < OPEN_CUTS {
             let held = replicas.iter_mut().filter(|(shard, _)| **shard != ShardId::DIRECTORY);
             let led = held.filter_map(|(shard, replica)| {
-                Some((*shard, replica.export_if_leading(env.now.moment)?))
+                Some((*shard, replica.export_if_leading(cut.1.as_deref(), env.now.moment)?))
             });
-            cuts.open.push((cut, led.collect()));
+            cuts.open.push((cut.clone(), led.collect()));
         }
-        out.broadcast(&Peer::Cut(Sealed::new(cut)));
+        out.broadcast(&Peer::Cut(Sealed::new(cut.clone())));
     }
 
-    pub(super) fn serve_cut(&mut self, asker: Asker, cut: CutId, shard: ShardId, ask: BackupAsk) {
+    pub(super) fn serve_cut(&mut self, asker: Asker, cut: &CutKey, shard: ShardId, ask: BackupAsk) {
         let answer = match ask {
             BackupAsk::Cut => {
                 let leads = self.with_leader(shard, |_, _, _, _, _| Ok(()));
@@ -93,13 +104,13 @@ impl Lane {
         self.out.reply_admin(asker, answer);
     }
 
-    fn pull_rows(&mut self, cut: CutId, shard: ShardId, chunk: u64) -> AdminAnswer {
+    fn pull_rows(&mut self, cut: &CutKey, shard: ShardId, chunk: u64) -> AdminAnswer {
         match self.cuts.export(cut, shard).map(|export| export.pull(&self.env, chunk)) {
             Some(Ok(latest)) if latest.number == chunk => {
                 AdminAnswer::Rows(latest.rows.as_ref().map(codec::encode))
             }
             Some(Err(damage)) => {
-                self.cuts.open.retain(|(id, _)| *id != cut);
+                self.cuts.open.retain(|(id, _)| id != cut);
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.rebuild(&self.env, &mut self.local, &mut self.out, &damage);
                 }

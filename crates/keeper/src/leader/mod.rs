@@ -14,7 +14,7 @@
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
 //! | `effects`, `timers`, `splitter` | Claims effects, fires timers, and leads a split. |
 //! | `policies` | Says which pauses, declarations, builds and quarantines the other parts follow. |
-//! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit. |
+//! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit, and `names` serves listings of entities. |
 //! | `audit` | Records a forced recovery or a restore. `questions` has every other operator's change recorded. |
 //! | `timing` | Every timeout, with its reason. |
 
@@ -29,6 +29,7 @@ mod history_upkeep;
 mod invocation;
 mod key_expiry;
 mod listing;
+mod names;
 mod operator;
 mod padded_keys;
 mod policies;
@@ -73,6 +74,7 @@ pub use self::effects::{Backlog, Message as EffectMessage};
 use self::endings::{Endings, Waits, turn_away};
 use self::feed_watchers::FeedWatchers;
 use self::history_upkeep::HistoryUpkeep;
+use self::names::NameScans;
 use self::policies::ShardPolicies;
 use self::proposal::Proposal;
 pub use self::queues::Suspensions;
@@ -106,6 +108,7 @@ pub struct Leader {
     timers: Timers,
     splitter: Splitter,
     feed_watchers: FeedWatchers,
+    name_scans: NameScans,
     history: HistoryUpkeep,
     /// For the directory: a keeper waits for an entry that states the view.
     must_restate_view: bool,
@@ -148,6 +151,7 @@ impl Leader {
             timers: Timers::new(),
             splitter: Splitter::load(now, shard, tables)?,
             feed_watchers: FeedWatchers::default(),
+            name_scans: NameScans::default(),
             history: HistoryUpkeep::default(),
             must_restate_view: false,
             proposal,
@@ -254,7 +258,7 @@ impl Leader {
             (asker, ask),
             tables,
             (&self.effects, &mut self.queues, &mut self.proposal),
-            &mut self.feed_watchers,
+            (&mut self.feed_watchers, &mut self.name_scans),
             out,
         )
     }
@@ -391,6 +395,7 @@ impl Leader {
             self.effects.poll(env, scheduler, &mut self.proposal, out);
         }
         self.feed_watchers.poll(now, tables, out)?;
+        self.name_scans.drop_abandoned(now);
         if let Some(time) = env.witnessed {
             self.timers.note_lead(time, || scheduler.lead_of(time.at, env.now));
             self.timers.poll(time, tables, &mut self.proposal)?;

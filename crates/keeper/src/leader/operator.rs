@@ -19,6 +19,7 @@ use super::effects::{Effects, handle_brought_report};
 use super::feed_watchers::FeedWatchers;
 use super::invocation::Stage;
 use super::listing::{page, parked_sends};
+use super::names::NameScans;
 use super::proposal::Proposal;
 use super::queues::Queues;
 use crate::env::Env;
@@ -29,7 +30,7 @@ pub fn handle(
     (asker, ask): (Asker, ShardAsk),
     tables: &mut Tables,
     (effects, queues, proposal): (&Effects, &mut Queues, &mut Proposal),
-    watchers: &mut FeedWatchers,
+    (watchers, name_scans): (&mut FeedWatchers, &mut NameScans),
     out: &mut Out,
 ) -> Result<(), Damaged> {
     let answer = match ask {
@@ -164,6 +165,9 @@ pub fn handle(
         ShardAsk::LogPolicies(_) => {
             out.reply(asker, Reply::Moving);
             return Ok(());
+        }
+        ShardAsk::Names(ask) => {
+            AdminAnswer::Names(Sealed::new(name_scans.answer(env, ask, proposal.term, tables)?))
         }
         ShardAsk::Slots => AdminAnswer::Slots(tables.layout()?.owned),
         ShardAsk::Claims(worker, process) => match effects.claims.held_by((worker, process)) {

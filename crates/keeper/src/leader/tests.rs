@@ -145,7 +145,15 @@ fn order_a_bounce(mut book: Book) -> (Queues, Proposal) {
     let asked = (Asker::Nobody, ShardAsk::Intervene(Sealed::new(order)));
     let (parts, out) =
         ((&effects, &mut queues, &mut proposal), &mut Out::new(&env.config, env.view.clone()));
-    operator::handle(&env, asked, tables, parts, &mut Default::default(), out).unwrap();
+    operator::handle(
+        &env,
+        asked,
+        tables,
+        parts,
+        (&mut Default::default(), &mut Default::default()),
+        out,
+    )
+    .unwrap();
     (queues, proposal)
 }
 

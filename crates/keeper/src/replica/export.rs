@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use twinrun_proto::disk::{Damaged, Row, Scan};
-use twinrun_proto::{Moment, Sealed};
+use twinrun_proto::{Moment, Name, Sealed};
 use twinrun_replication::{Lineage, Membership};
 use twinrun_shard::{Head, ShardState};
 
@@ -14,6 +14,8 @@ use crate::env::Env;
 
 /// How many chunks may be on their way, so that a round trip does not set the pace.
 const WIDEST_WINDOW: usize = 8;
+/// How long whoever exports states may take over one page.
+const READER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A store as it was at one moment, in numbered chunks.
 pub struct Export {
@@ -21,21 +23,28 @@ pub struct Export {
     /// Kept until the next is asked for, in case it was lost.
     last: Chunk,
     used_at: Moment,
+    timeout: Duration,
 }
 
 impl Export {
+    /// With `types`, it has only sends and the states of those types.
     pub fn start(
         state: &mut ShardState,
         membership: Membership,
         lineage: Lineage,
         session: u64,
+        types: Option<&[Name]>,
         now: Moment,
     ) -> Self {
         let (head, lineage) = (*state.head(), Sealed::new(lineage));
         let (term_ends, rows) = (Sealed::new(state.term_ends().clone()), Some(Vec::new()));
         let last =
             Chunk { session, scan: 0, number: 0, head, membership, lineage, term_ends, rows };
-        Self { scan: Some(state.tables.scan()), last, used_at: now }
+        let (scan, timeout) = match types {
+            Some(types) => (state.tables.scan_types(types), READER_TIMEOUT),
+            None => (state.tables.scan(), SESSION_TIMEOUT),
+        };
+        Self { scan: Some(scan), last, used_at: now, timeout }
     }
 
     /// Moves on if `chunk` is the next one, and returns the latest.
@@ -54,6 +63,10 @@ impl Export {
         self.used_at = now;
     }
 
+    pub fn used_at(&self) -> Moment {
+        self.used_at
+    }
+
     pub fn head(&self) -> &Head {
         &self.last.head
     }
@@ -63,7 +76,7 @@ impl Export {
     }
 
     pub fn is_abandoned(&self, now: Moment) -> bool {
-        now - self.used_at > SESSION_TIMEOUT
+        now - self.used_at > self.timeout
     }
 }
 

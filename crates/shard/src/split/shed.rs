@@ -86,10 +86,15 @@ impl Tables {
 
     /// Every agreed row. They add up to [`Tables::stored_sum`].
     pub fn scan(&mut self) -> Box<dyn Scan> {
+        let rows = self.store.scan();
+        self.without_shed_rows(rows)
+    }
+
+    pub(crate) fn without_shed_rows(&mut self, rows: Box<dyn Scan>) -> Box<dyn Scan> {
         let left_out =
             [self.shed_rows(), self.dropped_rows(), self.dropped_history()].map(Result::transpose);
         let leave_out = |all, is_shed| Box::new(KeptRows { all, is_shed }) as _;
-        left_out.into_iter().flatten().fold(self.store.scan(), leave_out)
+        left_out.into_iter().flatten().fold(rows, leave_out)
     }
 
     /// Tells the store which rows it may drop. One that cannot read that fails its next scan.

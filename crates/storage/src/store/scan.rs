@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 
 use bytes::BytesMut;
-use twinrun_proto::disk::{Damaged, Hasher, Row, Scan, Table};
+use twinrun_proto::disk::{Damaged, Hasher, Row, RowFn, Scan, Table};
 
 use super::layers::{Layer, Layers};
 use super::merge::{Source, merge};
@@ -29,14 +29,23 @@ pub struct LayerScan {
 }
 
 impl LayerScan {
-    pub fn start(layers: &Layers, wake: Wake, starter: &Starter) -> Self {
+    pub fn start(
+        layers: &Layers,
+        tables: &[Table],
+        is_picked: Option<RowFn<bool>>,
+        wake: Wake,
+        starter: &Starter,
+    ) -> Self {
         let (sender, batches) = sync_channel(BATCHES_AHEAD);
         let is_waiting = Arc::new(AtomicBool::new(false));
-        let reader = Reader { sender, is_waiting: is_waiting.clone(), wake };
-        let (tables, hasher) = (Table::ALL.map(|table| (table, layers.of(table))), layers.hasher);
+        let reader = Reader { sender, is_waiting: is_waiting.clone(), is_picked, wake };
+        let (tables, hasher) =
+            (Vec::from_iter(tables.iter().map(|it| (*it, layers.of(*it)))), layers.hasher);
         starter.start(move || {
             // A scrub takes minutes, and must not keep locators alive that have been replaced.
-            reader.run(&tables.map(|(table, layers)| (table, Layer::sources(&layers))), hasher)
+            let sources =
+                tables.into_iter().map(|(table, layers)| (table, Layer::sources(&layers)));
+            reader.run(&Vec::from_iter(sources), hasher)
         });
         Self { batches, ready: VecDeque::new(), end: None, is_waiting }
     }
@@ -80,6 +89,7 @@ impl Scan for LayerScan {
 struct Reader {
     sender: SyncSender<Batch>,
     is_waiting: Arc<AtomicBool>,
+    is_picked: Option<RowFn<bool>>,
     wake: Wake,
 }
 
@@ -111,6 +121,10 @@ impl Reader {
         let mut buffer = BytesMut::new();
         merge::<Stop>(sources, hasher, |key, value| {
             let Some(value) = value else { return Ok(()) };
+            if self.is_picked.as_ref().is_some_and(|is_picked| !is_picked(table, key.bytes, value))
+            {
+                return Ok(());
+            }
             let bytes = key.bytes.len() + value.len();
             if buffer.capacity() < bytes {
                 self.send(Ok(Some(mem::take(&mut rows))))?;

@@ -11,8 +11,9 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{
     Damaged, Expiry, Hasher, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
 };
+use twinrun_proto::listing::FirstKeys;
 
-use super::background::{Background, add_up};
+use super::background::{Background, add_up, first_keys};
 use super::changes::Changes;
 use super::fetches::Fetches;
 use super::fork::Fork;
@@ -182,7 +183,25 @@ impl Store for ShardStore {
 
     fn scan(&mut self) -> Box<dyn Scan> {
         self.freeze_all();
-        Box::new(LayerScan::start(&self.layers, self.wake.clone(), &self.shared.stores.scanners))
+        Box::new(LayerScan::start(
+            &self.layers,
+            &Table::ALL,
+            None,
+            self.wake.clone(),
+            &self.shared.stores.scanners,
+        ))
+    }
+
+    fn scan_picked(&mut self, is_picked: RowFn<bool>) -> Box<dyn Scan> {
+        let tables = [Table::Metadata, Table::State];
+        tables.into_iter().for_each(|table| self.freeze(table));
+        let (wake, starter) = (self.wake.clone(), &self.shared.stores.scanners);
+        Box::new(LayerScan::start(&self.layers, &tables, Some(is_picked), wake, starter))
+    }
+
+    fn first_keys(&mut self, is_picked: RowFn<bool>, max_bytes: usize) -> Box<dyn Task<FirstKeys>> {
+        self.freeze(Table::State);
+        Box::new(first_keys(&self.shared, &self.layers, is_picked, max_bytes))
     }
 
     fn fork(&mut self) -> StoreFork {

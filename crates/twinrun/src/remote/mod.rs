@@ -13,6 +13,7 @@ mod get;
 mod handler;
 mod history;
 mod invoke;
+mod list;
 mod machine;
 mod node;
 mod output;
@@ -52,6 +53,8 @@ pub enum Command {
     Query(Remote<query::Args>),
     /// Read several entities as of one instant
     Read(Remote<read::Args>),
+    /// List a type's entities, one to a line, in the order of their keys
+    List(Remote<list::Args>),
     /// Write an entity's commits as JSON Lines
     History(Remote<history::Args>),
     /// Write the change feed as JSON Lines
@@ -114,6 +117,7 @@ pub fn run(command: Command) -> ! {
         Command::History(remote) => {
             remote.run_about(|args| Some(args.entity.clone()), history::run)
         }
+        Command::List(remote) => remote.run(list::run),
         Command::Read(remote) => remote.run(read::run),
         Command::Changes(Remote { args, output, target }) => {
             finish(changes::run(args, &target), output)

@@ -82,7 +82,7 @@ fn one_line(text: &str) -> String {
 }
 
 /// Users' text must not steer the terminal.
-fn inert(text: &str) -> String {
+pub fn inert(text: &str) -> String {
     let mut inert = String::with_capacity(text.len());
     for character in text.chars() {
         if character.is_control() && character != '\n' {

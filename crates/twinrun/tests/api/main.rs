@@ -13,6 +13,7 @@ mod history;
 mod http_semantics;
 mod keys;
 mod ledger;
+mod listings;
 mod mistakes;
 mod nodes_down;
 mod openapi;

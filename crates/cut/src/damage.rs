@@ -5,7 +5,7 @@ use std::io;
 use twinrun_files::AccessError;
 
 /// Calls a failure damage, in the words of `verdict`, unless it is an error from the system.
-pub(crate) fn as_damage(error: anyhow::Error, verdict: impl FnOnce() -> String) -> anyhow::Error {
+pub fn as_damage(error: anyhow::Error, verdict: impl FnOnce() -> String) -> anyhow::Error {
     let is_from_system = error.chain().any(|it| it.is::<io::Error>() || it.is::<AccessError>());
     if is_from_system { error } else { error.context(verdict()) }
 }

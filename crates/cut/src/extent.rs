@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error, Patience};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, ShardAsk};
@@ -12,10 +12,16 @@ use twinrun_proto::slots::Split;
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, ShardId, Timestamp};
 
-use crate::{Cut, Manifest, Survey};
+use crate::cut::{Cut, Inconsistent};
+use crate::manifest::Manifest;
+use crate::survey::Survey;
 
 /// A split's child that has not started, and does not answer within this, is left out of the cut.
 const CHILD_PATIENCE: Patience = Patience::yielding(Duration::from_secs(1));
+/// Only one keeper can answer for a part of a cut. If it is gone, another cut is the quicker way.
+pub const LANE_PATIENCE: Patience = Patience::insisting(Duration::from_secs(3));
+/// The pause when a keeper has no rows at hand.
+pub const BREATHER: Duration = Duration::from_millis(2);
 
 pub struct Extent {
     pub view: Arc<View>,
@@ -35,15 +41,20 @@ impl Extent {
         self.view.slots.shards().chain(self.child)
     }
 
-    /// Checks that the surveys of these shards fit together, and describes them.
+    /// Checks that the surveys of these shards fit together.
+    pub fn fit(&self, surveys: Vec<Survey>) -> Result<Cut, Inconsistent> {
+        let cut = Cut::check(surveys)?;
+        cut.check_handovers(&self.view.slots, self.split).map(|()| cut)
+    }
+
+    /// The same, and describes them.
     pub fn check(
         &self,
         cluster: &Name,
         surveys: Vec<Survey>,
         taken: Timestamp,
     ) -> anyhow::Result<(Manifest, Cut)> {
-        let (view, split, cut) = (&self.view, self.split, Cut::check(surveys)?);
-        cut.check_handovers(&view.slots, split)?;
+        let (view, split, cut) = (&self.view, self.split, self.fit(surveys)?);
         // The view may be of any age, but every shard has logged each change that was confirmed.
         let logged = cut.surveys().iter().filter_map(|survey| survey.policies.as_ref());
         let Policies { services, paused_handlers, retention, .. } =
@@ -76,15 +87,18 @@ async fn child_to_copy(client: &Client, view: &View) -> Option<ShardId> {
 }
 
 /// A client can hear of a commit from a follower before the leader does. Returns the leader's term.
-pub(crate) async fn catch_up(client: &Client, shard: ShardId) -> anyhow::Result<u64> {
+pub async fn catch_up(client: &Client, shard: ShardId) -> anyhow::Result<u64> {
     let ask = AdminAsk::Shard(shard, ShardAsk::CatchUp);
     let answer = client.admin().ask(Destination::Leader(shard), ask).await;
-    let cause = match answer {
-        Err(Error::Forbidden(_)) => "backups and exports need an admin token".into(),
-        _ => format!("shard {shard} is not in the cut"),
-    };
-    match answer.context(cause)? {
+    match answer.map_err(|error| not_in_cut(shard, error.into()))? {
         AdminAnswer::CaughtUp { term } => Ok(term),
         _ => bail!("an unexpected answer"),
+    }
+}
+
+pub fn not_in_cut(shard: ShardId, error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(Error::Forbidden(_)) => error.context("backups and exports need an admin token"),
+        _ => error.context(format!("shard {shard} is not in the cut")),
     }
 }

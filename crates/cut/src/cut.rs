@@ -95,7 +95,7 @@ impl Cut {
     }
 
     /// The parts of atomic calls that have yet to reach their entities.
-    pub(crate) fn decided(&self) -> impl Iterator<Item = &Decided> {
+    pub fn decided(&self) -> impl Iterator<Item = &Decided> {
         self.0.iter().flat_map(move |shard| {
             let sent =
                 shard.sent.iter().flat_map(|(to, it)| it.decided.iter().map(|part| (*to, part)));

@@ -1,0 +1,142 @@
+//! Lists a type's entities in the order of their keys.
+//!
+//! The cursor is the last name that was listed. It names no shard and no keeper, so it outlasts both.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use twinrun_proto::admin::{AdminAnswer, ShardAsk};
+use twinrun_proto::listing::{Names, NamesAnswer, NamesAsk};
+use twinrun_proto::names::{check_identifier, check_key};
+use twinrun_proto::{Entity, ShardId};
+
+use super::Admin;
+use super::paging::{PAGE_TIME, check_limit, parse_cursor, show_cursor};
+use super::shards::SPLITTING;
+use crate::client::unexpected;
+use crate::{Client, Error};
+
+/// A page may be short, or even empty, and still have a next.
+#[derive(Clone, Debug, Serialize)]
+pub struct EntityPage {
+    pub entities: Vec<Entity>,
+    pub next: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Cursor {
+    listing: u64,
+    prefix: String,
+    after: String,
+}
+
+impl Client {
+    /// Up to `limit` entities of a type whose keys begin with `prefix`, in the order of their bytes.
+    /// `cursor` is the `next` of the page before. Each entity that exists throughout is listed once.
+    pub async fn list(
+        &self,
+        kind: &str,
+        prefix: &str,
+        cursor: Option<&str>,
+        limit: u32,
+    ) -> Result<EntityPage, Error> {
+        check_limit(limit)?;
+        check_identifier("an entity type", kind)?;
+        if !prefix.is_empty() {
+            check_key("a prefix", prefix)?;
+        }
+        let prefix = format!("{kind}/{prefix}");
+        let at = match cursor.map(parse_cursor::<Cursor>).transpose()? {
+            Some(at) if at.prefix == prefix => at,
+            Some(_) => return Err(Error::bad_request("the cursor is for another type or prefix")),
+            None => Cursor { listing: rand::random(), prefix, after: String::new() },
+        };
+        let is_at_start = at.after.is_empty();
+        let page = self.admin().entity_page(at, limit).await?;
+        if is_at_start && page.entities.is_empty() && page.next.is_none() {
+            self.admin().check_type_name(kind).await?;
+        }
+        Ok(page)
+    }
+}
+
+impl Admin {
+    async fn entity_page(&self, mut at: Cursor, limit: u32) -> Result<EntityPage, Error> {
+        let Some(parts) = self.names_of_all_slots(&at, limit).await? else {
+            return Ok(EntityPage { entities: Vec::new(), next: Some(show_cursor(&at)) });
+        };
+        // Beyond the last name of a shard that has more, one of its names could be missing.
+        let end = parts.iter().filter(|it| it.has_more).filter_map(|it| it.stored.last());
+        let end = end.map(Entity::as_str).min();
+        let is_covered = |entity: &&Entity| end.is_none_or(|end| entity.as_str() <= end);
+        let undecided = parts.iter().flat_map(|it| &it.undecided).filter(is_covered);
+        let undecided = Vec::from_iter(undecided.cloned());
+        let mut entities =
+            Vec::from_iter(parts.iter().flat_map(|it| &it.stored).filter(is_covered).cloned());
+        let records = try_join_all(undecided.iter().map(|it| self.client.get_raw(it))).await?;
+        entities.extend(
+            undecided.into_iter().zip(records).filter_map(|(it, found)| found.and(Some(it))),
+        );
+        entities.sort_by(|a, b| a.as_str().cmp(b.as_str()));
+        entities.dedup();
+        let has_more = end.is_some() || entities.len() > limit as usize;
+        entities.truncate(limit as usize);
+        if let Some(last) = entities.last() {
+            at.after = last.as_str().into();
+        }
+        Ok(EntityPage { entities, next: has_more.then(|| show_cursor(&at)) })
+    }
+
+    /// `None` if a shard is still scanning.
+    async fn names_of_all_slots(
+        &self,
+        at: &Cursor,
+        limit: u32,
+    ) -> Result<Option<Vec<Names>>, Error> {
+        let began = Instant::now();
+        loop {
+            let view = self.client.view();
+            // Names are spread by hash, so a little over its share from each shard nearly fills a page.
+            let share = limit.div_ceil(view.slots.count().into());
+            let ask = NamesAsk {
+                listing: at.listing,
+                prefix: at.prefix.clone(),
+                after: at.after.clone(),
+                limit: limit.min(share + share / 4 + 16),
+                caught_up: None,
+            };
+            let asked = view.slots.shards().map(|shard| self.names_of(shard, ask.clone()));
+            let Some(parts) = Option::<Vec<_>>::from_iter(try_join_all(asked).await?) else {
+                return Ok(None);
+            };
+            let short = view.slots.shards().zip(&parts).position(|(shard, part)| {
+                part.owned.map(|it| it.last) < view.slots.range_of(shard).map(|it| it.last)
+            });
+            let Some(short) = short else { return Ok(Some(parts)) };
+            if began.elapsed() > self.client.patience().wait {
+                return Err(Error::Unavailable(SPLITTING.into()));
+            }
+            self.view_with_splits(ShardId(short as u16), parts[short].owned).await?;
+        }
+    }
+
+    async fn names_of(&self, shard: ShardId, mut ask: NamesAsk) -> Result<Option<Names>, Error> {
+        let began = Instant::now();
+        loop {
+            let answer = match self.ask_shard(shard, ShardAsk::Names(ask.clone())).await? {
+                AdminAnswer::Names(sealed) => sealed.open(),
+                other => return Err(unexpected(&other)),
+            };
+            match answer {
+                Some(NamesAnswer::Names(names)) => return Ok(Some(names)),
+                Some(NamesAnswer::CaughtUp(tenure)) => ask.caught_up = Some(tenure),
+                _ if began.elapsed() > PAGE_TIME.min(self.client.patience().wait / 2) => {
+                    return Ok(None);
+                }
+                _ => sleep(Duration::from_millis(1).max(began.elapsed() / 8)).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The sends that have left their senders in a cut, and that their receivers have not ended.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde_json::value::RawValue;
+use twinrun_keeper::image::{Content, Unacknowledged};
+use twinrun_proto::commits::Cause;
+use twinrun_proto::request::{Bounce, Purpose};
+use twinrun_proto::stream::{PendingSend, SendId};
+use twinrun_proto::{Entity, Name, codec};
+
+use crate::cut::{Cut, SendStage};
+
+/// Passed through as text, so that no number is rounded.
+pub struct Json(pub Bytes);
+
+impl Serialize for Json {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let text: &RawValue = serde_json::from_slice(&self.0).map_err(serde::ser::Error::custom)?;
+        text.serialize(serializer)
+    }
+}
+
+#[derive(Serialize)]
+pub struct SendInFlight {
+    pub kind: &'static str,
+    pub from: Entity,
+    pub to: Entity,
+    pub handler: Name,
+    pub input: Option<Json>,
+    pub effect: Option<String>,
+    pub declined: bool,
+    pub parked: Option<String>,
+    pub token: Option<Name>,
+}
+
+impl Cut {
+    /// Those that one row holds.
+    pub fn sends_in(&self, content: Content) -> anyhow::Result<Vec<SendInFlight>> {
+        match content {
+            Content::Batch(Unacknowledged { batch, parked, .. }) => {
+                let untaken = |send: Result<(SendId, _), _>| {
+                    let (SendId { stream, position }, send) = send?;
+                    match self.progress((stream.from, stream.to), position) {
+                        SendStage::Taken => Ok(None),
+                        progress => describe(send, progress == SendStage::Declined, parked.clone()),
+                    }
+                };
+                batch.sends().filter_map(|send| untaken(send).transpose()).collect()
+            }
+            Content::Queued(queued) => {
+                describe(queued.send, false, queued.parked.map(|it| it.reason)).map(Vec::from_iter)
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+}
+
+/// The steps of atomic calls have none, unless one is parked.
+fn describe(
+    send: PendingSend,
+    declined: bool,
+    parked: Option<String>,
+) -> anyhow::Result<Option<SendInFlight>> {
+    let PendingSend { from, to, handler, body, purpose, cause, .. } = send;
+    let (kind, input, effect) = match purpose {
+        Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) | Purpose::Posting => {
+            ("send", Some(body), None)
+        }
+        Purpose::Bounce => ("bounce", Some(codec::decode::<Bounce>(&body)?.body), None),
+        Purpose::Outcome(key) => ("outcome", None, Some(key.to_string())),
+        Purpose::Repair(key) => ("repair", None, Some(key.to_string())),
+        Purpose::Loan if parked.is_some() => ("part", None, None),
+        Purpose::Hosted | Purpose::Loan => return Ok(None),
+    };
+    let input = input.map(Json);
+    Ok(Some(SendInFlight {
+        kind,
+        from,
+        to,
+        handler,
+        input,
+        effect,
+        declined,
+        parked,
+        token: token_in(&cause),
+    }))
+}
+
+pub fn token_in(cause: &Option<Name>) -> Option<Name> {
+    cause.as_deref().and_then(Cause::token_in).map(Name::from)
+}

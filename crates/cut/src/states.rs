@@ -1,0 +1,283 @@
+//! Exports the states of some types as of one cut.
+//!
+//! The keepers hold the cut, and the cursor holds the rest, so any client can ask for the next page.
+//! Each shard gives the rows of its sends first. So the first page can check the cut, and no state is
+//! shown from one that fails.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use twinrun_client::admin::{parse_cursor, rfc3339, show_cursor, wall_clock};
+use twinrun_client::calls::Destination;
+use twinrun_client::{Client, Error};
+use twinrun_keeper::image::{Content, Head};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId};
+use twinrun_proto::disk::{Row, Table};
+use twinrun_proto::request::Record;
+use twinrun_proto::slots::SlotRange;
+use twinrun_proto::{Entity, Name, NodeId, ShardId, Timestamp, codec};
+
+use crate::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up};
+use crate::in_flight::{Json, SendInFlight};
+use crate::survey::Survey;
+
+/// A page after the first has one chunk of rows from each of this many shards.
+const SHARDS_PER_PAGE: usize = 8;
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+/// It may be empty and still have a next.
+#[derive(Serialize)]
+pub struct ExportPage {
+    /// When the cut was asked for, in RFC 3339 form.
+    pub taken: String,
+    pub entities: Vec<ExportedState>,
+    /// Those from or to an entity of the exported types.
+    pub sends: Vec<SendInFlight>,
+    #[serde(serialize_with = "as_text")]
+    pub next: Option<ExportCursor>,
+}
+
+#[derive(Serialize)]
+pub struct ExportedState {
+    pub entity: Entity,
+    pub version: u64,
+    pub schema: u32,
+    pub state: Json,
+}
+
+impl ExportedState {
+    pub fn of(entity: Entity, record: Record) -> Option<Self> {
+        let Record { version, schema, value, .. } = record;
+        Some(Self { entity, version, schema, state: Json(value) })
+    }
+}
+
+/// Where an export goes on.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ExportCursor {
+    cut: OpenCut,
+    taken: Timestamp,
+    unfinished: Vec<Position>,
+    /// An atomic call has written these, and the first page gave the states that their rows still lack.
+    outdated: BTreeSet<Entity>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct OpenCut {
+    id: CutId,
+    types: Vec<Name>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Position {
+    shard: ShardId,
+    keeper: NodeId,
+    /// During and after a split, it also has rows of other slots.
+    slots: Option<SlotRange>,
+    chunk: u64,
+}
+
+/// The page at `cursor`, or the first of a new export. `NotFound` means that a keeper has lost the cut,
+/// and the export must start again.
+pub async fn export(
+    client: &Client,
+    types: &[&str],
+    cursor: Option<ExportCursor>,
+) -> Result<ExportPage, Error> {
+    let types = Vec::from_iter(types.iter().copied().map(Name::from));
+    let as_error = |error: anyhow::Error| {
+        let passing = Error::Unavailable(format!("cannot export: {error:#}"));
+        error.downcast().ok().filter(|it| matches!(it, Error::Forbidden(_))).unwrap_or(passing)
+    };
+    if let Some(cursor) = cursor {
+        if cursor.cut.types != types {
+            return Err(Error::bad_request("the cursor is from an export of other types"));
+        }
+        return cursor.page(client).await.map_err(|error| match as_error(error) {
+            Error::Unavailable(why) => Error::NotFound(format!("{why}; start the export again")),
+            other => other,
+        });
+    }
+    for kind in &types {
+        client.admin().check_type_name(kind).await?;
+    }
+    let began = Instant::now();
+    loop {
+        let cut = OpenCut { id: CutId(rand::random()), types: types.clone() };
+        match cut.first_page(client).await.map_err(as_error) {
+            Err(Error::Unavailable(_)) if began.elapsed() < client.patience().wait => {
+                sleep(RETRY_AFTER.max(began.elapsed() / 2)).await
+            }
+            page => return page,
+        }
+    }
+}
+
+impl OpenCut {
+    async fn first_page(self, client: &Client) -> anyhow::Result<ExportPage> {
+        let extent = Extent::find(client).await?;
+        let terms = try_join_all(extent.shards().map(|shard| catch_up(client, shard))).await?;
+        let taken = wall_clock();
+        let opened = extent.shards().zip(terms).map(|it| self.open(client, &extent, it));
+        let (surveys, starts): (Vec<_>, Vec<_>) = try_join_all(opened).await?.into_iter().unzip();
+        let cut = extent.fit(surveys)?;
+
+        let mut newest = cut.newest_states();
+        newest.retain(|entity, _| self.includes(entity));
+        let outdated = newest.keys().cloned().collect();
+        let mut cursor = ExportCursor { cut: self, taken, unfinished: Vec::new(), outdated };
+        let mut entities = Vec::from_iter(
+            newest.into_iter().filter_map(|(it, record)| ExportedState::of(it, record)),
+        );
+        let mut sends = Vec::new();
+        for (survey, (rows, next)) in cut.surveys().iter().zip(starts) {
+            let slots = survey.held().slots;
+            let (others, states) =
+                rows.split_at(rows.partition_point(|it| it.table != Table::State));
+            for row in others {
+                let content = Content::of(row)?;
+                if survey.holds(row, &content)? {
+                    sends.extend(cut.sends_in(content)?);
+                }
+            }
+            cursor.add_states(client, slots, states, &mut entities)?;
+            cursor.unfinished.extend(next.map(|it| Position { slots, ..it }));
+        }
+        let (salt, roots) = (Default::default(), extent.view.slots.roots());
+        for issued in cut.decided().flat_map(|part| part.issues(salt, roots)) {
+            sends.extend(cut.sends_in(issued)?);
+        }
+        sends.retain(|send| cursor.cut.includes(&send.from) || cursor.cut.includes(&send.to));
+        Ok(cursor.end_page(entities, sends))
+    }
+
+    /// Takes one shard's part of the cut, and reads up to its first states.
+    async fn open(
+        &self,
+        client: &Client,
+        extent: &Extent,
+        (shard, term): (ShardId, u64),
+    ) -> anyhow::Result<(Survey, (Vec<Row>, Option<Position>))> {
+        let ask = self.ask(shard, BackupAsk::Cut);
+        let answer = client.admin().ask(Destination::Leader(shard), ask).await?;
+        let AdminAnswer::Cut { keeper, head } = answer else { bail!("an unexpected answer") };
+        let head = Head::decode(shard, &head)?;
+        // Only the leader that has caught up is sure to have every acknowledged commit.
+        ensure!(head.last_entry().term == term, "the leader of shard {shard} has changed");
+        let mut next = Some(Position { shard, keeper, slots: None, chunk: 1 });
+        let mut rows = Vec::<Row>::new();
+        while let Some(at) = next.filter(|_| rows.last().is_none_or(|it| it.table != Table::State))
+        {
+            let more;
+            (more, next) = self.pull(client, at).await?;
+            rows.extend(more);
+        }
+        let mut survey = Survey::new(shard, &extent.view.slots, extent.split, head);
+        survey.note(&rows)?;
+        Ok((survey, (rows, next)))
+    }
+
+    async fn pull(
+        &self,
+        client: &Client,
+        at: Position,
+    ) -> anyhow::Result<(Vec<Row>, Option<Position>)> {
+        let rows: Vec<Row> =
+            match self.ask_keeper(client, at, BackupAsk::Rows { chunk: at.chunk }).await? {
+                AdminAnswer::Rows(None) => return Ok((Vec::new(), None)),
+                AdminAnswer::Rows(Some(encoded)) => codec::decode(&encoded)?,
+                _ => bail!("an unexpected answer"),
+            };
+        if rows.is_empty() {
+            sleep(BREATHER).await;
+        }
+        Ok((rows, Some(Position { chunk: at.chunk.saturating_add(1), ..at })))
+    }
+
+    async fn ask_keeper(
+        &self,
+        client: &Client,
+        at: Position,
+        ask: BackupAsk,
+    ) -> Result<AdminAnswer, Error> {
+        let admin = client.with_patience(LANE_PATIENCE).admin();
+        admin.ask(Destination::Keeper(at.keeper), self.ask(at.shard, ask)).await
+    }
+
+    fn ask(&self, shard: ShardId, ask: BackupAsk) -> AdminAsk {
+        AdminAsk::Export(self.id, shard, ask, self.types.clone())
+    }
+
+    fn includes(&self, entity: &Entity) -> bool {
+        self.types.iter().any(|kind| **kind == *entity.kind())
+    }
+}
+
+impl ExportCursor {
+    async fn page(mut self, client: &Client) -> anyhow::Result<ExportPage> {
+        let count = SHARDS_PER_PAGE.min(self.unfinished.len());
+        let due: Vec<_> = self.unfinished.drain(..count).collect();
+        let keep_open = |at: &Position| self.cut.ask_keeper(client, *at, BackupAsk::KeepOpen);
+        try_join_all(self.unfinished.iter().map(keep_open)).await?;
+        let pulled = try_join_all(due.iter().map(|at| self.cut.pull(client, *at))).await?;
+        let mut entities = Vec::new();
+        for (at, (rows, next)) in due.iter().zip(pulled) {
+            self.add_states(client, at.slots, &rows, &mut entities)?;
+            self.unfinished.extend(next);
+            // In a keeper, this thread serves payments too.
+            tokio::task::yield_now().await;
+        }
+        Ok(self.end_page(entities, Vec::new()))
+    }
+
+    fn add_states(
+        &self,
+        client: &Client,
+        slots: Option<SlotRange>,
+        rows: &[Row],
+        states: &mut Vec<ExportedState>,
+    ) -> anyhow::Result<()> {
+        let roots = client.view().slots.roots();
+        for row in rows {
+            if let Content::Entity(entity, record) = Content::of(row)?
+                && slots.is_some_and(|it| it.holds(&entity, roots))
+                && !self.outdated.contains(&entity)
+            {
+                states.extend(ExportedState::of(entity, record));
+            }
+        }
+        Ok(())
+    }
+
+    fn end_page(self, entities: Vec<ExportedState>, sends: Vec<SendInFlight>) -> ExportPage {
+        let taken = rfc3339(self.taken);
+        ExportPage {
+            taken,
+            entities,
+            sends,
+            next: Some(self).filter(|it| !it.unfinished.is_empty()),
+        }
+    }
+}
+
+impl std::fmt::Display for ExportCursor {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&show_cursor(self))
+    }
+}
+
+impl std::str::FromStr for ExportCursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        parse_cursor(text)
+    }
+}
+
+fn as_text<S: serde::Serializer>(next: &Option<ExportCursor>, out: S) -> Result<S::Ok, S::Error> {
+    next.as_ref().map(ToString::to_string).serialize(out)
+}

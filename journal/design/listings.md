@@ -1,0 +1,17 @@
+# Listings and exports of states
+
+Users could not find a type's entities, and the only export copied every ID and history page under an admin's token.
+
+States are stored by a hash whose seed differs between replicas, so no position in a store can be a cursor. These options were weighed, and only the last was built:
+
+| Option | Why not |
+| --- | --- |
+| An ordered index of names | Memory for every entity, and work for each payment that creates one |
+| A scan for each page | Quadratic: 10,000 scans for 10 million names |
+| A listing from a cut | It dies with its keeper |
+| A background scan that sorts the next 16 MiB of names, kept as a cache | Chosen. The cursor is only a name |
+
+An atomic call can be acknowledged before the entity that it creates has a row. So a shard also names its lent and delegating entities that lack one, and the client reads those.
+
+An export is a backup's cut with a filter. Sends are scanned before states, so the first page runs the backup's own check of the cut. That check moved to the `cut` crate, since `backup` depends on the server and the HTTP API could not use it.
+The price of the filter is that the rows cannot be added up against the shard's proven sum.
