@@ -14,7 +14,7 @@ from ._handler import Handler, Input
 from ._invocation import Invocation
 from ._keepers import Keepers
 from ._operations import Key, Operation, Order, T, Time
-from ._results import Changes, Commit, Committed, Queried, Result, State
+from ._results import Changes, Commit, Committed, ExportPage, Queried, Result, State
 
 TIMEOUT_S = 30.0
 PAGE_SIZE = 1000
