@@ -72,7 +72,7 @@ impl Api {
                 Box::pin(commits::changes(client, *is_posted, request, hung_up)).await
             }
             Route::ReadAll => Box::pin(reads::read_all(client, request)).await,
-            Route::List(kind) => Box::pin(listings::list(client, &kind, request)).await,
+            Route::List(kind) => Box::pin(listings::list(client, kind, request)).await,
             Route::Export => Box::pin(listings::export(client, request)).await,
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
             Route::OpenApi => Box::pin(openapi::serve(client)).await,
