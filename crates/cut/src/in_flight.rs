@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde_json::value::RawValue;
-use twinrun_keeper::image::{Content, Unacknowledged};
+use twinrun_keeper::image::{Content, Queued, Unacknowledged};
 use twinrun_proto::commits::Cause;
 use twinrun_proto::request::{Bounce, Purpose};
 use twinrun_proto::stream::{PendingSend, SendId};
@@ -48,12 +48,14 @@ impl Cut {
                 };
                 batch.sends().filter_map(|send| untaken(send).transpose()).collect()
             }
-            Content::Queued(queued) => {
-                describe(queued.send, false, queued.parked.map(|it| it.reason)).map(Vec::from_iter)
-            }
+            Content::Queued(queued) => describe_queued(*queued).map(Vec::from_iter),
             _ => Ok(Vec::new()),
         }
     }
+}
+
+pub(crate) fn describe_queued(queued: Queued) -> anyhow::Result<Option<SendInFlight>> {
+    describe(queued.send, false, queued.parked.map(|it| it.reason))
 }
 
 /// The steps of atomic calls have none, unless one is parked.

@@ -1,8 +1,9 @@
 //! Exports the states of some types as of one cut.
 //!
 //! The keepers hold the cut, and the cursor holds the rest, so any client can ask for the next page.
-//! Each shard gives the rows of its sends first. So the first page can check the cut, and no state is
-//! shown from one that fails.
+//! Each shard opens with the rows of its streams and of atomic calls under way. The first page checks the
+//! cut on those, so no state is shown from one that fails. States and queued sends have no bound, so they
+//! follow in chunks.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,17 +17,21 @@ use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error};
 use twinrun_keeper::image::{Content, Head};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId};
-use twinrun_proto::disk::{Row, Table};
+use twinrun_proto::disk::Row;
+use twinrun_proto::listing::END_OF_OPENING;
 use twinrun_proto::request::Record;
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Entity, Name, NodeId, ShardId, Timestamp, codec};
+use twinrun_shard::split::Home;
 
 use crate::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up};
-use crate::in_flight::{Json, SendInFlight};
-use crate::survey::Survey;
+use crate::in_flight::{Json, SendInFlight, describe_queued};
+use crate::survey::{Survey, answers_for};
 
 /// A page after the first has one chunk of rows from each of this many shards.
 const SHARDS_PER_PAGE: usize = 8;
+/// A scan for a rare type finds nothing for long, and each empty page costs its reader a request.
+const WAIT_FOR_ROWS: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// It may be empty and still have a next.
@@ -129,52 +134,48 @@ impl OpenCut {
         let mut newest = cut.newest_states();
         newest.retain(|entity, _| self.includes(entity));
         let outdated = newest.keys().cloned().collect();
-        let mut cursor = ExportCursor { cut: self, taken, unfinished: Vec::new(), outdated };
-        let mut entities = Vec::from_iter(
+        let entities = Vec::from_iter(
             newest.into_iter().filter_map(|(it, record)| ExportedState::of(it, record)),
         );
-        let mut sends = Vec::new();
+        let (mut sends, mut unfinished) = (Vec::new(), Vec::new());
         for (survey, (rows, next)) in cut.surveys().iter().zip(starts) {
-            let slots = survey.held().slots;
-            let (others, states) =
-                rows.split_at(rows.partition_point(|it| it.table != Table::State));
-            for row in others {
+            for row in &rows {
                 let content = Content::of(row)?;
                 if survey.holds(row, &content)? {
                     sends.extend(cut.sends_in(content)?);
                 }
             }
-            cursor.add_states(client, slots, states, &mut entities)?;
-            cursor.unfinished.extend(next.map(|it| Position { slots, ..it }));
+            unfinished.push(Position { slots: survey.held().slots, ..next });
         }
         let (salt, roots) = (Default::default(), extent.view.slots.roots());
         for issued in cut.decided().flat_map(|part| part.issues(salt, roots)) {
             sends.extend(cut.sends_in(issued)?);
         }
-        sends.retain(|send| cursor.cut.includes(&send.from) || cursor.cut.includes(&send.to));
-        Ok(cursor.end_page(entities, sends))
+        sends.retain(|send| self.includes(&send.from) || self.includes(&send.to));
+        Ok(ExportCursor { cut: self, taken, unfinished, outdated }.end_page(entities, sends))
     }
 
-    /// Takes one shard's part of the cut, and reads up to its first states.
+    /// Takes one shard's part of the cut, and reads its opening.
     async fn open(
         &self,
         client: &Client,
         extent: &Extent,
         (shard, term): (ShardId, u64),
-    ) -> anyhow::Result<(Survey, (Vec<Row>, Option<Position>))> {
+    ) -> anyhow::Result<(Survey, (Vec<Row>, Position))> {
         let ask = self.ask(shard, BackupAsk::Cut);
         let answer = client.admin().ask(Destination::Leader(shard), ask).await?;
         let AdminAnswer::Cut { keeper, head } = answer else { bail!("an unexpected answer") };
         let head = Head::decode(shard, &head)?;
         // Only the leader that has caught up is sure to have every acknowledged commit.
         ensure!(head.last_entry().term == term, "the leader of shard {shard} has changed");
-        let mut next = Some(Position { shard, keeper, slots: None, chunk: 1 });
+        let mut next = Position { shard, keeper, slots: None, chunk: 1 };
         let mut rows = Vec::<Row>::new();
-        while let Some(at) = next.filter(|_| rows.last().is_none_or(|it| it.table != Table::State))
-        {
-            let more;
-            (more, next) = self.pull(client, at).await?;
+        while rows.pop_if(|last| *last == END_OF_OPENING).is_none() {
+            let (more, Some(at)) = self.pull(client, next).await? else {
+                bail!("the rows of shard {shard} end early");
+            };
             rows.extend(more);
+            next = at;
         }
         let mut survey = Survey::new(shard, &extent.view.slots, extent.split, head);
         survey.note(&rows)?;
@@ -194,6 +195,7 @@ impl OpenCut {
             };
         if rows.is_empty() {
             sleep(BREATHER).await;
+            return Ok((rows, Some(at)));
         }
         Ok((rows, Some(Position { chunk: at.chunk.saturating_add(1), ..at })))
     }
@@ -223,34 +225,33 @@ impl ExportCursor {
         let due: Vec<_> = self.unfinished.drain(..count).collect();
         let keep_open = |at: &Position| self.cut.ask_keeper(client, *at, BackupAsk::KeepOpen);
         try_join_all(self.unfinished.iter().map(keep_open)).await?;
-        let pulled = try_join_all(due.iter().map(|at| self.cut.pull(client, *at))).await?;
-        let mut entities = Vec::new();
+        let began = Instant::now();
+        let pulled = loop {
+            let pulled = try_join_all(due.iter().map(|at| self.cut.pull(client, *at))).await?;
+            let is_idle = pulled.iter().all(|(rows, next)| rows.is_empty() && next.is_some());
+            if !is_idle || began.elapsed() > WAIT_FOR_ROWS.min(client.patience().wait / 2) {
+                break pulled;
+            }
+        };
+        let (mut entities, mut sends) = (Vec::new(), Vec::new());
+        let roots = client.view().slots.roots();
         for (at, (rows, next)) in due.iter().zip(pulled) {
-            self.add_states(client, at.slots, &rows, &mut entities)?;
+            for row in &rows {
+                let home = Home::of(row.table, &row.key, Some(&row.value), roots)?;
+                match Content::of(row)? {
+                    content if !answers_for((at.shard, at.slots), home, &content) => {}
+                    Content::Entity(entity, record) if !self.outdated.contains(&entity) => {
+                        entities.extend(ExportedState::of(entity, record))
+                    }
+                    Content::Queued(queued) => sends.extend(describe_queued(*queued)?),
+                    _ => {}
+                }
+            }
             self.unfinished.extend(next);
             // In a keeper, this thread serves payments too.
             tokio::task::yield_now().await;
         }
-        Ok(self.end_page(entities, Vec::new()))
-    }
-
-    fn add_states(
-        &self,
-        client: &Client,
-        slots: Option<SlotRange>,
-        rows: &[Row],
-        states: &mut Vec<ExportedState>,
-    ) -> anyhow::Result<()> {
-        let roots = client.view().slots.roots();
-        for row in rows {
-            if let Content::Entity(entity, record) = Content::of(row)?
-                && slots.is_some_and(|it| it.holds(&entity, roots))
-                && !self.outdated.contains(&entity)
-            {
-                states.extend(ExportedState::of(entity, record));
-            }
-        }
-        Ok(())
+        Ok(self.end_page(entities, sends))
     }
 
     fn end_page(self, entities: Vec<ExportedState>, sends: Vec<SendInFlight>) -> ExportPage {

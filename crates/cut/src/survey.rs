@@ -61,13 +61,22 @@ pub struct Holdings {
     pub timers: u64,
 }
 
+/// Whether a row belongs to the shard that holds these slots.
+pub(crate) fn answers_for(
+    (shard, slots): (ShardId, Option<SlotRange>),
+    home: Home,
+    content: &Content,
+) -> bool {
+    match (slots, content) {
+        (Some(slots), _) => !home.has_left(slots),
+        (None, Content::Queued(queued)) => queued.id.stream.to == shard,
+        (None, _) => home == Home::Shard,
+    }
+}
+
 impl Holdings {
     fn includes(&self, shard: ShardId, home: Home, content: &Content) -> bool {
-        match (self.slots, content) {
-            (Some(slots), _) => !home.has_left(slots),
-            (None, Content::Queued(queued)) => queued.id.stream.to == shard,
-            (None, _) => home == Home::Shard,
-        }
+        answers_for((shard, self.slots), home, content)
     }
 
     fn add(&mut self, content: &Content) -> anyhow::Result<()> {

@@ -314,14 +314,16 @@ pub trait Store: Send {
     /// Every row as it is now, once each, in any order, unaffected by later puts.
     fn scan(&mut self) -> Box<dyn Scan>;
 
-    /// As [`Store::scan`], for the picked rows of [`Table::Metadata`], and after them those of [`Table::State`].
-    fn scan_picked(&mut self, is_picked: RowFn<bool>) -> Box<dyn Scan> {
+    /// As [`Store::scan`], for the picked rows of `tables`, which may be [`Table::Metadata`] and [`Table::State`].
+    fn scan_picked(&mut self, tables: &[Table], is_picked: RowFn<bool>) -> Box<dyn Scan> {
         let rows = self.book(&[][..]..&[u8::MAX][..], usize::MAX).and_then(|mut rows| {
             visit_all_states(self, &mut |key, value| {
                 let [key, value] = [key, value].map(Bytes::copy_from_slice);
                 rows.push(Row { table: Table::State, key, value });
             })?;
-            rows.retain(|row| is_picked(row.table, &row.key, &row.value));
+            rows.retain(|row| {
+                tables.contains(&row.table) && is_picked(row.table, &row.key, &row.value)
+            });
             Ok(rows)
         });
         Box::new(Finished(Some(rows)))

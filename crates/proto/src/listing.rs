@@ -1,11 +1,17 @@
-//! What a listing of entities asks of each shard.
+//! What a listing of entities, or an export of their states, asks of each shard.
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Entity;
+use crate::disk::{Row, Table};
 use crate::slots::SlotRange;
+
+/// In an export, this follows the rows by which the cut is checked. No stored row has an empty key.
+pub const END_OF_OPENING: Row =
+    Row { table: Table::Metadata, key: Bytes::new(), value: Bytes::new() };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NamesAsk {

@@ -2,36 +2,58 @@
 
 use std::sync::Arc;
 
-use twinrun_proto::disk::{Damaged, Scan, Table, Task};
-use twinrun_proto::listing::{FirstKeys, NamesAsk};
-use twinrun_proto::{Entity, Name};
+use twinrun_proto::disk::{Damaged, Row, Scan, Table, Task};
+use twinrun_proto::listing::{END_OF_OPENING, FirstKeys, NamesAsk};
+use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::PendingSend;
+use twinrun_proto::{Entity, Name, codec};
 
 use crate::rows::{
-    BatchKey, BookKey, DelegationKey, InboundKey, LoanKey, OutboundKey, QueuedKey, ReleasedKey,
+    BatchKey, BookKey, DelegationKey, InboundKey, LoanKey, OutboundKey, Queued, QueuedKey,
+    ReleasedKey,
 };
 use crate::split::{LayoutKey, SplittingKey};
 use crate::tables::Tables;
 
-/// The rows that tell whether a cut is consistent, and what is in flight in it.
-const CUT_PREFIXES: [u8; 7] = [
+/// The rows that tell whether a cut is consistent, and what is on its way between shards.
+const CUT_PREFIXES: [u8; 6] = [
     OutboundKey::PREFIX,
     InboundKey::PREFIX,
     ReleasedKey::PREFIX,
     BatchKey::PREFIX,
-    QueuedKey::PREFIX,
     LayoutKey::PREFIX,
     SplittingKey::PREFIX,
 ];
 
 impl Tables {
-    /// The agreed rows of sends and slots, and then the states of these types.
+    /// The agreed rows of an export, in two parts. The first has what is needed to check the cut and to
+    /// finish its atomic calls, and ends with [`END_OF_OPENING`]. The second has the queued sends and the
+    /// states of these types, of which there can be any number.
     pub fn scan_types(&mut self, types: &[Name]) -> Box<dyn Scan> {
+        let is_in_opening = |_, key: &[u8], row: &[u8]| match key.first() {
+            // The reader reports a row that does not decode.
+            Some(&QueuedKey::PREFIX) => {
+                queued_send(row).is_none_or(|it| it.purpose == Purpose::Loan)
+            }
+            prefix => prefix.is_some_and(|it| CUT_PREFIXES.contains(it)),
+        };
         let prefixes = Vec::from_iter(types.iter().map(|kind| format!("{kind}/")));
-        let rows = self.store.scan_picked(Arc::new(move |table, key, _| match table {
-            Table::State => prefixes.iter().any(|it| key.starts_with(it.as_bytes())),
-            _ => key.first().is_some_and(|it| CUT_PREFIXES.contains(it)),
-        }));
-        self.without_shed_rows(rows)
+        let is_in_body = move |table, key: &[u8], row: &[u8]| {
+            let is_wanted = |name: &[u8]| prefixes.iter().any(|it| name.starts_with(it.as_bytes()));
+            let is_send_wanted = |PendingSend { from, to, purpose, .. }| {
+                !purpose.is_step_of_call()
+                    && [from, to].iter().any(|it| is_wanted(it.as_str().as_bytes()))
+            };
+            match (table, key.first()) {
+                (Table::State, _) => is_wanted(key),
+                (_, Some(&QueuedKey::PREFIX)) => queued_send(row).is_some_and(is_send_wanted),
+                _ => false,
+            }
+        };
+        let opening = self.store.scan_picked(&[Table::Metadata], Arc::new(is_in_opening));
+        let body = self.store.scan_picked(&[Table::Metadata, Table::State], Arc::new(is_in_body));
+        let (opening, body) = (self.without_shed_rows(opening), self.without_shed_rows(body));
+        Box::new(ExportScan { opening: Some(opening), body })
     }
 
     /// The first of the agreed entities that `ask` selects.
@@ -61,6 +83,24 @@ impl Tables {
         }
         Ok(names)
     }
+}
+
+struct ExportScan {
+    opening: Option<Box<dyn Scan>>,
+    body: Box<dyn Scan>,
+}
+
+impl Scan for ExportScan {
+    fn next(&mut self, max_bytes: usize) -> Result<Option<Vec<Row>>, Damaged> {
+        let Some(opening) = &mut self.opening else { return self.body.next(max_bytes) };
+        let rows = opening.next(max_bytes)?;
+        self.opening.take_if(|_| rows.is_none());
+        Ok(rows.or_else(|| Some(vec![END_OF_OPENING])))
+    }
+}
+
+fn queued_send(row: &[u8]) -> Option<PendingSend> {
+    codec::decode::<Queued>(row).ok().map(|it| it.send)
 }
 
 fn selects(ask: &NamesAsk, name: &[u8]) -> bool {

@@ -23,7 +23,7 @@ pub struct Export {
     /// Kept until the next is asked for, in case it was lost.
     last: Chunk,
     used_at: Moment,
-    timeout: Duration,
+    is_of_types: bool,
 }
 
 impl Export {
@@ -40,17 +40,20 @@ impl Export {
         let (term_ends, rows) = (Sealed::new(state.term_ends().clone()), Some(Vec::new()));
         let last =
             Chunk { session, scan: 0, number: 0, head, membership, lineage, term_ends, rows };
-        let (scan, timeout) = match types {
-            Some(types) => (state.tables.scan_types(types), READER_TIMEOUT),
-            None => (state.tables.scan(), SESSION_TIMEOUT),
+        let scan = match types {
+            Some(types) => state.tables.scan_types(types),
+            None => state.tables.scan(),
         };
-        Self { scan: Some(scan), last, used_at: now, timeout }
+        Self { scan: Some(scan), last, used_at: now, is_of_types: types.is_some() }
     }
 
     /// Moves on if `chunk` is the next one, and returns the latest.
     pub fn pull(&mut self, env: &Env, chunk: u64) -> Result<&Chunk, Damaged> {
         self.used_at = env.now.moment;
-        if chunk == self.last.number + 1
+        // A reader of states asks again for a chunk that was empty. So it can wait for rows, and still
+        // repeat a page whose answer was lost.
+        let is_unfilled = self.is_of_types && self.last.rows.as_ref().is_some_and(Vec::is_empty);
+        if (chunk == self.last.number + 1 || chunk == self.last.number && is_unfilled)
             && let Some(scan) = &mut self.scan
         {
             (self.last.number, self.last.rows) = (chunk, scan.next(env.config.tuning.chunk_bytes)?);
@@ -76,7 +79,7 @@ impl Export {
     }
 
     pub fn is_abandoned(&self, now: Moment) -> bool {
-        now - self.used_at > self.timeout
+        now - self.used_at > if self.is_of_types { READER_TIMEOUT } else { SESSION_TIMEOUT }
     }
 }
 

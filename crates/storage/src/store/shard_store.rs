@@ -192,11 +192,10 @@ impl Store for ShardStore {
         ))
     }
 
-    fn scan_picked(&mut self, is_picked: RowFn<bool>) -> Box<dyn Scan> {
-        let tables = [Table::Metadata, Table::State];
-        tables.into_iter().for_each(|table| self.freeze(table));
+    fn scan_picked(&mut self, tables: &[Table], is_picked: RowFn<bool>) -> Box<dyn Scan> {
+        tables.iter().for_each(|table| self.freeze(*table));
         let (wake, starter) = (self.wake.clone(), &self.shared.stores.scanners);
-        Box::new(LayerScan::start(&self.layers, &tables, Some(is_picked), wake, starter))
+        Box::new(LayerScan::start(&self.layers, tables, Some(is_picked), wake, starter))
     }
 
     fn first_keys(&mut self, is_picked: RowFn<bool>, max_bytes: usize) -> Box<dyn Task<FirstKeys>> {

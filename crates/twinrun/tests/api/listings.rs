@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use serde_json::{Value, json};
 
 use crate::cli;
-use crate::rig::Rig;
+use crate::rig::{Rig, eventually};
 
 fn total(rig: &Rig) -> u64 {
     let (mut cursor, mut total) = (Value::Null, 0);
@@ -75,4 +75,48 @@ fn exports_balance_under_load_and_a_listing_outlasts_a_split_and_a_failover() {
         Vec::from_iter(listed),
         Vec::from_iter((10..50).map(|n| json!(format!("account/a{n}"))))
     );
+}
+
+#[test]
+fn a_backlog_of_sends_comes_in_pages_that_can_be_repeated() {
+    let rig = Rig::start(|_| {});
+    rig.fund("payer", 3000);
+    cli::run(&rig, 0, "handler pause account/credit");
+    let legs = Vec::from_iter((0..500).map(|n| json!({"to": format!("{n:0200}"), "amount": 1})));
+    let body = json!({"legs": legs}).to_string();
+    std::thread::scope(|scope| {
+        for key in ["1", "2", "3", "4", "5", "6"] {
+            let rig = &rig;
+            let split =
+                move || rig.invocation("account/payer/split", key).header("prefer", "wait=1");
+            let is_committed = move |body: &str| (split().send(body).status == 202).then_some(());
+            let body = &body;
+            scope.spawn(move || eventually("a split to commit", || is_committed(body)));
+        }
+    });
+    let page =
+        |cursor: &Value| rig.post("/v1/exports?types=account", json!({"cursor": cursor})).ok();
+    assert_eq!(total(&rig), 3000);
+    let first = eventually("the receivers to queue the sends", || {
+        Some(page(&Value::Null)).filter(|it| it["sends"] == json!([]))
+    });
+    let (mut cursor, mut sends) = (first["next"].clone(), 0);
+    while !cursor.is_null() {
+        // The first answer is taken for lost.
+        page(&cursor);
+        let again = page(&cursor);
+        sends += again["sends"].as_array().unwrap().len();
+        cursor = again["next"].clone();
+    }
+    assert_eq!(sends, 3000);
+
+    let limited = rig.named_token("checkout", "invoke", Some(&["account/transfer"]));
+    let (read, feed) = (rig.new_token("read"), rig.new_token("feed"));
+    for (token, statuses) in [(limited, [403, 403]), (read, [200, 403]), (feed, [200, 200])] {
+        let asks =
+            [("GET", "/v1/entities/account", ""), ("POST", "/v1/exports?types=account", "{}")];
+        let status =
+            |(method, path, body)| rig.request(method, path).token(Some(&token)).send(body).status;
+        assert_eq!(asks.map(status), statuses);
+    }
 }
