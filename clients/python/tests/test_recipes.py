@@ -34,3 +34,4 @@ def test_a_trial_balance_holds_while_payments_run(client: twinrun.Client, accoun
         list(pool.map(buy, range(4)))
     assert trial_balance(client, f"fees/{house}", []) == 60
     assert list(client.list("account", prefix=f"{house}-")) == accounts
+    assert f"fees/{house}" in client.list("fees")

@@ -155,7 +155,7 @@ export class Client {
     for await (const { taken, entities, sends } of pages) yield { taken, entities, sends };
   }
 
-  async *#pages<Page>(pageAt: (cursor: string | undefined) => operations.Operation, options: CallOptions): AsyncGenerator<Page, void> {
+  async *#pages<Page>(pageAt: (cursor: string | undefined) => operations.Operation, options: CallOptions): AsyncGenerator<Page & { next: string | null }, void> {
     let cursor: string | undefined;
     do {
       const page = operations.unlessProblem<Page & { next: string | null }>(await this.#call(pageAt(cursor), options));

@@ -248,8 +248,9 @@ impl<'a> Request<'a> {
                 return Err(Problem::bad_request(why));
             } else if seen.contains(&name) {
                 return Err(Problem::bad_request(format!("`{name}` is given twice")));
-            } else if value.is_empty() && name != "cursor" {
+            } else if value.is_empty() && !matches!(&*name, "cursor" | "prefix") {
                 // A script's loop over pages starts with an empty cursor, which does mean none.
+                // And every key begins with the empty prefix.
                 return Err(Problem::bad_request(format!("`{name}` has no value")));
             }
             seen.push(name);
