@@ -240,6 +240,9 @@ impl<'a> Request<'a> {
     /// Ignoring a misspelt, repeated or empty parameter would answer another question than the caller's.
     pub fn check_parameters(&self, known: &[&str]) -> Result<(), Problem> {
         let Some(query) = self.query_string() else { return Ok(()) };
+        if percent_encoding::percent_decode_str(query).decode_utf8().is_err() {
+            return Err(Problem::bad_request("the parameters are not percent-encoded UTF-8"));
+        }
         let mut seen = Vec::new();
         for (name, value) in form_urlencoded::parse(query.as_bytes()) {
             if !known.contains(&&*name) {

@@ -43,9 +43,9 @@ impl Client {
         limit: u32,
     ) -> Result<EntityPage, Error> {
         check_limit(limit)?;
-        check_identifier("an entity type", kind)?;
+        check_identifier("entity type", kind)?;
         if !prefix.is_empty() {
-            check_key("a prefix", prefix)?;
+            check_key("prefix", prefix)?;
         }
         let prefix = format!("{kind}/{prefix}");
         let at = match cursor.map(parse_cursor::<Cursor>).transpose()? {

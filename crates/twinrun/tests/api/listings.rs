@@ -56,6 +56,8 @@ fn exports_balance_under_load_and_a_listing_outlasts_a_split_and_a_failover() {
         41
     );
     assert_eq!(cli::run(&rig, 0, "list account --prefix b").trim(), "account/b");
+    rig.get("/v1/entities/account?prefix=%ff").problem(400, "bad_request", "UTF-8");
+    assert_eq!(rig.get("/v1/entities/account?prefix=").ok()["entities"][40], "account/b");
     rig.get("/v1/entities/acount").problem(404, "unknown_type", "acount");
     rig.post("/v1/exports?types=acount", json!({})).problem(404, "unknown_type", "acount");
     rig.get(&format!("/v1/entities/account?cursor={first_cursor}")).problem(
