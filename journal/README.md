@@ -94,6 +94,7 @@ Each file is named after its symptom.
 - [Listings and exports of states](design/listings.md)
 - [Reads](design/reads.md)
 - [`recover` takes a roll call, and nothing erases what it gives up](design/recovery-roll-call.md)
+- [Two replaced keepers that start again](design/replaced-keepers.md)
 - [Restarts, repairs and moves are one operation](design/recovery.md)
 - [Evidence for a final rejection](design/rejections.md)
 - [The measurements of release 0.2](design/release-0.2-figures.md)

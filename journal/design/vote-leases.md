@@ -61,4 +61,4 @@ The last copies look like two machines that have rebooted. To cover them, every 
 ## Why it was reverted
 
 The last story is harmless without leases, and a copied disk must stay as harmless as it was. So the leases went, and with them the two mends, which are commit `970c802a`.
-The first story therefore loses again, as it did before.
+The first story therefore lost again, until [another rule](replaced-keepers.md) ended it.

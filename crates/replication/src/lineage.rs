@@ -226,6 +226,14 @@ impl Lineage {
         self.forced.iter().any(|it| last > it.source && last.term < it.term)
     }
 
+    /// Whether this log parts from the other only at a forced recovery that gave that one up. A
+    /// rehearsal has parted from production before, at the election that started its copies.
+    pub(crate) fn overrules(&self, other: &Self) -> bool {
+        let parting = self.generations.iter().find(|it| !it.came_to_nothing() && other.lacks(it));
+        self.gave_up(other.last())
+            && parting.is_some_and(|it| it.begins.term.is_multiple_of(TERMS_PER_RECOVERY))
+    }
+
     /// Whether no one run of the group can have written both logs, or one was given up for the other.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         self.gave_up(other.last())

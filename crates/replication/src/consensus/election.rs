@@ -1,6 +1,7 @@
 //! Whose votes elect a leader.
 
 use twinrun_proto::NodeId;
+use twinrun_proto::view::REPLICAS;
 
 use crate::Membership;
 use crate::entry::Vote;
@@ -14,6 +15,7 @@ pub enum Victory {
     /// All but one of four or more electors, each the very process that the membership lists.
     AllButOne,
     /// Some process of every elector's node. Any one of them may have an old disk, or be a clone.
+    /// If none is the listed process, three nodes vote, even if only two are electors.
     Unanimous,
 }
 
@@ -106,8 +108,11 @@ fn victory(
     for elector in membership.electors() {
         replaced_disks += usize::from(of_node(elector.node)?.disk != elector.disk);
     }
+    // While both of two electors were down, a forced recovery may have gone on from a third keeper.
+    let may_be_given_up =
+        supporters.len() < REPLICAS && !supporters.iter().any(|it| membership.is_elector(*it));
     // Two disks may have held the only copies of a commit.
-    (replaced_disks < QUORUM).then_some(Victory::Unanimous)
+    (replaced_disks < QUORUM && !may_be_given_up).then_some(Victory::Unanimous)
 }
 
 /// The absent voter stays an elector, as it may yet commit with a supporter that lacks this entry. The
@@ -158,7 +163,11 @@ mod tests {
             ("b1; a1 c1 d1", "b1 c1 d1", Some(AllButOne)),
             ("; a1 b1 c1 d1", "b1 c1 d1", None),
             ("a1 b1", "a1 b2", Some(Unanimous)),
-            ("a1 b1", "a2 B2", Some(Unanimous)),
+            ("a1 b1", "a1 B2", Some(Unanimous)),
+            ("a1 b1", "a2 b2", None),
+            ("a1 b1", "a2 B2", None),
+            ("a1 b1", "a2 b2 C2", Some(Unanimous)),
+            ("a1 b1", "a2 B2 c2", Some(Unanimous)),
             ("a1 b1", "a1 c1", None),
             ("; a1 b1 c1", "a1 b1", None),
             ("", "a1 b1", None),

@@ -503,10 +503,11 @@ impl Consensus {
         let mut incumbents = campaign.supporters(self.me);
         let next = victory.first_membership(membership, &incumbents, is_forced);
         // A second founding can do without a keeper only if all the others would know of this one.
-        let is_founding = !is_forced && self.has_never_had_voters();
+        // The keepers that a recovery has given up must likewise be refused by any other that they ask.
+        let all_must_know = is_forced || self.has_never_had_voters();
         incumbents.retain(|supporter| {
             let is_elector = next.as_ref().is_some_and(|next| next.is_elector(*supporter));
-            next.is_some() && membership.is_elector(*supporter) || is_founding && is_elector
+            next.is_some() && membership.is_elector(*supporter) || all_must_know && is_elector
         });
         let header = Header { agreement: None, membership: next, votes: Some(campaign.votes()) };
         let (last, progress) = (self.log.last().index, BTreeMap::new());

@@ -18,7 +18,7 @@ use crate::consensus::Consensus;
 use crate::membership::{QUORUM, ReplicaId};
 use crate::message::{Body, Descent, Message};
 use crate::timing::FORK_HEARD_WITHIN;
-use crate::{Lineage, Log, entry};
+use crate::{Lineage, Log, Membership, entry};
 
 /// Why a replica doubts its own disk, or a peer's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -181,9 +181,9 @@ impl Forks {
     /// Whether to count the vote of a peer that stands in for an empty disk.
     pub fn takes_abstention(&mut self, consensus: &Consensus, from: NodeId) -> bool {
         self.witnesses.note_emptied(from, true);
-        // With one other elector, the winner could never promote two voters.
-        let electors = consensus.log().membership().map_or(0, |it| it.electors().count());
-        electors > QUORUM
+        // The winner must be able to promote two voters without that peer.
+        let electors = consensus.log().membership().into_iter().flat_map(Membership::electors);
+        electors.filter(|it| it.node != from).count() >= QUORUM
     }
 
     /// Whether this log may hold a rehearsal's work, for all that its peers have shown.
@@ -280,10 +280,12 @@ impl Forks {
         })
     }
 
-    /// Whether two rivals do not conflict with each other.
+    /// Whether two rivals do not conflict with each other. Those that an operator has given up for this
+    /// log do not count, however many they are.
     fn has_agreeing_rivals(&self, now: Moment) -> bool {
-        self.rivals(now).any(|(node, lineage)| {
-            self.rivals(now).any(|(other, theirs)| other != node && !theirs.conflicts_with(lineage))
+        let rivals = || self.rivals(now).filter(|(_, theirs)| !self.ours.overrules(theirs));
+        rivals().any(|(node, lineage)| {
+            rivals().any(|(other, theirs)| other != node && !theirs.conflicts_with(lineage))
         })
     }
 }

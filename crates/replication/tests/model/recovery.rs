@@ -138,6 +138,29 @@ impl Model for Recoveries {
     }
 }
 
+/// Two keepers have demoted the third, from which a recovery then goes on with a new disk for one of them.
+#[test]
+fn two_keepers_that_were_given_up_elect_nobody_after_a_restart() {
+    let mut group = Group::founded(3, true);
+    let voter = group.processes[2].consensus.me();
+    for change in [Change::Demote { voter, successor: None }, Change::Nominate(None)] {
+        assert!(group.change(0, &change));
+        group.settle(&[1]);
+    }
+    let originals = [0, 1].map(|at| group.processes[at].disk.clone());
+    group.start_like(0, 0, Disk::default());
+    let source = group.processes[2].consensus.log().last();
+    assert!(group.recover(2, 0, source));
+    originals.into_iter().enumerate().for_each(|(at, disk)| group.start_like(at, at, disk));
+    for voters in [&[1][..], &[1, 2]] {
+        group.elect(0, voters);
+        assert!(
+            !group.processes[0].consensus.is_leader(),
+            "\nbroken: a log that was given up wins"
+        );
+    }
+}
+
 #[test]
 fn a_recovery_without_any_one_keeper() {
     let checker = Recoveries.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();

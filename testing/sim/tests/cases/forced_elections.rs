@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinrun_keeper::recovery::{ORDER_LASTS, Refusal};
 use twinrun_proto::{NodeId, ShardId};
-use twinrun_sim::{Cluster, Failure, Host, Plan};
+use twinrun_sim::{Cluster, Failure, Host, Image, Plan};
 
 use crate::{SECOND, SEEDS, balance, count, deposit, slow_disk};
 
@@ -234,6 +234,69 @@ fn a_recovery_does_without_a_disk_that_an_earlier_one_gave_up_once_it_is_named()
     let plan = cluster.plan_recovery(&BOTH, &[returning]).unwrap();
     cluster.order_recovery(&plan);
     assert_eq!(balance(&mut cluster), Some(101));
+}
+
+/// The survivor was cut off, so the other two had demoted it. Their replacements are down when they start
+/// again, and the survivor is paused or runs alone.
+#[test]
+fn two_keepers_that_a_recovery_has_replaced_do_not_serve_when_they_start_again() {
+    for seed in 0..6 {
+        let mut cluster = funded(seed, 3);
+        let mut keepers: [_; 3] = cluster.keepers().try_into().unwrap();
+        keepers.rotate_left(seed as usize % 3);
+        let [survivor, replaced @ ..] = keepers;
+        let exchange = |cluster: &mut Cluster, disks: [Image; 2]| {
+            replaced.into_iter().for_each(|keeper| cluster.cut_power(keeper));
+            let taken = replaced.map(|keeper| cluster.image(keeper));
+            replaced.into_iter().zip(disks).for_each(|(it, disk)| cluster.swap_disk(it, disk));
+            cluster.heal();
+            replaced.into_iter().for_each(|keeper| cluster.restart(keeper));
+            cluster.run_for(5 * SECOND);
+            taken
+        };
+        replaced.into_iter().for_each(|keeper| cluster.sever([survivor, keeper]));
+        cluster.run_for(5 * SECOND);
+        let empty = cluster.rejoined_disk();
+        let originals = exchange(&mut cluster, [empty.clone(), empty]);
+        cluster.recover_all().unwrap();
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+
+        if seed < 3 {
+            cluster.pause(survivor);
+        }
+        let replacements = exchange(&mut cluster, originals);
+        assert_eq!(balance(&mut cluster), None, "seed {seed}");
+        exchange(&mut cluster, replacements);
+        cluster.resume(survivor);
+        assert_eq!(balance(&mut cluster), Some(101), "seed {seed}");
+    }
+}
+
+/// The two cannot tell this from the story above. Any process of the third ends the wait, as does `recover`.
+#[test]
+fn two_keepers_that_restart_together_go_on_with_the_third_or_an_operator() -> Result<(), Failure> {
+    (0..3).try_for_each(|seed| {
+        let mut cluster = funded(seed, 3);
+        let [dead, survivors @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
+        cluster.cut_power(dead);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        survivors.into_iter().for_each(|keeper| cluster.cut_power(keeper));
+        survivors.into_iter().for_each(|keeper| cluster.restart(keeper));
+        cluster.run_for(5 * SECOND);
+        let cause = format!("waiting for {} to answer", cluster.name(dead));
+        assert!(format!("{:?}", cluster.lane_statuses()).contains(&cause), "seed {seed}");
+        match seed {
+            0 => cluster.recover_all().unwrap(),
+            1 => cluster.restart(dead),
+            _ => {
+                cluster.swap_disk(dead, cluster.rejoined_disk());
+                cluster.restart(dead);
+            }
+        }
+        assert_eq!(balance(&mut cluster), Some(101), "seed {seed}");
+        cluster.audit()
+    })
 }
 
 /// The first keeper has the only disk. The others start on empty ones after the `pause`.

@@ -28,7 +28,9 @@ Each shard will go on from the log of its source.
   - A send or an atomic call may keep only some of its commits. `twinrun sends` lists those.
   - An effect whose claim is lost may be performed a second time.
 Do this only if the missing keepers, or two of a shard's disks, are gone for good. If one
-keeper is missing and can be started, even with an empty disk, start it instead.";
+keeper is missing and can be started, even with an empty disk, start it instead.
+The old processes of those keepers must have ended. Power off a machine that is only cut off
+or frozen, or it can go on serving its own data.";
 
 /// For an election that began just before its order lapsed.
 const LAST_ELECTION: Duration = Duration::from_secs(5);

@@ -1,0 +1,35 @@
+# Two replaced keepers that start again
+
+**The problem.** C is cut off, so A and B demote it. Both die, and `recover` goes on from C with two new disks. The original A and B then start again, and
+[serve their old data](vote-leases.md#what-a-second-engineer-found). Their membership lists only the two of them, so their unanimous election asks nobody who knows of the recovery.
+
+**The two runs.** A and B see the same if C has simply died and they have both rebooted. No rule can serve in one run and not in the other, so one of the two has to go.
+The manual promised that *either* survivor can restart, and that a restarted keeper votes again only while both other voters run. It never promised that both can, and a shard that stops with three voters has always waited for all three.
+
+**The rule.** An election in which no listed process takes part needs three nodes.
+
+| Option | Verdict |
+| --- | --- |
+| **Three nodes, if no listed process votes** | Chosen. A recovery keeps at least one of any three, and that one refuses. It reads no clock. |
+| Never drop a demoted keeper from the electors | Not built. Neither survivor could then restart, which is promised. |
+| Leases, and a `recover` that outwaits them | [Built and reverted](vote-leases.md). |
+| Stop the originals once a newer node or client reaches them | Not built. They serve until then, and a rehearsal's client could stop production. |
+| Every holder must vote, and not any three | Not built. It would also wait for a dead keeper whose successor is there. |
+
+## What the third vote must mean
+
+- **The third keeper must hold the recovery.** Voters used to be promoted once two held its entry. In a move, a fourth holder could then still vote for the originals. A recovery now waits for all its supporters, as a founding does.
+- **The originals must not outvote it.** If their replacements are down, C hears two peers that agree and conflict with it. It used to take itself for a rehearsal's disk, and to vote as an empty one.
+  That elected the originals even if they had never demoted C. My first guess was to discount every log that a recovery gave up, but production looks so to a rehearsal that has run `recover`.
+  A rehearsal parts from production earlier, at the election that starts its copies, so only a log that parts at the recovery itself is exempt.
+
+## What it costs
+
+If the third keeper is down and the other two restart at once, their shards wait for it, on any disk, or for a `recover` that loses nothing. Before, they served if the third had been demoted in time.
+
+## What remains
+
+A replaced keeper whose process never ended is a listed process. Beside the other original, it sees what it would see if C had died and its peer had rebooted, and that must serve.
+This is the running clone of the guarantees, and `recover` tells the operator to end such processes. With vote records, a restart within five minutes counts as the same process.
+
+**Tests.** `two_keepers_that_a_recovery_has_replaced_do_not_serve_when_they_start_again` and `two_keepers_that_restart_together_go_on_with_the_third_or_an_operator` in the simulator, and `model-replaced-pair.patch`.
