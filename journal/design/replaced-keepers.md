@@ -5,6 +5,7 @@
 
 **The two runs.** A and B see the same if C has simply died and they have both rebooted. No rule can serve in one run and not in the other, so one of the two has to go.
 The manual promised that *either* survivor can restart, and that a restarted keeper votes again only while both other voters run. It never promised that both can, and a shard that stops with three voters has always waited for all three.
+But both could, and six of the simulator's scripts counted on that. They now start the third keeper too, or restart only one.
 
 **The rule.** An election in which no listed process takes part needs three nodes.
 

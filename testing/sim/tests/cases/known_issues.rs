@@ -115,10 +115,10 @@ fn a_shard_whose_disks_are_full_serves_reads() {
 #[test]
 #[should_panic(expected = "the shard has stopped")]
 fn two_voters_that_both_boot_heal_from_a_disk_that_predates_their_election() {
-    let (mut cluster, (voter, disk), dead) = with_two_voters_since(0);
+    let (mut cluster, (voter, disk), _) = with_two_voters_since(0);
     cut_all(&mut cluster);
     cluster.swap_disk(voter, disk);
-    cluster.keepers().into_iter().filter(|it| *it != dead).for_each(|it| cluster.restart(it));
+    cluster.calm_down();
     cluster.run_for(15 * SECOND);
     assert_eq!(balance(&mut cluster), Some(101), "the shard has stopped");
 }

@@ -327,7 +327,7 @@ fn the_directory_recovers_although_only_one_keeper_has_the_view_that_lists_its_v
     plan.keepers = 4;
     let mut cluster = Cluster::start(plan);
     let [survivor, dead, newcomer, leaver] = cluster.keepers().try_into().unwrap();
-    let before_it_joined = cluster.image(newcomer);
+    let [before_it_joined, before_the_move] = [newcomer, dead].map(|it| cluster.image(it));
     cluster.evacuate(leaver, true);
     cluster.run_for(10 * SECOND);
     [leaver, dead].into_iter().for_each(|keeper| cluster.cut_power(keeper));
@@ -336,6 +336,8 @@ fn the_directory_recovers_although_only_one_keeper_has_the_view_that_lists_its_v
     cluster.cut_power(survivor);
     cluster.restart(survivor);
     replace_disk(&mut cluster, newcomer, before_it_joined);
+    // The two voters need a third vote, which must not come with the view.
+    replace_disk(&mut cluster, dead, before_the_move);
     assert!(!cluster.run_until(9 * SECOND, |it| it.is_ready(newcomer)));
     assert!(cluster.run_until(3 * SECOND, |it| it.is_ready(newcomer)));
     cluster.audit()
@@ -360,8 +362,8 @@ fn a_rehearsal_that_restarted_with_two_voters_does_not_undo_the_last_commit() ->
         assert_eq!(deposit(&mut copies, 1000), Some(1100));
         copies.cut_power(lost);
         copies.run_for(4 * SECOND);
-        cut_all(&mut copies);
-        keepers.iter().filter(|it| **it != lost).for_each(|it| copies.restart(*it));
+        copies.cut_power(stray);
+        copies.restart(stray);
         assert_eq!(deposit(&mut copies, 1000), Some(2100));
 
         assert_eq!(deposit(&mut cluster, 1), Some(101));
@@ -467,7 +469,7 @@ fn a_rehearsals_bare_election_does_not_undo_a_commit_after_failed_elections() ->
 }
 
 /// To the keeper on the old disk, the other looks like a rehearsal's that still runs. An empty
-/// disk ends the stop, with the third keeper or without, and so does `recover`. Nothing is lost.
+/// disk ends the stop, once the third keeper runs on any disk, and so does `recover`. Nothing is lost.
 #[test]
 fn two_voters_that_both_boot_wait_on_a_disk_that_predates_their_election() -> Result<(), Failure> {
     (0..18).try_for_each(|seed| {
@@ -479,7 +481,10 @@ fn two_voters_that_both_boot_wait_on_a_disk_that_predates_their_election() -> Re
         assert_eq!(balance(&mut cluster), None);
         assert!(count(&cluster, UNWITNESSED) > 0);
         match seed / 6 {
-            0 => replace_disk(&mut cluster, voter, Image::default()),
+            0 => {
+                replace_disk(&mut cluster, dead, Image::default());
+                replace_disk(&mut cluster, voter, Image::default());
+            }
             1 => {
                 cluster.restart(dead);
                 replace_disk(&mut cluster, voter, Image::default());
@@ -501,14 +506,22 @@ fn two_voters_that_both_boot_wait_until_the_old_disk_is_emptied() -> Result<(), 
     })
 }
 
+/// The third was demoted before the last election, so it is no witness of that.
+fn boot_with_the_third_last(cluster: &mut Cluster, third: Host) {
+    cluster.keepers().into_iter().filter(|it| *it != third).for_each(|it| cluster.restart(it));
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.keepers().into_iter().all(|it| !cluster.is_ready(it)));
+    cluster.restart(third);
+    cluster.run_for(12 * SECOND);
+}
+
 #[test]
 fn two_voters_that_both_boot_heal_from_an_empty_disk() -> Result<(), Failure> {
     (0..6).try_for_each(|seed| {
         let (mut cluster, (voter, _), dead) = with_two_voters_since(seed);
         cut_all(&mut cluster);
         cluster.swap_disk(voter, cluster.rejoined_disk());
-        cluster.keepers().into_iter().filter(|it| *it != dead).for_each(|it| cluster.restart(it));
-        cluster.run_for(15 * SECOND);
+        boot_with_the_third_last(&mut cluster, dead);
         assert_eq!(balance(&mut cluster), Some(101));
         cluster.audit()
     })
@@ -522,8 +535,7 @@ fn two_voters_that_both_boot_heal_from_a_damaged_log() -> Result<(), Failure> {
         cut_all(&mut cluster);
         let damaged = cluster.image(voter).with_unreadable_entry(2);
         cluster.swap_disk(voter, damaged);
-        cluster.keepers().into_iter().filter(|it| *it != dead).for_each(|it| cluster.restart(it));
-        cluster.run_for(15 * SECOND);
+        boot_with_the_third_last(&mut cluster, dead);
         assert!(count(&cluster, "the log is damaged and will be repaired") > 0);
         assert_eq!(balance(&mut cluster), Some(101));
         cluster.audit()
@@ -593,7 +605,7 @@ fn both_voters_restart_while_one_copies_the_shard_to_an_empty_disk() -> Result<(
         for _ in 0..=seed / 3 {
             cluster.run_for(3 * SECOND);
             cut_all(&mut cluster);
-            [emptied, holder].into_iter().for_each(|keeper| cluster.restart(keeper));
+            [emptied, holder, dead].into_iter().for_each(|keeper| cluster.restart(keeper));
         }
         assert!(count(&cluster, BEHIND) > 0 && count(&cluster, INSTALLED) == 0);
         cluster.tamper(|_, _, _| {});
