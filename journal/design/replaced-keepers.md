@@ -24,6 +24,8 @@ But both could, and six of the simulator's scripts counted on that. They now sta
   That elected the originals even if they had never demoted C. My first guess was to discount every log that a recovery gave up, but production looks so to a rehearsal that has run `recover`.
   A rehearsal parts from production earlier, at the election that starts its copies, so only a log that parts at the recovery itself is exempt.
 
+On real processes, with C paused and with C running, the audit found 60 violations in each run before the change. After it, the originals answered 0 of 12 reads, and both audits were clean.
+
 ## What it costs
 
 If the third keeper is down and the other two restart at once, their shards wait for it, on any disk, or for a `recover` that loses nothing. Before, they served if the third had been demoted in time.
