@@ -371,10 +371,11 @@ async fn an_answer_is_asked_for_uncompressed_and_a_garbled_one_is_unreadable() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the answer cannot be read")]
-async fn known_issue_an_answer_may_have_120_short_headers() {
-    let headers: String = (1..120).map(|nth| format!("x-{nth}: 1\r\n")).collect();
-    let answer = format!("HTTP/1.1 200 OK\r\n{headers}content-length: 2\r\n\r\nok");
+async fn an_answer_may_have_a_thousand_headers_and_folded_ones() {
+    let headers: String = (0..1000).map(|nth| format!("x-{nth}: 1\r\n")).collect();
+    let answer = format!("HTTP/1.1 200 OK\r\n{headers}x: a\r\n b\r\ncontent-length: 2\r\n\r\nok");
     let server = server(&[Act::Say(answer)]).await;
-    Http::new(&server.url).unwrap().call(payout(), &effect()).await.unwrap();
+    let answer = Http::new(&server.url).unwrap().call(payout(), &effect()).await.unwrap();
+    assert_eq!((answer.header("x-999"), answer.header("x")), (Some("1"), Some("a b")));
+    assert_eq!(answer.body, "ok");
 }

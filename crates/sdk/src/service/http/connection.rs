@@ -23,6 +23,9 @@ use super::message::{self, Outgoing};
 use super::tls::{Tls, is_certificate_alert};
 use crate::service::{Call, Failure};
 
+/// Hyper reserves room for this many headers in each answer. Its default is 100.
+const HEADERS: usize = 1024;
+
 pub struct Connection {
     sender: SendRequest<Full<Bytes>>,
     socket: Socket,
@@ -67,6 +70,8 @@ impl Connection {
         fence: Fence,
     ) -> io::Result<Self> {
         let mut http = http1::Builder::new();
+        // An answer that cannot be read leaves an effect unknown. RFC 9112, section 5.2, has a client unfold headers.
+        http.max_headers(HEADERS).allow_obsolete_multiline_headers_in_responses(true);
         // Copying a small request beside its head is cheaper than a vectored write.
         let handshake = http.max_buf_size(HEAD_BYTES).writev(false).handshake(TokioIo::new(stream));
         let (sender, socket) = handshake.await.map_err(io::Error::other)?;
