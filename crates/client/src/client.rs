@@ -167,7 +167,8 @@ impl Client {
             other => return Err(Error::bad_request(format!("{other:?} has no proof"))),
         };
         let shard = self.shard_of(entity);
-        let cancelled = matches!(question, Question::Cancel { .. }).then(|| entity.clone());
+        let cancelled = matches!(question, Question::Cancel { .. })
+            .then(|| (entity.clone(), self.running.0.now()));
         let answer = self.ask_on(question, Some(topic));
         Ok(async move {
             let vouched = match answer.await? {
@@ -176,9 +177,12 @@ impl Client {
             };
             let Ok(Answer::Concluded(outcome)) = vouched.answer() else { return Ok(vouched) };
             self.learn_names(shard, &outcome).await;
-            if let Some(entity) = cancelled.filter(|_| outcome.conclusion.end == End::Cancelled) {
+            if let Some((entity, began)) =
+                cancelled.filter(|_| outcome.conclusion.end == End::Cancelled)
+            {
                 // The key may have committed on the entity that the caller meant.
-                Box::pin(self.admin().prove_type(&entity, self.patience.wait)).await?;
+                let left = self.patience.after(self.running.0.now() - began).wait;
+                Box::pin(self.admin().prove_type(&entity, left)).await?;
             }
             Ok(vouched)
         })
@@ -197,6 +201,12 @@ impl Client {
         // A panic would otherwise end a link's task or the timer's, which all clones share.
         let done = |result| _ = catch_unwind(AssertUnwindSafe(|| done(result)));
         crate::keys::submit(&self.running.0, question.into(), None, self.patience, Box::new(done));
+    }
+
+    /// Ends the open calls of this client and its clones as if their time were up, so that a server
+    /// which is about to stop can still answer its own callers.
+    pub fn expire_calls(&self) {
+        self.running.0.step(|calls, now| calls.expire_all(now));
     }
 
     pub async fn ask(&self, question: Question) -> Result<Answer, Error> {

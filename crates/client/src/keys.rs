@@ -25,10 +25,12 @@ pub(crate) fn submit(
         return driver.submit(question, topic, patience, done);
     };
     // The driver keeps the callback, which must not keep the driver in turn.
-    let weak = Arc::downgrade(driver);
+    let (weak, began) = (Arc::downgrade(driver), driver.now());
     let go_on = move |stored: Result<_, _>| match stored.and_then(|it| resolve(question, &it)) {
         Ok(question) => {
-            _ = weak.upgrade().map(|driver| driver.submit(question, topic, patience, done))
+            if let Some(driver) = weak.upgrade() {
+                driver.submit(question, topic, patience.after(driver.now() - began), done);
+            }
         }
         Err(error) => done(Err(error)),
     };

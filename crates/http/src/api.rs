@@ -42,6 +42,11 @@ impl Api {
         Self { client, host: host.into() }
     }
 
+    /// Answers each request that waits for the cluster as if its wait had run out.
+    pub fn end_waits(&self) {
+        self.client.expire_calls();
+    }
+
     pub(crate) fn rights_of(&self, token: TokenDigest) -> Held {
         (self.host.rights_of)(token).ok_or_else(Problem::invalid_token)
     }

@@ -26,6 +26,8 @@ use crate::{Args, Sidecar, http, sidecar, threads};
 
 /// How long a keeper that was told to stop waits for its peers to take over.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
+/// The last part of that time, which is kept for answering the HTTP requests that still wait.
+const ANSWER_TIME: Duration = Duration::from_secs(3);
 
 /// Serves until SIGINT or SIGTERM, and then hands over its leaderships. The process should exit
 /// when this returns: the lanes keep running.
@@ -165,6 +167,7 @@ async fn serve(
             tracing::warn!("stopping before the peers have taken everything over");
         },
         () = shutdown_signal() => tracing::warn!("stopping at once"),
+        never = http.end_waits_after(DRAIN_TIME - ANSWER_TIME) => match never {},
     }
     ending
 }

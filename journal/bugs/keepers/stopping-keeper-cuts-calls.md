@@ -1,4 +1,4 @@
-# A stopping keeper closes a long call with no answer (open)
+# A stopping keeper closes a long call with no answer
 
 **Found by** a model that tested the HTTP API on real processes, with a planned stop.
 
@@ -10,3 +10,5 @@
 keeper uses cannot do for a call that has begun.
 
 **Test.** `a_keeper_that_stops_answers_a_call_that_waits` in `crates/twinrun/tests/api/access.rs` is expected to fail.
+
+**Fixed in 0.5.** From 7 s after the signal, the keeper's client ends its open calls as if their time were up. That test now passes.

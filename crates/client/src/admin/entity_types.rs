@@ -43,23 +43,27 @@ impl Admin {
 
     /// Succeeds only if the entity's type is known to exist.
     pub(crate) async fn prove_type(&self, entity: &Entity, wait: Duration) -> Result<(), Error> {
-        let verdict = self.ask_about_type(entity, ASKING_TIME.min(wait)).await;
-        if verdict == Some(Ok(())) {
-            return Ok(());
-        }
-        match self.client.get_raw(entity).await {
-            // A token that is limited to some handlers reads no state.
-            Ok(None) | Err(Error::Forbidden(_)) => {}
-            read => return read.map(drop),
-        }
-        // A client hears of a new view only when a shard moves, so its own may lack the newest build, or
-        // any. Only the directory's view is recent enough for a refusal.
-        self.view().await?;
-        let mut verdict = self.ask_about_type(entity, wait).await;
-        if let Some(Err(_)) = verdict {
-            self.directory_view().await?;
-            verdict = self.ask_about_type(entity, wait).await;
-        }
+        let search = async {
+            let verdict = self.ask_about_type(entity, ASKING_TIME.min(wait)).await;
+            if verdict == Some(Ok(())) {
+                return Ok(verdict);
+            }
+            match self.client.get_raw(entity).await {
+                // A token that is limited to some handlers reads no state.
+                Ok(None) | Err(Error::Forbidden(_)) => {}
+                read => return read.map(|_| Some(Ok(()))),
+            }
+            // A client hears of a new view only when a shard moves, so its own may lack the newest build, or
+            // any. Only the directory's view is recent enough for a refusal.
+            self.view().await?;
+            let mut verdict = self.ask_about_type(entity, wait).await;
+            if let Some(Err(_)) = verdict {
+                self.directory_view().await?;
+                verdict = self.ask_about_type(entity, wait).await;
+            }
+            Ok::<_, Error>(verdict)
+        };
+        let verdict = tokio::time::timeout(wait, search).await.unwrap_or(Ok(None))?;
         verdict.unwrap_or_else(|| {
             Err(Error::Unavailable(format!(
                 "the key is cancelled on {entity}, which has no state, and no worker answers to say \

@@ -220,6 +220,17 @@ impl<T> Calls<T> {
         }
     }
 
+    /// Ends every open call as if its time were up.
+    pub fn expire_all(&mut self, now: Moment) {
+        let expire = |(number, open): (&u64, &mut Box<Open<T>>)| {
+            open.deadline = now;
+            *number
+        };
+        for number in self.open.iter_mut().map(expire).collect::<Vec<_>>() {
+            self.set_wake(number, now);
+        }
+    }
+
     pub fn next_wake(&self) -> Moment {
         self.wakes.next()
     }

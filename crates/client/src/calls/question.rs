@@ -99,6 +99,11 @@ pub struct Patience {
 }
 
 impl Patience {
+    /// What is left for a call's next step.
+    pub(crate) fn after(self, spent: Duration) -> Self {
+        Self { wait: self.wait.saturating_sub(spent), ..self }
+    }
+
     pub const fn insisting(wait: Duration) -> Self {
         Self { wait, insists: true }
     }

@@ -4,6 +4,7 @@ mod refusal;
 mod socket;
 mod threads;
 
+use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
@@ -13,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use twinrun_http::{Api, Budgets, Caller, Host, IDLE_TIME, Vitals, serve_until};
 use twinrun_net::{Node, SocketUse, accept_tcp};
 
@@ -29,11 +30,14 @@ use crate::sidecar::own_client;
 /// However many requests come, the port leaves most of the cores to the lanes.
 const CORES_PER_THREAD: usize = 3;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// How long a request's next step may wait, in a stopping keeper's last moments.
+const LAST_WAIT: Duration = Duration::from_millis(250);
 
 pub(crate) struct Server {
     accepting: AbortHandle,
     /// Each open connection holds a receiver.
     closing: watch::Sender<bool>,
+    port: Arc<Port>,
 }
 
 /// The parts of the process that the API is made from.
@@ -85,15 +89,26 @@ impl Server {
         let threads = Threads::start(runtimes)?;
         let port = Arc::new(Port { keeper, is_https: args.serves_https(), apis });
         let closing = watch::Sender::new(false);
-        let accepting = tokio::spawn(deal(listener, threads, port, closing.clone())).abort_handle();
-        Ok(Self { accepting, closing })
+        let accepting =
+            tokio::spawn(deal(listener, threads, port.clone(), closing.clone())).abort_handle();
+        Ok(Self { accepting, closing, port })
     }
 
     /// Closes the port, and returns when every open request has been answered.
-    pub async fn drain(self) {
+    pub async fn drain(&self) {
         self.accepting.abort();
         self.closing.send_replace(true);
         self.closing.closed().await;
+    }
+
+    /// From `grace` on, no request waits for the cluster any longer. Each gets the answer that the end
+    /// of its own wait would give it.
+    pub async fn end_waits_after(&self, grace: Duration) -> Infallible {
+        sleep(grace).await;
+        loop {
+            self.port.apis.iter().filter_map(|api| api.get()).for_each(Api::end_waits);
+            sleep(LAST_WAIT).await;
+        }
     }
 }
 

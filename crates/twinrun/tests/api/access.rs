@@ -92,9 +92,7 @@ fn a_keeper_that_stops_answers_a_poll_that_waits() {
     assert_eq!(status(waiting), "200");
 }
 
-/// A known issue, which the manual lists.
 #[test]
-#[should_panic(expected = "the call has no answer")]
 fn a_keeper_that_stops_answers_a_call_that_waits() {
     let mut rig = Rig::start(|_| {});
     rig.keepers.truncate(1);
