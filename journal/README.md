@@ -54,6 +54,7 @@ Each file is named after its symptom.
 - [Fewer packets and fewer waits between leaders and crews](design/crews.md)
 - [A dashboard that does not take a commit for a payment](design/dashboard-findings.md)
 - [Containing a request that takes down its workers](design/deadly-requests.md)
+- [Settling an unknown effect by a lookup](design/effect-lookups.md)
 - [A salt for effect keys, and keys with spaces](design/effect-salt.md)
 - [Effects: attempts, expiring claims and pacing](design/effects.md)
 - [Elections that tied again and again](design/election-ties.md)

@@ -72,6 +72,7 @@ fn describe(
         Purpose::Bounce => ("bounce", Some(codec::decode::<Bounce>(&body)?.body), None),
         Purpose::Outcome(key) => ("outcome", None, Some(key.to_string())),
         Purpose::Repair(key) => ("repair", None, Some(key.to_string())),
+        Purpose::Lookup(key) => ("lookup", None, Some(key.to_string())),
         Purpose::Loan if parked.is_some() => ("part", None, None),
         Purpose::Hosted | Purpose::Loan => return Ok(None),
     };

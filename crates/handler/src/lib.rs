@@ -15,6 +15,7 @@ mod app;
 pub mod boundary;
 pub mod claims;
 mod context;
+mod effect_lookup;
 pub mod engine;
 mod error;
 mod handler;

@@ -53,6 +53,21 @@ pub trait Effect: Serialize + DeserializeOwned + PartialEq + 'static {
     fn try_later(_answer: &Self::Answer) -> bool {
         false
     }
+
+    /// A request that only reads, and asks the service what became of this effect. `key` is the
+    /// effect's `Idempotency-Key`. It is asked again and again while the effect is unknown.
+    fn lookup(&self, _key: &str) -> Option<Self::Request> {
+        None
+    }
+
+    /// What the answer to [`Self::lookup`] proves. Every copy runs this.
+    ///
+    /// [`Finding::Performed`] needs the service to have performed this very request, and not just one
+    /// with its key. [`Finding::Refused`] needs a refusal that bars the key for good. "Not found" is
+    /// [`Finding::Unknown`], as the request may still wait in a queue of the service.
+    fn judge_lookup(&self, _answer: &Self::Answer) -> Finding {
+        Finding::Unknown
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +75,7 @@ pub enum Finding {
     Performed,
     /// It did not happen, and never will.
     Refused,
-    /// It may have happened. It is listed until a late answer or an operator settles it.
+    /// It may have happened. It is listed until a late answer, its lookup or an operator settles it.
     Unknown,
 }
 
@@ -84,7 +99,7 @@ impl Finding {
 pub struct Outcome<E: Effect> {
     pub effect: E,
     pub finding: Finding,
-    /// Absent if there was no readable answer, as when an operator settled the effect.
+    /// Absent if there was no readable answer, as when an operator or a lookup settled the effect.
     pub answer: Option<E::Answer>,
 }
 

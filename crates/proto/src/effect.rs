@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{BuildId, Entity, Incarnation, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
+use crate::{
+    Backoff, BuildId, Entity, Incarnation, InvocationId, Name, NodeId, Seal, ShardId, Timestamp,
+};
 
 /// A leader asks about a claim that has no final report at least this often. A worker that is
 /// about to stop waits for that question, in case it has missed a claim.
@@ -20,6 +22,10 @@ pub const TRANSMIT_TIME: Duration = Duration::from_secs(10);
 
 /// Stands for the operator's name on an effect that the books lack because a restore undid its commit.
 pub const BY_RESTORE: &str = "(a restore)";
+/// Stands for the operator's name in a settlement that the effect's lookup made.
+pub const BY_LOOKUP: &str = "(a lookup at its service)";
+/// The pause before each lookup of an unknown effect.
+pub const LOOK_UP: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(600));
 
 /// How long after a claim is granted its sender may still begin to write.
 pub fn claim_lifetime(timeout: Duration) -> Duration {
@@ -351,6 +357,15 @@ impl Ruling {
     pub fn is_decisive(self, is_sole: bool) -> bool {
         self == Self::Performed || (self == Self::Refused && is_sole)
     }
+}
+
+/// What the copies find that a service says of an unknown effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LookupResult {
+    /// `None` unless the answer is final.
+    pub performed: Option<bool>,
+    /// The start of the answer, or why there was none, for operators.
+    pub evidence: String,
 }
 
 /// What a committing handler has learned about effects. They are named by their ordinals.

@@ -69,7 +69,7 @@ impl Source {
         let sort = match purpose {
             Purpose::Repair(_) => Sort::Repair,
             Purpose::Timer(_) => Sort::Timer,
-            Purpose::Posting | Purpose::Hosted | Purpose::Loan => Sort::Usual,
+            Purpose::Posting | Purpose::Hosted | Purpose::Loan | Purpose::Lookup(_) => Sort::Usual,
             Purpose::Plain | Purpose::Bouncing | Purpose::Bounce | Purpose::Outcome(_) => {
                 Sort::Usual
             }

@@ -23,6 +23,14 @@ impl<F> Extras<F> {
         self.0.iter().find_map(pick)
     }
 
+    pub fn get_mut<'a, T>(&'a mut self, pick: impl FnMut(&'a mut F) -> Option<T>) -> Option<T> {
+        self.0.iter_mut().find_map(pick)
+    }
+
+    pub fn remove(&mut self, is_it: impl Fn(&F) -> bool) {
+        self.0.retain(|field| !is_it(field));
+    }
+
     /// Replaces any field of the same variant.
     pub fn set(&mut self, field: F) {
         let variant = std::mem::discriminant(&field);

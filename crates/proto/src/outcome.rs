@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::atomic::{JOINT_TAG, Joint, Wanted};
 use crate::cursor::{Cursor, Put};
-use crate::effect::{Effect, Findings, Ruling};
+use crate::effect::{Effect, Findings, LookupResult, Ruling};
 use crate::request::{Purpose, Record, RecordRef, Subject};
 use crate::tape::Tape;
 use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp, codec};
@@ -73,6 +73,8 @@ pub enum Ending {
     Borrow(Box<Wanted>),
     /// The handler has made calls, and has committed, declined or failed.
     Joint(Box<Joint>),
+    /// What an unknown effect's lookup found, or `None` if the effect names no lookup.
+    LookedUp(Option<LookupResult>),
 }
 
 /// Starts the message of an [`Ending::Fail`] that a forbidden system call caused. The runtime writes

@@ -62,6 +62,9 @@ pub enum Purpose {
     Hosted,
     /// An encoded [`LoanStep`](crate::atomic::loan::LoanStep), which the shard takes by itself. No handler runs.
     Loan,
+    /// Has an outcome handler's copies ask the service what became of an unknown effect. The body is
+    /// the effect's memo. The user's handler never runs.
+    Lookup(EffectKey),
 }
 
 /// Each of these names every variant, so that a new kind of send must decide on each property.
@@ -73,6 +76,7 @@ impl Purpose {
             Self::Plain | Self::Bouncing | Self::Timer(_) => true,
             // Postings are meant to add up in any order, and the check would cost each two rows.
             Self::Posting => false,
+            Self::Lookup(_) => false,
             Self::Bounce | Self::Outcome(_) | Self::Repair(_) | Self::Hosted | Self::Loan => false,
         }
     }
@@ -82,14 +86,15 @@ impl Purpose {
         match self {
             Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Posting => true,
             Self::Bounce | Self::Outcome(_) | Self::Repair(_) | Self::Hosted | Self::Loan => false,
+            Self::Lookup(_) => false,
         }
     }
 
-    /// The effect that it tells of.
+    /// The effect that it is about.
     #[inline]
     pub fn effect(self) -> Option<EffectKey> {
         match self {
-            Self::Outcome(key) | Self::Repair(key) => Some(key),
+            Self::Outcome(key) | Self::Repair(key) | Self::Lookup(key) => Some(key),
             Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Bounce => None,
             Self::Posting | Self::Hosted | Self::Loan => None,
         }
@@ -100,7 +105,7 @@ impl Purpose {
     pub fn is_repair(self) -> bool {
         match self {
             Self::Repair(_) => true,
-            Self::Posting | Self::Hosted | Self::Loan => false,
+            Self::Posting | Self::Hosted | Self::Loan | Self::Lookup(_) => false,
             Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Bounce | Self::Outcome(_) => {
                 false
             }
@@ -113,7 +118,7 @@ impl Purpose {
         match self {
             Self::Hosted | Self::Loan => true,
             Self::Plain | Self::Bouncing | Self::Timer(_) | Self::Posting => false,
-            Self::Bounce | Self::Outcome(_) | Self::Repair(_) => false,
+            Self::Bounce | Self::Outcome(_) | Self::Repair(_) | Self::Lookup(_) => false,
         }
     }
 }

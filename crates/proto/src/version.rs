@@ -68,6 +68,8 @@ impl Version {
     pub const KEPT_BACKOFFS: Self = Self::RELEASE_0_5;
     /// Conclusive evidence quarantines up to half of the machines.
     pub const CONCLUSIVE_QUARANTINES: Self = Self::RELEASE_0_5;
+    /// An unknown effect can be settled by a lookup at its service.
+    pub const EFFECT_LOOKUPS: Self = Self::RELEASE_0_5;
     /// No request fails for a hang.
     pub const WITHHELD_HANGS: Self = Self::RELEASE_0_5;
     /// An entity's own timer has an ID, and a row by which the entity can cancel it.

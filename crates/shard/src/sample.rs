@@ -148,6 +148,7 @@ impl Sampler {
             Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) | Purpose::Posting => {
                 Ok(send.body)
             }
+            Purpose::Lookup(_) => Ok(send.body),
             Purpose::Hosted | Purpose::Loan => return,
             Purpose::Bounce => codec::decode(&send.body).map(|it: Bounce| it.body),
             Purpose::Outcome(_) | Purpose::Repair(_) => {

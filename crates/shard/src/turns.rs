@@ -243,6 +243,13 @@ impl<'e> Turns<'_, 'e> {
             _ if admitted.subject.is_query() => Err(Halt::Void("a query with an effect")),
             Ending::Joint(joint) => self.decide(logs, (admitted, version), &joint, attestors),
             Ending::Rule(ruling) => self.rule(admitted, ruling),
+            Ending::LookedUp(result) => {
+                let Some(Purpose::Lookup(key)) = admitted.subject.purpose() else {
+                    return Err(Halt::Void("a lookup of no effect"));
+                };
+                self.effects().looked_up(key, result)?;
+                Ok(self.end_send(admitted)?)
+            }
             Ending::Suspend { call, asked, ruling: Some(ruling), .. } => {
                 self.effects().keep_waiting(admitted, (call, asked), ruling)
             }

@@ -77,6 +77,21 @@ impl Effect for BankPayout {
     fn try_later(answer: &HttpResponse) -> bool {
         answer.status == 429 && status_in(answer).is_none()
     }
+
+    fn lookup(&self, key: &str) -> Option<HttpRequest> {
+        Some(HttpRequest::get("/payouts").segment(key))
+    }
+
+    /// The bank's record must be of this very payout, as a restored cluster can use a key again for
+    /// another. A 404 proves nothing, as the payout may still wait in front of the bank.
+    fn judge_lookup(&self, answer: &HttpResponse) -> Finding {
+        let is_this = answer.status == 200 && answer.json::<Self>().is_ok_and(|it| it == *self);
+        match status_in(answer).filter(|_| is_this) {
+            Some(PayoutStatus::Paid) => Finding::Performed,
+            Some(PayoutStatus::Refused) => Finding::Refused,
+            _ => Finding::Unknown,
+        }
+    }
 }
 
 fn status_in(answer: &HttpResponse) -> Option<PayoutStatus> {

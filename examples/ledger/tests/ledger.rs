@@ -1,5 +1,7 @@
 //! The ledger's handlers, on three copies each.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use twinrun_ledger::{Account, Amount, app, app_with_cost};
@@ -25,6 +27,24 @@ fn risk_says(kit: &mut TestKit, reply: Reply<HttpResponse>) {
 
 fn bank_says(kit: &mut TestKit, reply: Reply<HttpResponse>) {
     kit.service("bank", move |_: HttpRequest| reply.clone());
+}
+
+/// Gives the count of the payouts that the bank gets.
+fn bank_also_tells_lookups(
+    kit: &mut TestKit,
+    to_payout: Reply<HttpResponse>,
+    to_lookup: Reply<HttpResponse>,
+) -> Rc<Cell<usize>> {
+    let payouts = Rc::new(Cell::new(0));
+    let counted = payouts.clone();
+    kit.service("bank", move |request: HttpRequest| {
+        if request.to_string().starts_with("GET /payouts/") {
+            return to_lookup.clone();
+        }
+        counted.set(counted.get() + 1);
+        to_payout.clone()
+    });
+    payouts
 }
 
 fn paid() -> HttpResponse {
@@ -178,13 +198,13 @@ fn money_stays_debited_unless_the_bank_provably_refused() {
     ] {
         for handler in ["payout", "payout_now"] {
             let mut kit = funded(3);
-            bank_says(&mut kit, reply.clone());
+            let payouts = bank_also_tells_lookups(&mut kit, reply.clone(), reply.clone());
             let result = kit.invoke(ALICE, handler, thirty(handler)).unwrap();
             if handler == "payout_now" {
                 assert_eq!(result, json!({"balance": balance, "outcome": outcome}));
             }
             kit.advance(MINUTE);
-            assert_eq!((balances(&kit, ["alice"]), kit.calls_to("bank")), ([balance], 1));
+            assert_eq!((balances(&kit, ["alice"]), payouts.get()), ([balance], 1));
             let in_doubt = kit.effects_in_doubt();
             assert_eq!(in_doubt.len(), usize::from(outcome == "unknown"));
             for effect in in_doubt {
@@ -318,5 +338,36 @@ fn each_copy_of_a_costly_handler_spends_its_time() {
         let began = Instant::now();
         kit.invoke(ALICE, handler, thirty(handler)).unwrap();
         assert!(began.elapsed() >= 3 * cost, "{handler}");
+    }
+}
+
+#[test]
+fn a_payout_in_doubt_is_settled_only_by_the_banks_record_of_that_very_payout() {
+    let record = |status, amount| {
+        let record = json!({
+            "status": status, "account": "alice", "reference": "test-2",
+            "amount": amount, "destination": "DE89",
+        });
+        Reply::Now(HttpResponse::new(200, record.to_string()))
+    };
+    for (to_lookup, balance, in_doubt) in [
+        (record("paid", 30), 70, 0),
+        (record("refused", 30), 100, 0),
+        (record("paid", 31), 70, 1),
+        (record("queued", 30), 70, 1),
+        (Reply::Now(HttpResponse::new(404, "")), 70, 1),
+    ] {
+        for handler in ["payout", "payout_now"] {
+            for to_payout in [Reply::Never, Reply::Now(HttpResponse::new(504, ""))] {
+                let mut kit = funded(3);
+                bank_says(&mut kit, to_payout);
+                kit.invoke(ALICE, handler, thirty(handler)).unwrap();
+                kit.advance(MINUTE);
+                let payouts = bank_also_tells_lookups(&mut kit, Reply::Never, to_lookup.clone());
+                kit.advance(2 * MINUTE);
+                let books = (balances(&kit, ["alice"]), kit.effects_in_doubt().len());
+                assert_eq!((books, payouts.get()), (([balance], in_doubt), 0), "{to_lookup:?}");
+            }
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! By default it does not deduplicate, so a payout that is sent twice is paid twice, and the
 //! log shows it. A [`Behaviour`] makes it throttle, deduplicate, stall or lose answers.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -25,6 +26,8 @@ use crate::server::{Server, Service};
 pub const DELAY: Duration = Duration::from_millis(100);
 /// A destination that starts with this is refused.
 pub const REFUSED_PREFIX: &str = "refuse";
+/// A key follows it.
+const PAYOUT_PATH: &str = "/payouts/";
 const BODY_BYTES: usize = 1 << 20;
 const PAGE_ENTRIES: usize = 5000;
 
@@ -93,14 +96,17 @@ pub struct Delay {
 
 pub fn start(address: SocketAddr, delay: Duration) -> io::Result<Server> {
     let stats = Stats { delay_ms: delay.as_millis() as u64, ..Stats::default() };
-    let books = Arc::new(Mutex::new(Books { log: Vec::new(), stats, gateway: Gateway::default() }));
+    let books = Arc::new(Mutex::new(Books { stats, ..Books::default() }));
     Server::start("bank", address, NonZeroUsize::MIN, || Ok(Bank(books.clone())))
 }
 
 struct Bank(Arc<Mutex<Books>>);
 
+#[derive(Default)]
 struct Books {
     log: Vec<Entry>,
+    /// Where in the log each key was first paid or refused.
+    decided: HashMap<String, usize>,
     stats: Stats,
     gateway: Gateway,
 }
@@ -114,13 +120,17 @@ impl Service for Bank {
         };
         match (&head.method, head.uri.path()) {
             (&Method::POST, "/payouts") => self.pay(&head.headers, body).await,
+            (&Method::GET, path) if path.starts_with(PAYOUT_PATH) => {
+                self.look_up(&path[PAYOUT_PATH.len()..])
+            }
             (&Method::GET, "/log") => self.log(head.uri.query().unwrap_or_default()),
             (&Method::GET, "/stats") => Answer::ok(&self.0.lock().stats),
             (&Method::PUT, "/delay") => self.set_delay(&body),
             (&Method::PUT, "/behaviour") => self.set_behaviour(&body),
             _ => Answer::error(
                 StatusCode::NOT_FOUND,
-                "bank serves POST /payouts, GET /log, GET /stats, PUT /delay and PUT /behaviour",
+                "bank serves POST /payouts, GET /payouts/KEY, GET /log, GET /stats, \
+                 PUT /delay and PUT /behaviour",
             ),
         }
     }
@@ -132,7 +142,9 @@ impl Bank {
         let action = match (key, read_payout(headers, &body)) {
             (None, _) => Action::Invalid { why: "Idempotency-Key is missing".into() },
             (_, Err(why)) => Action::Invalid { why },
-            (_, Ok(payout)) if payout.destination.starts_with(REFUSED_PREFIX) => {
+            (Some(key), Ok(payout))
+                if payout.destination.starts_with(REFUSED_PREFIX) || self.0.lock().bars(key) =>
+            {
                 Action::Refused(payout)
             }
             (_, Ok(payout)) => Action::Paid(payout),
@@ -167,6 +179,17 @@ impl Bank {
         tokio::time::sleep(delay).await;
         self.0.lock().stats.in_flight -= 1;
         answer.lost(loses_answer)
+    }
+
+    /// A payout that is stalled is not found, although it will be paid.
+    fn look_up(&self, key: &str) -> Answer {
+        let books = self.0.lock();
+        let Behaviour { is_down, hides_payouts, .. } = books.gateway.behaviour;
+        match books.decision(key) {
+            _ if is_down => Answer::error(StatusCode::SERVICE_UNAVAILABLE, "try again later"),
+            Some(entry) if !hides_payouts => Answer::ok(entry),
+            _ => Answer::error(StatusCode::NOT_FOUND, "no payout has this key"),
+        }
     }
 
     fn set_behaviour(&self, body: &[u8]) -> Answer {
@@ -208,10 +231,20 @@ impl Bank {
 }
 
 impl Books {
+    fn decision(&self, key: &str) -> Option<&Entry> {
+        self.decided.get(key).map(|at| &self.log[*at])
+    }
+
+    /// A refusal is final, so that a lookup can rely on it.
+    fn bars(&self, key: &str) -> bool {
+        self.decision(key).is_some_and(|it| matches!(it.action, Action::Refused(_)))
+    }
+
     /// Returns how long its answer must wait.
     fn enter(&mut self, entry: Entry, answer: &Answer) -> Duration {
         if !matches!(entry.action, Action::Invalid { .. }) {
             self.gateway.remember(entry.key.clone(), answer.clone());
+            self.decided.entry(entry.key.clone()).or_insert(self.log.len());
         }
         self.log.push(entry);
         self.stats.received = self.log.len();

@@ -31,6 +31,8 @@ pub struct Behaviour {
     /// So many new payouts are held for `stall_ms` before they are decided.
     pub stalls: u32,
     pub stall_ms: u64,
+    /// Every lookup of a payout gets 404.
+    pub hides_payouts: bool,
 }
 
 #[derive(Default)]

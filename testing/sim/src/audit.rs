@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use twinrun_check::{Answer as Noted, Call, ListedEffect, PayoutOutcome, Settled};
+use twinrun_check::{Answer as Noted, BankRequest, Call, ListedEffect, PayoutOutcome, Settled};
 use twinrun_proto::admin::{AdminAnswer, EffectState};
+use twinrun_proto::effect::BY_LOOKUP;
 use twinrun_proto::{Moment, Name};
 
 use crate::brakes::Brake;
@@ -179,6 +180,14 @@ impl Cluster {
                 tracing::info!("operator: sees a conflict");
                 let (account, key) = (account.clone(), key.clone());
                 listed.push(ListedEffect { account, key, state: effect.state });
+            }
+            let is_paid =
+                |it: &BankRequest| it.reference == key && it.outcome == PayoutOutcome::Paid;
+            if let Some(settlement) = effect.settlement.as_ref().filter(|it| it.by == BY_LOOKUP)
+                && settlement.performed != self.outside.payouts.iter().any(is_paid)
+            {
+                let detail = format!("the bank's books contradict {settlement:?} of {key}");
+                return Err(Failure::new("Lookups", detail));
             }
             let performed = effect.settlement.map(|settlement| settlement.performed);
             settlements.extend(performed.map(|performed| Settled { account, key, performed }));

@@ -78,6 +78,7 @@ impl Cluster {
     pub fn start(plan: Plan) -> Self {
         let mut cluster = Self::unstarted(plan, None, Moment(0));
         cluster.nodes().into_iter().for_each(|host| cluster.restart(host));
+        cluster.outside.answers_lookups = cluster.plan.bank_answers_lookups;
         if cluster.plan.bank_deduplicates {
             cluster.outside.deduplicates = true;
             cluster.outside.policy.deduplicates_for_s = Some(45);

@@ -1,6 +1,6 @@
 //! The `risk` and `bank` services. Unless the bank deduplicates, a repeated payout shows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -82,6 +82,9 @@ pub(crate) struct Outside {
     /// What the operator has declared about the bank, pauses aside.
     pub policy: ServicePolicy,
     pub payouts: Vec<BankRequest>,
+    pub answers_lookups: bool,
+    /// What the bank tells a lookup about each payout that it has paid, or refused for good.
+    decided: BTreeMap<EffectKey, String>,
     /// The requests that the bank is holding.
     stalled: Vec<EffectKey>,
     /// Reports that workers are taking to the leaders themselves.
@@ -116,6 +119,8 @@ impl Outside {
             deduplicates,
             policy,
             payouts,
+            answers_lookups: false,
+            decided: BTreeMap::new(),
             stalled,
             pushed,
             webhooks,
@@ -128,8 +133,22 @@ impl Outside {
         }
     }
 
+    pub fn look_up(&mut self, world: &mut World, request: &bytes::Bytes) -> (Duration, Observed) {
+        let path = HttpRequest::from_bytes(request).map(|it| it.path).unwrap_or_default();
+        let Some(key) = path.strip_prefix("/payouts/") else { return self.score(world) };
+        let record = key.parse::<EffectKey>().ok().and_then(|key| self.decided.get(&key));
+        let observed = match record.filter(|_| self.answers_lookups) {
+            _ if world.happens(self.services.bank_hangs_up) => {
+                Observed::NoAnswer("the connection was reset".into())
+            }
+            Some(record) => Observed::Answer(respond(200, record)),
+            None => Observed::Answer(respond(404, "{}")),
+        };
+        (world.about(self.services.bank), observed)
+    }
+
     /// Each score is new, so copies agree only if the lookup was made once and shared.
-    pub fn look_up(&mut self, world: &mut World) -> (Duration, Observed) {
+    fn score(&self, world: &mut World) -> (Duration, Observed) {
         let observed = if world.happens(self.services.risk_fails) {
             Observed::NoAnswer("the connection was reset".into())
         } else {
@@ -204,6 +223,19 @@ impl Outside {
             outcome == Some(PayoutOutcome::Paid) || (outcome.is_some() && !self.deduplicates);
         if is_final && account == Desk::TYPE && world.happens(self.services.webhooks) {
             self.webhooks.push((claim.clone(), outcome == Some(PayoutOutcome::Paid)));
+        }
+        // A gateway's refusal bars nothing.
+        let status = match outcome {
+            Some(PayoutOutcome::Paid) => Some("paid"),
+            Some(PayoutOutcome::Refused) if destination.starts_with("refuse") => Some("refused"),
+            _ => None,
+        };
+        if let Some(status) = status {
+            let record = serde_json::json!({
+                "status": status, "account": account, "reference": reference,
+                "amount": amount, "destination": destination,
+            });
+            self.decided.entry(claim.key).or_insert(record.to_string());
         }
         if let Some(outcome) = outcome {
             self.book(BankRequest { account, reference, destination, amount, outcome });

@@ -36,6 +36,8 @@ pub struct Plan {
     pub clients: usize,
     pub accounts: usize,
     pub bank_deduplicates: bool,
+    /// Otherwise it tells every lookup that the payout is not found, which leaves it to the operator.
+    pub bank_answers_lookups: bool,
     /// Before its troubles, a shard loses commits and an operator recovers it.
     pub loses_commits: bool,
     /// That shard splits in the commits that it loses, and the child loses none.
@@ -94,6 +96,7 @@ impl Plan {
             clients: 1,
             accounts: 4,
             bank_deduplicates: false,
+            bank_answers_lookups: false,
             loses_commits: false,
             loses_split: false,
             has_spare: false,
@@ -142,6 +145,7 @@ impl Plan {
             clients: dice.random_range(1..=3),
             accounts: pick(dice, &[1, 3, 6, 20]),
             bank_deduplicates: dice.random_ratio(1, 8),
+            bank_answers_lookups: seed % 7 < 3,
             tuning: tuning(dice),
             latency: micros(dice, &[50, 500, 500, 2000]),
             batching: micros(dice, &[0, 0, 100, 1000]),

@@ -23,6 +23,7 @@ use twinrun_proto::{BuildId, Name};
 use self::sample::{CheckInput, check_input};
 use self::services::EffectType;
 use crate::context::Context;
+use crate::effect_lookup;
 use crate::error::refuse;
 use crate::handler::{self, Bounced, Decode, Handler, Infallible, Posting};
 use crate::invocation::{Ended, Invocation};
@@ -67,6 +68,8 @@ struct Entry {
     public: bool,
     describe: Option<Describe>,
     start: Arc<Start>,
+    /// For an outcome handler, what runs in its place when its effect is looked up.
+    look_up: Option<Arc<Start>>,
     /// `None` if nothing is ever stored for it.
     check_input: Option<CheckInput>,
 }
@@ -143,10 +146,14 @@ impl App {
     }
 
     fn describe<S: State>(mut self, name: &str, describe: Describe) -> Self {
+        self.registered::<S>(name).describe = Some(describe);
+        self
+    }
+
+    fn registered<S: State>(&mut self, name: &str) -> &mut Entry {
         let entity_type = Arc::make_mut(&mut self.0).types.get_mut(S::TYPE);
         let entry = entity_type.and_then(|it| it.handlers.get_mut(name));
-        entry.expect("it was just registered").describe = Some(describe);
-        self
+        entry.expect("it was just registered")
     }
 
     /// Adds a handler that only sends, calls and timers may invoke.
@@ -199,13 +206,11 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, Outcome<E>>,
     ) -> Self {
-        self.with_effect::<E>().register(
-            name,
-            Invoker::Outcome,
-            false,
-            (handler::outcome_input, check_input::<E>()),
-            handler,
-        )
+        let input = (handler::outcome_input as Decode<_>, check_input::<E>());
+        let mut app =
+            self.with_effect::<E>().register(name, Invoker::Outcome, false, input, handler);
+        app.registered::<S>(name).look_up = Some(Arc::new(effect_lookup::start::<S, E>));
+        app
     }
 
     /// Adds a handler that makes up for an inline effect whose invocation never committed.
@@ -274,9 +279,10 @@ impl App {
         };
         let entity_type = registry.types.entry(S::TYPE).or_insert_with(new);
         assert!(entity_type.state == state, "two state types are both called {}", S::TYPE);
-        let earlier = entity_type
-            .handlers
-            .insert(name, Entry { invoker, public, describe: None, start, check_input });
+        let earlier = entity_type.handlers.insert(
+            name,
+            Entry { invoker, public, describe: None, start, look_up: None, check_input },
+        );
         assert!(earlier.is_none(), "{}/{name} is registered twice", S::TYPE);
         registry.names.entry((TypeId::of::<H>(), invoker)).or_insert(name.into());
         self
@@ -348,7 +354,9 @@ impl App {
         if let Some(record) = record {
             entity_type.check_schema(record.schema).map_err(|message| Ending::Retry { message })?;
         }
-        Ok(&*entry.start)
+        let look_up =
+            entry.look_up.as_ref().filter(|_| matches!(purpose, Some(Purpose::Lookup(_))));
+        Ok(&**look_up.unwrap_or(&entry.start))
     }
 
     /// The name under which the function `H` is registered for `invoker`.
@@ -387,7 +395,7 @@ impl Entry {
                 self.invoker == Invoker::Send
             }
             Some(Purpose::Bounce) => self.invoker == Invoker::Bounce,
-            Some(Purpose::Outcome(_)) => self.invoker == Invoker::Outcome,
+            Some(Purpose::Outcome(_) | Purpose::Lookup(_)) => self.invoker == Invoker::Outcome,
             Some(Purpose::Repair(_)) => self.invoker == Invoker::Repair,
             Some(Purpose::Posting) => self.invoker == Invoker::Posting,
             Some(Purpose::Hosted | Purpose::Loan) => false,

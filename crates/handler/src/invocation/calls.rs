@@ -111,7 +111,7 @@ pub(crate) fn text(bytes: &[u8]) -> String {
 
 /// One printable line of bounded length. Two that differ only past the cut still differ.
 #[cold]
-pub(super) fn line(full: String) -> String {
+pub(crate) fn line(full: String) -> String {
     let full = full.trim_end();
     let kept = &full[..full.floor_char_boundary(LINE_BYTES)];
     let line = kept.replace(char::is_control, "\u{fffd}");

@@ -24,7 +24,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-pub(crate) use calls::{Call, text};
+pub(crate) use calls::{Call, line, text};
 pub(crate) use player::{Ended, Outside, Played, Player, Role, Seals};
 use rand_chacha::ChaCha12Rng;
 pub(crate) use reads::{Question, ShowWire, finding_of};

@@ -668,6 +668,7 @@ fn describe(ending: &Ending) -> String {
         Ending::Fail { message } => format!("fail: {message}"),
         Ending::Suspend { call, .. } => format!("suspend on #{call}"),
         Ending::Rule(ruling) => format!("rule: {ruling:?}"),
+        Ending::LookedUp(result) => format!("looked up: {result:?}"),
         Ending::Retry { message } => format!("try again: {message}"),
         Ending::Refuse { message, .. } => format!("refuse: {message}"),
         Ending::NeedsPrelude => "wait for a prelude".into(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinrun_proto::effect::{Effect, EffectKey, News, Notice, Ruling};
+use twinrun_proto::effect::{Effect, EffectKey, LOOK_UP, LookupResult, News, Notice, Ruling};
 use twinrun_proto::request::{Purpose, Subject};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::{Entity, Name, Timestamp, codec};
@@ -31,6 +31,9 @@ pub(super) struct Tracked {
     /// When its handler asked for it.
     issued: Timestamp,
     standing: EffectState,
+    lookups: u32,
+    /// When the next lookup is due. Any other on the agenda is out of date.
+    lookup_due: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,7 +72,18 @@ impl TestKit {
         let key = EffectKey::new(SHARD, subject.id(), effect.ordinal);
         let entity = subject.entity.clone();
         let (issued, standing) = (self.now(), EffectState::Open);
-        self.effects.insert(key, Tracked { effect, entity, answer: None, issued, standing });
+        self.effects.insert(
+            key,
+            Tracked {
+                effect,
+                entity,
+                answer: None,
+                issued,
+                standing,
+                lookups: 0,
+                lookup_due: None,
+            },
+        );
         key
     }
 
@@ -79,6 +93,7 @@ impl TestKit {
             return;
         }
         *standing = EffectState::Open;
+        self.plan_lookup(key, self.effects[&key].effect.timeout);
         let Effect { service, request, .. } = &self.effects[&key].effect;
         if let Some((delay, answer)) = self.fakes.call(service, request) {
             self.schedule(self.now() + delay, Due::Answer(key, answer));
@@ -98,6 +113,7 @@ impl TestKit {
             None => {}
         }
         self.crew.clock = self.now() + timeout;
+        self.plan_lookup(key, Duration::ZERO);
         Observed::NoAnswer(format!("no answer within {timeout:?}"))
     }
 
@@ -110,6 +126,7 @@ impl TestKit {
         may_withdraw: bool,
     ) -> Option<Observed> {
         let Ruling::TryLater(pause) = ruling else {
+            self.plan_lookup(key, Duration::ZERO);
             return self.tracked(key).answer.clone().map(Observed::Inconclusive);
         };
         self.crew.clock = self.now() + pause.max(RESEND_PAUSE);
@@ -172,11 +189,41 @@ impl TestKit {
                 *standing = EffectState::Waiting;
                 self.schedule(self.now() + pause.max(RESEND_PAUSE), Due::Perform(key));
             }
+            (EffectState::Open, _) => self.plan_lookup(key, Duration::ZERO),
             (EffectState::Settled { performed: false }, Ruling::Performed)
             | (EffectState::Settled { performed: true }, Ruling::Refused | Ruling::TryLater(_)) => {
                 *standing = EffectState::Conflict;
             }
             _ => {}
+        }
+    }
+
+    /// The effect is unknown after `wait`, unless an answer decides it first.
+    fn plan_lookup(&mut self, key: EffectKey, wait: Duration) {
+        let due = self.now() + wait + LOOK_UP.pause(self.tracked(key).lookups);
+        self.tracked(key).lookup_due = Some(due);
+        self.schedule(due, Due::LookUp(key));
+    }
+
+    pub(super) fn look_up(&mut self, key: EffectKey, due: Timestamp) {
+        if let Some(Tracked { effect, entity, standing: EffectState::Open, lookup_due, .. }) =
+            self.effects.get_mut(&key)
+            && lookup_due.take_if(|it| *it == due).is_some()
+        {
+            let (to, handler, memo) =
+                (entity.clone(), effect.on_outcome.clone(), effect.memo.clone());
+            let request = self.send(to, handler, memo, Purpose::Lookup(key));
+            self.deliver(request);
+        }
+    }
+
+    pub(super) fn looked_up(&mut self, key: EffectKey, result: Option<LookupResult>) {
+        let Some(LookupResult { performed, .. }) = result else { return };
+        self.tracked(key).lookups += 1;
+        let entity = self.effects[&key].entity.clone();
+        match performed {
+            Some(performed) => self.settle_from_handler(&entity, key, performed),
+            None => self.plan_lookup(key, Duration::ZERO),
         }
     }
 

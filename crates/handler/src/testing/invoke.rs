@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
-use twinrun_proto::effect::{EffectKey, Findings, Ruling};
+use twinrun_proto::effect::{EffectKey, Findings, LookupResult, Ruling};
 use twinrun_proto::limits::{ATTEMPT_TIME, RESUME_TIME, RETRIES};
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
 use twinrun_proto::request::{Bounce, Origin, Purpose, Request, Subject};
@@ -26,6 +26,7 @@ const RESUME_PAUSE: Duration = Duration::from_millis(250);
 enum Done {
     Committed(Bytes),
     Ruled(Ruling),
+    LookedUp(Option<LookupResult>),
 }
 
 impl TestKit {
@@ -33,7 +34,9 @@ impl TestKit {
     pub(super) fn run(&mut self, request: &Request) -> Result<Bytes, Rejection> {
         match self.conclude(request, &mut Vec::new())? {
             Done::Committed(result) => Ok(result),
-            Done::Ruled(_) => unreachable!("clients cannot invoke outcome handlers"),
+            Done::Ruled(_) | Done::LookedUp(_) => {
+                unreachable!("clients cannot invoke outcome handlers")
+            }
         }
     }
 
@@ -53,6 +56,7 @@ impl TestKit {
         match (ended, purpose) {
             (Ok(Done::Committed(_)), Purpose::Outcome(key)) => self.resolve(key),
             (Ok(Done::Ruled(ruling)), Purpose::Outcome(key)) => self.rule(key, ruling),
+            (Ok(Done::LookedUp(result)), Purpose::Lookup(key)) => self.looked_up(key, result),
             (Ok(_), _) => self.direct_sends.note_committed(position),
             (Err(Rejection::Declined(reason)), Purpose::Bouncing) => {
                 let (sender, handler) = self.bounces.remove(&position).expect("it named one");
@@ -103,6 +107,7 @@ impl TestKit {
             }
             Ok(Ending::Answer { result }) => return Ok(Done::Committed(result)),
             Ok(Ending::Rule(ruling)) => return Ok(Done::Ruled(ruling)),
+            Ok(Ending::LookedUp(result)) => return Ok(Done::LookedUp(result)),
             Ok(Ending::Decline { reason }) => Rejection::Declined(reason),
             Ok(Ending::Refuse { message, .. }) => Rejection::Refused(message),
             Ok(Ending::Retry { message }) => Rejection::Unavailable(message),

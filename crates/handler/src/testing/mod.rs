@@ -99,6 +99,7 @@ pub struct TestKit {
 enum Due {
     Send(Request),
     Perform(EffectKey),
+    LookUp(EffectKey),
     Answer(EffectKey, bytes::Bytes),
 }
 
@@ -286,6 +287,7 @@ impl TestKit {
             match due {
                 Due::Send(request) => self.deliver(request),
                 Due::Perform(key) => self.perform(key),
+                Due::LookUp(key) => self.look_up(key, at),
                 Due::Answer(key, answer) => self.hear(key, answer),
             }
         }

@@ -91,7 +91,8 @@ pub struct Sender {
 impl Sender {
     #[inline]
     pub fn new(entity: &str, is_direct: bool, purpose: Purpose) -> Self {
-        let entity = Self::hash_of(entity);
+        // A lookup at a slow service must not hold up its entity's outcomes and timers.
+        let entity = Self::hash_of(entity) ^ u32::from(matches!(purpose, Purpose::Lookup(_)));
         let class = if is_direct { Class::DirectSend } else { Class::BackgroundSend };
         Self {
             entity,

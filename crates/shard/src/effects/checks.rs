@@ -12,7 +12,7 @@ use twinrun_proto::request::Purpose;
 use twinrun_proto::time::WitnessedTime;
 
 use crate::Tables;
-use crate::rows::{BY_HANDLER, EffectRow, Hold, Stage};
+use crate::rows::{EffectRow, Hold, Stage, is_presumed_unperformed};
 
 const REPAIR_UNDERWAY: &str =
     "its repair handler has made an inline effect of its own; try again once that has ended";
@@ -35,7 +35,7 @@ pub fn check_settlement(
              correct its entity, and then close the conflict with `--close`",
         ),
         None if row.waiting_settlement().is_some_and(|it| it.performed != performed) => refuse(
-            "a handler has already settled this effect the other way, \
+            "a lookup or a handler has already settled this effect the other way, \
              and that settlement has yet to take effect",
         ),
         None if !performed && is_repair_underway(&row, tables.hold(&row.entity)?.as_ref()) => {
@@ -96,7 +96,7 @@ pub fn check_closing(
 /// Whether the effect could also be closed before it came into conflict, as unheard or to free its
 /// entity. An order that upholds the settlement may then have been given without knowing of the conflict.
 fn may_be_unseen_conflict(row: &EffectRow, is_held: bool) -> bool {
-    matches!(&row.stage, Stage::Conflict(it) if is_held || (!it.performed && it.by != BY_HANDLER && it.by != BY_RESTORE))
+    matches!(&row.stage, Stage::Conflict(it) if is_held || (is_presumed_unperformed(it) && it.by != BY_RESTORE))
 }
 
 pub(super) fn check_withholding(

@@ -18,6 +18,7 @@ mod backoffs;
 mod checks;
 mod holds;
 mod inherited;
+mod lookups;
 mod settlement;
 #[cfg(test)]
 mod tests;
@@ -81,6 +82,7 @@ impl Effects<'_, '_> {
         row.cause = by.cause(self.cx.entry.version).map(|it| it.text(by.subject.entity.name));
         self.stop_if_key_is_in_doubt(by, &mut row)?;
         let is_in_doubt = row.is_stopped;
+        self.allow_lookups(&mut row);
         if row.stage == Stage::Inline {
             self.resume_backoff(&mut row)?;
         }
@@ -105,6 +107,7 @@ impl Effects<'_, '_> {
             let (EffectStep::Report(ClaimReport { key, .. })
             | EffectStep::Claim { key, .. }
             | EffectStep::GiveUp(key)
+            | EffectStep::LookUp(key)
             | EffectStep::TimeOut(key)) = step;
             self.change_effect(key, |this, row| {
                 row.witnessed = now;
@@ -120,6 +123,7 @@ impl Effects<'_, '_> {
                         }
                     }
                     EffectStep::GiveUp(_) => {}
+                    EffectStep::LookUp(_) => this.look_up(row)?,
                 }
                 Ok(Row::Keep)
             })?;
@@ -392,6 +396,9 @@ impl Effects<'_, '_> {
             Setback::Transient | Setback::Persistent => back_off(row, resend_pause(row)),
             Setback::Unreadable | Setback::Accepted => self.stop_sending(row),
         }
+        if let Some(lookups) = row.lookups_mut() {
+            lookups.is_routine = setback == Setback::Accepted;
+        }
     }
 
     /// The handler that owned this effect has committed on `performed`, or on an unknown outcome.
@@ -435,6 +442,16 @@ impl Effects<'_, '_> {
         news: News,
     ) -> Result<u64, Damaged> {
         let body = codec::encode(&Notice { memo: row.effect.memo.clone(), news });
+        self.post_to_entity(row, handler, purpose, body)
+    }
+
+    fn post_to_entity(
+        &mut self,
+        row: &EffectRow,
+        handler: Name,
+        purpose: Purpose,
+        body: bytes::Bytes,
+    ) -> Result<u64, Damaged> {
         let cause = row.cause.clone();
         let (from, to, bounce, is_direct) = (row.entity.clone(), row.entity.clone(), None, false);
         let send = PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct };

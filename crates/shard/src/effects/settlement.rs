@@ -7,7 +7,7 @@
 
 use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::{EffectKey, News, Settlement};
+use twinrun_proto::effect::{BY_LOOKUP, EffectKey, News, Settlement};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{Entity, Seal, Timestamp};
 
@@ -16,7 +16,7 @@ use super::checks::{
 };
 use super::{EffectRow, Effects, Row, Stage, finish_judging, start_judging};
 use crate::output::{AttemptResult, Note, SendNote};
-use crate::rows::{BY_HANDLER, EffectStage, Kind};
+use crate::rows::{BY_HANDLER, EffectStage, Kind, reporter_of};
 
 fn damaged() -> AdminAnswer {
     AdminAnswer::Refused("the settlement was damaged on its way; try again".into())
@@ -163,6 +163,8 @@ impl Effects<'_, '_> {
     pub fn outcome_discarded(&mut self, key: EffectKey) -> Result<(), Damaged> {
         self.change_effect(key, |_, row| {
             row.end_telling();
+            // The handler may have had effects of its own, so only an operator may have it run again.
+            row.end_lookups();
             // As an unknown effect, it would accept a repeat of the settlement that is known to be wrong.
             if matches!(row.stage, Stage::Conflict(_)) {
                 row.detail += "; an operator discarded the call of its outcome handler, \
@@ -193,27 +195,33 @@ impl Effects<'_, '_> {
             at: self.cx.entry.at,
         };
         self.change_effect(key, |this, row| {
-            // Otherwise a service whose answers all prove nothing would keep its circuit breaker open.
-            if let Some(sender) = row.last_sender.filter(|_| row.entity == *entity) {
-                this.note_attempt(row, sender, AttemptResult::Reported);
-            }
-            match row.stage.clone() {
-                _ if row.entity != *entity => {}
-                Stage::Settled(earlier) | Stage::Unheard(earlier)
-                    if earlier.performed != performed =>
-                {
-                    this.list_conflict(row, earlier, "a handler contradicts the settlement");
-                }
-                Stage::Unheard(earlier) => row.stage = Stage::Settled(earlier),
-                Stage::Settled(_) | Stage::Conflict(_) => {}
-                // The service's report names only the key, and may be about a different request.
-                _ if matches!(row.origin.kind, Kind::KeyInDoubt { .. }) => {}
-                // Of two handlers that disagree, the one that causes no refund is believed.
-                _ if row.deferred.as_ref().is_some_and(|earlier| earlier.performed) => {}
-                _ => (row.deferred, row.is_stopped) = (Some(settlement), true),
+            if row.entity == *entity {
+                this.take_services_word(row, settlement);
             }
             Ok(Row::Keep)
         })
+    }
+
+    /// Takes a settlement that a handler or a lookup has made on what the service said.
+    pub(super) fn take_services_word(&mut self, row: &mut EffectRow, settlement: Settlement) {
+        let performed = settlement.performed;
+        // Otherwise a service whose answers all prove nothing would keep its circuit breaker open.
+        if let Some(sender) = row.last_sender {
+            self.note_attempt(row, sender, AttemptResult::Reported);
+        }
+        match row.stage.clone() {
+            Stage::Settled(earlier) | Stage::Unheard(earlier) if earlier.performed != performed => {
+                let why = format!("{} contradicts the settlement", reporter_of(&settlement));
+                self.list_conflict(row, earlier, &why);
+            }
+            Stage::Unheard(earlier) => row.stage = Stage::Settled(earlier),
+            Stage::Settled(_) | Stage::Conflict(_) => {}
+            // The service's report names only the key, and may be about a different request.
+            _ if matches!(row.origin.kind, Kind::KeyInDoubt { .. }) => {}
+            // Of two handlers that disagree, the one that causes no refund is believed.
+            _ if row.deferred.as_ref().is_some_and(|earlier| earlier.performed) => {}
+            _ => (row.deferred, row.is_stopped) = (Some(settlement), true),
+        }
     }
 
     pub(super) fn apply_deferred_settlement(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
@@ -250,13 +258,15 @@ impl Effects<'_, '_> {
     pub(super) fn compare_with_settlement(&mut self, row: &mut EffectRow) -> Result<Row, Damaged> {
         let Some(settlement) = row.stage.settlement().cloned() else { return Ok(Row::Keep) };
         let performed = settlement.performed;
+        let is_routine = settlement.by == BY_HANDLER
+            || (settlement.by == BY_LOOKUP && row.lookups().is_some_and(|it| it.is_routine));
         if let Some((answer, _)) = start_judging(row) {
             self.notify_outcome(row, News::AnsweredAfterSettlement { answer, performed })?;
         } else if performed && !row.may_have_happened() {
             let why = "it was settled as performed, and it was refused or never sent";
             self.list_conflict(row, settlement, why);
-        } else if performed && settlement.by == BY_HANDLER && row.claims.is_empty() {
-            // For a service that reports by webhook this is how every effect ends. Until its outcome
+        } else if performed && is_routine && row.claims.is_empty() {
+            // For a service that only accepts requests, this is how every effect ends. Until its outcome
             // handler has committed, an operator may discard that call, and the effect must be listed.
             return Ok(if row.untold_settlement().is_some() { Row::Keep } else { Row::Close });
         } else if !row.may_have_happened() {

@@ -191,6 +191,8 @@ pub enum EffectStep {
     GiveUp(EffectKey),
     /// An inline effect has held its entity too long, or a deferred settlement is due.
     TimeOut(EffectKey),
+    /// Has a crew ask an unknown effect's service what became of it.
+    LookUp(EffectKey),
 }
 
 /// An operator's declaration that a service performs each key once within this window. It names

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::{EffectInfo, EffectState};
 use twinrun_proto::effect::{
-    ClaimReport, Effect, EffectKey, Fate, Settlement, TRANSMIT_TIME, Token, claim_lifetime,
+    BY_LOOKUP, ClaimReport, Effect, EffectKey, Fate, LOOK_UP, Settlement, TRANSMIT_TIME, Token,
+    claim_lifetime,
 };
 use twinrun_proto::limits::CLOCK_SKEW;
-use twinrun_proto::{BuildId, Entity, Name, NodeId, Timestamp};
+use twinrun_proto::{BuildId, Entity, Extras, Name, NodeId, Timestamp};
 
 /// How long after its timeout an effect whose sender is alive cannot be settled as not performed.
 /// Most answers that come at all come within it, and then no operator is needed.
@@ -64,6 +65,25 @@ pub struct EffectRow {
     pub repair: Option<u64>,
     /// Why it is in its present state, for operators.
     pub detail: String,
+    pub extras: Extras<EffectExtra>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EffectExtra {
+    /// An effect without this field is never looked up.
+    Lookups(Lookups),
+}
+
+/// The questions to an effect's service about what became of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lookups {
+    /// How many have ended.
+    pub count: u32,
+    pub is_open: bool,
+    /// That of the latest.
+    pub evidence: String,
+    /// The service only accepted the request, so a lookup is the effect's ordinary end.
+    pub is_routine: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,6 +199,16 @@ pub struct Received {
     pub answer: Bytes,
 }
 
+/// Whether an operator says "not performed". A handler or a lookup passes on the service's own word.
+pub fn is_presumed_unperformed(settlement: &Settlement) -> bool {
+    !settlement.performed && ![BY_HANDLER, BY_LOOKUP].contains(&&*settlement.by)
+}
+
+/// Who made a settlement that is not an operator's.
+pub fn reporter_of(settlement: &Settlement) -> &'static str {
+    if settlement.by == BY_LOOKUP { "a lookup" } else { "a handler" }
+}
+
 impl OpenClaim {
     /// From then on, no request under this claim can leave its machine, whatever has become of the
     /// process.
@@ -233,7 +263,29 @@ impl EffectRow {
             deferred: None,
             repair: None,
             detail: String::new(),
+            extras: Extras::default(),
         }
+    }
+
+    pub fn lookups(&self) -> Option<&Lookups> {
+        self.extras.get(|EffectExtra::Lookups(it)| Some(it))
+    }
+
+    pub fn lookups_mut(&mut self) -> Option<&mut Lookups> {
+        self.extras.get_mut(|EffectExtra::Lookups(it)| Some(it))
+    }
+
+    pub fn end_lookups(&mut self) {
+        self.extras.remove(|it| matches!(it, EffectExtra::Lookups(_)));
+    }
+
+    /// When its service should next be asked what became of it, if at all.
+    pub fn lookup_due(&self) -> Option<Timestamp> {
+        let lookups = self.lookups().filter(|it| !it.is_open)?;
+        let is_wanted = self.state() == EffectState::Unknown
+            && self.deferred.is_none()
+            && !matches!(self.origin.kind, Kind::KeyInDoubt { .. });
+        is_wanted.then(|| self.witnessed + LOOK_UP.pause(lookups.count))
     }
 
     /// False only if every attempt so far is proven not to have performed it.
@@ -270,9 +322,9 @@ impl EffectRow {
     }
 
     /// Whether it is settled as not performed on an operator's word, which a request that the
-    /// service still holds can make wrong. A handler's settlement passes on the service's own word.
+    /// service still holds can make wrong.
     pub fn is_presumed_unperformed(&self) -> bool {
-        matches!(&self.stage, Stage::Settled(it) if !it.performed && it.by != BY_HANDLER)
+        matches!(&self.stage, Stage::Settled(it) if is_presumed_unperformed(it))
     }
 
     /// A handler's settlement that has committed, and has yet to take effect.
@@ -313,7 +365,10 @@ impl EffectRow {
 
     pub fn describe(self) -> EffectInfo {
         let state = self.state();
-        let reported = self.waiting_settlement().map(|it| it.performed);
+        let reported = self
+            .waiting_settlement()
+            .map(|it| (reporter_of(it), if it.performed { "performed" } else { "not performed" }));
+        let lookups = self.lookups().filter(|it| it.count > 0).cloned();
         let Self { key, entity, idempotency_key, effect, origin, issued, detail, .. } = self;
         let settlement = self.stage.settlement().cloned();
         let detail = match self.stage {
@@ -322,9 +377,15 @@ impl EffectRow {
             }
             _ => detail,
         };
-        let detail = match reported.map(|it| if it { "performed" } else { "not performed" }) {
-            Some(way) => {
-                format!("a handler has settled it as {way}, which has yet to take effect: {detail}")
+        let detail = match reported {
+            Some((who, way)) => {
+                format!("{who} has settled it as {way}, which has yet to take effect: {detail}")
+            }
+            None => detail,
+        };
+        let detail = match lookups {
+            Some(Lookups { count, evidence, .. }) => {
+                format!("{detail}; lookup {count}: {evidence}")
             }
             None => detail,
         };

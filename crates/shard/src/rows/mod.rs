@@ -24,7 +24,8 @@ use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, Extras, InvocationId, Seal, TokenId};
 
 pub use self::effects::{
-    BY_HANDLER, EffectRow, EffectStage, Kind, OpenClaim, Origin, Received, Stage,
+    BY_HANDLER, EffectExtra, EffectRow, EffectStage, Kind, Lookups, OpenClaim, Origin, Received,
+    Stage, is_presumed_unperformed, reporter_of,
 };
 pub use self::history::{BLOCK_PAGES, ExtentKey, Links, OpenPage, PageId, SpanKey};
 pub use self::home::Home;

@@ -84,6 +84,7 @@ fn carry_out(
             inbox.end_undelivered(cx, received, reason.into());
             match received.send.purpose {
                 Purpose::Outcome(key) => Effects { cx, outbox }.outcome_discarded(key),
+                Purpose::Lookup(key) => Effects { cx, outbox }.looked_up(key, None),
                 Purpose::Timer(id) => timers::end(cx, &Entity::decoded(received.send.to), id),
                 _ => Ok(()),
             }

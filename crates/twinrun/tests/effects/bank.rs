@@ -56,6 +56,13 @@ impl Banked {
         agent().put(format!("{}/behaviour", self.bank_url())).send(behaviour.to_string()).unwrap();
     }
 
+    pub fn delay_answers(&self, ms: u64) {
+        agent()
+            .put(format!("{}/delay", self.bank_url()))
+            .send(json!({"ms": ms}).to_string())
+            .unwrap();
+    }
+
     pub fn bank(&self) -> Stats {
         let mut stats = agent().get(format!("{}/stats", self.bank_url())).call().unwrap();
         serde_json::from_slice(&stats.body_mut().read_to_vec().unwrap()).unwrap()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use twinrun_client::{Ended, Error, Patience};
 use twinrun_local::Signal;
-use twinrun_proto::admin::EffectState::{Conflict, Pending, Unknown};
+use twinrun_proto::admin::EffectState::{Conflict, Pending, Settled, Unknown};
 
 use crate::bank::{Banked, FUNDS, payout};
 use crate::site::{eventually, invocation};
@@ -15,7 +15,7 @@ use crate::site::{eventually, invocation};
 fn a_refused_resend_is_listed_and_not_refunded() {
     let site = Banked::start(2);
     site.run("service deduplicates bank --for 3600");
-    site.behave(json!({"deduplicates": true, "loses_answers": 2, "refuses_repeats": true}));
+    site.behave(json!({"deduplicates": true, "loses_answers": 2, "refuses_repeats": true, "hides_payouts": true}));
     site.invoke("account/a0 payout", "k", payout());
     assert_eq!(site.invoke("account/a1 payout_now", "k", payout())["outcome"], "unknown");
     site.await_outcomes();
@@ -38,7 +38,7 @@ fn a_late_success_counts_although_the_resend_got_409() {
 #[test]
 fn a_removed_worker_that_wakes_to_a_payment_lists_a_conflict() {
     let site = Banked::start(1);
-    site.behave(json!({"stalls": 1, "stall_ms": 20_000}));
+    site.behave(json!({"stalls": 1, "stall_ms": 20_000, "hides_payouts": true}));
     site.invoke("account/a0 payout", "k", payout());
     eventually("the bank has it", || site.bank().stalled == 1);
     let effect = site.listed(Pending).remove(0);
@@ -91,4 +91,21 @@ fn a_webhook_settles_its_entitys_effect_once() {
     let wired = || site.export().all("entity").iter().any(|it| it["state"]["tally"]["wired"] == 1);
     eventually("the outcome handler has run", wired);
     assert!(site.export().all("effect").is_empty());
+}
+
+#[test]
+fn a_payout_whose_worker_dies_is_settled_by_its_lookup() {
+    let site = Banked::start(1);
+    site.delay_answers(600_000);
+    site.invoke("account/a0 payout", "k", payout());
+    eventually("the bank has paid", || site.bank().received == 1);
+    let effect = site.listed(Pending).remove(0);
+    let sender = effect.claimed_by.unwrap();
+    site.cluster.signal(&sender, Signal::KILL).unwrap();
+    site.run(&format!("node remove {sender}"));
+
+    eventually("it is settled", || site.listed(Settled).len() == 1);
+    let shown = site.run(&format!("effects show {}", effect.key));
+    assert!(shown.contains("a lookup at its service") && shown.contains(r#""paid""#), "{shown}");
+    assert_eq!((site.balance("a0"), site.payouts()), (FUNDS - 1, 1));
 }

@@ -206,8 +206,8 @@ impl Running {
                 Some(Output::Send(LinkId(link), message)) => {
                     world.answer(port, link, Message::FromWorker(message));
                 }
-                Some(Output::Lookup { task, .. }) => {
-                    let (takes, observed) = outside.look_up(world);
+                Some(Output::Lookup { task, request, .. }) => {
+                    let (takes, observed) = outside.look_up(world, &request);
                     world.remind(takes, port, Chore::TaskEnded(task, observed));
                 }
                 Some(Output::Thread { task, work, .. }) => {

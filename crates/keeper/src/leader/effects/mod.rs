@@ -4,6 +4,7 @@
 mod archive_gate;
 mod claims;
 mod coordinator;
+mod lookups;
 mod pacer;
 mod queue;
 mod ready;
@@ -29,6 +30,7 @@ pub use self::claims::Backlog;
 use self::claims::{Action, Claims, Workers};
 use self::coordinator::Coordinator;
 pub use self::coordinator::Message;
+use self::lookups::LookupSchedule;
 use self::timing::{AVOID_SENDER, IN_FLIGHT_LAPSES};
 use super::proposal::Proposal;
 use crate::env::Env;
@@ -125,6 +127,7 @@ pub fn handle_brought_report(
 
 pub struct Effects {
     pub claims: Claims,
+    lookups: LookupSchedule,
     /// With the policies that this leader follows.
     pub view: Arc<View>,
     /// Only the directory's leader is sent work for it.
@@ -149,6 +152,7 @@ impl Effects {
         );
         let mut effects = Self {
             claims: Claims::new(shard, term),
+            lookups: LookupSchedule::default(),
             view: env.view.clone(),
             coordinator: Coordinator::new(env.now.moment),
             loading: Some(Bytes::new()),
@@ -167,6 +171,7 @@ impl Effects {
             for row in foreign.iter().filter(|_| self.counts_moved_until.is_some()) {
                 self.claims.note_moved(now.moment, row);
             }
+            rows.iter().for_each(|(_, row)| self.lookups.review(now, row.key, Some(row)));
             self.claims.load(now, rows.into_iter().map(|(_, row)| row), next.is_none());
             self.loading = next;
         }
@@ -232,7 +237,9 @@ impl Effects {
         key: EffectKey,
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
-        self.claims.review(now(env), key, tables.get(&key)?);
+        let row = tables.get(&key)?;
+        self.lookups.review(now(env), key, row.as_ref());
+        self.claims.review(now(env), key, row);
         Ok(())
     }
 
@@ -240,8 +247,10 @@ impl Effects {
         if self.loading.is_some() {
             return env.now.moment;
         }
-        let claims = env.witnessed.map_or(Moment::NEVER, |_| self.claims.next_wake(&self.view));
-        claims.min(self.counts_moved_until.unwrap_or(Moment::NEVER))
+        let steps = env.witnessed.map_or(Moment::NEVER, |_| {
+            self.claims.next_wake(&self.view).min(self.lookups.next_wake(&self.view))
+        });
+        steps.min(self.counts_moved_until.unwrap_or(Moment::NEVER))
     }
 
     pub fn poll(
@@ -269,6 +278,7 @@ impl Effects {
                 }
             }
         }
+        steps.extend(self.lookups.take_due(now.moment, &self.view).map(EffectStep::LookUp));
         while !steps.is_empty() {
             let steps: Vec<_> = steps.drain(..steps.len().min(STEPS_PER_ITEM)).collect();
             let bytes = steps.len() * STEP_BYTES;

@@ -15,10 +15,11 @@ use twinrun_proto::{
 use twinrun_scheduler::{Issuer, Shortage};
 use twinrun_shard::AttemptResult;
 use twinrun_shard::entry::EffectStep;
-use twinrun_shard::rows::{EffectRow, EffectStage, OpenClaim, Received, Stage};
+use twinrun_shard::rows::{EffectExtra, EffectRow, EffectStage, OpenClaim, Received, Stage};
 
 use super::claims::{Action, Claims, Workers};
 use super::coordinator::{Coordinator, Demand, Grant};
+use super::lookups::LookupSchedule;
 use super::pacer::Pacer;
 use super::queue::Queue;
 use super::senders::Senders;
@@ -388,6 +389,7 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
             Action::Log(EffectStep::Report(_)) => "lost",
             Action::Log(EffectStep::GiveUp(_)) => "give up",
             Action::Log(EffectStep::TimeOut(_)) => "time out",
+            Action::Log(EffectStep::LookUp(_)) => "look up",
             Action::Worker(..) | Action::Coordinator(..) => "",
         };
         let actions = claims.poll(at(ms), &view, &mut OneWorker { is_gone });
@@ -621,4 +623,23 @@ fn a_sender_that_spoils_every_payout_is_out_within_five_seconds_among_refusals()
             assert!(is_in_time, "{payouts:?}: {avoided:?}");
         }
     }
+}
+
+#[test]
+fn unknown_effects_are_each_looked_up_once_at_a_slow_pace() {
+    let keeper = Node::named("k", Role::Keeper);
+    let view = View::founding(Shape { copies: 2, shards: 1 }, vec![keeper]);
+    let mut schedule = LookupSchedule::default();
+    for key in (0..100).map(nth_key) {
+        let mut row =
+            EffectRow { key, is_stopped: true, maybe_performed: true, ..row(Stage::Open) };
+        row.extras.set(EffectExtra::Lookups(Default::default()));
+        schedule.review(at(0), key, Some(&row));
+    }
+    schedule.review(at(0), nth_key(0), None);
+    assert_eq!(schedule.next_wake(&view), at(1000).moment);
+    let asked = [0, 1000, 2000, 3000].map(|from| {
+        (from..from + 1000).map(|ms| schedule.take_due(at(ms).moment, &view).count()).sum::<usize>()
+    });
+    assert_eq!((asked, schedule.next_wake(&view)), ([0, 50, 49, 0], Moment::NEVER));
 }

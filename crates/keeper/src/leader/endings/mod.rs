@@ -300,7 +300,7 @@ impl<G: Guessed> Endings<'_, G> {
                     self.out.meter.record_error(self.env.now.wall, &invocation.request, &message);
                 }
             }
-            Some(Ending::Rule(_)) => {}
+            Some(Ending::Rule(_) | Ending::LookedUp(_)) => {}
             Some(Ending::Answer { .. }) => self.out.counters.reads += 1,
             // Only the log can show that this leader is not deposed, and that its tables are right.
             Some(Ending::Refuse { message, .. })

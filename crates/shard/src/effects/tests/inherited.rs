@@ -5,7 +5,7 @@ use crate::rows::Kind;
 
 impl Case {
     /// The suspended invocation makes another effect, which the case is about from then on.
-    fn go_on_to(&mut self, ordinal: u16, text: &'static str, is_inline: bool) {
+    pub(super) fn go_on_to(&mut self, ordinal: u16, text: &'static str, is_inline: bool) {
         let (request, arena) = (request(&account("ann"), "k"), &Bump::new());
         let by = self.admit(request.subject.clone(), arena);
         let effect = Effect { ordinal, request: text.into(), ..payout() };

@@ -1,6 +1,7 @@
 //! Each case is a list of things that happen to one effect, and what must then be true of it.
 
 mod inherited;
+mod lookups;
 mod stages;
 
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use bumpalo::Bump;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::admin::EffectState::{self, Conflict, Orphaned, Pending, Settled, Unknown};
-use twinrun_proto::effect::Settlement;
+use twinrun_proto::effect::{LookupResult, Settlement};
 use twinrun_proto::request::{Origin, Request, Subject};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::{BuildId, Incarnation, Seal, Timestamp};
@@ -46,6 +47,9 @@ enum Event {
     /// The repair handler makes an inline effect of its own.
     RepairSuspended,
     Webhook(bool),
+    LookupDue,
+    /// The copies judge a lookup's answer. `None` is one that is not final.
+    LookedUp(Option<bool>),
     Withheld,
     Restored,
     /// The invocation of an inline effect ends without a commit.
@@ -151,6 +155,11 @@ impl Case {
             }
             GaveUp => EffectStep::GiveUp(key),
             TimedOut => EffectStep::TimeOut(key),
+            LookupDue => EffectStep::LookUp(key),
+            LookedUp(performed) => {
+                let result = LookupResult { performed, evidence: "what the bank said".into() };
+                return self.with(|it| it.looked_up(key, Some(result))).unwrap();
+            }
             Waited(seconds) => return self.rig.now = self.rig.now + Duration::from_secs(seconds),
             Ruled(ruling) if is_suspended => {
                 return assert!(

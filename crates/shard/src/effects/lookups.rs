@@ -1,0 +1,59 @@
+//! Settles an unknown effect by asking its service what became of it.
+//!
+//! Each lookup is a send to the effect's outcome handler. One worker asks the service, and all the
+//! copies judge that answer. A final one settles the effect just as a handler's settlement does, so a
+//! refund still waits until no claim can be used, and a late answer is still compared with it.
+
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::effect::{BY_LOOKUP, EffectKey, LookupResult, Settlement};
+use twinrun_proto::request::Purpose;
+use twinrun_proto::version::Version;
+
+use super::{EffectRow, Effects, Row};
+use crate::output::Note;
+use crate::rows::{EffectExtra, Lookups};
+
+impl Effects<'_, '_> {
+    /// An earlier release's row does not show whether an operator has discarded its outcome handler,
+    /// which must then not run again by itself. So only new effects are looked up.
+    pub(super) fn allow_lookups(&self, issued: &mut EffectRow) {
+        if self.cx.entry.version >= Version::EFFECT_LOOKUPS {
+            issued.extras.set(EffectExtra::Lookups(Lookups::default()));
+        }
+    }
+
+    pub(super) fn look_up(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
+        let Some(lookups) = row.lookup_due().and(row.lookups_mut()) else { return Ok(()) };
+        lookups.is_open = true;
+        let (handler, memo) = (row.effect.on_outcome.clone(), row.effect.memo.clone());
+        self.post_to_entity(row, handler, Purpose::Lookup(row.key), memo).map(drop)
+    }
+
+    /// With no result, the effect names no lookup, or an operator has discarded it.
+    pub fn looked_up(
+        &mut self,
+        key: EffectKey,
+        result: Option<LookupResult>,
+    ) -> Result<(), Damaged> {
+        self.change_effect(key, |this, row| {
+            let Some((lookups, LookupResult { performed, evidence })) =
+                row.lookups_mut().zip(result)
+            else {
+                row.end_lookups();
+                return Ok(Row::Keep);
+            };
+            (lookups.count, lookups.is_open) = (lookups.count.saturating_add(1), false);
+            lookups.evidence.clone_from(&evidence);
+            if let Some(performed) = performed {
+                if !lookups.is_routine {
+                    this.cx
+                        .output
+                        .note(Note::Notable(key, "an effect's lookup has a final answer"));
+                }
+                let (by, note, at) = (BY_LOOKUP.into(), evidence, this.cx.entry.at);
+                this.take_services_word(row, Settlement { performed, by, note, at });
+            }
+            Ok(Row::Keep)
+        })
+    }
+}
