@@ -137,8 +137,7 @@ impl Backup {
         };
         let services = self.later_services(kind).into_iter().map(AfterCut::Service);
         let effects = self.later_for(kind).iter().filter(is_held);
-        let mut later: Vec<_> =
-            services.chain(effects.map(|it| AfterCut::Effect(Box::new(it.clone())))).collect();
+        let mut later: Vec<_> = services.chain(effects.cloned().map(AfterCut::from)).collect();
         if kind == RestoreKind::Copy {
             later.extend(
                 BTreeSet::from_iter(&held.suspended).into_iter().cloned().map(AfterCut::Resumed),

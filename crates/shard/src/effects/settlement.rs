@@ -43,6 +43,7 @@ impl Effects<'_, '_> {
                 row.detail = "it was open in the backup that this cluster was restored from".into();
             }
             this.mark_as_inherited(row);
+            row.end_lookups();
             (row.maybe_performed, row.is_stopped) = (true, true);
             Ok(Row::Keep)
         })
@@ -62,6 +63,7 @@ impl Effects<'_, '_> {
                         row.detail = "an operator withheld it".into();
                     }
                     this.mark_as_inherited(row);
+                    row.end_lookups();
                     (row.maybe_performed, row.is_stopped) = (true, true);
                     AdminAnswer::Done
                 }
@@ -163,7 +165,6 @@ impl Effects<'_, '_> {
     pub fn outcome_discarded(&mut self, key: EffectKey) -> Result<(), Damaged> {
         self.change_effect(key, |_, row| {
             row.end_telling();
-            // The handler may have had effects of its own, so only an operator may have it run again.
             row.end_lookups();
             // As an unknown effect, it would accept a repeat of the settlement that is known to be wrong.
             if matches!(row.stage, Stage::Conflict(_)) {

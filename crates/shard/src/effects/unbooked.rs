@@ -14,7 +14,7 @@ use twinrun_proto::effect::{BY_RESTORE, EffectKey, Salt, Settlement};
 
 use super::{EffectRow, Effects, Row, Stage};
 use crate::output::Note;
-use crate::rows::{Kind, LaterEffects, LaterEffectsKey, UnbookedKey};
+use crate::rows::{IssuedEffect, Kind, LaterEffects, LaterEffectsKey, UnbookedKey};
 
 impl Effects<'_, '_> {
     pub fn doubt_service(&mut self, service: Name) -> Result<(), Damaged> {
@@ -59,8 +59,8 @@ impl Effects<'_, '_> {
     }
 
     /// In effect the restore has settled it as not performed, which the service may contradict.
-    pub fn list_as_unbooked(&mut self, old: EffectRow) -> Result<(), Damaged> {
-        let EffectRow { key, entity, idempotency_key, cause, effect, issued, .. } = old;
+    pub fn list_as_unbooked(&mut self, old: IssuedEffect) -> Result<(), Damaged> {
+        let IssuedEffect { key, entity, idempotency_key, cause, effect, issued } = old;
         let (by, note) = (BY_RESTORE.into(), String::new());
         let stage =
             Stage::Conflict(Settlement { performed: false, by, note, at: self.cx.entry.at });

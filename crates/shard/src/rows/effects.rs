@@ -275,7 +275,11 @@ impl EffectRow {
         self.extras.get_mut(|EffectExtra::Lookups(it)| Some(it))
     }
 
+    /// Leaves it to an operator. A lookup's settlement runs the outcome handler with nobody asked, so
+    /// there must be none once that handler may have run before: in a call that was discarded, or in
+    /// commits that a restore has undone. It would repeat its own effects under new keys.
     pub fn end_lookups(&mut self) {
+        self.deferred.take_if(|it| it.by == BY_LOOKUP && self.stage.settlement().is_none());
         self.extras.remove(|it| matches!(it, EffectExtra::Lookups(_)));
     }
 

@@ -1,8 +1,8 @@
 //! The effects that a replaced cluster issued after the cut that this one was restored to.
 
 use serde::{Deserialize, Serialize};
-use twinrun_proto::effect::EffectKey;
-use twinrun_proto::{Entity, Name};
+use twinrun_proto::effect::{Effect, EffectKey};
+use twinrun_proto::{Entity, Name, Timestamp};
 
 use super::EffectRow;
 
@@ -12,10 +12,29 @@ pub enum AfterCut {
     /// Every shard is told of each service that had a later effect.
     Service(Name),
     /// One of this shard's entities issued it.
-    Effect(Box<EffectRow>),
+    Effect(Box<IssuedEffect>),
     /// The old cluster goes on with the invocation that is suspended on this entity. A copy ends it, as
     /// under the copy's salt it would be given other IDs for the effects that it has issued.
     Resumed(Entity),
+}
+
+/// What an effect's row says of its making. A whole row cannot be logged, as it must end its encoding.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IssuedEffect {
+    pub key: EffectKey,
+    pub entity: Entity,
+    pub idempotency_key: Option<Name>,
+    pub cause: Option<Name>,
+    pub effect: Effect,
+    pub issued: Timestamp,
+}
+
+impl From<EffectRow> for AfterCut {
+    fn from(
+        EffectRow { key, entity, idempotency_key, cause, effect, issued, .. }: EffectRow,
+    ) -> Self {
+        Self::Effect(Box::new(IssuedEffect { key, entity, idempotency_key, cause, effect, issued }))
+    }
 }
 
 /// Its row has the services that had such effects, and have not been resumed since.

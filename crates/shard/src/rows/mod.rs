@@ -32,7 +32,7 @@ pub use self::home::Home;
 pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey};
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
-pub use self::later_effects::{AfterCut, LaterEffects, LaterEffectsKey, UnbookedKey};
+pub use self::later_effects::{AfterCut, IssuedEffect, LaterEffects, LaterEffectsKey, UnbookedKey};
 pub use self::loans::{
     Borrowed, BorrowedKey, CallPause, CallPauseKey, Delegation, DelegationKey, Loan, LoanKey,
 };

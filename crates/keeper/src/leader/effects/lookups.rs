@@ -1,7 +1,7 @@
 //! Decides when each of a shard's unknown effects is looked up at its service.
 //!
 //! An outage can leave thousands unknown, so each service's lookups have a slow, fixed pace. A paused
-//! service gets none, which lets an operator go through a restored cluster's effects first.
+//! service gets none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

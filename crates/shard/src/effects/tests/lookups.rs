@@ -3,6 +3,7 @@
 use twinrun_proto::effect::BY_LOOKUP;
 
 use super::*;
+use crate::rows::AfterCut;
 
 fn play(events: &[Event]) -> Case {
     Case::play_at(Version::EFFECT_LOOKUPS, false, events)
@@ -59,9 +60,25 @@ fn some_unknown_effects_stay_with_the_operator() {
     let mut old = Case::play(false, &[Claimed(0), broke(0), GaveUp]);
     old.rig.version = Version::EFFECT_LOOKUPS;
 
-    for mut case in [key_in_doubt, discarded, without_lookup, old] {
+    // The bank has refused the last two, whose refunds still wait for the claim to expire.
+    let taken_over = [
+        play(&[Restored]),
+        play(&[Withheld]),
+        after_its_sender_died(&[Restored]),
+        after_its_sender_died(&[LookedUp(Some(false)), Restored, Waited(31), TimedOut]),
+        after_its_sender_died(&[LookedUp(Some(false)), Waited(31), Withheld, TimedOut]),
+    ];
+
+    for mut case in [key_in_doubt, discarded, without_lookup, old].into_iter().chain(taken_over) {
         let notices = case.notices;
         [LookupDue, LookedUp(Some(true))].into_iter().for_each(|event| case.apply(event));
         assert_eq!((case.state(), case.notices), (Some(Unknown), notices));
     }
+}
+
+#[test]
+fn a_restore_can_log_an_effect_that_has_no_lookups_ahead_of_other_items() {
+    let row = play(&[Withheld]).row().unwrap();
+    let items = vec![AfterCut::from(row.clone()), AfterCut::from(row)];
+    assert_eq!(codec::decode::<Vec<AfterCut>>(&codec::encode(&items)).unwrap().len(), 2);
 }
