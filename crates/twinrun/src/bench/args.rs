@@ -64,6 +64,9 @@ pub struct Run {
     /// Inject a fault under --rate, or else under 70% of the rate that a sweep finds
     #[arg(long, value_name = "NAME", conflicts_with = "cluster")]
     pub scenario: Option<Scenario>,
+    /// Seconds of load before a scenario begins, so that its fault meets full logs and caches
+    #[arg(long, value_name = "S", default_value_t = 1, requires = "scenario")]
+    pub warm_up: u32,
     /// Write an SVG plot here [default for a sweep or a scenario: its name, in this folder]
     #[arg(long, value_name = "FILE")]
     pub plot: Option<PathBuf>,
@@ -210,6 +213,7 @@ impl Run {
             batches,
             threads,
             part: self.part.unwrap_or(Part::WHOLE),
+            warm_up: self.warm_up,
         })
     }
 }

@@ -42,6 +42,7 @@ impl<'a> Script<'a> {
     pub async fn new(bench: &'a Bench, schedule: Schedule) -> anyhow::Result<Self> {
         let admin = bench.client.admin();
         admin.directory_view().await?;
+        let schedule = Schedule { warmup: bench.options.warm_up, ..schedule };
         Ok(Self { bench, admin, stage: bench.prepare(schedule).await?, events: Mutex::default() })
     }
 

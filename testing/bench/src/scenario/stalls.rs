@@ -84,10 +84,13 @@ pub async fn keeper(bench: &Bench, load: Load, fault: KeeperFault) -> anyhow::Re
     let (measured, unmoved) = script.play(faults).await?;
     let (tally, watch) = (&measured.tally, measured.tally.watch.as_ref().expect("it was set"));
     let bystanders = Millis::worst(watch.bystanders.iter().map(Latencies::p99));
+    let other_seconds = tally.seconds.iter().enumerate().filter(|(at, _)| *at != ONSET as usize);
+    let other_seconds = Millis::worst(other_seconds.map(|(_, second)| second.latencies.p99()));
     let requirements = vec![
         Requirement::new("it led the same shards until the fault", led.len(), unmoved),
         Requirement::within("each of them serves again", watch.longest_silence(), Millis(300.0)),
-        Requirement::within("every account is answered", tally.longest_wait.0, Millis(1000.0)),
+        Requirement::within("every account is answered", tally.longest_wait.0, Millis(300.0)),
+        Requirement::within("every other second's p99", other_seconds, LATENCY_GOAL),
         Requirement::within("other shards' one-second p99", bystanders, LATENCY_GOAL),
         Requirement::no_errors(tally),
     ];
