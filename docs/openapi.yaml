@@ -728,7 +728,7 @@ paths:
       operationId: rollBackBuild
       summary: End this build's trial or, if it is active, return to the one before
       security: *admin
-      parameters: [*id, {$ref: '#/components/parameters/revision'}]
+      parameters: [*id, {$ref: '#/components/parameters/revision'}, {$ref: '#/components/parameters/force'}]
       responses: *builds
 
   /v1/faults:
@@ -816,7 +816,7 @@ components:
     since: {name: since, in: query, description: 'Without a cursor, start at this RFC 3339 time, or `now`', schema: *text}
     entityType: {name: type, in: query, description: Only the entities of this type, schema: {$ref: '#/components/schemas/Identifier'}}
     revision: {name: revision, in: query, required: true, description: 'Refuse the change if its subject has changed after this revision', schema: {type: integer, minimum: 0}}
-    force: {name: force, in: query, description: Go ahead even if the build cannot read all of a sample of stored data, schema: {type: boolean, default: false}}
+    force: {name: force, in: query, description: Go ahead even if a build cannot read what it takes over. The audit log says so, schema: {type: boolean, default: false}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
   responses:
     Problem:

@@ -166,7 +166,10 @@ pub(crate) async fn run(
             let trial = Deployment::Try(request.json::<Share>()?.percent);
             json!(admin.deploy_or_force(&build, trial, force).await?)
         }
-        Command::RollBack(build) => json!(admin.deploy(&build, Deployment::RollBack).await?),
+        Command::RollBack(build) => {
+            let force = request.query("force")?.unwrap_or(false);
+            json!(admin.deploy_or_force(&build, Deployment::RollBack, force).await?)
+        }
         Command::Faults => json!(admin.faults().await?),
         Command::Inject => json!(admin.inject(&request.json()?).await?),
         Command::ClearFaults => json!(admin.clear_faults().await?),

@@ -171,7 +171,9 @@ impl Route {
             Self::Operator(Command::Timers) => &["cursor", "limit"],
             Self::Operator(Command::Effects | Command::Sends) => &["state", "cursor", "limit"],
             Self::Operator(Command::Divergences) => &["blamed", "limit"],
-            Self::Operator(Command::Activate(_) | Command::Try(_)) => &["revision", "force"],
+            Self::Operator(Command::Activate(_) | Command::Try(_) | Command::RollBack(_)) => {
+                &["revision", "force"]
+            }
             Self::Operator(command) if command.is_order() => &["revision"],
             _ => &[],
         }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::activity::Activity;
 use crate::audit::{AuditKey, AuditRecord};
 use crate::catalog::Catalog;
+use crate::deployment::{Census, Fence, Unreadable};
 use crate::disk::LogId;
 use crate::divergence::{Divergence, DivergenceId};
 use crate::effect::{ClaimReport, EffectKey, Settlement};
@@ -111,6 +112,18 @@ pub enum ShardAsk {
     /// From a keeper: copies of the directory's records, which backups would otherwise lack.
     KeepAudit(Vec<AuditRecord>),
     Names(crate::listing::NamesAsk),
+    /// A page of a count of the entities that a build cannot read.
+    Census {
+        census: crate::Sealed<Census>,
+        after: Bytes,
+    },
+    /// Logs a fence that lasts this long. Answered with `Fenced`.
+    Fence(crate::Sealed<(Fence, std::time::Duration)>),
+    /// The entities that are lent.
+    Loans {
+        after: Bytes,
+        limit: u32,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -214,6 +227,13 @@ pub enum AdminAnswer {
     Cold(Box<crate::Sealed<commits::ColdAsk>>),
     Audit(Page<AuditRecord>),
     Names(crate::Sealed<crate::listing::NamesAnswer>),
+    Census(Page<Unreadable>),
+    /// How many invocations the fence's builds are to resume here, and how many shards this one knows of.
+    Fenced {
+        suspended: u64,
+        shards: u16,
+    },
+    Loans(Page<crate::Entity>),
 }
 
 /// A page may be short, or even empty, and still have a next.

@@ -88,7 +88,9 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
         // These only read.
         Effects { .. } | Effect(_) | ParkedSends { .. } | Interventions { .. } => return None,
         Timers { .. } | CatchUp | Names(_) | Past(_) | WatchFeed(_) | Slots => return None,
-        Sample { .. } | Audit { .. } => return None,
+        Sample { .. } | Census { .. } | Loans { .. } | Audit { .. } => return None,
+        // This is part of the check of a change of builds, which the directory records.
+        Fence(_) => return None,
     })
 }
 
@@ -120,6 +122,11 @@ fn of_change(change: &Change) -> Option<Description> {
             ("build.try", json!({"build": it.build.to_string(), "percent": it.percent}))
         }
         RollBack(build) => ("build.rollback", json!({"build": build.to_string()})),
+        Force(build, deployment) => {
+            let (action, mut details) = of_change(&deployment.of(*build))?;
+            details["forced"] = true.into();
+            (action, details)
+        }
         Split { shard, offset } => {
             ("shard.split", json!({"shard": shard.to_string(), "offset": offset}))
         }

@@ -21,6 +21,7 @@ pub struct Catalog {
     pub handler_names: Vec<Name>,
     /// Workers of one build may differ in these.
     pub services: Vec<Name>,
+    pub state_schemas: crate::deployment::StateSchemas,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

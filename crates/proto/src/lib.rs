@@ -32,6 +32,7 @@ pub mod codec;
 pub mod commits;
 pub mod cursor;
 pub mod dated;
+pub mod deployment;
 pub mod difference;
 pub mod digest;
 pub mod disk;

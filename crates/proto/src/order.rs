@@ -126,6 +126,7 @@ impl Change {
                 | Self::ActivateBuild(_)
                 | Self::TryBuild(_)
                 | Self::RollBack(_)
+                | Self::Force(..)
                 | Self::EditRetention(_)
         )
     }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::deployment::Deployment;
 use crate::effect::Salt;
 use crate::evidence::Evidence;
 use crate::order::{Order, Policies, Revisions, ServiceEdit, Subject};
@@ -346,6 +347,8 @@ pub enum Change {
     /// From the leader of this split's child, which has other slots from a split that the view has lost.
     DropSplit(Split),
     EditRetention(RetentionEdit),
+    /// A choice of builds that was not checked against stored data. Only the audit log tells it apart.
+    Force(BuildId, Deployment),
 }
 
 impl ServicePolicy {

@@ -81,7 +81,7 @@ fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {
 /// Whether this is a worker that checks its new program against stored data before it joins. Only a
 /// worker of the active build may, as any entity's state can be dispatched to that one anyway.
 pub(crate) fn is_check_before_joining(caller: &Peer, ask: &Ask, view: &View) -> bool {
-    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Sample { .. })))
+    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Sample { .. } | ShardAsk::Census { .. })))
         && matches!(caller, Peer::Node(worker) if view.deploys_by_restart(worker.id()))
 }
 

@@ -35,6 +35,7 @@ pub struct Counted {
 pub fn add_to<const SCHEMA: u32>(app: App) -> App {
     crate::lossy::add_vault(app, SCHEMA)
         .public("add", add::<SCHEMA>)
+        .public("add_after", add_after::<SCHEMA>)
         .public("give", give::<SCHEMA>)
         .query("count", count::<SCHEMA>)
 }
@@ -44,6 +45,12 @@ async fn add<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, _: ()) -> Result<Cou
     let mut purse = cx.state().await;
     purse.stored += Purse::<SCHEMA>::COIN;
     Ok(Counted { coins: purse.stored / Purse::<SCHEMA>::COIN, schema: SCHEMA })
+}
+
+/// The same, after a prelude of so many milliseconds.
+async fn add_after<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, ms: u64) -> Result<Counted> {
+    cx.sleep(Duration::from_millis(ms)).await;
+    add(cx, ()).await
 }
 
 async fn count<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, _: ()) -> Result<Counted> {

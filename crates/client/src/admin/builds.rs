@@ -6,10 +6,11 @@ use std::time::Duration;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use twinrun_proto::admin::Health;
-use twinrun_proto::view::{Change, Role, Trial};
+use twinrun_proto::view::{Change, Role};
 use twinrun_proto::{BuildId, NodeId, Timestamp};
 
-use super::{Admin, rfc3339};
+use super::handover::Plan;
+use super::{Admin, Deployment, rfc3339};
 use crate::Error;
 
 /// How long the keepers get to reach workers that have only just joined.
@@ -31,16 +32,6 @@ pub struct BuildReport {
     /// The workers that last joined with it.
     pub workers: usize,
     pub registered: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Deployment {
-    /// Run every entity.
-    Activate,
-    /// Run this percentage of the entities.
-    Try(u8),
-    /// End its trial or, if it is active, return to the build before.
-    RollBack,
 }
 
 impl Admin {
@@ -66,13 +57,13 @@ impl Admin {
 
     /// `build` is a build's ID, or enough of its start to tell it from the others.
     ///
-    /// A build is tried or activated only if it can read a [sample](Self::sample) of stored data. A
-    /// rollback is not checked, as it may be urgent and is known not to undo a migration.
+    /// It gives `Conflict` if a build would take over an entity of a [later schema](Self::census) than
+    /// its own, or cannot read a [sample](Self::sample) of stored data.
     pub async fn deploy(&self, build: &str, deployment: Deployment) -> Result<BuildList, Error> {
         self.deploy_or_force(build, deployment, false).await
     }
 
-    /// The same, but with `force` the build need not read the sample.
+    /// The same, but with `force` nothing is checked against stored data, and the audit log says so.
     pub async fn deploy_or_force(
         &self,
         build: &str,
@@ -88,27 +79,21 @@ impl Admin {
             }
             _ => return Err(Error::bad_request(format!("several builds start with {build:?}"))),
         };
-        let is_active = view.builds.active == Some(build);
-        let to_run = match deployment {
-            Deployment::RollBack => view.builds.previous.filter(|_| is_active),
-            Deployment::Activate | Deployment::Try(_) => Some(build).filter(|_| !is_active),
-        };
-        if let Some(to_run) = to_run {
-            let workers = self.check_crew_is_up(to_run).await?;
-            let shrinks_trial = matches!((deployment, view.builds.trial),
-                (Deployment::Try(percent), Some(trial)) if trial.build == build && percent <= trial.percent);
-            if !(force || shrinks_trial || deployment == Deployment::RollBack) {
-                self.check_reads_sample(to_run, workers).await?;
-            }
+        let plan = Plan::new(&view.builds, build, deployment);
+        let mut workers = Vec::new();
+        // A forced end of a trial asks nothing of the active build, which runs already.
+        for handover in
+            plan.handovers.iter().filter(|it| !force || view.builds.active != Some(it.to))
+        {
+            workers.push(self.check_crew_is_up(handover.to).await?);
         }
         // The checks take time, and a rollback that is made meanwhile must overtake this change.
-        let issued_at = self.issued_at.unwrap_or(view.added.revisions.latest);
-        let change = match deployment {
-            Deployment::Activate => Change::ActivateBuild(build),
-            Deployment::Try(percent) => Change::TryBuild(Trial { build, percent }),
-            Deployment::RollBack => Change::RollBack(build),
-        };
-        self.clone().as_of(issued_at).change(change).await?;
+        let issued_at = view.added.revisions.latest.min(self.issued_at.unwrap_or(u64::MAX));
+        let admin = self.clone().as_of(issued_at);
+        match force {
+            true => admin.change(Change::Force(build, deployment)).await?,
+            false => admin.hand_over((&view, issued_at), &plan, workers).await?,
+        }
         self.builds().await
     }
 

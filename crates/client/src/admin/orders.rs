@@ -70,18 +70,27 @@ impl Admin {
         }
     }
 
+    pub(super) async fn log_in_shards(&self, policies: &Policies) -> Result<(), Error> {
+        let log = |shard| async move { Ok(((), self.log_in_shard(shard, policies).await?)) };
+        self.in_every_shard(log).await.map(drop)
+    }
+
+    /// `log` gives a shard's answer, and how many shards that one knows of.
+    ///
     /// A shard that has handed slots over names their new owner, so no split hides a shard. Each
     /// round asks all its shards, so that one that is down keeps a pause from no other.
-    pub(super) async fn log_in_shards(&self, policies: &Policies) -> Result<(), Error> {
-        let (mut shards, mut failure) = (0..self.client.view().slots.count(), None);
+    pub(super) async fn in_every_shard<T, F: Future<Output = Result<(T, u16), Error>>>(
+        &self,
+        log: impl Fn(ShardId) -> F,
+    ) -> Result<Vec<T>, Error> {
+        let (mut shards, mut answers) = (0..self.client.view().slots.count(), Vec::new());
         while !shards.is_empty() {
-            let log = |shard| self.log_in_shard(ShardId(shard), policies);
-            let answers = join_all(shards.clone().map(log)).await;
-            let known = answers.iter().flatten().copied().fold(shards.end, u16::max);
-            failure = failure.or(answers.into_iter().find_map(Result::err));
+            answers.extend(join_all(shards.clone().map(ShardId).map(&log)).await);
+            let known =
+                answers.iter().flatten().map(|(_, known)| *known).fold(shards.end, u16::max);
             shards = shards.end..known;
         }
-        failure.map_or(Ok(()), Err)
+        answers.into_iter().map(|answer| Ok(answer?.0)).collect()
     }
 
     /// Returns how many shards this one knows of.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk, ShardAsk};
 use twinrun_proto::sample::StoredValue;
+use twinrun_proto::view::Trial;
 use twinrun_proto::{BuildId, NodeId};
 
 use super::faults::RELAY_TIME;
@@ -22,26 +23,20 @@ impl Admin {
         self.list(cursor, 1, |after, _| ShardAsk::Sample { after }, open).await
     }
 
-    /// Gives `Conflict` if the build cannot read the whole sample. The first of its `workers` reads,
-    /// and the others stand in for it.
+    /// Gives `Conflict` if the build cannot read the whole sample, `except` for a trial's entities.
+    /// The first of its `workers` reads, and the others stand in for it.
     pub(super) async fn check_reads_sample(
         &self,
         build: BuildId,
         mut workers: VecDeque<NodeId>,
+        except: Option<Trial>,
     ) -> Result<(), Error> {
-        const ADVICE: &str = "To run it anyway, pass --force, or `force=true` over HTTP";
-        let unchecked = |why: Error| match why {
-            Error::Unavailable(why) => Error::Unavailable(format!(
-                "cannot check build {build} against stored data: {why}. {ADVICE}"
-            )),
-            other => other,
-        };
         let mut next = Some(Cursor::default());
         while let Some(cursor) = next {
-            let page = self.sample(cursor).await.map_err(unchecked)?;
-            let refusal = self.have_read(build, &mut workers, &page.items).await;
-            if let Some(why) = refusal.map_err(unchecked)? {
-                return Err(Error::Conflict(format!("build {build} cannot use {why}. {ADVICE}")));
+            let mut page = self.sample(cursor).await?;
+            page.items.retain(|it| !except.is_some_and(|trial| trial.covers(&it.entity)));
+            if let Some(why) = self.have_read(build, &mut workers, &page.items).await? {
+                return Err(Error::Conflict(format!("build {build} cannot use {why}")));
             }
             next = page.next;
         }

@@ -318,6 +318,7 @@ impl App {
             components: schemas.into_components(),
             handler_names: handler_names.collect(),
             services,
+            state_schemas: self.state_schemas(),
         }
     }
 

@@ -4,6 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinrun_proto::deployment::StateSchemas;
 use twinrun_proto::sample::{StoredAs, StoredValue};
 
 use super::App;
@@ -20,6 +21,10 @@ pub(super) fn check_input<T: Serialize + DeserializeOwned + 'static>() -> Option
 }
 
 impl App {
+    pub(super) fn state_schemas(&self) -> StateSchemas {
+        self.0.types.iter().map(|(kind, it)| ((*kind).into(), it.schema)).collect()
+    }
+
     /// Fails at the first value that this build could not use, with its entity and the path in it.
     #[doc(hidden)]
     pub fn read_sample(&self, sample: &[StoredValue]) -> Result<(), String> {

@@ -13,6 +13,7 @@
 //! | `proposal` | Gathers log items into entries. `until_proven` holds the answers that wait for one. |
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
 //! | `effects`, `timers`, `splitter` | Claims effects, fires timers, and leads a split. |
+//! | `fences` | Stops the writes of a build that is being withdrawn. |
 //! | `policies` | Says which pauses, declarations, builds and quarantines the other parts follow. |
 //! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit, and `names` serves listings of entities. |
 //! | `audit` | Records a forced recovery or a restore. `questions` has every other operator's change recorded. |
@@ -25,6 +26,7 @@ mod budget;
 mod effects;
 mod endings;
 mod feed_watchers;
+mod fences;
 mod history_upkeep;
 mod invocation;
 mod key_expiry;
@@ -73,6 +75,7 @@ use self::effects::Effects;
 pub use self::effects::{Backlog, Message as EffectMessage};
 use self::endings::{Endings, Waits, turn_away};
 use self::feed_watchers::FeedWatchers;
+use self::fences::Fences;
 use self::history_upkeep::HistoryUpkeep;
 use self::names::NameScans;
 use self::policies::ShardPolicies;
@@ -105,6 +108,7 @@ pub struct Leader {
     sends: Sends,
     effects: Effects,
     policies: ShardPolicies,
+    fences: Fences,
     timers: Timers,
     splitter: Splitter,
     feed_watchers: FeedWatchers,
@@ -148,6 +152,7 @@ impl Leader {
             sends: Sends::load(env, epoch, tables, &mut proposal)?,
             effects: Effects::load(env, (shard, term), tables)?,
             policies: ShardPolicies::load(tables)?,
+            fences: Fences::load(tables)?,
             timers: Timers::new(),
             splitter: Splitter::load(now, shard, tables)?,
             feed_watchers: FeedWatchers::default(),
@@ -247,6 +252,12 @@ impl Leader {
             self.policies.log(env, (asker, sealed), &mut self.proposal, out);
             self.admission.expiry.proposed_keep_s = self.policies.logged_keep_keys_s();
             self.follow_policies(env);
+            return Ok(());
+        }
+        if tables.layout()?.owned.is_some()
+            && let ShardAsk::Fence(sealed) = ask
+        {
+            self.fences.log(env, (asker, sealed), &mut self.proposal, out);
             return Ok(());
         }
         if !matches!(ask, ShardAsk::CatchUp) && self.splitter.is_handing_over(&env.view) {
@@ -675,8 +686,9 @@ impl Leader {
         scheduler: &'a mut Scheduler,
         out: &'a mut Out,
     ) -> Endings<'a, Inbox> {
-        let Self { queues, budget, waits, proposal, sends, .. } = self;
-        Endings { env, scheduler, queues, budget, guesses: &mut sends.inbox, waits, proposal, out }
+        let Self { queues, budget, waits, proposal, sends, fences, .. } = self;
+        let guesses = &mut sends.inbox;
+        Endings { env, scheduler, queues, budget, guesses, waits, fences, proposal, out }
     }
 
     fn parts(&mut self) -> (&mut Queues, &mut Budget, &mut Proposal) {

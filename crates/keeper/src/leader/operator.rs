@@ -12,7 +12,9 @@ use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Sealed, Timestamp, codec, limits};
 use twinrun_shard::entry::{Atomic, HistoryStep, Item};
 use twinrun_shard::history::parts_of_calls;
-use twinrun_shard::rows::{EffectRow, InterventionKey, Key, QueuedKey, Timer, TimerKey};
+use twinrun_shard::rows::{
+    EffectRow, InterventionKey, Key, Loan, LoanKey, QueuedKey, Timer, TimerKey,
+};
 use twinrun_shard::{Tables, check_closing, check_settlement, no_such_effect};
 
 use super::effects::{Effects, handle_brought_report};
@@ -117,6 +119,22 @@ pub fn handle(
         ShardAsk::Sample { after } => {
             AdminAnswer::Sample(twinrun_shard::sample::page(tables, &after)?)
         }
+        ShardAsk::Census { census, after } => {
+            let Some(census) = census.open() else {
+                out.reply(asker, Reply::Garbled);
+                return Ok(());
+            };
+            AdminAnswer::Census(twinrun_shard::census::page(
+                tables,
+                proposal.term,
+                &census,
+                &after,
+            )?)
+        }
+        ShardAsk::Loans { after, limit } => {
+            let lent = |loan: Loan| Some(loan.entity);
+            AdminAnswer::Loans(page::<LoanKey, _, _>(tables, &after, limit, lent)?)
+        }
         ShardAsk::CallSearch(sealed) => {
             match sealed.clone().open() {
                 Some(SearchAsk::Status) => AdminAnswer::CallSearch(Sealed::new(
@@ -162,7 +180,7 @@ pub fn handle(
             handle_brought_report(env, asker, report, proposal, out);
             return Ok(());
         }
-        ShardAsk::LogPolicies(_) => {
+        ShardAsk::LogPolicies(_) | ShardAsk::Fence(_) => {
             out.reply(asker, Reply::Moving);
             return Ok(());
         }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use tokio::sync::{SetOnce, oneshot};
 use twinrun_client::Client;
-use twinrun_client::admin::Cursor;
+use twinrun_client::admin::{Cursor, describe_unreadable};
 use twinrun_handler::App;
 use twinrun_net::Node;
 use twinrun_proto::BuildId;
+use twinrun_proto::deployment::Census;
 use twinrun_proto::view::View;
 
 use super::threads::{WorkPool, boundary};
@@ -45,8 +46,7 @@ impl TakeoverCheck {
 
     /// Never returns if the check fails, as the worker then exits with the [refusal](Self::refusal).
     pub async fn run(&self, view: Arc<View>) {
-        // A return to the previous build is a rollback, and those are never checked.
-        let is_new = ![view.builds.active, view.builds.previous].contains(&Some(self.build));
+        let is_new = view.builds.active != Some(self.build);
         if self.is_forced || !is_new || !view.deploys_by_restart(self.node.id()) {
             return;
         }
@@ -70,6 +70,14 @@ impl TakeoverCheck {
     async fn first_unreadable(&self) -> anyhow::Result<Option<String>> {
         let read = self.node.sample_reader().get().expect("it is set before the worker joins");
         let admin = Client::discover(self.node.dialer(), &self.node.contacts()).await?.admin();
+        let catalog = self.node.catalog().get().expect("it is set before the worker joins");
+        let census = Census { readable: catalog.state_schemas.clone(), except: None };
+        let mut later = admin.census(&census).await?;
+        // Entities are never deleted, so a type that has been retired must not hold up builds.
+        later.retain(|it| census.readable.contains_key(it.example.kind()));
+        if let Some(stranded) = describe_unreadable(&later) {
+            return Ok(Some(format!("the state of {stranded}")));
+        }
         let mut next = Some(Cursor::default());
         while let Some(cursor) = next {
             let page = admin.sample(cursor).await?;

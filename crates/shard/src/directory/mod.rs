@@ -69,6 +69,7 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
         Change::ActivateBuild(build) => builds::activate(view, *build),
         Change::TryBuild(trial) => builds::start_trial(view, *trial),
         Change::RollBack(build) => builds::roll_back(view, *build),
+        Change::Force(build, deployment) => apply(view, &deployment.of(*build), at),
         Change::Drain { keeper, is_draining } => placement::drain(view, keeper, *is_draining),
         Change::Split { shard, offset } => splits::begin(view, *shard, *offset),
         Change::FinishSplit(child) => splits::finish(view, *child),

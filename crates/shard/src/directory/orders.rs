@@ -141,7 +141,7 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         }
         EditRetention(_) => vec![Subject::Retention],
         ClearAlarm => vec![Subject::Alarm],
-        ActivateBuild(_) | TryBuild(_) | RollBack(_) => vec![Subject::Builds],
+        ActivateBuild(_) | TryBuild(_) | RollBack(_) | Force(..) => vec![Subject::Builds],
         Split { .. } | CancelSplit(_) => vec![Subject::Splits],
         // The version only rises, so this undoes nothing.
         FinishUpgrade(_) => Vec::new(),

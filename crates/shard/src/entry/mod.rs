@@ -144,6 +144,7 @@ pub enum Item {
     Audited(Box<twinrun_proto::audit::Operation>, Box<Item>),
     /// Copies of the directory's part of the audit log.
     AuditCopies(Vec<twinrun_proto::audit::AuditRecord>),
+    Fence(Box<twinrun_proto::Sealed<twinrun_proto::deployment::Fence>>),
 }
 
 /// The items by which history leaves a shard.

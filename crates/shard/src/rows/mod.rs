@@ -100,6 +100,7 @@ book! {
         b'w' SpanKey => twinrun_proto::commits::Span,
     }
     is_copied {
+        b'F' FencesKey => Vec<twinrun_proto::deployment::Fence>,
         b'j' CallPauseKey => CallPause,
         b'd' StrikesKey => Strikes,
         b'k' KeyWindowKey => KeyWindow,
@@ -163,6 +164,9 @@ pub struct ViewKey;
 
 #[derive(Serialize)]
 pub struct PoliciesKey;
+
+#[derive(Serialize)]
+pub struct FencesKey;
 
 #[derive(Serialize)]
 pub struct HoldKey<'a>(pub &'a Entity);

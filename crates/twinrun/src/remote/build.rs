@@ -19,7 +19,7 @@ enum Action {
     Activate {
         /// A build's ID, or the start of it
         build: String,
-        /// Go ahead even if it cannot read all of a sample of stored data
+        /// Go ahead even if it cannot read what is stored
         #[arg(long)]
         force: bool,
     },
@@ -30,7 +30,7 @@ enum Action {
         /// Raising it keeps the entities that are already in
         #[arg(long, value_parser = clap::value_parser!(u8).range(1..=100))]
         percent: u8,
-        /// Go ahead even if it cannot read all of a sample of stored data
+        /// Go ahead even if it cannot read what is stored
         #[arg(long)]
         force: bool,
     },
@@ -39,6 +39,9 @@ enum Action {
         /// The build to withdraw [default: the one on trial, or else the active one. Straight after a
         /// rollback it is the same one again, so a repeat changes nothing]
         build: Option<String>,
+        /// Go ahead even if that strands entities which the earlier build cannot read
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -52,11 +55,12 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         Action::Try { build, percent, force } => {
             admin.deploy_or_force(&build, Deployment::Try(percent), force).await?
         }
-        Action::Rollback { build: Some(build) } => {
-            admin.deploy(&build, Deployment::RollBack).await?
-        }
-        Action::Rollback { build: None } => {
-            admin.deploy(&to_withdraw(&admin).await?, Deployment::RollBack).await?
+        Action::Rollback { build, force } => {
+            let build = match build {
+                Some(build) => build,
+                None => to_withdraw(&admin).await?,
+            };
+            admin.deploy_or_force(&build, Deployment::RollBack, force).await?
         }
     };
     let row = |build: &BuildReport| {

@@ -19,10 +19,11 @@ use twinrun_proto::view::Role;
 use twinrun_specimens::evolving::{Counted, Purse};
 
 use crate::lab::{Lab, committed};
+use crate::rollback::refusal;
 
 const TWINRUN: &str = env!("CARGO_BIN_EXE_twinrun");
 const CALLERS: usize = 32;
-const WORKERS: usize = 6;
+pub const WORKERS: usize = 6;
 
 /// A copy of the program that is one byte longer.
 pub fn another_build(dir: &Path) -> PathBuf {
@@ -145,7 +146,7 @@ pub async fn await_new_build(lab: &Lab) -> String {
     newest().await["id"].as_str().unwrap().to_owned()
 }
 
-async fn invoke<R: DeserializeOwned + std::fmt::Debug>(
+pub async fn invoke<R: DeserializeOwned + std::fmt::Debug>(
     lab: &Lab,
     entity: Entity,
     handler: &str,
@@ -155,7 +156,7 @@ async fn invoke<R: DeserializeOwned + std::fmt::Debug>(
     committed(lab.client.invoke(invocation).await.unwrap())
 }
 
-fn purse(key: impl ToString) -> Entity {
+pub fn purse(key: impl ToString) -> Entity {
     Entity::new("purse", &key.to_string()).unwrap()
 }
 
@@ -182,7 +183,11 @@ async fn try_on_a_share(lab: &Lab, callers: &[Caller], build: &str) {
         .await;
     }
 
-    operate(lab, "build rollback").await;
+    for deployment in [Deployment::RollBack, Deployment::Try(1)] {
+        let why = refusal(lab, build, deployment).await;
+        assert!(why.contains("of schema 2"), "{why}");
+    }
+    operate(lab, "build rollback --force").await;
     // The repeat of a command whose answer was lost must mean the same build.
     operate(lab, "build rollback").await;
     eventually("the old build turns away just the purses that were tried", async || {
@@ -227,7 +232,7 @@ async fn activate_with_work_open(lab: &Lab, callers: &[Caller], build: &str) {
 async fn roll_back_and_forward(lab: &Lab, callers: &[Caller], build: &str) {
     let first = invoke::<Counted>(lab, purse("receiver"), "add", ()).await;
     assert_eq!(first.result, Counted { coins: 1, schema: 2 });
-    operate(lab, "build rollback").await;
+    operate(lab, "build rollback --force").await;
     eventually("the old build turns away every purse", async || {
         callers.iter().all(|caller| caller.is_turned_away.get())
     })
@@ -285,8 +290,8 @@ async fn a_build_whose_workers_are_down_cannot_be_chosen() {
     .await;
 
     for deployment in [Deployment::Activate, Deployment::Try(5)] {
-        let refusal = admin.deploy(&newest().await.id, deployment).await.unwrap_err();
-        assert!(refusal.to_string().contains("is up on 0 machines"), "{refusal}");
+        let error = admin.deploy(&newest().await.id, deployment).await.unwrap_err();
+        assert!(error.to_string().contains("is up on 0 machines"), "{error}");
     }
     assert_eq!(newest().await.state, "registered");
 }
@@ -298,15 +303,17 @@ async fn a_client_that_outlives_a_deployment_knows_its_new_types() {
     let _new_workers = NewWorkers::start(&lab);
     let build = await_new_build(&lab).await;
     for client in [&lab.client, &reader] {
-        let refusal = client.cancel::<Value>(&purse("early"), "k").await;
-        assert!(matches!(refusal, Err(Error::Refused { .. })), "{refusal:?}");
+        let error = client.cancel::<Value>(&purse("early"), "k").await;
+        assert!(matches!(error, Err(Error::Refused { .. })), "{error:?}");
     }
     operate(&lab, &format!("build activate {build}")).await;
     assert_eq!(lab.client.cancel::<Value>(&purse("new"), "k").await, Ok(Cancel::Done));
     assert_eq!(reader.admin().check_type(&purse("new")).await, Ok(()));
 
     invoke::<Counted>(&lab, purse("kept"), "add", ()).await;
-    operate(&lab, "build rollback").await;
+    let why = refusal(&lab, &build, Deployment::RollBack).await;
+    assert!(why.contains("purse/kept"), "the old build lacks its type: {why}");
+    operate(&lab, "build rollback --force").await;
     lab.client.admin().directory_view().await.unwrap();
     assert_eq!(lab.client.cancel::<Value>(&purse("kept"), "k").await, Ok(Cancel::Done));
 }

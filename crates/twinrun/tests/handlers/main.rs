@@ -6,6 +6,7 @@ mod calls;
 mod feed;
 mod lab;
 mod mistakes;
+mod rollback;
 mod sends;
 mod takedowns;
 

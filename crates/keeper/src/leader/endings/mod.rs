@@ -25,6 +25,7 @@ use twinrun_shard::sends::Receiving;
 use self::waits::Guessed;
 pub use self::waits::Waits;
 use super::budget::{Amount, Budget, Class};
+use super::fences::{FENCED, Fences};
 use super::invocation::{Invocation, Stage};
 use super::proposal::{Proposal, logged};
 use super::queues::{Dependency, Queues, Remainder, RunId, Running, Slot};
@@ -41,6 +42,7 @@ pub struct Endings<'a, G> {
     pub budget: &'a mut Budget,
     pub guesses: &'a mut G,
     pub waits: &'a mut Waits,
+    pub fences: &'a Fences,
     pub proposal: &'a mut Proposal,
     pub out: &'a mut Out,
 }
@@ -159,7 +161,10 @@ impl<G: Guessed> Endings<'_, G> {
     /// The first steps of a held run need not wait for a guess that comes after them.
     fn log_commits_before(&mut self, id: RunId, guess: usize) -> Result<(), Damaged> {
         let Some(ended) = self.queues.runs[id].back.take() else { return Ok(()) };
-        let steps = ended.agreed.iter().enumerate().take(guess).skip(self.queues.runs[id].logged);
+        let Running { ref steps, logged, .. } = self.queues.runs[id];
+        let fenced = self.first_fenced(&steps[logged..], &ended.agreed[logged..], &ended.attestors);
+        let end = fenced.map_or(guess, |at| guess.min(logged + at));
+        let steps = ended.agreed.iter().enumerate().take(end).skip(logged);
         for (at, step) in steps.take_while(|(_, step)| step.uncommitted.is_none()) {
             self.queues.runs[id].logged += 1;
             self.step_agreed(self.queues.runs[id].steps[at], &ended.attestors, step)?;
@@ -180,6 +185,9 @@ impl<G: Guessed> Endings<'_, G> {
         let (slots, mut agreed) = (&steps[logged..], &agreed[logged..]);
         if let Some(step) = void_from {
             (agreed, stop) = (&agreed[..agreed.len().min(step - logged)], Stop::Together);
+        }
+        if let Some(at) = self.first_fenced(slots, agreed, attestors) {
+            (agreed, stop) = (&agreed[..at], Stop::Withheld(FENCED));
         }
         let refused = self.debits_to_refuse(slots, agreed);
         if let Some(at) = refused.first().and_then(|first| slots.iter().position(|it| it == first))
@@ -251,6 +259,17 @@ impl<G: Guessed> Endings<'_, G> {
         }
         refused.into_iter().for_each(|call| self.shed(call));
         Ok(self.queues.end_run(queue, Remainder { untried, stopped_after, is_whole }, self.budget))
+    }
+
+    #[inline]
+    fn first_fenced(&self, slots: &[Slot], agreed: &[Agreed], by: &Attestors) -> Option<usize> {
+        if !self.fences.name(by.build) {
+            return None;
+        }
+        let (Queues { open, view, .. }, now) = (&*self.queues, self.env.now.wall);
+        let is_fenced =
+            |(slot, step): (&Slot, _)| self.fences.stop((by.build, &open[*slot], step), view, now);
+        slots.iter().zip(agreed).position(is_fenced)
     }
 
     /// The calls that would send to a receiver which is far behind. Only their outcomes show that.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use twinrun_proto::deployment::Fence;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::{AttemptId, Member, Refusal};
 use twinrun_proto::request::{Origin, Purpose, Request, Subject};
@@ -11,7 +12,7 @@ use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::{BuildId, Entity, MachineId, Moment, NodeId, Seal, ShardId};
 use twinrun_shard::ShardState;
-use twinrun_shard::rows::{Hold, HoldKey, Suspended};
+use twinrun_shard::rows::{FencesKey, Hold, HoldKey, Suspended};
 
 use super::*;
 use crate::leader::queues::Suspensions;
@@ -33,6 +34,7 @@ const PROOFS_DUE: Duration = Duration::from_millis(5);
 /// | `prove:1`, `late` | A guess is proven, or the deadline of all guesses passes. |
 /// | `prelude`, `cancel:1` | The first prelude is recorded, or a call is cancelled. |
 /// | `pause:1`, `discard:1` | An operator pauses a send's handler, or ends the send. |
+/// | `fence` | The crews' build is fenced off. |
 #[test]
 fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
     for (script, story) in [
@@ -76,6 +78,11 @@ fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
         ("pause:1 send:1 send:2 go discard:1 go", "a=2"),
         ("send:1 send:2 send:3 go discard:2 a:ccc go", "a=1,2,3 log:1 b=3"),
         ("send:1 send:2 go a:pc go discard:1 go prelude go", "a=1,2 b=2"),
+        // A fence stops the commits of runs that are already at their crews, and no decline.
+        ("call:1 call:2 call:3 go fence a:dcc go", "a=1,2,3 log:1 b=3"),
+        ("send:1 go fence a:c go", "a=1 park:1"),
+        ("send:1 guess:2 go fence a:cc", "a=1,2"),
+        ("send:1 guess:2 go a:cc fence prove:2", "a=1,2 log:1 park:2"),
     ] {
         let mut rig = Rig::new();
         script.split(' ').for_each(|word| rig.play(word));
@@ -110,6 +117,9 @@ fn an_invocation_that_is_put_off_waits_however_often_its_entity_is_woken() {
     rig.endings().poll().unwrap();
     rig.play("go");
     assert_eq!(rig.story, ["a=1", "b=1"]);
+    // It may have paid, so no fence stops it.
+    "fence b:c".split(' ').for_each(|word| rig.play(word));
+    assert_eq!(rig.story, ["a=1", "b=1", "log:1"]);
 }
 
 #[test]
@@ -139,6 +149,7 @@ struct Rig {
     budget: Budget,
     guesses: Unproven,
     waits: Waits,
+    fences: Fences,
     proposal: Proposal,
     out: Out,
     runs: Vec<RunId>,
@@ -188,6 +199,7 @@ impl Rig {
             queues: Queues::load(&env, &mut state.tables, OFFICE, &mut budget, suspensions)
                 .unwrap(),
             budget,
+            fences: Fences::default(),
             proposal: Proposal::new(OFFICE.0, OFFICE.1),
             out: Out::new(&env.config, env.view.clone()),
             env,
@@ -228,6 +240,14 @@ impl Rig {
             "discard" => {
                 self.queues.read_from_row(send, &entity());
                 self.queues.withdraw(send.invocation());
+            }
+            "fence" => {
+                let (id, timeline, builds) = (Seal(0), self.env.view.history, [BuildId(1)].into());
+                let (until, active) = (self.env.now.wall + PROOFS_DUE, BuildId(2));
+                let fences = vec![Fence { id, timeline, builds, issued_at: 0, until, active }];
+                let mut book = Book::default();
+                book.insert(&FencesKey, &fences);
+                self.fences = Fences::load(&mut keeper_with(book).1.tables).unwrap();
             }
             "go" => self.start_runs(),
             "prelude" => {
@@ -277,8 +297,9 @@ impl Rig {
     }
 
     fn endings(&mut self) -> Endings<'_, Unproven> {
-        let Self { env, scheduler, queues, budget, guesses, waits, proposal, out, .. } = self;
-        Endings { env, scheduler, queues, budget, guesses, waits, proposal, out }
+        let Self { env, scheduler, queues, budget, guesses, waits, fences, proposal, out, .. } =
+            self;
+        Endings { env, scheduler, queues, budget, guesses, waits, fences, proposal, out }
     }
 }
 

@@ -1,0 +1,93 @@
+//! Counts the entities that a change of builds would strand, and fences off the builds that could add to them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+use twinrun_proto::Sealed;
+use twinrun_proto::admin::{AdminAnswer, ShardAsk};
+use twinrun_proto::deployment::{Census, Fence, Unreadable};
+
+use super::{Admin, Listing, PAGE_ITEMS};
+use crate::Error;
+use crate::client::unexpected;
+
+/// How long a fenced build's inline effects get to end.
+pub(super) const DRAIN_TIME: Duration = Duration::from_secs(5);
+const DRAIN_POLL: Duration = Duration::from_millis(100);
+const READS_AT_ONCE: usize = 64;
+
+impl Admin {
+    /// Looks at every entity, and gives those of a later schema than the census lists, or of a type
+    /// that it lacks. Entities that are created or moved meanwhile may make a count slightly too high.
+    pub async fn census(&self, census: &Census) -> Result<Vec<Unreadable>, Error> {
+        let ask = |after, _| ShardAsk::Census { census: Sealed::new(census.clone()), after };
+        let open = |answer| match answer {
+            AdminAnswer::Census(page) => Ok(page),
+            other => Err(Box::new(other)),
+        };
+        let mut groups = BTreeMap::<_, Unreadable>::new();
+        for found in Listing::gather(|cursor| self.list(cursor, PAGE_ITEMS, ask, open)).await? {
+            let group = groups.entry((found.example.kind().to_owned(), found.schema));
+            group.and_modify(|it| it.count += found.count).or_insert(found);
+        }
+        Ok(groups.into_values().collect())
+    }
+
+    /// Has every shard log the fence. Gives how many invocations its builds are yet to resume.
+    pub async fn put_up(&self, fence: &Fence, lasts: Duration) -> Result<u64, Error> {
+        let log = |shard| async move {
+            if !self.client.view().placement.contains_key(&shard) {
+                self.directory_view().await?;
+            }
+            match self
+                .ask_shard(shard, ShardAsk::Fence(Sealed::new((fence.clone(), lasts))))
+                .await?
+            {
+                AdminAnswer::Fenced { suspended, shards } => Ok((suspended, shards)),
+                other => Err(unexpected(&other)),
+            }
+        };
+        Ok(self.in_every_shard(log).await?.into_iter().sum())
+    }
+
+    /// Puts up the fence, and waits until all that its builds have written is in the entities' rows.
+    /// Gives how many invocations they are still to resume, if that is what it has given up on.
+    pub(super) async fn quiesce(&self, fence: &Fence, lasts: Duration) -> Result<u64, Error> {
+        let began = Instant::now();
+        loop {
+            match self.put_up(fence, lasts).await? {
+                0 => return self.recall_loans().await.map(|()| 0),
+                suspended if began.elapsed() > DRAIN_TIME => return Ok(suspended),
+                _ => sleep(DRAIN_POLL).await,
+            }
+        }
+    }
+
+    /// An atomic call commits in its host's shard, and reaches a called entity's row as the loan returns.
+    /// A read waits for that.
+    async fn recall_loans(&self) -> Result<(), Error> {
+        let ask = |after, limit| ShardAsk::Loans { after, limit };
+        let open = |answer| match answer {
+            AdminAnswer::Loans(page) => Ok(page),
+            other => Err(Box::new(other)),
+        };
+        let lent = Listing::gather(|cursor| self.list(cursor, PAGE_ITEMS, ask, open)).await?;
+        let read = |entity| async move { self.client.get_raw(&entity).await.map(drop) };
+        stream::iter(lent).map(read).buffer_unordered(READS_AT_ONCE).try_collect().await
+    }
+}
+
+/// Such as `3 entities (2 of schema 2, such as account/ann; …)`, unless there are none.
+pub fn describe_unreadable(groups: &[Unreadable]) -> Option<String> {
+    let describe = |Unreadable { example, schema, count }: &Unreadable| {
+        format!("{count} of schema {schema}, such as {example}")
+    };
+    let details = Vec::from_iter(groups.iter().map(describe)).join("; ");
+    match groups.iter().map(|it| it.count).sum::<u64>() {
+        0 => None,
+        1 => Some(format!("1 entity ({}, of schema {})", groups[0].example, groups[0].schema)),
+        count => Some(format!("{count} entities ({details})")),
+    }
+}

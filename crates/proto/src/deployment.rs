@@ -1,0 +1,105 @@
+//! A change of builds, and what keeps it from leaving entities to a build that cannot read them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::order::{Revision, Subject};
+use crate::view::{Change, Trial, View};
+use crate::{BuildId, Entity, Name, Seal, TimelineId, Timestamp};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deployment {
+    /// Run every entity.
+    Activate,
+    /// Run this percentage of the entities.
+    Try(u8),
+    /// End its trial or, if it is active, return to the build before.
+    RollBack,
+}
+
+impl Deployment {
+    pub fn of(self, build: BuildId) -> Change {
+        match self {
+            Self::Activate => Change::ActivateBuild(build),
+            Self::Try(percent) => Change::TryBuild(Trial { build, percent }),
+            Self::RollBack => Change::RollBack(build),
+        }
+    }
+}
+
+/// The schema of state that a build writes for each entity type, which is the latest that it reads.
+pub type StateSchemas = BTreeMap<Name, u32>;
+
+/// Asks for the entities whose state a build cannot read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Census {
+    pub readable: StateSchemas,
+    /// The entities of this trial are another build's.
+    pub except: Option<Trial>,
+}
+
+/// The entities of one type that have one schema.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unreadable {
+    pub example: Entity,
+    pub schema: u32,
+    pub count: u64,
+}
+
+/// Keeps builds with later schemas from writing between a census and the change that it allows.
+/// Shards log it, so that it outlasts their leaders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// It replaces the fence with the same ID, and lifts that if it names no builds.
+    pub id: Seal,
+    /// A restored shard holds the fences of the cluster that was backed up.
+    pub timeline: TimelineId,
+    pub builds: BTreeSet<BuildId>,
+    /// The change is refused if builds have been chosen after this revision.
+    pub issued_at: Revision,
+    /// If no change has come by then, its command has failed. Each leader sets it by its own clock.
+    pub until: Timestamp,
+    /// The build that is active after the change.
+    pub active: BuildId,
+}
+
+impl Fence {
+    /// Whether it keeps this build from writing to this entity.
+    pub fn stops(&self, build: BuildId, entity: &Entity, view: &View, now: Timestamp) -> bool {
+        if self.timeline != view.history || !self.builds.contains(&build) {
+            return false;
+        }
+        if view.added.revisions.recent.get(&Subject::Builds) <= Some(&self.issued_at) {
+            return now < self.until;
+        }
+        // A build that has lost the entity may still have a run at its crew, or have recorded a prelude.
+        let is_on_trial =
+            view.builds.trial.is_some_and(|it| it.build == build && it.covers(entity));
+        view.builds.active == Some(self.active) && build != self.active && !is_on_trial
+    }
+}
+
+#[test]
+fn a_fence_lapses_unless_its_change_comes_and_then_stops_only_a_build_that_is_not_chosen() {
+    use crate::view::{Node, Role, Shape};
+
+    let (old, new, entity) = (BuildId(1), BuildId(2), "account/ann".parse().unwrap());
+    let mut view =
+        View::founding(Shape { copies: 3, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
+    view.builds.active = Some(new);
+    let (id, timeline, until) = (Seal(0), view.history, Timestamp(10));
+    let fence = Fence { id, timeline, builds: [new].into(), issued_at: 5, until, active: old };
+    let stops = |view: &View| [9, 10].map(|now| fence.stops(new, &entity, view, Timestamp(now)));
+    assert_eq!(stops(&view), [true, false]);
+    assert!(!fence.stops(old, &entity, &view, Timestamp(9)));
+
+    view.added.revisions.recent.insert(Subject::Builds, 6);
+    assert_eq!(stops(&view), [false, false], "another command has overtaken it");
+    view.builds.active = Some(old);
+    assert_eq!(stops(&view), [true, true]);
+    let restored = View { history: TimelineId(7), ..view.clone() };
+    assert_eq!(stops(&restored), [false, false]);
+    view.builds.trial = Some(Trial { build: new, percent: 100 });
+    assert_eq!(stops(&view), [false, false]);
+}

@@ -1,0 +1,90 @@
+//! A rollback strands no entity unless it is forced.
+
+use serde_json::{Value, json};
+use twinrun_client::Error;
+use twinrun_client::admin::Deployment;
+use twinrun_proto::{Entity, ShardId};
+use twinrun_specimens::evolving::Counted;
+
+use crate::builds::{NewWorkers, WORKERS, await_new_build, eventually, invoke, operate, purse};
+use crate::lab::Lab;
+
+async fn activate_new_schema() -> (Lab, NewWorkers, String) {
+    let lab = Lab::start(WORKERS, &[]).await;
+    invoke::<Counted>(&lab, purse("old"), "add", ()).await;
+    let workers = NewWorkers::start(&lab);
+    let build = await_new_build(&lab).await;
+    operate(&lab, &format!("build activate {build}")).await;
+    (lab, workers, build)
+}
+
+pub async fn refusal(lab: &Lab, build: &str, deployment: Deployment) -> String {
+    match lab.client.admin().deploy(build, deployment).await {
+        Err(Error::Conflict(why)) if why.contains("--force") => why,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn it_is_refused_with_a_count_until_it_is_forced_which_the_audit_log_shows() {
+    let (lab, _workers, build) = activate_new_schema().await;
+    invoke::<Counted>(&lab, purse(0), "add", ()).await;
+    let why = refusal(&lab, &build, Deployment::RollBack).await;
+    assert!(why.contains("the state of 1 entity (purse/0, of schema 2)"), "{why}");
+
+    // The halves of a split both hold the parent's rows for a while.
+    for key in 1..40 {
+        invoke::<Counted>(&lab, purse(key), "add", ()).await;
+    }
+    let admin = lab.client.admin();
+    admin.split(ShardId(0), 32768).await.unwrap();
+    let old = admin.builds().await.unwrap().builds.remove(0).id;
+    for (build, deployment) in
+        [(&build, Deployment::RollBack), (&old, Deployment::Activate), (&old, Deployment::Try(1))]
+    {
+        let why = refusal(&lab, build, deployment).await;
+        assert!(why.contains("40 entities (40 of schema 2, such as purse/"), "{why}");
+    }
+
+    assert_eq!(operate(&lab, "build rollback --force").await["builds"][0]["state"], "active");
+    let log = operate(&lab, "audit").await;
+    let of_builds =
+        log["records"].as_array().unwrap().iter().filter(|it| it["action"] != "shard.split");
+    assert_eq!(
+        Vec::from_iter(of_builds.map(|it| json!([it["action"], it["details"]]))),
+        [
+            json!(["build.activate", {"build": build}]),
+            json!(["build.rollback", {"build": build, "forced": true}])
+        ]
+    );
+}
+
+#[tokio::test]
+async fn work_that_the_withdrawn_build_has_begun_stores_no_later_schema_after_it() {
+    let (lab, _workers, build) = activate_new_schema().await;
+    let (admin, account) = (lab.client.admin(), Entity::new("account", "a").unwrap());
+    invoke::<Value>(&lab, account.clone(), "deposit", json!({"amount": 10})).await;
+    operate(&lab, "service pause bank").await;
+    let payout = json!({"amount": 3, "destination": "iban"});
+    let (paid, ()) = tokio::join!(invoke::<Value>(&lab, account, "payout_now", payout), async {
+        let pending = async || operate(&lab, "effects list --state pending").await;
+        eventually("the payout waits", async || pending().await["effects"][0].is_object()).await;
+        let why = refusal(&lab, &build, Deployment::RollBack).await;
+        assert!(why.contains("inline effects (1 of them)"), "{why}");
+        operate(&lab, "service resume bank").await;
+    });
+    assert_eq!(paid.result["outcome"], "paid");
+
+    // The new build records the prelude, and so gets the turn whichever build is active by then.
+    let (added, rolled_back) =
+        tokio::join!(invoke::<Counted>(&lab, purse("old"), "add_after", 2000), async {
+            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+            admin.deploy(&build, Deployment::RollBack).await
+        });
+    let schema = match rolled_back {
+        Ok(_) => 1,
+        Err(Error::Conflict(why)) if why.contains("purse/old") => 2,
+        Err(error) => panic!("{error}"),
+    };
+    assert_eq!(added.result, Counted { coins: 2, schema });
+}
