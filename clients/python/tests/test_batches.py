@@ -249,3 +249,26 @@ def test_a_backlog_is_sent_in_order_unless_its_oldest_call_is_late(
         monkeypatch.setattr(f"twinrun._call.{name}", 200)
     keys = asyncio.run(upload())
     assert (keys[3], len(keys)) == (next_key, 40)
+
+
+def test_a_traceparent_goes_with_its_own_call_alone_or_in_a_batch(
+    proxies: Proxies, account: str
+) -> None:
+    trace, seen = f"00-{'a' * 32}-{'1' * 16}-01", []
+
+    def note(request: httpx.Request) -> httpx.Response:
+        lines = [json.loads(line).get("traceparent") for line in request.content.splitlines()]
+        seen.append([request.headers.get("traceparent"), *lines])
+        return direct.send(request)
+
+    with Client(proxies.faulty(note), TOKEN) as client:
+        client.submit(client.prepare(account, "deposit", {"amount": 1}, key="k"), traceparent=trace)
+    outcomes = together(
+        proxies.faulty(note),
+        lambda client: [
+            client.invoke(account, "deposit", {"amount": 1}, key=str(key), traceparent=it)
+            for key, it in enumerate([None, trace, "bad\r\n\ud800"])
+        ],
+    )
+    assert all(isinstance(it, twinrun.Committed) for it in outcomes)
+    assert seen == [[trace, None], [None, None, trace, None]]

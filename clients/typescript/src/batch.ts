@@ -12,10 +12,11 @@ const [LINE, ANSWER] = ['{"line":', ',"answer":'];
 export function batchOf(attempts: Attempt[], waitMs: number): Operation {
   let body = '';
   for (const attempt of attempts) {
-    const { method, target, key, body: text } = attempt.operation;
+    const { method, target, key, body: text, traceparent } = attempt.operation;
     // A target is percent-encoded, so it has nothing that JSON must escape.
     body += `{"method":"${method}","path":"${target}"`;
     if (key !== undefined) body += `,"key":${JSON.stringify(key)}`;
+    if (traceparent !== undefined) body += `,"traceparent":${JSON.stringify(traceparent)}`;
     // Half of a surrogate pair would be escaped here, and a keeper would refuse the whole batch.
     if (text !== undefined) body += `,"body_text":${JSON.stringify(text.toWellFormed())}`;
     body += attempt.waitMs === waitMs ? '}\n' : `,"wait":${seconds(attempt.waitMs)}}\n`;

@@ -21,7 +21,12 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
-export interface InvokeOptions extends CallOptions {
+export interface SubmitOptions extends CallOptions {
+  /** The caller's W3C Trace Context, which reaches the services that the handler calls. */
+  traceparent?: string;
+}
+
+export interface InvokeOptions extends SubmitOptions {
   /** The idempotency key. */
   key: string;
 }
@@ -73,7 +78,7 @@ export class Client {
 
   /** Runs a handler, or gives the outcome that the idempotency `key` already has. */
   async invoke<Result = unknown>(entity: string, handler: string, body: unknown, options: InvokeOptions): Promise<Committed<Exact<Result>>> {
-    return operations.committed(await this.#call(operations.invoke(entity, handler, body, options.key), options));
+    return operations.committed(await this.#call(operations.invoke(entity, handler, body, options.key, options.traceparent), options));
   }
 
   /** Checks and serializes a request, and sends nothing. Store it, and then `submit` it. */
@@ -82,8 +87,8 @@ export class Client {
   }
 
   /** Like `invoke`, for what `prepare` gave. It sends the same bytes each time, from any process. */
-  async submit<Result = unknown>(invocation: operations.Invocation, options: CallOptions = {}): Promise<Committed<Exact<Result>>> {
-    return operations.committed(await this.#call(operations.submit(invocation), options));
+  async submit<Result = unknown>(invocation: operations.Invocation, options: SubmitOptions = {}): Promise<Committed<Exact<Result>>> {
+    return operations.committed(await this.#call(operations.submit(invocation, options.traceparent), options));
   }
 
   /** Gives the outcome of an idempotency key, or `null` if it has not run yet. It starts nothing. */

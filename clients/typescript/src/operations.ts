@@ -10,6 +10,8 @@ const KEY_BYTES = 256;
 /** A keeper takes 16 KiB for the request line and the headers together. */
 const TARGET_BYTES = 15 * 1024;
 const PLAIN_NAME = /^[\w-]+$/;
+/** A keeper drops a malformed trace. Any other than these could spoil its request, and so a payment. */
+const SENDABLE_TRACE = /^[!-~]{1,256}$/;
 
 export interface Operation {
   method: 'GET' | 'POST';
@@ -23,6 +25,7 @@ export interface Operation {
   isWrite?: boolean;
   /** A batch cannot carry it. */
   goesAlone?: boolean;
+  traceparent?: string;
 }
 
 /** The body of any answer, with the fields that decide whether to ask again. Only a problem has a `code`. */
@@ -70,11 +73,12 @@ export function prepare(entity: string, handler: string, body: unknown, key: str
 }
 
 /** The same as `prepare` and then `submit`, which would check the names twice. */
-export const invoke = (entity: string, handler: string, body: unknown, key: string) => submit({ entity, handler, key, body: encode(body) });
+export const invoke = (entity: string, handler: string, body: unknown, key: string, trace?: string) => submit({ entity, handler, key, body: encode(body) }, trace);
 
-export function submit({ entity, handler, key, body }: Invocation): Operation {
+export function submit({ entity, handler, key, body }: Invocation, trace?: string): Operation {
   if (typeof body !== 'string') throw new TypeError("an invocation's body is a text of JSON, as `prepare` gives it");
-  return { method: 'POST', target: handlerPath(entity, handler), key: idempotencyKey(key), body, isWrite: true };
+  const traceparent = typeof trace === 'string' && SENDABLE_TRACE.test(trace) ? trace : undefined;
+  return { method: 'POST', target: handlerPath(entity, handler), key: idempotencyKey(key), body, isWrite: true, traceparent };
 }
 
 export function recall(entity: string, key: string): Operation {

@@ -61,11 +61,12 @@ export class Request implements Dispatcher.DispatchHandler {
   }
 
   send(): void {
-    const [{ method, target, body, isImmediate }, headers] = [this.#operation, this.#sent];
+    const [{ method, target, body, isImmediate, traceparent }, headers] = [this.#operation, this.#sent];
     headers.authorization = this.keeper.authorization;
     headers['content-type'] = this.plain ? 'application/json' : 'application/jsonl';
     // A compressed answer would no longer match its digests.
     headers['accept-encoding'] = 'identity';
+    if (traceparent !== undefined) headers.traceparent = traceparent;
     if (!isImmediate) headers.prefer = `wait=${seconds(this.#waitMs)}`;
     const silenceMs = Math.ceil(this.#waitMs) + GRACE_MS;
     this.#connection.client.dispatch({ method, path: this.keeper.prefix + target, headers, body, headersTimeout: silenceMs, bodyTimeout: silenceMs }, this);

@@ -126,3 +126,19 @@ for (const [waitedMs, nextKey] of [[400_000, '3'], [600_000, '39']] as const) {
     assert.equal(keeper.keys[3], nextKey);
   });
 }
+
+test('a traceparent goes with its own call, alone or in a batch', async (t) => {
+  const [entity, trace, seen] = [newAccount(), `00-${'a'.repeat(32)}-${'1'.repeat(16)}-01`, [] as unknown[]];
+  const note: Fault = async (request) => {
+    const lines = (await request.clone().text()).trim().split('\n');
+    seen.push([request.headers.get('traceparent'), ...lines.map((line) => (JSON.parse(line) as { traceparent?: string }).traceparent)]);
+    return fetch(request);
+  };
+  await new Client(await faulty(t, [note]), token).submit(client.prepare(entity, 'deposit', { amount: 1 }, { key: 'k' }), { traceparent: trace });
+  const watched = new Client(await faulty(t, [note]), token);
+  await Promise.all([undefined, trace, 'bad\r\n\ud800'].map((traceparent, key) => watched.invoke(entity, 'deposit', { amount: 1 }, { key: String(key), traceparent })));
+  assert.deepEqual(seen, [
+    [trace, undefined],
+    [null, undefined, trace, undefined],
+  ]);
+});

@@ -25,6 +25,8 @@ def _line(attempt: Attempt, usual_wait: float) -> str:
         line += f',"key":{quoted(operation.key)}'
     if operation.body:
         line += f',"body_text":{quoted(operation.body.decode())}'
+    if operation.traceparent is not None:
+        line += f',"traceparent":{quoted(operation.traceparent)}'
     if attempt.wait != usual_wait:
         line += f',"wait":{attempt.wait:.3f}'
     return line + "}\n"

@@ -59,7 +59,14 @@ class Client(_BaseClient):
 
     @overload
     def invoke(
-        self, entity: str, handler: str, body: object, *, key: Key, timeout: float | None = None
+        self,
+        entity: str,
+        handler: str,
+        body: object,
+        *,
+        key: Key,
+        timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed: ...
     @overload
     def invoke(
@@ -70,6 +77,7 @@ class Client(_BaseClient):
         *,
         key: Key,
         timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed[Result]: ...
     def invoke(
         self,
@@ -79,15 +87,27 @@ class Client(_BaseClient):
         *,
         key: Key,
         timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed:
         """Runs a handler, or gives the outcome that the idempotency `key` already has."""
-        return self._run(_operations.invoke(entity, handler, body, key), timeout)
+        return self._run(_operations.invoke(entity, handler, body, key, traceparent), timeout)
 
     @overload
-    def submit(self, invocation: Invocation, *, timeout: float | None = None) -> Committed: ...
+    def submit(
+        self,
+        invocation: Invocation,
+        *,
+        timeout: float | None = None,
+        traceparent: str | None = None,
+    ) -> Committed: ...
     @overload
     def submit(
-        self, invocation: Invocation, handler: Handler[Any, Result], *, timeout: float | None = None
+        self,
+        invocation: Invocation,
+        handler: Handler[Any, Result],
+        *,
+        timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed[Result]: ...
     def submit(
         self,
@@ -95,9 +115,10 @@ class Client(_BaseClient):
         handler: Handler[Any, Any] | None = None,
         *,
         timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed:
         """Like `invoke`, for what `prepare` gave. A `handler` gives the result its type."""
-        return self._run(_operations.submit(invocation, handler), timeout)
+        return self._run(_operations.submit(invocation, handler, traceparent), timeout)
 
     def recall(self, entity: str, key: Key, *, timeout: float | None = None) -> Committed | None:
         """Gives the outcome of an idempotency key, or `None` if it has not run yet."""
@@ -240,7 +261,14 @@ class AsyncClient(_BaseClient):
 
     @overload
     async def invoke(
-        self, entity: str, handler: str, body: object, *, key: Key, timeout: float | None = None
+        self,
+        entity: str,
+        handler: str,
+        body: object,
+        *,
+        key: Key,
+        timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed: ...
     @overload
     async def invoke(
@@ -251,6 +279,7 @@ class AsyncClient(_BaseClient):
         *,
         key: Key,
         timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed[Result]: ...
     async def invoke(
         self,
@@ -260,16 +289,26 @@ class AsyncClient(_BaseClient):
         *,
         key: Key,
         timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed:
-        return await self._run(_operations.invoke(entity, handler, body, key), timeout)
+        return await self._run(_operations.invoke(entity, handler, body, key, traceparent), timeout)
 
     @overload
     async def submit(
-        self, invocation: Invocation, *, timeout: float | None = None
+        self,
+        invocation: Invocation,
+        *,
+        timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed: ...
     @overload
     async def submit(
-        self, invocation: Invocation, handler: Handler[Any, Result], *, timeout: float | None = None
+        self,
+        invocation: Invocation,
+        handler: Handler[Any, Result],
+        *,
+        timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed[Result]: ...
     async def submit(
         self,
@@ -277,8 +316,9 @@ class AsyncClient(_BaseClient):
         handler: Handler[Any, Any] | None = None,
         *,
         timeout: float | None = None,
+        traceparent: str | None = None,
     ) -> Committed:
-        return await self._run(_operations.submit(invocation, handler), timeout)
+        return await self._run(_operations.submit(invocation, handler, traceparent), timeout)
 
     async def recall(
         self, entity: str, key: Key, *, timeout: float | None = None

@@ -50,6 +50,8 @@ _PLAIN_NAME = re.compile("[A-Za-z0-9_-]+")
 _PLAIN_CALL = re.compile(f"{_PLAIN_NAME.pattern}/{_PLAIN_NAME.pattern} {_PLAIN_NAME.pattern}")
 # A URL drops the segments "." and "..", so that the request would name something else.
 _BAD_NAME = re.compile(r"\A\.{0,2}\Z|[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
+# A keeper drops a malformed trace. Any other than these could spoil its request, and so a payment.
+_SENDABLE_TRACE = re.compile("[!-~]{1,256}")
 
 
 class Answer(dict[str, Any]):
@@ -75,6 +77,7 @@ class Operation(Generic[T]):
     """Whether a sound keeper may be silent for that whole wait."""
     is_read: bool = True
     is_batchable: bool = True
+    traceparent: str | None = None
 
 
 def prepare(entity: str, handler: str | Handler[Any, Any], body: object, key: Key) -> Invocation:
@@ -91,25 +94,37 @@ def _input_text(handler: str | Handler[Any, Any], body: object) -> str:
 
 
 def invoke(
-    entity: str, handler: str | Handler[Any, Any], body: object, key: Key
+    entity: str, handler: str | Handler[Any, Any], body: object, key: Key, traceparent: str | None
 ) -> Operation[Committed]:
     """The same as `prepare` and then `submit`, which would check the names twice."""
     target = _handler_path(entity, handler if isinstance(handler, str) else handler.name)
-    return _invocation(target, _idempotency_key(key), _input_text(handler, body), handler)
+    return _invocation(
+        target, _idempotency_key(key), _input_text(handler, body), handler, traceparent
+    )
 
 
-def submit(invocation: Invocation, handler: Handler[Any, Any] | None) -> Operation[Committed]:
+def submit(
+    invocation: Invocation, handler: Handler[Any, Any] | None, traceparent: str | None
+) -> Operation[Committed]:
     if handler is not None and handler.name != invocation.handler:
         raise ValueError(f"this invocation is of {invocation.handler}, and not of {handler.name}")
     target = _handler_path(invocation.entity, invocation.handler)
-    return _invocation(target, _idempotency_key(invocation.key), invocation.body, handler)
+    return _invocation(
+        target, _idempotency_key(invocation.key), invocation.body, handler, traceparent
+    )
 
 
 def _invocation(
-    target: str, key: str, body: str, handler: str | Handler[Any, Any] | None
+    target: str,
+    key: str,
+    body: str,
+    handler: str | Handler[Any, Any] | None,
+    traceparent: str | None,
 ) -> Operation[Committed]:
     """A `Handler` gives the result its type."""
     operation = Operation("POST", target, _committed, key, body.encode(), is_read=False)
+    if traceparent is not None and _SENDABLE_TRACE.fullmatch(traceparent):
+        operation.traceparent = traceparent
     if isinstance(handler, Handler):
         operation.decode = lambda answer: handler.decode(_committed(answer))
     return operation

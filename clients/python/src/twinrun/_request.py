@@ -70,6 +70,8 @@ class Request:
         headers = _digests.request_headers(operation, self._pool.nonce())
         if self._is_batch:
             headers["content-type"] = "application/jsonl"
+        if operation.traceparent is not None:
+            headers["traceparent"] = operation.traceparent
         if operation.waits:
             headers["prefer"] = f"wait={self._wait:.3f}"
         async with self._pool.session.request(
