@@ -182,9 +182,9 @@ fn create(args: &Args) -> anyhow::Result<()> {
         folder.token_file("admin").display()
     );
     println!(
-        "Make a worker's credentials with `twinrun init worker NAME`, copy them and twinrun.toml, and run:"
+        "Make a worker's credentials with `twinrun init worker NAME`, copy them and twinrun.toml, and run your own worker program, as made by `twinrun new`:"
     );
-    println!("  twinrun worker --config twinrun.toml --credentials NAME.pem");
+    println!("  YOUR-WORKER --config twinrun.toml --credentials NAME.pem");
     println!("Give each client ca.pem and a file from tokens/.");
     Ok(())
 }

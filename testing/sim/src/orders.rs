@@ -10,9 +10,10 @@ use rand::Rng;
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Answer, Error, Question};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, ShardAsk};
+use twinrun_proto::deployment::Fence;
 use twinrun_proto::order::{Order, Policies};
 use twinrun_proto::view::{Change, ServicePolicy};
-use twinrun_proto::{Name, Sealed, ShardId};
+use twinrun_proto::{BuildId, Name, Sealed, ShardId};
 
 use crate::hosts::{Job, Purpose};
 use crate::{Cluster, Failure};
@@ -72,6 +73,18 @@ impl Cluster {
         let number = self.note_latest(&change);
         let step = Step { number, change, stage: Stage::Reading };
         self.ask_directory(Duration::ZERO, Change::Nothing, Purpose::Order(Box::new(step)));
+    }
+
+    /// Puts up a fence for a change of builds that never comes, as if its command had been killed.
+    pub fn fence_off(&mut self, build: BuildId, lasts: Duration) {
+        let view = self.newest_view();
+        let (timeline, issued_at) = (view.history, view.added.revisions.latest);
+        let ((id, until), active) = (Default::default(), build);
+        let fence = Fence { id, timeline, builds: [build].into(), issued_at, until, active };
+        for shard in (0..self.shard_count()).map(ShardId) {
+            let ask = AdminAsk::Shard(shard, ShardAsk::Fence(Sealed::new((fence.clone(), lasts))));
+            self.ask_leader(Duration::ZERO, shard, ask, Purpose::Unheeded);
+        }
     }
 
     /// Whether every shard has logged the last command on this matter.

@@ -145,6 +145,36 @@ fn keepers_that_never_heard_of_a_rollback_do_not_run_the_withdrawn_build() -> Re
 }
 
 #[test]
+fn a_fence_holds_through_a_split_and_restarts_and_loses_nothing_when_it_lapses()
+-> Result<(), Failure> {
+    (0..SEEDS).try_for_each(|seed| {
+        let mut plan = Plan::calm(seed);
+        (plan.accounts, plan.shape.shards) = (1, 3);
+        plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;
+        let mut cluster = Cluster::start(plan);
+        let deposit = Operation::Deposit { amount: 1 };
+        assert_eq!(on_each_account(&mut cluster, &deposit), ACCOUNTS);
+        // It comes while atomic calls are under way.
+        cluster.pay_in_cycles(30, SECOND / 10);
+        cluster.run_for(SECOND / 20);
+        cluster.fence_off(BuildId(1), 25 * SECOND);
+        cluster.run_for(SECOND);
+        assert_eq!(on_each_account(&mut cluster, &deposit), 0, "seed {seed}");
+
+        cluster.split(ShardId(0), 1 << 13);
+        assert!(cluster.run_until(5 * SECOND, |it| it.shard_count() == 4));
+        cluster.keepers().into_iter().for_each(|keeper| cluster.kill(keeper));
+        cluster.keepers().into_iter().for_each(|keeper| cluster.restart(keeper));
+        cluster.run_for(4 * SECOND);
+        assert_eq!(on_each_account(&mut cluster, &deposit), 0, "seed {seed}");
+
+        cluster.run_for(12 * SECOND);
+        assert_eq!(on_each_account(&mut cluster, &deposit), ACCOUNTS, "seed {seed}");
+        cluster.audit()
+    })
+}
+
+#[test]
 fn keepers_that_never_heard_of_a_quarantine_do_not_use_the_machine() -> Result<(), Failure> {
     let quarantine = |cluster: &mut Cluster| {
         cluster.order(Change::Quarantine { machine: "worker-0".into(), note: String::new() })
