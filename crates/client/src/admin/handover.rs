@@ -89,7 +89,8 @@ impl Admin {
     ) -> Result<(), Error> {
         let (mut checks, mut census_time) = (Vec::new(), Duration::ZERO);
         for (handover, workers) in plan.handovers.iter().zip(workers) {
-            let check = self.prepare(handover, plan.deployment).await.map_err(advise)?;
+            let check =
+                self.prepare(&view.builds, handover, plan.deployment).await.map_err(advise)?;
             // Most refusals come here, and so hold no build up.
             let began = Instant::now();
             self.check_strands_none(&check).await.map_err(advise)?;
@@ -122,17 +123,24 @@ impl Admin {
         outcome
     }
 
-    async fn prepare(&self, handover: &Handover, deployment: Deployment) -> Result<Check, Error> {
+    async fn prepare(
+        &self,
+        Builds { registered, .. }: &Builds,
+        handover: &Handover,
+        deployment: Deployment,
+    ) -> Result<Check, Error> {
         let readable = self.catalog_of(handover.to).await?.state_schemas;
         let is_rollback = deployment == Deployment::RollBack;
         let (mut ahead, mut withdrawn_types) = (BTreeSet::new(), Some(StateSchemas::new()));
         for build in &handover.from {
-            // Workers that are down may come back at any moment, and what they write is unknown.
             let written = self.catalog_of(*build).await.ok().map(|it| it.state_schemas);
             let is_unreadable = |(kind, schema): (_, &u32)| {
                 readable.get(kind).map_or(is_rollback, |latest| schema > latest)
             };
-            if written.as_ref().is_none_or(|it| it.iter().any(is_unreadable)) {
+            // Workers that are down may come back at any moment. Those of an older build are more likely to
+            // be gone for good, and the invocations that they have suspended then wait for this change.
+            let is_newer = is_rollback || registered.get(build) > registered.get(&handover.to);
+            if written.as_ref().map_or(is_newer, |it| it.iter().any(is_unreadable)) {
                 ahead.insert(*build);
             }
             if is_rollback {

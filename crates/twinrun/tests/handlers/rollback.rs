@@ -1,8 +1,8 @@
 //! A rollback strands no entity unless it is forced.
 
 use serde_json::{Value, json};
-use twinrun_client::Error;
 use twinrun_client::admin::Deployment;
+use twinrun_client::{Error, Invocation};
 use twinrun_proto::{Entity, ShardId};
 use twinrun_specimens::evolving::Counted;
 
@@ -16,6 +16,11 @@ async fn activate_new_schema() -> (Lab, NewWorkers, String) {
     let build = await_new_build(&lab).await;
     operate(&lab, &format!("build activate {build}")).await;
     (lab, workers, build)
+}
+
+async fn await_payout(lab: &Lab) {
+    let pending = async || operate(lab, "effects list --state pending").await;
+    eventually("the payout waits", async || pending().await["effects"][0].is_object()).await;
 }
 
 pub async fn refusal(lab: &Lab, build: &str, deployment: Deployment) -> String {
@@ -67,8 +72,7 @@ async fn work_that_the_withdrawn_build_has_begun_stores_no_later_schema_after_it
     operate(&lab, "service pause bank").await;
     let payout = json!({"amount": 3, "destination": "iban"});
     let (paid, ()) = tokio::join!(invoke::<Value>(&lab, account, "payout_now", payout), async {
-        let pending = async || operate(&lab, "effects list --state pending").await;
-        eventually("the payout waits", async || pending().await["effects"][0].is_object()).await;
+        await_payout(&lab).await;
         let why = refusal(&lab, &build, Deployment::RollBack).await;
         assert!(why.contains("inline effects (1 of them)"), "{why}");
         operate(&lab, "service resume bank").await;
@@ -87,4 +91,26 @@ async fn work_that_the_withdrawn_build_has_begun_stores_no_later_schema_after_it
         Err(error) => panic!("{error}"),
     };
     assert_eq!(added.result, Counted { coins: 2, schema });
+}
+
+/// As after an upgrade, when nothing but the new build can resume what the old one has suspended.
+#[tokio::test]
+async fn an_older_build_whose_workers_are_gone_holds_no_activation_up() {
+    let mut lab = Lab::start(WORKERS, &[]).await;
+    let (_workers, account) = (NewWorkers::start(&lab), Entity::new("account", "a").unwrap());
+    let build = await_new_build(&lab).await;
+    invoke::<Value>(&lab, account.clone(), "deposit", json!({"amount": 10})).await;
+    operate(&lab, "service pause bank").await;
+    let payout = json!({"amount": 3, "destination": "iban"});
+    let (client, payout) =
+        (lab.client.clone(), Invocation::new(account, "payout_now", "k", &payout));
+    let _paying = tokio::spawn(async move { client.invoke::<Value>(payout.unwrap()).await });
+    await_payout(&lab).await;
+    for n in 0..WORKERS {
+        lab.cluster.kill(&format!("worker-{n}")).unwrap();
+    }
+    assert_eq!(
+        operate(&lab, &format!("build activate {build}")).await["builds"][1]["state"],
+        "active"
+    );
 }

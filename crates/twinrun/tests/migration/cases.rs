@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use twinrun_local::{Cluster, Options};
+use twinrun_proto::deployment::Census;
 
 use crate::answers::{assert_repeats, get, includes, lines};
 use crate::fixture::{Fixture, KEEPERS, fit, view};
@@ -59,6 +60,15 @@ pub fn its_shards_can_split_before_what_was_in_flight_has_ended(fixture: &Fixtur
         site.halve(shard.0);
     }
     fixture.assert_whole(&site);
+    assert_a_census_counts_every_entity(&site);
+}
+
+fn assert_a_census_counts_every_entity(site: &Site) {
+    let census = Census { readable: Default::default(), except: None };
+    eventually("a census agrees with an export", || {
+        let found = site.runtime.block_on(site.client.admin().census(&census)).unwrap();
+        found.iter().map(|it| it.count).sum::<u64>() == site.export().all("entity").len() as u64
+    });
 }
 
 pub fn a_backup_exports_as_it_did(fixture: &Fixture) {
@@ -99,6 +109,7 @@ pub fn a_backup_restores_with_its_money_and_its_answers(fixture: &Fixture) {
     if fixture.has_history() {
         history::assert_restored(fixture, &site);
     }
+    assert_a_census_counts_every_entity(&site);
 }
 
 fn assert_the_view_is_whole(site: &Site) {
