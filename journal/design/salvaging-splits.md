@@ -60,3 +60,18 @@ Of seeds 366 to 1065, four fail, each by a void item.
 
 The void items are gone. Before it takes a batch that a recovered shard restates, a leader now logs the batches that it has from later shards, and withdraws its guesses at them.
 Just before that change, seeds 148 and 302 of the first 400 failed by a void item. After it, none of seeds 100 to 699 does. In seed 399 the recovery does not end, before and after.
+
+## A log with no store
+
+That was the cause of seed 399 too. The survivor had the child's charter and no fork, and both disks with the fork were lost. `recover` took its log for the best, and the winner waited for ever for a store to copy.
+
+The roll call now says whether a replica has a store. If none has, the plan empties the child's replicas and goes on from nothing, which is the state that a salvage already mends. If the parent has shed the rows, it refuses.
+
+| Option | Result |
+| --- | --- |
+| Leave that log out of the recovery | Not built. It would conflict with the new one, and so outvote the only keeper that has the other shards. |
+| Fork the parent again | Not built. The recovered parent may be at any entry, and the log continues only one fork. |
+| Empty the replicas | Chosen. It erases entries that nothing can apply. They are also on the disks with the fork, if those return. |
+
+The emptied replicas take no charter, as a parent that still has it would start them in the same state again.
+On real processes, with the child's store deleted from the one disk that was left, `recover` used to exit 1. It now ends with all 24 accounts whole.

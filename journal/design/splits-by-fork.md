@@ -114,5 +114,5 @@ A cluster of release 0.4 with 300,000 accounts was killed one second into a spli
 A simulator that was changed to order a split just before every loss of two disks ran 800 seeds. It found the parked sends above, and these:
 
 - `recover` refuses if the parent has shed the rows on a fourth keeper and the child has lost them. No disk then has them.
-- In one seed the child's only replica had the charter and no fork. A recovery from that log has no store to copy, and does not end. It would have to give up the charter and begin empty.
+- In one seed the child's only replica had the charter and no fork. A recovery from that log has no store to copy, and does not end. It [now begins empty](salvaging-splits.md#a-log-with-no-store).
 - In one, a feed's cursor expired although its commits were kept. A lost release had probably closed its page.

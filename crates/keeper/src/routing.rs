@@ -78,6 +78,7 @@ impl Router {
                 | AdminAsk::Backup(_, shard, _)
                 | AdminAsk::Export(_, shard, ..)
                 | AdminAsk::Archive(shard, _)
+                | AdminAsk::Lane(LaneAsk::EmptyReplica(shard))
                 | AdminAsk::Lane(LaneAsk::Recover(RecoveryOrder { shard, .. })) => Some(*shard),
                 AdminAsk::Directory(_) => Some(ShardId::DIRECTORY),
                 AdminAsk::Lane(_) | AdminAsk::Node(..) => return 0..1,

@@ -141,6 +141,8 @@ pub enum LaneAsk {
     RollCall,
     /// The newest view that such a roll call has found.
     TakeView(crate::Sealed<std::sync::Arc<View>>),
+    /// Empties a replica that has no store, so that a forced recovery can fill it from its parent.
+    EmptyReplica(ShardId),
 }
 
 /// An operator's leave for one replica to be elected without the keepers that are gone.

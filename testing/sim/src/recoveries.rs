@@ -56,7 +56,7 @@ impl Cluster {
     /// The disks alone show this, so the audit need not take the salvage's word for it.
     fn note_undone_splits(&mut self, roll: &RollCall, plan: &recovery::Plan) {
         let owned = |replica: &ReplicaReport| replica.layout.as_ref()?.owned;
-        for ShardPlan { source, order } in &plan.shards {
+        for ShardPlan { source, order, .. } in &plan.shards {
             let Some(regained) = owned(&roll.present[source].replicas[&order.shard]) else {
                 continue;
             };

@@ -106,6 +106,7 @@ impl Lane {
             AdminAsk::Lane(LaneAsk::Recover(order)) => {
                 self.take_recovery_order(order, sender.token)
             }
+            AdminAsk::Lane(LaneAsk::EmptyReplica(shard)) => self.empty_replica(shard),
             AdminAsk::Lane(ask) => {
                 return self.survey(Gathering::Answers { asker, ask, parts: Vec::new() });
             }

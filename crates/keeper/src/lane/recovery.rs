@@ -1,11 +1,12 @@
 //! A lane's part in an operator's forced recovery.
 
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use twinrun_proto::admin::{AdminAnswer, RecoveryOrder};
 use twinrun_proto::proof::Statement;
 use twinrun_proto::view::View;
-use twinrun_proto::{Sealed, TokenId};
+use twinrun_proto::{Sealed, ShardId, TokenId};
 
 use super::Lane;
 use crate::recovery::Presence;
@@ -25,6 +26,18 @@ impl Lane {
             let seal = view.seal();
             self.adopt_view(view, seal, ViewTrust::Corroborated);
         }
+        AdminAnswer::Done
+    }
+
+    pub(super) fn empty_replica(&mut self, shard: ShardId) -> AdminAnswer {
+        let Self { env, local, replicas, .. } = self;
+        let Entry::Occupied(held) = replicas.entry(shard) else { return AdminAnswer::Done };
+        if !held.get().may_be_emptied(env.now.moment) {
+            return AdminAnswer::Refused(format!("shard {shard} has changed since the roll call"));
+        }
+        let emptied = held.remove().emptied(env, local);
+        replicas.insert(shard, emptied);
+        self.follow_placements();
         AdminAnswer::Done
     }
 

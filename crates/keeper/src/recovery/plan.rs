@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use twinrun_proto::admin::{LaneAsk, RecoveryOrder};
+use twinrun_proto::disk::LogId;
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{Name, NodeId, Sealed, ShardId};
 
@@ -24,6 +25,8 @@ pub struct ShardPlan {
     /// The keeper with the best log, which alone gets the order.
     pub source: NodeId,
     pub order: RecoveryOrder,
+    /// No keeper has a store for this split's child, so its logs are dropped and its parent fills it.
+    pub begins_empty: bool,
 }
 
 impl Plan {
@@ -54,7 +57,14 @@ impl Plan {
         let view = || LaneAsk::TakeView(Sealed::new(self.view.clone()));
         let order = |it: &ShardPlan| LaneAsk::Recover(it.order.clone());
         let views = self.behind.iter().map(move |keeper| (*keeper, view()));
-        views.chain(self.shards.iter().map(move |shard| (shard.source, order(shard))))
+        // These come before any order, as a parent that has recovered sends its charter again.
+        let emptyings = self.shards.iter().filter(|it| it.begins_empty).flat_map(|it| {
+            let keepers = it.order.voters.iter().chain([&it.source]);
+            keepers.map(|keeper| (*keeper, LaneAsk::EmptyReplica(it.order.shard)))
+        });
+        views
+            .chain(emptyings)
+            .chain(self.shards.iter().map(move |shard| (shard.source, order(shard))))
     }
 }
 
@@ -112,8 +122,9 @@ fn plan_shard(roll: &RollCall, view: &View, shard: ShardId) -> Result<ShardPlan,
     let (source, replica) = best(roll, shard).ok_or(Refusal::EmptySource(shard))?;
     let is_salvageable = is_salvageable(roll, view, shard);
     // The directory goes on from the keepers' view, and a shard that has no slots has nothing to lose.
-    if replica.lineage.last().index == 0 && view.slots.range_of(shard).is_some() && !is_salvageable
-    {
+    let has_no_store = roll.replicas(shard).all(|(_, it)| !it.has_store);
+    let begins_empty = has_no_store && replica.lineage.last().index > 0;
+    if (begins_empty || has_no_store && view.slots.range_of(shard).is_some()) && !is_salvageable {
         return Err(Refusal::EmptySource(shard));
     }
     if replica.is_replaying {
@@ -135,7 +146,8 @@ fn plan_shard(roll: &RollCall, view: &View, shard: ShardId) -> Result<ShardPlan,
     if voters.is_empty() {
         return Err(Refusal::TooFewKeepers(shard));
     }
-    Ok(ShardPlan { source, order: RecoveryOrder { shard, source: replica.lineage.last(), voters } })
+    let end = if begins_empty { LogId::default() } else { replica.lineage.last() };
+    Ok(ShardPlan { source, order: RecoveryOrder { shard, source: end, voters }, begins_empty })
 }
 
 /// The log that an election would prefer, and of equal ones, one that has its store.

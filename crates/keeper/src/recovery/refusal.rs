@@ -40,7 +40,7 @@ pub enum Refusal {
     )]
     TooFewKeepers(ShardId),
     #[error(
-        "no keeper that answers has anything of shard {0}. Start one that has its disk, or restore \
+        "no keeper that answers has the data of shard {0}. Start one that has its disk, or restore \
          a backup"
     )]
     EmptySource(ShardId),

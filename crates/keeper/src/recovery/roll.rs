@@ -41,6 +41,8 @@ pub struct ReplicaReport {
     pub is_serving: bool,
     /// It has yet to apply some of its log.
     pub is_replaying: bool,
+    /// False if it is empty, or has only a log that continues a store which it lacks.
+    pub has_store: bool,
     /// `None` while it has no usable store.
     pub layout: Option<Layout>,
     /// The slots whose rows it still has, if it has shed any.

@@ -6,7 +6,8 @@ use twinrun_replication::VotingStatus;
 use twinrun_replication::membership::DiskId;
 use twinrun_shard::split::KeptKey;
 
-use super::Replica;
+use super::{Local, Replica};
+use crate::env::Env;
 use crate::recovery::ReplicaReport;
 
 impl Replica {
@@ -23,6 +24,7 @@ impl Replica {
             has_leader: self.has_leader(now),
             is_serving: self.leader.is_some(),
             is_replaying: self.has_entries_to_apply(),
+            has_store: self.has_store(),
             layout: layout.as_deref().cloned(),
             kept: kept.flatten(),
         }
@@ -47,6 +49,27 @@ impl Replica {
         self.recovered_by = token;
         self.replicator.force_election(now, order);
         Ok(())
+    }
+
+    /// Its log is of no use without a store, and no leader is about to send it one.
+    pub fn may_be_emptied(&self, now: Moment) -> bool {
+        !self.has_store() && !self.has_leader(now)
+    }
+
+    /// The empty replica takes no charter, which would only name the lost fork again.
+    pub fn emptied(self, env: &Env, local: &mut Local) -> Self {
+        let (shard, placement) = (self.shard, self.replicator.placement().clone());
+        tracing::warn!(%shard, "an operator empties a replica that has no store");
+        self.remove_files(local);
+        let mut empty = Self { unstarted: None, ..Self::open(env, local, shard, placement) };
+        empty.replicator.note_founded();
+        empty
+    }
+
+    /// A damaged store counts, and so does none at all while the log has every entry from the first.
+    fn has_store(&self) -> bool {
+        self.state.head().index() > 0
+            || self.replicator.log().base().index == 0 && self.replicator.log().last().index > 0
     }
 
     fn has_leader(&self, now: Moment) -> bool {

@@ -9,6 +9,8 @@ use crate::known_issues::funded;
 use crate::{SECOND, balance, count, deposit};
 
 const SHEDS: &str = "a replica sheds the other half of a split";
+const STARTS: &str = "a split's child starts";
+const EMPTIES: &str = "an operator empties a replica that has no store";
 
 /// All slots but the first move, and ann's account with them.
 fn splitting(seed: u64, keepers: usize) -> (Cluster, Vec<Host>) {
@@ -77,6 +79,42 @@ fn a_recovery_is_refused_if_the_parent_has_shed_the_rows_that_the_child_has_lost
     cluster.tamper(|_, _, _| {});
     lose_all_disks_but_the_first(&mut cluster, &holders);
     assert_eq!(cluster.recover_all(), Err(Refusal::LostSlots(ShardId(1))));
+}
+
+/// The survivor never sees the parent's fork. It gets the child's log, and none of its snapshot.
+#[test]
+fn a_child_whose_only_log_has_no_store_begins_empty_and_is_filled_by_its_parent() {
+    for seed in 0..6 {
+        let (mut cluster, mut holders) = splitting(seed, 3);
+        holders.sort_by_key(|it| *it == crate::leader(&cluster));
+        let (survivor, has_parents_log) = (holders[0], seed % 2 == 1);
+        cluster.withhold_log(ShardId(0), survivor);
+        assert!(cluster.run_until(9 * SECOND, |it| count(it, STARTS) > 0));
+        cluster.tamper(move |_, to, message| {
+            let is_parents = message.pointer("/Replica/0") == Some(&0.into());
+            let is_withheld = is_parents && !has_parents_log && to == survivor;
+            if is_withheld || message.pointer("/Replica/1/Chunk").is_some() {
+                *message = "Pong".into();
+            }
+        });
+        assert!(cluster.run_until(9 * SECOND, |it| count(it, STARTS) == 3));
+        cluster.run_for(SECOND / 2 * (seed / 2) as u32);
+        holders.iter().for_each(|keeper| cluster.cut_power(*keeper));
+        cluster.tamper(|_, _, _| {});
+        lose_all_disks_but_the_first(&mut cluster, &holders);
+        // By then the survivor has shed the rows from its parent's store too.
+        if has_parents_log && seed >= 2 {
+            assert_eq!(cluster.recover_all(), Err(Refusal::EmptySource(ShardId(1))), "seed {seed}");
+            continue;
+        }
+        for _ in 0..2 {
+            assert_eq!(cluster.recover_all(), Ok(()), "seed {seed}");
+            cluster.run_for(6 * SECOND);
+        }
+        assert!(has_parents_log || count(&cluster, EMPTIES) > 0, "seed {seed}");
+        assert_eq!(deposit(&mut cluster, 1), Some(1001), "seed {seed}");
+        assert!(cluster.has_formed() && !cluster.is_splitting(), "seed {seed}");
+    }
 }
 
 #[test]

@@ -187,7 +187,7 @@ async fn await_service(keepers: &Keepers, plan: &Plan, mut roll: RollCall) -> Re
     )))
 }
 
-fn step(roll: &RollCall, plan: &Plan, ShardPlan { source, order }: &ShardPlan) -> Step {
+fn step(roll: &RollCall, plan: &Plan, ShardPlan { source, order, .. }: &ShardPlan) -> Step {
     let (holders, name) = (plan.view.replicas(order.shard), |keeper| roll.name_of(keeper));
     let is_left_out = |keeper: &NodeId| keeper != source && !order.voters.contains(keeper);
     Step {
