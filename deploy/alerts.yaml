@@ -26,7 +26,7 @@ groups:
         expr: max(twinrun_archive_behind) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The archive is behind, and effects wait for it"}
+        annotations: {summary: "The archive is behind, and effects may wait for it"}
 
       - alert: ShardWithoutLeader
         expr: twinrun_leaderless_replicas - ignoring (role) twinrun_replicas{role="recovering"} > 0

@@ -46,3 +46,18 @@ A debug build on four cores of a host with a load average of over 100, with seve
 | 600 a second, limited to 400 | about 380 | 0 |
 
 The story that paid twice now pays nothing in the outage, and once after the rollback. The simulator checks each request against the claims in its cuts, and 600 seeds pass.
+
+## A shard that is down
+
+A cut must fit together across all shards, so one shard with no leader used to stop every cut, and with them all effects.
+
+| Option | Why not |
+| --- | --- |
+| Give the silent shard its head from the cut before | The others have since taken its sends, so the cut does not fit together. |
+| Take its head from a surviving follower | That may lag what its leader acted on, and there may be none. |
+| A *partial* cut, which releases effects and is never restored | Chosen. A restore already lists the effects that came after its cut. |
+
+The price: if the site is lost while a shard is down, the payouts since are conflicts to be booked by hand, where before they had not been made.
+
+- A rollback restarts every shard, and may show only in the silent one. So a shard that has restarted since the last cut is left out of a partial one.
+- An archiver that alone cannot reach a shard would write partial cuts for ever, and nobody would take over. So after a partial cut every keeper tries for a whole one.

@@ -194,7 +194,9 @@ impl Task {
     }
 
     async fn take_turn(&mut self) -> anyhow::Result<()> {
-        if !self.is_its_turn().await {
+        // The shard that a partial cut lacks may be out of only that archiver's reach.
+        let is_its_turn = self.is_its_turn().await;
+        if !is_its_turn && !self.last.as_ref().is_some_and(Cut::is_partial) {
             return Ok(());
         }
         if !self.has_checked_storage {
@@ -204,9 +206,16 @@ impl Task {
         if let Some(ended) = self.copying.try_join_next() {
             self.copied = ended?;
         }
-        let cut = self.next_cut().await?;
+        let draft = Draft::take(&self.source, self.last.as_ref()).await?;
+        if draft.silence.is_some() && !is_its_turn {
+            return Ok(());
+        }
+        let cut = self.next_cut(&draft).await?;
         if self.timeline.create(&record_name(cut.number), &Record::Cut(cut.clone())).await? {
-            spawn_local(announce(&self.source.client, &cut));
+            spawn_local(announce(&self.source.client, &cut, &Vec::from_iter(draft.shards())));
+            if let Some(why) = draft.silence.filter(|_| cut.last_whole + 1 == cut.number) {
+                tracing::warn!(error = format!("{why:#}"), "the archive gets only partial cuts");
+            }
             self.note_cut(Some(cut));
             self.review_base();
         }
@@ -236,10 +245,11 @@ impl Task {
         self.progress_at.elapsed() >= silence + STAGGER * rank as u32
     }
 
-    async fn next_cut(&mut self) -> anyhow::Result<Cut> {
+    async fn next_cut(&mut self, draft: &Draft) -> anyhow::Result<Cut> {
         let (client, previous) = (&self.source.client, self.last.as_ref());
         let number = previous.map_or(1, |it| it.number + 1);
-        let draft = Draft::take(&self.source, previous).await?;
+        let partial_after = previous.filter(|_| draft.silence.is_some());
+        let last_whole = partial_after.map_or(number, |it| it.last_whole);
         let continued = match previous {
             Some(previous) => tokio::select! {
                 parts = draft.upload_log(client, &self.timeline, previous) => parts?.zip(Some(previous.chain)),
@@ -248,6 +258,7 @@ impl Task {
             None => None,
         };
         let (chain, parts) = match continued {
+            Some((parts, chain)) if last_whole != number => (chain, parts),
             // A base that is ahead of the last cut may hold commits that a restart has since lost.
             Some((parts, chain)) if previous.is_some_and(|it| has_restarted(it, &parts)) => {
                 (self.copying, self.copied) = (JoinSet::new(), None);
@@ -267,7 +278,15 @@ impl Task {
             }
         };
         let (archiver, beginning) = (self.keeper, client.view().beginning);
-        Ok(Cut { number, archiver, beginning, manifest: draft.manifest, parts, chain })
+        Ok(Cut {
+            number,
+            last_whole,
+            archiver,
+            beginning,
+            manifest: draft.manifest.clone(),
+            parts,
+            chain,
+        })
     }
 
     /// Without this, all keepers would upload the same log to an archive that is slow already.
@@ -297,7 +316,7 @@ impl Task {
     }
 
     fn review_base(&mut self) {
-        let Some(cut) = &self.last else { return };
+        let Some(cut) = self.last.as_ref().filter(|it| !it.is_partial()) else { return };
         let latest = cut.chain.latest_base;
         self.copied.take_if(|(id, _)| Some(*id) == latest);
         let is_due =

@@ -19,13 +19,17 @@ use crate::timeline::Timeline;
 
 /// Longer than an election. After that, a newer cut is the quicker way.
 const LEADER_PATIENCE: Patience = Patience::insisting(Duration::from_secs(3));
+/// After a partial cut. Each cut waits this long for the shards that are down, and so does each effect.
+const OUTAGE_PATIENCE: Patience = Patience::insisting(Duration::from_secs(1));
 const REPLICA_PATIENCE: Patience = Patience::yielding(Duration::from_millis(500));
 
-/// A cut whose heads fit together, and whose log is yet to be uploaded.
+/// A cut whose log is yet to be uploaded.
 pub struct Draft {
     pub manifest: Manifest,
     /// Whether a shard has gone on without commits that the cut before has.
     pub has_forgotten: bool,
+    /// Why the cut is partial, if it is.
+    pub silence: Option<anyhow::Error>,
     tips: Vec<Tip>,
 }
 
@@ -42,10 +46,14 @@ type Seam = (Option<LogId>, Option<Seal>);
 impl Draft {
     pub async fn take(source: &Source, previous: Option<&Cut>) -> anyhow::Result<Self> {
         let (extent, id) = (Extent::find(&source.client).await?, CutId(rand::random()));
-        let outlines = extent.shards().map(|shard| outline(&source.client, id, shard));
+        let is_outage = previous.is_some_and(Cut::is_partial);
+        let client =
+            source.client.with_patience(if is_outage { OUTAGE_PATIENCE } else { LEADER_PATIENCE });
+        let (outlines, mut silence) = (extent.shards().map(|it| outline(&client, id, it)), None);
         let mut time = previous.map(Cut::time).unwrap_or_default();
         let (mut tips, mut surveys, mut has_forgotten) = (Vec::new(), Vec::new(), false);
         for (shard, outline) in extent.shards().zip(try_join_all(outlines).await?) {
+            let Ok(outline) = outline.map_err(|why| silence = Some(why)) else { continue };
             let head = Head::decode(shard, &outline.head)?;
             let lineage: Lineage = codec::decode(&outline.lineage)?;
             if let Some(before) = previous.and_then(|it| it.part(shard)) {
@@ -59,8 +67,39 @@ impl Draft {
             tips.push(Tip { shard, leader: outline.leader, head, lineage });
             time = time.max(outline.at);
         }
+        if let Some(why) = silence {
+            return Self::partial(previous.filter(|_| !has_forgotten), tips, why);
+        }
         let (manifest, _) = extent.check(&source.cluster, surveys, time)?;
-        Ok(Self { manifest, has_forgotten, tips })
+        Ok(Self { manifest, has_forgotten, silence: None, tips })
+    }
+
+    fn partial(
+        previous: Option<&Cut>,
+        mut tips: Vec<Tip>,
+        why: anyhow::Error,
+    ) -> anyhow::Result<Self> {
+        let releases_effects =
+            |cut: &&Cut| cut.chain.latest_base.is_some() && cut.chain.abandoned.is_none();
+        let Some(previous) = previous.filter(releases_effects) else { return Err(why) };
+        // A shard that has restarted may have been rolled back with the silent one, which alone would show it.
+        tips.retain(|tip| {
+            previous.part(tip.shard).is_some_and(|it| it.lineage.tip() == tip.lineage.tip())
+        });
+        if tips.is_empty() {
+            return Err(why);
+        }
+        Ok(Self {
+            manifest: previous.manifest.clone(),
+            has_forgotten: false,
+            silence: Some(why),
+            tips,
+        })
+    }
+
+    /// Those that have a new head.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.tips.iter().map(|tip| tip.shard)
     }
 
     /// The parts of a cut that follows `previous`, or `None` if no log leads from that one to this.
@@ -75,7 +114,16 @@ impl Draft {
         }
         let uploads =
             self.tips.iter().map(|tip| tip.upload_log(client, timeline, previous.part(tip.shard)));
-        Ok(try_join_all(uploads).await?.into_iter().collect())
+        let uploaded: Option<Vec<Part>> = try_join_all(uploads).await?.into_iter().collect();
+        if self.silence.is_none() {
+            return Ok(uploaded);
+        }
+        let uploaded =
+            uploaded.context("the log has a gap, and only a whole cut can follow that")?;
+        let unchanged = |part: &Part| Part { segments: Vec::new(), ..part.clone() };
+        let mut parts = Vec::from_iter(previous.parts.iter().map(unchanged));
+        self.shards().zip(uploaded).for_each(|(shard, part)| parts[usize::from(shard.0)] = part);
+        Ok(Some(parts))
     }
 
     /// The parts of a cut that begins a chain.
@@ -169,27 +217,42 @@ impl Tip {
     }
 }
 
-async fn outline(client: &Client, cut: CutId, shard: ShardId) -> anyhow::Result<Outline> {
+/// The inner error says that the shard has no leader that answers. After any other, a new cut may do.
+async fn outline(
+    client: &Client,
+    cut: CutId,
+    shard: ShardId,
+) -> anyhow::Result<anyhow::Result<Outline>> {
     let ask = AdminAsk::Archive(shard, ArchiveAsk::Outline(cut));
-    let answer =
-        client.with_patience(LEADER_PATIENCE).admin().ask(Destination::Leader(shard), ask).await;
-    match answer.with_context(|| format!("shard {shard} is not in the cut"))? {
-        AdminAnswer::Outline(sealed) => sealed.open().context("an outline was damaged on its way"),
-        _ => bail!("an unexpected answer"),
+    let answer = client.admin().ask(Destination::Leader(shard), ask).await;
+    let is_silent = matches!(answer, Err(Error::Unavailable(_)));
+    match answer.with_context(|| format!("shard {shard} is not in the cut")) {
+        Ok(AdminAnswer::Outline(sealed)) => {
+            sealed.open().map(Ok).context("an outline was damaged on its way")
+        }
+        Ok(_) => bail!("an unexpected answer"),
+        Err(why) if is_silent => Ok(Err(why)),
+        Err(why) => Err(why),
     }
 }
 
-/// Tells every replica of a cut that is in the archive. One that misses this hears of the next.
-pub fn announce(client: &Client, cut: &Cut) -> impl Future<Output = ()> + use<> {
+/// Tells these shards' replicas of a cut that is in the archive. One that misses this hears of the next.
+pub fn announce(
+    client: &Client,
+    cut: &Cut,
+    shards: &[ShardId],
+) -> impl Future<Output = ()> + use<> {
     let (view, admin) = (client.view(), client.with_patience(REPLICA_PATIENCE).admin());
     let needs_restore = cut.chain.abandoned.is_some();
     let restorable_to = cut.chain.latest_base.filter(|_| !needs_restore).map(|_| cut.time());
     let mut asks = Vec::new();
-    for (shard, part) in cut.manifest.shards().zip(&cut.parts) {
+    for (shard, part) in cut.manifest.shards().zip(&cut.parts).filter(|(it, _)| shards.contains(it))
+    {
         let stored = ArchiveAsk::Stored(Archived {
             through: part.head.last_entry(),
             restorable_to,
             needs_restore,
+            cut: cut.number,
         });
         let holders = view.nodes.keys().filter(|node| {
             view.placement.get(&shard).is_some_and(|placement| placement.is_held_by(**node))

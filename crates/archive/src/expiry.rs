@@ -67,7 +67,7 @@ async fn keep_cuts_since(timeline: &Timeline, last: &Cut, since: Timestamp) -> a
     let slots = last.manifest.slots.clone().with_split(last.manifest.split);
     let first_pages = read_back(timeline, base, &slots).await?;
 
-    timeline.replace(OLDEST_CUT, &oldest.number).await?;
+    timeline.replace(OLDEST_CUT, &oldest.last_whole).await?;
     let start = timeline.cut(base.after_cut).await?;
     for (shard, part) in start.manifest.shards().zip(&start.parts) {
         let head = part.head.index();

@@ -55,9 +55,14 @@ pub enum Record {
 }
 
 /// Heads that were found to fit together. It is written after the log up to them.
+///
+/// A *partial* cut has new heads only for the shards that answered, and the last whole cut's manifest.
+/// It cannot be restored, but a restore lists its effects, so it releases them.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Cut {
     pub number: u64,
+    /// Its own number, unless it is partial.
+    pub last_whole: u64,
     pub archiver: NodeId,
     pub beginning: Beginning,
     /// Of the backup that this cut stands for. Its time never falls from one cut to the next.
@@ -123,6 +128,10 @@ pub struct BasePart {
 }
 
 impl Cut {
+    pub fn is_partial(&self) -> bool {
+        self.last_whole != self.number
+    }
+
     pub fn time(&self) -> Timestamp {
         self.manifest.taken
     }

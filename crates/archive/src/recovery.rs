@@ -260,6 +260,10 @@ async fn choose_cut(
             until.is_none_or(|it| cut.time() <= it),
             "the archive has failed a read; try again"
         );
+        if cut.is_partial() {
+            number = cut.last_whole;
+            continue;
+        }
         if cut.chain.latest_base.is_some() {
             return Ok(cut);
         }

@@ -35,10 +35,12 @@ pub enum ArchiveAsk {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Archived {
     pub through: LogId,
-    /// The time of the cut that ends there, unless it has no base to be restored from.
+    /// The time of the last whole cut, unless it has no base to be restored from.
     pub restorable_to: Option<Timestamp>,
     /// Whether the cluster has forgotten commits that the archive has, so that only a restore releases effects.
     pub needs_restore: bool,
+    /// The cut's number. While one shard is down, nothing else tells an idle one that cuts still come.
+    pub cut: u64,
 }
 
 /// One shard's part of a cut, with just enough of its rows to tell whether the parts fit together.

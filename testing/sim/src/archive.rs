@@ -127,7 +127,7 @@ impl Cluster {
                 let stored = ArchiveAsk::Stored(Archived {
                     through,
                     restorable_to: Some(time),
-                    needs_restore: false,
+                    ..Archived::default()
                 });
                 for keeper in view.replicas(shard) {
                     let ask = Box::new(AdminAsk::Archive(shard, stored));

@@ -46,6 +46,6 @@ impl ArchiveReport {
             Some(seconds) => format!("is {seconds} s behind"),
             None => "has no recent cut that can be restored".into(),
         };
-        Some(format!("the archive {state}, and effects wait for it; the keepers' logs say why"))
+        Some(format!("the archive {state}, and effects may wait for it; the keepers' logs say why"))
     }
 }

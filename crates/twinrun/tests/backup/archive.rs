@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use twinrun_client::admin::{parse_rfc3339, wall_clock};
 use twinrun_local::Options;
+use twinrun_proto::ShardId;
 
 use crate::lost_commits::{accept_the_loss, lose_two_disks};
 use crate::site::{Site, eventually, twinrun};
@@ -308,6 +309,38 @@ fn a_forced_recovery_gets_a_new_base_and_effects_are_listed_across_the_gap() {
     let report = restore(&archive, &dir.path().join("new"), &["--copy", "--until", &time]).unwrap();
     let later = report["later_effects"].as_array().unwrap().iter();
     assert_eq!(Vec::from_iter(later.map(|it| &it["idempotency_key"])), ["before", "open", "after"]);
+}
+
+#[test]
+fn a_shard_that_is_down_holds_no_other_shards_effects_and_a_restore_lists_those() {
+    let dir = TempDir::new().unwrap();
+    let archive = dir.path().join("archive");
+    fs::create_dir(&archive).unwrap();
+    let mut site = Site::start(&dir.path().join("old"), |options| {
+        (options.keepers, options.shards) = (5, Some(5));
+        archived(&archive, "24h")(options)
+    });
+    let view = site.runtime.block_on(site.client.admin().directory_view()).unwrap();
+    let dead = Vec::from_iter(view.replicas(ShardId(0)).take(2));
+    let survives = |account: &String| {
+        let shard = view.shard_of(&format!("account/{account}").parse().unwrap());
+        view.replicas(shard).filter(|it| dead.contains(it)).count() < 2
+    };
+    let account = (0..100).map(|it| it.to_string()).find(survives).unwrap();
+    site.fund(&account, 100);
+    await_archive(&site);
+    dead.iter().for_each(|keeper| site.cluster.kill(&view.name_of(*keeper)).unwrap());
+    site.invoke(&format!("account/{account} payout"), "meanwhile", payout(1));
+    eventually("it is paid", || site.payouts() == 1);
+    let report = restore(&archive, &dir.path().join("during"), &["--copy"]).unwrap();
+    assert_eq!(report["later_effects"][0]["key"], site.payout_keys()[0]);
+
+    dead.iter().for_each(|keeper| site.cluster.restart(&view.name_of(*keeper)).unwrap());
+    site.cluster.wait_until_ready().unwrap();
+    await_archive(&site);
+    let after = restore(&archive, &dir.path().join("after"), &["--copy"]).unwrap();
+    assert!(after["ids"].as_u64() > report["ids"].as_u64(), "{after}");
+    assert_eq!((&after["later_effects"], site.payouts()), (&json!([]), 1));
 }
 
 #[test]
