@@ -89,6 +89,14 @@ fn every_promise_holds_while_a_keeper_runs_twice() {
 }
 
 #[test]
+fn an_archive_breaks_no_promise_and_can_be_restored_after_faults() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "--seconds 10 --archive --faults kill,pause,split,archive";
+    let (passed, report) = finish(start(dir.path(), flags));
+    assert!(passed && total(&report["process_faults"]) > 0, "{report:#}");
+}
+
+#[test]
 fn dated_keys_expire_and_never_run_twice_under_faults() {
     let dir = tempfile::tempdir().unwrap();
     let flags = "--seconds 8 --dated-keys --faults kill,skew,split";

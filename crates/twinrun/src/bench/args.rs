@@ -133,6 +133,9 @@ pub struct OwnCluster {
     /// Keep its data and logs here, or resume them [default: a temporary folder]
     #[arg(long, value_name = "D")]
     pub dir: Option<PathBuf>,
+    /// Give the keepers an archive, in a folder beside their data
+    #[arg(long)]
+    archive: bool,
     /// No thread is ever pinned, so this changes nothing
     #[arg(long = "no-pinning", hide = true)]
     _no_pinning: bool,
@@ -235,6 +238,7 @@ impl OwnCluster {
             shards,
             port,
             takes_cores: true,
+            archives: self.archive,
             worker_args: crate::worker::cost_flag(self.handler_us)
                 .into_iter()
                 .chain(self.handler_one_in.map(|count| format!("--handler-one-in={count}")))

@@ -5,6 +5,7 @@
 //! completes the record once it has stopped. The [`market`] checks posted fees by itself.
 //! [`twinrun_check`] judges that record. What is wrong on its face goes straight to [`Findings`].
 
+mod archive;
 mod caller;
 mod circles;
 mod closing;
@@ -148,6 +149,11 @@ pub async fn run(site: &Site, program: &Path, options: Options) -> anyhow::Resul
             }
             Err(error) => findings.note(format!("the feed's consumer failed: {error:#}")),
         }
+    }
+    if let Some(folder) = archive::folder(site)
+        && let Err(error) = archive::check_restore(&folder, program, &lanes.0[0].client).await
+    {
+        findings.note(format!("the archive has failed: {error:#}"));
     }
     nemesis.look_around().await?;
     eprintln!("checking {} calls", history.calls.len());

@@ -30,9 +30,9 @@ use twinrun_client::proto::view::Role;
 
 use self::disks::Mishap;
 use self::hands::Hands;
-use super::Options;
 use super::caller::Caller;
 use super::findings::Findings;
+use super::{Options, archive};
 use crate::Site;
 use crate::audit::Banks;
 
@@ -68,6 +68,8 @@ pub enum FaultSet {
     Split,
     /// The bank throttles, stalls, loses answers or refuses resends, and an operator settles meanwhile
     Bank,
+    /// With --archive, the archive is away for up to 12 s
+    Archive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +98,7 @@ enum Episode {
     Corrupt(Role),
     Epidemic,
     Overload,
+    ArchiveOutage,
 }
 
 /// Each episode with its set and its weight.
@@ -137,15 +140,17 @@ const CORRUPT_WORKERS: Track = &[
 ];
 const FLOODS: Track = &[(FaultSet::Overload, Episode::Overload, 1)];
 const SPLITS: Track = &[(FaultSet::Split, Episode::Split, 1)];
+const OUTAGES: Track = &[(FaultSet::Archive, Episode::ArchiveOutage, 1)];
 
 /// Each track, and how many milliseconds it rests between episodes.
-const TRACKS: [(Track, Range<u64>); 6] = [
+const TRACKS: [(Track, Range<u64>); 7] = [
     (KEEPERS, 500..3000),
     (WORKERS, 200..2500),
     (CORRUPT_WORKERS, 10..300),
     (FLOODS, 15_000..60_000),
     (WORKERS, 2000..8000),
     (SPLITS, 1000..10_000),
+    (OUTAGES, 3000..15_000),
 ];
 
 /// All that the nemesis did.
@@ -303,12 +308,24 @@ impl<'a> Nemesis<'a> {
             Episode::Corrupt(Role::Keeper) => self.corrupt_keeper(dice).await,
             Episode::Split => self.split(dice).await,
             Episode::Epidemic => self.epidemic(dice).await,
+            Episode::ArchiveOutage => self.hide_archive(dice).await,
             Episode::Overload => {
                 self.count_other("overload".into());
                 self.caller.flood(FLOOD);
                 Ok(())
             }
         }
+    }
+
+    async fn hide_archive(&self, dice: &mut Dice) -> anyhow::Result<()> {
+        let Some(folder) = archive::folder(self.hands.site) else { return Ok(()) };
+        let outage = async {
+            self.count_other("archive outage".into());
+            self.hands.note(format_args!("the archive is away"));
+            dice.wait(100..12_000).await;
+            self.hands.note(format_args!("the archive is back"));
+        };
+        archive::hide_during(&folder, outage).await
     }
 
     fn count_process_fault(&self, what: String) {
