@@ -32,7 +32,7 @@ A lookup would have paid those twice with nobody asked. So the right to be looke
 A lookup is a send from an entity to itself, and those run in order. At a bank that hangs, each would have held up the entity's outcomes and timers for 5 s, so lookups count as another sender.
 
 A review found the same fault after a restore. The replaced cluster may have run the outcome handler, and paid through a second bank when the first refused. The first version
-looked such an effect up once its service was resumed, and would have run that handler again. Now a restore and `effects withhold` end an effect's lookups too.
+looked such an effect up once its service was resumed, and would have run that handler again. Now a restore, a forced recovery and `effects withhold` end an effect's lookups too.
 
 The field is one of the row's `Extras`, which must end their encoding, and a restore logged whole rows in the middle of an entry. Rows with the field hid that. One without it, as of release 0.4,
 would have made the restored shard's first entry unreadable. A restore now logs only the fields that it needs.

@@ -4,7 +4,7 @@
 //! copies judge that answer. A final one settles the effect just as a handler's settlement does, so a
 //! refund still waits until no claim can be used, and a late answer is still compared with it.
 
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::effect::{BY_LOOKUP, EffectKey, LookupResult, Settlement};
 use twinrun_proto::request::Purpose;
 use twinrun_proto::version::Version;
@@ -18,7 +18,19 @@ impl Effects<'_, '_> {
     /// which must then not run again by itself. So only new effects are looked up.
     pub(super) fn allow_lookups(&self, issued: &mut EffectRow) {
         if self.cx.entry.version >= Version::EFFECT_LOOKUPS {
-            issued.extras.set(EffectExtra::Lookups(Lookups::default()));
+            let lookups = Lookups { recoveries: self.recoveries(), ..Lookups::default() };
+            issued.extras.set(EffectExtra::Lookups(lookups));
+        }
+    }
+
+    fn recoveries(&self) -> u64 {
+        self.cx.entry.term / TERMS_PER_RECOVERY
+    }
+
+    /// A forced recovery logs nothing for each effect, so each finds out when it next changes.
+    pub(super) fn end_lookups_if_recovered(&self, row: &mut EffectRow) {
+        if row.lookups().is_some_and(|it| it.recoveries != self.recoveries()) {
+            row.end_lookups();
         }
     }
 

@@ -229,6 +229,7 @@ impl Effects<'_, '_> {
         change: impl FnOnce(&mut Self, &mut EffectRow) -> Result<Row, Damaged>,
     ) -> Result<(), Damaged> {
         let mut slot = self.cx.tables.open(&key)?;
+        slot.row.iter_mut().for_each(|row| self.end_lookups_if_recovered(row));
         if let Some(row) = &mut slot.row
             && (change(self, row)? == Row::Close || self.advance_effect(row)? == Row::Close)
         {

@@ -84,6 +84,8 @@ pub struct Lookups {
     pub evidence: String,
     /// The service only accepted the request, so a lookup is the effect's ordinary end.
     pub is_routine: bool,
+    /// How many forced recoveries its shard had had when it was issued.
+    pub recoveries: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -277,7 +279,7 @@ impl EffectRow {
 
     /// Leaves it to an operator. A lookup's settlement runs the outcome handler with nobody asked, so
     /// there must be none once that handler may have run before: in a call that was discarded, or in
-    /// commits that a restore has undone. It would repeat its own effects under new keys.
+    /// commits that a restore or a forced recovery has undone. It would repeat its effects under new keys.
     pub fn end_lookups(&mut self) {
         self.deferred.take_if(|it| it.by == BY_LOOKUP && self.stage.settlement().is_none());
         self.extras.remove(|it| matches!(it, EffectExtra::Lookups(_)));

@@ -1,5 +1,6 @@
 //! Unknown effects that their service is asked about.
 
+use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::effect::BY_LOOKUP;
 
 use super::*;
@@ -60,8 +61,11 @@ fn some_unknown_effects_stay_with_the_operator() {
     let mut old = Case::play(false, &[Claimed(0), broke(0), GaveUp]);
     old.rig.version = Version::EFFECT_LOOKUPS;
 
+    let mut recovered = after_its_sender_died(&[]);
+    recovered.rig.term += TERMS_PER_RECOVERY;
     // The bank has refused the last two, whose refunds still wait for the claim to expire.
     let taken_over = [
+        recovered,
         play(&[Restored]),
         play(&[Withheld]),
         after_its_sender_died(&[Restored]),

@@ -238,7 +238,7 @@ impl Case {
         tables.begin_entry(self.index);
         let (salt, outbox) = &mut Default::default();
         let entry = EntryInfo {
-            term: 1,
+            term: self.rig.term,
             shard: SHARD,
             shape: SHAPE,
             salt: *salt,
