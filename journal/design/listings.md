@@ -15,3 +15,14 @@ An atomic call can be acknowledged before the entity that it creates has a row. 
 
 An export is a backup's cut with a filter. Sends are scanned before states, so the first page runs the backup's own check of the cut. That check moved to the `cut` crate, since `backup` depends on the server and the HTTP API could not use it.
 The price of the filter is that the rows cannot be added up against the shard's proven sum.
+
+## What a second reader found
+
+| Found | How | Mend |
+| --- | --- | --- |
+| An export asked of a leader that was cut off lacked acknowledged commits | The code compared terms as a backup does, but left out the backup's roll call of the replicas. Pausing the leader did not show it in 24 tries. Cutting it off gave 9 stale exports of 27 | Both use `extent::is_current` |
+| The first page held every queued send, and for a rare type waited for a whole scan | Reading: it went on until each shard's first state | A shard's scan has an opening, with only the streams and the calls under way. Queued sends come in pages |
+| Python's `list` failed without a prefix | Its only test had one | An empty prefix means all keys |
+| A prefix that was not UTF-8 was listed as another | `prefix=%ff` | Such parameters are refused, on every route |
+
+The opening still scans a shard's metadata, and has each unacknowledged batch and each decided part. Those are what the check of the cut needs.

@@ -9,19 +9,17 @@ use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until};
 use twinrun_client::admin::wall_clock;
 use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error};
 use twinrun_cut::cut::Cut;
-use twinrun_cut::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up, not_in_cut};
+use twinrun_cut::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up, is_current, not_in_cut};
 use twinrun_cut::manifest::Manifest;
 use twinrun_cut::survey::Survey;
 use twinrun_keeper::image::Head;
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ReplicaRole};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId};
 use twinrun_proto::disk::Row;
-use twinrun_proto::view::REPLICAS;
 use twinrun_proto::{Name, NodeId, ShardId, codec};
 
 use crate::Backup;
@@ -136,29 +134,9 @@ impl<'a> Part<'a> {
         let ask = AdminAsk::Backup(cut, shard, BackupAsk::Cut);
         let answer = client.admin().ask(Destination::Leader(shard), ask).await?;
         let AdminAnswer::Cut { keeper, head } = answer else { bail!("an unexpected answer") };
-        let part = Self { client, cut, shard, keeper, head: Head::decode(shard, &head)? };
-        ensure!(
-            part.head.last_entry().term == term && part.is_current().await,
-            "its leader has changed"
-        );
-        Ok(part)
-    }
-
-    /// A leader that was deposed without knowing it would lack acknowledged commits. It was not, if
-    /// after the cut a majority has still seen no later term.
-    async fn is_current(&self) -> bool {
-        let confirms = async |keeper: NodeId| {
-            let lanes = self.client.admin().lanes_of(keeper).await;
-            lanes.iter().flat_map(|lane| &lane.shards).any(|replica| {
-                (replica.shard, replica.term) == (self.shard, self.head.last_entry().term)
-                    && !matches!(replica.role, ReplicaRole::Recovering(_))
-            })
-        };
-        let view = self.client.view();
-        let answers: FuturesUnordered<_> = view.replicas(self.shard).map(confirms).collect();
-        let majority = REPLICAS / 2 + 1;
-        answers.filter(|confirms| std::future::ready(*confirms)).take(majority).count().await
-            == majority
+        let head = Head::decode(shard, &head)?;
+        ensure!(is_current(client, shard, &head, term).await, "its leader has changed");
+        Ok(Self { client, cut, shard, keeper, head })
     }
 
     async fn copy(

@@ -4,13 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error, Patience};
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, ShardAsk};
+use twinrun_keeper::image::Head;
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, ReplicaRole, ShardAsk};
 use twinrun_proto::order::Policies;
 use twinrun_proto::slots::Split;
-use twinrun_proto::view::View;
-use twinrun_proto::{Name, ShardId, Timestamp};
+use twinrun_proto::view::{REPLICAS, View};
+use twinrun_proto::{Name, NodeId, ShardId, Timestamp};
 
 use crate::cut::{Cut, Inconsistent};
 use crate::manifest::Manifest;
@@ -86,7 +89,7 @@ async fn child_to_copy(client: &Client, view: &View) -> Option<ShardId> {
     (!view.is_unstarted_child(child) || answers().await).then_some(child)
 }
 
-/// A client can hear of a commit from a follower before the leader does. Returns the leader's term.
+/// Waits until the shard has a leader, and returns its term.
 pub async fn catch_up(client: &Client, shard: ShardId) -> anyhow::Result<u64> {
     let ask = AdminAsk::Shard(shard, ShardAsk::CatchUp);
     let answer = client.admin().ask(Destination::Leader(shard), ask).await;
@@ -94,6 +97,25 @@ pub async fn catch_up(client: &Client, shard: ShardId) -> anyhow::Result<u64> {
         AdminAnswer::CaughtUp { term } => Ok(term),
         _ => bail!("an unexpected answer"),
     }
+}
+
+/// Whether a copy with this head has every commit that was acknowledged before [`catch_up`] gave `term`.
+///
+/// A leader that was deposed without knowing it would lack some. It was not, if after the cut a majority
+/// has still seen no later term.
+pub async fn is_current(client: &Client, shard: ShardId, head: &Head, term: u64) -> bool {
+    let confirms = async |keeper: NodeId| {
+        let lanes = client.admin().lanes_of(keeper).await;
+        lanes.iter().flat_map(|lane| &lane.shards).any(|replica| {
+            (replica.shard, replica.term) == (shard, term)
+                && !matches!(replica.role, ReplicaRole::Recovering(_))
+        })
+    };
+    let view = client.view();
+    let answers: FuturesUnordered<_> = view.replicas(shard).map(confirms).collect();
+    let majority = REPLICAS / 2 + 1;
+    let confirmations = answers.filter(|confirms| std::future::ready(*confirms)).take(majority);
+    head.last_entry().term == term && confirmations.count().await == majority
 }
 
 pub fn not_in_cut(shard: ShardId, error: anyhow::Error) -> anyhow::Error {

@@ -24,7 +24,7 @@ use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Entity, Name, NodeId, ShardId, Timestamp, codec};
 use twinrun_shard::split::Home;
 
-use crate::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up};
+use crate::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up, is_current};
 use crate::in_flight::{Json, SendInFlight, describe_queued};
 use crate::survey::{Survey, answers_for};
 
@@ -107,6 +107,9 @@ pub async fn export(
             other => other,
         });
     }
+    if types.is_empty() {
+        return Err(Error::bad_request("name the types to export"));
+    }
     for kind in &types {
         client.admin().check_type_name(kind).await?;
     }
@@ -166,8 +169,10 @@ impl OpenCut {
         let answer = client.admin().ask(Destination::Leader(shard), ask).await?;
         let AdminAnswer::Cut { keeper, head } = answer else { bail!("an unexpected answer") };
         let head = Head::decode(shard, &head)?;
-        // Only the leader that has caught up is sure to have every acknowledged commit.
-        ensure!(head.last_entry().term == term, "the leader of shard {shard} has changed");
+        ensure!(
+            is_current(client, shard, &head, term).await,
+            "the leader of shard {shard} has changed"
+        );
         let mut next = Position { shard, keeper, slots: None, chunk: 1 };
         let mut rows = Vec::<Row>::new();
         while rows.pop_if(|last| *last == END_OF_OPENING).is_none() {

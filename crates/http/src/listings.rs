@@ -24,7 +24,8 @@ pub(crate) async fn list(
 pub(crate) async fn export(client: &Client, request: Request<'_>) -> Result<Response, Problem> {
     let types = request.query::<String>("types")?;
     let types = types.ok_or_else(|| Problem::bad_request("name the `types` to export"))?;
-    let cursor = request.json::<PostedCursor>()?.cursor.as_deref().map(str::parse).transpose()?;
+    let cursor = request.json::<PostedCursor>()?.cursor.filter(|it| !it.is_empty());
+    let cursor = cursor.as_deref().map(str::parse).transpose()?;
     let client = client.with_patience(Patience::insisting(request.wait()));
     let page = twinrun_cut::export(&client, &Vec::from_iter(types.split(',')), cursor).await;
     let page = page.map_err(Problem::of_cursor)?;

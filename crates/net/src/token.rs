@@ -15,7 +15,7 @@ pub enum Scope {
     Read,
     /// Read, and invoke handlers.
     Invoke,
-    /// Read, and follow the change feed, which has every commit of every entity, and the audit log.
+    /// Read, export states, and follow the change feed, which has every commit of every entity, and the audit log.
     Feed,
     /// All of those, and settle effects, change the cluster and inject faults.
     Admin,

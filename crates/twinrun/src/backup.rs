@@ -57,8 +57,15 @@ pub fn export(ExportArgs { backup, types, live }: ExportArgs) -> anyhow::Result<
             let scratch = tempfile::tempdir()?;
             live.take(&scratch.path().join("cut"))?.export(out)
         }
-        None => live.export_types(&types, out),
+        None => {
+            let export = async { unless_reader_left(live.export_types(&types, out).await) };
+            std::process::exit(crate::remote::finish(export, Output { json: false }))
+        }
     };
+    unless_reader_left(exported)
+}
+
+fn unless_reader_left(exported: anyhow::Result<()>) -> anyhow::Result<()> {
     match exported {
         // A reader such as `head` has seen enough.
         Err(error)
@@ -71,7 +78,6 @@ pub fn export(ExportArgs { backup, types, live }: ExportArgs) -> anyhow::Result<
 }
 
 impl Live {
-    #[tokio::main(flavor = "current_thread")]
     async fn export_types(&self, types: &[String], out: impl Write) -> anyhow::Result<()> {
         let types = Vec::from_iter(types.iter().map(String::as_str));
         twinrun_backup::export_types(&self.target.connect(None).await?, &types, out).await

@@ -7,6 +7,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::listing::NamesAnswer;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Sealed, Timestamp, codec, limits};
@@ -185,7 +186,15 @@ pub fn handle(
             return Ok(());
         }
         ShardAsk::Names(ask) => {
-            AdminAnswer::Names(Sealed::new(name_scans.answer(env, ask, proposal.term, tables)?))
+            let names = name_scans.answer(env, ask, proposal.term, tables)?;
+            let starts_scan = matches!(names, NamesAnswer::CaughtUp(_));
+            let answer = AdminAnswer::Names(Sealed::new(names));
+            // A scan that began after a barrier has all that a listing promises, whoever leads by now.
+            if !starts_scan {
+                out.reply_admin(asker, answer);
+                return Ok(());
+            }
+            answer
         }
         ShardAsk::Slots => AdminAnswer::Slots(tables.layout()?.owned),
         ShardAsk::Claims(worker, process) => match effects.claims.held_by((worker, process)) {

@@ -7,19 +7,26 @@ use serde_json::{Value, json};
 use crate::cli;
 use crate::rig::{Rig, eventually};
 
+fn export_page(rig: &Rig, cursor: &Value) -> Value {
+    rig.post("/v1/exports?types=account", json!({"cursor": cursor})).ok()
+}
+
 fn total(rig: &Rig) -> u64 {
-    let (mut cursor, mut total) = (Value::Null, 0);
+    total_from(rig, export_page(rig, &Value::Null))
+}
+
+fn total_from(rig: &Rig, mut page: Value) -> u64 {
+    let mut total = 0;
     loop {
-        let page = rig.post("/v1/exports?types=account", json!({"cursor": cursor})).ok();
         for (list, amount) in [("entities", "/state/balance"), ("sends", "/input/amount")] {
             let amounts =
                 page[list].as_array().unwrap().iter().map(|it| it.pointer(amount).unwrap());
             total += amounts.map(|it| it.as_u64().unwrap()).sum::<u64>();
         }
-        cursor = page["next"].clone();
-        if cursor.is_null() {
+        if page["next"].is_null() {
             return total;
         }
+        page = export_page(rig, &page["next"]);
     }
 }
 
@@ -58,6 +65,7 @@ fn exports_balance_under_load_and_a_listing_outlasts_a_split_and_a_failover() {
     assert_eq!(cli::run(&rig, 0, "list account --prefix b").trim(), "account/b");
     rig.get("/v1/entities/account?prefix=%ff").problem(400, "bad_request", "UTF-8");
     assert_eq!(rig.get("/v1/entities/account?prefix=").ok()["entities"][40], "account/b");
+    cli::run(&rig, 2, "export --type acount");
     rig.get("/v1/entities/acount").problem(404, "unknown_type", "acount");
     rig.post("/v1/exports?types=acount", json!({})).problem(404, "unknown_type", "acount");
     rig.get(&format!("/v1/entities/account?cursor={first_cursor}")).problem(
@@ -96,8 +104,7 @@ fn a_backlog_of_sends_comes_in_pages_that_can_be_repeated() {
             scope.spawn(move || eventually("a split to commit", || is_committed(body)));
         }
     });
-    let page =
-        |cursor: &Value| rig.post("/v1/exports?types=account", json!({"cursor": cursor})).ok();
+    let page = |cursor: &Value| export_page(&rig, cursor);
     assert_eq!(total(&rig), 3000);
     let first = eventually("the receivers to queue the sends", || {
         Some(page(&Value::Null)).filter(|it| it["sends"] == json!([]))
@@ -120,5 +127,34 @@ fn a_backlog_of_sends_comes_in_pages_that_can_be_repeated() {
         let status =
             |(method, path, body)| rig.request(method, path).token(Some(&token)).send(body).status;
         assert_eq!(asks.map(status), statuses);
+    }
+}
+
+#[test]
+fn a_leader_that_is_cut_off_exports_and_lists_nothing_stale() {
+    let mut rig = Rig::start(|it| (it.allow_faults, it.shards) = (true, Some(1)));
+    rig.fund("alice", 10);
+    let cut = eventually("no hand-over is under way", || {
+        rig.get("/v1/placement/account/alice").ok()["leader"].as_str().map(str::to_owned)
+    });
+    let others = Vec::from_iter(rig.keepers.iter().filter(|it| **it != cut).cloned());
+    rig.keepers = vec![cut.clone()];
+    assert_eq!(total(&rig), 10);
+    rig.post("/v1/faults", json!({"node": cut, "kind": "cut"})).ok();
+    rig.keepers = others;
+    rig.fund("bob", 1);
+
+    rig.keepers = vec![cut];
+    let ask = |method, path, body| rig.request(method, path).header("prefer", "wait=1").send(body);
+    let export = ask("POST", "/v1/exports?types=account", "{}");
+    if export.status != 503 {
+        assert_eq!(total_from(&rig, export.ok()), 11);
+    }
+    let listing = ask("GET", "/v1/entities/account", "");
+    if listing.status != 503 {
+        let page = listing.ok();
+        assert!(
+            page["entities"] == json!(["account/alice", "account/bob"]) || page["next"].is_string()
+        );
     }
 }
