@@ -29,13 +29,14 @@ use twinrun_storage::Storage;
 use crate::disk::{Log, TickingDisk};
 use crate::meter::{Role, as_role, thread_time};
 use crate::mix::Operation;
+use crate::pace::{Core, TICK};
 use crate::wire::{Kind, Port, Traffic};
 
 pub const SHARDS: u16 = 6;
 const KEEPERS: usize = 3;
 /// One for each shard, and one for the directory.
 const LANES: usize = SHARDS as usize + 1;
-const TICK_US: u64 = 1000;
+const TICK_US: u64 = TICK.as_micros() as u64;
 const CLIENT: ClientId = ClientId(0);
 const INSPECTOR: ClientId = ClientId(1);
 const LOOKUP_TICKS: u64 = 2;
@@ -43,6 +44,8 @@ const BANK_TICKS: u64 = 30;
 
 pub struct Cluster {
     tick: u64,
+    /// How much virtual time a pass takes, for each second of processor time.
+    pub pace: f64,
     keepers: Vec<Keeper>,
     workers: Vec<Worker>,
     pub calls: Calls<u64>,
@@ -51,7 +54,7 @@ pub struct Cluster {
     /// Written by the shards' leaders.
     pub entries: u64,
     pub finished: Vec<Result<Answer, Error>>,
-    /// How many ticks each call has taken.
+    /// How many ticks each call has taken, unless it was refused.
     pub latencies: Vec<u64>,
 
     /// The sum of the leaders' counters, as of the last inspection.
@@ -73,7 +76,8 @@ struct Net {
 struct Keeper {
     lanes: Vec<(Lane, Role, Arc<Log>)>,
     inputs: [Vec<Input>; LANES],
-    outputs: Vec<Output>,
+    outputs: [Vec<Output>; LANES],
+    cores: [Core; LANES],
     dispatch: Vec<u8>,
 }
 
@@ -88,6 +92,9 @@ struct Worker {
     payouts: VecDeque<(u64, ClaimReport)>,
     /// What `risk` and `bank` answer.
     answers: [Bytes; 2],
+    core: Core,
+    inputs: Vec<(usize, ToWorker)>,
+    outputs: Vec<(usize, FromWorker)>,
 }
 
 pub fn node(role: view::Role, nth: usize) -> Node {
@@ -138,8 +145,8 @@ impl Cluster {
                 let disk = Box::new(TickingDisk(storage.lane(|| {}), log.clone()));
                 (Lane::new(config, view.clone(), disk, time(0)), Role::Directory, log)
             };
-            let (inputs, outputs, dispatch) = Default::default();
-            Keeper { lanes: router.lanes().map(lane).collect(), inputs, outputs, dispatch }
+            let (inputs, outputs, cores, dispatch) = Default::default();
+            Keeper { lanes: router.lanes().map(lane).collect(), inputs, outputs, cores, dispatch }
         };
         let keepers = routers.iter().enumerate().map(keeper).collect();
         let nodes: Vec<_> = (0..workers).map(|nth| node(view::Role::Worker, nth)).collect();
@@ -157,6 +164,7 @@ impl Cluster {
         let (tick, traffic, entries, finished, latencies, commits, passes) = Default::default();
         Self {
             tick,
+            pace: 0.0,
             keepers,
             workers,
             calls,
@@ -191,7 +199,7 @@ impl Cluster {
         ports.chain([client]).for_each(|port| port.advance(&mut self.traffic));
         (0..KEEPERS).for_each(|nth| self.run_keeper(nth));
         for (nth, worker) in self.workers.iter_mut().enumerate() {
-            worker.run(self.tick, nth, &mut self.net);
+            worker.run((self.tick, self.pace), nth, &mut self.net);
         }
         self.run_client(operations);
     }
@@ -210,8 +218,8 @@ impl Cluster {
             for (_, from, frame) in net.client.arrived.iter() {
                 calls.handle_message(now, net.keepers[from].0, codec::decode(frame).unwrap());
                 while let Some((sent, result)) = calls.poll_finished() {
+                    latencies.extend(result.is_ok().then_some(*tick - sent));
                     finished.push(result);
-                    latencies.push(*tick - sent);
                 }
             }
             calls.handle_timeout(now);
@@ -235,7 +243,7 @@ impl Cluster {
 
     fn run_keeper(&mut self, nth: usize) {
         let (now, net) = (time(self.tick), &mut self.net);
-        let Keeper { lanes, inputs, outputs, dispatch } = &mut self.keepers[nth];
+        let Keeper { lanes, inputs, outputs, cores, dispatch } = &mut self.keepers[nth];
         let ((own, router), view) = (net.keepers[nth].clone(), lanes[0].0.view().clone());
         as_role(Role::LeaderReader, || {
             for (_, _, frame) in net.calls[nth].arrived.iter() {
@@ -263,10 +271,23 @@ impl Cluster {
                     });
                 }
             });
+            let (core, outputs) = (&mut cores[number], &mut outputs[number]);
+            core.tick();
             as_role(*role, || {
-                inputs[number].drain(..).for_each(|input| lane.handle(now, input));
-                lane.flush(now, outputs);
-                send_outputs((nth, own, number), outputs, (inputs, dispatch, &mut answers), net);
+                let mut send = |outputs: &mut _, inputs: &mut [_]| {
+                    send_outputs((nth, own, number), outputs, (inputs, dispatch, &mut answers), net)
+                };
+                if core.is_free_within_tick() {
+                    send(outputs, inputs);
+                    inputs[number].drain(..).for_each(|input| lane.handle(now, input));
+                    lane.flush(now, outputs);
+                }
+                let sending = thread_time();
+                core.spend((sending - began).mul_f64(self.pace));
+                if core.is_free_within_tick() {
+                    send(outputs, inputs);
+                    core.spend((thread_time() - sending).mul_f64(self.pace));
+                }
             });
             self.passes.entry((*role, nth, number)).or_default().push(thread_time() - began);
         }
@@ -345,7 +366,7 @@ impl Worker {
         let executor =
             |id| Executor::new(ExecutorId(id), twinrun_ledger::app(), identity, Faults::new(0));
         let answer = |body: &str| HttpResponse::new(200, body.to_owned()).to_bytes().unwrap();
-        let (commands, updates, lookups, payouts) = Default::default();
+        let (commands, updates, lookups, payouts, core, inputs, outputs) = Default::default();
         Self {
             frontend: Frontend::new(identity, 8, Faults::new(0)),
             executors: [0, 1].map(executor),
@@ -355,24 +376,51 @@ impl Worker {
             updates,
             lookups,
             payouts,
+            core,
+            inputs,
+            outputs,
         }
     }
 
-    fn run(&mut self, tick: u64, nth: usize, net: &mut Net) {
-        let (now, Net { lanes, to_workers, .. }) = (time(tick), net);
-        let mut send = |link: usize, message: &FromWorker| {
-            let port = &mut lanes[link / LANES][link % LANES];
-            port.sent.push(Kind::FromWorker, nth, |it| codec::encode_into(message, it));
-        };
+    fn run(&mut self, (tick, pace): (u64, f64), nth: usize, net: &mut Net) {
+        let began = thread_time();
         as_role(Role::WorkerSocket, || {
-            for (_, link, frame) in to_workers[nth].arrived.iter() {
-                if let Some(report) = self.receive(tick, link, codec::decode(frame).unwrap()) {
-                    send(link, &FromWorker::ClaimReport(report));
+            let frames = net.to_workers[nth].arrived.iter();
+            self.inputs.extend(frames.map(|(_, link, it)| (link, codec::decode(it).unwrap())));
+        });
+        self.core.tick();
+        if self.core.is_free_within_tick() {
+            self.send_outputs(nth, net);
+            self.pass(tick);
+        }
+        self.core.spend((thread_time() - began).mul_f64(pace));
+        if self.core.is_free_within_tick() {
+            self.send_outputs(nth, net);
+        }
+    }
+
+    fn send_outputs(&mut self, nth: usize, net: &mut Net) {
+        as_role(Role::WorkerSocket, || {
+            for (link, message) in self.outputs.drain(..) {
+                let port = &mut net.lanes[link / LANES][link % LANES];
+                port.sent.push(Kind::FromWorker, nth, |it| codec::encode_into(&message, it));
+            }
+        });
+    }
+
+    fn pass(&mut self, tick: u64) {
+        let now = time(tick);
+        as_role(Role::WorkerSocket, || {
+            let mut inputs = std::mem::take(&mut self.inputs);
+            for (link, message) in inputs.drain(..) {
+                if let Some(report) = self.receive(tick, link, message) {
+                    self.outputs.push((link, FromWorker::ClaimReport(report)));
                 }
             }
+            self.inputs = inputs;
             while let Some((_, report)) = self.payouts.pop_front_if(|(due, _)| *due <= tick) {
                 if let Some((link, report)) = self.claims.finish(report) {
-                    send(link, &FromWorker::ClaimReport(report));
+                    self.outputs.push((link, FromWorker::ClaimReport(report)));
                 }
             }
             while let Some((_, task)) = self.lookups.pop_front_if(|(due, _)| *due <= tick) {
@@ -396,7 +444,9 @@ impl Worker {
             self.frontend.flush(now.moment, Duration::ZERO);
             while let Some(output) = self.frontend.poll_output() {
                 match output {
-                    engine::Output::Send(link, message) => send(link.0 as usize, &message),
+                    engine::Output::Send(link, message) => {
+                        self.outputs.push((link.0 as usize, message))
+                    }
                     engine::Output::Lookup { task, .. } => {
                         self.lookups.push_back((tick + LOOKUP_TICKS, task));
                     }

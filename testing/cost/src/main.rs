@@ -9,6 +9,7 @@ mod cluster;
 mod disk;
 mod meter;
 mod mix;
+mod pace;
 mod wire;
 
 use std::collections::BTreeSet;
@@ -16,8 +17,8 @@ use std::time::Duration;
 
 use clap::Parser;
 use rand::SeedableRng;
-use twinrun_client::Question;
 use twinrun_client::calls::Destination;
+use twinrun_client::{Error, Question};
 use twinrun_proto::admin::AdminAsk;
 use twinrun_proto::view::{Change, Role};
 use twinrun_proto::{Entity, ShardId};
@@ -36,6 +37,12 @@ struct Args {
     /// Roughly how many commits a log entry holds. Each leader writes one entry in each tick of 1 ms
     #[arg(long, default_value_t = 30.0)]
     per_entry: f64,
+    /// Invocations a second, in place of --per-entry
+    #[arg(long)]
+    rate: Option<f64>,
+    /// Keeps each lane and worker busy for this many times its processor time, so it can fall behind
+    #[arg(long, default_value_t = 0.0)]
+    pace: f64,
     #[arg(long, default_value_t = 250)]
     warmup: u64,
     #[arg(long, default_value_t = 60)]
@@ -51,7 +58,8 @@ struct Args {
 }
 
 fn main() {
-    let Args { mix, per_entry, warmup, ticks, workers, lone_reads, no_headroom } = Args::parse();
+    let Args { mix, per_entry, rate, pace, warmup, ticks, workers, lone_reads, no_headroom } =
+        Args::parse();
     if !no_headroom {
         twinrun_sdk::Allocator::keep_headroom().unwrap();
     }
@@ -63,7 +71,8 @@ fn main() {
     (0..2500).for_each(|_| cluster.tick(&[]));
     assert_eq!(cluster.finished.drain(..).filter(Result::is_ok).count(), workers);
 
-    let rate = per_entry * f64::from(SHARDS) / COMMITS_PER_INVOCATION;
+    let by_entry = per_entry * f64::from(SHARDS) / COMMITS_PER_INVOCATION;
+    let rate = rate.map_or(by_entry, |it| it * pace::TICK.as_secs_f64());
     let mut operations = mix::deal(mix, rate, warmup + ticks + 1);
     fund(&mut cluster, &operations);
     if lone_reads {
@@ -77,10 +86,14 @@ fn main() {
         }
         operations.sort_by_key(|it| it.tick);
     }
+    cluster.pace = pace;
     let mut rest = &operations[..];
     let mut run = |cluster: &mut Cluster, tick| {
         cluster.tick(rest.split_off(..rest.partition_point(|it| it.tick <= tick)).unwrap());
-        cluster.finished.drain(..).for_each(|result| _ = result.unwrap());
+        for result in cluster.finished.drain(..).filter(|it| !matches!(it, Err(Error::Overloaded)))
+        {
+            result.unwrap();
+        }
     };
     for tick in 0..warmup {
         if tick == 0 || tick == warmup - 1 {
@@ -99,7 +112,7 @@ fn main() {
     run(&mut cluster, warmup + ticks);
 
     // The inspections are one tick further apart than the measurement is long.
-    let commits = (cluster.commits - before) * ticks / (ticks + 1);
+    let commits = cluster.commits.saturating_sub(before) * ticks / (ticks + 1);
     println!(
         "commits {commits} entries {entries} ticks {ticks} open {}",
         cluster.calls.open_calls()
@@ -117,7 +130,11 @@ fn main() {
     let calls = cluster.latencies.len();
     let [p50, p99] = [50, 99].map(|it| cluster.latencies.get(calls * it / 100).unwrap_or(&0));
     println!("{calls} calls took {p50} ticks at the median, and {p99} at the 99th percentile");
-    print_times(&cluster, rate * (ticks + 1) as f64);
+    println!(
+        "{:.0} calls a second",
+        calls as f64 / (pace::TICK * (ticks + 1) as u32).as_secs_f64()
+    );
+    print_times(&cluster, calls as f64);
 }
 
 /// Unlike the counts, these depend on the host, and mean nothing under valgrind.
