@@ -1,4 +1,4 @@
-//! Three keepers, some workers and a client, which each take one pass in every tick.
+//! Three keepers, some workers and some clients, which each take one pass in every tick.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -37,8 +37,7 @@ const KEEPERS: usize = 3;
 /// One for each shard, and one for the directory.
 const LANES: usize = SHARDS as usize + 1;
 const TICK_US: u64 = TICK.as_micros() as u64;
-const CLIENT: ClientId = ClientId(0);
-const INSPECTOR: ClientId = ClientId(1);
+const INSPECTOR: ClientId = ClientId(u64::MAX);
 const LOOKUP_TICKS: u64 = 2;
 const BANK_TICKS: u64 = 30;
 
@@ -48,7 +47,7 @@ pub struct Cluster {
     pub pace: f64,
     keepers: Vec<Keeper>,
     workers: Vec<Worker>,
-    pub calls: Calls<u64>,
+    pub clients: Vec<Calls<u64>>,
     net: Net,
     pub traffic: Traffic,
     /// Written by the shards' leaders.
@@ -70,7 +69,7 @@ struct Net {
     calls: [Port; KEEPERS],
     lanes: [[Port; LANES]; KEEPERS],
     to_workers: Vec<Port>,
-    client: Port,
+    clients: Vec<Port>,
 }
 
 struct Keeper {
@@ -115,7 +114,7 @@ fn time(tick: u64) -> Now {
 }
 
 impl Cluster {
-    pub fn new(workers: usize) -> Self {
+    pub fn new(workers: usize, clients: u64) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let founders: Vec<_> = (0..KEEPERS).map(|nth| node(view::Role::Keeper, nth)).collect();
         let view = Arc::new(View::founding(Shape { copies: 3, shards: SHARDS }, founders.clone()));
@@ -150,15 +149,17 @@ impl Cluster {
         };
         let keepers = routers.iter().enumerate().map(keeper).collect();
         let nodes: Vec<_> = (0..workers).map(|nth| node(view::Role::Worker, nth)).collect();
-        let mut calls = Calls::new(view, 7);
-        founders.iter().for_each(|it| calls.handle_link_up(Moment(0), it.id()));
+        let mut clients = Vec::from_iter((0..clients).map(|nth| Calls::new(view.clone(), 7 + nth)));
+        for calls in &mut clients {
+            founders.iter().for_each(|it| calls.handle_link_up(Moment(0), it.id()));
+        }
         let net = Net {
             keepers: routers,
             workers: nodes.iter().map(Node::id).collect(),
             calls: Default::default(),
             lanes: Default::default(),
             to_workers: nodes.iter().map(|_| Port::default()).collect(),
-            client: Port::default(),
+            clients: clients.iter().map(|_| Port::default()).collect(),
         };
         let workers = nodes.iter().map(Worker::new).collect();
         let (tick, traffic, entries, finished, latencies, commits, passes) = Default::default();
@@ -167,7 +168,7 @@ impl Cluster {
             pace: 0.0,
             keepers,
             workers,
-            calls,
+            clients,
             net,
             traffic,
             entries,
@@ -180,7 +181,7 @@ impl Cluster {
     }
 
     pub fn ask(&mut self, question: Question) {
-        self.calls.submit(time(self.tick).moment, question, Patience::default(), self.tick);
+        self.clients[0].submit(time(self.tick).moment, question, Patience::default(), self.tick);
     }
 
     /// In the next tick, has each lane say what it has committed so far and whether it leads.
@@ -194,19 +195,22 @@ impl Cluster {
 
     pub fn tick(&mut self, operations: &[Operation]) {
         self.tick += 1;
-        let Net { calls, lanes, to_workers, client, .. } = &mut self.net;
+        let Net { calls, lanes, to_workers, clients, .. } = &mut self.net;
         let ports = calls.iter_mut().chain(lanes.iter_mut().flatten()).chain(to_workers);
-        ports.chain([client]).for_each(|port| port.advance(&mut self.traffic));
+        ports.chain(clients).for_each(|port| port.advance(&mut self.traffic));
         (0..KEEPERS).for_each(|nth| self.run_keeper(nth));
         for (nth, worker) in self.workers.iter_mut().enumerate() {
             worker.run((self.tick, self.pace), nth, &mut self.net);
         }
-        self.run_client(operations);
+        let share = operations.len().div_ceil(self.clients.len()).max(1);
+        let mut shares = operations.chunks(share);
+        (0..self.clients.len()).for_each(|nth| self.run_client(nth, shares.next().unwrap_or(&[])));
     }
 
-    fn run_client(&mut self, operations: &[Operation]) {
-        let (now, Self { calls, net, finished, latencies, tick, .. }) =
+    fn run_client(&mut self, nth: usize, operations: &[Operation]) {
+        let (now, Self { clients, net, finished, latencies, tick, .. }) =
             (time(self.tick).moment, self);
+        let calls = &mut clients[nth];
         let prepare = |it: &Operation| {
             let entity = Entity::new("account", &format!("acct-{}", it.account)).unwrap();
             (entity, Bytes::copy_from_slice(it.body.as_bytes()))
@@ -215,7 +219,7 @@ impl Cluster {
         finished.reserve(1 << 12);
         latencies.reserve(1 << 12);
         as_role(Role::Client, || {
-            for (_, from, frame) in net.client.arrived.iter() {
+            for (_, from, frame) in net.clients[nth].arrived.iter() {
                 calls.handle_message(now, net.keepers[from].0, codec::decode(frame).unwrap());
                 while let Some((sent, result)) = calls.poll_finished() {
                     latencies.extend(result.is_ok().then_some(*tick - sent));
@@ -236,7 +240,7 @@ impl Cluster {
             }
             calls.drain_sends(|to, call| {
                 let to = net.keepers.iter().position(|(id, _)| *id == to).unwrap();
-                net.calls[to].sent.push(Kind::Call, 0, |it| codec::encode_into(call, it));
+                net.calls[to].sent.push(Kind::Call, nth, |it| codec::encode_into(call, it));
             });
         });
     }
@@ -246,9 +250,10 @@ impl Cluster {
         let Keeper { lanes, inputs, outputs, cores, dispatch } = &mut self.keepers[nth];
         let ((own, router), view) = (net.keepers[nth].clone(), lanes[0].0.view().clone());
         as_role(Role::LeaderReader, || {
-            for (_, _, frame) in net.calls[nth].arrived.iter() {
+            for (_, from, frame) in net.calls[nth].arrived.iter() {
                 let call: Call = codec::decode(frame).unwrap();
-                deliver(inputs, router.route_call(&view, &call.ask), Input::Client(CLIENT, call));
+                let lanes = router.route_call(&view, &call.ask);
+                deliver(inputs, lanes, Input::Client(ClientId(from as u64), call));
             }
         });
         let mut answers = Vec::new();
@@ -326,8 +331,10 @@ fn send_outputs(
     for output in outputs.drain(..) {
         match output {
             Output::Client(INSPECTOR, message) => answers.push(message),
-            Output::Client(_, message) => {
-                net.client.sent.push(Kind::ToClient, nth, |it| codec::encode_into(&message, it));
+            Output::Client(ClientId(to), message) => {
+                net.clients[to as usize]
+                    .sent
+                    .push(Kind::ToClient, nth, |it| codec::encode_into(&message, it));
             }
             Output::Worker(to, message) => {
                 let to = net.workers.iter().position(|id| *id == to).unwrap();

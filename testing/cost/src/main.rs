@@ -49,6 +49,8 @@ struct Args {
     ticks: u64,
     #[arg(long, default_value_t = 12)]
     workers: usize,
+    #[arg(long, default_value_t = 1)]
+    clients: u64,
     /// Also reads one absent entity of each shard in each tick, for an entry with next to nothing
     #[arg(long)]
     lone_reads: bool,
@@ -58,12 +60,22 @@ struct Args {
 }
 
 fn main() {
-    let Args { mix, per_entry, rate, pace, warmup, ticks, workers, lone_reads, no_headroom } =
-        Args::parse();
+    let Args {
+        mix,
+        per_entry,
+        rate,
+        pace,
+        warmup,
+        ticks,
+        workers,
+        clients,
+        lone_reads,
+        no_headroom,
+    } = Args::parse();
     if !no_headroom {
         twinrun_sdk::Allocator::keep_headroom().unwrap();
     }
-    let mut cluster = Cluster::new(workers);
+    let mut cluster = Cluster::new(workers, clients);
     for nth in 0..workers {
         let join = AdminAsk::Directory(Change::Join(cluster::node(Role::Worker, nth)));
         cluster.ask(Question::Admin(Destination::Leader(ShardId::DIRECTORY), Box::new(join)));
@@ -115,7 +127,7 @@ fn main() {
     let commits = cluster.commits.saturating_sub(before) * ticks / (ticks + 1);
     println!(
         "commits {commits} entries {entries} ticks {ticks} open {}",
-        cluster.calls.open_calls()
+        cluster.clients.iter().map(|it| it.open_calls()).sum::<usize>()
     );
     let each = |count: u64| count as f64 / if commits > 0 { commits } else { ticks } as f64;
     println!("{:16}{}", "role", meter::COUNTED.map(|it| format!("{it:>15}")).concat());
