@@ -68,3 +68,22 @@ Instructions were not counted, as `twinrun-cost` crashed under valgrind at both 
   So the peak is about what that lane can compute, and the rate alone does not make a call dearer. The fall needs a lane that is behind, and its cause was not found.
 - Four shared cores did not show that fall. A development build committed 8,400 a second of 12,000 offered and 7,600 of 45,000, and the rest got 429. No function of Twinrun's own took over 1.4% of that profile.
   One guess is untested: a shard's limit on open calls has a floor of 1,024, of which one caller may hold half, and 512 calls of 70 ms each are 7,300 a second.
+
+## The hot payer's fall
+
+Computing was free in `twinrun-cost`, so no lane ever fell behind there. With `--pace`, a pass takes virtual time in proportion to its processor time. The fall then showed, though not down to 7,000, and it grew as the lane got slower.
+
+A profile gave it away: judging the calls that *wait* took 15% of all leaders' time. A call waits in its entity's line if only that lacks room, and otherwise in a shared one. For a hot entity the answer changes
+from pass to pass, and each change moved the whole line of about 36,000 calls. A call now moves at most once, and new calls join their entity's line while it has one.
+
+Each row's builds ran at once on one core. The figures are calls answered in a second, in thousands, and two equal builds differed by up to 5%.
+
+| Offered, and pace | Before | A call moves once | Longest pass in ms, before and after |
+| --- | --- | --- | --- |
+| 90, at 1.3 | 20.3 | 24.5 | 22, 9 |
+| 90, at 2 | 11.6 | 16.3 | 28, 6 |
+| 90, at 1.3, once the first line has drained | 27.3 | 29.7 | 10, 9 |
+| 30, at 1.3 | 22.2 | 25.2 | 12, 10 |
+
+A client sends every call to a full entity, so the lane refuses 65,000 a second. [Holding those back in the client](atomic-rate-full-entities.patch) changed the four rows by -3, +4, -6 and -5%, and was not kept.
+Sockets are left out here, so it may yet gain on real ones.

@@ -241,3 +241,27 @@ fn a_burst_starts_over_several_flushes_and_none_of_it_is_refused() {
     }
     assert_eq!(started, [STARTS_IN_A_FLUSH, 2 * STARTS_IN_A_FLUSH, burst]);
 }
+
+/// In the end the entity has room, but the flush has started all that it may.
+#[test]
+fn a_call_that_has_waited_for_its_entity_stays_in_that_entitys_line() {
+    let (env, mut state) = keeper_with(Book::default());
+    let (mut queues, (mut budget, _)) = load(&env, &mut state.tables);
+    let (mut waiting, scheduler) = (WaitingCalls::default(), &mut scheduler_of(&env));
+    // Other work leaves the entity room for 100 calls.
+    let others = super::budget::Amount::count(3 * (env.config.tuning.open_invocations - 100) / 2);
+    let others =
+        budget.issue(Class::Call.of(EncodedRequest::new(&payout_by_call(0)).kind()), None, others);
+    for number in 0..3 * STARTS_IN_A_FLUSH {
+        let Request { subject, handler, body, .. } = payout_by_call(number as u64);
+        let request = EncodedRequest::new(&Request::new(account(0), subject.origin, handler, body));
+        waiting
+            .admit(&env, (Asker::Nobody, request), (&mut queues, &mut budget), scheduler)
+            .unwrap();
+    }
+    assert_eq!(waiting.in_shared_lines(&queues), 0);
+    budget.release([others]);
+    waiting.poll(&env, (&mut queues, &mut budget), scheduler);
+    assert!(budget.starts_left == 0 && budget.in_use(Class::WaitingCall).count > 0);
+    assert_eq!(waiting.in_shared_lines(&queues), 0);
+}

@@ -28,9 +28,18 @@ pub struct WaitingCalls {
 
 enum Verdict {
     Start,
-    /// In the line of the owners that lack room.
-    Wait(Account),
+    Wait(Lacking),
     Refuse(Box<Reply>),
+}
+
+/// Whose room a call waits for.
+///
+/// A call that waits for its entity leaves the shared line, so that it holds up no other. It never goes
+/// back: what a hot entity lacks changes from pass to pass, and its whole line would move each time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lacking {
+    Shared,
+    Entity,
 }
 
 impl WaitingCalls {
@@ -46,14 +55,18 @@ impl WaitingCalls {
         let (now, caller) = (env.now.moment, caller_of(asker));
         let line = match judge(env, (&request, caller), queues, budget) {
             Verdict::Start => None,
-            Verdict::Wait(line) if self.takes(now, line, (&request, caller), queues, budget) => {
+            Verdict::Wait(lacking) => {
+                let of_entity = entity_line(&request, caller);
+                let is_entitys = lacking == Lacking::Entity
+                    || self.lines.has_line(of_entity)
+                    || self.overloaded.contains_key(&of_entity.owner);
+                let line = if is_entitys { of_entity } else { shared_line(&request, caller) };
+                if !self.takes(now, line, (&request, caller), queues, budget) {
+                    // If only this entity is overloaded, the caller need not hold back its other calls.
+                    return Err(if is_entitys { Reply::Overloaded } else { Reply::Full }.into());
+                }
                 Some(line)
             }
-            Verdict::Wait(line) if line == shared_line(&request, caller) => {
-                return Err(Reply::Full.into());
-            }
-            // Only this entity is overloaded, so the caller need not hold back its other calls.
-            Verdict::Wait(_) => return Err(Reply::Overloaded.into()),
             Verdict::Refuse(reply) => return Err(reply),
         };
         let class = if line.is_some() { Class::WaitingCall } else { Class::Call };
@@ -95,7 +108,7 @@ impl WaitingCalls {
                     budget.starts_left -= 1;
                     queues.start_call(scheduler, now, slot);
                 }
-                Verdict::Wait(line) => self.lines.push(line, slot),
+                Verdict::Wait(_) => self.lines.push(own_line(call), slot),
                 Verdict::Refuse(reply) => refused.push((call.request.id(), reply)),
             }
         }
@@ -104,6 +117,12 @@ impl WaitingCalls {
 
     pub fn has_ready(&self, env: &Env, queues: &Queues, budget: &Budget) -> bool {
         budget.starts_left == 0 || self.lines.next(may_leave(env, queues, budget)).is_some()
+    }
+
+    #[cfg(test)]
+    pub fn in_shared_lines(&self, queues: &Queues) -> usize {
+        let Some(call) = self.lines.iter().next().map(|slot| &queues.open[*slot]) else { return 0 };
+        self.lines.look_at(shared_line(&call.request, None)).0
     }
 
     /// Whether a line takes one more call. Each that it does not take keeps it closed for longer.
@@ -130,8 +149,10 @@ impl WaitingCalls {
 
 fn may_leave(env: &Env, queues: &Queues, budget: &Budget) -> impl Fn(Account, &Slot) -> bool {
     |line, slot| {
-        let verdict = queues.open.get(*slot).map(|call| judge_again(env, call, queues, budget));
-        !matches!(verdict, Some(Verdict::Wait(it)) if it == line)
+        queues.open.get(*slot).is_none_or(|call| match judge_again(env, call, queues, budget) {
+            Verdict::Wait(lacking) => lacking == Lacking::Entity && line != own_line(call),
+            Verdict::Start | Verdict::Refuse(_) => true,
+        })
     }
 }
 
@@ -161,7 +182,7 @@ fn judge(
         Reply::Overloaded
     } else if admits(ahead, size) {
         return match budget.starts_left {
-            0 => Verdict::Wait(shared_line(request, caller)),
+            0 => Verdict::Wait(Lacking::Shared),
             _ => Verdict::Start,
         };
     } else if !admits(Amount::NONE, Amount::bytes(size.bytes))
@@ -170,13 +191,8 @@ fn judge(
         // These limits are on memory, which a call that waited would take just the same.
         Reply::Overloaded
     } else {
-        let Account { class, owner } = shared_line(request, caller);
         let is_entity_full = admits(Amount::NONE, size);
-        return Verdict::Wait(class.of(if is_entity_full {
-            owner.then(request.entity_hash())
-        } else {
-            owner
-        }));
+        return Verdict::Wait(if is_entity_full { Lacking::Entity } else { Lacking::Shared });
     };
     Verdict::Refuse(refusal.into())
 }
@@ -184,6 +200,15 @@ fn judge(
 /// The line for one caller's calls to one handler.
 fn shared_line(request: &EncodedRequest, caller: Option<ClientId>) -> Account {
     Class::WaitingCall.of(request.kind().then(Seal(caller.map_or(u64::MAX, |it| it.0))))
+}
+
+/// The same for one entity.
+fn entity_line(request: &EncodedRequest, caller: Option<ClientId>) -> Account {
+    Class::WaitingCall.of(shared_line(request, caller).owner.then(request.entity_hash()))
+}
+
+fn own_line(call: &Invocation) -> Account {
+    entity_line(&call.request, caller_of(call.askers[0].0))
 }
 
 fn caller_of(asker: Asker) -> Option<ClientId> {
