@@ -70,6 +70,19 @@ paths:
           description: The state
           content: {application/json: {schema: {$ref: '#/components/schemas/State'}}}
         default: *problem
+    delete:
+      operationId: delete
+      summary: Delete an entity for good, with its history and its stored replies
+      security: [{token: [delete]}]
+      description: It is safe to repeat. The type's deletion handler may decline.
+      parameters: *entity
+      responses:
+        '200':
+          description: The entity is deleted, by this request or an earlier one
+          content:
+            application/json:
+              schema: {type: object, required: [deleted], additionalProperties: false, properties: {deleted: {const: true}}}
+        default: *problem
   /v1/entities/{type}/{key}/queries/{name}:
     get:
       operationId: query
@@ -194,7 +207,7 @@ paths:
                       type: object
                       required: [entity, version, schema, state]
                       additionalProperties: false
-                      properties: {entity: {type: string}, version: {type: integer, minimum: 0}, schema: {type: integer, minimum: 0}, state: {}}
+                      properties: {entity: {type: string}, version: {type: integer, minimum: 0}, schema: {type: integer, minimum: 0}, state: {}, deleted: {const: true}}
         default: *problem
   /v1/entities/{type}:
     get:
@@ -524,12 +537,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [keep_keys_s, refuse_undated_keys, archive, keep_history_s, keep_history_on_disk_s, keep_archive_s]
+                required: [keep_keys_s, erase_within_s, refuse_undated_keys, archive, keep_history_s, keep_history_on_disk_s, keep_archive_s]
                 additionalProperties: false
                 properties: &retentionSettings
                   keep_keys_s:
                     type: integer
                     description: A dated key is kept for this many seconds after its date, and then gets 410 `key_expired`
+                  erase_within_s: {type: integer, description: A deleted entity's data is out of the keepers' files after this many seconds}
                   refuse_undated_keys: {type: boolean, description: Whether a new undated key gets 400}
                   archive: {type: boolean, description: Whether effects wait for an archive. A keeper that has one turns this on}
                   keep_history_s: {type: integer, description: A commit is deleted after this many seconds. 0 keeps it for ever}
@@ -840,7 +854,9 @@ components:
           type: string
           enum: [bounced, cancelled, declined, diverged, handler_failed, key_reused, bad_request, unauthorized, forbidden,
                  not_found, unknown_type, unknown_handler, unknown_name, method_not_allowed, conflict, too_large,
-                 overloaded, unavailable, cursor_expired, key_expired, precondition_failed, request_timeout, unsupported_encoding]
+                 overloaded, unavailable, cursor_expired, key_expired, precondition_failed, request_timeout, unsupported_encoding,
+                 entity_deleted, reply_erased]
+        committed: {type: boolean, description: With reply_erased}
         reason: {type: string, description: With declined}
         attempts: {type: integer, description: With diverged and bounced}
         crews: {type: array, items: *names, description: With diverged}
@@ -919,6 +935,8 @@ components:
               token: {type: [string, 'null'], description: 'The token that the client showed, as its name and the first digits of its SHA-256, such as `checkout:3fa9c1`'}
               idempotency_key: {type: [string, 'null'], description: Of that invocation}
               events: {type: array, items: {}}
+              deleted: {const: true, description: It deleted its entity}
+              erased: {const: true, description: 'Its entity is deleted, and it has lost its events, its origin and its key'}
     Queried:
       type: object
       required: [result, version]

@@ -65,6 +65,22 @@ def test_a_new_key_has_the_present_date_and_an_old_one_has_expired(
             ask(account, old)
 
 
+def test_a_deleted_account_takes_no_call(client: Client, account: str) -> None:
+    client.invoke(account, "deposit", {"amount": 1}, key="in")
+    with pytest.raises(twinrun.Declined):
+        client.delete(account)
+    client.invoke(account, "withdraw", {"amount": 1}, key="out")
+    for _ in range(2):
+        client.delete(account)
+    assert [client.get(account), *client.get_all([account])] == [None, None]
+    with pytest.raises(twinrun.EntityDeleted):
+        client.invoke(account, "deposit", {"amount": 1}, key="new")
+    with pytest.raises(twinrun.ReplyErased) as erased:
+        client.recall(account, "in")
+    assert erased.value.has_committed
+    assert [commit.deleted for commit in client.history(account)] == [True]
+
+
 def test_a_key_is_cancelled_unless_it_has_run(client: Client, account: str) -> None:
     paid = client.invoke(account, "deposit", {"amount": 1}, key="ran")
     assert [client.cancel(account, key) for key in ("ran", "a/b", "a/b")] == [False, True, True]

@@ -20,7 +20,7 @@ const LONGEST_BACKOFF_MS = 2000;
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
 /** The problems that hold for a key whatever other attempts do. Any other speaks for one attempt. */
-const FINAL_CODES = ['bounced', 'cancelled', 'declined', 'diverged', 'handler_failed', 'key_expired', 'key_reused'];
+const FINAL_CODES = ['bounced', 'cancelled', 'declined', 'diverged', 'entity_deleted', 'handler_failed', 'key_expired', 'key_reused', 'reply_erased'];
 
 /** One operation's attempts, of which several may be open at once. The first answer counts. */
 export class Call implements Owner {

@@ -102,16 +102,21 @@ export class Client {
     return operations.unlessProblem<{ cancelled: boolean }>(await this.#call(operations.cancel(entity, key), options)).cancelled;
   }
 
-  /** Reads an entity's latest state, or `null` if it was never written. */
+  /** Deletes an entity for good, or throws `Declined`. It is safe to repeat. */
+  async delete(entity: string, options: CallOptions = {}): Promise<void> {
+    operations.unlessProblem(await this.#call(operations.remove(entity), options));
+  }
+
+  /** Reads an entity's latest state, or `null` if it was never written or is deleted. */
   async get<Value = unknown>(entity: string, options: CallOptions = {}): Promise<State<Exact<Value>> | null> {
     const answer = await this.#call(operations.get(entity), options);
-    return answer.code === 'not_found' ? null : operations.state(answer);
+    return answer.code === 'not_found' || answer.code === 'entity_deleted' ? null : operations.state(answer);
   }
 
   /** Reads up to 1,000 entities as of one instant, and gives what `get` would for each. */
   async getAll<Value = unknown>(entities: readonly string[], options: CallOptions = {}): Promise<(State<Exact<Value>> | null)[]> {
-    const read = operations.unlessProblem<{ entities: State<Exact<Value>>[] }>(await this.#call(operations.getAll(entities), options));
-    return read.entities.map(({ version, schema, state }) => (version === 0 ? null : { version, schema, state }));
+    const read = operations.unlessProblem<{ entities: (State<Exact<Value>> & { deleted?: true })[] }>(await this.#call(operations.getAll(entities), options));
+    return read.entities.map(({ version, schema, state, deleted }) => (version === 0 || (deleted && state === null) ? null : { version, schema, state }));
   }
 
   /** Runs a read-only handler on an entity's latest state. */

@@ -46,6 +46,16 @@ export class Cancelled extends TwinrunError {}
 /** The dated key is too old, and never runs from now on. It may have committed before. */
 export class KeyExpired extends TwinrunError {}
 
+/** The entity is deleted. The request did not run, and never will. */
+export class EntityDeleted extends TwinrunError {}
+
+/** The key has ended and never runs again, but its reply was erased with its entity. */
+export class ReplyErased extends TwinrunError {
+  constructor(detail: string, readonly hasCommitted: boolean) {
+    super(detail);
+  }
+}
+
 /** The idempotency key belongs to a different request, which may have committed. */
 export class KeyReused extends TwinrunError {}
 

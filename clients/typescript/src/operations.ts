@@ -1,7 +1,7 @@
 // Each request of the API, and what its answer means.
 
 import type { ChangesOptions, HistoryOptions } from './client.js';
-import { Bounced, Cancelled, CursorExpired, Declined, HandlerFailed, KeyExpired, KeyReused, Pending, Refused, Rejected, type TwinrunError } from './errors.js';
+import { Bounced, Cancelled, CursorExpired, Declined, EntityDeleted, HandlerFailed, KeyExpired, KeyReused, Pending, Refused, Rejected, ReplyErased, type TwinrunError } from './errors.js';
 import { encode, memberText } from './json.js';
 import type { BouncedSend, Commit, Committed, State } from './results.js';
 
@@ -14,7 +14,7 @@ const PLAIN_NAME = /^[\w-]+$/;
 const SENDABLE_TRACE = /^[!-~]{1,256}$/;
 
 export interface Operation {
-  method: 'GET' | 'POST';
+  method: 'GET' | 'POST' | 'DELETE';
   target: string;
   key?: string;
   body?: string;
@@ -43,6 +43,7 @@ interface Problem extends Answer {
   reason: string;
   attempts: number;
   effects?: string[];
+  committed: boolean;
 }
 
 interface Outcome<Result> extends Answer, Omit<Committed<Result>, 'sendsPending' | 'resultJson'> {
@@ -87,6 +88,10 @@ export function recall(entity: string, key: string): Operation {
 
 export function cancel(entity: string, key: string): Operation {
   return { method: 'POST', target: `${invocationPath(entity, key)}/cancel`, isWrite: true };
+}
+
+export function remove(entity: string): Operation {
+  return { method: 'DELETE', target: entityPath(entity), isWrite: true, goesAlone: true };
 }
 
 export function get(entity: string): Operation {
@@ -183,7 +188,7 @@ export function page<Event, Next>(answer: Answer): Omit<Page<Event, Next>, 'comm
   return { commits: commits.map(({ idempotency_key, ...commit }) => ({ ...commit, idempotencyKey: idempotency_key })), ...rest };
 }
 
-function error({ code, detail, reason, attempts, effects = [] }: Problem): TwinrunError {
+function error({ code, detail, reason, attempts, effects = [], committed: hasCommitted }: Problem): TwinrunError {
   switch (code) {
     case 'declined':
       return new Declined(detail, reason, effects);
@@ -195,6 +200,10 @@ function error({ code, detail, reason, attempts, effects = [] }: Problem): Twinr
       return new Cancelled(detail);
     case 'key_expired':
       return new KeyExpired(detail);
+    case 'entity_deleted':
+      return new EntityDeleted(detail);
+    case 'reply_erased':
+      return new ReplyErased(detail, hasCommitted);
     case 'key_reused':
       return new KeyReused(detail);
     case 'cursor_expired':

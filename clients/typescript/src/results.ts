@@ -55,6 +55,10 @@ export interface Commit<Event = unknown> {
   /** The token that its client showed: a name, a colon, and the first digits of a SHA-256. */
   token: string | null;
   events: Event[];
+  /** It deleted its entity. */
+  deleted?: true;
+  /** Its entity is deleted, and it has lost its events, its origin and its key. */
+  erased?: true;
 }
 
 export interface Changes<Event = unknown> {

@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { Bounced, Cancelled, Client, Declined, type Invocation, KeyExpired, KeyReused, LosslessNumber, newKey, Pending, Refused, Rejected } from 'twinrun';
+import { Bounced, Cancelled, Client, Declined, EntityDeleted, type Invocation, KeyExpired, KeyReused, LosslessNumber, newKey, Pending, Refused, Rejected, ReplyErased } from 'twinrun';
 
 import { admin, client, newAccount, token, urls } from './cluster.js';
 import { answerWith, type Fault, faulty } from './proxy.js';
@@ -93,6 +93,18 @@ test('a new key has the present date, and an old one has expired', async () => {
   await assert.rejects(client.invoke(account, 'deposit', { amount: 1 }, { key: old }), KeyExpired);
   await assert.rejects(client.recall(account, old), KeyExpired);
   await assert.rejects(client.cancel(account, old), KeyExpired);
+});
+
+test('a deleted account takes no call', async () => {
+  const account = newAccount();
+  await client.invoke(account, 'deposit', { amount: 1 }, { key });
+  await assert.rejects(client.delete(account), Declined);
+  await client.invoke(account, 'withdraw', { amount: 1 }, { key: 'out' });
+  await client.delete(account);
+  await client.delete(account);
+  assert.deepEqual([await client.get(account), ...(await client.getAll([account]))], [null, null]);
+  await assert.rejects(client.invoke(account, 'deposit', { amount: 1 }, { key: 'new' }), EntityDeleted);
+  await assert.rejects(client.recall(account, key), (error) => error instanceof ReplyErased && error.hasCommitted);
 });
 
 test('a key is cancelled unless it has run', async () => {

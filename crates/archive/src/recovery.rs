@@ -1,5 +1,6 @@
 //! The way from an archive to a backup of one of its cuts.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -8,7 +9,7 @@ use twinrun_backup::Backup;
 use twinrun_client::admin::rfc3339;
 use twinrun_keeper::image::EffectRow;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
-use twinrun_proto::{Name, TimelineId, Timestamp};
+use twinrun_proto::{Entity, Name, TimelineId, Timestamp};
 use twinrun_shard::rows::Kind;
 
 use crate::layout::{Cut, Record, record_name};
@@ -84,7 +85,7 @@ impl Recovery {
     }
 
     /// A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.
-    async fn find_successors(&self) -> anyhow::Result<Vec<(Timeline, Cut)>> {
+    async fn successors(&self) -> anyhow::Result<Vec<(Timeline, Cut)>> {
         let mut found = timelines(&self.timeline.location, |id| id != self.timeline.id)
             .await
             .context(CANNOT_LIST)?;
@@ -93,6 +94,12 @@ impl Recovery {
                 && last.manifest.salt == self.target.manifest.salt
                 && last.time() > self.target.time()
         });
+        Ok(found)
+    }
+
+    /// The same, if all of them are fenced.
+    async fn find_successors(&self) -> anyhow::Result<Vec<(Timeline, Cut)>> {
+        let found = self.successors().await?;
         for (timeline, last) in &found {
             let fence = record_name(timeline.fence_number(last).await?);
             // It may be production, so only a command that names it may fence it.
@@ -132,13 +139,42 @@ impl Recovery {
         let base = self.target.chain.latest_base.expect("only such a cut is chosen");
         let mut replay = Replay::load_or_earlier(self.reader(), base)?;
         replay.advance_to(self.target.number)?;
-        let backup = replay.save(dir)?;
+        let mut backup = replay.save(dir)?;
+        match self.deleted_by_now() {
+            Ok(deleted) => backup.deleted_later.extend(&deleted - &replay.deleted()?),
+            Err(error) if later == Later::Ignore => {
+                tracing::warn!("entities that were deleted after the cut are back: {error:#}")
+            }
+            Err(error) => return Err(error.context(CANNOT_LIST)),
+        }
         let mut rows: Vec<_> = match later {
             Later::Ignore => Vec::new(),
             Later::List => self.later_effects(replay).context(CANNOT_LIST)?.into_values().collect(),
         };
         rows.sort_by_key(|row| (row.issued, row.key));
         Ok((backup.followed_by(rows.clone()), rows))
+    }
+
+    /// A deleted entity keeps a row for ever, so the last cuts have them all. It is empty if the target
+    /// is the last cut of all.
+    fn deleted_by_now(&self) -> anyhow::Result<BTreeSet<Entity>> {
+        let (successors, mut deleted) =
+            (self.runtime.block_on(self.successors())?, BTreeSet::new());
+        let own = (self.last.number != self.target.number).then_some((&self.timeline, &self.last));
+        for (timeline, last) in
+            successors.iter().map(|(timeline, last)| (timeline, last)).chain(own)
+        {
+            let mut cut = last.clone();
+            while cut.chain.latest_base.is_none() && cut.chain.first_cut > 1 {
+                cut = self.runtime.block_on(timeline.cut(cut.chain.first_cut - 1))?;
+            }
+            if let Some(base) = cut.chain.latest_base {
+                let mut replay = Replay::load(Reader { timeline, ..self.reader() }, base)?;
+                replay.advance_to(cut.number)?;
+                deleted.extend(replay.deleted()?);
+            }
+        }
+        Ok(deleted)
     }
 
     fn later_effects(&self, mut replay: Replay) -> anyhow::Result<Effects> {

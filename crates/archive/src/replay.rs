@@ -154,6 +154,13 @@ impl<'a> Replay<'a> {
         Ok(effects)
     }
 
+    /// The entities that are deleted as of the present cut.
+    pub fn deleted(&mut self) -> anyhow::Result<std::collections::BTreeSet<twinrun_proto::Entity>> {
+        let of_shards =
+            self.shards.par_iter_mut().map(|shard| shard.state.tables.deleted_entities());
+        Ok(of_shards.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
+    }
+
     /// Writes the present cut into an empty folder, and puts it through all the checks of a backup.
     pub fn save(&mut self, dir: &Path) -> anyhow::Result<Backup> {
         self.shards.par_iter_mut().try_for_each(|shard| shard.save(dir))?;

@@ -41,6 +41,8 @@ pub struct Backup {
     manifest: Manifest,
     cut: Cut,
     later: Vec<EffectRow>,
+    /// The entities that were deleted after the cut, if an archive shows that.
+    pub deleted_later: Vec<twinrun_proto::Entity>,
 }
 
 /// What a backup holds.
@@ -73,7 +75,7 @@ impl Backup {
             survey(shard).map_err(|error| damage::as_damage(error, damaged))
         });
         let cut = Cut::check(surveys.collect::<Result<_, _>>()?)?;
-        Ok(Self { dir: dir.into(), manifest, cut, later: Vec::new() })
+        Ok(Self { dir: dir.into(), manifest, cut, later: Vec::new(), deleted_later: Vec::new() })
     }
 
     /// Adds the effects that the old cluster issued after the cut. Its replacement will not send them again.

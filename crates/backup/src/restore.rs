@@ -22,7 +22,7 @@ use twinrun_proto::disk::{Disk, LogWrite};
 use twinrun_proto::slots::Slot;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::view::{OTHER_SERVICES, View};
-use twinrun_proto::{Name, Seal, ShardId};
+use twinrun_proto::{Entity, Name, Seal, ShardId};
 use twinrun_server::DataDir;
 use twinrun_storage::Storage;
 
@@ -90,6 +90,7 @@ impl Backup {
         // Keepers that were given different logs must refuse each other.
         let seal =
             self.later_for(kind).iter().map(Seal::of).fold(Seal::of(&self.manifest), Seal::then);
+        let seal = self.deleted_later.iter().map(Seal::of).fold(seal, Seal::then);
         view.beginning = Beginning::of_restore(seal, kind, salt, may_have_padded_keys);
         view.place_restored(self.manifest.shards());
         view.paused_handlers = self.manifest.paused_handlers.clone();
@@ -130,19 +131,21 @@ impl Backup {
         store.checkpoint(head.encode());
         wait_while(disk, || store.is_saving())?;
         let held = self.cut.surveys()[usize::from(shard.0)].held();
-        let is_held = |it: &&EffectRow| {
-            held.slots.is_some_and(|slots| {
-                slots.contains(Slot::of(&it.entity, self.manifest.slots.roots()))
-            })
+        let is_held = |entity: &Entity| {
+            held.slots
+                .is_some_and(|slots| slots.contains(Slot::of(entity, self.manifest.slots.roots())))
         };
         let services = self.later_services(kind).into_iter().map(AfterCut::Service);
-        let effects = self.later_for(kind).iter().filter(is_held);
+        let effects = self.later_for(kind).iter().filter(|it| is_held(&it.entity));
         let mut later: Vec<_> = services.chain(effects.cloned().map(AfterCut::from)).collect();
         if kind == RestoreKind::Copy {
             later.extend(
                 BTreeSet::from_iter(&held.suspended).into_iter().cloned().map(AfterCut::Resumed),
             );
         }
+        later.extend(
+            self.deleted_later.iter().filter(|it| is_held(it)).cloned().map(AfterCut::Deletion),
+        );
         Ok(restored_log(shard, &head, &held.effects, &later, self.manifest.taken))
     }
 }

@@ -79,11 +79,12 @@ impl Client {
     }
 
     /// The entity's state, with every commit that was acknowledged before this call.
+    /// `None` if it was never written, or is deleted.
     pub async fn get<S: DeserializeOwned>(
         &self,
         entity: &Entity,
     ) -> Result<Option<State<S>>, Error> {
-        self.get_raw(entity).await?.as_ref().map(State::decode).transpose()
+        State::decode_if_any(self.get_raw(entity).await?.as_ref())
     }
 
     pub async fn get_raw(&self, entity: &Entity) -> Result<Option<Record>, Error> {
@@ -102,7 +103,7 @@ impl Client {
         entities: &[Entity],
     ) -> Result<Vec<Option<State<S>>>, Error> {
         let records = self.get_all_raw(entities).await?;
-        records.iter().map(|record| record.as_ref().map(State::decode).transpose()).collect()
+        records.iter().map(|record| State::decode_if_any(record.as_ref())).collect()
     }
 
     pub async fn get_all_raw(&self, entities: &[Entity]) -> Result<Vec<Option<Record>>, Error> {

@@ -5,6 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::client::Sends;
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::request::Record;
 use twinrun_proto::stream::Undelivered;
@@ -130,8 +131,17 @@ pub struct State<S> {
 }
 
 impl<S: DeserializeOwned> State<S> {
+    /// `None` for an entity that was never written, or is deleted.
+    pub fn decode_if_any(record: Option<&Record>) -> Result<Option<Self>, Error> {
+        record.filter(|record| !record.is_tombstone()).map(Self::decode).transpose()
+    }
+
     pub fn decode(record: &Record) -> Result<Self, Error> {
-        let Record { version, schema, ref value, .. } = *record;
+        if record.is_tombstone() {
+            let message = "the entity is deleted".into();
+            return Err(Error::Refused { why: Refusal::Deleted, message });
+        }
+        let (version, schema, value) = (record.version, record.state_schema(), &record.value);
         let state = twinrun_proto::json::decode(value)
             .map_err(|why| Error::shape(format_args!("{why}; the state has schema {schema}")))?;
         Ok(Self { version, schema, state })
@@ -144,7 +154,9 @@ impl Outcome {
         let (copies, crews): (&[_], &[_]) = match &self.conclusion.end {
             End::Committed { copies, .. } => (copies, &[]),
             End::Diverged { crews } => (&[], crews),
-            End::Declined { .. } | End::Failed { .. } | End::Cancelled => (&[], &[]),
+            End::Declined { .. } | End::Failed { .. } | End::Cancelled | End::Erased { .. } => {
+                (&[], &[])
+            }
         };
         copies.iter().chain(crews.iter().flatten()).copied()
     }
@@ -183,6 +195,7 @@ impl Outcome {
             }
             End::Failed { message } => Ended::Failed { message, effects },
             End::Cancelled => Ended::Cancelled,
+            End::Erased { has_committed } => return Err(Error::ReplyErased { has_committed }),
         })
     }
 }

@@ -10,7 +10,7 @@ use crate::Committed;
 const DO_NOT_REDO: &str = "the invocation itself committed, so do not retry it under a new key";
 
 /// Why a call did not succeed. After `Pending`, `Bounced` or `Shape` the invocation has committed,
-/// after `Unavailable` it may have, and after any other this call had no effect.
+/// after `Unavailable` it may have, `ReplyErased` says whether it has, and after any other this call had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The outcome is not known. Send the same request again, under the same idempotency key.
@@ -37,6 +37,13 @@ pub enum Error {
         "this idempotency key has expired and never runs from now on; it may have committed before, so see the entity's history before you use a new key"
     )]
     KeyExpired,
+    /// The key has ended and never runs again, but its entity was [deleted](crate::Client::delete), and
+    /// its reply with it. This is final.
+    #[error(
+        "this idempotency key has {}, and its reply was erased with its entity",
+        if *.has_committed { "committed" } else { "ended without a commit" }
+    )]
+    ReplyErased { has_committed: bool },
     /// Not run, and the idempotency key is not used up.
     #[error("{message}")]
     Refused { why: Refusal, message: String },

@@ -93,6 +93,11 @@ impl Invocation {
         Ok(Self(EncodedRequest::of_call(entity, key, handler, &body)))
     }
 
+    /// What [`Client::delete`](crate::Client::delete) sends.
+    pub fn of_deletion(entity: Entity, key: &str) -> Self {
+        Self(EncodedRequest::of_call(entity, key, twinrun_proto::deletion::HANDLER, b"null"))
+    }
+
     /// Passes a W3C `traceparent` on to the services that the handler calls. One that is malformed
     /// is dropped, as that standard asks.
     #[must_use]

@@ -349,6 +349,16 @@ fn a_refusal_is_believed_only_once_every_send_is_known_to_have_started_nothing()
 }
 
 #[test]
+fn that_an_entity_is_deleted_is_believed_whatever_became_of_earlier_sends() {
+    let mut rig = Rig::new();
+    let call = rig.submit(deposit(5));
+    rig.announce(1, led_by(1, 2));
+    assert_eq!(rig.resent(&call), [link(1)]);
+    rig.reply(1, &call, Reply::refused(Refusal::Deleted, "deleted".into()));
+    assert!(matches!(rig.outcome(), Err(Error::Refused { why: Refusal::Deleted, .. })));
+}
+
+#[test]
 fn an_input_in_the_order_of_its_hashes_is_refused() {
     use std::collections::{BTreeSet, HashMap, HashSet};
     use std::hash::{BuildHasherDefault, DefaultHasher};

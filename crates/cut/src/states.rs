@@ -55,9 +55,15 @@ pub struct ExportedState {
 }
 
 impl ExportedState {
+    /// `None` for a deleted entity that has no state.
     pub fn of(entity: Entity, record: Record) -> Option<Self> {
-        let Record { version, schema, value, .. } = record;
-        Some(Self { entity, version, schema, state: Json(value) })
+        let (version, schema) = (record.version, record.state_schema());
+        (!record.is_tombstone()).then(|| Self {
+            entity,
+            version,
+            schema,
+            state: Json(record.value),
+        })
     }
 }
 

@@ -81,7 +81,7 @@ impl Holdings {
 
     fn add(&mut self, content: &Content) -> anyhow::Result<()> {
         match content {
-            Content::Entity(..) => self.entities += 1,
+            Content::Entity(_, record) => self.entities += u64::from(!record.is_tombstone()),
             Content::Id(_) => self.ids += 1,
             // One that is parked follows a commit that is lost, and will never be stored.
             Content::Queued(queued) if queued.send.purpose.is_step_of_call() => {

@@ -76,6 +76,9 @@ impl Api {
             Route::Changes { is_posted } => {
                 Box::pin(commits::changes(client, *is_posted, request, hung_up)).await
             }
+            Route::Delete(entity) => {
+                Box::pin(entities::delete(client, entity.clone(), token, request)).await
+            }
             Route::ReadAll => Box::pin(reads::read_all(client, request)).await,
             Route::List(kind) => Box::pin(listings::list(client, kind, request)).await,
             Route::Export => Box::pin(listings::export(client, request)).await,

@@ -2,13 +2,16 @@
 
 use hyper::StatusCode;
 use serde_json::value::RawValue;
-use twinrun_client::{Client, Committed, Ended, Entity, Error, Patience, Queried, Question};
+use twinrun_client::{
+    Client, Committed, Deletion, Ended, Entity, Error, Invocation, Patience, Queried, Question,
+    new_key,
+};
 use twinrun_proto::TokenId;
 
 use crate::relay::{self, Relayed};
 use crate::request::Request;
 use crate::response::{self, Response};
-use crate::{CancelAnswer, Problem};
+use crate::{CancelAnswer, Code, Problem};
 
 /// Results and states go out as the very bytes that the copies agreed on.
 pub(crate) type Json = Box<RawValue>;
@@ -19,15 +22,20 @@ pub(crate) async fn invoke(
     token: Option<TokenId>,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
-    let mut question = relay::invocation(entity, handler, &request)?;
-    if let Question::Invoke(sealed) = &mut question {
-        sealed.set_token(token);
-    }
+    let question = on_behalf_of(token, relay::invocation(entity, handler, &request)?);
     // A handler that asks to be tried again is the caller's to retry, at the caller's pace.
     let client = client.with_patience(Patience::yielding(request.wait()));
     let relayed = Relayed::ask(&client, question, &request).await?;
     relayed
         .write(|vouched, view| answer(vouched.ended(view).transpose().ok_or_else(relay::damaged)?))
+}
+
+#[inline]
+fn on_behalf_of(token: Option<TokenId>, mut question: Question) -> Question {
+    if let Question::Invoke(sealed) = &mut question {
+        sealed.set_token(token);
+    }
+    question
 }
 
 pub(crate) async fn query(
@@ -86,7 +94,32 @@ pub(crate) async fn read(
     })
 }
 
+pub(crate) async fn delete(
+    client: &Client,
+    entity: Entity,
+    token: Option<TokenId>,
+    request: Request<'_>,
+) -> Result<Response, Problem> {
+    let done = || response::json(StatusCode::OK, &serde_json::json!({"deleted": true}));
+    let question = on_behalf_of(token, Invocation::of_deletion(entity, &new_key()).into());
+    let client = client.with_patience(Patience::yielding(request.wait()));
+    match Relayed::ask(&client, question, &request).await {
+        Err(problem) if problem.code == Code::EntityDeleted => Ok(done()),
+        relayed => relayed?.write(|vouched, view| {
+            let ended = vouched.ended(view).transpose().ok_or_else(relay::damaged)?;
+            Problem::unless_deleted(Deletion::of(ended)?).map(|()| done())
+        }),
+    }
+}
+
 impl Problem {
+    pub fn unless_deleted(deletion: Deletion) -> Result<(), Self> {
+        match deletion {
+            Deletion::Done => Ok(()),
+            Deletion::Prevented(ended) => Self::unless_committed(ended).map(drop),
+        }
+    }
+
     /// Why a read found nothing: the entity's type does not exist, or else `absence`.
     pub async fn unless_mistyped(
         client: &Client,

@@ -24,6 +24,8 @@ pub enum Code {
     HandlerFailed,
     KeyReused,
     KeyExpired,
+    EntityDeleted,
+    ReplyErased,
     BadRequest,
     Unauthorized,
     Forbidden,
@@ -52,6 +54,7 @@ impl Code {
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::Declined | Self::Conflict | Self::UnknownName => StatusCode::CONFLICT,
             Self::Cancelled | Self::CursorExpired | Self::KeyExpired => StatusCode::GONE,
+            Self::EntityDeleted | Self::ReplyErased => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
@@ -197,11 +200,15 @@ impl From<Error> for Problem {
             Error::Unavailable(_) | Error::Pending(_) | Error::Shape { .. } => Code::Unavailable,
             Error::Overloaded => Code::Overloaded,
             Error::KeyExpired => Code::KeyExpired,
+            &Error::ReplyErased { has_committed } => {
+                return Self::new(Code::ReplyErased, error).with("committed", has_committed);
+            }
             Error::KeyReused => Code::KeyReused,
             Error::Refused { why: Refusal::UnknownType, .. } => Code::UnknownType,
             Error::Refused { why: Refusal::UnknownHandler, .. } => Code::UnknownHandler,
             Error::Refused { why: Refusal::BadRequest, .. } => Code::BadRequest,
             Error::Refused { why: Refusal::TooLarge, .. } => Code::TooLarge,
+            Error::Refused { why: Refusal::Deleted, .. } => Code::EntityDeleted,
             Error::Forbidden(_) => Code::Forbidden,
             Error::NotFound(_) => Code::NotFound,
             Error::Conflict(_) => Code::Conflict,

@@ -26,6 +26,8 @@ pub struct Reading {
     pub version: u64,
     pub schema: u32,
     pub state: Option<Json>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub deleted: bool,
 }
 
 impl Readings {
@@ -42,9 +44,10 @@ impl Readings {
 
     fn of(states: Vec<EntityState>) -> Result<Self, Error> {
         let readings = states.into_iter().map(|EntityState { entity, record }| {
-            let state: Option<State<Json>> = record.as_ref().map(State::decode).transpose()?;
-            let (version, schema) = record.map_or((0, 0), |it| (it.version, it.schema));
-            Ok(Reading { entity, version, schema, state: state.map(|it| it.state) })
+            let state: Option<State<Json>> = State::decode_if_any(record.as_ref())?;
+            let (version, deleted) = record.map_or((0, false), |it| (it.version, it.is_deleted()));
+            let schema = state.as_ref().map_or(0, |it| it.schema);
+            Ok(Reading { entity, version, schema, state: state.map(|it| it.state), deleted })
         });
         Ok(Self { entities: readings.collect::<Result<_, Error>>()? })
     }

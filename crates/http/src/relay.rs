@@ -104,6 +104,13 @@ fn confirm(question: &Question, request: &Request) -> Result<Topic, Problem> {
         Route::Invoke(entity, handler) => invocation(entity, &handler, request).ok(),
         Route::Query(entity, name) => query(entity, &name, request).ok(),
         Route::Read(entity) => Some(Question::Read(entity)),
+        Route::Delete(entity) => match question {
+            // This keeper chose the key, so the request cannot confirm it.
+            Question::Invoke(it) => {
+                Some(Invocation::of_deletion(entity, it.idempotency_key()?).into())
+            }
+            _ => None,
+        },
         Route::ReadAll => read_all(request).ok().flatten(),
         Route::Recall(entity, key) => Some(Question::Recall { entity, key }),
         Route::Cancel(entity, key) => Some(Question::Cancel { entity, key }),

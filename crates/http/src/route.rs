@@ -24,6 +24,7 @@ const BATCH_BYTES: usize = 4 << 20;
 pub(crate) enum Route {
     Invoke(Entity, Name),
     Read(Entity),
+    Delete(Entity),
     ReadAll,
     List(Name),
     Export,
@@ -97,6 +98,7 @@ impl Route {
                 Self::Invoke(entity(kind, key)?, name(handler)?)
             }
             ("GET", ["v1", "entities", kind, key]) => Self::Read(entity(kind, key)?),
+            ("DELETE", ["v1", "entities", kind, key]) => Self::Delete(entity(kind, key)?),
             ("GET", ["v1", "entities", kind, key, "queries", query]) => {
                 Self::Query(entity(kind, key)?, name(query)?)
             }
@@ -133,6 +135,7 @@ impl Route {
             Self::Batch => Some(Scope::Read),
             Self::Changes { .. } | Self::Export => Some(Scope::Feed),
             Self::Invoke(..) | Self::Cancel(..) => Some(Scope::Invoke),
+            Self::Delete(_) => Some(Scope::Delete),
             Self::Operator(command) => Some(command.scope()),
         }
     }

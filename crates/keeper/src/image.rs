@@ -142,20 +142,21 @@ pub fn restored_log(
     later: &[AfterCut],
     at: Timestamp,
 ) -> Vec<LogWrite> {
+    let deletes = later.iter().any(|it| matches!(it, AfterCut::Deletion(_)));
     let later = later.iter().map(|it| Item::RestoredLater(Box::new(it.clone())));
-    let mut items = restored_items(head, effects, at).into_iter().chain(later);
+    let mut items = restored_items(head, effects, deletes, at).into_iter().chain(later);
     let entries = std::iter::repeat_with(|| Vec::from_iter(items.by_ref().take(ITEMS_PER_ENTRY)));
     log_after(shard, head.last_entry(), entries.take_while(|items| !items.is_empty()), at)
 }
 
 /// Keepers that restore on their own must come to the same items.
-fn restored_items(head: &Head, effects: &[EffectKey], at: Timestamp) -> Vec<Item> {
+fn restored_items(head: &Head, effects: &[EffectKey], deletes: bool, at: Timestamp) -> Vec<Item> {
     let mut effects = effects.to_vec();
     effects.sort_unstable();
     // These items can post sends. In the old leader's epoch, those would have the IDs of sends that
     // the old cluster made after the cut, and their handlers' effects would have those sends' keys.
     let epoch = Epoch(Seal::of(&(head.encode(), at)).0.max(1));
-    let begin = (!effects.is_empty()).then_some(Item::Sending(Sending::Epoch(epoch)));
+    let begin = (deletes || !effects.is_empty()).then_some(Item::Sending(Sending::Epoch(epoch)));
     begin.into_iter().chain(effects.into_iter().map(Item::Restored)).collect()
 }
 
@@ -185,7 +186,8 @@ fn log_after(
 #[test]
 fn what_a_restore_sends_has_ids_that_the_old_cluster_never_gave_out() {
     let effects = [EffectKey::new(ShardId(0), InvocationId([1; 16]), 0)];
-    let epoch = |taken| match restored_items(&Head::default(), &effects, Timestamp(taken))[..] {
+    let epoch = |taken| match restored_items(&Head::default(), &effects, false, Timestamp(taken))[..]
+    {
         [Item::Sending(Sending::Epoch(epoch)), Item::Restored(_)] => epoch,
         _ => panic!("the sends would go on in the old leader's epoch"),
     };

@@ -17,8 +17,10 @@ pub enum Scope {
     Invoke,
     /// Read, export states, and follow the change feed, which has every commit of every entity, and the audit log.
     Feed,
-    /// All of those, and settle effects, change the cluster and inject faults.
+    /// All of the others, and settle effects, change the cluster and inject faults.
     Admin,
+    /// Read, and delete entities.
+    Delete,
 }
 
 impl Scope {
@@ -39,6 +41,7 @@ impl fmt::Display for Scope {
             Self::Invoke => "invoke",
             Self::Feed => "feed",
             Self::Admin => "admin",
+            Self::Delete => "delete",
         })
     }
 }

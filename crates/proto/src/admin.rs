@@ -236,6 +236,7 @@ pub enum AdminAnswer {
         shards: u16,
     },
     Loans(Page<crate::Entity>),
+    Deleted(crate::Sealed<commits::DeletedEntities>),
 }
 
 /// A page may be short, or even empty, and still have a next.

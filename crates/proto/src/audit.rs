@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Seal, ShardId, Timestamp, TokenId, token};
+use crate::{Entity, Name, Seal, ShardId, Timestamp, TokenId, token};
 
 /// Who sends an operator's question or command.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +55,12 @@ impl Operation {
     pub fn of_recovery(shard: ShardId, nth: u64, token: Option<TokenId>) -> Self {
         let details = serde_json::json!({"shard": shard.to_string()});
         Self::new(Seal::of(&(shard, nth)), token, "recover", &details)
+    }
+
+    /// The commit with this version has deleted the entity.
+    pub fn of_deletion(entity: &Entity, version: u64, token: Option<TokenId>) -> Self {
+        let details = serde_json::json!({"entity": entity.as_str()});
+        Self::new(Seal::of(&(entity, version)), token, "entity.delete", &details)
     }
 
     /// The start of a timeline from a backup. That takes keepers' credentials, and no token.

@@ -14,9 +14,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::ShardId;
 use crate::listing::FirstKeys;
 use crate::time::Date;
+use crate::{ShardId, Timestamp};
 
 /// Stored bytes failed their checksum, or are known to be gone. The keeper repairs from its peers.
 /// An error from the system is never this, as the data behind it may be whole.
@@ -153,6 +153,14 @@ pub trait Disk: Send {
 
     /// True while the disk is out of room, or nearly. Queued writes wait until there is some.
     fn is_full(&self) -> bool;
+
+    /// Begins to move the live entries of every shard's log to new files, and to delete the present
+    /// files, which still hold compacted entries.
+    fn purge_log(&mut self) {}
+
+    fn is_purging_log(&self) -> bool {
+        false
+    }
 }
 
 /// The kinds of row in a store. They differ in how they are used, and so in how they are kept.
@@ -373,6 +381,22 @@ pub trait Store: Send {
         };
         Box::new(Finished(Some(keys.into_iter().filter_map(read).collect())))
     }
+
+    /// Begins to write all files again, without the rows that have been replaced or deleted so far, or
+    /// that `is_dropped` picks.
+    /// The old files go at the first checkpoint after that. It does nothing, and returns false,
+    /// if the purge of this erasure was finished before a restart.
+    fn begin_purge(&mut self, _erased_at: Timestamp, _is_dropped: RowFn<bool>) -> bool {
+        true
+    }
+
+    fn is_rewriting(&mut self) -> bool {
+        false
+    }
+
+    /// Deletes the files that are kept for reuse, and records that no file holds what was erased up
+    /// to this time.
+    fn finish_purge(&mut self, _erased_at: Timestamp) {}
 
     /// Frees the memory of a few rows that were shed. Returns whether there may be more.
     fn evict(&mut self) -> bool {

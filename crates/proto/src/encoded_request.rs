@@ -307,6 +307,12 @@ impl EncodedRequest {
         self.after_subject().text().expect("it was checked on arrival")
     }
 
+    /// It spares each payment the decoding of its handler's name.
+    #[inline]
+    pub fn is_deletion(&self) -> bool {
+        self.after_subject().bytes() == Some(crate::deletion::HANDLER.as_bytes())
+    }
+
     pub fn trace(&self) -> Option<&str> {
         let mut rest = self.after_subject();
         let (_handler, _body) = (rest.bytes()?, rest.bytes()?);

@@ -32,6 +32,7 @@ pub mod codec;
 pub mod commits;
 pub mod cursor;
 pub mod dated;
+pub mod deletion;
 pub mod deployment;
 pub mod difference;
 pub mod digest;

@@ -88,6 +88,8 @@ pub enum Refusal {
     UnknownHandler,
     BadRequest,
     TooLarge,
+    /// The entity is deleted, and takes no request ever again.
+    Deleted,
 }
 
 /// The writes that were held until every copy asked for them.

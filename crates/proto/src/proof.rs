@@ -174,6 +174,10 @@ pub enum End {
     },
     /// A caller gave the key up before it had run. No request has used it, and none ever will.
     Cancelled,
+    /// It had ended when its entity was deleted, and only this is kept of how.
+    Erased {
+        has_committed: bool,
+    },
 }
 
 /// An ID had no outcome when the question with this nonce was put.

@@ -235,7 +235,7 @@ impl Subject {
 pub struct Record {
     /// 1 after the first commit, and one more after each.
     pub version: u64,
-    /// The version of the state's shape, which the handlers' author chooses.
+    /// The version of the state's shape, which the handlers' author chooses. It also marks a [deletion](crate::deletion).
     pub schema: u32,
     /// The last clock reading of the turn that wrote this. Later turns never see an earlier one.
     pub at: Timestamp,

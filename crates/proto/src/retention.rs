@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Timestamp;
+
 const DAY_S: u32 = 24 * 60 * 60;
 /// How many spans, and groups of files, the time for which history is on the disks is divided into at
 /// least. A commit outlives that time by up to one of each.
@@ -15,6 +17,9 @@ const HISTORY_PERIODS: u32 = 8;
 pub struct Retention {
     /// A dated key is kept for at least this many seconds after its date.
     pub keep_keys_s: u32,
+    /// The keepers' files lose a deleted entity's data within this many seconds. The feed keeps its
+    /// commits whole for a quarter of them.
+    pub erase_within_s: u32,
     /// Whether a new undated key is refused. It bounds the disk that keys take, and is off because
     /// callers may use their own IDs as keys. Turn it on once all callers make dated keys. See
     /// `journal/design/dated-keys.md`.
@@ -37,6 +42,7 @@ pub struct Retention {
 #[serde(deny_unknown_fields)]
 pub struct RetentionEdit {
     pub keep_keys_s: Option<u32>,
+    pub erase_within_s: Option<u32>,
     pub refuse_undated_keys: Option<bool>,
     pub archive: Option<bool>,
     pub keep_history_s: Option<u32>,
@@ -68,6 +74,13 @@ impl Retention {
         Duration::from_secs((lifetime_s / HISTORY_PERIODS).min(30 * DAY_S).into())
     }
 
+    pub const ERASE_WITHIN_S: RangeInclusive<u32> = 4..=365 * DAY_S;
+
+    /// The time of the latest deletion that an erasure may cover now.
+    pub fn erasable_at(&self, now: Timestamp) -> Timestamp {
+        Timestamp(now.0.saturating_sub(u64::from(self.erase_within_s) * 1_000_000 / 4))
+    }
+
     pub fn is_default(&self) -> bool {
         *self == Self::default()
     }
@@ -78,6 +91,7 @@ impl Default for Retention {
     fn default() -> Self {
         Self {
             keep_keys_s: 3 * DAY_S,
+            erase_within_s: 7 * DAY_S,
             refuse_undated_keys: false,
             archive: false,
             keep_history_s: 0,
@@ -100,6 +114,14 @@ impl RetentionEdit {
             let (least, most) = Retention::KEEP_KEYS_S.into_inner();
             return Err(format!("keys can be kept for {least} seconds to {} days", most / DAY_S));
         }
+        let erase_within_s = self.erase_within_s.unwrap_or(retention.erase_within_s);
+        if !Retention::ERASE_WITHIN_S.contains(&erase_within_s) {
+            let (least, most) = Retention::ERASE_WITHIN_S.into_inner();
+            return Err(format!(
+                "an erasure can be given {least} seconds to {} days",
+                most / DAY_S
+            ));
+        }
         let refuse_undated_keys = self.refuse_undated_keys.unwrap_or(retention.refuse_undated_keys);
         let archive = self.archive.unwrap_or(retention.archive);
         let keep_history_s = self.keep_history_s.unwrap_or(retention.keep_history_s);
@@ -110,6 +132,7 @@ impl RetentionEdit {
         }
         Ok(Retention {
             keep_keys_s,
+            erase_within_s,
             refuse_undated_keys,
             archive,
             keep_history_s,

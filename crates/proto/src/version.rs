@@ -84,6 +84,8 @@ impl Version {
     pub const HISTORY_SPANS: Self = Self::RELEASE_0_5;
     /// A salvage marks a gap in the parent's feed if the child has kept its own rows.
     pub const FEED_GAPS: Self = Self::RELEASE_0_5;
+    /// A record can mark its entity as deleted, and the row of a key names its entity.
+    pub const DELETIONS: Self = Self::RELEASE_0_5;
     /// A child that has no slots yet runs all that its parent forwards, effects' outcomes included.
     pub const SALVAGED_SENDS: Self = Self::RELEASE_0_5;
 }

@@ -20,5 +20,9 @@ struct ManualPage;
 struct Recipes;
 
 #[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/deletion.md")]
+struct Deletion;
+
+#[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/handlers.md")]
 struct HandlersPage;

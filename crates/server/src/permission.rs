@@ -99,6 +99,7 @@ fn scope_needed(ask: &Ask) -> Scope {
         Ask::Read { .. } | Ask::Recall { .. } | Ask::Subscribe | Ask::Introduce(_) => Scope::Read,
         Ask::ReadAll { .. } | Ask::Doubt(_) => Scope::Read,
         Ask::Invoke(request) if request.is_query() => Scope::Read,
+        Ask::Invoke(request) if request.is_deletion() => Scope::Delete,
         Ask::Invoke(_) | Ask::Cancel(_) => Scope::Invoke,
         Ask::Distrust(_) => Scope::Admin,
         Ask::Admin(admin, ..) => match **admin {
@@ -120,7 +121,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 ShardAsk::Effects { .. }
                 | ShardAsk::Effect(_)
                 | ShardAsk::Slots
-                | ShardAsk::Past(PastAsk::History(_) | PastAsk::Spans(_))
+                | ShardAsk::Past(PastAsk::History(_) | PastAsk::Spans(_) | PastAsk::Deleted(_))
                 | ShardAsk::Names(_)
                 | ShardAsk::ParkedSends { .. }
                 | ShardAsk::Interventions { .. }
@@ -168,6 +169,7 @@ mod tests {
             ('f', client(Scope::Feed)),
             ('r', client(Scope::Read)),
             ('i', client(Scope::Invoke)),
+            ('d', client(Scope::Delete)),
             ('a', client(Scope::Admin)),
             ('w', node(Role::Worker, "w")),
             ('k', node(Role::Keeper, "k")),
@@ -182,16 +184,19 @@ mod tests {
         };
         let entity: Entity = "account/alice".parse().unwrap();
         let deposit = EncodedRequest::of_call(entity.clone(), "k", "deposit", b"{}");
+        let deletion =
+            EncodedRequest::of_call(entity.clone(), "k", twinrun_proto::deletion::HANDLER, b"null");
         let pause = Change::SetService("bank".into(), Default::default());
         let (shard, source, voters) = (ShardId(0), Default::default(), Vec::new());
         let recovery = twinrun_proto::admin::RecoveryOrder { shard, source, voters };
         for (ask, expected) in [
-            (Ask::Subscribe, "friawk"),
-            (Ask::Read { entity, nonce: Seal::default() }, "friak"),
-            (admin(AdminAsk::Lane(LaneAsk::Status)), "friak"),
+            (Ask::Subscribe, "fridawk"),
+            (Ask::Read { entity, nonce: Seal::default() }, "fridak"),
+            (admin(AdminAsk::Lane(LaneAsk::Status)), "fridak"),
             (Ask::Invoke(deposit), "iak"),
+            (Ask::Invoke(deletion), "dak"),
             (Ask::Distrust(ShardId(0)), "ak"),
-            (Ask::Doubt(ShardId(0)), "friak"),
+            (Ask::Doubt(ShardId(0)), "fridak"),
             (admin(AdminAsk::Lane(LaneAsk::Recover(recovery))), "ak"),
             (admin(AdminAsk::Node(NodeId(1), NodeAsk::ClearFaults)), "ak"),
             (admin(AdminAsk::Directory(pause)), "ak"),
@@ -199,7 +204,7 @@ mod tests {
             (admin(AdminAsk::Shard(ShardId(0), ShardAsk::KeepAudit(Vec::new()))), "k"),
             (claims_of("w"), "awk"),
             (claims_of("other"), "ak"),
-            (admin(AdminAsk::Directory(Change::Nothing)), "friak"),
+            (admin(AdminAsk::Directory(Change::Nothing)), "fridak"),
             (join(Role::Worker, "w"), "w"),
             (join(Role::Keeper, "k"), "k"),
             (join(Role::Keeper, "w"), ""),

@@ -17,8 +17,9 @@ use crate::in_place::{ContentRef, ItemRef, TurnRef};
 use crate::output::{Answer, AnyStatement};
 use crate::rows::AfterCut;
 use crate::sends::{self, Cursors, Inbox, Outbox, Timers};
+use crate::split::Control;
 use crate::turns::{CommitLogs, Turns, check_crew};
-use crate::{audit, fences, history, keys, policies, split};
+use crate::{audit, deletion, fences, history, keys, policies, split};
 
 /// Decoded copies of the rows that nearly every entry changes. Each entry writes its changes to them
 /// through, so they can be dropped between any two entries, and must be when one is undone.
@@ -88,12 +89,21 @@ impl<'e> Parts<'_, 'e> {
                 self.inbox.accept(self.cx, self.outbox, proven)?;
                 if let ContentRef::Control(message) = proven.batch.content {
                     self.outbox.post_held(self.cx)?;
-                    split::receive(
-                        self.cx,
-                        (&mut self.inbox, self.outbox),
-                        proven.batch.stream.from,
-                        message,
-                    )?;
+                    match Control::decode(message)? {
+                        Control::Erase(deletion) => self.cx.tables.await_erasure(&deletion)?,
+                        Control::DeleteAgain(entity) => deletion::delete_again(
+                            self.cx,
+                            self.outbox,
+                            self.logs.history,
+                            &entity,
+                        )?,
+                        message => split::receive(
+                            self.cx,
+                            (&mut self.inbox, self.outbox),
+                            proven.batch.stream.from,
+                            message,
+                        )?,
+                    }
                 }
                 Ok(())
             }
@@ -175,6 +185,10 @@ impl<'e> Parts<'_, 'e> {
             Item::RestoredLater(later) => match *later {
                 AfterCut::Service(service) => Effects { cx, outbox }.doubt_service(service)?,
                 AfterCut::Effect(row) => Effects { cx, outbox }.list_as_unbooked(*row)?,
+                AfterCut::Deletion(entity) => {
+                    ensure(cx.entry.is_restored, "a deletion that no restore has lost")?;
+                    deletion::delete_again(cx, outbox, history, &entity)?
+                }
                 AfterCut::Resumed(entity) => Turns { cx, inbox, outbox, arena }.abandon(&entity)?,
             },
             Item::Withhold(key) => answer(cx, |cx| Effects { cx, outbox }.withhold(key))?,
@@ -213,6 +227,7 @@ impl<'e> Parts<'_, 'e> {
                 }
             }
             Item::AuditCopies(records) => answer(cx, |cx| audit::keep_copies(cx, &records))?,
+            Item::Erasure(item) => deletion::apply(cx, history, *item)?,
             Item::Barrier => answer(cx, |_| Ok::<_, Halt>(AdminAnswer::Done))?,
             Item::Policies(sealed) => answer(cx, |cx| policies::log(cx, *sealed))?,
             Item::Fence(sealed) => answer(cx, |cx| fences::log(cx, *sealed))?,

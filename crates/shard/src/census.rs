@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::Page;
+use twinrun_proto::deletion::{DELETED, TOMBSTONE};
 use twinrun_proto::deployment::{Census, Unreadable};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::{Entity, codec};
@@ -39,7 +40,9 @@ pub fn page(
     };
     for part in first..end {
         let exists = tables.store.visit_state(part, &mut |key, value| {
-            if let Some(schema) = in_place::record(&mut in_place::Cursor(value)).map(|it| it.schema)
+            if let Some(record) = in_place::record(&mut in_place::Cursor(value))
+                && record.schema != TOMBSTONE
+                && let schema = record.schema & !DELETED
                 && !is_readable(key, schema)
                 && let Some(entity) = str::from_utf8(key).ok().and_then(|it| it.parse().ok())
                 && layout.owns(&entity)
@@ -77,7 +80,9 @@ mod tests {
     fn it_counts_each_later_schema_and_unknown_type_and_starts_again_for_another_leader() {
         let mut rig = Rig::new();
         let stored = [("card/a", 1), ("card/b", 2), ("card/c", 3), ("card/d", 3), ("cards/a", 1)];
-        for (entity, schema) in stored {
+        for (entity, schema) in
+            stored.into_iter().chain([("card/e", TOMBSTONE), ("card/f", DELETED | 2)])
+        {
             let entity = entity.parse().unwrap();
             let mut commit = rig.commit(&entity);
             commit.record = Record::new(&entity, 1, schema, rig.now, "{}".into());

@@ -6,13 +6,14 @@ use twinrun_proto::limits::{CLOCK_SKEW, KEY_LEAD};
 use twinrun_proto::proof::{Concluded, Conclusion, End, Expired, Underway, Unused};
 use twinrun_proto::request::{Cancellation, Origin, Request};
 use twinrun_proto::time::{Date, WitnessedTime};
+use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, InvocationId, Name, Seal, TimelineId, Timestamp};
 
 use crate::context::{Context, Halt, ensure};
 use crate::output::Answer;
 use crate::rows::{DelegationKey, KeyWindow, Uncancelled, UncancelledKey};
-use crate::sends;
 use crate::tables::Tables;
+use crate::{deletion, sends};
 
 /// The spellings under which release 0.1 may have stored a key that now arrives without its spaces.
 ///
@@ -70,8 +71,11 @@ fn concluded(
     cx: &mut Context,
     entity: Entity,
     KeyId { id, date }: KeyId,
-    conclusion: Conclusion,
+    mut conclusion: Conclusion,
 ) -> Result<Answer, Damaged> {
+    if cx.entry.version >= Version::DELETIONS && cx.tables.is_deleted(&entity)? {
+        deletion::erase_reply(&mut conclusion);
+    }
     let root = entity.shard(cx.entry.shape.shards);
     let sends = sends::progress(cx.tables, root, &conclusion)?;
     Ok(Answer::Concluded(entity, date, Concluded { id, conclusion, sends }))

@@ -13,6 +13,7 @@ mod atomic;
 mod audit;
 pub mod census;
 mod context;
+pub mod deletion;
 pub mod directory;
 mod effects;
 pub mod entry;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::Page;
+use twinrun_proto::deletion::{DELETED, TOMBSTONE};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Notice};
 use twinrun_proto::request::{Bounce, Purpose};
@@ -109,8 +110,10 @@ impl Sampler {
                     && let Some(entity) = str::from_utf8(key).ok().and_then(|it| it.parse().ok())
                     && layout.owns(&entity)
                     && let Some(record) = in_place::record(&mut in_place::Cursor(value))
+                    && record.schema != TOMBSTONE
                 {
-                    self.offer(&entity, StoredAs::State { schema: record.schema }, record.value);
+                    let schema = record.schema & !DELETED;
+                    self.offer(&entity, StoredAs::State { schema }, record.value);
                 }
                 row += 1;
             })?;

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use twinrun_proto::cursor::Cursor;
+use twinrun_proto::deletion::TOMBSTONE;
 use twinrun_proto::disk::{Damaged, Row, Scan, Table, Task};
 use twinrun_proto::listing::{END_OF_OPENING, FirstKeys, NamesAsk};
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::PendingSend;
 use twinrun_proto::{Entity, Name, codec};
 
+use crate::in_place;
 use crate::rows::{
     BatchKey, BookKey, DelegationKey, InboundKey, LoanKey, OutboundKey, Queued, QueuedKey,
     ReleasedKey,
@@ -63,8 +66,10 @@ impl Tables {
         max_bytes: usize,
     ) -> Result<Box<dyn Task<FirstKeys>>, Damaged> {
         let (layout, ask) = (self.layout()?, ask.clone());
-        let is_listed = move |_, key: &[u8], _row: &[u8]| {
-            selects(&ask, key) && str::from_utf8(key).is_ok_and(|name| layout.owns_name(name))
+        let is_listed = move |_, key: &[u8], row: &[u8]| {
+            selects(&ask, key)
+                && in_place::record(&mut Cursor(row)).is_none_or(|it| it.schema != TOMBSTONE)
+                && str::from_utf8(key).is_ok_and(|name| layout.owns_name(name))
         };
         Ok(self.store.first_keys(Arc::new(is_listed), max_bytes))
     }

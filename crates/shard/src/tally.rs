@@ -82,7 +82,7 @@ impl Tally {
             End::Declined { .. } => self.declined += 1,
             End::Failed { .. } => self.failed += 1,
             End::Diverged { .. } => self.rejected += 1,
-            End::Cancelled => {}
+            End::Cancelled | End::Erased { .. } => {}
         }
     }
 }

@@ -10,7 +10,7 @@ use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Ruling};
-use twinrun_proto::outcome::{Ending, Execution, Member, Outcome, Outgoing};
+use twinrun_proto::outcome::{Ending, Execution, Member, Outcome, Outgoing, Refusal};
 use twinrun_proto::proof::{Concluded, Conclusion, End};
 use twinrun_proto::request::Purpose;
 use twinrun_proto::timer::TimerId;
@@ -22,13 +22,13 @@ use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
 use crate::effects::Effects;
 use crate::entry::Attestors;
-use crate::history;
 use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
 use crate::output::{AnyStatement, Offspring, SendNote};
 use crate::rows::DelegationKey;
 use crate::rows::decode;
 use crate::sends::{Inbox, Outbox, Timers, refusal, timers};
 use crate::tables::State;
+use crate::{deletion, history};
 
 /// Ends invocations. A send's leaves the inbox, and any of them may post sends.
 pub struct Turns<'a, 'e> {
@@ -149,6 +149,10 @@ impl<'e> Turns<'_, 'e> {
         ensure(commit.record.is_intact(subject.entity.seal), "the new record fails its seal")?;
         ensure(version == state.version + 1, "a version out of turn")?;
         let cause = admitted.cause(self.cx.entry.version);
+        if commit.record.is_deleted() && self.cx.entry.version >= Version::DELETIONS {
+            let of = (admitted.entity(), cause.and_then(|it| it.token));
+            deletion::begin(self.cx, self.outbox, of, commit, &mut state.links)?;
+        }
         logs.history.append(self.cx, subject.entity.name, cause, commit, &mut state.links)?;
         self.cx.tables.replace_state(subject.entity, state, commit.encoded_record);
 
@@ -233,6 +237,10 @@ impl<'e> Turns<'_, 'e> {
                 let id = admitted.subject.id.id;
                 self.cx.output.declare(AnyStatement::Refused { id, why, message });
                 Ok(())
+            }
+            // Only a restore deletes an entity under an invocation that has begun.
+            Ending::Refuse { why: Refusal::Deleted, message } => {
+                Ok(self.reject(admitted, End::Failed { message })?)
             }
             Ending::Answer { result } if admitted.subject.is_query() => {
                 let copies = attestors.crew.iter().map(|member| member.node).collect();

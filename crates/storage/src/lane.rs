@@ -85,4 +85,12 @@ impl Disk for Lane {
     fn is_full(&self) -> bool {
         self.shared.volume.is_full()
     }
+
+    fn purge_log(&mut self) {
+        self.shared.log.purge();
+    }
+
+    fn is_purging_log(&self) -> bool {
+        self.shared.log.is_purging()
+    }
 }

@@ -32,6 +32,12 @@ struct Spare {
     until: Option<Instant>,
 }
 
+impl Spare {
+    fn is_due(&self) -> bool {
+        self.until.is_some_and(|until| until <= Instant::now())
+    }
+}
+
 impl Spares {
     pub fn spawn(thread_name: &str, volume: &Arc<Volume>) -> io::Result<Self> {
         let pool = Pool::default();
@@ -53,10 +59,19 @@ impl Spares {
         self.sweeper.send(());
     }
 
+    /// Has the files that held data deleted, and reuses none of them meanwhile.
+    pub fn discard(&self) {
+        for spare in self.pool.lock().iter_mut().filter(|spare| spare.until.is_some()) {
+            spare.until = spare.until.min(Some(Instant::now()));
+        }
+        self.sweeper.send(());
+    }
+
     /// A file at `path`: the longest spare of up to `bytes_max`, or else a new one.
     pub fn take(&self, path: &Path, bytes_max: u64) -> io::Result<File> {
         let mut pool = self.pool.lock();
-        let fitting = (0..pool.len()).filter(|at| pool[*at].bytes <= bytes_max);
+        let fitting =
+            (0..pool.len()).filter(|at| pool[*at].bytes <= bytes_max && !pool[*at].is_due());
         let best = fitting.max_by_key(|at| pool[*at].bytes).map(|at| pool.remove(at));
         drop(pool);
         let Some(spare) = best else { return volume::create(path) };
@@ -70,10 +85,9 @@ fn sweep(pool: &Pool, volume: &Volume, news: &Receiver<()>) {
         let patience = if pool.lock().is_empty() { Duration::MAX } else { SWEEP_EVERY };
         let is_closing = news.recv_timeout(patience) == Err(RecvTimeoutError::Disconnected);
         let take_unwanted = || {
-            let (all_must_go, now) = (is_closing || volume.is_full(), Instant::now());
-            let is_due = |spare: &Spare| spare.until.is_some_and(|until| until <= now);
+            let all_must_go = is_closing || volume.is_full();
             let mut pool = pool.lock();
-            let at = pool.iter().position(|spare| all_must_go || is_due(spare))?;
+            let at = pool.iter().position(|spare| all_must_go || spare.is_due())?;
             Some(pool.remove(at))
         };
         while let Some(Spare { path, file, until, .. }) = take_unwanted() {

@@ -84,6 +84,9 @@ struct Report {
     /// Absent if nothing after the cut is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     later_effects: Option<Vec<LaterEffect>>,
+    /// These were deleted after the cut, and are restored as deleted.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    later_deletions: Vec<Entity>,
 }
 
 #[derive(Serialize)]
@@ -124,7 +127,8 @@ pub fn run(Args { source, kind, dir, output, point, keeper }: Args) -> anyhow::R
         None => configure_local_cluster(&dir.expect("clap requires one of them"), backup.copies())?,
     };
     keepers.iter().try_for_each(|keeper| backup.restore(keeper, kind))?;
-    let report = Report { summary: backup.summary(), later_effects };
+    let report =
+        Report { summary: backup.summary(), later_effects, later_deletions: backup.deleted_later };
     report.advise(kind);
     output.show(&report, || report.describe())
 }
@@ -168,6 +172,13 @@ impl Report {
         remark(&format!(
             "Every service is paused, and effects that were open are unknown. {later}"
         ));
+        if let [first, ..] = &self.later_deletions[..] {
+            remark(&format!(
+                "Entities that were deleted after {taken} stay deleted, so the books lack what they \
+                 held then ({} in all, such as {first}). `--json` lists them.",
+                self.later_deletions.len()
+            ));
+        }
         if kind == RestoreKind::Copy {
             remark(
                 "This copy has the backup's sends and timers too. If the old cluster has run them or \

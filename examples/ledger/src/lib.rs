@@ -36,6 +36,7 @@ pub fn app_with_cost(time: Duration, one_in: u64) -> App {
         .public_with_schema("authorize", move |cx, body| authorize::authorize(cx, body, cost))
         .public_with_schema("payout", move |cx, body| payout::payout(cx, body, cost))
         .public_with_schema("payout_now", payout::payout_now)
+        .deletion(account::delete)
         .query_with_schema("covers", account::covers)
         .internal("credit", transfer::credit)
         .posting("collect", pay::collect)

@@ -371,3 +371,21 @@ fn a_payout_in_doubt_is_settled_only_by_the_banks_record_of_that_very_payout() {
         }
     }
 }
+
+#[test]
+fn a_deleted_account_takes_no_call_and_no_credit() {
+    let mut kit = TestKit::new(twinrun_ledger::app());
+    kit.invoke("account/ann", "deposit", json!({"amount": 100})).unwrap();
+    assert_eq!(kit.delete("account/ann"), Err(Rejection::Declined("balance_not_zero".into())));
+    assert_eq!([kit.delete("account/bob"), kit.delete("account/bob")], [Ok(()), Ok(())]);
+
+    let transfer = kit.invoke("account/ann", "transfer", json!({"to": "bob", "amount": 5}));
+    assert!(matches!(transfer, Err(Rejection::Bounced { .. })), "{transfer:?}");
+    assert_eq!(kit.state::<Account>("ann").balance, 100);
+    let paid = kit.invoke("account/ann", "pay", json!({"legs": [{"to": "bob", "amount": 5}]}));
+    assert_eq!(paid, Err(Rejection::Declined("account/bob is deleted".into())));
+    let deposit = kit.invoke("account/bob", "deposit", json!({"amount": 1}));
+    assert_eq!(deposit, Err(Rejection::Deleted));
+    assert_eq!((kit.is_deleted::<Account>("bob"), kit.state::<Account>("bob").balance), (true, 0));
+    assert_eq!(kit.list::<Account>(""), ["ann"]);
+}

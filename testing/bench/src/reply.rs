@@ -57,6 +57,7 @@ impl Reply {
                 Sends::Bounced(_) => Self::credit_bounced(),
             },
             End::Cancelled => Self::NotRun("cancelled".into()),
+            End::Erased { .. } => Self::InDoubt("reply_erased".into()),
             End::Declined { .. } => Self::Declined,
             End::Diverged { .. } => Self::Rejected { cause: "diverged".into(), orphans },
             End::Failed { .. } => Self::Rejected { cause: "handler_failed".into(), orphans },

@@ -286,6 +286,9 @@ impl Answer {
             End::Diverged { crews } => Self::Diverged { attempts, crews: crews.clone() },
             End::Failed { .. } => Self::Failed,
             End::Cancelled => Self::Cancelled,
+            End::Erased { .. } => {
+                return Err(serde::de::Error::custom("its account was never deleted"));
+            }
         })
     }
 

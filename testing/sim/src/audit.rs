@@ -63,6 +63,7 @@ impl Cluster {
             Self::conclude_errands,
             Self::check_diaries,
             Self::check_tickets,
+            Self::check_lockers,
             Self::close_purses,
             Self::close_books,
         ];

@@ -10,7 +10,7 @@
 //! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
 //! | `archive` | a stand-in for the archiver, and the check that effects wait for it |
 //! | `cold_history` | a stand-in for the tasks that move history to the archive |
-//! | `workload`, `errands`, `diaries`, `tickets`, `purses`, `operator` | what clients and an operator ask |
+//! | `workload`, `errands`, `diaries`, `tickets`, `lockers`, `purses`, `operator` | what clients and an operator ask |
 //! | `audit` | everything must finish, and the record must pass every check |
 //! | `excuses`, `runbook`, `lost_commits` | what the audit lets pass, and after which fault |
 //! | [`fuzz`] | what the fuzz targets run |
@@ -34,6 +34,7 @@ mod garble;
 mod hosts;
 mod inherited;
 mod liveness;
+mod lockers;
 mod lost_commits;
 mod marks;
 mod memory;

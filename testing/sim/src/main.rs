@@ -37,6 +37,9 @@ struct Arguments {
     /// Add dated keys that expire to the workload.
     #[arg(long)]
     tickets: bool,
+    /// Add entities that are deleted to the workload.
+    #[arg(long)]
+    lockers: bool,
     /// Make effects wait for an archive.
     #[arg(long)]
     archive: bool,
@@ -186,6 +189,9 @@ fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Fail
     }
     if arguments.archive {
         plan = plan.with_archive();
+    }
+    if arguments.lockers {
+        plan = plan.with_lockers();
     }
     if arguments.tickets {
         plan = plan.with_tickets();

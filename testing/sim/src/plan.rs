@@ -48,6 +48,8 @@ pub struct Plan {
     pub has_diaries: bool,
     /// Clients also use dated keys, which expire, and some keepers must fetch keys from their disks.
     pub has_tickets: bool,
+    /// Whether entities are deleted.
+    pub has_lockers: bool,
     pub has_archive: bool,
     /// History leaves the disks after a second, and expires at the end.
     pub moves_history: bool,
@@ -102,6 +104,7 @@ impl Plan {
             has_spare: false,
             has_diaries: false,
             has_tickets: false,
+            has_lockers: false,
             has_archive: false,
             moves_history: false,
             has_purses: false,
@@ -178,6 +181,10 @@ impl Plan {
     #[must_use]
     pub fn with_tickets(self) -> Self {
         Self { has_tickets: true, loses_commits: false, ..self }
+    }
+
+    pub fn with_lockers(self) -> Self {
+        Self { has_lockers: true, loses_commits: false, ..self }
     }
 
     /// Makes effects wait for an archive. That is of one timeline, which a restore would end.

@@ -24,6 +24,7 @@ pub(crate) struct Record {
     pub errands: Vec<Errand>,
     pub diaries: Vec<DiaryCall>,
     pub tickets: Vec<crate::tickets::Ticket>,
+    pub lockers: crate::lockers::Lockers,
     pub purses: Purses,
     pub awaited: Vec<Option<Result<Answer, Error>>>,
     pub open_calls: usize,
@@ -101,6 +102,7 @@ impl Record {
                 self.diaries[nth].end = Some((Moment(sent), now, outcome.conclusion.end));
             }
             (Purpose::Ticket(nth), result) => self.tickets[nth].note(Moment(sent), now, result),
+            (Purpose::Locker(nth), result) => self.lockers.note(nth, (Moment(sent), now), result),
             (Purpose::Awaited(nth), result) => self.awaited[nth] = Some(result),
             (
                 Purpose::Read(_)

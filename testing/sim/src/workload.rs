@@ -139,6 +139,9 @@ impl Cluster {
         if self.plan.has_diaries {
             self.write_diaries(count, from, to);
         }
+        if self.plan.has_lockers {
+            self.use_lockers(count, from, to);
+        }
         if self.plan.has_tickets {
             self.show_tickets(count, from, to);
         }

@@ -21,6 +21,15 @@ fn queries_are_linearizable_and_cancelled_timers_never_commit() {
 }
 
 #[test]
+fn deleted_entities_lose_no_coin_and_leave_no_secret() {
+    for seed in 0..10 {
+        if let (_, Err(failure)) = run(Plan::random(seed).with_lockers()) {
+            panic!("seed {seed} with --lockers fails {failure}");
+        }
+    }
+}
+
+#[test]
 fn dated_keys_expire_and_never_run_twice() {
     for seed in 0..20 {
         if let (_, Err(failure)) = run(Plan::random(seed).with_tickets()) {

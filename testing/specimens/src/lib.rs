@@ -9,6 +9,7 @@
 //! | [`evolving`] | belong to the type `purse`, which has two schemas |
 //! | [`harmful`] | fail, or take their worker down with them |
 //! | [`lossy`] | store what would not read back, and must be refused |
+//! | [`personal`] | belong to the type `person`, which can be deleted |
 //! | [`sending`] | make many sends |
 //! | [`trespassing`] | use files, sockets, processes and threads of their own, and must be stopped |
 //! | [`timed`] | are of a chosen size, for benchmarks |
@@ -18,6 +19,7 @@ pub mod drifting;
 pub mod evolving;
 pub mod harmful;
 pub mod lossy;
+pub mod personal;
 pub mod sending;
 pub mod sound;
 pub mod timed;
@@ -45,7 +47,7 @@ impl Specimen {
 }
 
 pub fn add_to(app: App) -> App {
-    calling::add_to(sending::add_to(lossy::add_to(app)))
+    calling::add_to(sending::add_to(lossy::add_to(personal::add_to(app))))
         .public("trespass", trespassing::trespass)
         .public("medley", sound::medley)
         .public("proclaim", sound::proclaim)

@@ -28,9 +28,11 @@ FINAL_CODES = (
     "cancelled",
     "declined",
     "diverged",
+    "entity_deleted",
     "handler_failed",
     "key_expired",
     "key_reused",
+    "reply_erased",
 )
 
 

@@ -128,6 +128,10 @@ class Client(_BaseClient):
         """Ends a key for good, or gives `False` if it has run. `recall` then has its outcome."""
         return self._run(_operations.cancel(entity, key), timeout)
 
+    def delete(self, entity: str, *, timeout: float | None = None) -> None:
+        """Deletes an entity for good, or raises `Declined`. It is safe to repeat."""
+        self._run(_operations.delete(entity), timeout)
+
     def get_all(
         self, entities: Iterable[str], *, timeout: float | None = None
     ) -> builtins.list[State | None]:
@@ -135,7 +139,7 @@ class Client(_BaseClient):
         return self._run(_operations.get_all(entities), timeout)
 
     def get(self, entity: str, *, timeout: float | None = None) -> State | None:
-        """Reads an entity's latest state, or `None` if it was never written."""
+        """Reads an entity's latest state, or `None` if it was never written or is deleted."""
         return self._run(_operations.get(entity), timeout)
 
     @overload
@@ -327,6 +331,9 @@ class AsyncClient(_BaseClient):
 
     async def cancel(self, entity: str, key: Key, *, timeout: float | None = None) -> bool:
         return await self._run(_operations.cancel(entity, key), timeout)
+
+    async def delete(self, entity: str, *, timeout: float | None = None) -> None:
+        await self._run(_operations.delete(entity), timeout)
 
     async def get_all(
         self, entities: Iterable[str], *, timeout: float | None = None

@@ -61,6 +61,17 @@ class KeyExpired(TwinrunError):
     """The dated key is too old, and never runs from now on. It may have committed before."""
 
 
+class EntityDeleted(TwinrunError):
+    """The entity is deleted. The request did not run, and never will."""
+
+
+@dataclass(eq=False)
+class ReplyErased(TwinrunError):
+    """The key has ended and never runs again, but its reply was erased with its entity."""
+
+    has_committed: bool
+
+
 class KeyReused(TwinrunError):
     """The idempotency key belongs to a different request, which may have committed."""
 

@@ -15,6 +15,7 @@ from ._errors import (
     Cancelled,
     CursorExpired,
     Declined,
+    EntityDeleted,
     HandlerFailed,
     HistoryCut,
     KeyExpired,
@@ -22,6 +23,7 @@ from ._errors import (
     Pending,
     Refused,
     Rejected,
+    ReplyErased,
     TwinrunError,
 )
 from ._handler import Handler
@@ -140,6 +142,12 @@ def cancel(entity: str, key: Key) -> Operation[bool]:
     )
 
 
+def delete(entity: str) -> Operation[None]:
+    return Operation(
+        "DELETE", _entity_path(entity), _raise_if_problem, is_read=False, is_batchable=False
+    )
+
+
 def query(entity: str, handler: str | Handler[Any, Any], body: object) -> Operation[Queried]:
     def decode(answer: Answer) -> Queried:
         _raise_if_problem(answer)
@@ -157,7 +165,7 @@ def query(entity: str, handler: str | Handler[Any, Any], body: object) -> Operat
 
 
 def get(entity: str) -> Operation[State | None]:
-    return Operation("GET", _entity_path(entity), _unless_absent(_state))
+    return Operation("GET", _entity_path(entity), _unless_absent(_state_unless_deleted))
 
 
 def get_all(entities: Iterable[str]) -> Operation[list[State | None]]:
@@ -308,9 +316,14 @@ def _state(answer: Answer) -> State:
     return State(answer["version"], answer["state"], answer["schema"])
 
 
+def _state_unless_deleted(answer: Answer) -> State | None:
+    has_no_state = answer.get("deleted") and answer["state"] is None
+    return None if has_no_state or answer.get("code") == "entity_deleted" else _state(answer)
+
+
 def _states(answer: Answer) -> list[State | None]:
     _raise_if_problem(answer)
-    return [_state(it) if it["version"] else None for it in answer["entities"]]
+    return [_state_unless_deleted(it) if it["version"] else None for it in answer["entities"]]
 
 
 def _commits(page: Answer) -> list[Commit]:
@@ -325,6 +338,8 @@ def _commits(page: Answer) -> list[Commit]:
             it["events"],
             it["origin"],
             it.get("token"),
+            deleted=it.get("deleted", False),
+            erased=it.get("erased", False),
         )
         for it in page["commits"]
     ]
@@ -372,6 +387,10 @@ def _error(problem: Answer) -> TwinrunError:
             return Cancelled(detail)
         case "key_expired":
             return KeyExpired(detail)
+        case "entity_deleted":
+            return EntityDeleted(detail)
+        case "reply_erased":
+            return ReplyErased(detail, problem["committed"])
         case "key_reused":
             return KeyReused(detail)
         case "cursor_expired":

@@ -61,6 +61,10 @@ class Commit:
     """The entity on which that invocation began. A key is unique only for one entity."""
     token: str | None = None
     """The token that its client showed: a name, a colon, and the first digits of a SHA-256."""
+    deleted: bool = False
+    """It deleted its entity."""
+    erased: bool = False
+    """Its entity is deleted, and it has lost its events, its origin and its key."""
 
 
 @dataclass(frozen=True)

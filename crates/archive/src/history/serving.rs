@@ -1,5 +1,6 @@
 //! Answers the questions that shards pass on to the archive.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +10,11 @@ use quick_cache::{OptionsBuilder, Weighter};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use twinrun_client::Client;
+use twinrun_client::admin::wall_clock;
 use twinrun_net::Node;
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::commits::{ColdAsk, FeedPosition, Scan, Span, SpansAsk};
-use twinrun_proto::{Seal, Sealed, ShardId};
+use twinrun_proto::commits::{ColdAsk, FeedPosition, PastCommit, Scan, Span, SpansAsk};
+use twinrun_proto::{Entity, Seal, Sealed, ShardId};
 use twinrun_shard::history::PageId;
 use twinrun_shard::history::cold::{Lookup, SpanPages, StoredCommit};
 
@@ -21,6 +23,7 @@ use crate::Location;
 
 /// For each of the three kinds of object. An answer uses only a small part of one.
 const CACHE_BYTES: u64 = 32 << 20;
+const MICROS: u64 = 1_000_000;
 const OPEN_QUESTIONS: usize = 32;
 /// Less than a client waits, so that it hears of the cause.
 const ANSWER_TIME: Duration = Duration::from_secs(7);
@@ -67,7 +70,15 @@ impl Server {
                 let lookup = Lookup::new(asked, version, PageId { shard: origin, number: page });
                 self.history(shard, entity.as_str().as_bytes(), lookup).await
             }
-            ColdAsk::Scan { span, start, scan } => self.reader.scan(span, start, scan).await,
+            ColdAsk::Scan { span, start, scan } => match self.reader.scan(span, start, scan).await?
+            {
+                AdminAnswer::Feed(sealed) => {
+                    let mut part = sealed.open().context("the answer is damaged")?;
+                    self.erase_deleted(&mut part.commits).await?;
+                    Ok(AdminAnswer::Feed(Sealed::new(part)))
+                }
+                other => Ok(other),
+            },
             ColdAsk::Check(span) => {
                 Objects::of(&self.reader.location, span)?.check().await.map(|()| AdminAnswer::Done)
             }
@@ -98,7 +109,22 @@ impl Server {
             };
             lookup.hear(commit.as_ref());
         }
-        Ok(AdminAnswer::History(Sealed::new(lookup.into_part())))
+        let mut part = lookup.into_part();
+        self.erase_deleted(&mut part.commits).await?;
+        Ok(AdminAnswer::History(Sealed::new(part)))
+    }
+
+    /// The archive is never rewritten, so a deleted entity's commits are erased as they are served. Recent
+    /// ones are still given whole, as they are from the disks.
+    async fn erase_deleted(&self, commits: &mut [PastCommit]) -> anyhow::Result<()> {
+        // Two keepers must give the same answer, and their clocks mostly agree on the second.
+        let through = self.client.view().retention.erasable_at(wall_clock()).0 / MICROS * MICROS;
+        let old = Vec::from_iter(commits.iter_mut().filter(|it| it.at.0 <= through));
+        let entities = BTreeSet::from_iter(old.iter().map(|it| Entity::decoded(&it.entity)));
+        let deleted = self.client.admin().deleted_among(&Vec::from_iter(entities)).await?;
+        let deleted = BTreeSet::from_iter(deleted.iter().map(Entity::as_str));
+        old.into_iter().filter(|it| deleted.contains(&*it.entity)).for_each(PastCommit::erase);
+        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use twinrun_proto::commits::{Cause, HistoryPart, PastCommit};
-use twinrun_proto::{Name, Sealed, TimelineId};
+use twinrun_proto::{Name, Sealed, TimelineId, deletion};
 
 use super::feed::FeedPage;
 use super::{Admin, rfc3339};
@@ -29,6 +29,12 @@ pub struct CommitReport {
     pub token: Option<Name>,
     /// A JSON array, kept as text so that no number is rounded.
     pub events: Box<RawValue>,
+    /// It deleted its entity.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub deleted: bool,
+    /// Its entity is deleted, and it has lost its events, its origin and its key.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub erased: bool,
 }
 
 #[derive(Debug)]
@@ -111,7 +117,8 @@ impl Admin {
 fn report(
     PastCommit { entity, version, at, handler, cause, events }: PastCommit,
 ) -> Result<CommitReport, Error> {
-    let events = serde_json::from_slice(if events.is_empty() { b"[]" } else { &events });
+    let (deleted, erased) = (handler == deletion::HANDLER, events.starts_with(deletion::ERASED));
+    let events = serde_json::from_slice(if events.is_empty() || erased { b"[]" } else { &events });
     let events = events.map_err(Error::shape)?;
     let cause = cause.as_deref().map(|text| Cause::parse(text, &entity));
     let origin = cause.and_then(|it| it.origin).map(Name::from);
@@ -126,6 +133,8 @@ fn report(
         idempotency_key,
         token,
         events,
+        deleted,
+        erased,
     })
 }
 

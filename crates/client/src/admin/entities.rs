@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::listing::{Names, NamesAnswer, NamesAsk};
 use twinrun_proto::names::{check_identifier, check_key};
+use twinrun_proto::request::Record;
 use twinrun_proto::{Entity, ShardId};
 
 use super::Admin;
@@ -76,8 +77,12 @@ impl Admin {
         let mut entities =
             Vec::from_iter(parts.iter().flat_map(|it| &it.stored).filter(is_covered).cloned());
         let records = try_join_all(undecided.iter().map(|it| self.client.get_raw(it))).await?;
+        let exists = |record: Option<Record>| record.is_some_and(|it| !it.is_tombstone());
         entities.extend(
-            undecided.into_iter().zip(records).filter_map(|(it, found)| found.and(Some(it))),
+            undecided
+                .into_iter()
+                .zip(records)
+                .filter_map(|(it, found)| exists(found).then_some(it)),
         );
         entities.sort_by(|a, b| a.as_str().cmp(b.as_str()));
         entities.dedup();

@@ -116,17 +116,29 @@ impl Admin {
     }
 
     async fn ask_history(&self, ask: &HistoryAsk) -> Result<Sealed<HistoryPart>, Error> {
+        let ask_owner = || {
+            let shard = self.client.view().shard_of(&ask.entity);
+            self.ask_past(shard, ShardAsk::Past(PastAsk::History(ask.clone())))
+        };
+        match self.following_moves(ask_owner).await? {
+            AdminAnswer::History(sealed) => Ok(sealed),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Asks again, with a new view, while a shard says that an entity is moving.
+    pub(super) async fn following_moves<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        ask: impl Fn() -> F,
+    ) -> Result<T, Error> {
         let mut tries = 0;
         loop {
-            let shard = self.client.view().shard_of(&ask.entity);
-            match self.ask_past(shard, ShardAsk::Past(PastAsk::History(ask.clone()))).await {
-                Ok(AdminAnswer::History(sealed)) => return Ok(sealed),
-                Ok(other) => return Err(unexpected(&other)),
+            match ask().await {
                 Err(Error::Conflict(why)) if tries == MOVE_TRIES => {
                     return Err(Error::Unavailable(why));
                 }
                 Err(Error::Conflict(_)) => tries += 1,
-                Err(error) => return Err(error),
+                answer => return answer,
             }
             tokio::time::sleep(PAUSE).await;
             self.view().await?;
@@ -185,7 +197,9 @@ impl<'a> Reading<'a> {
         let cursor =
             next.map(|version| HistoryCursor { entity, history, selection, version, newest });
         let page = CommitPage::new(commits, Sources::History(parts), cursor, next.is_some())?;
-        Ok(CommitPage { missing_through: missing_through.filter(|it| *it > 0), ..page })
+        // A history begins anew with a deletion, and is whole from there.
+        let is_cut = |version: &u64| *version > 0 && !page.commits.iter().any(|it| it.deleted);
+        Ok(CommitPage { missing_through: missing_through.filter(is_cut), ..page })
     }
 
     /// Gives the version with which the next page starts.

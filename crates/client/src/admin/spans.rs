@@ -3,11 +3,12 @@
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk, ShardAsk};
 use twinrun_proto::commits::{ColdAsk, Extent, PastAsk, SpanList, SpansAsk};
 use twinrun_proto::view::Role;
-use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
+use twinrun_proto::{Entity, NodeId, Seal, Sealed, ShardId};
 
 use super::Admin;
 use super::commits::{damaged, opened};
@@ -17,7 +18,7 @@ use crate::client::unexpected;
 
 /// How long a keeper may take over the archive before another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
-/// Honest keepers differ if spans are merged or expire between their readings.
+/// Honest keepers differ if spans are merged or expire, or an entity is deleted, between their readings.
 const TRIES: usize = 3;
 
 impl Admin {
@@ -36,6 +37,27 @@ impl Admin {
     /// The same of every shard.
     pub async fn all_extents(&self) -> Result<Vec<Vec<Extent>>, Error> {
         try_join_all(self.client.view().slots.shards().map(|shard| self.extents(shard))).await
+    }
+
+    /// Those of these entities that are deleted.
+    pub async fn deleted_among(&self, entities: &[Entity]) -> Result<Vec<Entity>, Error> {
+        let ask_owners = || {
+            let (view, mut by_shard) = (self.client.view(), BTreeMap::<_, Vec<_>>::new());
+            for entity in entities {
+                by_shard.entry(view.shard_of(entity)).or_default().push(entity.clone());
+            }
+            try_join_all(by_shard.iter().flat_map(|(shard, owned)| {
+                owned.chunks(PastAsk::MOST_ENTITIES).map(|it| self.deleted_in(*shard, it.into()))
+            }))
+        };
+        Ok(self.following_moves(ask_owners).await?.concat())
+    }
+
+    async fn deleted_in(&self, shard: ShardId, asked: Vec<Entity>) -> Result<Vec<Entity>, Error> {
+        match self.ask_shard(shard, ShardAsk::Past(PastAsk::Deleted(asked.clone()))).await? {
+            AdminAnswer::Deleted(sealed) => Ok(opened(sealed, |it| it.asked == asked)?.deleted),
+            other => Err(unexpected(&other)),
+        }
     }
 
     pub async fn ask_archive(

@@ -10,6 +10,7 @@ use twinrun_proto::audit::Sender;
 use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::{Ask, Call, Reply, Sends};
 use twinrun_proto::commits::WATCH_TIME;
+use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::{Concluded, End};
 use twinrun_proto::request::Cancellation;
 use twinrun_proto::stream::Receipt;
@@ -212,6 +213,10 @@ impl<T> Open<T> {
             (Reply::View(..) | Reply::Admin(_), _) => self.distrust(),
             (Reply::Refused { .. }, ask) if cannot_be_refused(ask) => {
                 self.retry("the call was damaged on its way")
+            }
+            // This one is logged while the key is unused, and holds for good, so it speaks for every send.
+            (Reply::Refused { why: why @ Refusal::Deleted, message }, _) => {
+                self.fail(Error::Refused { why, message })
             }
             (Reply::Refused { why, message }, _) => self.refused(Error::Refused { why, message }),
             (Reply::Forbidden { message }, _) => self.refused(Error::Forbidden(message)),

@@ -1,5 +1,6 @@
 //! The registry of an application's handlers.
 
+mod deletion;
 mod sample;
 mod services;
 
@@ -14,6 +15,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::catalog::{Catalog, Signature};
+use twinrun_proto::deletion::DELETED;
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::outcome::{Ending, Refusal};
@@ -85,6 +87,7 @@ pub(crate) enum Invoker {
     Repair,
     Query,
     Posting,
+    Deletion,
 }
 
 impl App {
@@ -256,7 +259,11 @@ impl App {
         (decode, check_input): (Decode<I>, Option<CheckInput>),
         handler: H,
     ) -> Self {
-        let valid = check_identifier("entity type", S::TYPE).and(check_identifier("handler", name));
+        const { assert!(S::SCHEMA < DELETED - 1, "a schema must be below 2^31 - 1") };
+        let valid = check_identifier("entity type", S::TYPE).and(match invoker {
+            Invoker::Deletion => Ok(()),
+            _ => check_identifier("handler", name),
+        });
         valid.unwrap_or_else(|error| panic!("cannot register {}/{name}: {error}", S::TYPE));
 
         let start: Arc<Start> = Arc::new(move |invocation| {
@@ -337,6 +344,9 @@ impl App {
         let Some(entry) =
             entity_type.handlers.get(name).filter(|entry| entry.accepts(&request.subject))
         else {
+            if name == twinrun_proto::deletion::HANDLER {
+                return Err(deletion::not_registered(kind));
+            }
             let sort = match purpose {
                 None if request.subject.is_query() => "query",
                 None => "public handler",
@@ -352,8 +362,12 @@ impl App {
         if record.is_none() {
             crate::key::check_creation(request)?;
         }
-        if let Some(record) = record {
-            entity_type.check_schema(record.schema).map_err(|message| Ending::Retry { message })?;
+        if let Some(record) = record.filter(|it| it.schema > entity_type.schema) {
+            deletion::admit(request, record)?;
+            if !record.is_tombstone() {
+                let known = entity_type.check_schema(record.state_schema());
+                known.map_err(|message| Ending::Retry { message })?;
+            }
         }
         let look_up =
             entry.look_up.as_ref().filter(|_| matches!(purpose, Some(Purpose::Lookup(_))));
@@ -371,6 +385,7 @@ impl App {
                 Invoker::Repair => "repair",
                 Invoker::Query => "query",
                 Invoker::Posting => "posting",
+                Invoker::Deletion => "deletion",
             };
             format!("{} is not registered: add it with App::{method}", type_name::<H>())
         })
@@ -391,7 +406,7 @@ impl Entry {
     fn accepts(&self, subject: &Subject) -> bool {
         match subject.purpose() {
             None if subject.is_query() => self.invoker == Invoker::Query,
-            None => self.public,
+            None => self.public || self.invoker == Invoker::Deletion,
             Some(Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_)) => {
                 self.invoker == Invoker::Send
             }

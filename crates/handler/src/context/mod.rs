@@ -17,6 +17,7 @@ use std::time::Duration;
 pub use sends::Sent;
 use serde::Serialize;
 pub use tasks::race;
+use twinrun_proto::deletion::{self, DELETED, NO_STATE, TOMBSTONE};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::{BODY_BYTES, STATE_BYTES};
 use twinrun_proto::outcome::Ending;
@@ -112,7 +113,7 @@ impl<S: State> Context<S> {
 
     fn load(&self) -> S {
         let invocation = &*self.invocation;
-        let record = invocation.record.as_ref();
+        let record = invocation.record.as_ref().filter(|record| !record.is_tombstone());
         let damaged = invocation.chance(FaultKind::FlipRead).map(|damage| match record {
             Some(record) => damage.json(&record.value),
             None => damage.json(self.encode_state(&S::default(), &mut Vec::new())),
@@ -122,7 +123,7 @@ impl<S: State> Context<S> {
             return S::default();
         };
         invocation.call(Call::State, Seal::of_bytes(stored), || text(stored));
-        let schema = record.map_or(S::SCHEMA, |record| record.schema);
+        let schema = record.map_or(S::SCHEMA, |record| record.state_schema());
         state::decode(schema, stored, invocation.app().upgrades())
             .unwrap_or_else(|e| invocation.halt(e.into_ending(false)))
     }
@@ -139,8 +140,9 @@ impl<S: State> Context<S> {
         let encoding = AssertUnwindSafe(|| _ = self.encode_state(state, out));
         let Err(unwinding) = catch_unwind(encoding) else { return };
         if let Some(record) = &self.invocation.record
+            && !record.is_tombstone()
             && let Err(unfit) = state::check_storable::<S>(
-                record.schema,
+                record.state_schema(),
                 &record.value,
                 self.invocation.app().upgrades(),
             )
@@ -189,7 +191,14 @@ impl<S: State> Context<S> {
     /// `json` holds the result, and the state is encoded after it.
     fn commit(&self, json: &mut Vec<u8>) {
         let (invocation, result_bytes) = (&*self.invocation, json.len());
+        if invocation.step.request.handler == deletion::HANDLER {
+            return invocation.commit(TOMBSTONE, NO_STATE, json);
+        }
+        let deleted = invocation.record.as_ref().map_or(0, |record| record.schema & DELETED);
         match (&*self.state.borrow(), &invocation.record) {
+            (Some(state), _) if deleted != 0 && *state == S::default() => {
+                return invocation.commit(TOMBSTONE, NO_STATE, json);
+            }
             (Some(state), _) => self.encode_changed_state(state, json),
             (None, None) => _ = self.encode_state(&S::default(), json),
             (None, Some(untouched)) => {
@@ -197,6 +206,6 @@ impl<S: State> Context<S> {
             }
         }
         let (result, state) = json.split_at(result_bytes);
-        invocation.commit(S::SCHEMA, state, result);
+        invocation.commit(S::SCHEMA | deleted, state, result);
     }
 }

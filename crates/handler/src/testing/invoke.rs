@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::Rng;
 use twinrun_proto::effect::{EffectKey, Findings, LookupResult, Ruling};
 use twinrun_proto::limits::{ATTEMPT_TIME, RESUME_TIME, RETRIES};
-use twinrun_proto::outcome::{Commit, Ending, Outgoing};
+use twinrun_proto::outcome::{Commit, Ending, Outgoing, Refusal};
 use twinrun_proto::request::{Bounce, Origin, Purpose, Request, Subject};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::{Event, Tape};
@@ -109,6 +109,7 @@ impl TestKit {
             Ok(Ending::Rule(ruling)) => return Ok(Done::Ruled(ruling)),
             Ok(Ending::LookedUp(result)) => return Ok(Done::LookedUp(result)),
             Ok(Ending::Decline { reason }) => Rejection::Declined(reason),
+            Ok(Ending::Refuse { why: Refusal::Deleted, .. }) => Rejection::Deleted,
             Ok(Ending::Refuse { message, .. }) => Rejection::Refused(message),
             Ok(Ending::Retry { message }) => Rejection::Unavailable(message),
             Ok(Ending::Fail { message }) => Rejection::Failed(message),
@@ -193,9 +194,12 @@ impl TestKit {
         commit: Commit,
         inline: &[EffectKey],
     ) -> Bytes {
-        let Commit { record, events, result, sends, effects, findings, .. } = commit;
+        let Commit { record, events, result, sends, effects, findings, handler } = commit;
         let (entity, at) = (&subject.entity, record.at);
         self.records.insert(entity.clone(), record);
+        if handler == twinrun_proto::deletion::HANDLER {
+            self.events.remove(entity);
+        }
         if !events.is_empty() {
             let events: Vec<Value> = serde_json::from_slice(&events).expect("events are JSON");
             self.events.entry(entity.clone()).or_default().extend(events);

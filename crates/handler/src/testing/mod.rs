@@ -42,6 +42,8 @@ pub enum Rejection {
     Declined(String),
     #[error("not run: {0}")]
     Refused(String),
+    #[error("the entity is deleted")]
+    Deleted,
     #[error("unavailable: {0}")]
     Unavailable(String),
     #[error("the handler failed: {0}")]
@@ -164,6 +166,22 @@ impl TestKit {
         self.ask(origin, entity, name, input)
     }
 
+    /// Runs the [deletion handler](App::deletion) of an entity such as `account/alice`. It succeeds
+    /// too if the entity is deleted already.
+    pub fn delete(&mut self, entity: &str) -> Result<(), Rejection> {
+        match self.invoke(entity, twinrun_proto::deletion::HANDLER, ()) {
+            Ok(_)
+            | Err(Rejection::Deleted | Rejection::Pending { .. } | Rejection::Bounced { .. }) => {
+                Ok(())
+            }
+            Err(rejection) => Err(rejection),
+        }
+    }
+
+    pub fn is_deleted<S: State>(&self, key: &str) -> bool {
+        self.records.get(&entity_of::<S>(key)).is_some_and(Record::is_deleted)
+    }
+
     fn ask(
         &mut self,
         origin: Origin,
@@ -196,14 +214,15 @@ impl TestKit {
     fn records_of<S: State>(&self) -> impl Iterator<Item = (&str, &Record)> {
         self.records
             .iter()
-            .filter(|(it, _)| it.kind() == S::TYPE)
+            .filter(|(it, record)| it.kind() == S::TYPE && !record.is_tombstone())
             .map(|(it, record)| (it.key(), record))
     }
 
-    /// The committed state of an entity, or the default if it was never written.
+    /// The committed state of an entity, or the default if it has none.
     pub fn state<S: State>(&self, key: &str) -> S {
-        self.records.get(&entity_of::<S>(key)).map_or_else(S::default, |record| {
-            state::decode(record.schema, &record.value, self.app.upgrades())
+        let record = self.records.get(&entity_of::<S>(key)).filter(|it| !it.is_tombstone());
+        record.map_or_else(S::default, |record| {
+            state::decode(record.state_schema(), &record.value, self.app.upgrades())
                 .expect("the state is readable")
         })
     }

@@ -290,7 +290,10 @@ fn check(request: &EncodedRequest) -> Result<(), Box<Reply>> {
         return Err(bad("a client cannot send".into()));
     }
     (request.idempotency_key().map_or(Ok(()), |key| names::check_key("idempotency key", key)))
-        .and_then(|()| names::check_identifier("handler", request.handler()))
+        .and_then(|()| {
+            names::check_identifier("handler", request.handler())
+                .or_else(|bad| request.is_deletion().then_some(()).ok_or(bad))
+        })
         .map_err(|error| bad(error.to_string()))?;
     if request.trace().is_some_and(|trace| trace.len() > limits::TRACE_BYTES) {
         return Err(bad(format!("the traceparent is over {} bytes", limits::TRACE_BYTES)));

@@ -14,6 +14,7 @@
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
 //! | `effects`, `timers`, `splitter` | Claims effects, fires timers, and leads a split. |
 //! | `fences` | Stops the writes of a build that is being withdrawn. |
+//! | `eraser` | Finds and erases the rows of deleted entities. |
 //! | `policies` | Says which pauses, declarations, builds and quarantines the other parts follow. |
 //! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit, and `names` serves listings of entities. |
 //! | `audit` | Records a forced recovery or a restore. `questions` has every other operator's change recorded. |
@@ -25,6 +26,7 @@ mod audit;
 mod budget;
 mod effects;
 mod endings;
+mod eraser;
 mod feed_watchers;
 mod fences;
 mod history_upkeep;
@@ -74,6 +76,7 @@ use self::budget::{Budget, Class};
 use self::effects::Effects;
 pub use self::effects::{Backlog, Message as EffectMessage};
 use self::endings::{Endings, Waits, turn_away};
+use self::eraser::Eraser;
 use self::feed_watchers::FeedWatchers;
 use self::fences::Fences;
 use self::history_upkeep::HistoryUpkeep;
@@ -110,6 +113,7 @@ pub struct Leader {
     policies: ShardPolicies,
     fences: Fences,
     timers: Timers,
+    eraser: Eraser,
     splitter: Splitter,
     feed_watchers: FeedWatchers,
     name_scans: NameScans,
@@ -154,6 +158,7 @@ impl Leader {
             policies: ShardPolicies::load(tables)?,
             fences: Fences::load(tables)?,
             timers: Timers::new(),
+            eraser: Eraser::default(),
             splitter: Splitter::load(now, shard, tables)?,
             feed_watchers: FeedWatchers::default(),
             name_scans: NameScans::default(),
@@ -407,6 +412,7 @@ impl Leader {
         }
         self.feed_watchers.poll(now, tables, out)?;
         self.name_scans.drop_abandoned(now);
+        self.eraser.poll(env, tables, &mut self.proposal)?;
         if let Some(time) = env.witnessed {
             self.timers.note_lead(time, || scheduler.lead_of(time.at, env.now));
             self.timers.poll(time, tables, &mut self.proposal)?;
@@ -459,6 +465,7 @@ impl Leader {
             self.proposal.next_wake(now),
             self.queues.loans.next_wake(now),
             self.sends.next_wake(now),
+            self.eraser.next_wake(),
             if env.view_trust.is_trusted() { by_view } else { Moment::NEVER },
         ];
         wakes.into_iter().fold(timers.map_or(Moment::NEVER, |wait| now + wait), Moment::min)

@@ -12,6 +12,7 @@ use twinrun_shard::{ShardState, Sum};
 
 use super::Local;
 use super::log_hold::LogHold;
+use super::purge::Purge;
 use super::timing::SCRUB_PACE;
 use crate::env::Env;
 
@@ -36,6 +37,7 @@ pub struct Upkeep {
     /// Scales both triggers, so that shards and replicas do not all checkpoint at once.
     jitter: f64,
     hold: LogHold,
+    pub purge: Purge,
     pub archived: Archived,
     /// A span of history that is being read for the archive.
     pub span_reading: Option<(Span, RowsToCome)>,
@@ -54,6 +56,7 @@ impl Upkeep {
             checkpoint_at,
             jitter,
             hold: LogHold::default(),
+            purge: Purge::default(),
             archived: Archived::default(),
             span_reading: None,
             scrub: None,
@@ -71,12 +74,13 @@ impl Upkeep {
         local: &mut Local,
         state: &mut ShardState,
         replicator: &mut Replicator,
-    ) {
+    ) -> Result<(), Damaged> {
         if state.tables.store.is_saving() {
-            return;
+            return Ok(());
         }
         let (tuning, head) = (&env.config.tuning, *state.head());
         let now = env.now.moment;
+        self.purge.poll(now, (state, &mut *local.disk), replicator.log().base().index)?;
         let is_any_away = replicator.misses_elector(now) || lacks_a_voter(env, replicator.log());
         let is_needed = is_any_away || self.is_archive_behind(env, replicator.log());
         let is_held = self.hold.review(now, is_needed, tuning.log_hold_time);
@@ -87,6 +91,11 @@ impl Upkeep {
                 tuning.retained_log_bytes,
                 !env.is_disk_full,
             );
+            if let Some(index) = self.purge.wanted_compaction()
+                && (!env.view.retention.archive || self.archived.through.index >= index)
+            {
+                replicator.compact(now, index, 0, !env.is_disk_full);
+            }
         } else if env.is_disk_full
             || self.hold.has_outgrown(local.disk.log_bytes(), || local.disk.usage())
         {
@@ -96,8 +105,8 @@ impl Upkeep {
         let logged = log.bytes_between(self.checkpointed, head.index());
         let is_due = env.now.moment >= self.checkpoint_at
             || logged as f64 >= tuning.checkpoint_bytes as f64 * self.jitter;
-        if is_due
-            && (head.index() > self.checkpointed || state.tables.store.wants_checkpoint())
+        if (is_due && (head.index() > self.checkpointed || state.tables.store.wants_checkpoint())
+            || self.purge.wants_checkpoint())
             && let Some(membership) = log.membership_at(head.index())
         {
             let lineage = replicator.lineage_through(head.last_entry());
@@ -107,7 +116,9 @@ impl Upkeep {
             self.checkpointed = head.index();
             self.jitter = local.rng.random_range(0.75..1.0);
             self.checkpoint_at = env.now.moment + tuning.checkpoint_interval.mul_f64(self.jitter);
+            self.purge.note_checkpoint();
         }
+        Ok(())
     }
 
     /// Whether a compaction could drop entries that the archive lacks.

@@ -25,9 +25,13 @@ pub enum PastAsk {
     History(HistoryAsk),
     Feed(FeedAsk),
     Spans(SpansAsk),
+    /// For those of these entities that are deleted.
+    Deleted(Vec<Entity>),
 }
 
 impl PastAsk {
+    pub const MOST_ENTITIES: usize = 256;
+
     /// A question goes into the log, so one that no client would make must not.
     pub fn is_bounded(&self) -> bool {
         match self {
@@ -38,6 +42,10 @@ impl PastAsk {
                 .as_ref()
                 .is_none_or(|it| check_identifier("type", it).is_ok()),
             Self::Spans(_) => true,
+            Self::Deleted(entities) => {
+                entities.len() <= Self::MOST_ENTITIES
+                    && entities.iter().all(|it| it.check().is_ok())
+            }
         }
     }
 
@@ -46,6 +54,7 @@ impl PastAsk {
         match self {
             Self::History(HistoryAsk { limit, .. }) | Self::Feed(FeedAsk { limit, .. }) => *limit,
             Self::Spans(ask) => ask.limit.into(),
+            Self::Deleted(entities) => entities.len() as u32,
         }
     }
 }
@@ -65,6 +74,12 @@ pub struct HistoryPart {
     pub commits: Vec<PastCommit>,
     /// Given if no older commit is kept: the last version whose commit is not, or else 0.
     pub missing_through: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletedEntities {
+    pub asked: Vec<Entity>,
+    pub deleted: Vec<Entity>,
 }
 
 /// For the commits that the shard itself has made, oldest first.
@@ -135,4 +150,11 @@ pub struct PastCommit {
     pub cause: Option<Name>,
     /// A canonical JSON array, or empty.
     pub events: Bytes,
+}
+
+impl PastCommit {
+    /// Leaves what an erasure leaves of a commit on the keepers' disks.
+    pub fn erase(&mut self) {
+        (self.cause, self.events) = (None, crate::deletion::ERASED.into());
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use twinrun_proto::difference::Difference;
 use twinrun_proto::divergence::{Cause, Divergence, DivergenceId};
-use twinrun_proto::{Seal, codec};
+use twinrun_proto::{Seal, Timestamp, codec};
 
 use super::dispute::{Dispute, handler_seal};
 use crate::Config;
@@ -109,6 +109,16 @@ impl Reports {
         if let Some(report) = self.amend(|kept| kept.report.id == id) {
             (report.cause, report.call) = (cause, call);
             log(pool, report);
+        }
+    }
+
+    /// Takes the users' data out of the reports up to this time. Any of them may have the state of a deleted
+    /// entity, which its handler had called.
+    pub fn erase_through(&mut self, time: Timestamp) {
+        while let Some(report) = self.amend(|Kept { report, .. }| {
+            report.at <= time && (report.replay.is_some() || report.call.is_some())
+        }) {
+            (report.idempotency_key, report.field, report.call, report.replay) = Default::default();
         }
     }
 

@@ -1,6 +1,7 @@
 //! The format of a log entry.
 
 mod atomic;
+mod erasure;
 pub(crate) mod packing;
 mod sends;
 pub(crate) mod split;
@@ -21,6 +22,7 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, TimelineId, Timestamp, codec};
 
 pub use self::atomic::Atomic;
+pub use self::erasure::Erasure;
 pub use self::sends::{Receiving, Sending};
 pub use self::writer::{EncodedTurn, EntryWriter};
 use crate::rows::TimerKey;
@@ -145,6 +147,7 @@ pub enum Item {
     /// Copies of the directory's part of the audit log.
     AuditCopies(Vec<twinrun_proto::audit::AuditRecord>),
     Fence(Box<twinrun_proto::Sealed<twinrun_proto::deployment::Fence>>),
+    Erasure(Box<Erasure>),
 }
 
 /// The items by which history leaves a shard.
@@ -259,5 +262,12 @@ impl Entry {
     /// Reads nothing else, so it works on an entry of a newer build too.
     pub fn version_of(content: &[u8]) -> Option<Version> {
         postcard::from_bytes(content).ok()
+    }
+
+    /// The content of what [`Self::encode_into`] wrote, decompressed.
+    pub fn unpack(data: &[u8]) -> Result<Vec<u8>, String> {
+        let (_, packed) =
+            postcard::take_from_bytes::<Version>(data).map_err(|it| it.to_string())?;
+        packing::unpack(packed, &bumpalo::Bump::new()).map(<[u8]>::to_vec)
     }
 }

@@ -2,12 +2,12 @@
 
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::commits::{
-    ColdAsk, Extent, FeedAsk, FeedPosition, HistoryAsk, HistoryPart, PastAsk, Scan, SpanList,
-    SpansAsk,
+    ColdAsk, DeletedEntities, Extent, FeedAsk, FeedPosition, HistoryAsk, HistoryPart, PastAsk,
+    Scan, SpanList, SpansAsk,
 };
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Sealed, Timestamp};
+use twinrun_proto::{Entity, Sealed, Timestamp};
 
 use super::gathered::Gathered;
 use super::page::Commit;
@@ -23,12 +23,25 @@ pub fn past_commits(cx: &mut Context, asked: PastAsk) -> Result<AdminAnswer, Dam
         PastAsk::History(asked) if !cx.layout().owns(&asked.entity) => Ok(moving()),
         PastAsk::History(asked) => history_part(cx, asked),
         PastAsk::Feed(asked) => feed_part(cx, asked),
+        PastAsk::Deleted(asked) => deleted_among(cx, asked),
         PastAsk::Spans(asked @ SpansAsk { origin, page, limit }) => {
             let spans = cx.tables.spans(PageId { shard: origin, number: page }, limit.into())?;
             let extents = settled_extents(cx.tables, cx.entry.shard)?;
             Ok(AdminAnswer::Spans(Sealed::new(SpanList { asked, spans, extents })))
         }
     }
+}
+
+fn deleted_among(cx: &mut Context, asked: Vec<Entity>) -> Result<AdminAnswer, Damaged> {
+    let mut deleted = Vec::new();
+    for entity in &asked {
+        if !cx.layout().owns(entity) {
+            return Ok(moving());
+        } else if cx.tables.is_deleted(entity)? {
+            deleted.push(entity.clone());
+        }
+    }
+    Ok(AdminAnswer::Deleted(Sealed::new(DeletedEntities { asked, deleted })))
 }
 
 pub fn is_wanted(asked: &HistoryAsk, commit: &Commit) -> bool {

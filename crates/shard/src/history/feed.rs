@@ -12,6 +12,7 @@ use twinrun_proto::disk::{Damaged, Row, Table};
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Seal, ShardId};
 
+use super::erased::seal_of_first;
 use super::gathered::Gathered;
 use super::reader::{Pages, page, parse};
 use crate::rows::{ExtentKey, Key, OpenPage, OpenPageKey, PageId, UnsettledReleaseKey};
@@ -99,10 +100,7 @@ pub fn mark(pages: &mut impl Pages, shard: ShardId, at: FeedPosition) -> Result<
 
 /// Of the first `count` commits of a page.
 pub fn seal_of(pages: &mut impl Pages, id: PageId, count: usize) -> Result<Seal, Damaged> {
-    let of_first = |bytes: &[u8]| {
-        let (_, rest) = parse(bytes, count)?;
-        Ok(Seal::of_bytes(&bytes[..bytes.len() - rest.len()]))
-    };
+    let of_first = |bytes: &[u8]| seal_of_first(bytes, count);
     Ok(pages.bytes(id, of_first)?.unwrap_or(no_commits()))
 }
 
@@ -129,8 +127,9 @@ impl FeedEnd {
             self.last_full = self.last_full.max(dropped);
         } else if *table == Table::History
             && let Some(id) = PageId::of_key(key).filter(|id| id.shard == self.shard)
+            && self.last_full.is_none_or(|(last, _)| last < id.number)
         {
-            self.last_full = self.last_full.max(Some((id.number, Seal::of_bytes(value))));
+            self.last_full = Some((id.number, seal_of_first(value, usize::MAX)?));
         }
         Ok(())
     }

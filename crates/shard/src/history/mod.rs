@@ -12,6 +12,7 @@
 
 mod answers;
 pub mod cold;
+pub(crate) mod erased;
 pub(crate) mod feed;
 pub(crate) mod gathered;
 mod page;

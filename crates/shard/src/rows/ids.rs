@@ -4,9 +4,8 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::proof::Conclusion;
 use twinrun_proto::retention::Retention;
-use twinrun_proto::slots::Slot;
 use twinrun_proto::time::Date;
-use twinrun_proto::{InvocationId, ShardId, TimelineId};
+use twinrun_proto::{InvocationId, Seal, ShardId, TimelineId};
 
 use super::key::{Key, RawKey};
 use crate::sum::Sum;
@@ -21,26 +20,36 @@ impl Key for InvocationId {
     }
 
     fn decode(value: &[u8]) -> Result<Conclusion, Damaged> {
-        IdRow::conclusion(value)
+        Ok(IdRow::parse(value)?.0)
     }
 }
 
-/// The value of a client invocation's ID row: its conclusion, and then the offset of its slot. An ID
-/// is a hash, so without that offset the row must go to both halves of every split, as those of
-/// release 0.1 do.
+/// The value of a client invocation's ID row: its conclusion, and then the seal of its entity's name.
+///
+/// An ID is a hash, so an erasure finds the row by that seal, even once the entity's history has left the
+/// disks. The seal ends with the offset of the entity's slot, by which a split divides the rows. Erased rows
+/// and those of releases 0.2 to 0.4 have only the offset. Those of release 0.1 go to both halves.
 pub struct IdRow;
 
 impl IdRow {
-    /// What follows the conclusion.
-    pub(crate) fn tail(slot: Slot) -> [u8; 2] {
-        slot.offset.to_le_bytes()
+    /// The bytes of a [`Slot`](twinrun_proto::slots::Slot)'s offset, with which such a tail ends.
+    #[inline]
+    pub(crate) fn offset_in(tail: &[u8]) -> &[u8] {
+        &tail[tail.len().saturating_sub(size_of::<u16>())..]
     }
 
-    fn conclusion(value: &[u8]) -> Result<Conclusion, Damaged> {
+    /// Gives the conclusion, and all that follows it.
+    pub(crate) fn parse(value: &[u8]) -> Result<(Conclusion, &[u8]), Damaged> {
         match postcard::take_from_bytes(value) {
-            Ok((conclusion, [] | [_, _])) => Ok(conclusion),
+            Ok((conclusion, tail)) if matches!(tail.len(), 0 | 2 | 8) => Ok((conclusion, tail)),
             _ => Err(Damaged("an ID row is malformed".into())),
         }
+    }
+
+    /// The seal of the entity's name, if the row has one. Another kind of row could match a name only by
+    /// a chance of one in 2^64, so the key need not tell them apart, which it cannot always do.
+    pub(crate) fn entity(value: &[u8]) -> Option<Seal> {
+        Some(Seal(u64::from_le_bytes(*Self::parse(value).ok()?.1.first_chunk()?)))
     }
 
     pub(super) fn offset(key: &[u8], value: &[u8]) -> Option<u16> {
@@ -50,8 +59,7 @@ impl IdRow {
         {
             return None;
         }
-        let (_, rest) = postcard::take_from_bytes::<Conclusion>(value).ok()?;
-        rest.try_into().ok().map(u16::from_le_bytes)
+        Self::parse(value).ok()?.1.last_chunk().copied().map(u16::from_le_bytes)
     }
 }
 

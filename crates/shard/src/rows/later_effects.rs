@@ -16,6 +16,8 @@ pub enum AfterCut {
     /// The old cluster goes on with the invocation that is suspended on this entity. A copy ends it, as
     /// under the copy's salt it would be given other IDs for the effects that it has issued.
     Resumed(Entity),
+    /// This entity was deleted after the cut.
+    Deletion(Entity),
 }
 
 /// What an effect's row says of its making. A whole row cannot be logged, as it must end its encoding.

@@ -1,5 +1,6 @@
 //! The rows that a shard stores, and their keys. Their format is versioned with the store's head.
 
+mod deletions;
 mod effects;
 mod history;
 mod home;
@@ -23,6 +24,7 @@ use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, Extras, InvocationId, Seal, TokenId};
 
+pub use self::deletions::{Deletion, DeletionKey, ErasedKey};
 pub use self::effects::{
     BY_HANDLER, EffectExtra, EffectRow, EffectStage, Kind, Lookups, OpenClaim, Origin, Received,
     Stage, is_presumed_unperformed, reporter_of,
@@ -106,6 +108,8 @@ book! {
         b'k' KeyWindowKey => KeyWindow,
         b'p' PoliciesKey => twinrun_proto::order::Policies,
         b'u' UnbookedKey => Vec<twinrun_proto::Name>,
+        b'y' DeletionKey<'_> => Deletion,
+        b'z' ErasedKey => twinrun_proto::Timestamp,
     }
     moves {
         b'B' BorrowedKey<'_> => Borrowed: host,

@@ -64,6 +64,7 @@ pub(crate) fn refusal(end: &End) -> Option<String> {
     match end {
         End::Committed { .. } => None,
         End::Declined { reason } => Some(reason.clone()),
+        End::Erased { has_committed } => (!has_committed).then(|| "erased".into()),
         End::Cancelled => Some("cancelled".into()),
         End::Diverged { .. } => Some("diverged".into()),
         End::Failed { message } => Some(format!("handler_failed: {message}")),

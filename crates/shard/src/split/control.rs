@@ -6,10 +6,10 @@ use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::slots::{SlotMap, SlotRange};
 use twinrun_proto::stream::TrackedSend;
-use twinrun_proto::{ShardId, codec};
+use twinrun_proto::{Entity, ShardId, codec};
 
 use crate::context::Context;
-use crate::rows::{Attempt, Home, Layout, Queued};
+use crate::rows::{Attempt, Deletion, Home, Layout, Queued};
 use crate::sends::Outbox;
 
 /// A message of rows is closed at this size.
@@ -46,9 +46,17 @@ pub enum Control {
     Clear(Attempt),
     /// To the parent, ahead of the answer to `Clear`: the sender has its slots, and keeps its rows.
     KeepsRows,
+    /// To every shard: an entity of the sender is deleted.
+    Erase(Deletion),
+    /// To an entity's owner: a restore in the middle of its handover has brought it back.
+    DeleteAgain(Entity),
 }
 
 impl Control {
+    pub fn decode(message: &[u8]) -> Result<Self, Damaged> {
+        codec::decode(message).map_err(|it| Damaged(format!("a proven batch: {it}")))
+    }
+
     pub fn send(&self, cx: &mut Context, outbox: &mut Outbox, to: ShardId) -> Result<(), Damaged> {
         outbox.post_control(cx, to, &codec::encode(self))
     }

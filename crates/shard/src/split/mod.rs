@@ -44,12 +44,12 @@ mod shed;
 #[cfg(test)]
 mod tests;
 
+use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::version::Version;
-use twinrun_proto::{ShardId, codec};
 
 pub(crate) use self::child::leave_parent;
-use self::control::Control;
+pub(crate) use self::control::Control;
 pub use self::fork::SAVED_FORKS_MIN;
 pub(crate) use self::forwarding::{forward, may_have_run, trace};
 pub(crate) use self::parent::{Parent, StoreWork};
@@ -70,9 +70,9 @@ pub(crate) fn receive(
     cx: &mut Context,
     (inbox, outbox): (&mut Inbox, &mut Outbox),
     from: ShardId,
-    message: &[u8],
+    message: Control,
 ) -> Result<(), Damaged> {
-    match codec::decode(message).map_err(|it| Damaged(format!("a proven batch: {it}")))? {
+    match message {
         Control::Rows(rows) => child::inherit(cx, from, rows),
         Control::Reroute(routes) => {
             if routes.count() > cx.layout().routes.count() {
@@ -108,6 +108,7 @@ pub(crate) fn receive(
         }
         Control::Clear(attempt) => copy::start_clearing(cx, Some((from, attempt))),
         Control::KeepsRows => salvage::note_kept_rows(cx, from),
+        Control::Erase(_) | Control::DeleteAgain(_) => unreachable!("it is not about a split"),
         Control::Forget => salvage::forget(cx),
         Control::AdoptSalvaged(routes) => salvage::adopt(cx, routes),
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use twinrun_proto::disk::{Damaged, Row, RowFn, Scan, Table, Task};
 use twinrun_proto::slots::SlotRange;
-use twinrun_proto::{NodeId, Sealed};
+use twinrun_proto::{NodeId, Sealed, Timestamp};
 
 use crate::context::{Context, Halt, ensure};
 use crate::entry::split::{ShedReport, Surplus};
@@ -34,7 +34,7 @@ pub(super) fn shed(cx: &mut Context, reports: [Sealed<ShedReport>; 2]) -> Result
 }
 
 impl Surplus {
-    fn of(layout: &Layout, kept: Option<SlotRange>) -> Option<Self> {
+    pub(crate) fn of(layout: &Layout, kept: Option<SlotRange>) -> Option<Self> {
         let owned = layout.owned?;
         Some(Self { kept: kept.unwrap_or(SlotRange::whole(owned.root)), owned })
             .filter(|it| it.kept != it.owned)
@@ -91,10 +91,24 @@ impl Tables {
     }
 
     pub(crate) fn without_shed_rows(&mut self, rows: Box<dyn Scan>) -> Box<dyn Scan> {
-        let left_out =
-            [self.shed_rows(), self.dropped_rows(), self.dropped_history()].map(Result::transpose);
         let leave_out = |all, is_shed| Box::new(KeptRows { all, is_shed }) as _;
-        left_out.into_iter().flatten().fold(rows, leave_out)
+        self.left_out().fold(rows, leave_out)
+    }
+
+    /// See [`Store::begin_purge`](twinrun_proto::disk::Store::begin_purge). An erasure cannot reach the rows
+    /// that scans leave out, so those go whole.
+    pub fn begin_purge(&mut self, erased_at: Timestamp) -> Result<bool, Damaged> {
+        let left_out = self.left_out().collect::<Result<Vec<_>, _>>()?;
+        let is_dropped: RowFn<bool> =
+            Arc::new(move |table, key, value| left_out.iter().any(|it| it(table, key, value)));
+        Ok(self.store.begin_purge(erased_at, is_dropped))
+    }
+
+    /// Each picks rows that the store may still have, although they are out of the shard's sum.
+    fn left_out(&mut self) -> impl Iterator<Item = Result<RowFn<bool>, Damaged>> + use<> {
+        [self.shed_rows(), self.dropped_rows(), self.dropped_history()]
+            .into_iter()
+            .filter_map(Result::transpose)
     }
 
     /// Tells the store which rows it may drop. One that cannot read that fails its next scan.

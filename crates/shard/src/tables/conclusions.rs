@@ -92,11 +92,12 @@ impl Tables {
         let is_kept_for_good = id.date.is_some()
             && (version < Version::DATED_KEYS || self.has_expired(id.key_id())?);
         let id = if is_kept_for_good { &self.without_date(id) } else { id };
-        let tail = IdRow::tail(entity.slot(self.roots()));
+        let name = entity.seal.0.to_le_bytes();
+        let tail = if version >= Version::DELETIONS { &name } else { IdRow::offset_in(&name) };
         let Address { table, key, seal } = Address::new(id.table(), id.key());
         let row = self.overlay.put(table, key, |out| {
             write(out);
-            out.extend_from_slice(&tail);
+            out.extend_from_slice(tail);
         });
         let digest = row_digest(seal, Some(row));
         self.sum.replace(0, digest);

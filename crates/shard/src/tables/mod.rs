@@ -23,8 +23,8 @@ use self::overlay::Overlay;
 pub use self::state::{State, decode_state};
 use crate::address::{Address, EntityRef};
 use crate::rows::{
-    BookKey, DelegationKey, Hold, HoldKey, Key, KeyWindow, KeyWindowKey, Layout, LayoutKey,
-    LoanKey, RawKey, StrikesKey, decode,
+    BookKey, DelegationKey, Deletion, DeletionKey, Hold, HoldKey, Key, KeyWindow, KeyWindowKey,
+    Layout, LayoutKey, LoanKey, RawKey, StrikesKey, decode,
 };
 use crate::sum::{Sum, row_digest};
 
@@ -250,6 +250,13 @@ impl Tables {
         let slot = self.open(&StrikesKey(id))?;
         self.delete(&slot);
         Ok(slot.row.map_or(0, |strikes| strikes.crews.len()) as u8)
+    }
+
+    /// Both halves of a split may hear of a deletion, so the row may be there already.
+    pub(crate) fn await_erasure(&mut self, deletion: &Deletion) -> Result<(), Damaged> {
+        let slot = self.open(&DeletionKey(deletion))?;
+        self.replace(&slot, Some(deletion));
+        Ok(())
     }
 
     pub fn hold(&mut self, entity: &Entity) -> Result<Option<Hold>, Damaged> {

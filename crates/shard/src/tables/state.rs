@@ -47,6 +47,23 @@ impl Tables {
         self.with_state_row(self.locate(entity), |row| row.map(|row| row.record.to_record()))
     }
 
+    pub(crate) fn is_deleted(&mut self, entity: &Entity) -> Result<bool, Damaged> {
+        self.with_state_row(self.locate(entity), |row| row.is_some_and(|it| it.record.is_deleted()))
+    }
+
+    /// It reads every agreed state row.
+    pub fn deleted_entities(&mut self) -> Result<Vec<Entity>, Damaged> {
+        let (mut deleted, mut part) = (Vec::new(), 0);
+        while self.store.visit_state(part, &mut |name, row| {
+            if in_place::record(&mut Cursor(row)).is_some_and(|it| it.is_deleted()) {
+                deleted.extend(str::from_utf8(name).map(Entity::decoded));
+            }
+        })? {
+            part += 1;
+        }
+        Ok(deleted)
+    }
+
     /// Lends an entity's [encoded record](twinrun_proto::encoded_record), with its seal checked.
     #[inline]
     pub fn with_record<T>(

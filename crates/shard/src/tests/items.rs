@@ -85,6 +85,7 @@ fn summary(applied: &Applied) -> String {
     let end = |end: &End| match end {
         End::Committed { version, .. } => format!("committed {version}"),
         End::Declined { reason } => format!("declined {reason}"),
+        End::Erased { .. } => "erased".into(),
         End::Cancelled => "cancelled".into(),
         End::Diverged { crews } => format!("diverged on {} crews", crews.len()),
         End::Failed { message } => format!("failed: {message}"),

@@ -38,6 +38,8 @@ pub struct Log {
     _scrub: Worker<()>,
     writer: Worker<Job>,
     segment_bytes: u64,
+    /// The newest segment at the last purge.
+    purged: AtomicU64,
 }
 
 /// How far one lane's writes are durable.
@@ -95,11 +97,24 @@ impl Log {
             _scrub: Worker::spawn("log-scrub", |closed| scrub.run(closed))?,
             writer,
             segment_bytes,
+            purged: AtomicU64::new(0),
         })
     }
 
     pub fn bytes(&self) -> u64 {
         self.index.lock().segment_count() as u64 * self.segment_bytes
+    }
+
+    pub fn purge(&self) {
+        let index = self.index.lock();
+        let end = index.oldest_segment().unwrap_or(1) + index.segment_count() as u64;
+        self.purged.store(end - 1, Ordering::Relaxed);
+        self.writer.send(Job::Purge);
+    }
+
+    pub fn is_purging(&self) -> bool {
+        let oldest = self.index.lock().oldest_segment();
+        oldest.is_some_and(|oldest| oldest <= self.purged.load(Ordering::Relaxed))
     }
 
     pub fn held(&self, shard: ShardId) -> (Ballot, Range<u64>) {

@@ -72,6 +72,13 @@ impl Supply {
         retired.iter().for_each(|it| volume::delete(&it.path));
     }
 
+    /// Deletes all retired segments, so that no later one is written over their entries.
+    pub fn discard_retired(&mut self) {
+        let in_use = std::mem::take(&mut self.in_use);
+        self.delete(in_use);
+        self.spares.discard();
+    }
+
     pub fn awaits_readers(&self) -> bool {
         !self.in_use.is_empty()
     }

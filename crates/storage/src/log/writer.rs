@@ -40,6 +40,8 @@ pub enum Job {
     Remove(ShardId, Tombstone),
     /// Moves the entries out of this damaged segment and all before it, so that they leave the log.
     Vacate(u64),
+    /// The same for all present segments, and no file that has held entries is used again.
+    Purge,
 }
 
 pub struct Writer {
@@ -56,8 +58,8 @@ pub struct Writer {
     batch: Batch,
     /// Has left the queue, and goes first in the next batch.
     next_job: Option<Job>,
-    /// The newest segment that was found damaged, or 0.
-    damaged: u64,
+    /// The newest segment that must leave the log for good, or 0.
+    vacated: u64,
 }
 
 #[derive(Default)]
@@ -88,7 +90,7 @@ impl Writer {
             end,
             batch,
             next_job: None,
-            damaged: 0,
+            vacated: 0,
         }
     }
 
@@ -125,7 +127,7 @@ impl Writer {
     }
 
     fn must_move_entries(&self, index: &Index) -> bool {
-        index.oldest_segment().is_some_and(|oldest| oldest <= self.damaged) || self.is_sparse(index)
+        index.oldest_segment().is_some_and(|oldest| oldest <= self.vacated) || self.is_sparse(index)
     }
 
     /// True when a few entries of quiet shards hold on to many segments.
@@ -143,7 +145,7 @@ impl Writer {
     fn write_batch(&mut self, first: Option<Job>, jobs: &Receiver<Job>) -> Result<(), Closed> {
         let segment = match &self.segment {
             Some(segment)
-                if self.end.offset < self.segment_bytes && segment.number > self.damaged =>
+                if self.end.offset < self.segment_bytes && segment.number > self.vacated =>
             {
                 segment.clone()
             }
@@ -177,9 +179,9 @@ impl Writer {
         let retired = index.retire_below(floor);
         drop(index);
         self.batch.tickets.drain(..).for_each(|(lane, ticket)| lane.advance(ticket, took));
-        // A damaged file is not written again.
-        let (damaged, sound) = retired.into_iter().partition(|it| it.number <= self.damaged);
-        self.supply.delete(damaged);
+        // A damaged or purged file is not written again.
+        let (vacated, sound) = retired.into_iter().partition(|it| it.number <= self.vacated);
+        self.supply.delete(vacated);
         self.supply.take_back(sound);
         Ok(())
     }
@@ -248,7 +250,11 @@ impl Writer {
 
     fn add_job(&mut self, job: Job) {
         match job {
-            Job::Vacate(segment) => self.damaged = self.damaged.max(segment),
+            Job::Vacate(segment) => self.vacated = self.vacated.max(segment),
+            Job::Purge => {
+                self.supply.discard_retired();
+                self.vacated = self.end.number;
+            }
             Job::Remove(ShardId(shard), tombstone) => {
                 self.add(Record::Tombstone { shard, tombstone }, &[]);
                 self.add(Record::Remove { shard }, &[]);

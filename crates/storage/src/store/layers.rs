@@ -12,6 +12,7 @@ use super::changes::Changes;
 use super::dates::{Dates, by_period};
 use super::disk_locator::DiskLocator;
 use super::merge::Source;
+use super::rewrite::Rewrites;
 use super::run::Run;
 use crate::damage;
 
@@ -56,6 +57,11 @@ impl Layer {
         let newest =
             Self::searched(layers, table, key).find_map(|layer| layer.get(key).transpose());
         Ok(newest.transpose()?.flatten())
+    }
+
+    /// Whether any of the layers has a value or a deletion for this key.
+    pub fn has(layers: &[Self], table: Table, key: Key) -> bool {
+        Self::searched(layers, table, key).any(|layer| matches!(layer.get(key), Ok(Some(_))))
     }
 
     /// Has the kernel start reading for [`Layer::find`], and does not wait for it.
@@ -117,6 +123,7 @@ pub struct Layers {
     pub is_dropped: Mutex<Option<RowFn<bool>>>,
     /// Whether the saved checkpoint may list runs that have since been dropped.
     pub has_dropped_runs: AtomicBool,
+    pub rewrites: Rewrites,
     /// For each table, [`Expiry::period_s`].
     periods_s: PerTable<AtomicU32>,
     reads_often: AtomicBool,
@@ -136,6 +143,7 @@ impl Layers {
             is_unwanted: Mutex::default(),
             is_dropped: Mutex::default(),
             has_dropped_runs: AtomicBool::new(false),
+            rewrites: Rewrites::default(),
             periods_s: Table::ALL.map(|_| u32::MAX.into()),
             reads_often: AtomicBool::new(false),
             damage: OnceLock::new(),

@@ -1,6 +1,7 @@
 //! The threads that bundle runs so that lookups are quick, and merge them so that files are few and
 //! old versions are dropped.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers, is_resident};
 use super::output::{Destination, Failure, Urgency};
 use super::recycler::Recycler;
+use super::rewrite::Stage;
 use super::run_writer::RunPlan;
 use crate::threads::{Worker, give_way};
 use crate::volume::Volume;
@@ -115,24 +117,63 @@ impl Merger {
         {
             return layers.report(damage);
         }
+
+        if layers.rewrites.of(table) == Stage::Due {
+            let stage = if self.rewrite(layers, table) { Stage::Done } else { Stage::Failed };
+            layers.rewrites.set(table, stage);
+        }
         if let Some((sources, is_oldest)) = self.choose(layers, table) {
-            self.merge(layers, table, &sources, is_oldest);
+            self.merge(layers, table, (&sources, &[]), is_oldest);
         }
         if table == Table::Ids {
             self.locate_on_disk_if_due(layers);
         }
     }
 
-    fn merge(&self, layers: &Layers, table: Table, sources: &[Layer], is_oldest: bool) {
+    /// Writes all of a table's present runs again, with one version of each row. Returns whether it could.
+    fn rewrite(&self, layers: &Layers, table: Table) -> bool {
+        let old = BTreeSet::from_iter(layers.runs(table).iter().map(|run| run.file.id));
+        let is_old = |bundle: &Arc<Bundle>| bundle.runs.iter().any(|it| old.contains(&it.file.id));
+        loop {
+            // The bundler may have joined the last source to others, and so have undone its merge.
+            let bundles = layers.bundles(table);
+            let Some(first) = bundles.iter().position(is_old) else { return true };
+            // A resident table's runs cannot be searched, and another's may be too large for one merge.
+            let count = if is_resident(table) { bundles.len() - first } else { 1 };
+            let (sources, newer) = bundles[first..].split_at(count);
+            if layers.is_abandoned.load(Ordering::Relaxed)
+                || !self.volume.can_spare(sources.iter().map(|bundle| bundle.bytes()).sum())
+                || !self.merge(layers, table, (&as_layers(sources), &as_layers(newer)), first == 0)
+            {
+                return false;
+            }
+        }
+    }
+
+    /// Leaves out the rows that the layers `newer` have replaced. Returns whether it has written the run.
+    fn merge(
+        &self,
+        layers: &Layers,
+        table: Table,
+        (sources, newer): (&[Layer], &[Layer]),
+        is_oldest: bool,
+    ) -> bool {
         let dir = folder(&self.stores, layers.shard);
-        let unwanted = [&layers.is_unwanted, &layers.is_dropped].map(|it| it.lock().clone());
+        let is_unwanted = [&layers.is_unwanted, &layers.is_dropped, &layers.rewrites.is_dropped]
+            .map(|it| it.lock().clone());
         let plan = RunPlan {
             to: self.destination(&dir),
             table,
             keeps_deletions: !is_oldest,
-            leaves_out: &|key, value| unwanted.iter().flatten().any(|it| it(table, key, value)),
+            leaves_out: &|key, value| {
+                is_unwanted.iter().flatten().any(|it| it(table, key, value))
+                    || !newer.is_empty() && Layer::has(newer, table, layers.hasher.key(key))
+            },
         };
-        self.install(layers, table, sources, plan.write(sources, layers.hasher));
+        let written = plan.write(sources, layers.hasher);
+        let is_written = written.is_ok();
+        self.install(layers, table, sources, written);
+        is_written
     }
 
     /// Gives all merged runs of IDs one locator on the disk, once their own have become too coarse.

@@ -25,6 +25,7 @@ mod merger;
 mod output;
 mod page;
 mod recycler;
+mod rewrite;
 mod row;
 mod row_map;
 mod run;

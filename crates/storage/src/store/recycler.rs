@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use super::home;
@@ -19,11 +20,16 @@ const KEEP_FOR: Duration = Duration::from_secs(180);
 pub struct Recycler {
     dir: PathBuf,
     spares: Spares,
+    leaves_no_remains: AtomicBool,
 }
 
 impl Recycler {
     pub fn open(dir: &Path, volume: &Arc<Volume>) -> io::Result<Self> {
-        Ok(Self { dir: dir.to_owned(), spares: Spares::spawn("store-sweeper", volume)? })
+        Ok(Self {
+            dir: dir.to_owned(),
+            spares: Spares::spawn("store-sweeper", volume)?,
+            leaves_no_remains: false.into(),
+        })
     }
 
     /// Deletes the spares of an earlier process. Call it before any file is kept.
@@ -34,6 +40,21 @@ impl Recycler {
     /// A file at `path` for about `bytes`. It may hold anything, and be up to half as long again.
     pub fn take(&self, path: &Path, bytes: u64) -> io::Result<File> {
         self.spares.take(path, bytes + bytes / 2)
+    }
+
+    /// From now on, no run's file keeps the end of the spare that it was. One shard's spare could
+    /// otherwise put a deleted entity's rows among the files of another that has been purged.
+    pub fn leave_no_remains(&self) {
+        self.leaves_no_remains.store(true, Relaxed);
+    }
+
+    /// How long the file of a run of this length may stay.
+    pub fn longest_file_for(&self, bytes: u64) -> u64 {
+        if self.leaves_no_remains.load(Relaxed) { bytes } else { bytes + bytes / 2 }
+    }
+
+    pub fn discard_spares(&self) {
+        self.spares.discard();
     }
 
     /// Nothing may read the file any more, and no saved manifest may list it.

@@ -29,7 +29,7 @@ pub struct RunPlan<'a> {
     pub table: Table,
     /// False when there are no older rows left for a deletion to hide.
     pub keeps_deletions: bool,
-    /// Picks rows by their key and value. It must pick every version of a row, or none.
+    /// Picks rows by their key and value. It must not pick a row's newest version and spare an older one.
     pub leaves_out: &'a dyn Fn(&[u8], &[u8]) -> bool,
 }
 

@@ -20,6 +20,7 @@ use super::layers::{Layer, Layers};
 use super::merger::Mergers;
 use super::output::{Destination, Failure, Urgency};
 use super::recycler::Recycler;
+use super::rewrite::{PurgeNote, Stage};
 use super::run_writer::RunPlan;
 use crate::Wake;
 use crate::volume::{Closed, Volume};
@@ -48,6 +49,9 @@ pub enum Job {
     Expire(Arc<Layers>, Table, Expiry),
     /// Lets the merger drop runs of history, and gives their period. It waits its turn too.
     DropHistory(Arc<Layers>, Option<RowFn<bool>>, u32),
+    /// Has a table's runs written again. It waits its turn, so that they have all earlier changes.
+    Rewrite(Arc<Layers>, Table),
+    FinishPurge(PurgeNote),
     Load(ShardId, Sender<Loaded>),
     Remove(ShardId),
     /// Checks this store's saved checkpoint, which no other job can replace meanwhile.
@@ -108,6 +112,15 @@ impl Saver {
                 *layers.is_dropped.lock() = is_dropped;
                 layers.set_period(Table::History, period_s);
                 self.mergers.consider(&layers, Table::History);
+            }
+
+            Job::Rewrite(layers, table) => {
+                layers.rewrites.set(table, Stage::Due);
+                self.mergers.consider(&layers, table);
+            }
+            Job::FinishPurge(note) => {
+                self.recycler.discard_spares();
+                note.write(&volume);
             }
             Job::Load(shard, reply) => {
                 let cache = self.cache.clone();

@@ -7,18 +7,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use twinrun_proto::ShardId;
 use twinrun_proto::disk::{
     Damaged, Expiry, Hasher, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
 };
 use twinrun_proto::listing::FirstKeys;
+use twinrun_proto::{ShardId, Timestamp};
 
 use super::background::{Background, add_up, first_keys};
 use super::changes::Changes;
 use super::fetches::Fetches;
 use super::fork::Fork;
-use super::home::Loaded;
+use super::home::{Loaded, folder};
 use super::layers::{Layer, Layers, is_resident};
+use super::rewrite::{PurgeNote, Stage};
 use super::saver::Job;
 use super::scan::LayerScan;
 use super::tables::Tables;
@@ -77,6 +78,16 @@ impl ShardStore {
         self.layers.frozen_bytes.fetch_add(changes.bytes(), Ordering::Relaxed);
         let (layers, wake) = (self.layers.clone(), self.wake.clone());
         self.queue(Job::Spill { layers, table, changes, wake });
+    }
+
+    fn rewrite_table(&self, table: Table) {
+        self.layers.rewrites.set(table, Stage::Asked);
+        self.queue(Job::Rewrite(self.layers.clone(), table));
+    }
+
+    fn purge_note(&self, erased_at: Timestamp) -> PurgeNote {
+        let folder = folder(&self.shared.stores.dir, self.layers.shard);
+        PurgeNote::new(&folder, self.layers.hasher, erased_at)
     }
 
     fn freeze_all(&mut self) {
@@ -243,6 +254,29 @@ impl Store for ShardStore {
             }
             Ok(rows)
         }))
+    }
+
+    fn begin_purge(&mut self, erased_at: Timestamp, is_dropped: RowFn<bool>) -> bool {
+        self.shared.stores.recycler.leave_no_remains();
+        if self.purge_note(erased_at).exists() {
+            return false;
+        }
+        *self.layers.rewrites.is_dropped.lock() = Some(is_dropped);
+        self.freeze_all();
+        Table::ALL.into_iter().for_each(|table| self.rewrite_table(table));
+        true
+    }
+
+    fn is_rewriting(&mut self) -> bool {
+        let stages = Table::ALL.map(|table| (table, self.layers.rewrites.of(table)));
+        for (table, _) in stages.iter().filter(|(_, stage)| *stage == Stage::Failed) {
+            self.rewrite_table(*table);
+        }
+        stages.iter().any(|(_, stage)| *stage != Stage::Done)
+    }
+
+    fn finish_purge(&mut self, erased_at: Timestamp) {
+        self.queue(Job::FinishPurge(self.purge_note(erased_at)));
     }
 
     fn evict(&mut self) -> bool {

@@ -18,6 +18,8 @@ const PENDING: i32 = 8;
 const CANCELLED: i32 = 9;
 const TOO_LATE: i32 = 10;
 const KEY_EXPIRED: i32 = 11;
+const DELETED: i32 = 12;
+const REPLY_ERASED: i32 = 13;
 /// `EX_TEMPFAIL`.
 const TRY_AGAIN: i32 = 75;
 
@@ -42,6 +44,8 @@ pub fn report(error: anyhow::Error, output: Output) -> i32 {
         Code::Bounced => BOUNCED,
         Code::Cancelled => CANCELLED,
         Code::KeyExpired => KEY_EXPIRED,
+        Code::EntityDeleted => DELETED,
+        Code::ReplyErased => REPLY_ERASED,
         Code::Declined => DECLINED,
         Code::Diverged | Code::HandlerFailed => REJECTED,
         Code::NotFound | Code::CursorExpired | Code::UnknownName => NOT_FOUND,

@@ -1,7 +1,7 @@
 //! `twinrun get`
 
 use serde_json::value::RawValue;
-use twinrun_client::{Client, Entity};
+use twinrun_client::{Client, Entity, State};
 use twinrun_http::Problem;
 
 use super::invoke;
@@ -39,9 +39,10 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
             ])
         });
     }
-    let Some(read) = client.get::<Box<RawValue>>(entity).await? else {
+    let Some(record) = client.get_raw(entity).await? else {
         return Err(Problem::unless_mistyped(&client, entity, Problem::never_written).await.into());
     };
+    let read = State::<Box<RawValue>>::decode(&record)?;
     output.show(&read, || {
         fields([
             ("state", read.state.to_string()),

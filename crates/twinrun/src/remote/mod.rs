@@ -4,6 +4,7 @@ mod audit;
 mod build;
 mod cancel;
 mod changes;
+mod delete;
 mod divergences;
 mod effects;
 mod exit;
@@ -47,6 +48,8 @@ pub enum Command {
     Invoke(Remote<invoke::Args>),
     /// End an idempotency key for good, unless its invocation has already run
     Cancel(Remote<cancel::Args>),
+    /// Delete an entity for good, with its history and its stored replies
+    Delete(Remote<delete::Args>),
     /// Read an entity's state, or the outcome of an invocation
     Get(Remote<get::Args>),
     /// Run a read-only handler on an entity
@@ -111,6 +114,7 @@ pub fn run(command: Command) -> ! {
             finish(found::run(&target, output), output)
         }
         Command::Invoke(remote) => remote.run_about(invoke::Args::only_entity, invoke::run),
+        Command::Delete(remote) => remote.run_about(|args| Some(args.entity.clone()), delete::run),
         Command::Cancel(remote) => remote.run_about(|args| Some(args.entity.clone()), cancel::run),
         Command::Get(remote) => remote.run_about(|args| Some(args.entity.clone()), get::run),
         Command::Query(remote) => remote.run_about(|args| Some(args.entity.clone()), query::run),

@@ -10,6 +10,9 @@ pub struct Args {
     /// How long after its date a dated key can be repeated, such as 90s, 72h or 30d
     #[arg(long, value_name = "TIME", value_parser = whole_seconds)]
     keep_keys: Option<u32>,
+    /// How soon after its deletion an entity's data is out of the keepers' files, such as 7d
+    #[arg(long, value_name = "TIME", value_parser = whole_seconds)]
+    erase_within: Option<u32>,
     /// What to do with a new key that has no date. Those that are accepted are kept for ever
     #[arg(long, value_name = "ACTION")]
     undated_keys: Option<Undated>,
@@ -38,6 +41,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     let archive = args.no_archive.then_some(false);
     let edit = RetentionEdit {
         keep_keys_s: args.keep_keys,
+        erase_within_s: args.erase_within,
         refuse_undated_keys,
         archive,
         keep_history_s: args.keep_history,
@@ -62,6 +66,7 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
             ("dated keys", format!("kept for {time}")),
             ("undated keys", undated.into()),
             ("history", describe_history(retention)),
+            ("deletions", format!("erased within {}", in_largest_unit(retention.erase_within_s))),
             ("archive", archive),
         ])
     })

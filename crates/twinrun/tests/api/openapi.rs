@@ -84,7 +84,8 @@ fn every_listed_operation_is_served_and_needs_just_its_listed_scope() {
         (Some(rig.new_token("read")), "metrics read"),
         (Some(rig.new_token("invoke")), "metrics read invoke"),
         (Some(rig.new_token("feed")), "metrics read feed"),
-        (Some(rig.token()), "metrics read invoke feed admin"),
+        (Some(rig.new_token("delete")), "metrics read delete"),
+        (Some(rig.token()), "metrics read invoke feed delete admin"),
     ];
     for (method, template, operation) in operations() {
         let security = operation.get("security").unwrap_or(&DOCUMENT["security"]);

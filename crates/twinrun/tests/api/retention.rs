@@ -17,7 +17,7 @@ fn only_new_undated_keys_are_refused_and_an_old_dated_one_has_expired() {
         policy,
         json!({"keep_keys_s": 45 * 86_400, "refuse_undated_keys": true, "archive": false,
             "keep_history_s": 0, "keep_history_on_disk_s": 86_400, "keep_archive_s": 0,
-            "archive_id": null})
+            "archive_id": null, "erase_within_s": 7 * 86_400})
     );
     assert_eq!(rig.get("/v1/retention").ok(), policy);
 

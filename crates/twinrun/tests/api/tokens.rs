@@ -49,6 +49,10 @@ fn a_limited_token_runs_its_handlers_and_nothing_else_on_any_path() {
         let answer = answer.unwrap().body_mut().read_to_string().unwrap();
         assert_eq!(answer.parse::<Value>().unwrap()["status"], status, "{path}: {answer}");
     }
+    assert_eq!(
+        rig.request("DELETE", "/v1/entities/account/ann").token(Some(&token)).send("").status,
+        403
+    );
     // The command line uses the Rust client's links.
     for (status, line) in [
         (0, &*format!("invoke account/ann transfer {payment} --key link")),
@@ -64,6 +68,7 @@ fn a_limited_token_runs_its_handlers_and_nothing_else_on_any_path() {
         (6, "history account/ann"),
         (6, "status"),
         (6, "divergences"),
+        (6, "delete account/ann"),
     ] {
         run(&rig, status, &format!("{line} --token-file config/tokens/checkout.token"));
     }
@@ -71,6 +76,29 @@ fn a_limited_token_runs_its_handlers_and_nothing_else_on_any_path() {
     let checkout = &*id("checkout", &token);
     assert_eq!(tokens_in(&rig, "ann"), [&rig.token_id(), checkout, checkout]);
     assert_eq!(tokens_in(&rig, "bob"), [checkout, checkout]);
+}
+
+#[test]
+fn only_a_delete_token_deletes_and_the_audit_log_names_it() {
+    let rig = Rig::start(|_| {});
+    rig.fund("ann", 1);
+    let (privacy, invoker) = (rig.named_token("privacy", "delete", None), rig.new_token("invoke"));
+    let delete = |token: &str, key: &str| {
+        let request = rig.request("DELETE", &format!("/v1/entities/account/{key}"));
+        request.token(Some(token)).header("prefer", "wait=60").send("").status
+    };
+    let by_name = rig.request("POST", "/v1/entities/account/bob/(delete)").token(Some(&invoker));
+    assert_eq!(by_name.header("idempotency-key", "k").send("null").status, 400);
+    assert_eq!([delete(&invoker, "bob"), delete(&privacy, "ann")], [403, 409]);
+    assert_eq!([delete(&privacy, "bob"), delete(&privacy, "bob")], [200, 200]);
+    run(&rig, 0, "delete account/cat --token-file config/tokens/privacy.token");
+
+    let log = rig.get("/v1/audit").ok();
+    let told = |it: &Value| json!([it["action"], it["token"], it["details"]]);
+    let due = |entity| json!(["entity.delete", id("privacy", &privacy), {"entity": entity}]);
+    let records = Vec::from_iter(log["records"].as_array().unwrap().iter().map(told));
+    assert_eq!(records, ["account/bob", "account/cat"].map(due));
+    assert_eq!(rig.get("/v1/entities/account").ok()["entities"], json!(["account/ann"]));
 }
 
 #[test]

@@ -62,7 +62,7 @@ fn extents(site: &Site) -> Vec<Extent> {
 }
 
 /// Waits until `time_of` has passed the last commit of every account.
-fn await_all(
+pub fn await_all(
     site: &Site,
     commits: &BTreeMap<String, Vec<Value>>,
     time_of: fn(&Extent) -> twinrun_proto::Timestamp,

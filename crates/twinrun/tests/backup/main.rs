@@ -5,6 +5,7 @@ mod audit;
 mod calls;
 mod cold_history;
 mod cuts;
+mod deletion;
 mod effects;
 mod fixture;
 mod forgotten;

@@ -19,6 +19,7 @@ use twinrun_proto::disk::{
 };
 use twinrun_proto::view::View;
 use twinrun_replication::{Lineage, entry};
+use twinrun_shard::entry::Entry;
 
 use self::store::{Checkpoint, Loading, Rows, VirtualStore};
 use crate::Dice;
@@ -162,6 +163,19 @@ impl Image {
 
     pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.shards.keys().copied()
+    }
+
+    /// Says which of these texts is in a shard's checkpoint or log, and where.
+    pub(crate) fn find_any(&self, shard: ShardId, texts: &[String]) -> Option<String> {
+        let Shard { rows, log, .. } = self.shards.get(&shard)?;
+        let rows = rows.values().map(|(table, value)| (format!("{table:?}"), format!("{value:?}")));
+        let entries = log.values().filter_map(|logged| {
+            let content = Entry::unpack(entry::parse(logged)?.payload).ok()?;
+            Some((format!("entry {}", logged.index), String::from_utf8_lossy(&content).into()))
+        });
+        rows.chain(entries).find_map(|(place, content)| {
+            Some(format!("{} in {place}", texts.iter().find(|text| content.contains(*text))?))
+        })
     }
 
     /// The term and index of the last entry of the log, unless a checkpoint has emptied it.

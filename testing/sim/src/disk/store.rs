@@ -12,7 +12,7 @@ use twinrun_proto::disk::{
     Damaged, Expiry, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
 };
 use twinrun_proto::fault::{Hit, Pattern};
-use twinrun_proto::{Seal, ShardId};
+use twinrun_proto::{Seal, ShardId, Timestamp};
 
 use super::{Damage, Drive, SharedDrive};
 use crate::Dice;
@@ -27,6 +27,11 @@ impl Rows {
             tables.0[table as usize].insert(key, Ok(value));
         }
         tables
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = (Table, &Bytes)> {
+        let tables = Table::ALL.into_iter().zip(&self.0);
+        tables.flat_map(|(table, rows)| rows.values().flatten().map(move |value| (table, value)))
     }
 
     pub fn damage(&mut self, damage: Damage, dice: &mut Dice) {
@@ -220,6 +225,14 @@ impl Store for VirtualStore {
             });
         }
         false
+    }
+
+    /// This store keeps no old versions, so only the dropped rows are left to go.
+    fn begin_purge(&mut self, _: Timestamp, is_dropped: RowFn<bool>) -> bool {
+        for (table, rows) in Table::ALL.into_iter().zip(&mut self.rows.0) {
+            rows.retain(|key, value| !value.as_ref().is_ok_and(|it| is_dropped(table, key, it)));
+        }
+        true
     }
 
     fn scan(&mut self) -> Box<dyn Scan> {

@@ -62,6 +62,7 @@ pub fn app(worker: Host) -> App {
         stamp(&cx, "Whim", &slip).await.map(|()| answer)
     };
     let app = crate::diaries::register(crate::tickets::register(twinrun_ledger::app()));
+    let app = crate::lockers::register(app);
     let app = crate::purses::register(app);
     super::floods::register(super::order::register(super::slow::register(app)))
         .public("Timer", timer)

@@ -34,6 +34,7 @@ pub enum Purpose {
     Errand(usize),
     Diary(usize),
     Ticket(usize),
+    Locker(usize),
     /// The order with this number among the purses.
     Payment(usize),
     /// A read of this purse, or of them all.

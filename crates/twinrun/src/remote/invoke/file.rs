@@ -135,6 +135,7 @@ impl Run {
             Ok(_) => ("rejected", true),
             Err(Error::Bounced(_)) => ("bounced", true),
             Err(Error::KeyExpired) => ("expired", true),
+            Err(Error::ReplyErased { .. }) => ("erased", true),
             Err(Error::Pending(_)) => ("pending", false),
             Err(Error::Unavailable(_) | Error::Shape { .. }) => ("unknown", false),
             Err(_) => ("refused", false),

@@ -1,0 +1,22 @@
+//! The rows by which a shard erases what [deleted](crate::deletion) entities have left in it.
+
+use serde::{Deserialize, Serialize};
+use twinrun_proto::Entity;
+
+/// Sorts by time.
+#[derive(Serialize)]
+pub struct DeletionKey<'a>(pub &'a Deletion);
+
+/// The shard has yet to erase this entity's past, up to and including this version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    /// The time of that version, in microseconds.
+    #[serde(with = "postcard::fixint::be")]
+    pub at: u64,
+    pub entity: Entity,
+    pub version: u64,
+}
+
+/// When the shard last ended an erasure. Each replica then purges its files.
+#[derive(Serialize)]
+pub struct ErasedKey;

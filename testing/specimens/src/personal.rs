@@ -1,0 +1,29 @@
+//! Handlers of the type `person`, which put a text in every place from which a deletion must take it.
+
+use serde::{Deserialize, Serialize};
+use twinrun_sdk::{App, Context, Error, Result, State};
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Person {
+    address: String,
+}
+
+impl State for Person {
+    const TYPE: &'static str = "person";
+}
+
+async fn register(cx: Context<Person>, address: String) -> Result<String> {
+    cx.state().await.address = address.clone();
+    cx.emit(&address);
+    Ok(address)
+}
+
+async fn refuse(_: Context<Person>, address: String) -> Result<()> {
+    Err(Error::decline(address))
+}
+
+pub fn add_to(app: App) -> App {
+    app.public("register", register)
+        .public("refuse", refuse)
+        .deletion(async |_: Context<Person>, ()| Ok(()))
+}
