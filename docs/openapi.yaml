@@ -217,7 +217,7 @@ paths:
         - $ref: '#/components/parameters/type'
         - {name: prefix, in: query, description: Only the keys that begin with this, schema: {type: string}}
         - $ref: '#/components/parameters/cursor'
-        - $ref: '#/components/parameters/limit'
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
       responses:
         '200':
           description: A page. It may be empty and still have a `next`

@@ -6,6 +6,7 @@ import { encode, memberText } from './json.js';
 import type { BouncedSend, Commit, Committed, State } from './results.js';
 
 const PAGE_SIZE = 1000;
+const PAGE_NAMES = 10_000;
 const KEY_BYTES = 256;
 /** A keeper takes 16 KiB for the request line and the headers together. */
 const TARGET_BYTES = 15 * 1024;
@@ -122,7 +123,7 @@ export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZ
 }
 
 export function list(entityType: string, prefix: string | undefined, cursor: string | undefined): Operation {
-  return { method: 'GET', target: `/v1/entities/${segment('entity type', entityType)}?${query({ prefix, cursor, limit: PAGE_SIZE })}`, goesAlone: true };
+  return { method: 'GET', target: `/v1/entities/${segment('entity type', entityType)}?${query({ prefix, cursor, limit: PAGE_NAMES })}`, goesAlone: true };
 }
 
 export function exportPage(types: readonly string[], cursor: string | undefined): Operation {

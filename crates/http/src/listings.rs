@@ -1,6 +1,7 @@
 //! Listings of entities, and exports of their states.
 
 use hyper::StatusCode;
+use serde::Serialize;
 use twinrun_client::{Client, Patience};
 
 use crate::Problem;
@@ -18,7 +19,7 @@ pub(crate) async fn list(
     let client = client.with_patience(Patience::insisting(request.wait()));
     let page =
         client.list(kind, &prefix.unwrap_or_default(), cursor.as_deref(), limit(&request)?).await?;
-    Ok(response::json(StatusCode::OK, &page))
+    respond(page).await
 }
 
 pub(crate) async fn export(client: &Client, request: Request<'_>) -> Result<Response, Problem> {
@@ -28,8 +29,11 @@ pub(crate) async fn export(client: &Client, request: Request<'_>) -> Result<Resp
     let cursor = cursor.as_deref().map(str::parse).transpose()?;
     let client = client.with_patience(Patience::insisting(request.wait()));
     let page = twinrun_cut::export(&client, &Vec::from_iter(types.split(',')), cursor).await;
-    let page = page.map_err(Problem::of_cursor)?;
-    // A page takes milliseconds to write and to hash, and this thread serves payments too.
+    respond(page.map_err(Problem::of_cursor)?).await
+}
+
+/// A page takes milliseconds to write and to hash, and this thread serves payments too.
+async fn respond(page: impl Serialize + Send + 'static) -> Result<Response, Problem> {
     let write = move || {
         let mut response = response::json(StatusCode::OK, &page);
         response.content_digest();

@@ -231,7 +231,7 @@ def list_page(
         _raise_if_problem(page)
         return page["entities"], page["next"]
 
-    query = _query(prefix=prefix, cursor=cursor, limit=1000)
+    query = _query(prefix=prefix, cursor=cursor, limit=10_000)
     target = f"/v1/entities/{_segment('entity type', entity_type)}?{query}"
     return Operation("GET", target, decode, is_batchable=False)
 

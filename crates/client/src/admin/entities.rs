@@ -14,10 +14,13 @@ use twinrun_proto::request::Record;
 use twinrun_proto::{Entity, ShardId};
 
 use super::Admin;
-use super::paging::{PAGE_TIME, check_limit, parse_cursor, show_cursor};
+use super::paging::{PAGE_TIME, check_limit_within, parse_cursor, show_cursor};
 use super::shards::SPLITTING;
 use crate::client::unexpected;
 use crate::{Client, Error};
+
+/// The most names in one page. Each page costs a round trip to every shard, and a name is small.
+pub const PAGE_NAMES: u32 = 10_000;
 
 /// A page may be short, or even empty, and still have a next.
 #[derive(Clone, Debug, Serialize)]
@@ -43,7 +46,7 @@ impl Client {
         cursor: Option<&str>,
         limit: u32,
     ) -> Result<EntityPage, Error> {
-        check_limit(limit)?;
+        check_limit_within(limit, PAGE_NAMES)?;
         check_identifier("entity type", kind)?;
         if !prefix.is_empty() {
             check_key("prefix", prefix)?;

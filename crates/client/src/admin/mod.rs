@@ -50,7 +50,7 @@ pub use self::cluster::{Cluster, NodeReport, Placement, Recovering, ShardReport,
 pub use self::commits::{CommitPage, CommitReport};
 pub use self::divergences::{Diff, DivergenceList, DivergenceReport};
 pub use self::effects::{Backlog, Decision, EffectReport, SettlementReport};
-pub use self::entities::EntityPage;
+pub use self::entities::{EntityPage, PAGE_NAMES};
 pub(crate) use self::entity_types::EntityTypes;
 pub use self::faults::{FaultList, FaultOrder, FaultReport, Reach};
 pub use self::feed::FeedCursor;

@@ -123,10 +123,14 @@ impl std::str::FromStr for Cursor {
 }
 
 pub(super) fn check_limit(limit: u32) -> Result<(), Error> {
-    let is_allowed = (1..=PAGE_ITEMS).contains(&limit);
+    check_limit_within(limit, PAGE_ITEMS)
+}
+
+pub(super) fn check_limit_within(limit: u32, most: u32) -> Result<(), Error> {
+    let is_allowed = (1..=most).contains(&limit);
     is_allowed
         .then_some(())
-        .ok_or_else(|| Error::bad_request(format_args!("the limit must be 1 to {PAGE_ITEMS}")))
+        .ok_or_else(|| Error::bad_request(format_args!("the limit must be 1 to {most}")))
 }
 
 /// The seal makes a mistyped cursor an error, where it would otherwise skip items in silence.

@@ -21,7 +21,8 @@ const KEPT_SCANS: usize = 4;
 const KEPT_FOR: Duration = Duration::from_secs(60);
 /// A scan that is asked about this often keeps its place, so that listings cannot starve each other.
 const IN_USE_FOR: Duration = Duration::from_millis(500);
-const NAMES_PER_ANSWER: u32 = 1000;
+/// This bounds the time for which an answer keeps its lane from payments.
+const NAMES_PER_ANSWER: u32 = 2000;
 
 #[derive(Default)]
 pub struct NameScans(Vec<NameScan>);

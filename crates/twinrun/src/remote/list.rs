@@ -3,7 +3,7 @@
 use std::io::{ErrorKind, Write};
 
 use twinrun_client::Client;
-use twinrun_client::admin::PAGE_ITEMS;
+use twinrun_client::admin::PAGE_NAMES;
 
 use super::output::{Output, inert};
 
@@ -20,7 +20,7 @@ pub struct Args {
 pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<()> {
     let mut cursor = None;
     loop {
-        let page = client.list(&args.kind, &args.prefix, cursor.as_deref(), PAGE_ITEMS).await?;
+        let page = client.list(&args.kind, &args.prefix, cursor.as_deref(), PAGE_NAMES).await?;
         let mut lines = String::new();
         for entity in &page.entities {
             lines +=
