@@ -16,5 +16,8 @@ Adding long timers and other sends together was rejected. A periodic timer that 
 
 **After the fix,** braked sends of 2 KB on 9 shards still ran 10,000 a second on one host, and three keepers gained 90 MB a second together. One at a time is a slow pace only where a round trip is slow.
 
+**The weight was too low.** A send of under 4 KiB counted as an empty one. On 9 shards, three keepers gained 13.6 KB for each further waiting send of 2 KB, and 2.8 KB for each empty one.
+They held 3.2 GB with 14,000 waiting in each shard, and the brake had yet to act. So in 0.5 a send counts once for each 512 bytes, with no rounding. A batch of large sends that makes more than it ends is slowed that much sooner.
+
 **Open.** No further fix was tried. A brake that stops a shard's background sends outright would also stop its timers and refunds, and a large tree of sends that does end. Stopping only the handler at fault needs
 its offspring counted by handler, which replicas do not report. Both forms have an expected failure in `testing/sim/tests/cases/known_issues.rs`.

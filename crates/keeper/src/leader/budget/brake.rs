@@ -17,7 +17,6 @@
 use twinrun_proto::Moment;
 use twinrun_shard::sends::Offspring;
 
-use super::permit::LARGE_BYTES;
 use crate::leader::timing::BRAKE_WINDOW;
 
 /// For how many windows a receiver's word holds. It repeats it in each.
@@ -25,6 +24,9 @@ const WARNING_WINDOWS: u32 = 4;
 
 /// How many times the threshold a backlog must be for sends to other handlers to count.
 const BENEFIT_OF_DOUBT: usize = 8;
+
+/// A waiting send takes about as much memory for each such part of its body as it takes with no body.
+const BYTES_PER_SEND: usize = 512;
 
 pub struct Brake {
     /// How many background sends may be at the workers: at most, and now.
@@ -79,10 +81,10 @@ impl Brake {
         let (Offspring { soon, later, passed_on, bytes }, backlog) =
             (std::mem::take(&mut self.made), backlog());
         // A backlog of large sends fills the memory sooner.
-        let weight = (bytes / (soon + later).max(1) / LARGE_BYTES).max(1);
-        let (is_large, is_warned) = (backlog * weight > self.threshold, now < self.warned_until);
-        let excused =
-            if backlog * weight > BENEFIT_OF_DOUBT * self.threshold { 0 } else { passed_on };
+        let weighted =
+            backlog * (bytes / (soon + later).max(1)).max(BYTES_PER_SEND) / BYTES_PER_SEND;
+        let (is_large, is_warned) = (weighted > self.threshold, now < self.warned_until);
+        let excused = if weighted > BENEFIT_OF_DOUBT * self.threshold { 0 } else { passed_on };
         let multiplies_unwarned = later.max(soon - excused) > self.ended;
         let multiplies = multiplies_unwarned || (is_warned && soon > self.ended);
         let is_wary = is_large || is_warned;
@@ -143,6 +145,8 @@ fn timers_count_as_sends_and_large_sends_count_for_more() {
         (5000, 0, 2, 100, 16),
         (5000, 1, 1, 100, 64),
         (500, 2, 0, 100, 64),
+        (999, 2, 0, 1000, 64),
+        (500, 2, 0, 4000, 16),
         (500, 2, 0, 20_000, 16),
     ] {
         let mut brake = Brake::new(64, 1000);
