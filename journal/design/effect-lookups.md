@@ -36,3 +36,6 @@ looked such an effect up once its service was resumed, and would have run that h
 
 The field is one of the row's `Extras`, which must end their encoding, and a restore logged whole rows in the middle of an entry. Rows with the field hid that. One without it, as of release 0.4,
 would have made the restored shard's first entry unreadable. A restore now logs only the fields that it needs.
+
+Lookups first ignored a service's limits. On real processes, a stalled bank with `--in-flight 5` held 10 requests: five payouts and their lookups. Now such an effect waits until its request has ended, and the limits slow
+the lookups' pace. Giving each lookup one of the limit's permits would be exact, and was not built: it would join two queues, and unknown effects could then keep new payouts waiting.

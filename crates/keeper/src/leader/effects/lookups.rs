@@ -1,17 +1,17 @@
 //! Decides when each of a shard's unknown effects is looked up at its service.
 //!
 //! An outage can leave thousands unknown, so each service's lookups have a slow, fixed pace. A paused
-//! service gets none.
+//! service gets none, and one that an operator has limited gets them no faster than it gets effects.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use twinrun_proto::effect::EffectKey;
-use twinrun_proto::view::View;
+use twinrun_proto::effect::{EffectKey, LOOK_UP};
+use twinrun_proto::view::{ServicePolicy, View};
 use twinrun_proto::{Moment, Name, Now};
-use twinrun_shard::rows::EffectRow;
+use twinrun_shard::rows::{EffectRow, EffectStage};
 
-use super::timing::{LEAST_LOOKUP_RATE, LOOKUP_RATE};
+use super::timing::{LEAST_LOOKUP_RATE, LOOKUP_RATE, LOOKUP_TIME};
 
 #[derive(Default)]
 pub struct LookupSchedule(BTreeMap<Name, Line>);
@@ -20,51 +20,80 @@ pub struct LookupSchedule(BTreeMap<Name, Line>);
 #[derive(Default)]
 struct Line {
     due: BTreeMap<EffectKey, Moment>,
-    in_order: BTreeSet<(Moment, EffectKey)>,
+    /// Those of effects whose requests have ended.
+    ended: BTreeSet<(Moment, EffectKey)>,
+    /// Those of effects whose requests the service still holds.
+    overdue: BTreeSet<(Moment, EffectKey)>,
     /// When the pace allows the next.
     next: Moment,
 }
 
 impl Line {
-    fn ready_at(&self) -> Moment {
-        self.in_order.first().map_or(Moment::NEVER, |(due, _)| self.next.max(*due))
+    /// The next lookup, and when it may go. Under a limit on open requests, an effect has only one.
+    fn first(&self, policy: ServicePolicy) -> Option<(Moment, EffectKey)> {
+        let overdue = self.overdue.first().filter(|_| policy.max_in_flight.is_none());
+        let (due, key) = self.ended.first().into_iter().chain(overdue).min()?;
+        (!policy.paused).then_some((self.next.max(*due), *key))
     }
+
+    fn remove(&mut self, key: EffectKey) {
+        if let Some(due) = self.due.remove(&key) {
+            self.ended.remove(&(due, key));
+            self.overdue.remove(&(due, key));
+        }
+    }
+}
+
+/// The time between two of a shard's lookups. A service that stalls holds each for its whole timeout.
+fn interval(policy: ServicePolicy, shards: u16) -> Duration {
+    let shards = f64::from(shards.max(1));
+    let in_flight = policy.max_in_flight.map(|it| f64::from(it) / LOOKUP_TIME.as_secs_f64());
+    let limits = in_flight.into_iter().chain(policy.max_per_s.map(f64::from));
+    let usual = (LOOKUP_RATE / shards).max(LEAST_LOOKUP_RATE);
+    let rate = limits.fold(usual, |rate, limit| rate.min(limit / shards));
+    Duration::from_secs_f64((1.0 / rate).min(LOOK_UP.pause(u32::MAX).as_secs_f64()))
 }
 
 impl LookupSchedule {
     /// Call this when an effect's row has been loaded, has changed, or is gone.
     pub fn review(&mut self, now: Now, key: EffectKey, row: Option<&EffectRow>) {
-        for line in self.0.values_mut() {
-            if let Some(due) = line.due.remove(&key) {
-                line.in_order.remove(&(due, key));
-            }
-        }
+        self.0.values_mut().for_each(|line| line.remove(key));
         if let Some(row) = row
             && let Some(due) = row.lookup_due()
         {
             let line = self.0.entry(row.effect.service.clone()).or_default();
             let due = now.moment + (due - now.wall);
             line.due.insert(key, due);
-            line.in_order.insert((due, key));
+            let is_overdue = row.claims.iter().any(|it| it.progress == EffectStage::Overdue);
+            if is_overdue { &mut line.overdue } else { &mut line.ended }.insert((due, key));
         }
     }
 
     /// The effects to look up now. Each is forgotten until its row changes.
     pub fn take_due(&mut self, now: Moment, view: &View) -> impl Iterator<Item = EffectKey> {
         self.0.iter_mut().filter_map(move |(service, line)| {
-            if line.ready_at() > now || view.policy(service).paused {
-                return None;
-            }
-            let share = LOOKUP_RATE / f64::from(view.slots.count().max(1));
-            line.next = now + Duration::from_secs_f64(1.0 / share.max(LEAST_LOOKUP_RATE));
-            let (_, key) = line.in_order.pop_first()?;
-            line.due.remove(&key);
+            let policy = view.policy(service);
+            let (_, key) = line.first(policy).filter(|(at, _)| *at <= now)?;
+            line.next = now + interval(policy, view.slots.count());
+            line.remove(key);
             Some(key)
         })
     }
 
     pub fn next_wake(&self, view: &View) -> Moment {
-        let lines = self.0.iter().filter(|(service, _)| !view.policy(service).paused);
-        lines.map(|(_, line)| line.ready_at()).min().unwrap_or(Moment::NEVER)
+        let firsts = self.0.iter().filter_map(|(service, line)| line.first(view.policy(service)));
+        firsts.min().map_or(Moment::NEVER, |(at, _)| at)
     }
+}
+
+#[test]
+fn a_limited_service_gets_lookups_slowly_and_none_beside_an_open_request() {
+    let free = ServicePolicy::default();
+    let in_flight = ServicePolicy { max_in_flight: Some(5), ..free };
+    let per_s = ServicePolicy { max_per_s: Some(10), ..free };
+    assert_eq!([free, in_flight, per_s].map(|it| interval(it, 5).as_millis()), [100, 5000, 500]);
+
+    let key = EffectKey::new(twinrun_proto::ShardId(0), twinrun_proto::InvocationId([1; 16]), 0);
+    let line = Line { overdue: [(Moment(1), key)].into(), ..Line::default() };
+    assert_eq!([free, in_flight, per_s].map(|it| line.first(it).is_some()), [true, false, true]);
 }

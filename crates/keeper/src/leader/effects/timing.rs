@@ -66,3 +66,5 @@ pub const JUST_SUSPENDED: Duration = Duration::from_secs(5);
 pub const LOOKUP_RATE: f64 = 50.0;
 /// A shard's least share of that.
 pub const LEAST_LOOKUP_RATE: f64 = 2.0;
+/// The timeout that workers give such a lookup.
+pub const LOOKUP_TIME: Duration = Duration::from_secs(5);
