@@ -26,3 +26,19 @@ The price of the filter is that the rows cannot be added up against the shard's 
 | A prefix that was not UTF-8 was listed as another | `prefix=%ff` | Such parameters are refused, on every route |
 
 The opening still scans a shard's metadata, and has each unacknowledged batch and each decided part. Those are what the check of the cut needs.
+
+## Why a listing was slower than an export
+
+Listing 10 million names took 30 s, and exporting them with their states took 8 s. A scan of all states took only 0.4 s, so the pages were the cost.
+Each had 1,000 names, and logged a barrier in every shard. Only the start of a scan needs one. All runs were on a host with a load average of 95 to 180, so small differences mean nothing.
+
+| Over HTTP | 100,000 names | 10 million, one run |
+| --- | --- | --- |
+| At first | 296 to 342 ms | 35 s, and 30 s by the command line |
+| No barrier for a page | 181 ms, one run | 44 s, and 22 s by the command line |
+| Also 10,000 names a page | 64 to 71 ms | 12 s, and 28 s by the command line |
+
+The last two runs on 10 million came just after a restart, and vary too much to rank the steps.
+
+Beside 5,000 deposits a second on 100,000 accounts, with pages of 1,000, one run each: the p99 was 34 ms alone, 39 beside listings by prefix, 49 beside whole listings and 37 beside exports.
+The rate held. Whether they cost latency on a quiet host is open.
