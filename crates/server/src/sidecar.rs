@@ -24,6 +24,7 @@ pub(crate) fn start(
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (node, lanes) = (node.clone(), lanes.clone());
         std::thread::Builder::new().name("sidecar".into()).spawn(move || {
+            twinrun_storage::give_way();
             LocalSet::new().block_on(&runtime, async {
                 let client = own_client(&node, &lanes);
                 _ = end.send(sidecar(node, client).await);

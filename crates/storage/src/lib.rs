@@ -37,6 +37,7 @@ use crate::lane::Lane;
 use crate::log::Log;
 pub use crate::store::vain_reads;
 use crate::store::{Checkpoints, Stores};
+pub use crate::threads::give_way;
 use crate::volume::Volume;
 
 /// Why a data directory could not be opened. Damaged content is never a reason.

@@ -39,6 +39,10 @@ impl ArchiveGate {
     }
 
     pub fn holds(&self, index: u64) -> bool {
-        self.is_open && index <= self.archived.through.index
+        self.is_open && index <= self.index()
+    }
+
+    pub fn index(&self) -> u64 {
+        self.archived.through.index
     }
 }

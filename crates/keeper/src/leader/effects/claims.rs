@@ -238,8 +238,8 @@ impl Claims {
                 queue.held_until = now.wall;
             }
             let (policy, shards) = (view.policy(service), view.slots.count());
-            self.review_held(view, (service, queue), &mut actions);
-            queue.follow_archive(&self.archive, has_new_cut, policy, shards);
+            queue.follow_archive(now.moment, (&self.archive, has_new_cut), policy, shards);
+            self.review_held(now.moment, policy, queue, &mut actions);
             let mut allowed = queue.take_allowance(now.moment, policy, shards);
             if self.archive.is_required {
                 let room = queue.room_to_hold(now.moment);

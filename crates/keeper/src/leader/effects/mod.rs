@@ -12,6 +12,7 @@ mod senders;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod unarchived;
 
 use std::sync::Arc;
 

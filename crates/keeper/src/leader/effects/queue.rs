@@ -1,9 +1,6 @@
 //! One shard's effects that are ready to be sent to one service, and how many of them may go.
 
-use std::collections::VecDeque;
-
 use twinrun_proto::admin::WaitReason;
-use twinrun_proto::effect::EffectKey;
 use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{Moment, NodeId, Timestamp};
 
@@ -12,6 +9,7 @@ use super::coordinator::Grant;
 use super::pacer::Pacer;
 use super::ready::Ready;
 use super::timing::{AWAIT_PONG, NO_WORKER, PERMIT_PAUSE, PERMIT_RETRY, RESULTS_EVERY};
+use super::unarchived::Unarchived;
 
 /// How many of one shard's effects may be at a service at once, whatever its limits. It bounds
 /// how many an outage can leave unknown.
@@ -22,9 +20,9 @@ pub struct Queue {
     pub ready: Ready,
     /// With an archive, how many claims have yet to go to their workers.
     pub held: usize,
-    /// Those of them that wait for a cut, by the index that it must reach.
-    pub unarchived: VecDeque<(u64, EffectKey)>,
-    /// Those that a cut holds.
+    /// Those of them that wait for a cut to let them go.
+    pub unarchived: Unarchived,
+    /// Those that it has let go.
     pub archived: Ready,
     /// How many claims may be held. `None` without an archive.
     window: Option<usize>,
@@ -79,7 +77,7 @@ impl Queue {
         Self {
             ready: Ready::default(),
             held: 0,
-            unarchived: VecDeque::new(),
+            unarchived: Unarchived::default(),
             archived: Ready::default(),
             window: None,
             delivered: [0; 2],
@@ -105,13 +103,14 @@ impl Queue {
     /// soon take. So the window is twice what went out between two cuts, or what its limits suggest.
     pub fn follow_archive(
         &mut self,
-        archive: &ArchiveGate,
-        has_new_cut: bool,
+        now: Moment,
+        (archive, has_new_cut): (&ArchiveGate, bool),
         policy: ServicePolicy,
         shards: u16,
     ) {
         if has_new_cut {
             self.delivered = [0, self.delivered[0]];
+            self.unarchived.note_cut(now, archive.index(), shards);
         }
         let limits = [policy.max_per_s, policy.max_in_flight].into_iter().flatten();
         let shares = limits.map(|limit| limit.div_ceil(shards.max(1).into()) as usize);
@@ -203,7 +202,7 @@ impl Queue {
             (0, false) => self.ready_at(policy),
             _ => self.no_worker_until.unwrap_or_default(),
         };
-        results.min(claims).min(self.hold_at())
+        results.min(claims).min(self.hold_at()).min(self.unarchived.next_release())
     }
 
     /// Why the effects in `ready` are still there.

@@ -38,6 +38,9 @@ pub const RAMP_START: f64 = 50.0;
 pub const DRAIN_RATE: f64 = 2000.0;
 /// A shard's least share of that. A whole backlog may be in one shard of very many.
 pub const LEAST_DRAIN_RATE: f64 = 100.0;
+/// The longest that a claim waits behind the one before when a cut lets both go, for each shard that the
+/// cluster has. So a cut's claims go out at 4,000 a second or more.
+pub const LONGEST_RELEASE_GAP: Duration = Duration::from_micros(250);
 
 /// The pause between a shard's requests for permits, while it wants more.
 pub const PERMIT_PAUSE: Duration = ms(10);

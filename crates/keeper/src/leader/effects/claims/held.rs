@@ -8,12 +8,12 @@
 //! it as unsent, which it does if the cut or the service's turn is long in coming. A later leader
 //! cannot know that, and asks the worker, as about any claim.
 
+use twinrun_proto::Moment;
 use twinrun_proto::archive::LONGEST_CLAIM_HOLD;
 use twinrun_proto::effect::{Claim, ClaimReport, Fate, Unsent};
 use twinrun_proto::proof::Proven;
-use twinrun_proto::view::View;
+use twinrun_proto::view::{ServicePolicy, View};
 use twinrun_proto::worker::ToWorker;
-use twinrun_proto::{Moment, Name};
 use twinrun_scheduler::Shortage;
 use twinrun_shard::entry::EffectStep;
 
@@ -75,7 +75,7 @@ impl Claims {
         }
         let mut watch = self.unwatch(key)?;
         let queue = self.queue(now, &watch.row.effect.service);
-        queue.unarchived.push_back((index_of(&claim), key));
+        queue.unarchived.push(index_of(&claim), key);
         watch.is_proposed = !watch.has_claim(token);
         watch.held = Some(Held::Proven(Box::new(claim)));
         self.insert(now, watch);
@@ -128,20 +128,19 @@ impl Claims {
     /// Moves on the claims that a cut now holds, or withdraws them all if none may be delivered.
     pub(super) fn review_held(
         &mut self,
-        view: &View,
-        (service, queue): (&Name, &mut Queue),
+        now: Moment,
+        policy: ServicePolicy,
+        queue: &mut Queue,
         actions: &mut Vec<Action>,
     ) {
-        if self.archive.is_open && !view.policy(service).paused {
-            while let Some((_, key)) = queue.unarchived.pop_front_if(|it| self.archive.holds(it.0))
-            {
+        if self.archive.is_open && !policy.paused {
+            while let Some(key) = queue.unarchived.release(now) {
                 self.watches.get(&key).into_iter().for_each(|it| queue.archived.push_back(&it.row));
             }
             return;
         }
         let archived = Vec::from_iter(std::iter::from_fn(|| queue.archived.pop_front()));
-        let unarchived = std::mem::take(&mut queue.unarchived).into_iter().map(|(_, key)| key);
-        for key in archived.into_iter().chain(unarchived) {
+        for key in archived.into_iter().chain(queue.unarchived.drain()) {
             let claim = self.watches.get_mut(&key).and_then(|it| queue.release(it));
             actions.extend(claim.map(withdrawal));
         }
