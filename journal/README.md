@@ -34,6 +34,7 @@ Each file is named after its symptom.
 - [The continuous archive](design/archive.md)
 - [Disks that forget what the archive has](design/forgotten-commits.md)
 - [A claim waits for a cut](design/held-claims.md)
+- [What the archive costs the main job](design/archive-cost.md)
 - [Restoring to before a payout](design/restoring-past-payouts.md)
 - [The baseline](design/baseline.md)
 - [Measuring without fooling ourselves](design/benchmark.md)

@@ -65,6 +65,6 @@ On real processes, with a folder and a bank that never deduplicates.
 
 ## What is left
 
-- A shard with no leader stops all cuts, and so all effects.
+- A shard with no leader stops all whole cuts. The others now get [partial ones](held-claims.md#a-shard-that-is-down).
 - A base is not compressed, and is begun again when another keeper takes over.
-- The simulator checks the rule with a stand-in. The archiver and the replay are tested only on real processes.
+- The simulator checks the rule with a stand-in. The archiver and the replay are tested only on real processes, as by `twinrun chaos --archive`.
