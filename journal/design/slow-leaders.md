@@ -25,6 +25,9 @@ One figure lost a case that the two rules had covered: a leader that stalls kept
 
 On the 10 Mbit/s link at 3,000 a second, the keeper was tried again after 5, 10 and 20 s. None of 2,561 probing calls waited a second, and the load's longest wait was 1.4 s.
 
+At a host load of about 160 on 32 cores, two of four later runs had probing calls that waited about 3 s, at the times of those tries. The other two had none over a second. The likely cause is that a leader
+must be four times as slow as its followers, which were slow themselves. That was not checked, and nothing was changed.
+
 A slow processor is shown only in the simulator. On real processes, a keeper that shared one core with 12 busy loops kept its shards in both runs. The host's load was 140 on 32 cores, so its peers waited for cores too.
 A keeper whose lanes all lead shows a slow processor only by its stalls.
 

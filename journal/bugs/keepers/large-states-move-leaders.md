@@ -16,3 +16,6 @@ A hand-over loses nothing, so the rule stays.
 The simulator cannot show it, as its stores do not share a device with its log.
 
 **Narrowed.** One slow sync [now counts only after 1.2 s](../../design/slow-leaders.md). One run of five still moved a leader, and I did not read its logs.
+
+**At a host load of about 160** on 32 cores, two runs on 4 cores had 0 and 2 changes of term. Two that shared those cores with other clusters had 42 and 64, and took three times as long. In the one whose logs I read,
+leaders also lost office without handing over, and round trips between keepers took up to 115 ms. Nothing was changed.
