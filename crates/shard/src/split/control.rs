@@ -8,6 +8,7 @@ use twinrun_proto::slots::{SlotMap, SlotRange};
 use twinrun_proto::stream::TrackedSend;
 use twinrun_proto::{Entity, ShardId, codec};
 
+use super::archived::ArchivedSpans;
 use crate::context::Context;
 use crate::rows::{Attempt, Deletion, Home, Layout, Queued};
 use crate::sends::Outbox;
@@ -50,6 +51,8 @@ pub enum Control {
     Erase(Deletion),
     /// To an entity's owner: a restore in the middle of its handover has brought it back.
     DeleteAgain(Entity),
+    /// To a child that has deleted its rows, ahead of the new ones.
+    ArchivedSpans(Box<ArchivedSpans>),
 }
 
 impl Control {

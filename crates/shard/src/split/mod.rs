@@ -14,7 +14,8 @@
 //!
 //! Each half then sheds the other's rows. A split may be cancelled until the charter. For a child
 //! that an earlier release founded empty, `copy` takes the place of the first two phases.
-//! If either half loses commits, `salvage` ends the split.
+//! If either half loses commits, `salvage` ends the split. Both of those fill the child by a copy, to
+//! which `archived` adds the way to the history that has left the disks.
 //!
 //! # Why this is safe
 //!
@@ -32,6 +33,7 @@
 //!
 //! The moving slots serve nobody from the release to the adoption, which takes a few round trips.
 
+mod archived;
 mod child;
 mod control;
 mod copy;
@@ -91,8 +93,10 @@ pub(crate) fn receive(
         Control::Claim(attempt) => copy::note_claim(cx, from, attempt),
         Control::Claimed(attempt) => {
             cx.output.note(Note::Cleared(from, attempt));
+            archived::send(cx, outbox, from)?;
             copy::note_claimed(cx, attempt)
         }
+        Control::ArchivedSpans(spans) => archived::take(cx, from, *spans),
         Control::Disown => copy::note_disowned(cx, from),
         Control::Forward(queued) => forwarding::take(cx, outbox, queued),
         Control::Trace(send) => forwarding::follow_trace(cx, inbox, outbox, send),

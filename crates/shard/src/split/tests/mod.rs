@@ -1,5 +1,6 @@
 //! Shard 0 splits, shard 1 looks on, and shard 2 is the child. The tests are the network.
 
+mod archived;
 mod copies;
 mod feed_gaps;
 mod forks;
@@ -209,10 +210,16 @@ impl Shards {
 
     /// Lists a shard's rows but for those that `omit` picks. Returns whether that was accepted.
     fn list_on(&mut self, shard: ShardId, omit: impl Fn(&Row) -> bool) -> bool {
-        let (rows, sum) = (self.rig(shard).store.rows(), self.rig(shard).state.head().sum);
+        let (rows, sum) = (self.rows(shard), self.rig(shard).state.head().sum);
         let listed = rows.into_iter().filter(|row| !omit(row)).map(Listed::from).collect();
         let steps = [Step::StartList, Step::List(listed), Step::EndList(sum)];
         steps.into_iter().all(|step| self.apply(shard, Item::Split(step)))
+    }
+
+    /// As a leader lists them, without those that the shard has dropped.
+    fn rows(&mut self, shard: ShardId) -> Vec<Row> {
+        let mut scan = self.rig(shard).state.tables.scan();
+        std::iter::from_fn(|| scan.next(usize::MAX).unwrap()).flatten().collect()
     }
 
     fn phase(&mut self) -> Phase {
@@ -231,7 +238,7 @@ impl Shards {
             true => self.deliver_but(None),
             false => self.clear_child(),
         }
-        let rows = self.rig(PARENT).store.rows().into_iter().map(|row| (row.table, row.key));
+        let rows = self.rows(PARENT).into_iter().map(|row| (row.table, row.key));
         assert!(self.step(Step::Salvage(SalvageStep::List(rows.collect()))));
         assert!(self.step(Step::Salvage(SalvageStep::End)));
         self.deliver_but(None);
