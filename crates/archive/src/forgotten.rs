@@ -3,8 +3,11 @@
 //! Each shard's log agrees with the abandoned one up to some index. An effect that ended by then is in
 //! the books. Any other that the abandoned log claimed, or left open, may have been sent unbooked.
 
+use anyhow::ensure;
+use twinrun_client::admin::rfc3339;
 use twinrun_proto::ShardId;
 
+use crate::choosing;
 use crate::layout::{Base, Cut};
 use crate::replay::{Effects, Reader, Replay};
 
@@ -22,10 +25,24 @@ pub fn effects(reader: Reader, target: &Cut) -> anyhow::Result<Effects> {
         let mut heads = (0..).map(ShardId).zip(heads);
         heads.all(|(shard, head)| forgotten_after(shard).is_none_or(|kept| head.index() <= kept))
     };
+    // Expiry keeps the base that this cut names, and what follows it.
+    let oldest = runtime.block_on(choosing::oldest(timeline));
+    let kept_from = if oldest > 1 { cut(oldest)?.chain.latest_base } else { None };
+    let check_kept = |number| {
+        ensure!(
+            kept_from.is_none_or(|base| number >= base.after_cut),
+            "the disks went back further than `--keep-archive`, so the log of some forgotten effects \
+             has expired; to keep those in the books, give `--until {}`",
+            rfc3339(abandoned.time())
+        );
+        Ok(())
+    };
     while end > 0 {
+        check_kept(end)?;
         let chain = cut(end)?.chain;
         let (mut next, mut start, mut is_complete) = (chain.latest_base, None, false);
         while let Some(base) = next.filter(|_| !is_complete) {
+            check_kept(base.after_cut)?;
             let manifest = runtime.block_on(timeline.read(&base.manifest_name()))?;
             is_complete = precedes_the_loss(manifest);
             (start, next) = (next, cut(base.after_cut)?.chain.latest_base);

@@ -137,3 +137,34 @@ fn a_forgotten_payout_is_listed_although_its_key_has_since_had_another_request()
     let later = report["later_effects"].as_array().unwrap().iter();
     assert_eq!(Vec::from_iter(later.map(|it| &it["idempotency_key"])), ["sweep"]);
 }
+
+#[test]
+fn disks_from_before_the_oldest_base_leave_one_choice_and_the_restore_names_it() {
+    let (dir, archive, site) = start("24h");
+    let (disks, snapshot) = (dir.path().join("old"), dir.path().join("snapshot"));
+    site.fund("a", 100);
+    await_archive(&site);
+    drop(site);
+    overwrite_disks(&disks, &snapshot);
+    let site = Site::start(&disks, archived(&archive, "300ms"));
+    pay(&site, "forgotten", 10);
+    let bases = sorted_files(&sorted_files(&archive)[0].join("bases"));
+    site.run("retention --keep-archive 1s");
+    eventually("the old bases expire", || {
+        !bases.iter().any(|it| twinrun_files::exists(it).unwrap())
+    });
+    drop(site);
+    overwrite_disks(&snapshot, &disks);
+
+    let _site = Site::start(&disks, archived(&archive, "24h"));
+    let restore_to = |time: &str| {
+        restore(&archive, tempfile::tempdir().unwrap().path(), &["--copy", "--until", time])
+    };
+    let mut refused = String::new();
+    eventually("the restore says why it cannot list the payout", || {
+        refused = restore_to("2200-01-01T00:00:00Z").err().unwrap_or_default();
+        refused.contains("went back further than `--keep-archive`")
+    });
+    let time = refused.split("`--until ").nth(1).unwrap().split('`').next().unwrap();
+    assert_eq!(restore_to(time).unwrap()["entities"], 1);
+}
