@@ -269,6 +269,11 @@ impl Client {
         self.driver().inspect(|calls| calls.leader(shard))
     }
 
+    /// Whether the link to this keeper was last seen to fail.
+    pub(crate) fn is_cut_off_from(&self, keeper: NodeId) -> bool {
+        self.driver().inspect(|calls| calls.has_failed(keeper))
+    }
+
     /// Whether a forced recovery may ever have lost commits of a shard that has just answered.
     pub(crate) async fn was_recovered(&self, shard: ShardId) -> Result<bool, Error> {
         // Keepers announce each new leader. This has one repeated that the client has given up on.

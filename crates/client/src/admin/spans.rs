@@ -97,6 +97,8 @@ impl Admin {
         let mut keepers = Vec::from_iter(self.client.view().with_role(Role::Keeper).map(|it| it.0));
         let (first, needed) = (usize::from(shard.0) % keepers.len().max(1), keepers.len().min(2));
         keepers.rotate_left(first);
+        // Otherwise every question would wait for the hedge while a keeper is down.
+        keepers.sort_by_cached_key(|keeper| self.client.is_cut_off_from(*keeper));
         let mut unasked = keepers.into_iter();
         let mut open = FuturesUnordered::new();
         let (mut seals, mut failure, mut more) = (Vec::new(), None, needed);

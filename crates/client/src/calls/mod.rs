@@ -105,6 +105,10 @@ impl<T> Calls<T> {
         self.routes.links()
     }
 
+    pub fn has_failed(&self, link: NodeId) -> bool {
+        self.routes.has_failed(link)
+    }
+
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         self.routes.leader(shard)
     }
