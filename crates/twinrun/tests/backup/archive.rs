@@ -22,6 +22,12 @@ pub fn archived(archive: &Path, base_every: &str) -> impl FnOnce(&mut Options) +
     |options| options.keeper_args.extend(flags)
 }
 
+/// A new place in the bucket of the local server.
+pub fn in_s3() -> PathBuf {
+    assert!(std::env::var("AWS_ENDPOINT_URL").unwrap().starts_with("http://127.0.0.1:"));
+    format!("s3://twinrun/{:x}", rand::random::<u64>()).into()
+}
+
 /// Returns the time of a cut that was begun after this call.
 pub fn await_archive(site: &Site) -> String {
     let (mut after, mut time) = (wall_clock(), String::new());

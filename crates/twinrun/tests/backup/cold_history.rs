@@ -9,7 +9,7 @@ use twinrun_client::admin::{FeedCursor, Order, Selection, parse_rfc3339};
 use twinrun_client::{Ended, Error};
 use twinrun_proto::commits::Extent;
 
-use crate::archive::{archived, await_archive, payout, restore, sorted_files, start};
+use crate::archive::{archived, await_archive, in_s3, payout, restore, sorted_files, start};
 use crate::site::{Site, eventually, invocation};
 
 const ACCOUNTS: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
@@ -74,6 +74,14 @@ pub fn await_all(
             let shard = view.shard_of(&entity.parse().unwrap());
             extents.iter().any(|it| it.origin == shard && time_of(it) >= last)
         })
+    });
+}
+
+fn await_expiry(archive: &Path, time: &str) {
+    eventually("the cut at that time is refused", || {
+        let scratch = tempfile::tempdir().unwrap();
+        restore(archive, scratch.path(), &["--copy", "--until", time])
+            .is_err_and(|it| it.contains("have expired"))
     });
 }
 
@@ -163,6 +171,24 @@ fn archived_history_reads_as_before_after_a_split_and_a_restore_and_damage_is_re
 }
 
 #[test]
+#[ignore = "needs an S3 server, which .ci/s3 starts"]
+fn history_is_read_from_s3_and_cuts_expire_there() {
+    let (dir, archive) = (tempfile::tempdir().unwrap(), in_s3());
+    let site = Site::start(&dir.path().join("old"), archived(&archive, "1s"));
+    deposit(&site, 0, 40);
+    let (all, early) = (feed(&site, FeedCursor::default()).unwrap().0, await_archive(&site));
+    site.run("retention --keep-history-on-disk 1s --keep-archive 1s");
+    await_all(&site, &all, |extent| extent.newest_dropped);
+    await_expiry(&archive, &early);
+    assert_eq!(feed(&site, FeedCursor::default()).unwrap().0, all);
+    let oldest_first = Selection { order: Some(Order::OldestFirst), ..Selection::default() };
+    assert_eq!(history(&site, "a", oldest_first).unwrap(), all["account/a"]);
+    drop(site);
+    let report = restore(&archive, &dir.path().join("copy"), &["--copy"]).unwrap();
+    assert_eq!(report["entities"], ACCOUNTS.len());
+}
+
+#[test]
 fn a_restore_to_before_an_expiry_has_its_history() {
     let (dir, archive, site) = start("24h");
     deposit(&site, 0, 3);
@@ -201,11 +227,7 @@ fn expired_history_and_cuts_leave_the_archive_and_the_rest_can_be_restored() {
         objects(&archive, "pages").is_empty()
             && !oldest.iter().any(|it| twinrun_files::exists(it).unwrap())
     });
-    eventually("the early cut is refused", || {
-        let scratch = tempfile::tempdir().unwrap();
-        restore(&archive, scratch.path(), &["--copy", "--until", &early])
-            .is_err_and(|it| it.contains("have expired"))
-    });
+    await_expiry(&archive, &early);
     site.run("retention --keep-history forever --keep-archive forever");
     deposit(&site, 1, 1);
 

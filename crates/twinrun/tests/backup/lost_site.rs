@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use twinrun_client::Invocation;
 use twinrun_client::admin::{parse_rfc3339, wall_clock};
 
-use crate::archive::{archived, await_archive, restore};
+use crate::archive::{archived, await_archive, in_s3, restore};
 use crate::calls::{balanced_tokens, keep_giving};
 use crate::cuts::{Load, MONEY};
 use crate::site::{Export, Site, eventually, invocation};
@@ -28,8 +28,7 @@ fn a_lost_site_comes_back_from_a_folder() {
 #[test]
 #[ignore = "needs an S3 server, which .ci/s3 starts"]
 fn a_lost_site_comes_back_from_s3() {
-    assert!(std::env::var("AWS_ENDPOINT_URL").unwrap().starts_with("http://127.0.0.1:"));
-    lose_site(format!("s3://twinrun/{:x}", rand::random::<u64>()).as_ref());
+    lose_site(&in_s3());
 }
 
 fn lose_site(archive: &Path) {
