@@ -183,6 +183,16 @@ async fn a_connection_that_closed_while_idle_costs_no_outcome() {
     assert_eq!(server.seen.requests.lock().len(), 50);
 }
 
+/// Hundreds of workers that each kept theirs would use up a bank's sockets.
+#[tokio::test]
+async fn a_connection_that_no_effect_may_reuse_is_closed() {
+    let mut server = server(&[Act::Say(OK.into())]).await;
+    let http = Http::new(&server.url).unwrap();
+    http.call(payout(), &effect()).await.unwrap();
+    let closing = tokio::time::timeout(Duration::from_secs(15), server.closed.recv());
+    closing.await.expect("it is kept as long as a lookup's");
+}
+
 #[tokio::test]
 async fn a_refused_connection_is_provably_unsent() {
     let unlistened = TcpSocket::new_v4().unwrap();

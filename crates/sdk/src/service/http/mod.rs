@@ -26,7 +26,7 @@ use twinrun_net::files;
 use self::connection::{Connection, Exchange};
 use self::endpoint::{CONNECT_TIME, Endpoint};
 use self::multiplexed::Multiplexer;
-use self::pool::Pool;
+use self::pool::{IDLE_MAX, Pool};
 use self::tls::Tls;
 use super::{Call, Failure, Service};
 
@@ -48,7 +48,8 @@ pub struct Http {
     prefix: String,
     /// `Host` and the credentials, which replace any that a handler set.
     headers: HeaderMap,
-    pool: Pool,
+    lookups: Pool,
+    effects: Pool,
     multiplexer: Multiplexer,
 }
 
@@ -162,7 +163,8 @@ impl Http {
             endpoint: Endpoint { host, port, tls, sockets: Default::default() }.into(),
             prefix: uri.path().trim_end_matches('/').to_owned(),
             headers: HeaderMap::new(),
-            pool: Pool::default(),
+            lookups: Pool::new(IDLE_MAX),
+            effects: Pool::new(EFFECT_IDLE_MAX),
             multiplexer: Multiplexer::default(),
         };
         http.header("host", authority.as_str())
@@ -240,12 +242,13 @@ impl Http {
         request: &HttpRequest,
         call: &Call,
     ) -> Result<HttpResponse, Failure> {
+        let pool = if call.effect.is_some() { &self.effects } else { &self.lookups };
         loop {
             let request = self.outgoing(request, call)?;
             let (pooled, lease) = match call.effect {
-                Some(_) => (self.pool.take(EFFECT_IDLE_MAX), None),
+                Some(_) => (pool.take(), None),
                 None => {
-                    let (pooled, lease) = self.pool.wait().await;
+                    let (pooled, lease) = pool.wait().await;
                     (pooled, Some(lease))
                 }
             };
@@ -261,7 +264,7 @@ impl Http {
                     if may_multiplex && call.effect.is_none() {
                         self.multiplexer.open(&self.endpoint, self.headers[HOST].as_bytes());
                     }
-                    self.pool.put(connection, lease);
+                    pool.put(connection, lease);
                     return Ok(answer);
                 }
                 // Not a retry: hyper gives a request back only if it never began to encode it.

@@ -22,8 +22,12 @@ const OPENING: Duration = Duration::from_millis(2);
 /// So many are closed in each such time. All that a flood left would hold up the thread's handlers.
 const CLOSING: usize = 4;
 
-#[derive(Default)]
-pub struct Pool(ThreadLocal<Local>);
+pub struct Pool {
+    /// How long an idle connection may be reused. It is then closed, as it would only take up one of
+    /// the service's sockets.
+    idle_max: Duration,
+    threads: ThreadLocal<Local>,
+}
 
 #[derive(Default)]
 struct Local {
@@ -56,18 +60,22 @@ struct Idle {
 }
 
 impl Pool {
-    pub fn take(&self, idle_max: Duration) -> Option<Connection> {
-        let mut idle = self.0.get()?.idle.lock();
-        let fresh = idle.connections.pop_back_if(|(since, _)| since.elapsed() < idle_max);
+    pub fn new(idle_max: Duration) -> Self {
+        Self { idle_max, threads: ThreadLocal::new() }
+    }
+
+    pub fn take(&self) -> Option<Connection> {
+        let mut idle = self.threads.get()?.idle.lock();
+        let fresh = idle.connections.pop_back_if(|(since, _)| since.elapsed() < self.idle_max);
         fresh.map(|(_, connection)| connection)
     }
 
     /// Waits for an idle connection, or gives `None` once the caller may open a new one.
     pub async fn wait(&self) -> (Option<Connection>, Lease<'_>) {
-        let local = self.0.get_or_default();
+        let local = self.threads.get_or_default();
         let mut paid_at = local.paid_at.lock().await;
         loop {
-            if let Some(connection) = self.take(IDLE_MAX) {
+            if let Some(connection) = self.take() {
                 return (Some(connection), Lease(local));
             }
             if local.vacancies.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok()
@@ -89,31 +97,31 @@ impl Pool {
             return;
         }
         std::mem::forget(lease);
-        let Local { idle: shared, returned, .. } = self.0.get_or_default();
+        let Local { idle: shared, returned, .. } = self.threads.get_or_default();
         returned.notify_one();
         let mut idle = shared.lock();
         idle.connections.push_back((Instant::now(), connection));
         if idle.reaper.as_ref().is_none_or(JoinHandle::is_finished) {
-            idle.reaper = Some(tokio::spawn(reap(Arc::downgrade(shared))));
+            idle.reaper = Some(tokio::spawn(reap(Arc::downgrade(shared), self.idle_max)));
         }
     }
 }
 
 /// Ends once the pool is empty, so an idle worker has no timer.
-async fn reap(idle: Weak<Mutex<Idle>>) {
-    let mut pause = IDLE_MAX / 4;
+async fn reap(idle: Weak<Mutex<Idle>>, idle_max: Duration) {
+    let mut pause = idle_max / 4;
     loop {
         sleep(pause).await;
         let Some(idle) = idle.upgrade() else { return };
         let mut idle = idle.lock();
-        let is_stale = |(since, _): &&(Instant, _)| since.elapsed() >= IDLE_MAX;
+        let is_stale = |(since, _): &&(Instant, _)| since.elapsed() >= idle_max;
         let closing = idle.connections.iter().take(CLOSING).take_while(is_stale).count();
         idle.connections.drain(..closing);
         if idle.connections.is_empty() {
             idle.reaper = None;
             return;
         }
-        pause = if closing == CLOSING { OPENING } else { IDLE_MAX / 4 };
+        pause = if closing == CLOSING { OPENING } else { idle_max / 4 };
     }
 }
 
@@ -123,12 +131,12 @@ async fn what_a_flood_left_is_closed_a_few_at_a_time() {
     let port = listener.local_addr().unwrap().port();
     let endpoint =
         super::Endpoint { host: "127.0.0.1".into(), port, tls: None, sockets: Default::default() };
-    let pool = Pool::default();
+    let pool = Pool::new(IDLE_MAX);
     for _ in 0..5 * CLOSING {
         pool.put(Connection::open(&endpoint, IDLE_MAX).await.unwrap(), None);
     }
     tokio::time::pause();
-    let left = || pool.0.get().unwrap().idle.lock().connections.len();
+    let left = || pool.threads.get().unwrap().idle.lock().connections.len();
     while let before @ 1.. = left() {
         sleep(OPENING / 2).await;
         assert!(before - left() <= CLOSING);
@@ -137,7 +145,7 @@ async fn what_a_flood_left_is_closed_a_few_at_a_time() {
 
 #[tokio::test(start_paused = true)]
 async fn more_connections_are_paced_and_lost_ones_are_replaced_at_once() {
-    let (pool, started, mut leases) = (Pool::default(), Instant::now(), Vec::new());
+    let (pool, started, mut leases) = (Pool::new(IDLE_MAX), Instant::now(), Vec::new());
     for _ in 0..BURST + 500 {
         leases.push(pool.wait().await.1);
     }
