@@ -10,7 +10,6 @@
 //! Even the oldest gives way after a while, so that an entity which is down or held does not block
 //! those that are borrowed beside it. That while doubles each time, so in the end it is long enough.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slotmap::SlotMap;
@@ -19,6 +18,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::{Entity, Moment};
 use twinrun_shard::entry::Atomic;
 
+use super::waiters::Waiters;
 use super::{Actions, Resend};
 use crate::Map;
 use crate::leader::invocation::NeedId;
@@ -69,9 +69,9 @@ pub struct Need<T> {
 
 #[derive(Default)]
 struct Loan {
-    needs: BTreeSet<(Priority, NeedId)>,
+    needs: Waiters<(Priority, NeedId)>,
     /// Those that came after its recall, and wait for the next loan.
-    next: BTreeSet<(Priority, NeedId)>,
+    next: Waiters<(Priority, NeedId)>,
     asked_at: Moment,
     is_insisting: bool,
     /// The size of the state, once the loan has come.
@@ -250,8 +250,8 @@ impl<T> Borrower<T> {
         }
         let took = (now - loan.asked_at).min(LONGEST_USUAL_WAIT);
         self.usual_wait = (self.usual_wait * (AVERAGED_OVER - 1) + took) / AVERAGED_OVER;
-        let mut complete = Vec::new();
-        for (_, id) in &loan.needs {
+        let mut complete = smallvec::SmallVec::<[_; 4]>::new();
+        for (_, id) in loan.needs.iter() {
             self.needs[*id].awaited -= 1;
             complete.extend((self.needs[*id].awaited == 0).then_some(*id));
         }
@@ -354,7 +354,7 @@ impl<T> Borrower<T> {
             return;
         };
         let mut timed_out = Vec::new();
-        for &(_, id) in needs {
+        for &(_, id) in needs.iter() {
             match self.needs[id].may_keep_for(*recall, can_run, self.usual_wait) {
                 Some(patience) if now - *since < patience => return self.recalled.push(parties),
                 Some(_) => timed_out.push(id),
@@ -371,7 +371,7 @@ impl<T> Borrower<T> {
 
     fn give_back(&mut self, now: Moment, parties: Parties, actions: &mut Actions) {
         let Some(Loan { bytes: Some(_), next, .. }) = self.loans.remove(&parties) else { return };
-        for (_, id) in next {
+        for &(_, id) in next.iter() {
             self.join(now, id, parties.clone());
         }
         actions.items.push(Atomic::Return { entity: parties.entity, host: parties.host });

@@ -3,12 +3,11 @@
 //! An entity alternates between one run of its own and one loan, for as long as both are wanted. The
 //! host that has waited longest borrows first.
 
-use std::collections::BTreeSet;
-
 use twinrun_proto::atomic::loan::{Parties, Priority, Signal};
 use twinrun_proto::{Entity, Moment};
 use twinrun_shard::entry::{Atomic, Item};
 
+use super::waiters::Waiters;
 use super::{Actions, Resend};
 use crate::Map;
 use crate::leader::timing::REMIND_AFTER;
@@ -37,7 +36,7 @@ struct Lending {
     /// The loan is logged, and may yet turn out not to have been made.
     is_unconfirmed: bool,
     /// Each with the term of its request.
-    hosts_waiting: BTreeSet<(Priority, Entity, u64)>,
+    hosts_waiting: Waiters<(Priority, Entity, u64)>,
     /// Of the oldest of its own invocations and reads that wait for it.
     own_work: Option<Priority>,
     /// It is just back, and has a run of its own before it is lent again.

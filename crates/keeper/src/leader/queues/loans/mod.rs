@@ -27,6 +27,7 @@ mod search;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod waiters;
 
 use std::collections::BTreeMap;
 use std::mem::take;
