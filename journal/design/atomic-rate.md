@@ -87,3 +87,29 @@ Each row's builds ran at once on one core. The figures are calls answered in a s
 
 A client sends every call to a full entity, so the lane refuses 65,000 a second. [Holding those back in the client](atomic-rate-full-entities.patch) changed the four rows by -3, +4, -6 and -5%, and was not kept.
 Sockets are left out here, so it may yet gain on real ones.
+
+## What keeps `atomic` from 30 ms
+
+**Hops.** A payment between quiet accounts takes 18 ticks: 2 for the client, 2 for each of its two runs, 1 for the request, 1 for each of the loan's and the fee's ways, and 3 for each of three log entries.
+Leaders start work for it in seven passes, each of which can wait for a beat: admission, the first run's end, the loan, its arrival, the second run's end, and the fee's start and end. None is idle, so no hop was removed.
+Running on an announced loan, as sends do, would save 2 ticks, and 2 more in each loan that a busy payer's call waits for. It was not built, as nothing is now computed on undecided state, and it would cost the lanes more.
+
+**The choice of host** is at its best already. These runs had free computing, so they are exact.
+
+| An entity hosts from a demand of | and at this many times its caller's | Calls over 30 ticks | p99, p99.9 |
+| --- | --- | --- | --- |
+| 4, as now | 2 | 2.7% | 35, 46 |
+| 2, 8, 16, 32 | 2 | 2.6%, 2.8%, 3.5%, 5.0% | 35, 46; 35, 47; 37, 52; 50, 96 |
+| 4 | 4, 8 | 2.8%, 4.1% | 35, 47; 37, 53 |
+
+**Full lanes** are the rest. At 60,000 a second and a pace of 1, the p50 and p99 were 30 and 67 ticks with six shards, and 20 and 36 with nine. Six shards at a pace of 0.7 gave 18 and 35.
+
+Yet such a shard never asked to be split. It counted about 1.4 invocations for a payment, which costs leaders 75 µs where a commit of `halvard` costs 13. So a step of a loan now counts as three, which is that difference rounded up.
+By that estimate, a shard splits from about 10,000 payments a second. That was not run on real processes.
+
+The profile is flat, and these were the likeliest gains. Each is the mean of four sets of builds that ran at once on one core.
+
+| Change | Leaders' time | Followers' time | Kept |
+| --- | --- | --- | --- |
+| A loan's only waiter needs no tree | -1.8% | none | Yes |
+| Lent states are prefetched, a return does not copy its state, and a row's check borrows the layout | -0.4% | -1.3% | No |

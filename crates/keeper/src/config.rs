@@ -60,7 +60,8 @@ pub struct Tuning {
     pub split: SplitLimits,
 }
 
-/// When a shard asks to be split. Rates count the invocations and sends that it runs in a second.
+/// When a shard asks to be split. Rates count the invocations and sends that it runs in a second,
+/// and the steps of loans that it takes.
 #[derive(Clone, Debug)]
 pub struct SplitLimits {
     /// Rates are measured over this long.

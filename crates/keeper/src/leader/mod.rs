@@ -402,6 +402,7 @@ impl Leader {
             (&mut self.budget, &mut self.proposal),
             out,
         )?;
+        self.queues.loans.stepped.drain(..).for_each(|to| self.splitter.note_step_of_loan(&to));
         let (view, tuning) = (&env.view, &env.config.tuning);
         let it = Surroundings { now, view, tuning, threads: env.config.router.lanes().len() };
         // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.

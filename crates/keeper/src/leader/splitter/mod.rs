@@ -121,6 +121,12 @@ impl Splitter {
         self.hot.note(entity, self.roots);
     }
 
+    /// With its rows and signals at both ends, one costs leaders over twice as much as a plain commit.
+    pub fn note_step_of_loan(&mut self, to: &Entity) {
+        const WEIGHT: usize = 3;
+        (0..WEIGHT).for_each(|_| self.note_invocation(to));
+    }
+
     /// Whether the shard's slots have changed for good, so that only a new leader may go on. One that
     /// resigned before the change was committed could take it along, and so could the next.
     pub fn is_outdated(&mut self, tables: &mut Tables) -> Result<bool, Damaged> {

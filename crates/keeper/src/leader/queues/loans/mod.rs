@@ -68,6 +68,8 @@ pub struct Loans {
     borrower: Borrower<Task>,
     demand: Demand,
     arrivals: Vec<Arrival>,
+    /// The receivers of the steps that have come, until the leader has counted them as its load.
+    pub stepped: Vec<Entity>,
     actions: Actions,
     /// Loans that an item has touched, until their rows have been read.
     unchecked: Vec<Unchecked>,
@@ -157,6 +159,7 @@ impl Loans {
             let request = EncodedRequest::of_send(id, purpose, to, handler, body);
             return self.add_arrival(Arrival::Hosted(request));
         }
+        self.stepped.push(to.clone());
         let borrowed = |host| Parties { entity: Entity::decoded(from), host };
         if LoanStep::returns_loan(handler) {
             self.add_arrival(Arrival::Returned(to.clone()));
