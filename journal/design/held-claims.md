@@ -45,7 +45,7 @@ A debug build on four cores of a host with a load average of over 100, with seve
 | The same with an archive | 54, 110, 210, and then about 420 | 0 |
 | 600 a second, limited to 400 | about 380 | 0 |
 
-The story that paid twice now pays nothing in the outage, and once after the rollback. The simulator checks each request against the claims in its cuts, and 600 seeds pass.
+The story that paid twice now pays nothing in the outage, and once after the rollback. The simulator checks each request against the claims in its cuts, and 600 seeds pass. The planted bug `unarchived-effects` fails 18 of 20.
 
 ## A shard that is down
 
@@ -61,3 +61,6 @@ The price: if the site is lost while a shard is down, the payouts since are conf
 
 - A rollback restarts every shard, and may show only in the silent one. So a shard that has restarted since the last cut is left out of a partial one.
 - An archiver that alone cannot reach a shard would write partial cuts for ever, and nobody would take over. So after a partial cut every keeper tries for a whole one.
+
+Three times, two of five keepers were killed under load, just after a split was ordered, and the site was lost 17 s later. The other shards had paid 172, 130 and 176 in the last 12 s.
+Each restore hid no payout, and repeating every key paid none twice. Without partial cuts, the test of a shard that is down waits in vain for its payout.
