@@ -137,13 +137,15 @@ impl Cluster {
         self.run_for(SECOND);
     }
 
-    /// A commit is on two disks, so it is lost only if both of those are.
+    /// A commit is on two disks, so it is lost only if both of those are. A log keeps none without a store.
     fn is_exposed(&self, shard: ShardId, lost: [Host; 2]) -> bool {
         let mut others = self.keepers().into_iter().filter(|it| !lost.contains(it));
+        let has_store = others.clone().any(|it| self.image(it).has_store(shard));
         let holds = |keeper| self.image(keeper).end(shard).1.is_some();
         let last = |keeper| self.image(keeper).last_entry(shard);
         let shared = last(lost[0]).min(last(lost[1]));
-        lost.into_iter().all(holds) && !others.any(|it| shared.is_some() && last(it) >= shared)
+        let is_kept = has_store && others.any(|it| shared.is_some() && last(it) >= shared);
+        lost.into_iter().all(holds) && !is_kept
     }
 
     /// A recovered parent has its child park the sends that it forwards. The history shows which have run.

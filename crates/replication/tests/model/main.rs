@@ -18,7 +18,7 @@ use twinrun_replication::consensus::Change;
 use twinrun_replication::membership::{ReplicaId, Role};
 use twinrun_replication::promises::Promises;
 
-use self::group::{Disk, Group};
+use self::group::{Disk, Group, Process};
 
 const PROGRESS: &str = "a later term commits";
 
@@ -200,7 +200,7 @@ impl Model for Rules {
                 group.place(|it| it.replace(third, fourth));
             }
             Start::Forking => group = Group::forking(checks_lineages),
-            Start::CalledOff => call_off_a_return(&mut group),
+            Start::CalledOff => drop(call_off_a_return(&mut group)),
             Start::ThreeVoters | Start::Cloned { has_restart: false } => {}
             Start::Cloned { has_restart: true } => {
                 let third = group.processes[2].clone();
@@ -400,11 +400,17 @@ impl Model for Rules {
     }
 }
 
-fn call_off_a_return(group: &mut Group) {
+/// Returns the first process as it was while the shard had two voters.
+fn call_off_a_return(group: &mut Group) -> Process {
     let [third, fourth] = [2, 3].map(NodeId);
     group.place(|it| it.replace(third, fourth));
     let [away, leaver, successor] = [1, 2, 3].map(|it| group.processes[it].consensus.me());
-    for change in [
+    let mut make = |change: Change| {
+        assert!(group.change(0, &change), "{change:?}");
+        group.settle(&[1, 2, 3]);
+        group.processes[0].clone()
+    };
+    let [_, one_of_two, ..] = [
         Change::Demote { voter: away, successor: None },
         Change::Nominate(None),
         Change::Nominate(Some(away)),
@@ -412,16 +418,15 @@ fn call_off_a_return(group: &mut Group) {
         Change::Adopt { epoch: 1, holders: (0..4).map(NodeId).collect() },
         Change::Demote { voter: leaver, successor: Some(successor) },
         Change::Promote(vec![successor]),
-    ] {
-        assert!(group.change(0, &change), "{change:?}");
-        group.settle(&[1, 2, 3]);
-    }
+    ]
+    .map(&mut make);
     group.place(|it| {
         (it.joining, it.leaving, it.joined) = Default::default();
         it.replace(fourth, third);
         it.replace(third, fourth);
     });
     group.start_like(2, 2, Disk::default());
+    one_of_two
 }
 
 fn subsets<T: Copy>(all: &[T]) -> impl Iterator<Item = Vec<T>> {
@@ -708,6 +713,14 @@ fn a_keeper_is_replaced_before_the_founding_has_ended() {
 #[test]
 fn a_return_that_is_called_off() {
     search(rules(Start::CalledOff, [1, 0, 1]));
+}
+
+/// It stands for a process that was paused while its clone went on. Being listed, it needs no third vote.
+#[test]
+fn a_return_that_is_called_off_elects_no_process_from_before() {
+    let mut group = Group::founded(3, false);
+    group.processes[0] = call_off_a_return(&mut group);
+    assert!(!group.elect(0, &[2]), "broken: later leaders hold what is proven");
 }
 
 /// Every keeper restarts after a move's demotion, the newcomer on an empty disk. The placement is one of

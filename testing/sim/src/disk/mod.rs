@@ -183,6 +183,11 @@ impl Image {
         self.shards.get(&shard)?.log.values().last().map(|it| (it.term, it.index))
     }
 
+    /// Whether it has a checkpoint of the shard, or else the whole log.
+    pub(crate) fn has_store(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|it| it.head.is_some() || it.log.contains_key(&1))
+    }
+
     pub fn term(&self, shard: ShardId) -> u64 {
         self.shards.get(&shard).map_or(0, |shard| shard.ballot.term)
     }
