@@ -24,7 +24,7 @@ use twinrun_shard::rows::{
 pub use twinrun_shard::sends::first_position;
 pub use twinrun_shard::{Head, Sum};
 
-pub use crate::replica::{apply, parse};
+pub use crate::replica::{apply, parse, read_stored_head};
 
 /// Keeps each entry below a batch's size.
 const ITEMS_PER_ENTRY: usize = 1024;

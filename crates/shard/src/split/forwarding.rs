@@ -36,6 +36,7 @@ pub fn forward(
     id: SendId,
     send: PendingSend,
 ) -> Result<(), Damaged> {
+    tracing::debug!("a send comes to a shard that its entity has left");
     if cx.entry.version < Version::TRACED_SENDS {
         return outbox.post(cx, &PendingSend { is_direct: false, ..send }).map(drop);
     }

@@ -183,9 +183,14 @@ impl Image {
         self.shards.get(&shard)?.log.values().last().map(|it| (it.term, it.index))
     }
 
-    /// Whether it has a checkpoint of the shard, or else the whole log.
+    /// Whether it has a checkpoint of the shard, or else the whole log. A fork with no charter is neither.
     pub(crate) fn has_store(&self, shard: ShardId) -> bool {
-        self.shards.get(&shard).is_some_and(|it| it.head.is_some() || it.log.contains_key(&1))
+        let is_checkpoint =
+            |head: &Bytes| twinrun_keeper::image::read_stored_head(shard, head).is_ok();
+        let held = self.shards.get(&shard);
+        held.is_some_and(|it| {
+            it.head.as_ref().is_some_and(is_checkpoint) || it.log.contains_key(&1)
+        })
     }
 
     pub fn term(&self, shard: ShardId) -> u64 {

@@ -15,7 +15,7 @@ use super::{DESKS, Errand, Task};
 use crate::audit::unfinished;
 use crate::plan::pick;
 use crate::workload::PATIENT;
-use crate::{Cluster, Failure, marks};
+use crate::{Cluster, Failure, Trouble, marks};
 
 const PILES: [&str; 2] = ["p0", "p1"];
 
@@ -96,7 +96,21 @@ impl Cluster {
         Entity::new(kind, key).expect("its names are valid")
     }
 
+    /// A send that the parent of a split must pass on can be overtaken by one that goes straight to the
+    /// child. That is seldom seen, so any such send fails, unless a shard has gone back or computed wrongly.
+    fn check_routes(&self) -> Result<(), Failure> {
+        let excuses = [Trouble::Restore, Trouble::KeeperCorruption, Trouble::Scribbling];
+        let is_excused = marks::count_of("an operator forces recovery") > 0
+            || self.plan.troubles.iter().any(|it| excuses.contains(it));
+        let late = "a send comes to a shard that its entity has left";
+        match marks::count_of(late) == 0 || is_excused {
+            true => Ok(()),
+            false => Err(Failure::new("SendOrder", late.into())),
+        }
+    }
+
     pub(super) fn check_order(&mut self) -> Result<(), Failure> {
+        self.check_routes()?;
         let is_dealt = |it: &&Errand| it.task == Task::Deal && !it.stamps().is_empty();
         let dealt: usize =
             self.record.errands.iter().filter(is_dealt).map(|it| hand(&it.slip)).sum();
