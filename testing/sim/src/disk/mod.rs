@@ -185,12 +185,12 @@ impl Image {
 
     /// Whether it has a checkpoint of the shard, or else the whole log. A fork with no charter is neither.
     pub(crate) fn has_store(&self, shard: ShardId) -> bool {
-        let is_checkpoint =
-            |head: &Bytes| twinrun_keeper::image::read_stored_head(shard, head).is_ok();
-        let held = self.shards.get(&shard);
-        held.is_some_and(|it| {
-            it.head.as_ref().is_some_and(is_checkpoint) || it.log.contains_key(&1)
-        })
+        let Some(Shard { head, log, .. }) = self.shards.get(&shard) else { return false };
+        // A chartered log has only a marker in place of its first entry.
+        log.get(&1).is_some_and(|it| entry::is_sealed(shard, it))
+            || head
+                .as_ref()
+                .is_some_and(|it| twinrun_keeper::image::read_stored_head(shard, it).is_ok())
     }
 
     pub fn term(&self, shard: ShardId) -> u64 {
