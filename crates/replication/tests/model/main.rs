@@ -821,6 +821,18 @@ fn the_child_of_a_split_in_depth() {
 }
 
 #[test]
+fn a_process_that_gets_the_charter_again_on_an_old_disk_inherits_no_vote() {
+    let mut group = Group::forking(false);
+    let old = group.processes[0].disk.clone();
+    group.grant_charter(group.processes.iter().map(|it| it.consensus.me()).collect());
+    assert!((0..3).all(|at| group.begin(at)) && group.elect(0, &[1]));
+    group.settle(&[1]);
+    group.start_like(0, 0, old);
+    assert!(group.begin(0));
+    assert!(!group.elect(0, &[2]), "broken: later leaders hold what is proven");
+}
+
+#[test]
 fn a_voter_that_never_had_the_charter_helps_to_outlast_an_old_or_empty_disk() {
     let mut group = Group::forking(true);
     let old = group.processes[0].disk.clone();
