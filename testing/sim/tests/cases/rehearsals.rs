@@ -500,9 +500,10 @@ fn two_voters_that_both_boot_wait_on_a_disk_that_predates_their_election() -> Re
 /// These are the very disks that a rehearsal leaves beside a sound keeper.
 #[test]
 fn two_voters_that_both_boot_wait_until_the_old_disk_is_emptied() -> Result<(), Failure> {
-    (0..6).try_for_each(|seed| {
-        let (mut cluster, disk, dead) = with_two_voters_since(seed);
-        assert_stops_until_emptied(&mut cluster, disk, Some(dead))
+    (0..12).try_for_each(|seed| {
+        let (mut cluster, disk, third) = with_two_voters_since(seed % 6);
+        // Without the third they would wait on any disks. With it, only the old disk stops them.
+        assert_stops_until_emptied(&mut cluster, disk, (seed < 6).then_some(third))
     })
 }
 
