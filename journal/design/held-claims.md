@@ -64,3 +64,11 @@ The price: if the site is lost while a shard is down, the payouts since are conf
 
 Three times, two of five keepers were killed under load, just after a split was ordered, and the site was lost 17 s later. The other shards had paid 172, 130 and 176 in the last 12 s.
 Each restore hid no payout, and repeating every key paid none twice. Without partial cuts, the test of a shard that is down waits in vain for its payout.
+
+## A rollback to before the archive
+
+A tester took a snapshot of all disks while 148 payouts waited, turned the archive on, let them be paid, and put the snapshot back. The bank paid all 148 again.
+Leaders went by the logged policy, which those disks lacked, and sent before an archiver had logged it anew. With a limit on the service none was repeated, which hid the fault at first.
+
+A keeper that runs an archiver now holds claims whatever its view says. The policy still covers the keepers that lack the flag.
+The price is that `--no-archive` no longer lets effects go while keepers have `--archive`. That had been a race of up to 200 ms with the archiver, which logs the policy again.

@@ -22,6 +22,9 @@ pub struct Config {
     /// which fences the original. Otherwise the originals of disks that were moved one by one could
     /// start together, and serve without the commits that followed.
     pub is_on_probation: bool,
+    /// Whether this keeper runs an archiver. Its effects then wait for the archive before the view says
+    /// so, as the disks may have been rolled back to a time before the archive began.
+    pub has_archiver: bool,
     /// Without it, each restart costs the keeper its votes until it has caught up.
     pub memory: Option<Arc<dyn crate::MachineMemory>>,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.

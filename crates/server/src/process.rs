@@ -133,7 +133,10 @@ async fn serve(
     }
     let http_listener = twinrun_net::bind(args.http)?;
     let (memory, probation) = (open_memory(args, &node, &data_dir), whereabouts.probation.clone());
-    let lanes = Lanes::start(&node, storage, &data_dir, view, probation, memory)?;
+    // A copy of a disk has the timeline of its original, and must not write to that one's archive.
+    let sidecar = sidecar.filter(|_| matches!(passage, Passage::Member));
+    let lanes =
+        Lanes::start(&node, storage, &data_dir, view, probation, memory, sidecar.is_some())?;
     let as_copy = match passage {
         Passage::Copy(answer) => Some(answer),
         Passage::Member => {
@@ -143,8 +146,7 @@ async fn serve(
         }
     };
     let http = http::Server::start(args, http_listener, &node, &lanes)?;
-    // A copy of a disk has the timeline of its original, and must not write to that one's archive.
-    let sidecar_ended = sidecar::start(sidecar.filter(|_| as_copy.is_none()), &node, &lanes)?;
+    let sidecar_ended = sidecar::start(sidecar, &node, &lanes)?;
     tokio::spawn(deal_links(listener, node.clone(), lanes.clone(), as_copy));
     tokio::spawn(crate::audit::keep_copied(node.clone(), lanes.clone()));
     tokio::spawn(dial_peers(node.clone(), lanes.clone()));

@@ -96,13 +96,17 @@ impl Draft {
 
 impl Cluster {
     pub(crate) fn start_archive(&mut self) {
+        self.log_archive_policy(true);
+        self.outside.archive = Some(Archive::default());
+        self.begin_cut();
+    }
+
+    pub fn log_archive_policy(&mut self, is_on: bool) {
         self.order(Change::EditRetention(RetentionEdit {
-            archive: Some(true),
+            archive: Some(is_on),
             ..Default::default()
         }));
         self.run_until(Duration::from_secs(30), |it| it.is_confirmed("retention"));
-        self.outside.archive = Some(Archive::default());
-        self.begin_cut();
     }
 
     pub fn set_archive_down(&mut self, is_down: bool) {

@@ -40,6 +40,7 @@ pub fn keeper_with(book: Book) -> (Env, ShardState) {
         round_trips: Default::default(),
         store_forks: Default::default(),
         is_on_probation: false,
+        has_archiver: false,
         memory: None,
         versions: Versions::OF_THIS_BUILD,
         incarnation,

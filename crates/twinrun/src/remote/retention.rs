@@ -25,7 +25,7 @@ pub struct Args {
     /// How far back the archive can be restored, or `forever`. Older bases, log and cuts are deleted
     #[arg(long, value_name = "TIME", value_parser = seconds_or_forever)]
     keep_archive: Option<u32>,
-    /// Give up the archive, and let effects go out. Keepers that still have `--archive` begin one anew
+    /// Give up the archive. Effects go out, unless keepers still have `--archive` and so begin one anew
     #[arg(long)]
     no_archive: bool,
 }

@@ -105,6 +105,7 @@ impl Keeper {
                 versions: self.versions,
                 incarnation,
                 is_on_probation,
+                has_archiver: plan.has_archive,
                 memory: plan.records_votes.then(|| Arc::new(self.memory.at(world.now)) as _),
                 seed,
                 faults,

@@ -54,6 +54,18 @@ fn an_archived_payout_waits_until_the_archive_has_its_claim_too() -> Result<(), 
     })
 }
 
+/// Disks that go back to a time before the archive began have no policy that names it.
+#[test]
+fn a_keeper_with_an_archiver_holds_claims_before_the_policy_is_logged() -> Result<(), Failure> {
+    script(|cluster| {
+        cluster.log_archive_policy(false);
+        cluster.set_archive_down(true);
+        cluster.run_for(SECOND);
+        pay(cluster);
+        assert_paid_only_once_the_archive_is_back(cluster);
+    })
+}
+
 /// Claims a payout that no cut will hold, and then does something that must not make it unknown.
 fn outage(meanwhile: impl Fn(&mut Cluster)) -> Result<(), Failure> {
     script(|cluster| {

@@ -6,6 +6,8 @@ use twinrun_proto::view::View;
 
 #[derive(Default)]
 pub struct ArchiveGate {
+    /// As in [`crate::Config`].
+    pub has_archiver: bool,
     archived: Archived,
     has_new_cut: bool,
     open_until: Moment,
@@ -32,10 +34,14 @@ impl ArchiveGate {
         if self.has_new_cut {
             self.open_until = now + LONGEST_CLAIM_HOLD;
         }
-        self.is_required = view.retention.archive;
+        self.is_required = self.is_required_under(view);
         self.is_open =
             self.is_required && self.archived.restorable_to.is_some() && now < self.open_until;
         std::mem::take(&mut self.has_new_cut)
+    }
+
+    pub fn is_required_under(&self, view: &View) -> bool {
+        self.has_archiver || view.retention.archive
     }
 
     pub fn holds(&self, index: u64) -> bool {

@@ -70,7 +70,9 @@ impl Claims {
     ) -> Option<Proven<Claim>> {
         let Claim { key, token, .. } = claim.statement;
         // One that was claimed ahead has yet to pass its service's limits, even if the archive is given up.
-        if !view.retention.archive && self.watches.get(&key).is_none_or(|it| it.held.is_none()) {
+        if !self.archive.is_required_under(view)
+            && self.watches.get(&key).is_none_or(|it| it.held.is_none())
+        {
             return Some(claim);
         }
         let mut watch = self.unwatch(key)?;
