@@ -35,4 +35,7 @@ If the third keeper is down and the other two restart at once, their shards wait
 A replaced keeper whose process never ended is a listed process. Beside the other original, it sees what it would see if C had died and its peer had rebooted, and that must serve.
 This is the running clone of the guarantees, and `recover` tells the operator to end such processes. With vote records, a restart within five minutes counts as the same process.
 
+The third keeper knows of the recovery only by its disk. On an empty one it votes for the originals, which a tester saw serve old balances.
+They see what they would after a power cut in which the third lost its disk, and that must serve too.
+
 **Tests.** `two_keepers_that_a_recovery_has_replaced_do_not_serve_when_they_start_again` and `two_keepers_that_restart_together_go_on_with_the_third_or_an_operator` in the simulator, and `model-replaced-pair.patch`.
