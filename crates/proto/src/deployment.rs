@@ -70,13 +70,22 @@ impl Fence {
         if self.timeline != view.history || !self.builds.contains(&build) {
             return false;
         }
-        if view.added.revisions.recent.get(&Subject::Builds) <= Some(&self.issued_at) {
+        if self.is_before_change(view) {
             return now < self.until;
         }
         // A build that has lost the entity may still have a run at its crew, or have recorded a prelude.
         let is_on_trial =
             view.builds.trial.is_some_and(|it| it.build == build && it.covers(entity));
         view.builds.active == Some(self.active) && build != self.active && !is_on_trial
+    }
+
+    /// Whether its change has yet to come, and still may. Until then no other build takes the work that it stops.
+    pub fn awaits_change(&self, view: &View, now: Timestamp) -> bool {
+        self.timeline == view.history && self.is_before_change(view) && now < self.until
+    }
+
+    fn is_before_change(&self, view: &View) -> bool {
+        view.added.revisions.recent.get(&Subject::Builds) <= Some(&self.issued_at)
     }
 }
 

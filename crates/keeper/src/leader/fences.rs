@@ -50,6 +50,10 @@ impl Fences {
         self.0.iter().any(|fence| fence.builds.contains(&build))
     }
 
+    pub fn await_change(&self, view: &View, now: Timestamp) -> bool {
+        self.0.iter().any(|fence| fence.awaits_change(view, now))
+    }
+
     /// Whether this outcome must not be logged. A suspended invocation may have paid, so it goes on.
     /// The command that has put up the fence waits for those, and no other may join them.
     pub fn stop(

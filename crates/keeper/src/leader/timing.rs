@@ -43,6 +43,8 @@ pub const BRAKE_WINDOW: Duration = ms(50);
 /// The pause before a suspended invocation that asked to be tried again is run. It holds its entity
 /// meanwhile, so the pause does not grow.
 pub const RESUME_AFTER: Duration = ms(250);
+/// How often a leader looks whether the sends that a fence has stopped may run again.
+pub const REVIEW_FENCES_EVERY: Duration = ms(20);
 
 /// A batch is logged along with its first turn, which costs no extra entry. If no turn comes in this
 /// time, as when its entities are busy, it is logged alone so that its sender may go on.

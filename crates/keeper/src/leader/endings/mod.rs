@@ -29,7 +29,7 @@ use super::fences::{FENCED, Fences};
 use super::invocation::{Invocation, Stage};
 use super::proposal::{Proposal, logged};
 use super::queues::{Dependency, Queues, Remainder, RunId, Running, Slot};
-use super::timing::RESUME_AFTER;
+use super::timing::{RESUME_AFTER, REVIEW_FENCES_EVERY};
 use crate::env::Env;
 use crate::out::Out;
 
@@ -66,6 +66,13 @@ impl<G: Guessed> Endings<'_, G> {
         let now = self.env.now.moment;
         while let Some((_, entity)) = self.waits.resumptions.pop_front_if(|(at, _)| *at <= now) {
             self.queues.wake(entity);
+        }
+        if let Some((_, sends)) = self.waits.for_fences.take_if(|(at, _)| *at <= now) {
+            if self.fences.await_change(&self.queues.view, self.env.now.wall) {
+                self.waits.for_fences = Some((now + REVIEW_FENCES_EVERY, sends));
+            } else {
+                sends.into_iter().for_each(|send| self.requeue(send));
+            }
         }
         let released = self.waits.release(now, self.guesses);
         self.queues.prefetch_runs(released.iter().copied());
@@ -234,6 +241,11 @@ impl<G: Guessed> Endings<'_, G> {
                 self.fail(*slot, incidents);
                 untried = rest;
             }
+            (Stop::Withheld(FENCED), Some((slot, rest))) => {
+                self.stop_at_fence(ticket, *slot);
+                // The steps behind it were run for nothing, and will be again while the fence is up.
+                (untried, stopped_after) = (rest, Some(done.len()));
+            }
             (Stop::Withheld(why), Some((slot, rest))) => {
                 self.put_off(*slot, why.into());
                 untried = rest;
@@ -270,6 +282,21 @@ impl<G: Guessed> Endings<'_, G> {
         let is_fenced =
             |(slot, step): (&Slot, _)| self.fences.stop((by.build, &open[*slot], step), view, now);
         slots.iter().zip(agreed).position(is_fenced)
+    }
+
+    /// A send keeps its place, since its sender's later sends would pass it if it were parked.
+    fn stop_at_fence(&mut self, ticket: Ticket, slot: Slot) {
+        let invocation = &mut self.queues.open[slot];
+        if invocation.sender.is_none() {
+            return self.put_off(slot, FENCED.into());
+        }
+        // Either would take it back to the fenced build.
+        (invocation.prelude, invocation.rare().past.build) = (None, None);
+        let send = Retry { ticket, id: invocation.request.id(), arrived: invocation.arrived };
+        let review_at = self.env.now.moment + REVIEW_FENCES_EVERY;
+        self.waits.for_fences.get_or_insert((review_at, Vec::new())).1.push(send);
+        self.queues.release_loans(slot);
+        self.queues.keep_place(slot);
     }
 
     /// The calls that would send to a receiver which is far behind. Only their outcomes show that.

@@ -22,6 +22,7 @@ use crate::leader::tests::scheduler_of;
 
 const OFFICE: (ShardId, u64) = (ShardId(0), 1);
 const STREAM: StreamId = StreamId { from: ShardId(1), to: OFFICE.0, epoch: Epoch(7) };
+const FENCE_TIME: Duration = Duration::from_secs(30);
 const PROOFS_DUE: Duration = Duration::from_millis(5);
 
 /// A script's words are:
@@ -34,7 +35,7 @@ const PROOFS_DUE: Duration = Duration::from_millis(5);
 /// | `prove:1`, `late` | A guess is proven, or the deadline of all guesses passes. |
 /// | `prelude`, `cancel:1` | The first prelude is recorded, or a call is cancelled. |
 /// | `pause:1`, `discard:1` | An operator pauses a send's handler, or ends the send. |
-/// | `fence` | The crews' build is fenced off. |
+/// | `fence`, `tick`, `lapse` | The crews' build is fenced off, some of the fence's time passes, or all of it. |
 #[test]
 fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
     for (script, story) in [
@@ -80,9 +81,13 @@ fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
         ("send:1 send:2 go a:pc go discard:1 go prelude go", "a=1,2 b=2"),
         // A fence stops the commits of runs that are already at their crews, and no decline.
         ("call:1 call:2 call:3 go fence a:dcc go", "a=1,2,3 log:1 b=3"),
-        ("send:1 go fence a:c go", "a=1 park:1"),
+        // A send that it stops keeps its place until it lapses, and calls pass it.
+        ("send:1 send:2 go fence a:cc go tick go", "a=1,2"),
+        ("send:1 send:2 go fence a:cc send:3 go lapse go b:c go", "a=1,2 b=1 log:1 c=2,3"),
+        ("send:1 go fence a:c call:2 go b:d", "a=1 b=2 log:2"),
+        ("send:1 send:2 go fence a:cc discard:1 lapse go", "a=1,2 b=2"),
         ("send:1 guess:2 go fence a:cc", "a=1,2"),
-        ("send:1 guess:2 go a:cc fence prove:2", "a=1,2 log:1 park:2"),
+        ("send:1 guess:2 go a:cc fence prove:2 go lapse go", "a=1,2 log:1 b=2"),
     ] {
         let mut rig = Rig::new();
         script.split(' ').for_each(|word| rig.play(word));
@@ -243,11 +248,15 @@ impl Rig {
             }
             "fence" => {
                 let (id, timeline, builds) = (Seal(0), self.env.view.history, [BuildId(1)].into());
-                let (until, active) = (self.env.now.wall + PROOFS_DUE, BuildId(2));
+                let (until, active) = (self.env.now.wall + FENCE_TIME, BuildId(2));
                 let fences = vec![Fence { id, timeline, builds, issued_at: 0, until, active }];
                 let mut book = Book::default();
                 book.insert(&FencesKey, &fences);
                 self.fences = Fences::load(&mut keeper_with(book).1.tables).unwrap();
+            }
+            "tick" | "lapse" => {
+                let time = if verb == "tick" { FENCE_TIME / 2 } else { FENCE_TIME };
+                (self.env.now.moment, self.env.now.wall) = (now + time, self.env.now.wall + time);
             }
             "go" => self.start_runs(),
             "prelude" => {
