@@ -38,3 +38,6 @@ The cause was the key: one ID in 65,536 looks like the key of a row about an und
 
 On a quiet cluster only the leaders purged their files in time, and the tests on real processes took a minute. A follower learns of an entry's proof from a later entry,
 so the leader now logs an empty one after each erasure.
+
+A restore at first repeated a later deletion at once, and dropped the entity's loan so that no part could bring the state back. In 2 of 6 restores of a cluster under atomic calls, a part was on its way at the cut. It was parked for good,
+with the whole state in it, so the text stayed in the files, and the call was half done. The deletion now waits in the loan's row, and follows the loan's return. A new leader returns all that it has borrowed, so that comes soon.

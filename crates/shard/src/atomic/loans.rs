@@ -11,6 +11,7 @@ use twinrun_proto::{Entity, Seal, codec};
 use super::search::{name_call, step_with_part};
 use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
+use crate::deletion;
 use crate::output::Answer;
 use crate::rows::{Borrowed, BorrowedKey, Loan, LoanKey, Parked, Retry};
 use crate::sends::Received;
@@ -47,7 +48,7 @@ impl<'e> Turns<'_, 'e> {
         let entry = self.cx.entry;
         let id = LoanId(Seal::of(&(entry.shard, entry.index, entry.at)));
         let step = LoanStep::Lend { term, loan: id, record: self.cx.tables.record(&entity)? };
-        let loan = Loan { entity, host, id, since: entry.at };
+        let loan = Loan { entity, host, id, since: entry.at, ends_in_deletion: false };
         self.cx.tables.replace(&slot, Some(&loan));
         Ok(self.post_step((loan.entity, loan.host), &step, None)?)
     }
@@ -95,8 +96,9 @@ impl<'e> Turns<'_, 'e> {
         let received = received.ok_or(Halt::Void("the step of a loan is not in the queue"))?;
         let step: LoanStep =
             codec::decode(received.send.body).map_err(|_| Halt::Void("a malformed step"))?;
+        let (is_last, mut ended) = (LoanStep::returns_loan(received.send.handler), None);
         if let Some((decided, part)) = step.commit()
-            && !self.take_commit(decided, part, LoanStep::returns_loan(received.send.handler))?
+            && !self.take_commit(decided, part, is_last.then_some(&mut ended))?
         {
             let call = name_call(received.send.cause(self.cx.entry.version));
             let reason = format!(
@@ -107,7 +109,15 @@ impl<'e> Turns<'_, 'e> {
             let ends = (Entity::decoded(received.send.to), Entity::decoded(received.send.from));
             return Ok(self.post_step(ends, &LoanStep::Remind(decided.loan), None)?);
         }
-        self.take_step(logs, received, step)
+        self.take_step(logs, received, step)?;
+        Ok(self.after_loan(logs, ended)?)
+    }
+
+    fn after_loan(&mut self, logs: &mut CommitLogs, ended: Option<Loan>) -> Result<(), Damaged> {
+        match ended.filter(|loan| loan.ends_in_deletion) {
+            Some(loan) => deletion::delete_again(self.cx, self.outbox, logs.history, &loan.entity),
+            None => Ok(()),
+        }
     }
 
     /// A part needs no loan to commit on the very state that it was computed on. The leader logs this
@@ -156,6 +166,7 @@ impl<'e> Turns<'_, 'e> {
                         self.check_lost(&to, loan, stored + 1)?;
                     }
                     self.cx.tables.delete(&slot);
+                    self.after_loan(logs, slot.row)?;
                 }
             }
             LoanStep::Inquire { id, send } => self.answer_inquiry((to, from), id, send)?,
@@ -167,8 +178,13 @@ impl<'e> Turns<'_, 'e> {
     }
 
     /// Returns whether this part is its entity's next commit. It always is, unless this shard or the
-    /// host's has lost commits. If so and it `is_last`, the loan ends.
-    fn take_commit(&mut self, decided: &Decided, part: &Part, is_last: bool) -> Result<bool, Halt> {
+    /// host's has lost commits. If so and it returns the loan, that ends and is put in `ended`.
+    fn take_commit(
+        &mut self,
+        decided: &Decided,
+        part: &Part,
+        ended: Option<&mut Option<Loan>>,
+    ) -> Result<bool, Halt> {
         let (entity, loan) = (&part.subject.entity, decided.loan);
         let slot = self.cx.tables.open(&LoanKey(entity.as_str()))?;
         if slot.row.as_ref().is_none_or(|it| it.id != loan) || has_ended(self.cx.tables, part)? {
@@ -180,8 +196,9 @@ impl<'e> Turns<'_, 'e> {
             self.check_lost(entity, loan, next)?;
         }
         let follows = version == Some(next) && state.seal == decided.base;
-        if follows && is_last {
+        if follows && let Some(ended) = ended {
             self.cx.tables.delete(&slot);
+            *ended = slot.row;
         }
         Ok(follows)
     }

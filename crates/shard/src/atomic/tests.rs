@@ -10,7 +10,7 @@ use twinrun_proto::{Entity, NodeId, Seal, codec};
 
 use crate::entry::{Atomic, Item, Receiving, Sending};
 use crate::rig::{Rig, SHARD, account, commit, request};
-use crate::rows::QueuedKey;
+use crate::rows::{AfterCut, QueuedKey};
 use crate::{Answer, AnyStatement, Applied};
 
 fn is_void(rig: &mut Rig, item: Item) -> bool {
@@ -19,7 +19,11 @@ fn is_void(rig: &mut Rig, item: Item) -> bool {
 
 /// Has the shard take the sends that an item makes, and leaves them in its queue.
 fn post(rig: &mut Rig, item: Item) -> Vec<(SendId, PendingSend)> {
-    let Applied { statements, voided: 0, .. } = rig.apply(vec![item]) else { panic!("it is void") };
+    post_all(rig, vec![item])
+}
+
+fn post_all(rig: &mut Rig, items: Vec<Item>) -> Vec<(SendId, PendingSend)> {
+    let Applied { statements, voided: 0, .. } = rig.apply(items) else { panic!("it is void") };
     let mut sends = Vec::new();
     for statement in statements {
         let AnyStatement::Batch(statement) = statement else { continue };
@@ -141,6 +145,28 @@ fn a_return_cannot_pass_a_commit_and_no_step_is_taken_twice() {
         (post(&mut rig, pay).remove(0), post(&mut rig, give_back("bob", "ann")).remove(0));
     let voids = [&back, &commit, &commit, &back].map(|step| is_void(&mut rig, deliver(step)));
     assert_eq!((voids, versions(&mut rig)), ([true, false, true, false], [1, 2]));
+}
+
+#[test]
+fn a_deletion_that_a_restore_repeats_comes_after_the_part_that_was_on_its_way() {
+    for returns_with_part in [false, true] {
+        let (mut rig, seal) = lent_to_ann();
+        let pay = pay(&mut rig, seal, 2);
+        let steps = match returns_with_part {
+            true => post_all(&mut rig, vec![pay, give_back("bob", "ann")]),
+            false => [post(&mut rig, pay), post(&mut rig, give_back("bob", "ann"))].concat(),
+        };
+        assert_eq!(steps.len(), if returns_with_part { 1 } else { 2 });
+        rig.state.is_restored = true;
+        let deletion = Item::RestoredLater(Box::new(AfterCut::Deletion(account("bob"))));
+        assert!(!is_void(&mut rig, deletion));
+        for step in &steps {
+            assert!(!is_void(&mut rig, deliver(step)));
+            assert!(rig.state.tables.get(&QueuedKey(step.0)).unwrap().is_none(), "it is parked");
+        }
+        assert_eq!(versions(&mut rig), [1, 3]);
+        assert!(rig.record(&account("bob")).unwrap().is_tombstone());
+    }
 }
 
 /// A shard that has lost the commit which delegated an invocation delegates it again.

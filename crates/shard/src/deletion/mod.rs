@@ -92,8 +92,13 @@ pub(crate) fn delete_again(
             if owned.is_some() { routes.shard_of(entity) } else { routes.slot_of(entity).root };
         return Control::DeleteAgain(entity.clone()).send(cx, outbox, next);
     }
-    // Without its loan, a part that is on its way is parked, and cannot bring the state back.
-    cx.tables.remove(&LoanKey(entity.as_str()))?;
+    // A part that is on its way belongs to a call that has committed, so it must be stored first.
+    let mut slot = cx.tables.open(&LoanKey(entity.as_str()))?;
+    if let Some(loan) = &mut slot.row {
+        loan.ends_in_deletion = true;
+        cx.tables.save(&slot);
+        return Ok(());
+    }
     let (version, at) = cx.tables.record(entity)?.map(|it| (it.version, it.at)).unwrap_or_default();
     let record = Record::new(entity, version + 1, TOMBSTONE, at.max(cx.entry.at), NO_STATE.into());
     let (events, result, sends, effects, findings) = Default::default();

@@ -18,6 +18,8 @@ pub struct Loan {
     pub host: Entity,
     pub id: LoanId,
     pub since: Timestamp,
+    /// A restore has a later deletion of the entity to repeat, which waits for the parts that are on their way.
+    pub ends_in_deletion: bool,
 }
 
 #[derive(Serialize)]
