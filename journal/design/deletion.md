@@ -41,3 +41,5 @@ so the leader now logs an empty one after each erasure.
 
 A restore at first repeated a later deletion at once, and dropped the entity's loan so that no part could bring the state back. In 2 of 6 restores of a cluster under atomic calls, a part was on its way at the cut. It was parked for good,
 with the whole state in it, so the text stayed in the files, and the call was half done. The deletion now waits in the loan's row, and follows the loan's return. A new leader returns all that it has borrowed, so that comes soon.
+
+After `--replaces`, a call that waited on an inline effect at the cut could not resume on its deleted entity. Its payout stayed `pending` for the 90 s that were watched, where a living entity's was `unknown` at once. A restore now ends such a call, as a copy does.

@@ -138,11 +138,11 @@ impl Backup {
         let services = self.later_services(kind).into_iter().map(AfterCut::Service);
         let effects = self.later_for(kind).iter().filter(|it| is_held(&it.entity));
         let mut later: Vec<_> = services.chain(effects.cloned().map(AfterCut::from)).collect();
-        if kind == RestoreKind::Copy {
-            later.extend(
-                BTreeSet::from_iter(&held.suspended).into_iter().cloned().map(AfterCut::Resumed),
-            );
-        }
+        // No handler resumes on a deleted entity, so its inline effects would never be put in doubt.
+        let deleted = BTreeSet::from_iter(&self.deleted_later);
+        let is_ended = |it: &&Entity| kind == RestoreKind::Copy || deleted.contains(it);
+        let ended = BTreeSet::from_iter(held.suspended.iter().filter(is_ended));
+        later.extend(ended.into_iter().cloned().map(AfterCut::Resumed));
         later.extend(
             self.deleted_later.iter().filter(|it| is_held(it)).cloned().map(AfterCut::Deletion),
         );

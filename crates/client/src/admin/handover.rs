@@ -39,7 +39,7 @@ pub(super) struct Plan {
 struct Check {
     to: BuildId,
     census: Census,
-    /// Entities are never deleted, so a type that is retired must not hold builds up. A rollback
+    /// Entities outlive their code, so a type that is retired must not hold builds up. A rollback
     /// retires none, and these are the types that it withdraws. `None` if that may be any.
     withdrawn_types: Option<StateSchemas>,
     /// The builds that may write what `to` cannot read.

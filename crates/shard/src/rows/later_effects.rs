@@ -15,6 +15,7 @@ pub enum AfterCut {
     Effect(Box<IssuedEffect>),
     /// The old cluster goes on with the invocation that is suspended on this entity. A copy ends it, as
     /// under the copy's salt it would be given other IDs for the effects that it has issued.
+    /// Any restore ends it if the entity was deleted later.
     Resumed(Entity),
     /// This entity was deleted after the cut.
     Deletion(Entity),

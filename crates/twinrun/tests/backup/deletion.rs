@@ -176,3 +176,28 @@ fn a_restore_to_before_a_deletion_does_not_bring_the_entity_back() {
         eventually("no file has the text", || files_with(&cluster, ANN).is_empty());
     }
 }
+
+#[test]
+fn a_payout_that_a_deleted_entity_awaited_at_the_cut_is_in_doubt_after_a_restore() {
+    let dir = TempDir::new().unwrap();
+    let [archive, old, new] = ["archive", "old", "new"].map(|name| dir.path().join(name));
+    fs::create_dir(&archive).unwrap();
+    let site = Site::start(&old, archived(&archive, "24h"));
+    site.fund("ann", 5);
+    site.run("service pause bank");
+    site.submit("account/ann payout_now", "all", json!({"amount": 5, "destination": "iban"}));
+    let is_listed = |site: &Site, states: &str| {
+        site.run(&format!("effects list --state {states}")).contains("account/ann")
+    };
+    eventually("the payout waits", || is_listed(&site, "pending"));
+    let before = await_archive(&site);
+    site.run("service resume bank");
+    site.run("delete account/ann");
+    await_archive(&site);
+    drop(site);
+
+    restore(&archive, &new, &["--replaces", "--until", &before]).unwrap();
+    let restored = Site::start(&new, |_| {});
+    // The ledger's repair finds no balance to debit, so the payout is an orphan.
+    eventually("the payout is in doubt", || is_listed(&restored, "orphaned"));
+}
