@@ -245,3 +245,22 @@ The rules against losses were expected to shrink the product. The search of stor
 the source outside files of tests gained 13,400 lines and lost 7,100 since release 0.4.
 
 The four `salvage-` bugs were each caught within 46 seeds of `--lost-split`.
+
+## Before release 0.5
+
+On a host that was too busy for the 40,000 that were planned, 11,500 seeds from 920000000 ran over twelve of the simulator's modes: 4,800 on the code of `e5d01cae`, and 6,700 just after `4f3efc41`. Two failed.
+
+| Seed | Cause |
+| --- | --- |
+| 920032038 of `--lost-commits` | `recover` refuses [by design](splits-by-fork.md#what-is-left), as the parent has shed the rows that its child has lost. |
+| 920049068 of `--purses` | The new check below took a rehearsal's recovery, which a keeper replayed, for a bug. It now excuses rehearsals. |
+
+Seed 414 of `--lost-split` showed that the audit took a log with no store for a copy of its commits. It no longer does.
+
+87 planted bugs were run, and each was caught. Three needed a new check first:
+
+| Bug | Why it got past | Now |
+| --- | --- | --- |
+| `split-reroute` | The parent passes a late send on, so it does harm only if a later one overtakes it. | Any such send fails a run that had no recovery. 18 seeds. |
+| `model-called-off` | Its election had two restarted processes, which [now need a third vote](replaced-keepers.md). | A script with a listed process. |
+| `model-inherited-vote` | The child's quick searches missed it. The long runs were not tried. | A script. |
