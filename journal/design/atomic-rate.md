@@ -85,8 +85,16 @@ Each row's builds ran at once on one core. The figures are calls answered in a s
 | 90, at 1.3, once the first line has drained | 27.3 | 29.7 | 10, 9 |
 | 30, at 1.3 | 22.2 | 25.2 | 12, 10 |
 
-A client sends every call to a full entity, so the lane refuses 65,000 a second. [Holding those back in the client](atomic-rate-full-entities.patch) changed the four rows by -3, +4, -6 and -5%, and was not kept.
-Sockets are left out here, so it may yet gain on real ones.
+A client sends every call to a full entity, so the lane refuses 65,000 a second. Holding those back in the client changed the four rows by -3, +4, -6 and -5%, so it was dropped at first.
+That was wrong, as sockets are left out here. These are release builds on real processes, offered 90 on four cores of a crowded host, in five alternating rounds. The whole cluster was short of processors, and not just one lane.
+
+| Build | Committed | Mean | Keepers' µs for each |
+| --- | --- | --- | --- |
+| Before | 7.9, 9.4, 9.6, 7.9, 8.8 | 8.7 | 162 |
+| A call moves once | 6.6, 9.8, 8.6, 9.6, 6.6 | 8.2 | 176 |
+| That, and the client holds back calls to a full entity | 9.5, 9.0, 10.3, 11.2, 10.5 | 10.1 | 146 |
+
+So the first change alone gained nothing there, perhaps as the shared line's refusals had made the client hold some calls back. Both are kept.
 
 ## What keeps `atomic` from 30 ms
 

@@ -408,6 +408,25 @@ fn overloaded_is_said_only_if_no_send_may_have_started() {
     assert!(matches!(reelected, Error::Unavailable(_)));
 }
 
+#[test]
+fn calls_to_a_full_entity_are_held_back_for_a_while_and_no_others_are() {
+    let pay = |to: &str, handler, key| {
+        Question::from(Invocation::new(to.parse().unwrap(), handler, key, &5).unwrap())
+    };
+    let mut rig = Rig::new();
+    let refused = rig.submit(pay("account/alice", "deposit", "a"));
+    rig.reply(0, &refused, Reply::EntityFull);
+    assert!(matches!(rig.result(), Some(Err(Error::Overloaded))));
+
+    rig.calls.submit(rig.now, pay("account/alice", "deposit", "b"), Default::default(), ());
+    assert!(matches!(rig.result(), Some(Err(Error::Overloaded))));
+    rig.submit(pay("account/bob", "deposit", "c"));
+    rig.submit(pay("account/alice", "withdraw", "d"));
+    rig.wait(SECOND / 20);
+    rig.submit(pay("account/alice", "deposit", "b"));
+    assert_eq!(rig.calls.open_calls(), 3);
+}
+
 /// Two payments and an operator's question, whose numbers one flipped bit can confuse.
 fn three_calls() -> (Rig, [Call; 3]) {
     let mut rig = Rig::new();
@@ -421,9 +440,16 @@ fn three_calls() -> (Rig, [Call; 3]) {
     (rig, [payment, other, operators])
 }
 
-fn claims_that_nothing_ran() -> [Reply; 5] {
+fn claims_that_nothing_ran() -> [Reply; 6] {
     let (refused, message) = (Reply::refused(Refusal::BadRequest, "no".into()), "no".into());
-    [Reply::Overloaded, Reply::Full, Reply::Garbled, refused, Reply::Forbidden { message }]
+    [
+        Reply::Overloaded,
+        Reply::Full,
+        Reply::EntityFull,
+        Reply::Garbled,
+        refused,
+        Reply::Forbidden { message },
+    ]
 }
 
 #[test]

@@ -116,6 +116,8 @@ pub enum Reply {
     Repeated,
     /// Since that repeat, a receiver has found one of those sends still in its queue.
     SendQueued,
+    /// As `Overloaded`, and this entity has no room for any other call to this handler either.
+    EntityFull,
 }
 
 impl Ask {
@@ -165,7 +167,13 @@ impl Reply {
         use Reply::*;
         let request = match self {
             View(_, seal) => return Seal(number).then(*seal),
-            Refused { .. } | Garbled | Overloaded | Full | Forbidden { .. } | Joined => request,
+            Refused { .. }
+            | Garbled
+            | Overloaded
+            | Full
+            | EntityFull
+            | Forbidden { .. }
+            | Joined => request,
             Unavailable { .. } | NotLeader(_) | Admin(_) | Moving | Repeated | SendQueued => None,
         };
         Seal::of(&(number, request, self))

@@ -25,7 +25,7 @@ use self::open::{FAILED_PROOF, Next, Open, SILENCE};
 use self::progress::LastReplies;
 pub use self::question::{Answer, Destination, Outcome, Patience, Question};
 use self::routes::Routes;
-use self::throttle::Throttle;
+use self::throttle::{FullEntities, Throttle};
 use self::vouched::{Evidence, Source};
 pub use self::vouched::{Topic, Vouched};
 use self::wakes::Wakes;
@@ -60,6 +60,7 @@ pub struct Calls<T> {
     wakes: Wakes,
     progress: LastReplies,
     throttle: Throttle,
+    full_entities: FullEntities,
     subscribed: BTreeMap<NodeId, Moment>,
     /// Why a keeper last refused a link, if none has come up since.
     refusal: Option<String>,
@@ -82,6 +83,7 @@ impl<T> Calls<T> {
             wakes: Wakes::default(),
             progress: LastReplies::default(),
             throttle: Throttle::default(),
+            full_entities: FullEntities::default(),
             subscribed: BTreeMap::new(),
             refusal: None,
             token_refusers: BTreeSet::new(),
@@ -150,6 +152,7 @@ impl<T> Calls<T> {
         }
         open.evidence = topic.map(|topic| Box::new(Evidence::new(topic)));
         let is_throttled = match (&open.call.ask, open.destination) {
+            (Ask::Invoke(call), _) if !self.full_entities.admits(call, now) => true,
             (Ask::Invoke(_) | Ask::Read { .. }, Destination::Leader(shard)) => {
                 !self.throttle.admits(shard, handler_of(&open.call.ask), now)
             }
@@ -334,6 +337,8 @@ impl<T> Calls<T> {
             (reply, destination) => {
                 if let (Reply::Full, Destination::Leader(shard)) = (&reply, destination) {
                     self.throttle.note_full(shard, handler_of(&open.call.ask), now);
+                } else if let (Reply::EntityFull, Ask::Invoke(call)) = (&reply, &open.call.ask) {
+                    self.full_entities.note_full(call, now);
                 }
                 let next = open.judge_reply(reply);
                 self.proceed(now, link, number, next);
@@ -396,6 +401,9 @@ impl<T> Calls<T> {
             Destination::Leader(ours) if ours == shard => {
                 if let ClientStatement::Concluded(_) | ClientStatement::Reading(_) = statement {
                     self.throttle.note_ended(shard, handler_of(&open.call.ask));
+                    if let Ask::Invoke(call) = &open.call.ask {
+                        self.full_entities.note_ended(call);
+                    }
                 }
                 open.judge_statement(now, statement, source)
             }

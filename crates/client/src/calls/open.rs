@@ -220,7 +220,7 @@ impl<T> Open<T> {
             }
             (Reply::Refused { why, message }, _) => self.refused(Error::Refused { why, message }),
             (Reply::Forbidden { message }, _) => self.refused(Error::Forbidden(message)),
-            (Reply::Overloaded | Reply::Full, _) => self.overloaded(),
+            (Reply::Overloaded | Reply::Full | Reply::EntityFull, _) => self.overloaded(),
             (Reply::Unavailable { message }, _) if self.insists => self.retry(message),
             (Reply::Unavailable { message }, _) => self.fail(Error::Unavailable(message)),
             (Reply::Garbled, _) => {

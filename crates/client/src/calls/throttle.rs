@@ -3,11 +3,12 @@
 //! A leader must decode a request and look its ID up before it may refuse it, and it serves reads
 //! whatever its load. So while a shard keeps saying that it is full for a handler, a client sends it a little
 //! more of that handler's calls and of reads than it finishes, and refuses the rest itself. The calls of other
-//! handlers still have room there, and are all sent.
+//! handlers still have room there, and are all sent. A full entity is treated likewise, for one handler's calls.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::{Moment, Seal, ShardId};
 
 /// A shard that has not said so for this long is no longer taken to be full.
@@ -61,6 +62,41 @@ impl Throttle {
             _ => true,
         }
     }
+}
+
+/// By handler and entity: until when it is taken to be full, and its credit.
+#[derive(Default)]
+pub(super) struct FullEntities(BTreeMap<(Seal, Seal), (Moment, u32)>);
+
+impl FullEntities {
+    pub fn note_full(&mut self, call: &EncodedRequest, now: Moment) {
+        if !self.0.contains_key(&owners(call)) {
+            self.0.retain(|_, (until, _)| now < *until);
+        }
+        self.0.entry(owners(call)).or_default().0 = now + FULL_FOR;
+    }
+
+    #[inline]
+    pub fn note_ended(&mut self, call: &EncodedRequest) {
+        if let Some((_, credit)) = self.0.get_mut(&owners(call)) {
+            *credit = MOST_CREDIT.min(*credit + PARTS + 1);
+        }
+    }
+
+    /// Whether this call may be sent now. If so, it is counted.
+    #[inline]
+    pub fn admits(&mut self, call: &EncodedRequest, now: Moment) -> bool {
+        match self.0.get_mut(&owners(call)) {
+            Some((until, credit)) if now < *until => {
+                credit.checked_sub(PARTS).map(|left| *credit = left).is_some()
+            }
+            _ => true,
+        }
+    }
+}
+
+fn owners(call: &EncodedRequest) -> (Seal, Seal) {
+    (call.kind(), call.entity_hash())
 }
 
 #[test]

@@ -211,8 +211,10 @@ impl Admission {
                 } else if let Err(refusal) =
                     self.waiting.admit(env, (asker, request), (queues, budget), scheduler)
                 {
-                    out.counters.overloaded +=
-                        u64::from(matches!(*refusal, Reply::Full | Reply::Overloaded));
+                    out.counters.overloaded += u64::from(matches!(
+                        *refusal,
+                        Reply::Full | Reply::EntityFull | Reply::Overloaded
+                    ));
                     proposal.refuse(asker, seal, *refusal, out);
                 }
             }

@@ -63,7 +63,7 @@ impl WaitingCalls {
                 let line = if is_entitys { of_entity } else { shared_line(&request, caller) };
                 if !self.takes(now, line, (&request, caller), queues, budget) {
                     // If only this entity is overloaded, the caller need not hold back its other calls.
-                    return Err(if is_entitys { Reply::Overloaded } else { Reply::Full }.into());
+                    return Err(if is_entitys { Reply::EntityFull } else { Reply::Full }.into());
                 }
                 Some(line)
             }
