@@ -336,6 +336,11 @@ fn a_shard_that_is_down_holds_no_other_shards_effects_and_a_restore_lists_those(
     site.fund(&account, 100);
     await_archive(&site);
     dead.iter().for_each(|keeper| site.cluster.kill(&view.name_of(*keeper)).unwrap());
+    // A whole cut that was under way could still take in the payout.
+    eventually("the cuts are partial", || {
+        let mut logs = site.cluster.manifest().nodes.iter().map(|it| fs::read_to_string(&it.log));
+        logs.any(|log| log.unwrap().contains("only partial cuts"))
+    });
     site.invoke(&format!("account/{account} payout"), "meanwhile", payout(1));
     eventually("it is paid", || site.payouts() == 1);
     let report = restore(&archive, &dir.path().join("during"), &["--copy"]).unwrap();
