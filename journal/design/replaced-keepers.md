@@ -38,4 +38,7 @@ This is the running clone of the guarantees, and `recover` tells the operator to
 The third keeper knows of the recovery only by its disk. On an empty one it votes for the originals, which a tester saw serve old balances.
 They see what they would after a power cut in which the third lost its disk, and that must serve too.
 
+A review ran the changed scripts and their old forms against seven faults that were planted in the check for witnesses. With that check turned off, the old script of a disk that predates the election failed and the new one passed,
+as two voters now wait on any disks. It now also asserts the stop while the third keeper runs. Every fault that the old scripts caught is caught by the new ones.
+
 **Tests.** `two_keepers_that_a_recovery_has_replaced_do_not_serve_when_they_start_again` and `two_keepers_that_restart_together_go_on_with_the_third_or_an_operator` in the simulator, and `model-replaced-pair.patch`.

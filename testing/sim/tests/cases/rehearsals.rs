@@ -487,6 +487,8 @@ fn two_voters_that_both_boot_wait_on_a_disk_that_predates_their_election() -> Re
             }
             1 => {
                 cluster.restart(dead);
+                cluster.run_for(15 * SECOND);
+                assert_eq!(balance(&mut cluster), None);
                 replace_disk(&mut cluster, voter, Image::default());
             }
             _ => cluster.recover_all().unwrap(),
