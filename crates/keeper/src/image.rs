@@ -29,16 +29,6 @@ pub use crate::replica::{apply, parse, read_stored_head};
 /// Keeps each entry below a batch's size.
 const ITEMS_PER_ENTRY: usize = 1024;
 
-/// The rows of an [`Outline`](twinrun_proto::archive::Outline): a shard's streams, slots and policies.
-pub(crate) const OUTLINE_PREFIXES: [u8; 6] = [
-    OutboundKey::PREFIX,
-    InboundKey::PREFIX,
-    ReleasedKey::PREFIX,
-    LayoutKey::PREFIX,
-    SplittingKey::PREFIX,
-    PoliciesKey::PREFIX,
-];
-
 /// A row, decoded.
 pub enum Content {
     /// Its seal has been checked.

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use twinrun_proto::NodeId;
+use twinrun_proto::admin::{AdminAnswer, LaneAsk};
 use twinrun_proto::client::{Call, ToClient};
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
-use crate::{PeerMessage, Survey};
-
-/// One client link. The shell numbers them, and never reuses a number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ClientId(pub u64);
+use crate::PeerMessage;
+use crate::asker::{Asker, ClientId};
+use crate::directory::Census;
 
 /// The shell asks the [`Router`](crate::Router) which lanes get a call or a keeper's message. What a
 /// worker says goes to the lane that it answers, and the loss of a link goes to every lane.
@@ -52,4 +51,14 @@ pub enum Output {
     Worker(NodeId, ToWorker),
     /// For another lane of this keeper.
     Lane(u16, Survey),
+}
+
+/// Opaque to the shell, which only carries it from one lane to the next.
+#[derive(Clone, Debug)]
+pub struct Survey(pub(crate) Box<Gathering>);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Gathering {
+    Census(Census),
+    Answers { asker: Asker, ask: LaneAsk, parts: Vec<AdminAnswer> },
 }

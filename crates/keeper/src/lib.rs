@@ -6,14 +6,18 @@
 //! | `replica` | One shard's log and state, with its snapshots and its scrub. |
 //! | `leader` | What only the leader does: queues, replies, sends, timers and claims. |
 //! | `env`, `out` | What those parts read, and where they put what they want sent. |
+//! | `peer` | Every message that keepers send each other. |
 //! | `directory` | Where shards and leaders should be. |
 //! | [`arrival`] | Whether a keeper whose disk may be a copy can start. |
 //! | [`image`] | What a copy of a store means, for backups. |
 
 pub mod arrival;
+mod asker;
+mod callers;
 mod config;
 mod directory;
 mod env;
+mod forked;
 #[doc(hidden)]
 pub mod fuzz;
 pub mod image;
@@ -30,9 +34,11 @@ mod routing;
 mod store_forks;
 mod view_trust;
 
+pub use asker::ClientId;
 pub use config::{Config, SplitLimits, Tuning};
-pub use io::{ClientId, Input, Output};
-pub use lane::{Forked, Lane, Survey};
+pub use forked::Forked;
+pub use io::{Input, Output, Survey};
+pub use lane::Lane;
 pub use machine_memory::{MachineMemory, RecordSlot, RecordWords};
 pub use peer::PeerMessage;
 pub use round_trips::RoundTrips;

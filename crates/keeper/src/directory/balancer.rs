@@ -2,16 +2,14 @@
 //!
 //! It only says what it wants. Each shard's leader changes its voters when that is safe.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use twinrun_proto::disk::Usage;
 use twinrun_proto::slots::{Slot, SlotMap};
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Moment, NodeId, ShardId};
 
-use super::survey::{Survey, Weights};
+use super::survey::{Census, Survey, Weights};
 use super::{Attendance, leaders, replicas};
 
 /// A keeper that has not reported for this long is not counted on.
@@ -31,21 +29,6 @@ const REPLICA_HISTORY: usize = 300;
 const LEADER_HISTORY: usize = 20;
 /// When load starts or stops, shards report it a turn apart. So leaders move only after so many.
 const UNEVEN_TURNS: u32 = 3;
-
-/// What a keeper says of itself, every second.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Census {
-    pub is_fit: bool,
-    /// The shards in which it votes.
-    pub voting: BTreeSet<ShardId>,
-    /// The shards that it leads, with the work that each finishes in a second.
-    pub leads: BTreeMap<ShardId, u32>,
-    /// The keepers that those shards are moving to, and that it cannot reach.
-    pub unreachable: BTreeSet<NodeId>,
-    pub disk: Option<Usage>,
-    /// The size of each of its replicas' files.
-    pub file_bytes: BTreeMap<ShardId, u64>,
-}
 
 pub struct Balancer {
     since: Moment,
@@ -183,6 +166,7 @@ fn median(history: &VecDeque<u32>, seconds: usize) -> u32 {
 #[cfg(test)]
 mod tests {
     use twinrun_proto::Timestamp;
+    use twinrun_proto::disk::Usage;
     use twinrun_proto::timeline::Beginning;
     use twinrun_proto::view::{Node, Role, Shape, ShardEpoch};
 

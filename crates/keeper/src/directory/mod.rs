@@ -6,5 +6,6 @@ mod leaders;
 mod replicas;
 mod survey;
 
+pub use self::survey::Census;
 pub use attendance::Attendance;
-pub use balancer::{Balancer, Census};
+pub use balancer::Balancer;

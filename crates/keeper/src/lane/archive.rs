@@ -9,7 +9,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::{Sealed, ShardId};
 
 use super::Lane;
-use crate::out::Asker;
+use crate::asker::Asker;
 use crate::peer::Peer;
 
 /// Enough that a marker which comes back late does not start its cut again.

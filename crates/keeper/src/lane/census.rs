@@ -6,9 +6,9 @@ use twinrun_proto::view::Change;
 use twinrun_proto::{Moment, NodeId, ShardId};
 
 use super::Lane;
-use super::survey::Gathering;
+use crate::asker::Asker;
 use crate::directory::{Attendance, Balancer, Census};
-use crate::out::Asker;
+use crate::io::Gathering;
 use crate::replica::Replica;
 
 const CENSUS_EVERY: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@ use twinrun_proto::view::Change;
 use twinrun_proto::{Moment, ShardId};
 
 use super::Lane;
-use crate::out::Asker;
+use crate::asker::Asker;
 
 const OFFER_EVERY: Duration = Duration::from_millis(150);
 /// Changes beyond this many are dropped while the directory is down. Each is evidence of a fault

@@ -9,9 +9,9 @@ use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::outcome::Refusal;
 
 use super::Lane;
-use super::survey::Gathering;
+use crate::asker::Asker;
+use crate::io::Gathering;
 use crate::leader::EntityAsk;
-use crate::out::Asker;
 use crate::replica::Replica;
 use crate::{ClientId, Output};
 

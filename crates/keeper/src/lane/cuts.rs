@@ -18,7 +18,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::{Moment, Sealed, ShardId, codec};
 
 use super::Lane;
-use crate::out::Asker;
+use crate::asker::Asker;
 use crate::peer::{CutKey, Peer};
 use crate::replica::Export;
 

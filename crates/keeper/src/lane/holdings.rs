@@ -14,7 +14,8 @@ use twinrun_proto::{Moment, NodeId, Sealed, ShardId};
 use super::Lane;
 use super::views::COMPARE_EVERY;
 use crate::peer::Peer;
-use crate::replica::{Discharge, Replica};
+use crate::peer::replica::Discharge;
+use crate::replica::Replica;
 use crate::routing::shards_of;
 
 const ASK_DISCHARGE_EVERY: Duration = Duration::from_millis(150);

@@ -10,7 +10,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 
 use super::Lane;
-use crate::out::Asker;
+use crate::asker::Asker;
 use crate::peer::Peer;
 use crate::view_trust::{ViewSummary, ViewTrust};
 

@@ -2,23 +2,12 @@
 //! and the last one sends the answer.
 
 use twinrun_proto::ShardId;
-use twinrun_proto::admin::{AdminAnswer, LaneAsk};
+use twinrun_proto::admin::AdminAnswer;
 
 use super::Lane;
 use crate::Output;
-use crate::directory::Census;
-use crate::out::Asker;
+use crate::io::{Gathering, Survey};
 use crate::peer::Peer;
-
-/// Opaque to the shell, which only carries it from one lane to the next.
-#[derive(Clone, Debug)]
-pub struct Survey(pub(super) Box<Gathering>);
-
-#[derive(Clone, Debug)]
-pub(super) enum Gathering {
-    Census(Census),
-    Answers { asker: Asker, ask: LaneAsk, parts: Vec<AdminAnswer> },
-}
 
 impl Lane {
     pub(super) fn survey(&mut self, mut gathering: Gathering) {

@@ -19,16 +19,16 @@ use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::arrivals::Arrivals;
 use super::budget::Budget;
-use super::endings::turn_away;
 use super::key_expiry::{KeyExpiry, too_early};
 use super::padded_keys;
 use super::proposal::Proposal;
 use super::questions::still_running;
-use super::queues::Queues;
+use super::queues::{Queues, turn_away};
 use super::timing::EASE_IN_FOR;
 use super::waiting_calls::WaitingCalls;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 
 /// How many callers may wait on one ID. Any more are told to ask again.
 const ASKERS: usize = 1024;

@@ -11,8 +11,8 @@ use twinrun_shard::Tables;
 
 use super::padded_keys;
 use super::timing::KEYS_BEHIND;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::Asker;
 
 #[derive(Default)]
 pub struct Arrivals {

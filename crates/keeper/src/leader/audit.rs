@@ -8,8 +8,8 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::rows::RecordedKey;
 
 use super::proposal::Proposal;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::Asker;
 
 /// A forced recovery shows in the term, and a restore in the view. So any leader can record them, before
 /// it logs anything for a caller. Only the replica that was ordered to recover knows the token.

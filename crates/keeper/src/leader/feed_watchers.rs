@@ -10,8 +10,9 @@ use twinrun_proto::commits::{FeedTip, WATCH_TIME};
 use twinrun_proto::disk::Damaged;
 use twinrun_shard::{Tables, history};
 
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 
 #[derive(Default)]
 pub struct FeedWatchers {

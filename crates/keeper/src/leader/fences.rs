@@ -16,8 +16,9 @@ use twinrun_shard::{Tables, fences};
 
 use super::invocation::Invocation;
 use super::proposal::Proposal;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 
 pub const FENCED: &str = "its build has a later schema, and is being withdrawn";
 

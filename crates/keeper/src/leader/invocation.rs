@@ -5,16 +5,15 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use twinrun_proto::activity::Meter;
 use twinrun_proto::encoded_request::EncodedRequest;
-use twinrun_proto::request::Purpose;
 use twinrun_proto::tape::Event;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, Seal, Timestamp};
 use twinrun_scheduler::{Past, Recording};
 use twinrun_shard::entry::Candidate;
 
-use super::budget::{Budget, Class, Permit};
-use super::sends::ArrivingSend;
-use crate::out::Asker;
+use super::arriving::{ArrivingSend, Sender};
+use super::budget::{Budget, Permit};
+use crate::asker::Asker;
 
 pub struct Invocation {
     pub request: EncodedRequest,
@@ -75,37 +74,6 @@ pub struct Rare {
     /// Another entity runs it. It stays open here so that its callers and their repeats find it.
     pub is_delegated: bool,
     pub delegation_permit: Option<Permit>,
-}
-
-/// What a queue needs to know of where a send comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sender {
-    /// A hash of the sending entity. Two senders that collide only wait for each other needlessly.
-    pub entity: u32,
-    pub class: Class,
-    /// It may run while its entity has orphans, and has no order to keep.
-    pub is_repair: bool,
-    pub is_posting: bool,
-}
-
-impl Sender {
-    #[inline]
-    pub fn new(entity: &str, is_direct: bool, purpose: Purpose) -> Self {
-        // A lookup at a slow service must not hold up its entity's outcomes and timers.
-        let entity = Self::hash_of(entity) ^ u32::from(matches!(purpose, Purpose::Lookup(_)));
-        let class = if is_direct { Class::DirectSend } else { Class::BackgroundSend };
-        Self {
-            entity,
-            class,
-            is_repair: purpose.is_repair(),
-            is_posting: matches!(purpose, Purpose::Posting),
-        }
-    }
-
-    #[inline]
-    pub fn hash_of(entity: &str) -> u32 {
-        Seal::of_bytes(entity.as_bytes()).0 as u32
-    }
 }
 
 impl Invocation {

@@ -22,6 +22,7 @@
 
 mod admission;
 mod arrivals;
+mod arriving;
 mod audit;
 mod budget;
 mod effects;
@@ -37,7 +38,6 @@ mod names;
 mod operator;
 mod padded_keys;
 mod policies;
-mod postings;
 mod proposal;
 mod questions;
 mod queues;
@@ -73,9 +73,9 @@ use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Lost, Note, Ta
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
 use self::budget::{Budget, Class};
+pub use self::effects::Backlog;
 use self::effects::Effects;
-pub use self::effects::{Backlog, Message as EffectMessage};
-use self::endings::{Endings, Waits, turn_away};
+use self::endings::{Endings, Waits};
 use self::eraser::Eraser;
 use self::feed_watchers::FeedWatchers;
 use self::fences::Fences;
@@ -84,14 +84,16 @@ use self::names::NameScans;
 use self::policies::ShardPolicies;
 use self::proposal::Proposal;
 pub use self::queues::Suspensions;
-use self::queues::{Queues, RunId};
-pub use self::sends::Envelope;
+use self::queues::{Queues, RunId, turn_away};
 use self::sends::{Inbox, Owed, Sends};
 use self::splitter::{Splitter, Surroundings};
 use self::timers::Timers;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 use crate::peer::SplitReport;
+use crate::peer::effects::EffectMessage;
+use crate::peer::streams::Envelope;
 
 /// What a proven entry gave rise to.
 pub struct Proofs {

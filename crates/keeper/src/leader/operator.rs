@@ -25,8 +25,9 @@ use super::listing::{page, parked_sends};
 use super::names::NameScans;
 use super::proposal::Proposal;
 use super::queues::Queues;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 
 pub fn handle(
     env: &Env,

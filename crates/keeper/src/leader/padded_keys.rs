@@ -11,8 +11,9 @@ use twinrun_shard::{Tables, paddings_of};
 use super::proposal::Proposal;
 use super::questions::still_running;
 use super::queues::Queues;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 
 /// The key with spaces round it under which release 0.1 began this request, if it did.
 pub fn of_request(

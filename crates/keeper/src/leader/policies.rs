@@ -16,8 +16,9 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::rows::PoliciesKey;
 
 use super::proposal::Proposal;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 
 const REINSTATE_EVERY: Duration = Duration::from_millis(150);
 

@@ -16,8 +16,9 @@ use twinrun_shard::sends::Receiving;
 
 use super::questions::Questions;
 use super::until_proven::UntilProven;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 
 /// What an item is taken to need, besides the bytes that its maker counts.
 const ITEM_BYTES: usize = 128;

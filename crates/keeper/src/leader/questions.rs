@@ -11,8 +11,9 @@ use twinrun_proto::client::Reply;
 use twinrun_shard::entry::Item;
 
 use crate::Tuning;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 
 #[derive(Default)]
 pub struct Questions {

@@ -23,8 +23,9 @@ use super::rig::{Book, keeper_with};
 use super::sends::Inbox;
 use super::waiting_calls::WaitingCalls;
 use crate::Config;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 
 const STREAM: StreamId = StreamId { from: ShardId(1), to: ShardId(0), epoch: Epoch(7) };
 

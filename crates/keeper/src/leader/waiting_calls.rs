@@ -14,8 +14,8 @@ use super::invocation::Invocation;
 use super::questions::disk_is_full;
 use super::queues::{Queues, STUCK_CALLS, Slot};
 use super::timing::{LONGEST_WAIT_FOR_ROOM, OVERLOAD_AFTER};
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::Asker;
 use crate::{ClientId, Map};
 
 #[derive(Default)]

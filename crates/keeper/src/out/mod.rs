@@ -1,6 +1,5 @@
 //! Collects what a lane's replicas and leaders want done, and knows whom each message is for.
 
-mod callers;
 mod detours;
 mod leaders;
 
@@ -12,38 +11,20 @@ use twinrun_proto::activity::Meter;
 use twinrun_proto::admin::{AdminAnswer, Counters};
 use twinrun_proto::bundle::Bundle;
 use twinrun_proto::client::{Leadership, Reply, ToClient};
-use twinrun_proto::proof::Proven;
-use twinrun_proto::proof::Statement;
+use twinrun_proto::proof::{Proven, Statement};
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::{Change, Role, View};
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 
-pub use self::callers::Caller;
-use self::callers::Callers;
 use self::detours::Detours;
 use self::leaders::Leaders;
-use crate::leader::Envelope;
+use crate::asker::Asker;
+use crate::callers::Callers;
+use crate::peer::streams::Envelope;
 use crate::peer::{Peer, PeerMessage};
 use crate::view_trust::ViewTrust;
 use crate::{ClientId, Config, Output, Router};
-
-/// Whoever waits for an answer, with the number that they gave their question.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Asker {
-    Client(ClientId, u64),
-    /// A keeper, which has offered the directory a change.
-    Keeper(NodeId, u64),
-    /// The balancer, which sees the result in the next view.
-    Nobody,
-}
-
-impl Asker {
-    pub fn call(self) -> Option<(ClientId, u64)> {
-        let Self::Client(client, number) = self else { return None };
-        Some((client, number))
-    }
-}
 
 pub struct Out {
     pub counters: Counters,

@@ -7,11 +7,21 @@ use twinrun_proto::disk::{Damaged, LogEntry, LogId, Table};
 use twinrun_proto::{Seal, codec, limits};
 use twinrun_replication::entry;
 use twinrun_shard::history::cold;
-use twinrun_shard::rows::SpanKey;
+use twinrun_shard::rows::{BookKey, InboundKey, OutboundKey, PoliciesKey, ReleasedKey, SpanKey};
+use twinrun_shard::split::{LayoutKey, SplittingKey};
 
 use super::{Local, Replica};
 use crate::env::Env;
-use crate::image::OUTLINE_PREFIXES;
+
+/// The rows of an [`Outline`]: a shard's streams, slots and policies.
+const OUTLINE_PREFIXES: [u8; 6] = [
+    OutboundKey::PREFIX,
+    InboundKey::PREFIX,
+    ReleasedKey::PREFIX,
+    LayoutKey::PREFIX,
+    SplittingKey::PREFIX,
+    PoliciesKey::PREFIX,
+];
 
 /// How much log one answer holds, so that reading it does not hold up the lane.
 const ANSWER_BYTES: usize = limits::BATCH_BYTES / 2;

@@ -1,22 +1,11 @@
 //! A leader's word that its shard no longer needs a keeper's replica, which may then be deleted.
 
-use serde::{Deserialize, Serialize};
+use twinrun_proto::NodeId;
 use twinrun_proto::disk::LogId;
-use twinrun_proto::{NodeId, ShardId};
 use twinrun_replication::Lineage;
-use twinrun_shard::TermEnds;
 
 use super::Replica;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Discharge {
-    shard: ShardId,
-    keeper: NodeId,
-    /// The last entry that the shard's voters have proven, and where their log comes from.
-    proven: LogId,
-    lineage: Lineage,
-    pub(super) term_ends: TermEnds,
-}
+use crate::peer::replica::Discharge;
 
 impl Replica {
     /// The last entry that the store holds under a proof, and the lineage up to there.

@@ -8,9 +8,9 @@ use twinrun_proto::{Moment, Name, Sealed};
 use twinrun_replication::{Lineage, Membership};
 use twinrun_shard::{Head, ShardState};
 
-use super::messages::Chunk;
 use super::timing::{BREATHER, BUSY_PACE, QUEUED_AFTER, SESSION_TIMEOUT};
 use crate::env::Env;
+use crate::peer::replica::Chunk;
 
 /// How many chunks may be on their way, so that a round trip does not set the pace.
 const WIDEST_WINDOW: usize = 8;

@@ -12,16 +12,16 @@ use twinrun_proto::{Moment, NodeId, ShardId, TimelineId};
 use twinrun_replication::{Lineage, Log, Membership, Replicator};
 use twinrun_shard::{Head, Sum, TermEnds, WARM_KEYS};
 
-use super::Local;
-use super::messages::{Chunk, Pull, ReplicaMessage};
-use super::send;
+use super::head::stored_head;
 use super::timing::{
     BREATHER, KEEP_ALIVE, NEXT_SOURCE_AFTER, RESEND_AFTER, RESEND_AT_LATEST, STALLED_AFTER,
     WAITS_FOR_SOURCE,
 };
 use super::unstarted::charter_voters;
+use super::{Local, send};
 use crate::env::Env;
 use crate::out::Out;
+use crate::peer::replica::{Chunk, Pull, ReplicaMessage};
 
 pub struct Import {
     shard: ShardId,
@@ -200,7 +200,7 @@ impl Import {
             // This must not wait for the old store: if that is damaged, it may be saving for ever.
             if *progress == ImportStage::Checked {
                 let Snapshot { head, membership, lineage, store, .. } = snapshot;
-                store.checkpoint(super::stored_head(head, membership, lineage));
+                store.checkpoint(stored_head(head, membership, lineage));
                 *progress = ImportStage::Saving;
             }
             if *progress == ImportStage::Saving && !snapshot.store.is_saving() {

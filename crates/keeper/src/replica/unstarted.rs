@@ -13,6 +13,7 @@ use twinrun_replication::{Lineage, Membership};
 use twinrun_shard::Head;
 use twinrun_shard::split::{Charter, ChildReplica, ChildReport, ForkId};
 
+use super::head::stored_head;
 use super::timing::{CHILD_POLL, REPORT_AGAIN};
 use super::{Local, Replica};
 use crate::env::Env;
@@ -185,7 +186,7 @@ impl Unstarted {
             }
             Fork::Stored(mut store) if !store.is_saving() => {
                 let lineage = Lineage::chartered(&membership);
-                store.checkpoint(super::stored_head(&head, &membership, &lineage));
+                store.checkpoint(stored_head(&head, &membership, &lineage));
                 Fork::Chartered(store)
             }
             unfinished => unfinished,

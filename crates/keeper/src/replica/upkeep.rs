@@ -11,6 +11,7 @@ use twinrun_shard::split::KeptKey;
 use twinrun_shard::{ShardState, Sum};
 
 use super::Local;
+use super::head::stored_head;
 use super::log_hold::LogHold;
 use super::purge::Purge;
 use super::timing::SCRUB_PACE;
@@ -112,7 +113,7 @@ impl Upkeep {
             let lineage = replicator.lineage_through(head.last_entry());
             // Only a checkpoint frees files.
             state.tables.let_store_expire();
-            state.tables.store.checkpoint(super::stored_head(&head, membership, &lineage));
+            state.tables.store.checkpoint(stored_head(&head, membership, &lineage));
             self.checkpointed = head.index();
             self.jitter = local.rng.random_range(0.75..1.0);
             self.checkpoint_at = env.now.moment + tuning.checkpoint_interval.mul_f64(self.jitter);

@@ -24,10 +24,10 @@ use twinrun_shard::rows::{EffectRow, EffectStage, Stage};
 
 use self::held::{Held, index_of};
 use super::archive_gate::ArchiveGate;
-use super::coordinator::{Demand, Grant, Message};
 use super::queue::{Ask, Queue};
 use super::timing::{FIRST_INQUIRY, JUST_SUSPENDED, SILENT_SENDER};
 use crate::Map;
+use crate::peer::effects::{Demand, EffectMessage, Grant};
 
 /// A new leader that finds more effects waiting for one service releases them gradually.
 const BACKLOG: u64 = 64;
@@ -56,7 +56,7 @@ pub enum Action {
     Log(EffectStep),
     Worker(NodeId, ToWorker),
     /// With the number of earlier messages in a row that the coordinator has not answered.
-    Coordinator(Message, u32),
+    Coordinator(EffectMessage, u32),
 }
 
 pub struct Claims {
@@ -417,10 +417,11 @@ impl Claims {
                 wanted,
                 in_flight,
             };
-            actions.push(Action::Coordinator(Message::Demand(Sealed::new(demand)), unanswered));
+            actions
+                .push(Action::Coordinator(EffectMessage::Demand(Sealed::new(demand)), unanswered));
         }
         if let Some(results) = queue.take_results(now) {
-            actions.push(Action::Coordinator(Message::Results(service.clone(), results), 0));
+            actions.push(Action::Coordinator(EffectMessage::Results(service.clone(), results), 0));
         }
     }
 

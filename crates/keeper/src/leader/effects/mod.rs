@@ -30,13 +30,14 @@ use twinrun_shard::{Portion, Tables};
 pub use self::claims::Backlog;
 use self::claims::{Action, Claims, Workers};
 use self::coordinator::Coordinator;
-pub use self::coordinator::Message;
 use self::lookups::LookupSchedule;
 use self::timing::{AVOID_SENDER, IN_FLIGHT_LAPSES};
 use super::proposal::Proposal;
+use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::{Asker, Out};
+use crate::out::Out;
 use crate::peer::Peer;
+use crate::peer::effects::EffectMessage;
 
 /// Roughly the encoded size of a step that holds no answer.
 const STEP_BYTES: usize = 64;
@@ -195,15 +196,15 @@ impl Effects {
         &mut self,
         env: &Env,
         (from, is_passed_on): (NodeId, bool),
-        message: Message,
+        message: EffectMessage,
         out: &mut Out,
     ) {
         match message {
-            Message::Grant(grant) => {
+            EffectMessage::Grant(grant) => {
                 self.via = is_passed_on.then_some(from);
                 grant.open().iter().for_each(|it| self.claims.handle_grant(it))
             }
-            Message::Demand(demand) => {
+            EffectMessage::Demand(demand) => {
                 let Some(demand) = demand.open() else { return };
                 let (shard, policy) = (demand.shard, env.view.policy(&demand.service));
                 if policy.max_in_flight.is_some() {
@@ -212,16 +213,16 @@ impl Effects {
                     for (silent, polls) in
                         self.coordinator.poll(env.now.moment, &demand.service, shards)
                     {
-                        let poll = Message::Poll(demand.service.clone());
+                        let poll = EffectMessage::Poll(demand.service.clone());
                         out.send_to_leader(silent, polls, Peer::Effects(silent, poll));
                     }
                 }
                 if let Some(grant) = self.coordinator.grant(env.now.moment, policy, demand) {
-                    out.send(from, Peer::Effects(shard, Message::Grant(Sealed::new(grant))));
+                    out.send(from, Peer::Effects(shard, EffectMessage::Grant(Sealed::new(grant))));
                 }
             }
-            Message::Poll(service) => self.claims.handle_poll(env.now.moment, &service),
-            Message::Results(service, results) => {
+            EffectMessage::Poll(service) => self.claims.handle_poll(env.now.moment, &service),
+            EffectMessage::Results(service, results) => {
                 let bad =
                     self.coordinator.compare_senders(env.now.moment, service.clone(), &results);
                 for (sender, pause) in bad {

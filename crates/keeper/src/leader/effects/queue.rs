@@ -5,11 +5,11 @@ use twinrun_proto::view::ServicePolicy;
 use twinrun_proto::{Moment, NodeId, Timestamp};
 
 use super::archive_gate::ArchiveGate;
-use super::coordinator::Grant;
 use super::pacer::Pacer;
 use super::ready::Ready;
 use super::timing::{AWAIT_PONG, NO_WORKER, PERMIT_PAUSE, PERMIT_RETRY, RESULTS_EVERY};
 use super::unarchived::Unarchived;
+use crate::peer::effects::Grant;
 
 /// How many of one shard's effects may be at a service at once, whatever its limits. It bounds
 /// how many an outage can leave unknown.

@@ -18,12 +18,13 @@ use twinrun_shard::entry::EffectStep;
 use twinrun_shard::rows::{EffectExtra, EffectRow, EffectStage, OpenClaim, Received, Stage};
 
 use super::claims::{Action, Claims, Workers};
-use super::coordinator::{Coordinator, Demand, Grant};
+use super::coordinator::Coordinator;
 use super::lookups::LookupSchedule;
 use super::pacer::Pacer;
 use super::queue::Queue;
 use super::senders::Senders;
 use super::timing::RESULTS_EVERY;
+use crate::peer::effects::{Demand, Grant};
 
 const SHARD: ShardId = ShardId(0);
 

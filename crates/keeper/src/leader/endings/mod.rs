@@ -8,19 +8,17 @@ use std::sync::Arc;
 
 use twinrun_proto::atomic::Wanted;
 use twinrun_proto::client::Reply;
-use twinrun_proto::codec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{Ending, Outcome};
 use twinrun_proto::time::WitnessedTime;
-use twinrun_proto::{InvocationId, limits};
+use twinrun_proto::{codec, limits};
 use twinrun_scheduler::{
     Agreed, Attestors, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket,
 };
 use twinrun_shard::entry::{EncodedTurn, Item, Turn};
-use twinrun_shard::sends::Receiving;
 
 use self::waits::Guessed;
 pub use self::waits::Waits;
@@ -28,7 +26,7 @@ use super::budget::{Amount, Budget, Class};
 use super::fences::{FENCED, Fences};
 use super::invocation::{Invocation, Stage};
 use super::proposal::{Proposal, logged};
-use super::queues::{Dependency, Queues, Remainder, RunId, Running, Slot};
+use super::queues::{Dependency, Queues, Remainder, RunId, Running, Slot, turn_away};
 use super::timing::{RESUME_AFTER, REVIEW_FENCES_EVERY};
 use crate::env::Env;
 use crate::out::Out;
@@ -496,30 +494,5 @@ impl<G: Guessed> Endings<'_, G> {
             let past = &mut self.queues.open[*slot].rare().past;
             past.casualties = past.casualties.saturating_add(1);
         }
-    }
-}
-
-/// Ends an invocation with no outcome. A send is parked for this reason, and a client gets the reply.
-pub fn turn_away(
-    id: InvocationId,
-    (reply, mut reason): (&Reply, String),
-    (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
-    out: &mut Out,
-) {
-    if let Some(slot) = queues.open.find(id)
-        && let Some(send) = queues.open[slot].request.send_id()
-    {
-        queues.note_uncommitted(slot);
-        reason.truncate(reason.floor_char_boundary(limits::MESSAGE_BYTES));
-        let park = Item::Receiving(Receiving::Park { send, reason });
-        return proposal.push_sized(park, limits::MESSAGE_BYTES);
-    }
-    let Some(invocation) = queues.dismiss(id) else { return };
-    budget.release(invocation.permit);
-    let in_time = invocation.rare.as_ref().and_then(|it| it.refused_askers).unwrap_or(usize::MAX);
-    for (nth, (asker, seal)) in invocation.askers.iter().enumerate() {
-        // Another request under the same ID has not been tried yet, and should come again.
-        let is_meant = *seal == invocation.request.seal() && nth < in_time;
-        proposal.refuse(*asker, *seal, if is_meant { reply.clone() } else { Reply::Garbled }, out);
     }
 }

@@ -10,14 +10,15 @@ use twinrun_proto::outcome::{AttemptId, Member, Refusal};
 use twinrun_proto::request::{Origin, Purpose, Request, Subject};
 use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
 use twinrun_proto::tape::Tape;
-use twinrun_proto::{BuildId, Entity, MachineId, Moment, NodeId, Seal, ShardId};
+use twinrun_proto::{BuildId, Entity, InvocationId, MachineId, Moment, NodeId, Seal, ShardId};
 use twinrun_shard::ShardState;
+use twinrun_shard::entry::Receiving;
 use twinrun_shard::rows::{FencesKey, Hold, HoldKey, Suspended};
 
 use super::*;
+use crate::leader::arriving::{ArrivingSend, Guesser};
 use crate::leader::queues::Suspensions;
 use crate::leader::rig::{Book, keeper_with};
-use crate::leader::sends::{ArrivingSend, Guesser};
 use crate::leader::tests::scheduler_of;
 
 const OFFICE: (ShardId, u64) = (ShardId(0), 1);

@@ -7,9 +7,9 @@ use twinrun_shard::rows::Queued;
 
 use super::queue::{LONGEST_RUN, WaitingSend};
 use super::{Queues, name_of};
+use crate::leader::arriving::{ArrivingSend, Guesser, Sender};
 use crate::leader::budget::LARGE_BYTES;
-use crate::leader::invocation::{Invocation, Sender, Stage};
-use crate::leader::sends::{ArrivingSend, Guesser};
+use crate::leader::invocation::{Invocation, Stage};
 
 /// A send is kept in memory only if it is small and will run soon. Any other is read from its row.
 const FRESH_SENDS: usize = 2 * LONGEST_RUN;

@@ -16,6 +16,7 @@
 //! | `slow` | Finds the work that waits long, for the budget to set aside. |
 
 mod arrivals;
+mod dismissal;
 mod entities;
 mod loans;
 mod open;
@@ -38,13 +39,15 @@ use twinrun_scheduler::{JobStep, Scheduler};
 use twinrun_shard::Tables;
 use twinrun_shard::split::Layout;
 
+pub use self::dismissal::turn_away;
 use self::entities::{Entities, Named, QueueId};
 use self::loans::Loans;
 use self::open::Open;
 pub use self::open::Slot;
 use self::preludes::Preludes;
+pub use self::queue::RunId;
 use self::queue::WaitingSend;
-pub use self::runs::{Dependency, Remainder, RunId, Running};
+pub use self::runs::{Dependency, Remainder, Running};
 pub use self::slow::STUCK_CALLS;
 use self::slow::SlowCalls;
 pub use self::suspensions::Suspensions;

@@ -7,11 +7,16 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, Moment, Seal, limits};
 
-use super::{RunId, Slot};
+use super::Slot;
 use crate::Set;
+use crate::leader::arriving::Sender;
 use crate::leader::budget::Account;
-use crate::leader::invocation::{Invocation, Sender, Stage};
+use crate::leader::invocation::{Invocation, Stage};
 use crate::leader::timing::REST_FOR_EACH_SEARCHED;
+
+slotmap::new_key_type! {
+    pub struct RunId;
+}
 
 /// The most steps in one run. It bounds how long a run keeps a worker's thread.
 pub const LONGEST_RUN: usize = 1024;

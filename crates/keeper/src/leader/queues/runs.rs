@@ -17,7 +17,7 @@ use twinrun_proto::{Moment, ShardId};
 use twinrun_scheduler::{RunEnded, Scheduler, Stop, Ticket};
 
 use super::entities::QueueId;
-use super::queue::{LONGEST_RUN, Slots};
+use super::queue::{LONGEST_RUN, RunId, Slots};
 use super::{Queues, Slot};
 use crate::leader::budget::{Amount, Budget, Class, LARGE_BYTES, Permit, Permits};
 use crate::leader::invocation::Stage;
@@ -25,10 +25,6 @@ use crate::leader::invocation::Stage;
 /// Enough for one run in each flush of two round trips.
 const MOST_RUNS: usize = 32;
 const MOST_STEPS: usize = 2 * LONGEST_RUN;
-
-slotmap::new_key_type! {
-    pub struct RunId;
-}
 
 pub struct Running {
     pub queue: QueueId,

@@ -16,13 +16,13 @@ use twinrun_shard::{Tables, WARM_KEYS};
 use super::entities::QueueId;
 use super::open::Open;
 use super::preludes::Preludes;
-use super::queue::{LONGEST_RUN, Opener, Queue, Room, Steps, WaitingSend};
-use super::runs::{RunId, Running, Start};
+use super::queue::{LONGEST_RUN, Opener, Queue, Room, RunId, Steps, WaitingSend};
+use super::runs::{Running, Start};
 use super::{Queues, Slot};
 use crate::env::Env;
+use crate::leader::arriving::{ArrivingSend, Sender};
 use crate::leader::budget::{Account, Amount, Budget, Class, LARGE_BYTES, Lines, Permits};
-use crate::leader::invocation::{Invocation, Sender, Stage};
-use crate::leader::sends::ArrivingSend;
+use crate::leader::invocation::{Invocation, Stage};
 
 /// How many waiting entities one flush looks at, which bounds how long it keeps the lane.
 const SERVED_AT_A_TIME: usize = 4096;

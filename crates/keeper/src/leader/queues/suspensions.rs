@@ -13,7 +13,8 @@ use twinrun_shard::rows::{HoldKey, StrikesKey};
 
 use super::open::{Open, Slot};
 use crate::env::Env;
-use crate::leader::invocation::{Invocation, Sender, Stage};
+use crate::leader::arriving::Sender;
+use crate::leader::invocation::{Invocation, Stage};
 
 /// A portion has one in so many of the limit on open calls.
 const PORTION_SHARE: usize = 4;

@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use twinrun_proto::stream::{Batch, SendId};
-use twinrun_proto::{Entity, Moment, ShardId};
+use twinrun_proto::{Moment, ShardId};
 
-use super::ArrivingSend;
 use crate::Map;
+use crate::leader::arriving::{ArrivingSend, Guesser};
 use crate::leader::timing::{GUESSING_PAUSE, LONGEST_PROOF_WAIT, PROOF_SLACK};
 
 /// A larger batch is part of a burst, which gains nothing from starting a little sooner.
@@ -28,13 +28,6 @@ const AVERAGED_OVER: u32 = 8;
 /// each withdrawal. In debt, as when its disk is slow, its announcements are ignored for a while.
 const WITHDRAWAL_COST: i32 = 16;
 const MOST_CREDIT: i32 = 4 * WITHDRAWAL_COST;
-
-/// Where guesses go.
-pub trait Guesser {
-    fn may_guess(&self, send: &ArrivingSend) -> bool;
-    fn add_guess(&mut self, now: Moment, send: ArrivingSend);
-    fn withdraw_guess(&mut self, id: SendId, to: &Entity);
-}
 
 #[derive(Default)]
 pub struct Guesses(Map<ShardId, Announced>);

@@ -19,18 +19,20 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Parked, Queued, QueuedKey, Retry};
 use twinrun_shard::sends::{Intake, Receiving, intake, taken_of};
 
-use super::ArrivingSend;
 use super::awaited::Awaited;
 use super::guesses::{BATCHES_PER_SENDER, Guesses};
-use super::messages::{Outgoing, StreamMessage, Waiters};
+use super::outgoing::Outgoing;
 use super::replies::Replies;
 use crate::Map;
+use crate::callers::Caller;
+use crate::leader::arriving::ArrivingSend;
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::Queues;
 use crate::leader::timing::{
     ACCEPT_WITHIN, FORGET_REPLY_AFTER, INHERITED_RETRIES_APART, RETRY_PARKED,
 };
-use crate::out::{Caller, Out};
+use crate::out::Out;
+use crate::peer::streams::{StreamMessage, Waiters};
 
 /// How many queued sends a new leader reads in one flush, so that a backlog cannot stall its lane.
 const LOADED_AT_A_TIME: usize = 4096;

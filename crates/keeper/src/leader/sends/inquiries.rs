@@ -15,8 +15,9 @@ use twinrun_proto::{Moment, ShardId};
 use twinrun_shard::Tables;
 use twinrun_shard::rows::OutstandingKey;
 
-use super::messages::{Outgoing, StreamMessage};
+use super::outgoing::Outgoing;
 use crate::leader::timing::{FORGET_REPLY_AFTER, INQUIRE_EVERY};
+use crate::peer::streams::StreamMessage;
 
 /// How many sends are asked about in one flush.
 const AT_A_TIME: usize = 1024;

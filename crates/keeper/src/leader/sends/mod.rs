@@ -9,13 +9,12 @@
 //! | `guesses` | Starts on a batch before it is proven. |
 //! | `postings` | Tells a read which postings are on their way. |
 
-mod arriving;
 mod awaited;
 mod guesses;
 mod inbox;
 mod inquiries;
-mod messages;
 mod outbox;
+mod outgoing;
 mod postings;
 mod replies;
 #[cfg(test)]
@@ -31,14 +30,10 @@ use twinrun_shard::rows::OutstandingKey;
 use twinrun_shard::sends::is_pending;
 use twinrun_shard::{AnyStatement, Applied, Tables};
 
-pub use self::arriving::ArrivingSend;
-pub use self::guesses::Guesser;
 pub use self::inbox::Inbox;
 use self::inquiries::Inquiries;
-use self::messages::Outgoing;
-
-pub use self::messages::{Envelope, StreamMessage};
 pub use self::outbox::Outbox;
+use self::outgoing::Outgoing;
 pub use self::replies::Owed;
 use self::replies::{Known, Replies};
 use super::budget::{Budget, Receiver};
@@ -49,6 +44,7 @@ use super::until_proven::UntilProven;
 use crate::Map;
 use crate::env::Env;
 use crate::out::Out;
+use crate::peer::streams::{Envelope, StreamMessage};
 
 pub struct Sends {
     shard: ShardId,

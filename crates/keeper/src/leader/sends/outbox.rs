@@ -18,10 +18,11 @@ use twinrun_shard::rows::{Outbound, OutboundKey, Phase, SplittingKey};
 use twinrun_shard::sends::Sending;
 
 use super::guesses::LARGEST_GUESS_BYTES;
-use super::messages::{Outgoing, StreamMessage};
+use super::outgoing::Outgoing;
 use crate::leader::budget::LargeBacklogs;
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{ACKNOWLEDGE_EVERY, ACKNOWLEDGE_UNFINISHED_AFTER, OFFER_AGAIN};
+use crate::peer::streams::StreamMessage;
 
 /// How much a stream may have on its way. It bounds what a burst adds to one of its receiver's entries.
 const WINDOW_SENDS: u64 = 8192;

@@ -8,10 +8,11 @@ use twinrun_proto::slots::Slot;
 use twinrun_shard::Tables;
 use twinrun_shard::rows::{BatchKey, OutboundKey, Phase, SplittingKey, Unacknowledged};
 
-use super::{ArrivingSend, Outbox};
+use super::Outbox;
 use crate::Set;
-use crate::leader::postings::{Delay, PostingsAnswer, PostingsQuery};
+use crate::leader::arriving::ArrivingSend;
 use crate::leader::queues::Queues;
+use crate::peer::postings::{Delay, PostingsAnswer, PostingsQuery};
 
 /// Every queued send must have been loaded into `queues`.
 pub fn answer(

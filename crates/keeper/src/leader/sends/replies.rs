@@ -25,12 +25,14 @@ use twinrun_shard::rows::OutstandingKey;
 use twinrun_shard::sends::{recall_bytes, sends_of};
 
 use super::awaited::Awaited;
-use super::messages::Waiters;
+use crate::asker::Asker;
+use crate::callers::Caller;
 use crate::env::Env;
 use crate::leader::budget::{Budget, Permit};
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{FORGET_REPLY_AFTER, SWEEP_REPLIES_EVERY, WAITING_REPLY_COUNTS_FOR};
-use crate::out::{Asker, Caller, Out};
+use crate::out::Out;
+use crate::peer::streams::Waiters;
 use crate::{ClientId, Map, Output, tighten};
 
 pub type Askers = SmallVec<[Asker; 1]>;

@@ -12,11 +12,12 @@ use twinrun_proto::{Entity, Moment, NodeId, ShardId};
 use twinrun_shard::entry::Item;
 use twinrun_shard::sends::Sending;
 
-use super::ArrivingSend;
-use super::guesses::{Guesser, Guesses};
-use super::messages::{Outgoing, StreamMessage};
+use super::guesses::Guesses;
 use super::outbox::Outbox;
+use super::outgoing::Outgoing;
+use crate::leader::arriving::{ArrivingSend, Guesser};
 use crate::leader::proposal::Proposal;
+use crate::peer::streams::StreamMessage;
 
 const STREAM: StreamId = StreamId { from: ShardId(0), to: ShardId(1), epoch: Epoch(7) };
 

@@ -13,7 +13,7 @@ use crate::leader::proposal::Proposal;
 use crate::leader::timing::{AWAIT_THIRD_FORK, CHARTER_AGAIN, CHILD_REPORT_LASTS, FORK_AGAIN};
 use crate::out::Out;
 use crate::peer::Peer;
-use crate::replica::ReplicaMessage;
+use crate::peer::replica::ReplicaMessage;
 
 #[derive(Default)]
 pub struct ChildStart {

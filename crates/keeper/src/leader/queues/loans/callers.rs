@@ -20,11 +20,10 @@ use super::borrower::Need;
 use super::{Loans, NeedId, Task};
 use crate::env::Env;
 use crate::leader::budget::Budget;
-use crate::leader::endings::turn_away;
 use crate::leader::invocation::{Invocation, Rare};
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::entities::QueueId;
-use crate::leader::queues::{Queues, RunId, Slot};
+use crate::leader::queues::{Queues, RunId, Slot, turn_away};
 use crate::out::Out;
 
 /// An invocation keeps all that any of its runs has wanted. One that gets this far names other

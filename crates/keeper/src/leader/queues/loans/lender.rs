@@ -10,8 +10,8 @@ use twinrun_shard::entry::{Atomic, Item};
 use super::waiters::Waiters;
 use super::{Actions, Resend};
 use crate::Map;
+use crate::asker::Asker;
 use crate::leader::timing::REMIND_AFTER;
-use crate::out::Asker;
 
 /// How many questions may wait for one entity. Any more are told to ask again.
 const MOST_QUESTIONS: usize = 4096;

@@ -56,11 +56,12 @@ use self::search::Search;
 use super::{Queues, Slot};
 
 use crate::env::Env;
-use crate::leader::invocation::{Invocation, NeedId, Sender};
+use crate::leader::arriving::{ArrivingSend, Sender};
+use crate::leader::invocation::{Invocation, NeedId};
 use crate::leader::proposal::Proposal;
-use crate::leader::sends::{ArrivingSend, Envelope, StreamMessage};
 use crate::leader::timing::{SIGNAL_AGAIN, SWEEP_LOANS_EVERY};
 use crate::out::Out;
+use crate::peer::streams::{Envelope, StreamMessage};
 
 #[derive(Default)]
 pub struct Loans {

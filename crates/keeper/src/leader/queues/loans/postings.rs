@@ -5,10 +5,11 @@ use twinrun_proto::stream::SendId;
 
 use super::Loans;
 use crate::Set;
-use crate::leader::invocation::{Invocation, Sender};
-use crate::leader::postings::Delay;
+use crate::leader::arriving::Sender;
+use crate::leader::invocation::Invocation;
 use crate::leader::queues::queue::{Queue, WaitingSend};
 use crate::leader::queues::{Queues, Slot};
+use crate::peer::postings::Delay;
 
 impl Loans {
     /// This send may leave its entity's queue without having committed.

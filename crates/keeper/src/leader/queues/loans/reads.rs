@@ -18,13 +18,14 @@ use super::borrower::Need;
 use super::lender::Question;
 use super::survey::Survey;
 use super::{Arrival, Loans, Task, too_many_waiting};
+use crate::asker::Asker;
 use crate::env::Env;
 use crate::leader::invocation::NeedId;
-use crate::leader::postings::{Delay, Pending, PostingsAnswer};
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::Queues;
 use crate::leader::timing::GIVE_UP_READ_AFTER;
-use crate::out::{Asker, Out};
+use crate::out::Out;
+use crate::peer::postings::{Delay, Pending, PostingsAnswer};
 
 /// The type of the host to which reads have their entities lent. No user's type can have this name, so
 /// the host has no invocations, and nothing writes to a loan that a read has.

@@ -6,10 +6,10 @@ use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, Moment, Sealed, ShardId};
 
 use crate::env::Env;
-use crate::leader::postings::{Pending, PostingsAnswer, PostingsQuery, SurveyId};
-use crate::leader::sends::{Envelope, StreamMessage};
 use crate::leader::timing::SIGNAL_AGAIN;
 use crate::out::Out;
+use crate::peer::postings::{Pending, PostingsAnswer, PostingsQuery, SurveyId};
+use crate::peer::streams::{Envelope, StreamMessage};
 
 pub struct Survey {
     query: PostingsQuery,

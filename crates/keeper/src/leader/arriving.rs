@@ -4,10 +4,10 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{Batch, PendingSend, SendId};
-use twinrun_proto::{Entity, Seal};
+use twinrun_proto::{Entity, Moment, Seal};
 use twinrun_shard::sends::BatchRef;
 
-use crate::leader::invocation::Sender;
+use super::budget::Class;
 
 /// What a leader needs of a send, borrowed from its batch or its row.
 pub struct ArrivingSend<'a> {
@@ -40,4 +40,42 @@ impl<'a> ArrivingSend<'a> {
             Ok(Self { id, sender, from: send.from, to, handler, body, purpose: send.purpose })
         })
     }
+}
+
+/// What a queue needs to know of where a send comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sender {
+    /// A hash of the sending entity. Two senders that collide only wait for each other needlessly.
+    pub entity: u32,
+    pub class: Class,
+    /// It may run while its entity has orphans, and has no order to keep.
+    pub is_repair: bool,
+    pub is_posting: bool,
+}
+
+impl Sender {
+    #[inline]
+    pub fn new(entity: &str, is_direct: bool, purpose: Purpose) -> Self {
+        // A lookup at a slow service must not hold up its entity's outcomes and timers.
+        let entity = Self::hash_of(entity) ^ u32::from(matches!(purpose, Purpose::Lookup(_)));
+        let class = if is_direct { Class::DirectSend } else { Class::BackgroundSend };
+        Self {
+            entity,
+            class,
+            is_repair: purpose.is_repair(),
+            is_posting: matches!(purpose, Purpose::Posting),
+        }
+    }
+
+    #[inline]
+    pub fn hash_of(entity: &str) -> u32 {
+        Seal::of_bytes(entity.as_bytes()).0 as u32
+    }
+}
+
+/// Takes the sends that are announced and not yet proven.
+pub trait Guesser {
+    fn may_guess(&self, send: &ArrivingSend) -> bool;
+    fn add_guess(&mut self, now: Moment, send: ArrivingSend);
+    fn withdraw_guess(&mut self, id: SendId, to: &Entity);
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use twinrun_proto::Seal;
 
-use super::Asker;
+use crate::asker::Asker;
 use crate::{ClientId, Map};
 
 /// A client's call, as every keeper knows it.

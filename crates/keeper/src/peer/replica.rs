@@ -1,9 +1,9 @@
 //! What the replicas of one shard say to each other.
 
 use serde::{Deserialize, Serialize};
-use twinrun_proto::Sealed;
-use twinrun_proto::disk::Row;
+use twinrun_proto::disk::{LogId, Row};
 use twinrun_proto::proof::Proven;
+use twinrun_proto::{NodeId, Sealed, ShardId};
 use twinrun_replication::{Lineage, Membership, Packet};
 use twinrun_shard::split::Charter;
 use twinrun_shard::{Head, TermEnds};
@@ -54,4 +54,15 @@ pub struct Chunk {
     pub term_ends: Sealed<TermEnds>,
     /// `None` after the last rows.
     pub rows: Option<Vec<Row>>,
+}
+
+/// A leader's word that its shard no longer needs a keeper's replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Discharge {
+    pub shard: ShardId,
+    pub keeper: NodeId,
+    /// The last entry that the shard's voters have proven, and where their log comes from.
+    pub proven: LogId,
+    pub lineage: Lineage,
+    pub term_ends: TermEnds,
 }

@@ -1,5 +1,10 @@
 //! Messages between keepers' lanes.
 
+pub mod effects;
+pub mod postings;
+pub mod replica;
+pub mod streams;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,9 +16,10 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
 use twinrun_shard::split::{ChildReport, ShedReport};
 
+use self::effects::EffectMessage;
+use self::replica::{Discharge, ReplicaMessage};
+use self::streams::Envelope;
 use crate::directory::Census;
-use crate::leader::{EffectMessage, Envelope};
-use crate::replica::{Discharge, ReplicaMessage};
 use crate::view_trust::ViewSummary;
 
 /// Opaque to the shell, which only carries it.

@@ -1,7 +1,5 @@
 //! What the leaders of two shards tell each other.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::atomic::loan::{Parties, Signal};
@@ -10,35 +8,10 @@ use twinrun_proto::proof::{Proof, Proven};
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId, TrackedSend};
 use twinrun_proto::{Entity, Seal, Sealed, ShardId};
 
-use crate::leader::postings::{PostingsAnswer, PostingsQuery};
-use crate::out::Caller;
+use super::postings::{PostingsAnswer, PostingsQuery};
+use crate::callers::Caller;
 
 pub type Waiters = SmallVec<[(u64, Caller); 2]>;
-
-#[derive(Debug)]
-pub enum Outgoing {
-    Offer {
-        silences: u32,
-        batch: Box<Proven<Batch>>,
-    },
-    Confirmation {
-        to: ShardId,
-        positions: Range<u64>,
-        seal: Seal,
-        proof: Proof,
-    },
-    /// For the leader of a shard. `silences` counts the times that this has gone unanswered.
-    Ask {
-        to: ShardId,
-        silences: u32,
-        message: StreamMessage,
-    },
-    /// For the leader of a shard, by way of the keeper that last spoke for it.
-    Answer {
-        to: ShardId,
-        message: StreamMessage,
-    },
-}
 
 /// From the leader of one shard to that of another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
