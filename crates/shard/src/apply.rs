@@ -14,10 +14,10 @@ use crate::directory::ViewRow;
 use crate::effects::Effects;
 use crate::entry::{Attestors, HistoryStep, Item, KeyStep, Receiving};
 use crate::in_place::{ContentRef, ItemRef, TurnRef};
+use crate::interventions::intervene;
 use crate::output::{Answer, AnyStatement};
 use crate::rows::AfterCut;
-use crate::sends::{self, Cursors, Inbox, Outbox, Timers};
-use crate::split::Control;
+use crate::sends::{self, Control, Cursors, Inbox, Outbox, Timers};
 use crate::turns::{CommitLogs, Turns, check_crew};
 use crate::{audit, deletion, fences, history, keys, policies, split};
 
@@ -172,7 +172,7 @@ impl<'e> Parts<'_, 'e> {
             Item::Atomic(item) => Turns { cx, inbox, outbox, arena }.atomic_item(logs, item)?,
             Item::Fire { timers, time } => sends::fire(cx, outbox, &timers, time)?,
             Item::Intervene(order) => answer(cx, |cx| match order.open() {
-                Some(order) => sends::intervene(cx, inbox, outbox, order),
+                Some(order) => intervene(cx, inbox, outbox, order),
                 None => Ok(AdminAnswer::Refused("the order was damaged on its way".into())),
             })?,
 

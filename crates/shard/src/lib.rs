@@ -21,6 +21,7 @@ pub mod fences;
 mod head;
 pub mod history;
 mod in_place;
+mod interventions;
 mod keys;
 mod lookahead;
 pub mod migration;

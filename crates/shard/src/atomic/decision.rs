@@ -3,6 +3,7 @@
 use twinrun_proto::atomic::loan::{Decided, HostedEnd, LoanStep};
 use twinrun_proto::atomic::search::{Caller, Decision};
 use twinrun_proto::atomic::{Joint, Part};
+use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::{Ending, Member, Outcome};
 use twinrun_proto::proof::End;
 use twinrun_proto::request::{Purpose, Record};
@@ -13,7 +14,7 @@ use crate::context::{Halt, ensure};
 use crate::entry::Attestors;
 use crate::in_place::CommitRef;
 use crate::rows::{Borrowed, BorrowedKey};
-use crate::tables::Slot;
+use crate::tables::{Slot, Tables};
 use crate::turns::{CommitLogs, Turns};
 
 /// The rows of the borrowed entities that an invocation has read.
@@ -140,4 +141,22 @@ fn check_commits(joint: &Joint, host: (&Entity, u64), loans: &Loans) -> Result<(
         ensure(is_intact && record.version == *version, "a part's record is out of turn")?;
     }
     Ok(())
+}
+
+/// Whether a part was computed on just the state that its entity has, and may still commit.
+pub(super) fn follows_state(
+    tables: &mut Tables,
+    decided: &Decided,
+    part: &Part,
+) -> Result<bool, Damaged> {
+    let entity = &part.subject.entity;
+    Ok(Record::seal_of(tables.record(entity)?.as_ref()) == decided.base
+        && tables.hold(entity)?.is_none()
+        && !has_ended(tables, part)?)
+}
+
+/// A shard that has forgotten a delegation may have ended its invocation in another way.
+pub(super) fn has_ended(tables: &mut Tables, Part { subject, .. }: &Part) -> Result<bool, Damaged> {
+    Ok(subject.idempotency_key().is_some()
+        && tables.conclusion(&subject.entity, subject.key_id())?.is_some())
 }

@@ -4,10 +4,11 @@ use twinrun_proto::atomic::loan::{Decided, LoanId, LoanStep};
 use twinrun_proto::atomic::{EntityState, Part};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::Readings;
-use twinrun_proto::request::{Purpose, Record};
+use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Entity, Seal, codec};
 
+use super::decision::{follows_state, has_ended};
 use super::search::{name_call, step_with_part};
 use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
@@ -15,26 +16,7 @@ use crate::deletion;
 use crate::output::Answer;
 use crate::rows::{Borrowed, BorrowedKey, Loan, LoanKey, Parked, Retry};
 use crate::sends::Received;
-use crate::tables::Tables;
 use crate::turns::{CommitLogs, Turns};
-
-/// Whether a part was computed on just the state that its entity has, and may still commit.
-pub(super) fn follows_state(
-    tables: &mut Tables,
-    decided: &Decided,
-    part: &Part,
-) -> Result<bool, Damaged> {
-    let entity = &part.subject.entity;
-    Ok(Record::seal_of(tables.record(entity)?.as_ref()) == decided.base
-        && tables.hold(entity)?.is_none()
-        && !has_ended(tables, part)?)
-}
-
-/// A shard that has forgotten a delegation may have ended its invocation in another way.
-fn has_ended(tables: &mut Tables, Part { subject, .. }: &Part) -> Result<bool, Damaged> {
-    Ok(subject.idempotency_key().is_some()
-        && tables.conclusion(&subject.entity, subject.key_id())?.is_some())
-}
 
 impl<'e> Turns<'_, 'e> {
     pub(super) fn lend(&mut self, entity: Entity, host: Entity, term: u64) -> Result<(), Halt> {

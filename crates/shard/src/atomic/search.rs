@@ -18,7 +18,7 @@ use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
 use twinrun_proto::{Seal, Sealed, ShardId, codec};
 
-use super::loans::follows_state;
+use super::decision::follows_state;
 use crate::context::Context;
 use crate::history;
 use crate::output::Note;

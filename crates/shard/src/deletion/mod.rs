@@ -30,8 +30,7 @@ use crate::entry::Erasure;
 use crate::history::Writer;
 use crate::in_place::CommitRef;
 use crate::rows::{Deletion, DeletionKey, ErasedKey, Layout, Links, LoanKey};
-use crate::sends::Outbox;
-use crate::split::Control;
+use crate::sends::{Control, Outbox};
 
 /// Call this before a commit whose record is marked as deleted is added to the history.
 #[cold]

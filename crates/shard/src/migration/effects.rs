@@ -2,7 +2,7 @@
 
 use twinrun_proto::NodeId;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::{Effect, News, Notice, Settlement};
+use twinrun_proto::effect::{Effect, Settlement};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_released as released;
 
@@ -70,20 +70,6 @@ pub fn hold(old: released::rows::Hold) -> Result<Hold, Damaged> {
         suspended: old.suspended.map(|old| suspended(*old).map(Box::new)).transpose()?,
         orphans: old.orphans.iter().map(unchanged).collect(),
     })
-}
-
-pub fn notice(released::effect::Notice { memo, news }: released::effect::Notice) -> Notice {
-    use released::effect::News as Old;
-
-    let news = match news {
-        Old::Answered(answer) => News::Answered(answer),
-        Old::Settled { performed } => News::Settled { performed },
-        Old::AnsweredAfterSettlement { answer, performed } => {
-            News::AnsweredAfterSettlement { answer, performed }
-        }
-        Old::Unknown => News::Unknown,
-    };
-    Notice { memo, news }
 }
 
 fn effect(old: released::effect::Effect) -> Effect {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::effect::{News, Notice};
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::request::{Bounce, Origin, Purpose, Request};
@@ -13,7 +14,7 @@ use twinrun_proto::{ShardId, codec};
 use twinrun_released as released;
 use twinrun_released::rows::BLOCK_POSITIONS;
 
-use super::{Book, effects, unchanged};
+use super::{Book, unchanged};
 use crate::rows::{BatchKey, Outbound, OutboundKey, ReleasedKey, Timer, TimerKey, Unacknowledged};
 
 /// All that a released shard has stored about the sends between it and each other shard.
@@ -138,7 +139,7 @@ fn purpose_and_body(
 ) -> Result<(Purpose, Bytes), Damaged> {
     use released::request::Purpose as Old;
 
-    let notice = || decode(&body).map(|old| codec::encode(&effects::notice(old)));
+    let notice = || decode(&body).map(|old| codec::encode(&notice(old)));
     Ok(match purpose {
         Old::Plain => (Purpose::Plain, body),
         Old::Bouncing => (Purpose::Bouncing, body),
@@ -153,4 +154,18 @@ fn purpose_and_body(
 
 fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Damaged> {
     codec::decode(body).map_err(|error| Damaged(format!("a stored send's body: {error}")))
+}
+
+fn notice(released::effect::Notice { memo, news }: released::effect::Notice) -> Notice {
+    use released::effect::News as Old;
+
+    let news = match news {
+        Old::Answered(answer) => News::Answered(answer),
+        Old::Settled { performed } => News::Settled { performed },
+        Old::AnsweredAfterSettlement { answer, performed } => {
+            News::AnsweredAfterSettlement { answer, performed }
+        }
+        Old::Unknown => News::Unknown,
+    };
+    Notice { memo, news }
 }

@@ -11,6 +11,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal, ShardId, codec};
 
 use super::by_shard::ByShard;
+use super::forwarding;
 use super::intake::{Intake, intake};
 use super::outbox::{Outbox, first_position};
 use super::progress::refusal;
@@ -22,7 +23,6 @@ use crate::rows::{
     BookKey, Inbound, InboundKey, Key, Loss, Losses, LossesKey, Parked, ParkedExtra, PastStreamKey,
     Queued, QueuedKey, ReleasedKey, Retry, Side, StrikesKey,
 };
-use crate::split;
 use crate::tables::Slot;
 
 /// How many ranges of committed positions a stream's row keeps. A sender that misses the receipts
@@ -43,7 +43,7 @@ struct Open {
 /// The sends to this shard, while one entry is applied.
 pub struct Inbox<'e> {
     cursors: &'e mut ByShard<Open>,
-    pub(super) queue: Queue<'e>,
+    pub queue: Queue<'e>,
     /// Stated last, as the sender can use a report only after the receipt for its batch.
     reports: Vec<Report>,
 }
@@ -218,7 +218,7 @@ impl<'e> Inbox<'e> {
             // Its sender or this shard has lost commits, and with them a part of a split.
             let layout = cx.layout();
             if layout.owned.is_some() && !layout.owns_name(send.to) {
-                split::forward(cx, outbox, id, send.to_pending())?;
+                forwarding::forward(cx, outbox, id, send.to_pending())?;
                 continue;
             }
             self.queue.push(id, send);
@@ -278,7 +278,7 @@ impl<'e> Inbox<'e> {
     }
 
     /// For a send that will never run again.
-    pub(super) fn bounce_or_strand(
+    pub fn bounce_or_strand(
         &mut self,
         cx: &mut Context,
         outbox: &mut Outbox,
@@ -310,12 +310,7 @@ impl<'e> Inbox<'e> {
         Ok(())
     }
 
-    pub(super) fn end_undelivered(
-        &mut self,
-        cx: &mut Context,
-        received: &Received,
-        reason: String,
-    ) {
+    pub fn end_undelivered(&mut self, cx: &mut Context, received: &Received, reason: String) {
         self.queue.remove(cx, received);
         cx.output.note(SendNote::Ended(received.id));
         self.report(received, Some(reason));
@@ -371,7 +366,7 @@ impl<'e> Inbox<'e> {
             && refusal.is_none()
             && cx.entry.version >= Version::TRACED_SENDS
         {
-            return split::trace(cx, outbox, send);
+            return forwarding::trace(cx, outbox, send);
         }
         if stream.to == cx.entry.shard && refusal.is_none() {
             let Losses(losses) = cx.tables.get(&LossesKey(stream.from))?.unwrap_or_default();

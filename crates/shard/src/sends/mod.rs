@@ -8,21 +8,22 @@
 //! statement, and a send that runs in the entry that takes it costs the receiver no row at all.
 
 mod by_shard;
+mod control;
 mod firing_order;
+pub(crate) mod forwarding;
 mod held;
 mod inbox;
 mod intake;
-mod interventions;
 mod order;
 mod outbox;
 mod progress;
 mod queue;
 pub(crate) mod timers;
 
+pub(crate) use self::control::{ArchivedSpans, Control};
 pub use self::firing_order::{FiringOrder, NextTimers};
 pub(crate) use self::inbox::{Cursors, Inbox, list_sends_lost_between_halves};
 pub use self::intake::{Intake, intake, taken_of};
-pub(crate) use self::interventions::intervene;
 pub(crate) use self::order::link_early_sends;
 pub(crate) use self::outbox::Outbox;
 pub use self::outbox::first_position;

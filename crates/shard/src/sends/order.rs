@@ -10,11 +10,11 @@
 
 use twinrun_proto::Entity;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::stream::{Epoch, SendId};
+use twinrun_proto::stream::SendId;
 use twinrun_proto::version::Version;
 
 use super::inbox::Inbox;
-use super::queue::Received;
+use super::queue::{Received, has_order};
 use crate::context::{Context, Halt, ensure};
 use crate::in_place::SendRef;
 use crate::rows::{InLine, InLineKey, Key, Queued, QueuedKey};
@@ -139,12 +139,6 @@ fn join_line(cx: &mut Context, id: SendId, to: &str, from: &str) -> Result<(), D
     cx.tables.replace(&own, last.row.as_ref());
     cx.tables.replace(&last, Some(&InLine { send: id, to: Entity::decoded(to) }));
     Ok(())
-}
-
-/// Release 0.1 ran its sends in any order.
-#[inline]
-pub(super) fn has_order(id: SendId, send: &SendRef) -> bool {
-    send.purpose.is_ordered() && id.stream.epoch != Epoch::RELEASED
 }
 
 /// A new shard queues sends before it has inherited the lines that they would join.

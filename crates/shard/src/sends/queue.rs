@@ -8,9 +8,8 @@ use bumpalo::collections::Vec as ArenaVec;
 use twinrun_proto::Timestamp;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::End;
-use twinrun_proto::stream::{SendId, StreamId};
+use twinrun_proto::stream::{Epoch, SendId, StreamId};
 
-use super::order::has_order;
 use crate::context::Context;
 use crate::in_place::{QueuedRef, SendRef, malformed, put_queued};
 use crate::rows::{InLineKey, Parked, QueuedKey};
@@ -159,4 +158,10 @@ impl<'e> Queue<'e> {
 
 fn insert(cx: &mut Context, id: SendId, send: &SendRef, since: Timestamp, parked: Option<&Parked>) {
     cx.tables.insert_with(&QueuedKey(id), |out| put_queued(id, send, since, parked, out));
+}
+
+/// Release 0.1 ran its sends in any order.
+#[inline]
+pub(super) fn has_order(id: SendId, send: &SendRef) -> bool {
+    send.purpose.is_ordered() && id.stream.epoch != Epoch::RELEASED
 }

@@ -3,26 +3,16 @@
 //! Such a child gets only the pages that the parent still has, and counts those into spans of its own.
 //! Without the parent's archived spans, it would have no way to its entities' earlier commits.
 
-use serde::{Deserialize, Serialize};
 use twinrun_proto::ShardId;
-use twinrun_proto::commits::{Extent, Span};
+use twinrun_proto::commits::Extent;
 use twinrun_proto::disk::{Damaged, Table};
 
-use super::control::Control;
 use crate::context::Context;
 use crate::rows::{ExtentKey, Inheritance, InheritanceKey, PageId, SpanKey};
-use crate::sends::Outbox;
+use crate::sends::{ArchivedSpans, Control, Outbox};
 
 /// This many take a small part of a batch.
 const SPANS_PER_MESSAGE: usize = if cfg!(test) { 2 } else { 1024 };
-
-/// Takes the place of the child's spans of one origin, from the page `first` on.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ArchivedSpans {
-    extent: Extent,
-    first: u64,
-    spans: Vec<Span>,
-}
 
 /// For a child that has deleted its rows. The parent moves no more history until the child has its slots.
 pub(super) fn send(cx: &mut Context, outbox: &mut Outbox, child: ShardId) -> Result<(), Damaged> {

@@ -12,7 +12,6 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Table};
 
 use super::child::{self, inherits_from};
-use super::control::Control;
 use super::handover::start_rerouting;
 use crate::context::{Context, Halt, ensure};
 use crate::entry::split::{Listed, Step};
@@ -20,7 +19,7 @@ use crate::rows::{
     Attempt, Home, Inheritance, InheritanceKey, LossesKey, Phase, SalvageKey, Splitting,
     SplittingKey,
 };
-use crate::sends::Outbox;
+use crate::sends::{Control, Outbox};
 use crate::sum::Sum;
 
 /// Adds the rows that the step lists to `to_ship`.

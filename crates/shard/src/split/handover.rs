@@ -4,11 +4,11 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::slots::Split;
 
-use super::control::{Control, reroute};
+use super::transfer::reroute;
 use crate::context::{Context, Halt, ensure};
 use crate::history;
 use crate::rows::{Layout, Phase, Splitting, SplittingKey};
-use crate::sends::Outbox;
+use crate::sends::{Control, Outbox};
 
 impl Splitting {
     pub(super) fn of(cx: &Context, split: Split, phase: Phase) -> Result<Self, Halt> {

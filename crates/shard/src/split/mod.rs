@@ -35,25 +35,23 @@
 
 mod archived;
 mod child;
-mod control;
 mod copy;
 mod fork;
-mod forwarding;
+mod forwarded;
 mod handover;
 mod parent;
 mod salvage;
 mod shed;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::version::Version;
 
 pub(crate) use self::child::leave_parent;
-pub(crate) use self::control::Control;
 pub use self::fork::SAVED_FORKS_MIN;
-pub(crate) use self::forwarding::{forward, may_have_run, trace};
 pub(crate) use self::parent::{Parent, StoreWork};
 pub use self::salvage::heirs;
 pub use self::shed::SurplusSum;
@@ -65,7 +63,7 @@ pub use crate::rows::{
     Attempt, CancellationKey, Charter, CharterKey, ChildReplica, ForkId, Home, IdRow, Inheritance,
     InheritanceKey, KeptKey, Layout, LayoutKey, Phase, SalvageKey, Splitting, SplittingKey,
 };
-use crate::sends::{Inbox, Outbox};
+use crate::sends::{Control, Inbox, Outbox};
 
 /// Acts on a message in a batch that this entry has taken.
 pub(crate) fn receive(
@@ -85,7 +83,7 @@ pub(crate) fn receive(
                     cx.tables.save(&slot);
                 }
             }
-            control::reroute(cx, routes)?;
+            transfer::reroute(cx, routes)?;
             Control::Rerouted.send(cx, outbox, from)
         }
         Control::Rerouted => handover::note_rerouted(cx, from),
@@ -98,8 +96,8 @@ pub(crate) fn receive(
         }
         Control::ArchivedSpans(spans) => archived::take(cx, from, *spans),
         Control::Disown => copy::note_disowned(cx, from),
-        Control::Forward(queued) => forwarding::take(cx, outbox, queued),
-        Control::Trace(send) => forwarding::follow_trace(cx, inbox, outbox, send),
+        Control::Forward(queued) => forwarded::take(cx, outbox, queued),
+        Control::Trace(send) => forwarded::follow_trace(cx, inbox, outbox, send),
         Control::Stranded => {
             cx.output.note(Note::Stranded(from));
             Ok(())

@@ -6,14 +6,14 @@ use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::slots::{Cancellation, Split};
 use twinrun_proto::version::Version;
 
-use super::control::{Control, ship};
 use super::handover::{release, start_rerouting};
+use super::transfer::ship;
 use super::{copy, fork, salvage, shed};
 use crate::context::{Context, Halt, ensure};
 use crate::entry::split::Step;
 use crate::history;
 use crate::rows::{CancellationKey, CharterKey, ForkId, Layout, Phase, Splitting, SplittingKey};
-use crate::sends::Outbox;
+use crate::sends::{Control, Outbox};
 
 #[derive(Default)]
 pub struct Parent {

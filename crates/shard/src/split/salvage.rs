@@ -10,7 +10,7 @@ use twinrun_proto::disk::{Damaged, Row};
 use twinrun_proto::slots::{SlotMap, SlotRange};
 use twinrun_proto::version::Version;
 
-use super::control::{Control, reroute, ship};
+use super::transfer::{reroute, ship};
 use super::{child, fork};
 use crate::context::{Context, Halt};
 use crate::entry::split::SalvageStep;
@@ -18,7 +18,7 @@ use crate::history;
 use crate::rows::{
     Home, KeptKey, Layout, SalvageKey, Splitting, UnsettledRelease, UnsettledReleaseKey,
 };
-use crate::sends::Outbox;
+use crate::sends::{Control, Outbox};
 
 pub(super) fn step(
     cx: &mut Context,

@@ -1,20 +1,16 @@
-//! The messages of a split.
+//! The messages of splits and deletions, which travel on the streams.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use twinrun_proto::commits::{Extent, Span};
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::limits::BATCH_BYTES;
-use twinrun_proto::slots::{SlotMap, SlotRange};
+use twinrun_proto::slots::SlotMap;
 use twinrun_proto::stream::TrackedSend;
 use twinrun_proto::{Entity, ShardId, codec};
 
-use super::archived::ArchivedSpans;
+use super::Outbox;
 use crate::context::Context;
-use crate::rows::{Attempt, Deletion, Home, Layout, Queued};
-use crate::sends::Outbox;
-
-/// A message of rows is closed at this size.
-const SHIPMENT_BYTES: usize = BATCH_BYTES / 4;
+use crate::rows::{Attempt, Deletion, Queued};
 
 /// What shards tell each other, in order with their sends.
 #[derive(Debug, Serialize, Deserialize)]
@@ -55,6 +51,14 @@ pub enum Control {
     ArchivedSpans(Box<ArchivedSpans>),
 }
 
+/// Takes the place of the child's spans of one origin, from the page `first` on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ArchivedSpans {
+    pub extent: Extent,
+    pub first: u64,
+    pub spans: Vec<Span>,
+}
+
 impl Control {
     pub fn decode(message: &[u8]) -> Result<Self, Damaged> {
         codec::decode(message).map_err(|it| Damaged(format!("a proven batch: {it}")))
@@ -63,35 +67,4 @@ impl Control {
     pub fn send(&self, cx: &mut Context, outbox: &mut Outbox, to: ShardId) -> Result<(), Damaged> {
         outbox.post_control(cx, to, &codec::encode(self))
     }
-}
-
-/// Shards are only ever added, so the map with more of them is the newer.
-pub fn reroute(cx: &mut Context, routes: SlotMap) -> Result<(), Damaged> {
-    if routes.count() > cx.layout().routes.count() {
-        cx.set_layout(Layout { routes, owned: cx.layout().owned })?;
-    }
-    Ok(())
-}
-
-/// Sends the child the present value of each of these rows that goes with its slots.
-pub fn ship(
-    cx: &mut Context,
-    outbox: &mut Outbox,
-    keys: Vec<(Table, Bytes)>,
-    child: ShardId,
-    moving: SlotRange,
-) -> Result<(), Damaged> {
-    let (mut rows, mut bytes, roots) = (Vec::new(), 0, cx.entry.shape.shards);
-    for (table, key) in keys {
-        let value = cx.tables.get_raw(table, &key)?;
-        if Home::of(table, &key, value.as_deref(), roots)?.goes_with(moving) {
-            bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
-            rows.push((table, key, value));
-        }
-        if bytes >= SHIPMENT_BYTES {
-            Control::Rows(std::mem::take(&mut rows)).send(cx, outbox, child)?;
-            bytes = 0;
-        }
-    }
-    if rows.is_empty() { Ok(()) } else { Control::Rows(rows).send(cx, outbox, child) }
 }

@@ -14,11 +14,9 @@ use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId, TrackedSend};
 use twinrun_proto::version::Version;
 
-use super::control::Control;
+use super::{Control, Outbox};
 use crate::context::Context;
-use crate::output::SendNote;
-use crate::rows::{Parked, Queued, QueuedKey, Retry};
-use crate::sends::{Inbox, Outbox};
+use crate::rows::{Parked, Queued, Retry};
 
 const MAY_HAVE_RUN: &str = "it may have run already, as the shard that held its entity before a split \
     has lost commits: look at the entity's history, and then retry or discard it";
@@ -49,57 +47,13 @@ pub fn forward(
     pass_on(cx, outbox, Box::new(Queued { id, send, since: cx.entry.at, parked }))
 }
 
-pub(super) fn take(
-    cx: &mut Context,
-    outbox: &mut Outbox,
-    mut queued: Box<Queued>,
-) -> Result<(), Damaged> {
-    let (id, layout) = (queued.id, cx.layout());
-    if layout.owned.is_some() && !layout.owns(&queued.send.to) {
-        return pass_on(cx, outbox, queued);
-    }
-    if layout.owned.is_none() && cx.entry.version >= Version::SALVAGED_SENDS {
-        queued.parked = None;
-    } else if queued.send.purpose.effect().is_some() {
-        // This shard has kept its own row of the effect, and tells the entity from that.
-        return Ok(());
-    }
-    // A send that has committed leaves no row. One that was refused leaves its conclusion.
-    if cx.tables.size_of(&QueuedKey(id))? == 0 && cx.tables.size_of(&id.invocation())? == 0 {
-        cx.tables.insert(&QueuedKey(id), &*queued);
-        cx.output.note(match queued.parked {
-            Some(_) => SendNote::Parked(id),
-            None => SendNote::RetryOne(id),
-        });
-    }
-    Ok(())
-}
-
 /// For a send that another shard has taken, and of which this one has no row.
 pub fn trace(cx: &mut Context, outbox: &mut Outbox, send: TrackedSend) -> Result<(), Damaged> {
     let taker = send.id.stream.to;
     send_trace(cx, outbox, Box::new(send), taker)
 }
 
-pub(super) fn follow_trace(
-    cx: &mut Context,
-    inbox: &mut Inbox,
-    outbox: &mut Outbox,
-    send: Box<TrackedSend>,
-) -> Result<(), Damaged> {
-    let layout = cx.layout();
-    let owner = layout.routes.shard_of(&send.to);
-    // A taker that holds the entity has forgotten the split, and knows nothing of how the send ended.
-    if layout.owns(&send.to) && send.id.stream.to != cx.entry.shard {
-        inbox.report_traced(cx, *send)
-    } else if layout.owned.is_some() && owner != cx.entry.shard {
-        send_trace(cx, outbox, send, owner)
-    } else {
-        Ok(())
-    }
-}
-
-fn send_trace(
+pub fn send_trace(
     cx: &mut Context,
     outbox: &mut Outbox,
     send: Box<TrackedSend>,
@@ -112,7 +66,7 @@ fn send_trace(
     }
 }
 
-fn pass_on(cx: &mut Context, outbox: &mut Outbox, queued: Box<Queued>) -> Result<(), Damaged> {
+pub fn pass_on(cx: &mut Context, outbox: &mut Outbox, queued: Box<Queued>) -> Result<(), Damaged> {
     let owner = cx.layout().routes.shard_of(&queued.send.to);
     Control::Forward(queued).send(cx, outbox, owner)
 }

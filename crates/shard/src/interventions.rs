@@ -7,16 +7,13 @@ use twinrun_proto::request::Purpose;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal};
 
-use super::inbox::Inbox;
-use super::outbox::Outbox;
-use super::queue::Received;
-use super::timers;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::in_place::SendRef;
 use crate::output::SendNote;
 use crate::rows::{InterventionKey, LossesKey, Parked, Retry};
-use crate::split;
+use crate::sends::forwarding::may_have_run;
+use crate::sends::{Inbox, Outbox, Received, timers};
 
 pub fn intervene(
     cx: &mut Context,
@@ -140,7 +137,7 @@ fn objection(
         (_, Purpose::Outcome(_) | Purpose::Repair(_)) => {
             Some("an effect waits for this handler; deploy a build that can run it, and retry it")
         }
-        (_, Purpose::Posting) if !received.parked().is_some_and(split::may_have_run) => Some(
+        (_, Purpose::Posting) if !received.parked().is_some_and(may_have_run) => Some(
             "a posting is part of a payment that has committed; deploy a build that can run it, and retry it",
         ),
         (_, Purpose::Hosted | Purpose::Loan) if received.parked().is_none() => {
