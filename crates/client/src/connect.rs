@@ -15,9 +15,9 @@ use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::view::{Change, Node, REPLICAS, View};
 use twinrun_proto::{Entity, NodeId, ShardId};
 
-use crate::Client;
 use crate::driver::Running;
 use crate::survey::{ANSWER_TIME, Survey};
+use crate::{Client, ConnectError};
 
 /// How long a joining node waits for one keeper before it asks the next as well.
 const STAGGER: Duration = Duration::from_secs(1);
@@ -30,34 +30,6 @@ pub struct Access {
     /// The certificate of the cluster's authority: the path of its `ca.pem`, or that file's text.
     pub ca: String,
     pub token: Token,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum ConnectError {
-    /// The cluster file, the certificate or the list of seeds cannot be used.
-    #[error("{0}")]
-    Settings(String),
-    /// A keeper refused the token or the joining node, or is not of this cluster.
-    #[error("{0}")]
-    Denied(String),
-    #[error("no keeper answered ({0})")]
-    Unreachable(String),
-}
-
-impl ConnectError {
-    /// `answers` describes the keepers that answered, and were of no use.
-    pub(crate) fn after(failures: &[(String, DialError)], mut answers: Vec<String>) -> Self {
-        for (at, why) in failures {
-            match why {
-                DialError::Rejected(_) | DialError::Untrusted(_) => {
-                    return Self::Denied(format!("{at}: {why}"));
-                }
-                DialError::Refused | DialError::Lost(_) => answers.push(format!("{at}: {why}")),
-            }
-        }
-        answers.sort_unstable();
-        Self::Unreachable(answers.join("; "))
-    }
 }
 
 impl Access {

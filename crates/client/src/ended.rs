@@ -3,16 +3,15 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use twinrun_proto::NodeId;
 use twinrun_proto::client::Sends;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::request::Record;
-use twinrun_proto::stream::Undelivered;
 use twinrun_proto::view::View;
-use twinrun_proto::{Entity, Name, NodeId};
 
-use crate::{Error, Outcome};
+use crate::{Committed, Error, Progress};
 
 /// How an invocation ended. Each ending is final: the same idempotency key gives it again.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,35 +42,6 @@ pub enum Cancel<R> {
     TooLate(Result<Ended<R>, Error>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Committed<R> {
-    pub result: R,
-    pub version: u64,
-    /// The workers that agreed.
-    pub copies: Vec<String>,
-    pub attempts: u8,
-    /// Absent once every undelayed send is committed.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub sends: Option<Progress>,
-    /// The sends that ended without a commit, if `sends` is [`Progress::Bounced`].
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub bounced: Vec<BouncedSend>,
-}
-
-/// What a query gave, and the version of the state that it saw.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Queried<R> {
-    pub result: R,
-    /// 0 for an entity that was never written.
-    pub version: u64,
-}
-
-impl<R> From<Committed<R>> for Queried<R> {
-    fn from(Committed { result, version, .. }: Committed<R>) -> Self {
-        Self { result, version }
-    }
-}
-
 impl Committed<Bytes> {
     /// Reads the result's JSON as an `R`.
     pub fn decode<R: DeserializeOwned>(self) -> Result<Committed<R>, Error> {
@@ -82,44 +52,6 @@ impl Committed<Bytes> {
         let Self { result: _, version, copies, attempts, sends, bounced } = self;
         Ok(Committed { result, version, copies, attempts, sends, bounced })
     }
-
-    pub(crate) fn describe_bounces(&self) -> String {
-        let Some((first, others)) = self.bounced.split_first() else {
-            return "a send bounced".into();
-        };
-        let to = first.to.as_ref().map(|to| format!(" to {to}")).unwrap_or_default();
-        match others.len() {
-            0 => format!("the send{to} bounced ({})", first.reason),
-            more => format!("the send{to} bounced ({}), and so did {more} more", first.reason),
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BouncedSend {
-    /// Its place among the handler's undelayed sends, from 0.
-    pub index: u16,
-    /// `to` and `handler` are `None` if it bounced under release 0.1, which did not keep them.
-    pub to: Option<Entity>,
-    pub handler: Option<Name>,
-    pub reason: String,
-}
-
-impl From<Undelivered> for BouncedSend {
-    fn from(Undelivered { index, target, reason }: Undelivered) -> Self {
-        let (to, handler) = target.unzip();
-        Self { index, to, handler, reason }
-    }
-}
-
-/// Why a committed invocation's sends are not all committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Progress {
-    /// One was still on its way when the wait ended.
-    Pending,
-    /// All have ended, and at least one went to its bounce handler or was discarded.
-    Bounced,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +78,13 @@ impl<S: DeserializeOwned> State<S> {
             .map_err(|why| Error::shape(format_args!("{why}; the state has schema {schema}")))?;
         Ok(Self { version, schema, state })
     }
+}
+
+/// How an invocation ended. It is final, except that `sends` may move on from `Pending`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    pub conclusion: Conclusion,
+    pub sends: Sends,
 }
 
 impl Outcome {

@@ -1,6 +1,7 @@
 //! Why a call gave no answer, or why a commit is not a success.
 
 use bytes::Bytes;
+use twinrun_net::DialError;
 use twinrun_proto::json::BadJson;
 use twinrun_proto::names::BadName;
 use twinrun_proto::outcome::Refusal;
@@ -104,5 +105,37 @@ impl From<BadName> for Error {
 impl From<BadJson> for Error {
     fn from(error: BadJson) -> Self {
         Self::bad_request(format_args!("the body is not acceptable JSON: {error}"))
+    }
+}
+
+pub(crate) fn unexpected(answer: &impl std::fmt::Debug) -> Error {
+    Error::Unavailable(format!("a keeper answered another question: {answer:.200?}"))
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    /// The cluster file, the certificate or the list of seeds cannot be used.
+    #[error("{0}")]
+    Settings(String),
+    /// A keeper refused the token or the joining node, or is not of this cluster.
+    #[error("{0}")]
+    Denied(String),
+    #[error("no keeper answered ({0})")]
+    Unreachable(String),
+}
+
+impl ConnectError {
+    /// `answers` describes the keepers that answered, and were of no use.
+    pub(crate) fn after(failures: &[(String, DialError)], mut answers: Vec<String>) -> Self {
+        for (at, why) in failures {
+            match why {
+                DialError::Rejected(_) | DialError::Untrusted(_) => {
+                    return Self::Denied(format!("{at}: {why}"));
+                }
+                DialError::Refused | DialError::Lost(_) => answers.push(format!("{at}: {why}")),
+            }
+        }
+        answers.sort_unstable();
+        Self::Unreachable(answers.join("; "))
     }
 }

@@ -9,7 +9,7 @@ use twinrun_proto::names::{check_identifier, check_key};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::{Entity, json, limits};
 
-use crate::{Error, Question};
+use crate::Error;
 
 /// A new idempotency key that carries the present time. The cluster keeps it for a set time, three days
 /// by default, and then answers it with [`Error::KeyExpired`].
@@ -25,7 +25,7 @@ pub fn new_key() -> String {
 /// Store it with serde before it is sent, and a repeat after a restart is the same request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "StoredInvocation", try_from = "StoredInvocation")]
-pub struct Invocation(EncodedRequest);
+pub struct Invocation(pub(crate) EncodedRequest);
 
 /// The Python and TypeScript clients store the same fields. A `traceparent` is no part of a request's identity.
 #[derive(Serialize, Deserialize)]
@@ -107,12 +107,6 @@ impl Invocation {
 
     pub fn request(&self) -> &EncodedRequest {
         &self.0
-    }
-}
-
-impl From<Invocation> for Question {
-    fn from(invocation: Invocation) -> Self {
-        Self::Invoke(invocation.0)
     }
 }
 

@@ -12,7 +12,7 @@ use twinrun_proto::{Name, ShardId, Timestamp, TokenId};
 use super::paging::{check_limit, parse_cursor, show_cursor};
 use super::{Admin, rfc3339};
 use crate::Error;
-use crate::client::unexpected;
+use crate::error::unexpected;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct AuditReport {

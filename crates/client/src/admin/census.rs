@@ -11,7 +11,7 @@ use twinrun_proto::deployment::{Census, Fence, Unreadable};
 
 use super::{Admin, Listing, PAGE_ITEMS};
 use crate::Error;
-use crate::client::unexpected;
+use crate::error::unexpected;
 
 /// How long a fenced build's inline effects get to end.
 pub(super) const DRAIN_TIME: Duration = Duration::from_secs(5);

@@ -7,12 +7,9 @@ use serde_json::value::RawValue;
 use twinrun_proto::commits::{Cause, HistoryPart, PastCommit};
 use twinrun_proto::{Name, Sealed, TimelineId, deletion};
 
-use super::feed::FeedPage;
+use super::feed_progress::FeedPage;
 use super::{Admin, rfc3339};
 use crate::Error;
-
-/// A page holds no more events than this, and one more answer's.
-const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize)]
 pub struct CommitReport {
@@ -136,27 +133,6 @@ fn report(
         deleted,
         erased,
     })
-}
-
-pub(super) fn lost_commits() -> Error {
-    Error::NotFound("commits before the cursor were lost in a recovery".into())
-}
-
-pub(super) fn has_room(commits: &[PastCommit], limit: u32) -> bool {
-    commits.len() < limit as usize
-        && commits.iter().map(|it| it.events.len()).sum::<usize>() < PAGE_BYTES
-}
-
-/// A shard's answer, if it is intact and is to the question that was put.
-pub(super) fn opened<T: Serialize>(
-    answer: Sealed<T>,
-    fits: impl FnOnce(&T) -> bool,
-) -> Result<T, Error> {
-    answer.open().filter(fits).ok_or_else(damaged)
-}
-
-pub(super) fn damaged() -> Error {
-    Error::Unavailable("an answer was damaged on its way".into())
 }
 
 #[cfg(test)]

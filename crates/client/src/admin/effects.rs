@@ -14,7 +14,7 @@ use twinrun_proto::{Entity, Name, ShardId, limits};
 
 use super::{Admin, Cursor, Listing, PAGE_ITEMS, Tallies, rfc3339, wall_clock};
 use crate::Error;
-use crate::client::unexpected;
+use crate::error::unexpected;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct EffectReport {

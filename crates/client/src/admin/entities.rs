@@ -16,7 +16,7 @@ use twinrun_proto::{Entity, ShardId};
 use super::Admin;
 use super::paging::{PAGE_TIME, check_limit_within, parse_cursor, show_cursor};
 use super::shards::SPLITTING;
-use crate::client::unexpected;
+use crate::error::unexpected;
 use crate::{Client, Error};
 
 /// The most names in one page. Each page costs a round trip to every shard, and a name is small.

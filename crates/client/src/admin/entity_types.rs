@@ -3,22 +3,17 @@
 //! Only workers know the types. They are asked once for each build, and only after nothing was found,
 //! so what is stored under a type that a build has dropped stays readable.
 
-use std::collections::hash_map::{Entry, HashMap};
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use tokio::sync::Mutex;
+use twinrun_proto::Entity;
 use twinrun_proto::outcome::Refusal;
-use twinrun_proto::{BuildId, Entity, Name};
 
 use super::Admin;
 use crate::Error;
 
 /// Reads and cancellations must go on while no worker answers.
 const ASKING_TIME: Duration = Duration::from_secs(1);
-
-/// Of the active build and the one on trial.
-#[derive(Default)]
-pub(crate) struct EntityTypes(Mutex<HashMap<BuildId, Vec<Name>>>);
 
 impl Admin {
     /// Fails only if the entity's type is known not to exist.
@@ -77,7 +72,7 @@ impl Admin {
         let view = self.client.view();
         let builds = [Some(view.builds.active?), view.builds.trial.map(|trial| trial.build)];
         let verdict = async {
-            let mut known = self.client.entity_types().0.lock().await;
+            let mut known = self.client.entity_types().lock().await;
             known.retain(|build, _| builds.contains(&Some(*build)));
             for build in builds.into_iter().flatten() {
                 let types = match known.entry(build) {

@@ -13,10 +13,11 @@ use twinrun_proto::commits::{HistoryAsk, HistoryPart, PastAsk, PastCommit};
 use twinrun_proto::{Entity, Sealed, ShardId, TimelineId, Timestamp, codec};
 
 use super::Admin;
-use super::commits::{CommitPage, Sources, damaged, has_room, lost_commits, opened};
+use super::commits::{CommitPage, Sources};
 use super::paging::{PAGE_TIME, check_limit, parse_cursor, show_cursor};
+use super::parts::{damaged, has_room, lost_commits, opened};
 use crate::Error;
-use crate::client::unexpected;
+use crate::error::unexpected;
 
 /// For an entity that is between two shards.
 const PAUSE: Duration = Duration::from_millis(50);

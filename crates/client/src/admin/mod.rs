@@ -14,6 +14,8 @@ mod entities;
 mod entity_types;
 mod faults;
 mod feed;
+mod feed_cursor;
+mod feed_progress;
 mod handover;
 mod history;
 mod links;
@@ -21,6 +23,7 @@ mod machines;
 mod nodes;
 mod orders;
 mod paging;
+mod parts;
 mod retention;
 mod sample;
 mod sends;
@@ -51,10 +54,8 @@ pub use self::commits::{CommitPage, CommitReport};
 pub use self::divergences::{Diff, DivergenceList, DivergenceReport};
 pub use self::effects::{Backlog, Decision, EffectReport, SettlementReport};
 pub use self::entities::{EntityPage, PAGE_NAMES};
-pub(crate) use self::entity_types::EntityTypes;
 pub use self::faults::{FaultList, FaultOrder, FaultReport, Reach};
-pub use self::feed::FeedCursor;
-pub(crate) use self::feed::Watches;
+pub use self::feed_cursor::FeedCursor;
 pub use self::history::{HistoryCursor, Order, Selection};
 pub use self::machines::{MachineList, MachineReport};
 pub use self::paging::{Cursor, Listing, PAGE_ITEMS, parse_cursor, show_cursor};
@@ -63,7 +64,7 @@ pub use self::services::{PolicyReport, QueueReport, policies, sum_queues};
 pub use self::shards::SlotsReport;
 pub use self::tallies::Tallies;
 use crate::calls::Destination;
-use crate::client::unexpected;
+use crate::error::unexpected;
 use crate::{Answer, Client, Error, Patience, Question};
 
 /// For a question put to many nodes, some of which may be down or paused.
@@ -80,8 +81,15 @@ pub struct Admin {
     token: Option<TokenId>,
 }
 
+impl Client {
+    /// An operator's commands.
+    pub fn admin(&self) -> Admin {
+        Admin::new(self.clone())
+    }
+}
+
 impl Admin {
-    pub(crate) fn new(client: Client) -> Self {
+    fn new(client: Client) -> Self {
         Self { hasty: client.with_patience(BRIEFLY), client, issued_at: None, token: None }
     }
 

@@ -11,7 +11,7 @@ use twinrun_proto::{NodeId, Sealed, ShardId};
 
 use super::Admin;
 use crate::calls::Destination;
-use crate::client::unexpected;
+use crate::error::unexpected;
 use crate::{Error, Question};
 
 const DIRECTORY: Destination = Destination::Leader(ShardId::DIRECTORY);

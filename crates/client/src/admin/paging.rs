@@ -16,7 +16,7 @@ use twinrun_proto::{Sealed, ShardId, codec};
 use super::Admin;
 use super::shards::SPLITTING;
 use crate::Error;
-use crate::client::unexpected;
+use crate::error::unexpected;
 
 /// The most items in one page.
 pub const PAGE_ITEMS: u32 = 1000;

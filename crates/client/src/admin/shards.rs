@@ -13,7 +13,7 @@ use twinrun_proto::{Incarnation, NodeId, ShardId};
 
 use super::Admin;
 use crate::calls::Destination;
-use crate::client::unexpected;
+use crate::error::unexpected;
 use crate::{Error, Question};
 
 const SPLIT_POLL: Duration = Duration::from_millis(50);

@@ -11,10 +11,10 @@ use twinrun_proto::view::Role;
 use twinrun_proto::{Entity, NodeId, Seal, Sealed, ShardId};
 
 use super::Admin;
-use super::commits::{damaged, opened};
+use super::parts::{damaged, opened};
 use crate::Error;
 use crate::calls::Destination;
-use crate::client::unexpected;
+use crate::error::unexpected;
 
 /// How long a keeper may take over the archive before another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);

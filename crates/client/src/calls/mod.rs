@@ -1,12 +1,12 @@
 //! The client's logic, with no sockets, clocks or threads. The simulator drives it too.
 
+mod answer;
 mod open;
 mod progress;
 mod question;
 mod routes;
 mod throttle;
 mod verify;
-mod vouched;
 mod wakes;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -21,15 +21,16 @@ use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, Seal, Sealed, ShardId};
 
+pub use self::answer::{Answer, Vouched};
+use self::answer::{Evidence, Source};
 use self::open::{FAILED_PROOF, Next, Open, SILENCE};
 use self::progress::LastReplies;
-pub use self::question::{Answer, Destination, Outcome, Patience, Question};
+pub use self::question::{Destination, Patience, Question, Topic};
 use self::routes::Routes;
 use self::throttle::{FullEntities, Throttle};
-use self::vouched::{Evidence, Source};
-pub use self::vouched::{Topic, Vouched};
 use self::wakes::Wakes;
 use crate::Error;
+pub use crate::ended::Outcome;
 
 /// Calls past this many are refused as overloaded.
 pub const OPEN_CALLS: usize = 1 << 18;

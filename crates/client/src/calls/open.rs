@@ -17,7 +17,7 @@ use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
 use twinrun_proto::{Backoff, Moment, NodeId, Seal};
 
-use super::vouched::{Evidence, Source};
+use super::answer::{Evidence, Source};
 use super::{Answer, Destination, Outcome, Patience, Question, verify};
 use crate::Error;
 

@@ -1,20 +1,14 @@
 //! What a caller can ask, and what it gets back.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use twinrun_proto::admin::{AdminAnswer, AdminAsk};
-use twinrun_proto::atomic::EntityState;
-use twinrun_proto::client::Sends;
+use twinrun_proto::admin::AdminAsk;
+use twinrun_proto::client::Ask;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::limits::READ_ENTITIES;
-use twinrun_proto::proof::Conclusion;
-use twinrun_proto::request::Record;
-use twinrun_proto::view::View;
-use twinrun_proto::{Entity, Name, NodeId, ShardId};
+use twinrun_proto::{Entity, Name, NodeId, Seal, ShardId};
 
-use super::Vouched;
-use crate::{Error, Query};
+use crate::{Error, Invocation, Query};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Destination {
@@ -60,33 +54,16 @@ impl Question {
     }
 }
 
+impl From<Invocation> for Question {
+    fn from(invocation: Invocation) -> Self {
+        Self::Invoke(invocation.0)
+    }
+}
+
 impl From<Query> for Question {
     fn from(query: Query) -> Self {
         Self::Query(query)
     }
-}
-
-/// Whatever concerns an entity comes with a proof, which has been checked.
-#[derive(Clone, Debug)]
-pub enum Answer {
-    Concluded(Outcome),
-    /// `None` if the entity was never written.
-    State(Option<Record>),
-    States(Vec<EntityState>),
-    Unused,
-    /// Too late to cancel, and not yet ended.
-    Underway,
-    View(Arc<View>),
-    Admin(Box<AdminAnswer>),
-    /// In place of any of the first five, if the question was put with its [`Topic`](super::Topic).
-    Vouched(Box<Vouched>),
-}
-
-/// How an invocation ended. It is final, except that `sends` may move on from `Pending`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Outcome {
-    pub conclusion: Conclusion,
-    pub sends: Sends,
 }
 
 /// How long and how hard to try.
@@ -116,5 +93,43 @@ impl Patience {
 impl Default for Patience {
     fn default() -> Self {
         Self::insisting(Duration::from_secs(10))
+    }
+}
+
+/// A seal over the kind of a question, its entity and its idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Topic(Seal);
+
+impl Topic {
+    pub fn of(question: &Question) -> Self {
+        match question {
+            Question::Invoke(it) => Self::new("invoke", it.entity(), it.idempotency_key()),
+            Question::Query(it) => Self(it.clone().into_request(Seal::default()).seal()),
+            Question::Read(entity) => Self::new("read", entity, None),
+            Question::ReadAll { first, others } => Self(Seal::of(&(first, others))),
+            Question::Recall { entity, key } => Self::new("recall", entity, Some(key)),
+            Question::Cancel { entity, key } => Self::new("cancel", entity, Some(key)),
+            Question::View(_) | Question::Admin(..) | Question::AdminFor(..) => {
+                Self(Seal::default())
+            }
+        }
+    }
+
+    /// Whether this is the ask's topic. An ask with a seal of its own is safe from then on.
+    pub(super) fn is_of(self, ask: &Ask) -> bool {
+        self == match ask {
+            Ask::Invoke(it) if it.is_query() => Self(it.seal()),
+            Ask::Invoke(it) => Self::new("invoke", it.entity(), it.idempotency_key()),
+            Ask::Read { entity, .. } => Self::new("read", entity, None),
+            Ask::ReadAll { first, others, .. } => Self(Seal::of(&(first, others))),
+            Ask::Recall { entity, key, .. } => Self::new("recall", entity, Some(key)),
+            Ask::Cancel(it) => Self::new("cancel", &it.entity, Some(&it.key)),
+            _ => return false,
+        }
+    }
+
+    /// The client drops the spaces round a key, unless an invocation is stored with them.
+    fn new(kind: &str, entity: &Entity, key: Option<&str>) -> Self {
+        Self(Seal::of(&(kind, entity, key.map(|key| key.trim_matches(' ')))))
     }
 }

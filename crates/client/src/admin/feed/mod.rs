@@ -1,9 +1,6 @@
 //! The change feed, which is read from every shard.
 
-mod cursor;
-mod progress;
 mod twins;
-mod watches;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -17,15 +14,15 @@ use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedPosition, PastAsk};
 use twinrun_proto::{Sealed, ShardId, Timestamp};
 
-pub use self::cursor::FeedCursor;
-pub(super) use self::progress::FeedPage;
 use self::twins::Twins;
-pub(crate) use self::watches::Watches;
 use super::Admin;
-use super::commits::{CommitPage, opened};
+use super::commits::CommitPage;
+use super::feed_cursor::FeedCursor;
+use super::feed_progress::FeedPage;
 use super::paging::{PAGE_TIME, check_limit};
+use super::parts::opened;
 use crate::Error;
-use crate::client::unexpected;
+use crate::error::unexpected;
 
 /// Between two readings of a shard whose commits the filter leaves out.
 const PAUSE: Duration = Duration::from_millis(50);

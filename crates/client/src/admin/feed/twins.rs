@@ -7,9 +7,11 @@
 use twinrun_proto::Sealed;
 use twinrun_proto::slots::SlotMap;
 
-use super::{FeedCursor, FeedPage};
 use crate::Error;
-use crate::admin::commits::{CommitPage, Sources, damaged};
+use crate::admin::commits::{CommitPage, Sources};
+use crate::admin::feed_cursor::FeedCursor;
+use crate::admin::feed_progress::FeedPage;
+use crate::admin::parts::damaged;
 
 pub(super) struct Twins([FeedPage; 2]);
 

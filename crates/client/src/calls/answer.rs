@@ -4,54 +4,36 @@
 //! neither step. So the question is sealed while they can still be checked, and the answer keeps its
 //! proofs until it has a digest of its own.
 
+use std::sync::Arc;
+
 use serde::de::DeserializeOwned;
+use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::atomic::EntityState;
 use twinrun_proto::bundle::{Bundle, ClientStatement};
 use twinrun_proto::client::{Ask, Sends};
 use twinrun_proto::proof::{Concluded, End};
+use twinrun_proto::request::Record;
 use twinrun_proto::view::View;
-use twinrun_proto::{Entity, NodeId, Seal, ShardId};
+use twinrun_proto::{NodeId, ShardId};
 
-use super::{Answer, Outcome, Question, verify};
-use crate::client::unexpected;
+use super::{Outcome, Topic, verify};
+use crate::error::unexpected;
 use crate::{Cancel, Ended, Error, State};
 
-/// A seal over the kind of a question, its entity and its idempotency key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Topic(Seal);
-
-impl Topic {
-    pub fn of(question: &Question) -> Self {
-        match question {
-            Question::Invoke(it) => Self::new("invoke", it.entity(), it.idempotency_key()),
-            Question::Query(it) => Self(it.clone().into_request(Seal::default()).seal()),
-            Question::Read(entity) => Self::new("read", entity, None),
-            Question::ReadAll { first, others } => Self(Seal::of(&(first, others))),
-            Question::Recall { entity, key } => Self::new("recall", entity, Some(key)),
-            Question::Cancel { entity, key } => Self::new("cancel", entity, Some(key)),
-            Question::View(_) | Question::Admin(..) | Question::AdminFor(..) => {
-                Self(Seal::default())
-            }
-        }
-    }
-
-    /// Whether this is the ask's topic. An ask with a seal of its own is safe from then on.
-    pub(super) fn is_of(self, ask: &Ask) -> bool {
-        self == match ask {
-            Ask::Invoke(it) if it.is_query() => Self(it.seal()),
-            Ask::Invoke(it) => Self::new("invoke", it.entity(), it.idempotency_key()),
-            Ask::Read { entity, .. } => Self::new("read", entity, None),
-            Ask::ReadAll { first, others, .. } => Self(Seal::of(&(first, others))),
-            Ask::Recall { entity, key, .. } => Self::new("recall", entity, Some(key)),
-            Ask::Cancel(it) => Self::new("cancel", &it.entity, Some(&it.key)),
-            _ => return false,
-        }
-    }
-
-    /// The client drops the spaces round a key, unless an invocation is stored with them.
-    fn new(kind: &str, entity: &Entity, key: Option<&str>) -> Self {
-        Self(Seal::of(&(kind, entity, key.map(|key| key.trim_matches(' ')))))
-    }
+/// Whatever concerns an entity comes with a proof, which has been checked.
+#[derive(Clone, Debug)]
+pub enum Answer {
+    Concluded(Outcome),
+    /// `None` if the entity was never written.
+    State(Option<Record>),
+    States(Vec<EntityState>),
+    Unused,
+    /// Too late to cancel, and not yet ended.
+    Underway,
+    View(Arc<View>),
+    Admin(Box<AdminAnswer>),
+    /// In place of any of the first five, if the question was put with its [`Topic`].
+    Vouched(Box<Vouched>),
 }
 
 /// Where a statement lies among the bytes that were proven.

@@ -3,6 +3,8 @@
 //! A caller's own thread encodes its request into the link's queue, and a link's task finishes
 //! the calls whose replies it reads, so no call passes through a queue or a third task.
 
+mod link;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,9 +19,8 @@ use twinrun_proto::client::{Call, ToClient};
 use twinrun_proto::view::View;
 use twinrun_proto::{Moment, NodeId, ShardId};
 
-use crate::admin::{EntityTypes, Watches};
 use crate::calls::{Calls, Topic};
-use crate::{Answer, Error, Patience, Question, link};
+use crate::{Answer, Error, Patience, Question};
 
 /// Calls past this backlog are not queued, and go out with their next resend. Otherwise a burst
 /// would close the link, and be sent whole again on the next one.
@@ -32,8 +33,6 @@ pub(crate) struct Running(pub Arc<Driver>, AbortHandle);
 
 pub(crate) struct Driver {
     pub dialer: Dialer,
-    pub watches: Watches,
-    pub entity_types: EntityTypes,
     /// The keeper that gave the first view, and the address at which it did.
     pub seed: Option<(NodeId, String)>,
     /// If set, links are kept only to the replicas of this shard and of the directory.
@@ -61,8 +60,6 @@ impl Running {
     ) -> Self {
         let driver = Arc::new(Driver {
             dialer: dialer.bound_to(view.history),
-            watches: Watches::default(),
-            entity_types: EntityTypes::default(),
             seed,
             only,
             epoch: Instant::now(),

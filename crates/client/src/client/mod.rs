@@ -1,27 +1,27 @@
 //! The handle that callers hold.
 
+mod watches;
+
+use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 use twinrun_net::Dialer;
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::names::check_key;
-use twinrun_proto::proof::End;
 use twinrun_proto::request::Record;
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::view::View;
-use twinrun_proto::{Entity, NodeId, Seal, Sealed, ShardId};
+use twinrun_proto::{BuildId, Entity, Name, NodeId, Seal, Sealed, ShardId};
 
-use crate::admin::Admin;
+use self::watches::Watches;
 use crate::calls::Destination;
 use crate::driver::{Driver, Running};
-use crate::{
-    Answer, Cancel, Ended, Error, Invocation, Outcome, Patience, Query, Question, State, Topic,
-    Vouched,
-};
+use crate::error::unexpected;
+use crate::{Answer, Ended, Error, Invocation, Outcome, Patience, Query, Question, State, Topic};
 
 /// How long a finished invocation waits to learn the name of a worker that has just joined.
 const NAMING: Patience = Patience::yielding(Duration::from_millis(200));
@@ -31,13 +31,24 @@ const NAMING: Patience = Patience::yielding(Duration::from_millis(200));
 /// Its tasks run on the Tokio runtime that made it, and end with the last clone.
 #[derive(Clone)]
 pub struct Client {
-    running: Arc<Running>,
+    shared: Arc<SharedByClones>,
     patience: Patience,
 }
 
+struct SharedByClones {
+    running: Running,
+    watches: Watches,
+    entity_types: EntityTypes,
+}
+
+/// Of the active build and the one on trial.
+type EntityTypes = Mutex<HashMap<BuildId, Vec<Name>>>;
+
 impl Client {
     pub(crate) fn new(running: Running) -> Self {
-        Self { running: Arc::new(running), patience: Patience::default() }
+        let (watches, entity_types) = Default::default();
+        let shared = Arc::new(SharedByClones { running, watches, entity_types });
+        Self { shared, patience: Patience::default() }
     }
 
     /// A clone whose calls try for this long. By default they insist for 10 seconds.
@@ -137,58 +148,6 @@ impl Client {
         }
     }
 
-    /// Ends an idempotency key for good, unless its invocation has already logged a step.
-    ///
-    /// Fails with [`Error::Refused`] if the entity's type is known not to exist.
-    pub async fn cancel<R: DeserializeOwned>(
-        &self,
-        entity: &Entity,
-        key: &str,
-    ) -> Result<Cancel<R>, Error> {
-        let question = Question::Cancel { entity: entity.clone(), key: key.into() };
-        self.vouch(Topic::of(&question), question)?.await?.cancel(&self.view())
-    }
-
-    /// Puts a question about an entity, unless it has been damaged since its `topic` was taken. The
-    /// answer keeps its proofs, for a caller that will pass it on.
-    ///
-    /// The question is put at once, so the future, which the HTTP port keeps for each call, has no room for it.
-    pub fn vouch(
-        &self,
-        topic: Topic,
-        question: Question,
-    ) -> Result<impl Future<Output = Result<Box<Vouched>, Error>>, Error> {
-        let entity = match &question {
-            Question::Invoke(request) => request.entity(),
-            Question::Query(query) => query.entity(),
-            Question::Read(entity) | Question::ReadAll { first: entity, .. } => entity,
-            Question::Recall { entity, key } | Question::Cancel { entity, key } => {
-                check_key("idempotency key", key).map(|()| entity)?
-            }
-            other => return Err(Error::bad_request(format!("{other:?} has no proof"))),
-        };
-        let shard = self.shard_of(entity);
-        let cancelled = matches!(question, Question::Cancel { .. })
-            .then(|| (entity.clone(), self.running.0.now()));
-        let answer = self.ask_on(question, Some(topic));
-        Ok(async move {
-            let vouched = match answer.await? {
-                Answer::Vouched(vouched) => vouched,
-                other => return Err(unexpected(&other)),
-            };
-            let Ok(Answer::Concluded(outcome)) = vouched.answer() else { return Ok(vouched) };
-            self.learn_names(shard, &outcome).await;
-            if let Some((entity, began)) =
-                cancelled.filter(|_| outcome.conclusion.end == End::Cancelled)
-            {
-                // The key may have committed on the entity that the caller meant.
-                let left = self.patience.after(self.running.0.now() - began).wait;
-                Box::pin(self.admin().prove_type(&entity, left)).await?;
-            }
-            Ok(vouched)
-        })
-    }
-
     /// Puts a question at once, and calls `done` with its result. This costs no task.
     ///
     /// `done` runs on one of the client's tasks or inside this call, so it must not block. It is
@@ -201,27 +160,27 @@ impl Client {
     ) {
         // A panic would otherwise end a link's task or the timer's, which all clones share.
         let done = |result| _ = catch_unwind(AssertUnwindSafe(|| done(result)));
-        crate::keys::submit(&self.running.0, question.into(), None, self.patience, Box::new(done));
+        crate::keys::submit(self.driver(), question.into(), None, self.patience, Box::new(done));
     }
 
     /// Ends the open calls of this client and its clones as if their time were up, so that a server
     /// which is about to stop can still answer its own callers.
     pub fn expire_calls(&self) {
-        self.running.0.step(|calls, now| calls.expire_all(now));
+        self.driver().step(|calls, now| calls.expire_all(now));
     }
 
     pub async fn ask(&self, question: Question) -> Result<Answer, Error> {
         self.ask_on(question, None).await
     }
 
-    fn ask_on(
+    pub(crate) fn ask_on(
         &self,
         question: Question,
         topic: Option<Topic>,
     ) -> impl Future<Output = Result<Answer, Error>> + use<> {
         let (done, result) = oneshot::channel();
         let done = Box::new(|result| _ = done.send(result));
-        crate::keys::submit(&self.running.0, question, topic, self.patience, done);
+        crate::keys::submit(self.driver(), question, topic, self.patience, done);
         let stopped = |_| Err(Error::Unavailable("the client has stopped".into()));
         async move { result.await.unwrap_or_else(stopped) }
     }
@@ -238,11 +197,6 @@ impl Client {
     /// The calls of this client and its clones that have not ended.
     pub fn open_calls(&self) -> usize {
         self.driver().inspect(|calls| calls.open_calls())
-    }
-
-    /// An operator's commands.
-    pub fn admin(&self) -> Admin {
-        Admin::new(self.clone())
     }
 
     /// The newest picture of the cluster that any keeper has sent.
@@ -288,12 +242,12 @@ impl Client {
         self.driver().inspect(|calls| calls.view().shard_of(entity))
     }
 
-    pub(crate) fn watches(&self) -> &crate::admin::Watches {
-        &self.driver().watches
+    pub(crate) fn watches(&self) -> &Watches {
+        &self.shared.watches
     }
 
-    pub(crate) fn entity_types(&self) -> &crate::admin::EntityTypes {
-        &self.driver().entity_types
+    pub(crate) fn entity_types(&self) -> &EntityTypes {
+        &self.shared.entity_types
     }
 
     pub fn patience(&self) -> Patience {
@@ -304,8 +258,8 @@ impl Client {
         &self.driver().dialer
     }
 
-    fn driver(&self) -> &Driver {
-        &self.running.0
+    pub(crate) fn driver(&self) -> &Arc<Driver> {
+        &self.shared.running.0
     }
 
     pub(crate) async fn decode<R: DeserializeOwned>(
@@ -318,15 +272,11 @@ impl Client {
     }
 
     /// The outcome stands whether or not its workers can be named.
-    async fn learn_names(&self, shard: ShardId, outcome: &Outcome) {
+    pub(crate) async fn learn_names(&self, shard: ShardId, outcome: &Outcome) {
         let view = self.view();
         if !outcome.workers().all(|worker| view.nodes.contains_key(&worker)) {
             let asker = self.with_patience(NAMING);
             _ = asker.ask_on(Question::View(Destination::Leader(shard)), None).await;
         }
     }
-}
-
-pub(crate) fn unexpected(answer: &impl std::fmt::Debug) -> Error {
-    Error::Unavailable(format!("a keeper answered another question: {answer:.200?}"))
 }

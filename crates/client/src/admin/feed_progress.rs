@@ -7,12 +7,12 @@ use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedTip, PastCommit}
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange};
 use twinrun_proto::{Seal, Sealed, ShardId, TimelineId, Timestamp};
 
-use super::FeedCursor;
+use super::feed_cursor::FeedCursor;
 use crate::Error;
-use crate::admin::commits::{damaged, has_room, lost_commits, opened};
+use crate::admin::parts::{damaged, has_room, lost_commits, opened};
 
 #[derive(Clone, Debug, PartialEq)]
-pub(in crate::admin) struct FeedPage {
+pub(super) struct FeedPage {
     /// The cursor that the page was asked for.
     pub(super) start: FeedCursor,
     pub(super) limit: u32,

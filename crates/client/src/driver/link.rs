@@ -7,9 +7,9 @@ use twinrun_net::{DialError, LinkError, Purpose, Receiver, Retries};
 use twinrun_proto::NodeId;
 use twinrun_proto::client::ToClient;
 
-use crate::driver::Driver;
+use super::Driver;
 
-pub(crate) async fn keep_up(driver: Arc<Driver>, link: NodeId) {
+pub(super) async fn keep_up(driver: Arc<Driver>, link: NodeId) {
     let mut retries = Retries::default();
     loop {
         let address =
