@@ -45,19 +45,20 @@ async fn ask<S: State, E: Effect>(
     key: EffectKey,
 ) -> Option<LookupResult> {
     let memo = &invocation.step.request.body;
-    let (finding, evidence) = match invocation.app().upgrades().read::<E, E>(memo, lossless::read) {
-        Err(loss) => (Finding::Unknown, format!("this build cannot read the effect: {loss}")),
-        Ok(effect) => {
-            let question = Question::<E>(effect.lookup(&key.to_string())?);
-            match Context::<S>::new(invocation.clone()).lookup(question).await {
-                Err(why) => (Finding::Unknown, why.to_string()),
-                Ok(answer) => {
-                    let shown = E::Answer::describe(&answer.to_bytes().unwrap_or_default());
-                    (effect.judge_lookup(&answer), format!("{} answered {shown}", E::SERVICE))
+    let (finding, evidence) =
+        match invocation.registry().upgrades().read::<E, E>(memo, lossless::read) {
+            Err(loss) => (Finding::Unknown, format!("this build cannot read the effect: {loss}")),
+            Ok(effect) => {
+                let question = Question::<E>(effect.lookup(&key.to_string())?);
+                match Context::<S>::new(invocation.clone()).lookup(question).await {
+                    Err(why) => (Finding::Unknown, why.to_string()),
+                    Ok(answer) => {
+                        let shown = E::Answer::describe(&answer.to_bytes().unwrap_or_default());
+                        (effect.judge_lookup(&answer), format!("{} answered {shown}", E::SERVICE))
+                    }
                 }
             }
-        }
-    };
+        };
     let performed = (finding != Finding::Unknown).then_some(finding == Finding::Performed);
     Some(LookupResult { performed, evidence: line(evidence) })
 }

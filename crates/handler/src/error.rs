@@ -6,8 +6,6 @@ use std::fmt::Display;
 use twinrun_proto::limits::MESSAGE_BYTES;
 use twinrun_proto::outcome::{Ending, Refusal};
 
-use crate::wire::BadWire;
-
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Ends a handler with nothing written.
@@ -94,6 +92,21 @@ pub struct Unavailable(String);
 impl Unavailable {
     pub fn new(cause: impl Display) -> Self {
         Self(message(cause))
+    }
+}
+
+/// A request or an answer that cannot be encoded, or cannot be believed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadWire(pub(crate) String);
+
+impl BadWire {
+    pub fn new(cause: impl ToString) -> Self {
+        Self(cause.to_string())
+    }
+
+    pub(crate) fn in_answer_of(&self, service: &str) -> String {
+        format!("this build cannot read all of {service}'s answer: {self}")
     }
 }
 

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | [`author`] | all that a handler's author uses |
 //! | `context` | the runtime calls |
-//! | `invocation` | one copy of one handler: its tasks, its calls and its place on the tape |
+//! | `invocation` | one copy of one handler: its tasks, its calls and its place on the tape, and the registry in which it finds its code |
 //! | `lossless` | the checks that what is stored reads back whole |
 //! | [`boundary`] | the seccomp filter that keeps handlers from sockets, processes and changing files |
 //! | [`engine`] | a worker's side of the scheduler |
@@ -18,8 +18,8 @@ mod context;
 mod effect_lookup;
 pub mod engine;
 mod error;
-mod handler;
 pub mod http;
+mod input;
 mod invocation;
 mod key;
 mod lossless;
@@ -38,13 +38,13 @@ pub mod author {
     pub use twinrun_proto::{Entity, Timestamp, limits};
 
     pub use crate::app::App;
+    pub use crate::context::{Bounced, Handler, Posting};
     pub use crate::context::{Context, DAY, HOUR, MINUTE, SECOND, Sent, race};
-    pub use crate::error::{Declined, Error, Result, Unavailable};
-    pub use crate::handler::{Bounced, Handler, Posting};
+    pub use crate::error::{BadWire, Declined, Error, Result, Unavailable};
     pub use crate::key::Key;
     pub use crate::outside::{Effect, Finding, Lookup, Outcome};
     pub use crate::state::{State, StateGuard};
-    pub use crate::wire::{BadWire, Json, Wire};
+    pub use crate::wire::{Json, Wire};
     pub use crate::{http, testing};
 }
 

@@ -10,6 +10,7 @@ use twinrun_proto::effect::Setback;
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::{Timestamp, json};
 
+use crate::error::BadWire;
 use crate::lossless::{self, Upgrades};
 
 /// A request to a service, or its raw answer. Equal values must give equal bytes, and the bytes must
@@ -130,21 +131,6 @@ impl WireType {
             let (id, name) = (TypeId::of::<W>(), type_name::<W>);
             Self { id, name, upgraded: upgraded::<W>, check_own: check_own::<W> }
         }
-    }
-}
-
-/// A request or an answer that cannot be encoded, or cannot be believed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct BadWire(String);
-
-impl BadWire {
-    pub fn new(cause: impl ToString) -> Self {
-        Self(cause.to_string())
-    }
-
-    pub(crate) fn in_answer_of(&self, service: &str) -> String {
-        format!("this build cannot read all of {service}'s answer: {self}")
     }
 }
 

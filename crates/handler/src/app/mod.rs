@@ -1,39 +1,32 @@
-//! The registry of an application's handlers.
+//! How an application registers its handlers.
 
 mod deletion;
 mod sample;
 mod services;
 
-use std::any::{TypeId, type_name};
+use std::any::TypeId;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use futures_util::future::LocalBoxFuture;
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::catalog::{Catalog, Signature};
 use twinrun_proto::deletion::DELETED;
-use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::names::check_identifier;
-use twinrun_proto::outcome::{Ending, Refusal};
-use twinrun_proto::request::{Purpose, Record, Request, Subject};
 use twinrun_proto::{BuildId, Name};
 
-use self::sample::{CheckInput, check_input};
-use self::services::EffectType;
-use crate::context::Context;
+use self::sample::check_input;
+use crate::context::{Bounced, Context, Handler, Infallible, Posting};
 use crate::effect_lookup;
-use crate::error::refuse;
-use crate::handler::{self, Bounced, Decode, Handler, Infallible, Posting};
-use crate::invocation::{Ended, Invocation};
+use crate::input::{self, Decode};
+use crate::invocation::Invoker;
+use crate::invocation::registry::{CheckInput, EntityType, Entry, Registry, Start};
 use crate::lossless::{Upgrade, Upgrades};
 use crate::outside::{Effect, Outcome};
 use crate::schemas::{Describe, Schemas};
 use crate::state::{self, State};
-use crate::wire::WireType;
 
 /// Every handler that a worker serves. Clones share one registry.
 ///
@@ -44,51 +37,6 @@ use crate::wire::WireType;
 /// Registering panics if a name is invalid or taken, or if two state types share an entity type.
 #[derive(Clone, Default)]
 pub struct App(Arc<Registry>);
-
-#[derive(Clone, Default)]
-struct Registry {
-    types: HashMap<&'static str, EntityType>,
-    /// Lets a handler name another by its function, so that the compiler checks the input.
-    names: HashMap<(TypeId, Invoker), Name>,
-    upgrades: Upgrades,
-    effects: Vec<EffectType>,
-    /// The type in which each of this worker's services writes its answers.
-    answers: HashMap<String, &'static WireType>,
-}
-
-#[derive(Clone)]
-struct EntityType {
-    state: TypeId,
-    schema: u32,
-    check_state: fn(u32, &[u8], &Upgrades) -> crate::Result<()>,
-    handlers: HashMap<&'static str, Entry>,
-}
-
-#[derive(Clone)]
-struct Entry {
-    invoker: Invoker,
-    public: bool,
-    describe: Option<Describe>,
-    start: Arc<Start>,
-    /// For an outcome handler, what runs in its place when its effect is looked up.
-    look_up: Option<Arc<Start>>,
-    /// `None` if nothing is ever stored for it.
-    check_input: Option<CheckInput>,
-}
-
-type Start = dyn Fn(Rc<Invocation>) -> LocalBoxFuture<'static, Ended> + Send + Sync;
-
-/// What may invoke a handler, clients aside.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Invoker {
-    Send,
-    Bounce,
-    Outcome,
-    Repair,
-    Query,
-    Posting,
-    Deletion,
-}
 
 impl App {
     pub fn new() -> Self {
@@ -105,7 +53,7 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, I>,
     ) -> Self {
-        self.register(name, Invoker::Send, true, (handler::json_input, check_input::<I>()), handler)
+        self.register(name, Invoker::Send, true, (input::json_input, check_input::<I>()), handler)
     }
 
     /// Like [`Self::public`], and `GET /v1/openapi.json` also gives callers the schemas of the
@@ -132,7 +80,7 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, I>,
     ) -> Self {
-        self.register(name, Invoker::Query, false, (handler::query_input, None), handler)
+        self.register(name, Invoker::Query, false, (input::query_input, None), handler)
     }
 
     /// Like [`Self::query`], with schemas as for [`Self::public_with_schema`].
@@ -166,13 +114,7 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, I>,
     ) -> Self {
-        self.register(
-            name,
-            Invoker::Send,
-            false,
-            (handler::json_input, check_input::<I>()),
-            handler,
-        )
+        self.register(name, Invoker::Send, false, (input::json_input, check_input::<I>()), handler)
     }
 
     /// Adds a handler that only [`Context::post`] may invoke.
@@ -182,7 +124,7 @@ impl App {
         name: &'static str,
         handler: impl Posting<S, I>,
     ) -> Self {
-        let input = (handler::json_input as Decode<I>, check_input::<I>());
+        let input = (input::json_input as Decode<I>, check_input::<I>());
         self.register(name, Invoker::Posting, false, input, Infallible(handler))
     }
 
@@ -197,7 +139,7 @@ impl App {
             name,
             Invoker::Bounce,
             false,
-            (handler::bounce_input, check_input::<I>()),
+            (input::bounce_input, check_input::<I>()),
             handler,
         )
     }
@@ -209,7 +151,7 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, Outcome<E>>,
     ) -> Self {
-        let input = (handler::outcome_input as Decode<_>, check_input::<E>());
+        let input = (input::outcome_input as Decode<_>, check_input::<E>());
         let mut app =
             self.with_effect::<E>().register(name, Invoker::Outcome, false, input, handler);
         app.registered::<S>(name).look_up = Some(Arc::new(effect_lookup::start::<S, E>));
@@ -227,7 +169,7 @@ impl App {
             name,
             Invoker::Repair,
             false,
-            (handler::repair_input, check_input::<E>()),
+            (input::repair_input, check_input::<E>()),
             handler,
         )
     }
@@ -246,9 +188,12 @@ impl App {
         self
     }
 
-    #[inline]
     pub(crate) fn upgrades(&self) -> &Upgrades {
-        &self.0.upgrades
+        self.0.upgrades()
+    }
+
+    pub(crate) fn into_registry(self) -> Arc<Registry> {
+        self.0
     }
 
     fn register<S: State, I: 'static, H: Handler<S, I>>(
@@ -326,95 +271,6 @@ impl App {
             handler_names: handler_names.collect(),
             services,
             state_schemas: self.state_schemas(),
-        }
-    }
-
-    /// The code that serves a request on this state, or why there is none.
-    pub(crate) fn find(
-        &self,
-        request: &Request,
-        record: Option<&Record>,
-    ) -> Result<&Start, Box<Ending>> {
-        let (kind, name) = (request.subject.entity.kind(), &*request.handler);
-        let Some(entity_type) = self.0.types.get(kind) else {
-            let cause = format_args!("there is no entity type {kind:?}");
-            return Err(refuse(Refusal::UnknownType, cause).into());
-        };
-        let purpose = request.subject.purpose();
-        let Some(entry) =
-            entity_type.handlers.get(name).filter(|entry| entry.accepts(&request.subject))
-        else {
-            if name == twinrun_proto::deletion::HANDLER {
-                return Err(deletion::not_registered(kind));
-            }
-            let sort = match purpose {
-                None if request.subject.is_query() => "query",
-                None => "public handler",
-                Some(_) => "suitable handler",
-            };
-            let cause = format_args!("{kind} has no {sort} {name:?}");
-            return Err(refuse(Refusal::UnknownHandler, cause).into());
-        };
-        if purpose.is_none() && request.body.len() > BODY_BYTES {
-            let cause = format_args!("the body is over the limit of {BODY_BYTES} bytes");
-            return Err(refuse(Refusal::TooLarge, cause).into());
-        }
-        if record.is_none() {
-            crate::key::check_creation(request)?;
-        }
-        if let Some(record) = record.filter(|it| it.schema > entity_type.schema) {
-            deletion::admit(request, record)?;
-            if !record.is_tombstone() {
-                let known = entity_type.check_schema(record.state_schema());
-                known.map_err(|message| Ending::Retry { message })?;
-            }
-        }
-        let look_up =
-            entry.look_up.as_ref().filter(|_| matches!(purpose, Some(Purpose::Lookup(_))));
-        Ok(&**look_up.unwrap_or(&entry.start))
-    }
-
-    /// The name under which the function `H` is registered for `invoker`.
-    pub(crate) fn name_of<H: 'static>(&self, invoker: Invoker) -> Result<Name, String> {
-        const { assert!(size_of::<H>() == 0, "name a handler by its function, not by a pointer") };
-        self.0.names.get(&(TypeId::of::<H>(), invoker)).cloned().ok_or_else(|| {
-            let method = match invoker {
-                Invoker::Send => "internal",
-                Invoker::Bounce => "bounce",
-                Invoker::Outcome => "outcome",
-                Invoker::Repair => "repair",
-                Invoker::Query => "query",
-                Invoker::Posting => "posting",
-                Invoker::Deletion => "deletion",
-            };
-            format!("{} is not registered: add it with App::{method}", type_name::<H>())
-        })
-    }
-}
-
-impl EntityType {
-    #[inline]
-    fn check_schema(&self, stored: u32) -> Result<(), String> {
-        if stored <= self.schema {
-            return Ok(());
-        }
-        Err(format!("the state has schema {stored}, and this build knows {}", self.schema))
-    }
-}
-
-impl Entry {
-    fn accepts(&self, subject: &Subject) -> bool {
-        match subject.purpose() {
-            None if subject.is_query() => self.invoker == Invoker::Query,
-            None => self.public || self.invoker == Invoker::Deletion,
-            Some(Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_)) => {
-                self.invoker == Invoker::Send
-            }
-            Some(Purpose::Bounce) => self.invoker == Invoker::Bounce,
-            Some(Purpose::Outcome(_) | Purpose::Lookup(_)) => self.invoker == Invoker::Outcome,
-            Some(Purpose::Repair(_)) => self.invoker == Invoker::Repair,
-            Some(Purpose::Posting) => self.invoker == Invoker::Posting,
-            Some(Purpose::Hosted | Purpose::Loan) => false,
         }
     }
 }

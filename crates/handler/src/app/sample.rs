@@ -8,13 +8,10 @@ use twinrun_proto::deployment::StateSchemas;
 use twinrun_proto::sample::{StoredAs, StoredValue};
 
 use super::App;
-use super::services::EffectType;
 use crate::error::{message, panic_text};
-use crate::lossless::{self, Loss, Upgrades};
+use crate::invocation::registry::{CheckInput, EffectType};
+use crate::lossless::{self};
 use crate::wire::WireType;
-
-/// Fails unless a handler can read all of the JSON that is stored for it.
-pub(super) type CheckInput = fn(&[u8], &Upgrades) -> Result<(), Loss>;
 
 pub(super) fn check_input<T: Serialize + DeserializeOwned + 'static>() -> Option<CheckInput> {
     Some(|text, upgrades| upgrades.read::<T, T>(text, lossless::read).map(drop))

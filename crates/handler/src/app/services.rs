@@ -6,16 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::App;
+use crate::error::BadWire;
+use crate::invocation::registry::EffectType;
 use crate::outside::Effect;
-use crate::wire::{self, BadWire, Wire, WireType};
-
-#[derive(Clone)]
-pub(super) struct EffectType {
-    name: &'static str,
-    pub service: &'static str,
-    pub request: &'static WireType,
-    pub answer: &'static WireType,
-}
+use crate::wire::{self, Wire, WireType};
 
 impl App {
     pub(super) fn with_effect<E: Effect>(mut self) -> Self {
@@ -59,23 +53,5 @@ impl App {
     #[doc(hidden)]
     pub fn readable_request<Request: Wire>(&self, stored: &Bytes) -> Result<Bytes, BadWire> {
         Ok(wire::upgraded::<Request>(stored, self.upgrades())?.unwrap_or_else(|| stored.clone()))
-    }
-
-    /// Checks a stored answer that a lookup reads as `reader`. Gives the bytes to read in its place, if a
-    /// hook had to rewrite it.
-    ///
-    /// A lookup may have another type than its service, and read only a part. It is then given only
-    /// what this build's service could have written.
-    pub(crate) fn upgraded_lookup(
-        &self,
-        service: &str,
-        reader: &WireType,
-        stored: &Bytes,
-    ) -> Result<Option<Bytes>, String> {
-        let upgraded = match self.0.answers.get(service).filter(|writer| writer.id != reader.id) {
-            Some(writer) => (writer.check_own)(stored).map(|()| None),
-            None => (reader.upgraded)(stored, self.upgrades()),
-        };
-        upgraded.map_err(|why| why.in_answer_of(service))
     }
 }

@@ -9,11 +9,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::{Entity, json};
 
-use super::Context;
-use crate::app::Invoker;
+use super::{Context, Handler};
 use crate::error::Declined;
-use crate::handler::Handler;
-use crate::invocation::Invocation;
+use crate::invocation::{Invocation, Invoker};
 use crate::state::State;
 
 impl<S: State> Context<S> {

@@ -1,6 +1,7 @@
 //! The runtime calls: all that a handler may do besides computing.
 
 mod calls;
+mod handler;
 mod query;
 mod random;
 mod sends;
@@ -24,6 +25,8 @@ use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::{Entity, Seal, Timestamp};
 
+pub(crate) use self::handler::Infallible;
+pub use self::handler::{Bounced, Handler, Posting};
 use crate::error::{Result, fail};
 use crate::invocation::{Call, Ended, Invocation, text};
 use crate::key::Key;
@@ -124,7 +127,7 @@ impl<S: State> Context<S> {
         };
         invocation.call(Call::State, Seal::of_bytes(stored), || text(stored));
         let schema = record.map_or(S::SCHEMA, |record| record.state_schema());
-        state::decode(schema, stored, invocation.app().upgrades())
+        state::decode(schema, stored, invocation.registry().upgrades())
             .unwrap_or_else(|e| invocation.halt(e.into_ending(false)))
     }
 
@@ -144,7 +147,7 @@ impl<S: State> Context<S> {
             && let Err(unfit) = state::check_storable::<S>(
                 record.state_schema(),
                 &record.value,
-                self.invocation.app().upgrades(),
+                self.invocation.registry().upgrades(),
             )
         {
             self.invocation.halt_instead(unfit.into_ending(false));

@@ -11,10 +11,8 @@ use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::{Entity, Name, Seal};
 
-use super::Context;
-use crate::app::Invoker;
-use crate::handler::{Bounced, Handler, Infallible, Posting};
-use crate::invocation::{Call, Invocation, text};
+use super::{Bounced, Context, Handler, Infallible, Posting};
+use crate::invocation::{Call, Invocation, Invoker, text};
 use crate::state::State;
 
 impl<S: State> Context<S> {

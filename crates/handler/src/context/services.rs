@@ -9,11 +9,9 @@ use twinrun_proto::outcome::Ending;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::{Name, Seal, effect};
 
-use super::Context;
-use crate::app::Invoker;
+use super::{Context, Handler};
 use crate::error::Unavailable;
-use crate::handler::Handler;
-use crate::invocation::{Call, Invocation, Question, Rules, ShowWire, finding_of};
+use crate::invocation::{Call, Invocation, Invoker, Question, Rules, ShowWire, finding_of};
 use crate::outside::{Effect, Lookup, Outcome, rule};
 use crate::state::State;
 use crate::wire::{Wire, WireType};

@@ -13,9 +13,9 @@ use twinrun_proto::{Moment, Now};
 
 use super::run::RunCopy;
 use super::waits::{Wait, Waits, Window};
-use super::{Activity, ExecutorId, Identity, Notice, Output, RunId, TaskId, Update, Work};
+use super::{Activity, ExecutorId, Identity, Notice, Output, RunId, Update, Work};
 use crate::App;
-use crate::invocation::{Host, Stage};
+use crate::invocation::{Host, Stage, TaskId};
 
 /// How far the two clocks of a machine may drift apart during a sleep.
 const SLEEP_SLACK: Duration = Duration::from_millis(100);
@@ -36,7 +36,8 @@ pub struct Executor {
 
 impl Executor {
     pub fn new(id: ExecutorId, app: App, identity: Identity, faults: Faults) -> Self {
-        let stage = Stage::new(Host { app, faults, pulse: Arc::default() });
+        let stage =
+            Stage::new(Host { registry: app.into_registry(), faults, pulse: Arc::default() });
         let (waiting, updates) = Default::default();
         Self { stage, identity, waiting, waits: Waits::new(id), updates, played: None }
     }

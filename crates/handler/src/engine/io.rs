@@ -6,6 +6,8 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{BuildId, Incarnation, Name};
 
+use crate::invocation::TaskId;
+
 /// Who this worker process is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Identity {
@@ -21,10 +23,6 @@ pub struct LinkId(pub u64);
 /// Tells a worker's executors apart. Their owner numbers them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExecutorId(pub u16);
-
-/// A lookup, or work on a thread. No two of a worker's are alike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TaskId(pub u64);
 
 impl TaskId {
     const COUNT_BITS: u32 = 48;

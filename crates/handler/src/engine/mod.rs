@@ -23,7 +23,7 @@ use std::time::Duration;
 
 pub use executor::Executor;
 pub use frontend::Frontend;
-pub use io::{ExecutorId, Identity, LinkId, Output, TaskId};
+pub use io::{ExecutorId, Identity, LinkId, Output};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::tape::Observed;
@@ -32,7 +32,7 @@ use twinrun_proto::{Moment, Now};
 pub use work::{Batch, Command, Notice, Ran, RunId, Update, Work};
 
 use crate::App;
-pub use crate::invocation::Activity;
+pub use crate::invocation::{Activity, TaskId};
 
 const ONLY: ExecutorId = ExecutorId(0);
 

@@ -10,8 +10,8 @@ use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Events, FromWorker};
 use twinrun_proto::{Moment, Now, Timestamp};
 
-use super::{ExecutorId, Output, RunId, TaskId, Update};
-use crate::invocation::Outside;
+use super::{ExecutorId, Output, RunId, Update};
+use crate::invocation::{Outside, TaskId};
 
 #[derive(Clone, Copy)]
 pub(super) enum Wait {

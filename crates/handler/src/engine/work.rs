@@ -13,8 +13,8 @@ use twinrun_proto::tape::{Event, Observed};
 use twinrun_proto::worker::{Dispatch, Events, ReportHead, Step};
 use twinrun_proto::{Moment, Seal};
 
-use super::{ExecutorId, LinkId, Output, TaskId};
-use crate::invocation::Role;
+use super::{ExecutorId, LinkId, Output};
+use crate::invocation::{Role, TaskId};
 
 /// A prelude or a replay counts as a run of one step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -17,7 +17,8 @@ use twinrun_proto::effect::Setback;
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::{Name, Timestamp, codec, json};
 
-use crate::wire::{BadWire, Wire, needs_no_checks};
+use crate::error::BadWire;
+use crate::wire::{Wire, needs_no_checks};
 
 /// The limit on an answer's status line and headers.
 pub const HEAD_BYTES: usize = 64 << 10;

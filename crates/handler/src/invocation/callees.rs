@@ -148,7 +148,7 @@ impl Invocation {
 
     /// `None` if it waits for a call of its own, whose entity has yet to be borrowed.
     fn play_callee(self: &Rc<Self>, start: impl StartCallee) -> Option<Ended> {
-        let play = || match self.host.app.find(&self.step.request, self.record.as_ref()) {
+        let play = || match self.host.registry.find(&self.step.request, self.record.as_ref()) {
             Ok(_) => {
                 self.grant_turn();
                 let ended = self.tasks.run(&mut start(self.clone()), self.rules);

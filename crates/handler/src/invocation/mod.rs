@@ -8,6 +8,7 @@ mod calls;
 mod damage;
 mod player;
 mod reads;
+pub(crate) mod registry;
 mod rules;
 mod second_try;
 mod stage;
@@ -25,13 +26,16 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 pub(crate) use calls::{Call, line, text};
-pub(crate) use player::{Ended, Outside, Played, Player, Role, Seals};
+pub(crate) use player::{Outside, Played, Player, Seals};
 use rand_chacha::ChaCha12Rng;
+pub use reads::TaskId;
 pub(crate) use reads::{Question, ShowWire, finding_of};
+pub(crate) use registry::Invoker;
+use registry::Registry;
 pub(crate) use rules::Rules;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub(crate) use stage::Stage;
+pub(crate) use stage::{Role, Stage};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::incident::Suspect;
@@ -42,13 +46,15 @@ use twinrun_proto::tape::Tape;
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Entity, Name, Seal, Timestamp, json};
 
-use crate::app::{App, Invoker};
 use crate::error::fail;
 use crate::lossless::{self, Loss};
 
+/// How a handler ended: with a commit, which its invocation holds, or in this other way.
+pub(crate) type Ended = Result<(), Box<Ending>>;
+
 /// What all the invocations of one engine share.
 pub(crate) struct Host {
-    pub app: App,
+    pub registry: Arc<Registry>,
     pub faults: Faults,
     pub pulse: Arc<Activity>,
 }
@@ -270,12 +276,12 @@ impl Invocation {
     }
 
     pub fn name_of<H: 'static>(&self, invoker: Invoker) -> Name {
-        self.require(self.host.app.name_of::<H>(invoker))
+        self.require(self.host.registry.name_of::<H>(invoker))
     }
 
     #[inline]
-    pub fn app(&self) -> &App {
-        &self.host.app
+    pub fn registry(&self) -> &Registry {
+        &self.host.registry
     }
 
     /// Offers a chance to the injected faults of this kind.

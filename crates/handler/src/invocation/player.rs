@@ -26,24 +26,11 @@ use twinrun_proto::{Seal, Timestamp, codec};
 
 use super::callees::unwrap_hosted;
 use super::calls::{Calls, line};
-use super::reads::{OpenRead, Question, Reads};
+use super::reads::{OpenRead, Question, Reads, TaskId};
 use super::second_try::SecondTry;
-use super::{Invocation, Rules, Stage};
+use super::{Ended, Invocation, Role, Rules, Stage};
 use crate::boundary::Forbidden;
-use crate::engine::TaskId;
 use crate::error::{fail, message, panicked, refuse};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Role {
-    /// Performs the reads that are not on the tape, and records them.
-    Lead,
-    /// Waits for the lead's events.
-    Follower,
-    /// Runs the handler on one worker, up to the point where it first asks for its state.
-    Prelude,
-    /// Has only the tape, and keeps a transcript.
-    Replay,
-}
 
 /// How a player gets reads performed. Each result comes back through [`Player::finish`].
 pub(crate) trait Outside {
@@ -61,9 +48,6 @@ pub(crate) trait Outside {
     /// The lead has recorded the event with this index on the tape.
     fn stream(&mut self, index: u32, event: &Event);
 }
-
-/// How a handler ended: with a commit, which its invocation holds, or in this other way.
-pub(crate) type Ended = Result<(), Box<Ending>>;
 
 /// What hashing a request has shown. Whoever has its encoding need not encode it again for this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -408,7 +392,7 @@ impl Player {
             return Err(Box::new(Ending::BadInput { what: what.into() }));
         }
         invocation.check_hosted()?;
-        let start = invocation.host.app.find(request, invocation.record.as_ref())?;
+        let start = invocation.host.registry.find(request, invocation.record.as_ref())?;
         self.handler = Some(start(invocation.clone()));
         self.grant_if_due();
         Ok(())
@@ -507,14 +491,16 @@ impl Player {
         else {
             return Ok(None);
         };
-        let app = self.invocation.app();
+        let registry = self.invocation.registry();
         let upgraded = match &read.question {
             _ if self.taken >= self.step().tape.events.len() => Ok(None),
             Question::Lookup { service, reader, .. } => {
-                app.upgraded_lookup(service, reader, answer)
+                registry.upgraded_lookup(service, reader, answer)
             }
-            Question::Effect { effect, reader, .. } => (reader.upgraded)(answer, app.upgrades())
-                .map_err(|why| why.in_answer_of(&effect.service)),
+            Question::Effect { effect, reader, .. } => {
+                (reader.upgraded)(answer, registry.upgrades())
+                    .map_err(|why| why.in_answer_of(&effect.service))
+            }
             Question::Sleep { .. } | Question::Thread { .. } => Ok(None),
         };
         // Both endings put a resumed invocation off, but `Retry` would also start a second try.

@@ -12,9 +12,12 @@ use twinrun_proto::{Seal, Timestamp};
 
 use super::second_try::LEFT_OPEN;
 use super::{Call, Invocation};
-use crate::engine::TaskId;
 use crate::outside::Finding;
 use crate::wire::{Wire, WireType};
+
+/// A lookup, or work on a thread. No two of a worker's are alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TaskId(pub u64);
 
 /// What an answer that was received at some time proves.
 type Rule = fn(&Bytes, Timestamp) -> Ruling;

@@ -7,7 +7,19 @@ use twinrun_proto::request::Record;
 use twinrun_proto::worker::Step;
 
 use super::calls::Calls;
-use super::{Host, Invocation, Role};
+use super::{Host, Invocation};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// Performs the reads that are not on the tape, and records them.
+    Lead,
+    /// Waits for the lead's events.
+    Follower,
+    /// Runs the handler on one worker, up to the point where it first asks for its state.
+    Prelude,
+    /// Has only the tape, and keeps a transcript.
+    Replay,
+}
 
 /// Each spare one holds on to its last request.
 const SPARES: usize = 16;

@@ -1,81 +1,17 @@
-//! What makes a function a handler, and how each kind of handler gets its input.
+//! How each kind of handler gets its input.
 
 use serde::de::{DeserializeOwned, Visitor};
 use serde::{Deserializer, Serialize};
+use twinrun_proto::codec;
 use twinrun_proto::effect::{Findings, News, Notice};
 use twinrun_proto::outcome::{Ending, Refusal};
 use twinrun_proto::request::Bounce;
-use twinrun_proto::{Entity, codec};
 
-use crate::context::Context;
+use crate::context::Bounced;
 use crate::error::{Result, refuse};
 use crate::invocation::Invocation;
 use crate::outside::{Effect, Finding, Outcome, rule};
 use crate::{lossless, wire};
-
-/// An `async fn(Context<S>, I) -> Result<O>`.
-#[diagnostic::on_unimplemented(
-    message = "`{Self}` is not a handler",
-    note = "a handler is an `async fn(cx: Context<S>, input: I) -> Result<O>` where `O: Serialize`"
-)]
-pub trait Handler<S, I>: Clone + Send + Sync + 'static {
-    type Output: Serialize;
-
-    fn call(self, cx: Context<S>, input: I) -> impl Future<Output = Result<Self::Output>>;
-}
-
-impl<S, I, O, F, Fut> Handler<S, I> for F
-where
-    F: FnOnce(Context<S>, I) -> Fut + Clone + Send + Sync + 'static,
-    Fut: Future<Output = Result<O>>,
-    O: Serialize,
-{
-    type Output = O;
-
-    fn call(self, cx: Context<S>, input: I) -> impl Future<Output = Result<O>> {
-        self(cx, input)
-    }
-}
-
-/// An `async fn(Context<S>, I)`. It returns nothing, and so cannot decline.
-#[diagnostic::on_unimplemented(
-    message = "`{Self}` is not a posting",
-    note = "a posting is an `async fn(cx: Context<S>, input: I)` that returns nothing"
-)]
-pub trait Posting<S, I>: Clone + Send + Sync + 'static {
-    fn call(self, cx: Context<S>, input: I) -> impl Future<Output = ()>;
-}
-
-impl<S, I, F, Fut> Posting<S, I> for F
-where
-    F: FnOnce(Context<S>, I) -> Fut + Clone + Send + Sync + 'static,
-    Fut: Future<Output = ()>,
-{
-    fn call(self, cx: Context<S>, input: I) -> impl Future<Output = ()> {
-        self(cx, input)
-    }
-}
-
-/// A [`Posting`] as a handler.
-#[derive(Clone)]
-pub(crate) struct Infallible<H>(pub H);
-
-impl<S, I, H: Posting<S, I>> Handler<S, I> for Infallible<H> {
-    type Output = ();
-
-    async fn call(self, cx: Context<S>, input: I) -> Result<()> {
-        self.0.call(cx, input).await;
-        Ok(())
-    }
-}
-
-/// The input of a bounce handler: a send that its receiver declined.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Bounced<I> {
-    pub to: Entity,
-    pub input: I,
-    pub reason: String,
-}
 
 /// Decodes a request's body, or says how the invocation ends without the user's code.
 pub(crate) type Decode<I> = fn(&Invocation) -> Result<I, Box<Ending>>;
@@ -99,7 +35,7 @@ fn stored<T: Serialize + DeserializeOwned + 'static>(
     invocation: &Invocation,
     text: &[u8],
 ) -> Result<T, Box<Ending>> {
-    invocation.app().upgrades().read::<T, T>(text, lossless::read).map_err(malformed)
+    invocation.registry().upgrades().read::<T, T>(text, lossless::read).map_err(malformed)
 }
 
 fn client_input<I: DeserializeOwned>(body: &[u8]) -> Result<I, Box<Ending>> {
@@ -178,7 +114,7 @@ fn notice<E: Effect>(invocation: &Invocation) -> Result<Notice, Box<Ending>> {
     | News::AnsweredAmongOthers(answer)
     | News::AnsweredAfterSettlement { answer, .. } = &mut notice.news
     {
-        let upgraded = wire::upgraded::<E::Answer>(answer, invocation.app().upgrades());
+        let upgraded = wire::upgraded::<E::Answer>(answer, invocation.registry().upgrades());
         if let Some(upgraded) = upgraded.map_err(|why| malformed(why.in_answer_of(E::SERVICE)))? {
             *answer = upgraded;
         }
