@@ -10,7 +10,7 @@ use twinrun_proto::sample::{StoredAs, StoredValue};
 use super::App;
 use crate::error::{message, panic_text};
 use crate::invocation::registry::{CheckInput, EffectType};
-use crate::lossless::{self};
+use crate::lossless;
 use crate::wire::WireType;
 
 pub(super) fn check_input<T: Serialize + DeserializeOwned + 'static>() -> Option<CheckInput> {

@@ -32,7 +32,7 @@ const ROOTS: &[&str] = &[
     "shard::entry::Entry",
     "shard::head::Head",
     "shard::rows::UndeliveredRow",
-    "shard::split::Control",
+    "shard::sends::Control",
     "storage::log::Header",
     "storage::log::Record",
     "storage::store::Footer",
