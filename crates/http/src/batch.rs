@@ -94,7 +94,7 @@ impl Batch {
             let token = Need::of(&line.method(), route.as_ref().ok()).check(self.rights())?;
             let route = route?;
             if !route.is_batchable() {
-                return Err(Problem::bad_request("a batch carries only calls about entities"));
+                return Err(Problem::bad_request("a batch carries only calls about one entity"));
             } else if line.fields.path.len() > HEAD_BYTES {
                 let why = format!("the path is over the limit of {HEAD_BYTES} bytes");
                 return Err(Problem::new(Code::TooLarge, why));

@@ -74,7 +74,7 @@ fn each_call_gets_the_answer_of_a_single_request(rig: &Rig) {
         (get("account/a%2Fb/history?limit=1&order=oldest"), 200),
         (get("account/a%2Fb?limit=1"), 400),
         (get("account/nobody"), 404),
-        (get("account"), 404),
+        (get("account/ann/no/such/route"), 404),
     ];
     let lines = in_order(stream(rig, &rig.token(), &calls.clone().map(|(call, _)| call)));
     assert_eq!(lines.len(), calls.len());
@@ -94,9 +94,10 @@ fn each_call_needs_its_own_scope(rig: &Rig) {
         get("account/dee"),
         json!({"method": "GET", "path": "/v1/cluster"}),
         json!({"method": "POST", "path": "/v1/batch"}),
+        get("account"),
     ];
     let lines = in_order(stream(rig, &rig.new_token("read"), &calls));
-    assert_eq!(Vec::from_iter(lines.iter().map(|it| &it["status"])), [403, 404, 400, 400]);
+    assert_eq!(Vec::from_iter(lines.iter().map(|it| &it["status"])), [403, 404, 400, 400, 400]);
 }
 
 fn a_batch_that_is_refused_runs_nothing(rig: &Rig) {

@@ -47,8 +47,8 @@ fn mistakes_name_their_cause() {
 fn the_printed_commands_name_the_configuration() {
     let dir = tempfile::tempdir().unwrap();
     let printed = twinrun(dir.path(), &["init", "--dir", "c"]).unwrap();
-    for role in ["keeper", "worker"] {
-        assert!(printed.contains(&format!("twinrun {role} --config twinrun.toml ")), "{printed}");
+    for program in ["twinrun keeper", "YOUR-WORKER"] {
+        assert!(printed.contains(&format!("{program} --config twinrun.toml ")), "{printed}");
     }
 }
 
