@@ -19,12 +19,13 @@ pub async fn find_or_begin(keeper: &Keeper) -> anyhow::Result<Timeline> {
     }
     check_shared(keeper).await?;
     let admin = keeper.client.admin();
-    let mut logged = admin.retention().await?.archive_id;
+    let policies = admin.current_policies().await?;
+    let mut logged = policies.retention.archive_id;
     if logged.is_none() {
         let id = rand::random();
         keeper.timeline.create(&identity_name(id), &()).await?;
         let edit = RetentionEdit { archive_id: Some(id), ..RetentionEdit::default() };
-        logged = admin.set_retention(edit).await?.archive_id;
+        logged = admin.as_of(policies.revision).set_retention(edit).await?.archive_id;
     }
     Ok(keeper.timeline.bound_to(logged.context("the archive is turned off")?))
 }

@@ -35,7 +35,10 @@ pub enum Subject {
     Alarm,
     Builds,
     Splits,
+    /// The retention policy, but for its archive.
     Retention,
+    /// Whether there is an archive, and which. Keepers set that too, and must overtake no other edit.
+    Archive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -77,7 +80,13 @@ impl Subject {
                 | Self::Machine(_)
                 | Self::Builds
                 | Self::Retention
+                | Self::Archive
         )
+    }
+
+    /// Whether any part of the retention policy has one of these revisions.
+    pub fn has_retention(revisions: &BTreeMap<Self, Revision>) -> bool {
+        revisions.contains_key(&Self::Retention) || revisions.contains_key(&Self::Archive)
     }
 }
 
@@ -142,6 +151,7 @@ impl fmt::Display for Subject {
             Self::Alarm => f.write_str("the alarm"),
             Self::Builds => f.write_str("the choice of builds"),
             Self::Retention => f.write_str("the retention policy"),
+            Self::Archive => f.write_str("the archive"),
             Self::Splits => f.write_str("the order to split"),
         }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
+use crate::order::Subject;
 
 const DAY_S: u32 = 24 * 60 * 60;
 /// How many spans, and groups of files, the time for which history is on the disks is divided into at
@@ -81,6 +82,11 @@ impl Retention {
         Timestamp(now.0.saturating_sub(u64::from(self.erase_within_s) * 1_000_000 / 4))
     }
 
+    #[must_use]
+    pub fn with_archive_of(self, Self { archive, archive_id, .. }: Self) -> Self {
+        Self { archive, archive_id, ..self }
+    }
+
     pub fn is_default(&self) -> bool {
         *self == Self::default()
     }
@@ -106,6 +112,12 @@ impl RetentionEdit {
     /// The edit that a keeper makes when it is given an archive.
     pub fn requiring_archive() -> Self {
         Self { archive: Some(true), ..Self::default() }
+    }
+
+    pub fn subjects(self) -> impl Iterator<Item = Subject> {
+        let others = Self { archive: None, archive_id: None, ..self };
+        let of_archive = (self != others).then_some(Subject::Archive);
+        of_archive.into_iter().chain((others != Self::default()).then_some(Subject::Retention))
     }
 
     pub fn applied_to(self, retention: Retention) -> Result<Retention, String> {

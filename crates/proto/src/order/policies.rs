@@ -152,7 +152,8 @@ impl Policies {
                 (self.builds, self.withdrawn_build) = (from.builds.clone(), from.withdrawn_build);
                 self.rolled_back_builds = from.rolled_back_builds.clone();
             }
-            Subject::Retention => self.retention = from.retention,
+            Subject::Retention => self.retention = from.retention.with_archive_of(self.retention),
+            Subject::Archive => self.retention = self.retention.with_archive_of(from.retention),
             Subject::Node(_) | Subject::Alarm | Subject::Splits => {}
         }
     }

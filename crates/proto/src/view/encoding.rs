@@ -26,7 +26,7 @@ impl View {
     }
 
     fn stores_retention(&self) -> bool {
-        self.stores_added() && self.added.revisions.recent.contains_key(&Subject::Retention)
+        self.stores_added() && Subject::has_retention(&self.added.revisions.recent)
     }
 }
 

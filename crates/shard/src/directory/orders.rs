@@ -139,7 +139,7 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         Quarantine { machine, .. } | Release { machine } => {
             Vec::from_iter(quarantine::find_machine(view, machine).map(Subject::Machine))
         }
-        EditRetention(_) => vec![Subject::Retention],
+        EditRetention(edit) => edit.subjects().collect(),
         ClearAlarm => vec![Subject::Alarm],
         ActivateBuild(_) | TryBuild(_) | RollBack(_) | Force(..) => vec![Subject::Builds],
         Split { .. } | CancelSplit(_) => vec![Subject::Splits],

@@ -4,6 +4,7 @@ use twinrun_proto::evidence::{Charge, Evidence, Testimony};
 use twinrun_proto::order::{Order, Policies, ServiceEdit};
 use twinrun_proto::outcome::{AttemptId, Execution, Member};
 use twinrun_proto::request::{Origin, Request};
+use twinrun_proto::retention::RetentionEdit;
 use twinrun_proto::version::{Version, Versions};
 use twinrun_proto::view::{Change, Node, Role, Shape, ShardEpoch, Trial, Trust, View};
 use twinrun_proto::{BuildId, MachineId, NodeId, Seal, Sealed, ShardId, Timestamp, codec};
@@ -372,6 +373,8 @@ fn no_kind_of_order_undoes_a_later_one() {
     let declare = |window| Change::EditService("bank".into(), ServiceEdit::deduplication(window));
     let handler = |is_paused| Change::PauseHandler { name: "account/credit".into(), is_paused };
     let drain = |is_draining| Change::Drain { keeper: "k3".into(), is_draining };
+    let keep = |s| RetentionEdit { keep_history_s: Some(s), ..RetentionEdit::default() };
+    let archive = |is_on| RetentionEdit { archive: Some(is_on), ..RetentionEdit::default() };
     let (old, new) = (BuildId(1), BuildId(2));
     let quarantine = Change::Quarantine { machine: "w0".into(), note: String::new() };
     for (earlier, later) in [
@@ -379,6 +382,8 @@ fn no_kind_of_order_undoes_a_later_one() {
         (declare(Some(60)), declare(None)),
         (handler(false), handler(true)),
         (drain(true), drain(false)),
+        (Change::EditRetention(keep(1)), Change::EditRetention(keep(0))),
+        (Change::EditRetention(archive(false)), Change::EditRetention(archive(true))),
         (quarantine, Change::Release { machine: "w0".into() }),
         (Change::ActivateBuild(new), Change::ActivateBuild(old)),
         (Change::TryBuild(Trial { build: new, percent: 5 }), Change::RollBack(new)),
@@ -446,6 +451,27 @@ impl Directory {
     fn reinstatement(&self, logged: &Policies) -> Change {
         let seen = twinrun_proto::proof::Statement::seal(&self.view);
         Change::Reinstate(Box::new(Sealed::new((seen, logged.clone()))))
+    }
+}
+
+#[test]
+fn the_start_of_an_archive_and_an_edit_of_retention_neither_overtake_nor_undo_each_other() {
+    let start = RetentionEdit { archive_id: Some(7), ..RetentionEdit::requiring_archive() };
+    let edit = RetentionEdit { keep_archive_s: Some(60), ..RetentionEdit::default() };
+    for both in [[start, edit], [edit, start]] {
+        let [first, second] = both.map(Change::EditRetention);
+        let (mut raced, mut recovered) = (Directory::new(3), Directory::new(3));
+        let late = raced.order(first.clone());
+        raced.command(second.clone());
+        assert_eq!(codec::decode::<View>(&codec::encode(&raced.view)).unwrap(), raced.view);
+        raced.log(&late).unwrap();
+        let retention = raced.view.retention;
+        assert_eq!((retention.archive_id, retention.keep_archive_s), (Some(7), 60));
+
+        let logged = recovered.lose([first]);
+        recovered.command(second);
+        recovered.log(&recovered.reinstatement(&logged)).unwrap();
+        assert_eq!(recovered.view.retention, retention);
     }
 }
 

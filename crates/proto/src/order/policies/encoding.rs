@@ -16,7 +16,7 @@ struct OriginalFields(#[serde(with = "Policies")] Policies);
 
 impl Serialize for Policies {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        match self.changed.contains_key(&Subject::Retention) {
+        match Subject::has_retention(&self.changed) {
             true => (OriginalFieldsOf(self), self.retention).serialize(to),
             false => OriginalFieldsOf(self).serialize(to),
         }
@@ -41,7 +41,7 @@ impl<'de> Visitor<'de> for WithRetention {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Policies, A::Error> {
         let short = |length| Error::invalid_length(length, &self);
         let OriginalFields(mut policies) = parts.next_element()?.ok_or_else(|| short(0))?;
-        if policies.changed.contains_key(&Subject::Retention) {
+        if Subject::has_retention(&policies.changed) {
             policies.retention = parts.next_element()?.ok_or_else(|| short(1))?;
         }
         Ok(policies)
