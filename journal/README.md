@@ -122,6 +122,7 @@ Each file is named after its symptom.
 - [Forgetting keys without running one twice](design/dated-keys.md)
 - [Taking old history off the keepers](design/cold-history.md)
 - [Telling the archive from an empty folder](design/archive-identity.md)
+- [Telling the archive from an outdated copy](design/outdated-archive.md)
 - [Deleting an entity](design/deletion.md)
 - [One disk read for a new key](design/one-read-for-a-new-key.md)
 - [Storage: the log, state and IDs](design/storage.md)

@@ -25,8 +25,7 @@ Listings are checked too. A keeper that saw no cuts just before the volume retur
 
 An archive that begins in an unmounted folder, as at the first start of a cluster or of a restored one, is the archive. Once the volume covers it, keepers stop writing and say why, and its objects must be copied onto the volume.
 
-A copy of the archive has the ID too. A tester copied one while the cluster ran, and gave it to the keepers one by one. The histories of 13 of 30 accounts then got 503, as their spans had gone to the old place meanwhile.
-No check at the time of a move can help, as those spans were written and read back where all keepers then looked. The manual now has the operator take the `identity` folder away before the last copy, and with those steps all 30 were read.
+The keepers' edit that logs the ID at first counted as any other edit of retention, and an operator's command in that moment was refused as late. The archive is now a subject of its own.
 
 ## Expiry and restores
 

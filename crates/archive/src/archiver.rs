@@ -8,7 +8,8 @@ use std::num::NonZeroU64;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
+use futures_util::future::try_join_all;
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until};
 use twinrun_backup::Source;
@@ -22,7 +23,7 @@ use crate::cutting::{Draft, announce};
 use crate::keeper::Keeper;
 use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_name};
 use crate::timeline::Timeline;
-use crate::{Location, base, expiry, history, identity, policy};
+use crate::{Location, base, expiry, freshness, history, identity, policy};
 
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
 /// How late a cut may be before the first of the other keepers tries.
@@ -91,6 +92,7 @@ impl Archiver {
             timeline,
             keeper,
             source: Rc::new(Source { client, cluster, bytes_per_second }),
+            archive_id: 0,
             last: None,
             heartbeat: None,
             progress_at: Instant::now(),
@@ -107,6 +109,8 @@ struct Task {
     timeline: Timeline,
     keeper: NodeId,
     source: Rc<Source>,
+    /// Of the archive that `timeline` is bound to.
+    archive_id: u32,
     last: Option<Cut>,
     heartbeat: Option<u64>,
     /// When one of those two last changed.
@@ -159,7 +163,8 @@ impl Task {
 
     /// Reads on to the archive's last cut. Returns the number of the fence, if there is one.
     async fn follow(&mut self, keeper: &Keeper) -> anyhow::Result<Option<u64>> {
-        self.timeline = identity::find_or_begin(keeper).await?;
+        self.archive_id = identity::find_or_begin(keeper).await?;
+        self.timeline = keeper.timeline.bound_to(self.archive_id);
         let mut found = None;
         if let Some(last) = &self.last {
             // It begins with the cut that it knows, so it notices an archive that has been begun anew.
@@ -210,15 +215,30 @@ impl Task {
         if draft.silence.is_some() && !is_its_turn {
             return Ok(());
         }
+        self.check_freshness(&draft).await?;
         let cut = self.next_cut(&draft).await?;
         if self.timeline.create(&record_name(cut.number), &Record::Cut(cut.clone())).await? {
-            spawn_local(announce(&self.source.client, &cut, &Vec::from_iter(draft.shards())));
-            if let Some(why) = draft.silence.filter(|_| cut.last_whole + 1 == cut.number) {
+            if let Some(why) = draft.silence.as_ref().filter(|_| cut.last_whole + 1 == cut.number) {
                 tracing::warn!(error = format!("{why:#}"), "the archive gets only partial cuts");
             }
+            freshness::log(&self.source.client, draft.logged_cuts(), cut.mark()).await?;
+            spawn_local(announce(&self.source.client, &cut, &Vec::from_iter(draft.shards())));
             self.note_cut(Some(cut));
             self.review_base();
         }
+        Ok(())
+    }
+
+    async fn check_freshness(&self, draft: &Draft) -> anyhow::Result<()> {
+        let logged = || draft.logged_cuts().map(|(_, cut)| cut);
+        try_join_all(logged().map(|it| freshness::check(&self.timeline, it))).await?;
+        // A copy that is being brought up to date can get its cuts in any order.
+        let next = self.last.as_ref().map_or(1, |it| it.number + 1);
+        ensure!(
+            logged().flatten().all(|it| it.number < next || !self.timeline.is_archive_of(it)),
+            "{} was missing, although the cluster has logged that cut or a later one",
+            self.timeline.show(&record_name(next))
+        );
         Ok(())
     }
 
@@ -250,7 +270,7 @@ impl Task {
         let number = previous.map_or(1, |it| it.number + 1);
         let partial_after = previous.filter(|_| draft.silence.is_some());
         let last_whole = partial_after.map_or(number, |it| it.last_whole);
-        let continued = match previous {
+        let continued = match previous.filter(|it| it.archive_id == self.archive_id) {
             Some(previous) => tokio::select! {
                 parts = draft.upload_log(client, &self.timeline, previous) => parts?.zip(Some(previous.chain)),
                 error = self.keep_beating(number) => return Err(error),
@@ -266,6 +286,7 @@ impl Task {
             }
             Some((parts, chain)) => (self.with_new_base(chain, &parts), parts),
             None => {
+                ensure!(last_whole == number, "an archive begins once every shard has a leader");
                 let abandoned = previous
                     .and_then(|it| it.chain.abandoned.or(draft.has_forgotten.then_some(it.number)));
                 if previous.is_some() && abandoned.is_none() {
@@ -280,6 +301,8 @@ impl Task {
         let (archiver, beginning) = (self.keeper, client.view().beginning);
         Ok(Cut {
             number,
+            id: draft.id,
+            archive_id: self.archive_id,
             last_whole,
             archiver,
             beginning,

@@ -9,7 +9,7 @@ use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error, Patience};
 use twinrun_keeper::image::Head;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, CutId};
-use twinrun_proto::archive::{ArchiveAsk, Archived, Outline};
+use twinrun_proto::archive::{ArchiveAsk, Archived, CutMark, Outline};
 use twinrun_proto::disk::{LogEntry, LogId, TERMS_PER_RECOVERY};
 use twinrun_proto::{NodeId, Seal, ShardId, codec};
 use twinrun_replication::{Lineage, entry};
@@ -25,6 +25,7 @@ const REPLICA_PATIENCE: Patience = Patience::yielding(Duration::from_millis(500)
 
 /// A cut whose log is yet to be uploaded.
 pub struct Draft {
+    pub id: CutId,
     pub manifest: Manifest,
     /// Whether a shard has gone on without commits that the cut before has.
     pub has_forgotten: bool,
@@ -38,6 +39,7 @@ struct Tip {
     leader: NodeId,
     head: Head,
     lineage: Lineage,
+    last_cut: Option<CutMark>,
 }
 
 /// The entry after which a stretch of log begins, with its seal, as far as the archive knows those.
@@ -64,17 +66,19 @@ impl Draft {
             }
             let survey = Survey::new(shard, &extent.view.slots, extent.split, head);
             surveys.push(survey.of_outline(&outline.rows)?);
-            tips.push(Tip { shard, leader: outline.leader, head, lineage });
+            let Outline { leader, last_cut, .. } = outline;
+            tips.push(Tip { shard, leader, head, lineage, last_cut });
             time = time.max(outline.at);
         }
         if let Some(why) = silence {
-            return Self::partial(previous.filter(|_| !has_forgotten), tips, why);
+            return Self::partial(id, previous.filter(|_| !has_forgotten), tips, why);
         }
         let (manifest, _) = extent.check(&source.cluster, surveys, time)?;
-        Ok(Self { manifest, has_forgotten, silence: None, tips })
+        Ok(Self { id, manifest, has_forgotten, silence: None, tips })
     }
 
     fn partial(
+        id: CutId,
         previous: Option<&Cut>,
         mut tips: Vec<Tip>,
         why: anyhow::Error,
@@ -90,6 +94,7 @@ impl Draft {
             return Err(why);
         }
         Ok(Self {
+            id,
             manifest: previous.manifest.clone(),
             has_forgotten: false,
             silence: Some(why),
@@ -100,6 +105,11 @@ impl Draft {
     /// Those that have a new head.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.tips.iter().map(|tip| tip.shard)
+    }
+
+    /// The last cut that each of those has logged.
+    pub fn logged_cuts(&self) -> impl Iterator<Item = (ShardId, Option<CutMark>)> {
+        self.tips.iter().map(|tip| (tip.shard, tip.last_cut))
     }
 
     /// The parts of a cut that follows `previous`, or `None` if no log leads from that one to this.

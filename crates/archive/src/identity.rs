@@ -10,12 +10,11 @@ use twinrun_proto::view::Role;
 
 use crate::keeper::Keeper;
 use crate::layout::{KEEPERS, identity_name};
-use crate::timeline::Timeline;
 
-/// The timeline in the archive that the cluster has logged. If it has none, this begins one.
-pub async fn find_or_begin(keeper: &Keeper) -> anyhow::Result<Timeline> {
-    if let Some(bound) = keeper.bound_to_archive() {
-        return Ok(bound.timeline);
+/// The ID of the archive that the cluster has logged. If it has none, this begins one.
+pub async fn find_or_begin(keeper: &Keeper) -> anyhow::Result<u32> {
+    if let Some(id) = keeper.retention().archive_id {
+        return Ok(id);
     }
     check_shared(keeper).await?;
     let admin = keeper.client.admin();
@@ -27,7 +26,7 @@ pub async fn find_or_begin(keeper: &Keeper) -> anyhow::Result<Timeline> {
         let edit = RetentionEdit { archive_id: Some(id), ..RetentionEdit::default() };
         logged = admin.as_of(policies.revision).set_retention(edit).await?.archive_id;
     }
-    Ok(keeper.timeline.bound_to(logged.context("the archive is turned off")?))
+    logged.context("the archive is turned off")
 }
 
 /// Records that this keeper reaches the place, and fails until most have. Otherwise one whose volume is

@@ -21,6 +21,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_backup::Manifest;
 use twinrun_keeper::image::Head;
+use twinrun_proto::admin::CutId;
+use twinrun_proto::archive::CutMark;
 use twinrun_proto::disk::LogId;
 use twinrun_proto::timeline::Beginning;
 use twinrun_proto::{NodeId, Seal, ShardId, Timestamp};
@@ -61,6 +63,9 @@ pub enum Record {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Cut {
     pub number: u64,
+    pub id: CutId,
+    /// It changes if the archive is given up, and another is begun in the same place.
+    pub archive_id: u32,
     /// Its own number, unless it is partial.
     pub last_whole: u64,
     pub archiver: NodeId,
@@ -84,8 +89,8 @@ pub struct Part {
     pub segments: Vec<Segment>,
 }
 
-/// Cuts with no gap in the log between them. A new chain begins when keepers have dropped entries
-/// that the archive lacked, after a forced recovery, and when they have forgotten entries that it has.
+/// Cuts with no gap in the log between them. A new chain begins with each archive, when keepers have
+/// dropped entries that it lacked, after a forced recovery, and when they have forgotten entries that it has.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Chain {
     pub first_cut: u64,
@@ -128,6 +133,10 @@ pub struct BasePart {
 }
 
 impl Cut {
+    pub fn mark(&self) -> CutMark {
+        CutMark { archive_id: self.archive_id, number: self.number, id: self.id }
+    }
+
     pub fn is_partial(&self) -> bool {
         self.last_whole != self.number
     }

@@ -10,6 +10,7 @@
 //! | `layout` | The names and contents of the objects. |
 //! | `timeline` | Reads and writes one timeline's objects, and refuses those that are not intact. |
 //! | `identity` | Begins the archive, and tells it from an empty folder in its place. |
+//! | `freshness` | Tells it from an outdated copy. |
 //! | `archiver` | A keeper's loop: which keeper archives, and when. |
 //! | `policy` | Makes the shards hold their effects for the archive. |
 //! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
@@ -26,6 +27,7 @@ mod choosing;
 mod cutting;
 mod expiry;
 mod forgotten;
+mod freshness;
 mod history;
 mod identity;
 mod keeper;

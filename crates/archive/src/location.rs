@@ -82,6 +82,10 @@ impl Location {
         Self { identity: Some(identity), ..self.clone() }
     }
 
+    pub(crate) fn requires(&self, identity: &str) -> bool {
+        self.identity.as_deref() == Some(identity)
+    }
+
     pub(crate) async fn get(&self, name: &str) -> anyhow::Result<Option<Bytes>> {
         match self.watch(name, async { self.store.get(&name.into()).await?.bytes().await }).await {
             Ok(bytes) => Ok(Some(bytes)),
@@ -179,7 +183,7 @@ impl Location {
         }
     }
 
-    async fn check_place(&self) -> anyhow::Result<()> {
+    pub(crate) async fn check_place(&self) -> anyhow::Result<()> {
         if let Some(identity) = &self.identity {
             ensure!(
                 self.has(identity).await?,

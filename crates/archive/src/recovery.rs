@@ -212,9 +212,19 @@ impl Recovery {
         mut end: u64,
     ) -> anyhow::Result<u64> {
         while end > after {
-            let chain = self.runtime.block_on(timeline.cut(end))?.chain;
+            let Cut { chain, archive_id, .. } = self.runtime.block_on(timeline.cut(end))?;
             if chain.first_cut <= after {
                 break;
+            }
+            // Disks that forget their archive begin another too, but release no effect.
+            if chain.first_cut > 1 && chain.abandoned != Some(chain.first_cut - 1) {
+                let before = self.runtime.block_on(timeline.cut(chain.first_cut - 1))?;
+                ensure!(
+                    before.archive_id == archive_id,
+                    "{} was given up after {} and begun anew, so it lacks the effects between",
+                    timeline.show(""),
+                    rfc3339(before.time())
+                );
             }
             // Nothing that was issued in a gap is sent before the next chain has a base.
             if let Some(base) = chain.first_base.filter(|_| chain.abandoned.is_none()) {

@@ -7,6 +7,7 @@ use anyhow::{Context, bail, ensure};
 use object_store::PutMode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinrun_proto::archive::CutMark;
 use twinrun_proto::{Seal, TimelineId, codec};
 
 use crate::Location;
@@ -39,6 +40,11 @@ impl Timeline {
             location: self.location.requiring(self.path(&identity_name(archive_id))),
             id: self.id,
         }
+    }
+
+    /// Whether it is bound to the archive that this cut was written to.
+    pub fn is_archive_of(&self, cut: CutMark) -> bool {
+        self.location.requires(&self.path(&identity_name(cut.archive_id)))
     }
 
     pub fn show(&self, name: &str) -> String {

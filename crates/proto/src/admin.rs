@@ -124,6 +124,7 @@ pub enum ShardAsk {
         after: Bytes,
         limit: u32,
     },
+    LastCut(crate::Sealed<crate::archive::LastCutAsk>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -237,6 +238,7 @@ pub enum AdminAnswer {
     },
     Loans(Page<crate::Entity>),
     Deleted(crate::Sealed<commits::DeletedEntities>),
+    LastCut(crate::Sealed<Option<crate::archive::CutMark>>),
 }
 
 /// A page may be short, or even empty, and still have a next.

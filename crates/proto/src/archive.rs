@@ -43,6 +43,26 @@ pub struct Archived {
     pub cut: u64,
 }
 
+/// Names one cut of one archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutMark {
+    pub archive_id: u32,
+    pub number: u64,
+    /// Two copies of an archive can each be given a cut with the same number.
+    pub id: CutId,
+}
+
+/// About the last cut that a shard has logged. It is answered with `LastCut`, as that is afterwards.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum LastCutAsk {
+    Read,
+    /// Does nothing unless the shard has `old`.
+    Replace {
+        old: Option<CutMark>,
+        new: Option<CutMark>,
+    },
+}
+
 /// One shard's part of a cut, with just enough of its rows to tell whether the parts fit together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outline {
@@ -52,4 +72,5 @@ pub struct Outline {
     /// The encoded lineage of the log up to that head.
     pub lineage: Bytes,
     pub rows: Vec<Row>,
+    pub last_cut: Option<CutMark>,
 }

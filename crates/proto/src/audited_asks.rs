@@ -84,7 +84,7 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
         // These pass on what the directory has recorded.
         LogPolicies(_) | KeepAudit(_) => return None,
         // These come from workers and from archivers.
-        Report(_) | Claims(..) | Relocate(_) => return None,
+        Report(_) | Claims(..) | Relocate(_) | LastCut(_) => return None,
         // These only read.
         Effects { .. } | Effect(_) | ParkedSends { .. } | Interventions { .. } => return None,
         Timers { .. } | CatchUp | Names(_) | Past(_) | WatchFeed(_) | Slots => return None,

@@ -57,7 +57,7 @@ pub(crate) fn attribute(caller: &Peer, ask: &mut Ask) {
 }
 
 fn is_for_keepers(ask: &Ask) -> bool {
-    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::KeepAudit(_) | ShardAsk::Relocate(_))))
+    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::KeepAudit(_) | ShardAsk::Relocate(_) | ShardAsk::LastCut(_))))
 }
 
 fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {

@@ -19,7 +19,7 @@ use crate::output::{Answer, AnyStatement};
 use crate::rows::AfterCut;
 use crate::sends::{self, Control, Cursors, Inbox, Outbox, Timers};
 use crate::turns::{CommitLogs, Turns, check_crew};
-use crate::{audit, deletion, fences, history, keys, policies, split};
+use crate::{audit, deletion, fences, history, keys, last_cut, policies, split};
 
 /// Decoded copies of the rows that nearly every entry changes. Each entry writes its changes to them
 /// through, so they can be dropped between any two entries, and must be when one is undone.
@@ -231,6 +231,7 @@ impl<'e> Parts<'_, 'e> {
             Item::Barrier => answer(cx, |_| Ok::<_, Halt>(AdminAnswer::Done))?,
             Item::Policies(sealed) => answer(cx, |cx| policies::log(cx, *sealed))?,
             Item::Fence(sealed) => answer(cx, |cx| fences::log(cx, *sealed))?,
+            Item::LastCut(sealed) => answer(cx, |cx| last_cut::apply(cx, *sealed))?,
             Item::Publish(view, seal) => self.view.publish(cx, *view, seal)?,
             Item::Change(change) => answer(cx, |cx| self.view.change(cx, &change))?,
         }

@@ -23,6 +23,7 @@ pub mod history;
 mod in_place;
 mod interventions;
 mod keys;
+mod last_cut;
 mod lookahead;
 pub mod migration;
 mod output;

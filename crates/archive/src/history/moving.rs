@@ -21,12 +21,15 @@ use twinrun_proto::{NodeId, Sealed, ShardId};
 
 use super::merging::{due_groups, merge};
 use super::objects::Objects;
+use crate::freshness;
 use crate::keeper::Keeper;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Each look at a shard is an entry in its log, so a quiet one is left alone for up to this long.
 const LONGEST_PAUSE_S: u32 = 60;
 const RETRY_AFTER: Duration = Duration::from_secs(3);
+/// So many spans share one wait for the cuts that follow them.
+const SPANS_AT_A_TIME: usize = 64;
 const POLL_EVERY: Duration = Duration::from_millis(5);
 const CHECK_PATIENCE: Patience = Patience::yielding(Duration::from_secs(5));
 
@@ -91,21 +94,36 @@ impl Mover {
         for extent in self.keeper.client.admin().extents(self.shard).await? {
             let mut page = extent.local_from;
             while page < extent.open_from {
+                let on_disk_s = self.keeper.retention().keep_history_on_disk_s;
+                let is_due =
+                    |span: &Span| (wall_clock() - span.newest).as_secs() >= on_disk_s.into();
                 let spans = self.spans(extent.origin, page).await?;
-                page = spans.last().map_or(u64::MAX, |last| last.end);
-                for span in spans {
-                    let on_disk_s = self.keeper.retention().keep_history_on_disk_s;
-                    if (wall_clock() - span.newest).as_secs() < on_disk_s.into() {
-                        return Ok(());
-                    }
-                    self.move_span(span, &mut checkers).await?;
-                }
+                let due =
+                    Vec::from_iter(spans.into_iter().take(SPANS_AT_A_TIME).take_while(is_due));
+                let Some(last) = due.last() else { return Ok(()) };
+                page = last.end;
+                self.move_spans(&due, &mut checkers).await?;
             }
         }
         Ok(())
     }
 
-    async fn move_span(&self, span: Span, checkers: &mut [NodeId]) -> anyhow::Result<()> {
+    async fn move_spans(&self, spans: &[Span], checkers: &mut [NodeId]) -> anyhow::Result<()> {
+        let timeline = self.keeper.timeline.id;
+        freshness::check_last(&self.keeper).await?;
+        for span in spans {
+            self.upload(*span).await?;
+        }
+        freshness::outdate_copies(&self.keeper).await?;
+        // They are read back only now, as a copy may have taken the archive's place before those cuts.
+        for span in spans {
+            self.have_checked(Span { archived_by: Some(timeline), ..*span }, checkers).await?;
+            self.relocate(Relocation::Archived { span: *span, timeline }).await?;
+        }
+        Ok(())
+    }
+
+    async fn upload(&self, span: Span) -> anyhow::Result<()> {
         let Keeper { client, timeline, id } = &self.keeper;
         let ask = AdminAsk::Archive(self.shard, ArchiveAsk::Span(span));
         let rows = loop {
@@ -116,9 +134,7 @@ impl Mover {
             }
         };
         let archived = Span { archived_by: Some(timeline.id), ..span };
-        Objects::of(&timeline.location, archived)?.write_pages(rows).await?;
-        self.have_checked(archived, checkers).await?;
-        self.relocate(Relocation::Archived { span, timeline: timeline.id }).await
+        Objects::of(&timeline.location, archived)?.write_pages(rows).await
     }
 
     async fn merge_spans(&self) -> anyhow::Result<()> {
@@ -142,7 +158,9 @@ impl Mover {
         let (timeline, shard, runtime) =
             (self.keeper.timeline.clone(), self.shard, Handle::current());
         let inputs = parts.clone();
+        freshness::check_last(&self.keeper).await?;
         let merged = spawn_blocking(move || merge(&runtime, &timeline, shard, &inputs)).await??;
+        freshness::outdate_copies(&self.keeper).await?;
         self.have_checked(merged, &mut self.checkers()).await?;
         let (index, timeline) = (merged.seal, self.keeper.timeline.id);
         self.relocate(Relocation::Merged { parts: parts.clone(), index, timeline }).await?;

@@ -177,6 +177,10 @@ pub fn handle(
             proposal.ask(env, (asker, 0), Item::History(HistoryStep::Relocate(sealed.into())), out);
             return Ok(());
         }
+        ShardAsk::LastCut(sealed) => {
+            proposal.ask(env, (asker, 0), Item::LastCut(sealed.into()), out);
+            return Ok(());
+        }
         ShardAsk::WatchFeed(seen) => return watchers.add(env, asker, seen, tables, out),
         ShardAsk::Report(report) => {
             handle_brought_report(env, asker, report, proposal, out);

@@ -7,7 +7,9 @@ use twinrun_proto::disk::{Damaged, LogEntry, LogId, Table};
 use twinrun_proto::{Seal, codec, limits};
 use twinrun_replication::entry;
 use twinrun_shard::history::cold;
-use twinrun_shard::rows::{BookKey, InboundKey, OutboundKey, PoliciesKey, ReleasedKey, SpanKey};
+use twinrun_shard::rows::{
+    BookKey, InboundKey, LastCutKey, OutboundKey, PoliciesKey, ReleasedKey, SpanKey,
+};
 use twinrun_shard::split::{LayoutKey, SplittingKey};
 
 use super::{Local, Replica};
@@ -38,7 +40,8 @@ impl Replica {
         }
         let lineage = self.replicator.lineage().through(self.state.head().last_entry());
         let (head, lineage) = (self.state.head().encode(), codec::encode(&lineage));
-        Ok(Some(Outline { leader: env.config.node, at: env.wall(), head, lineage, rows }))
+        let last_cut = self.state.tables.get_agreed(&LastCutKey)?;
+        Ok(Some(Outline { leader: env.config.node, at: env.wall(), head, lineage, rows, last_cut }))
     }
 
     /// Whether the log has another entry in this one's place. Keepers that are all reverted with their

@@ -148,6 +148,7 @@ pub enum Item {
     AuditCopies(Vec<twinrun_proto::audit::AuditRecord>),
     Fence(Box<twinrun_proto::Sealed<twinrun_proto::deployment::Fence>>),
     Erasure(Box<Erasure>),
+    LastCut(Box<twinrun_proto::Sealed<twinrun_proto::archive::LastCutAsk>>),
 }
 
 /// The items by which history leaves a shard.

@@ -97,6 +97,7 @@ book! {
         b'X' SplittingKey => Splitting,
         b'Y' InheritanceKey => Inheritance,
         b'Z' CancellationKey => twinrun_proto::slots::Cancellation,
+        b'a' LastCutKey => twinrun_proto::archive::CutMark,
         b'v' ViewKey => View,
         b'x' ExtentKey => twinrun_proto::commits::Extent,
         b'w' SpanKey => twinrun_proto::commits::Span,
@@ -171,6 +172,9 @@ pub struct PoliciesKey;
 
 #[derive(Serialize)]
 pub struct FencesKey;
+
+#[derive(Serialize)]
+pub struct LastCutKey;
 
 #[derive(Serialize)]
 pub struct HoldKey<'a>(pub &'a Entity);

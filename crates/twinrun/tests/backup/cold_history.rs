@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::{Value, json};
 use twinrun_client::admin::{FeedCursor, Order, Selection, parse_rfc3339};
@@ -288,4 +289,69 @@ fn an_empty_folder_in_the_archives_place_takes_no_history_and_releases_no_payout
         let scratch = tempfile::tempdir().unwrap();
         site.payouts() == 2 && restore(&archive, scratch.path(), &["--copy"]).is_ok()
     });
+}
+
+#[test]
+fn an_outdated_copy_of_the_archive_is_refused_until_it_is_up_to_date_or_given_up() {
+    let (dir, archive, site) = start("24h");
+    let [disks, moved, stale] = ["old", "moved", "stale"].map(|it| dir.path().join(it));
+    // With links, no keeper sees half of an object.
+    let copy_to = |to: &Path| {
+        assert!(
+            Command::new("cp")
+                .arg("-alf")
+                .arg(archive.join("."))
+                .arg(to)
+                .status()
+                .unwrap()
+                .success()
+        )
+    };
+    site.fund("payer", 100);
+    let copied_at = await_archive(&site);
+    drop(site);
+    copy_to(&moved);
+    copy_to(&stale);
+
+    let site = Site::start(&disks, archived(&archive, "24h"));
+    site.invoke("account/payer payout", "after the copy", payout(1));
+    eventually("it has ended", || site.payouts() == 1 && site.export().all("effect").is_empty());
+    deposit(&site, 0, 3);
+    let all = feed(&site, FeedCursor::default()).unwrap().0;
+    site.run("retention --keep-history-on-disk 1s");
+    await_all(&site, &all, |extent| extent.newest_dropped);
+    drop(site);
+
+    let refuse = |copy: &Path, key| {
+        let site = Site::start(&disks, archived(copy, "24h"));
+        let paid = site.payouts();
+        site.invoke("account/payer payout", key, payout(1));
+        let reason = format!("has logged a cut that is not at {}", copy.display());
+        for warning in ["falling behind", "stays on the disks"] {
+            eventually("a keeper says why", || {
+                assert!(site.payouts() == paid && objects(copy, "pages").is_empty());
+                site.cluster.manifest().nodes.iter().any(|node| {
+                    let log = fs::read_to_string(&node.log).unwrap();
+                    log.lines().any(|it| it.contains(warning) && it.contains(&reason))
+                })
+            });
+        }
+        assert!(site.run("status").contains("warning: the archive"));
+        (site, paid)
+    };
+    let (site, paid) = refuse(&moved, "first");
+    copy_to(&moved);
+    eventually("it has ended", || {
+        site.payouts() == paid + 1 && site.export().all("effect").is_empty()
+    });
+    assert_eq!(feed(&site, FeedCursor::default()).unwrap().0["account/b"], all["account/b"]);
+    drop(site);
+
+    let (site, paid) = refuse(&stale, "second");
+    site.run("retention --no-archive");
+    eventually("it is paid", || site.payouts() == paid + 1);
+    let flags = ["--copy", "--until", &copied_at];
+    let refused = restore(&stale, &dir.path().join("copy"), &flags).unwrap_err();
+    assert!(refused.contains("was given up") && refused.contains("--ignore-later"), "{refused}");
+    restore(&stale, &dir.path().join("copy"), &["--copy"]).unwrap();
 }
