@@ -37,14 +37,13 @@ impl<'a> Names<'a> {
         self.modules.contains_key(path)
     }
 
-    /// Each module, with each module or item of the crate that it names.
+    /// Each module, with each module or item of the crate that it names. What it takes from a
+    /// re-export is given twice: as it is written, and where it is defined.
     pub(crate) fn uses(&self) -> impl Iterator<Item = (&Path, Path)> {
         self.modules.iter().flat_map(move |(user, module)| {
-            module
-                .paths
-                .iter()
-                .chain(&module.globs)
-                .filter_map(move |path| Some((user, self.origin(user, path)?)))
+            let paths = module.paths.iter().chain(&module.globs);
+            let used = paths.flat_map(move |it| [Some(from_root(user, it)), self.origin(user, it)]);
+            used.flatten().map(move |used| (user, used))
         })
     }
 
@@ -54,19 +53,16 @@ impl<'a> Names<'a> {
         let mut at = user.to_vec();
         for (index, segment) in path.iter().enumerate() {
             let Some(module) = self.modules.get(&at) else { break };
-            let inner = [&at[..], std::slice::from_ref(segment)].concat();
-            match (segment.as_str(), module.imports.get(segment)) {
-                ("crate", _) => at.clear(),
-                ("super", _) => _ = at.pop(),
-                ("self", _) => {}
+            let inner = from_root(&at, std::slice::from_ref(segment));
+            match module.imports.get(segment) {
                 _ if self.is_module(&inner) => at = inner,
                 // As in `use anyhow::anyhow`.
-                (_, Some(import)) if import[0] == *segment => return None,
-                (_, Some(import)) => at = self.origin(&at, import)?,
+                Some(import) if import[0] == *segment => return None,
+                Some(import) => at = self.origin(&at, import)?,
                 // If a glob brought it in, that glob counts as a use of its whole module.
-                (_, None) if index == 0 => return None,
-                (_, None) if module.exports.contains(segment) => at = inner,
-                (_, None) => at = self.origin_by_glob(&at, segment).unwrap_or(inner),
+                None if index == 0 => return None,
+                None if module.exports.contains(segment) => at = inner,
+                None => at = self.origin_by_glob(&at, segment).unwrap_or(inner),
             }
         }
         Some(at)
@@ -183,6 +179,19 @@ impl<'ast> Visit<'ast> for Names<'_> {
 
     /// `pub(in crate::a)` does not use `a`.
     fn visit_visibility(&mut self, _: &'ast Visibility) {}
+}
+
+fn from_root(user: &[String], path: &[String]) -> Path {
+    let mut whole = user.to_vec();
+    for segment in path {
+        match segment.as_str() {
+            "crate" => whole.clear(),
+            "super" => _ = whole.pop(),
+            "self" => {}
+            _ => whole.push(segment.clone()),
+        }
+    }
+    whole
 }
 
 fn is_for_tests(attribute: &Attribute) -> bool {

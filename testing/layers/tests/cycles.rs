@@ -23,7 +23,7 @@ fn cycles_with(file: &str, text: &str) -> Vec<Vec<String>> {
     let files = BTreeMap::from([
         ("lib.rs", "mod a; mod b; mod c; pub use a::{A, A as Renamed}; pub use c::*;"),
         ("a/mod.rs", "mod lower; mod upper; pub use self::upper::Upper; pub struct A;"),
-        ("a/lower.rs", "pub struct Lower;"),
+        ("a/lower.rs", "pub struct Lower; pub use std::io;"),
         ("a/upper.rs", "use super::lower::Lower; use crate::b::B; pub struct Upper;"),
         ("b.rs", "pub struct B;"),
         ("c.rs", "pub use crate::a::Upper; pub use std::fmt;"),
@@ -38,6 +38,7 @@ fn a_cycle_is_found_however_it_is_spelled() {
     for text in [
         "use crate::a::A;",
         "use crate::a::*;",
+        "use crate::a::lower::io;",
         "use crate::Renamed;",
         "use crate::Upper;",
         "use super::{a::{self as other}};",
