@@ -4,27 +4,19 @@
 //! clocks and lost disks hit one machine at a time, as the promises assume. The exception is
 //! [`Trouble::Epidemic`], in which every worker is wrong, each in its own way.
 
+mod corruption;
+mod machines;
+mod operations;
+
 use std::time::Duration;
 
 use rand::Rng;
-use twinrun_client::calls::Patience;
-use twinrun_proto::admin::EffectState;
-use twinrun_proto::fault::{Fault, FaultKind, Pattern};
-use twinrun_proto::view::Placement;
-use twinrun_proto::{BuildId, Moment};
+use twinrun_proto::Moment;
+use twinrun_proto::fault::{Fault, FaultKind};
 
+use self::corruption::WORKER_CORRUPTIONS;
 use crate::plan::pick;
-use crate::{Cluster, Damage, Host, Image, Rehearsal, Services, Trouble, Weather, marks};
-
-const KEEPER_CORRUPTIONS: [FaultKind; 7] = {
-    use FaultKind::*;
-    [FlipState, StaleState, ForgetId, FlipEntry, FalseMatch, FlipReply, MisjudgeLog]
-};
-
-const WORKER_CORRUPTIONS: [FaultKind; 7] = {
-    use FaultKind::*;
-    [FlipRead, FlipWrite, FlipCall, WrongResult, FlipEffect, FlipOutcome, FlipLate]
-};
+use crate::{Cluster, Damage, Host, Image, Services, Trouble, Weather, marks};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -307,203 +299,6 @@ impl Nemesis<'_> {
         }
     }
 
-    /// The last command holds the work back, and calls follow as soon as it is confirmed.
-    fn race_commands(&mut self, keeper: Host) {
-        tracing::info!("fault: commands race");
-        let brakes = self.cluster.brakes();
-        let brake = self.pick(&brakes);
-        let step = self.cluster.plan.latency + self.cluster.plan.sync;
-        for is_on in [true, false, true, false, true].into_iter().skip(self.pick(&[0, 1, 3])) {
-            self.cluster.set_brake(&brake, is_on);
-            let gap = step.mul_f32(self.cluster.world.dice.random()) * self.pick(&[0, 2, 6, 20]);
-            self.pass(gap);
-        }
-        if self.cluster.world.happens(0.5) {
-            let trouble =
-                self.pick(&[Trouble::KeeperCrash, Trouble::KeeperPause, Trouble::Isolation]);
-            self.strike(trouble, keeper);
-        }
-        self.pass_until(SECOND, |it| it.is_confirmed(brake.name()));
-        let span = self.span();
-        self.cluster.load(12, Duration::ZERO, span);
-        self.pass(span);
-        self.later(move |it| it.set_brake(&brake, false));
-    }
-
-    fn jump_clocks(&mut self) {
-        self.cluster.set_timers(2, 12 * SECOND);
-        let (hosts, lull) = (self.cluster.shared_machine(), self.span());
-        self.pass(lull);
-        let jump_ms = self.pick(&[4000, 6000, 70_000, 8 * 86_400_000]);
-        let (wall, monotonic) = self.pick(&[(1, 0), (-1, 0), (1, 1), (0, 1)]);
-        self.cluster.skew_clocks(&hosts, wall * jump_ms);
-        self.cluster.leap_clocks(&hosts, monotonic * Duration::from_millis(jump_ms as u64));
-        self.later(move |it| it.skew_clocks(&hosts, 0));
-    }
-
-    /// The other keepers are then cut off in turn, so that each may side with another process.
-    fn run_twice(&mut self, keeper: Host, trouble: Trouble) {
-        let keeper = self.lasting_suspect(keeper);
-        self.cluster.record.on_wrong_disk = Some(keeper);
-        let disk = self.cluster.image(keeper);
-        if trouble == Trouble::OldMachine {
-            self.cluster.swap_disk(keeper, Image::default());
-            self.cluster.restart(keeper);
-            let span = self.span();
-            self.pass(span);
-        }
-        let mut diverted = self.cluster.keepers();
-        diverted.extend(self.cluster.clients.iter().map(|client| client.host));
-        diverted.retain(|host| *host != keeper && self.cluster.world.happens(0.5));
-        let fickleness = self.pick(&[0.0, 0.0, 0.05, 1.0]);
-        self.cluster.start_twin(keeper, disk, &diverted, fickleness);
-        for _ in 0..self.pick(&[0, 2, 4]) {
-            let (others, span) = (self.cluster.keepers(), self.span() + SECOND / 5);
-            let [one, other] = [(); 2].map(|()| self.pick(&others));
-            match self.pick(&[true, false]) {
-                true => self.cluster.pause(one),
-                false => [[one, other], [other, one]]
-                    .iter()
-                    .for_each(|[a, b]| self.cluster.block(&[*a], &[*b])),
-            }
-            self.cluster.load(8, Duration::ZERO, span);
-            self.pass(span);
-            self.cluster.resume(one);
-            self.cluster.heal();
-        }
-        self.later(Cluster::stop_twin);
-    }
-
-    /// With a reboot, or without.
-    fn change_disk(&mut self, keeper: Host, disk: Image) {
-        self.pick(&[Cluster::swap_disk, Cluster::remount])(self.cluster, keeper, disk);
-    }
-
-    fn revert(&mut self, keeper: Host) {
-        let (keeper, laggard) = (self.lasting_suspect(keeper), self.pick(&self.cluster.keepers()));
-        let (disk, machine) = (self.cluster.image(keeper), self.cluster.snapshot_machine(keeper));
-        self.cluster.isolate(&[laggard]);
-        // No promise covers a machine that loses less than a second, or whose peer's clock is wrong too.
-        let span = SECOND + self.span();
-        self.cluster.load(8, Duration::ZERO, span);
-        self.pass(span);
-        self.cluster.record.on_wrong_disk = Some(keeper);
-        let troubles = &self.cluster.plan.troubles;
-        let has_wrong_clock =
-            [Trouble::ClockSkew, Trouble::MachineClock].iter().any(|it| troubles.contains(it));
-        match !has_wrong_clock && self.cluster.world.happens(0.5) {
-            true => self.cluster.revert_machine(keeper, machine),
-            false => self.cluster.remount(keeper, disk),
-        }
-        self.cluster.heal();
-        let mut others = self.cluster.keepers();
-        others.retain(|it| ![keeper, laggard].contains(it));
-        self.cluster.block(&others, &[keeper, laggard]);
-        self.cluster.restart(keeper);
-        self.cluster.load(8, Duration::ZERO, span);
-        self.pass(span);
-        self.heal_later();
-    }
-
-    /// Moves the shards off a keeper. Sometimes another is drained next, so that they return to it.
-    fn evacuate(&mut self, keeper: Host) {
-        self.strike_during_move(keeper);
-        if self.cluster.world.happens(0.3) {
-            let is_at_rest =
-                |it: &Cluster| !it.newest_view().placement.values().any(Placement::is_moving);
-            self.pass_until(2 * SECOND, is_at_rest);
-            self.cluster.evacuate(keeper, false);
-            let next = self.pick(&self.cluster.keepers());
-            self.strike_during_move(next);
-        }
-    }
-
-    fn strike_during_move(&mut self, drained: Host) {
-        self.cluster.evacuate(drained, true);
-        // The balancer looks once a second, and the next strike should meet what it starts.
-        let placement = self.cluster.newest_view().placement.clone();
-        let has_moved = |it: &Cluster| it.views().any(|view| view.placement != placement);
-        self.cluster.load(10, Duration::ZERO, 2 * SECOND);
-        // The voters change within a few round trips, which a strike at a random time would miss.
-        if self.pass_until(2 * SECOND, has_moved) && self.cluster.world.happens(0.5) {
-            let demotions = || marks::count_of("a voter is demoted");
-            let before = demotions();
-            self.pass_until(SECOND, |_| demotions() != before);
-            let lag = self.pick(&[0, 1, 3]) * (self.cluster.plan.latency + self.cluster.plan.sync);
-            self.pass(lag);
-        }
-        for _ in 0..self.pick(&[1, 1, 2]) {
-            let trouble = self.pick(&self.cluster.plan.troubles.clone());
-            if trouble != Trouble::Evacuation {
-                let other = self.pick(&self.cluster.keepers());
-                self.strike(trouble, other);
-            }
-        }
-        let at = self.cluster.world.now + SECOND * self.pick(&[0, 2, 5]);
-        self.undos.push((at, Box::new(move |it| it.evacuate(drained, false))));
-    }
-
-    /// An operator ends this by emptying the disk, or by putting the right one back.
-    fn boot_from_rehearsal(&mut self, keeper: Host) {
-        let keeper = self.lasting_suspect(keeper);
-        let (starts, deposits) = (self.pick(&[1, 1, 2, 5]), self.pick(&[0, 1, 4]));
-        let recovers = self.cluster.world.happens(0.1);
-        let other = self.pick(&self.cluster.keepers());
-        let loses = (other != keeper && self.cluster.world.happens(0.5)).then_some(other);
-        let rehearsal = Rehearsal { starts, deposits, recovers, loses };
-        let copy = self.cluster.rehearse(rehearsal).swap_remove(keeper.index());
-        for _ in 0..self.pick(&[0, 1, 1, 3]) {
-            self.disturb_keepers();
-        }
-        let own = self.cluster.image(keeper);
-        self.change_disk(keeper, copy);
-        for _ in 0..self.pick(&[1, 1, 3]) {
-            self.cluster.restart(keeper);
-            self.disturb_keepers();
-        }
-        let disk = self.pick(&[own, Image::default()]);
-        self.cluster.record.on_wrong_disk = Some(keeper);
-        self.change_disk(keeper, disk);
-        self.later(move |it| it.restart(keeper));
-    }
-
-    /// Mostly a fault that leads to an election, and then some calls.
-    fn disturb_keepers(&mut self) {
-        use Trouble::{Blackout, Isolation, KeeperCrash, KeeperPause, SeveredPair};
-        if self.cluster.world.happens(0.7) {
-            let trouble = self.pick(&[Blackout, Isolation, KeeperCrash, KeeperPause, SeveredPair]);
-            let keeper = self.pick(&self.cluster.keepers());
-            self.strike(trouble, keeper);
-        }
-        let (span, calls) = (self.span() + self.span(), self.pick(&[0, 1, 8]));
-        self.cluster.load(calls, Duration::ZERO, span);
-        self.pass(span);
-    }
-
-    /// The handover takes a few round trips, which calls and troubles at random times would miss.
-    fn split(&mut self) {
-        let begun = || marks::count_of("a shard begins to split");
-        let before = begun();
-        self.cluster.split_somewhere();
-        if self.cluster.world.happens(0.8) {
-            self.pass_until(2 * SECOND, |_| begun() != before);
-        }
-        let span = self.pick(&[10, 40, 100]) * (self.cluster.plan.latency + self.cluster.plan.sync);
-        self.cluster.load(20, Duration::ZERO, span);
-        self.cluster.deal(30, 2 * span);
-        let into_split = span.mul_f32(self.cluster.world.dice.random());
-        self.pass(into_split);
-        let [keeper, other] = [(); 2].map(|()| self.pick(&self.cluster.keepers()));
-        match self.pick(&self.cluster.plan.troubles.clone()) {
-            Trouble::Split | Trouble::Evacuation => {}
-            trouble if self.cluster.world.happens(0.5) => self.strike(trouble, keeper),
-            _ => {
-                self.cluster.block(&[keeper], &[other]);
-                self.heal_later();
-            }
-        }
-    }
-
     fn crash(&mut self, host: Host) {
         self.pick(&[Cluster::kill, Cluster::cut_power])(self.cluster, host);
         self.later(move |it| it.restart(host));
@@ -517,38 +312,6 @@ impl Nemesis<'_> {
             self.settle_in_haste();
         }
         self.later(move |it| it.resume(host));
-    }
-
-    fn deploy(&mut self) {
-        let build = BuildId(self.cluster.world.now.0);
-        for worker in self.cluster.workers() {
-            if self.cluster.world.happens(0.6) {
-                self.cluster.drain(worker);
-                self.later(move |it| it.deploy(worker, build));
-            }
-        }
-    }
-
-    fn upgrade(&mut self, node: Host) {
-        if self.is_finishing_upgrade {
-            self.cluster.install(node, false);
-            self.later(move |it| it.install(node, true));
-        } else if self.cluster.world.happens(0.7) {
-            let is_next = self.pick(&[true, true, false]);
-            self.cluster.install(node, is_next);
-        } else {
-            for node in self.cluster.nodes() {
-                self.cluster.install(node, true);
-                let rest = self.span() / 4;
-                self.cluster.load(1, Duration::ZERO, rest);
-                self.pass(rest);
-            }
-            self.is_finishing_upgrade = self.cluster.world.happens(0.6);
-            if self.is_finishing_upgrade {
-                self.pass(SECOND);
-                self.cluster.finish_upgrade();
-            }
-        }
     }
 
     fn partition(&mut self) {
@@ -579,46 +342,6 @@ impl Nemesis<'_> {
         self.inject(host, Fault { ms, rate, ..Fault::always(kind) });
     }
 
-    fn corrupt_keeper(&mut self, keeper: Host) {
-        let (keeper, fault) =
-            (self.lasting_suspect(keeper), self.corruption(&KEEPER_CORRUPTIONS, false));
-        // A misjudged log does harm only in an election, and only if that log is behind.
-        if fault.kind == FaultKind::MisjudgeLog {
-            let (other, span) = (self.pick(&self.cluster.keepers()), self.span());
-            let laggard = self.pick(&[keeper, other]);
-            self.cluster.isolate(&[laggard]);
-            self.cluster.load(5, Duration::ZERO, span);
-            self.pass(span);
-            self.cluster.heal();
-            self.inject(keeper, Fault::always(fault.kind));
-            let leader = self.pick(&self.cluster.keepers());
-            return self.pause(leader);
-        }
-        // A comparison can pass wrongly only if there is a mismatch to miss.
-        if fault.kind == FaultKind::FalseMatch {
-            let kind = self.pick(&WORKER_CORRUPTIONS[..4]);
-            let mismatch = Fault { pattern: Pattern::Mask, ..Fault::always(kind) };
-            self.inject(self.bad_worker, mismatch);
-        }
-        self.inject(keeper, fault);
-    }
-
-    fn corrupt_worker(&mut self) {
-        let is_one_of_many = self.cluster.plan.troubles.contains(&Trouble::Epidemic);
-        let fault = self.corruption(&WORKER_CORRUPTIONS, is_one_of_many);
-        self.inject(self.bad_worker, fault);
-    }
-
-    /// Only masks are sure to differ between machines.
-    fn corruption(&mut self, kinds: &[FaultKind], is_one_of_many: bool) -> Fault {
-        let patterns = [Pattern::Mask, Pattern::Bit, Pattern::Zero];
-        let pattern = self.pick(if is_one_of_many { &patterns[..1] } else { &patterns });
-        let account = Cluster::account(&self.cluster.random_account());
-        let entity = self.pick(&[None, None, Some(account)]);
-        let (rate, count) = (self.pick(&[0.1, 0.5, 1.0]), self.pick(&[None, None, Some(1)]));
-        Fault { rate, count, entity, pattern, ..Fault::always(self.pick(kinds)) }
-    }
-
     fn inject(&mut self, host: Host, fault: Fault) {
         self.cluster.inject(host, fault);
         self.later(move |it| it.clear_faults(host));
@@ -642,37 +365,12 @@ impl Nemesis<'_> {
         self.later(|it| it.set_services(Services::SOUND));
     }
 
-    fn settle_in_haste(&mut self) {
-        let patience = Patience::yielding(Duration::from_millis(50));
-        let state = self.pick(&[EffectState::Unknown, EffectState::Unknown, EffectState::Orphaned]);
-        for effect in self.cluster.effects_within(patience, state).unwrap_or_default() {
-            let [presumes, rival_presumes] =
-                [(); 2].map(|()| state == EffectState::Unknown && self.cluster.world.happens(0.5));
-            if self.cluster.world.happens(0.5) {
-                self.cluster.settle_late(&effect, rival_presumes);
-            }
-            self.cluster.settle(patience, &effect, presumes);
-        }
-    }
-
     /// The suspect changes only once the last one has recovered all that it lost.
     fn next_suspect(&mut self, keeper: Host) -> Host {
         if !self.suspect_is_fixed && self.cluster.is_ready(self.suspect) {
             self.suspect = keeper;
         }
         self.suspect
-    }
-
-    /// Another keeper may be faulty from the moment at which the new machine has caught up.
-    fn replace_suspects_machine(&mut self) {
-        self.end_troubles();
-        let keeper = self.suspect;
-        tracing::info!(?keeper, "a faulty keeper's machine is replaced");
-        self.cluster.record.on_wrong_disk = Some(keeper);
-        self.cluster.swap_disk(keeper, Image::default());
-        self.cluster.restart(keeper);
-        self.suspect_is_fixed = false;
-        self.pass_until(2 * SECOND, |it| it.is_ready(keeper));
     }
 
     fn lasting_suspect(&mut self, keeper: Host) -> Host {

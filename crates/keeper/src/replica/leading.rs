@@ -1,0 +1,113 @@
+//! What a replica does only while it leads: it logs what its leader has gathered, and proves entries.
+
+use rand::Rng;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::proof::{Agreement, EntryProof};
+use twinrun_proto::stream::Epoch;
+use twinrun_scheduler::Scheduler;
+use twinrun_shard::Applied;
+
+use super::Replica;
+use super::entries::total;
+use super::local::Local;
+use crate::env::Env;
+use crate::leader::{Leader, Proofs, Suspensions};
+use crate::out::Out;
+
+impl Replica {
+    /// As the leader, logs all that has gathered.
+    pub(super) fn propose(
+        &mut self,
+        env: &Env,
+        out: &mut Out,
+        scheduler: &mut Scheduler,
+    ) -> Result<(), Damaged> {
+        let Some(leader) = &mut self.leader else { return Ok(()) };
+        leader.poll(env, scheduler, &mut self.state.tables, out)?;
+        if leader.is_busy() {
+            self.replicator.note_busy(env.now.moment);
+        }
+        for (mut entry, size) in leader.take_entries() {
+            entry.at = env.wall();
+            entry.version = env.config.versions.nearest(env.view.protocol);
+            let agreement = self.state.head().agreement();
+            self.replicator.propose(agreement, size, |data| entry.encode_into(data));
+        }
+        Ok(())
+    }
+
+    /// A leader makes way if it has logged void items, or if a split has changed its slots.
+    pub(super) fn review_leader(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        out: &mut Out,
+        voided: u64,
+    ) -> Result<(), Damaged> {
+        let Some(leader) = &mut self.leader else { return Ok(()) };
+        if voided > 0 {
+            out.counters.voided += voided;
+            local.fitness.blame_self(env.now.moment);
+        } else if !leader.is_outdated(&mut self.state.tables)? {
+            return Ok(());
+        }
+        self.replicate(env, local, out, |it, _, _| it.relinquish());
+        Ok(())
+    }
+
+    /// As the leader, moves each entry that two voters vouch for from the overlay to the store, and
+    /// has the [`Leader`] send its results. Followers learn of that proof from a later entry.
+    pub(super) fn prove(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        out: &mut Out,
+    ) -> Result<(), Damaged> {
+        while let Some(proof) = self.replicator.prove_next()? {
+            let index = proof.place.index;
+            let ours = &self.state.pending[(index - self.state.head().index() - 1) as usize];
+            let (proven, digest) = (EntryProof { proof, total: total(ours) }, ours.digest());
+            let agreed = self.state.agree(Agreement { digest, proof: proven.of(digest) })?;
+            let Applied { statements, seals, notes, .. } =
+                agreed.ok_or_else(|| Damaged(format!("entry {index} has changed in memory")))?;
+            self.replicator.note_committed(index);
+            let tables = &mut self.state.tables;
+            match &mut self.leader {
+                Some(leader) => {
+                    let proofs = Proofs { statements, seals, proof: proven, notes };
+                    leader.act_on(env, proofs, tables, out)?;
+                }
+                // An entry of this term is proven, so the store holds all that was ever committed.
+                None if self.replicator.may_propose() && self.succession.is_none() => {
+                    self.succession = Some((proof.place.term, Box::new(Suspensions::new(tables)?)));
+                    self.succeed(env, local, out)?;
+                }
+                None => {}
+            }
+        }
+        self.count_endings(out);
+        Ok(())
+    }
+
+    /// Reads a portion of what the next [`Leader`] needs, and has it take office after the last.
+    pub(super) fn succeed(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        out: &mut Out,
+    ) -> Result<(), Damaged> {
+        let Some((term, mut suspensions)) = self.succession.take() else { return Ok(()) };
+        let tables = &mut self.state.tables;
+        if suspensions.read_portion(env, tables)? {
+            let office = (self.shard, term, Epoch(local.rng.random_range(1..=u64::MAX)));
+            let mut leader = Leader::take_office(env, office, *suspensions, tables, out)?;
+            leader.record_interruptions(env, self.recovered_by.take(), tables)?;
+            let recoveries = self.replicator.lineage().recoveries();
+            self.leader.insert(Box::new(leader)).note_recoveries(recoveries, tables)?;
+            self.state.note_leading(term);
+        } else {
+            self.succession = Some((term, suspensions));
+        }
+        Ok(())
+    }
+}

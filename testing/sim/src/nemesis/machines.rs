@@ -1,0 +1,132 @@
+//! Machines that run twice, go back in time, or start from the wrong disk.
+
+use std::time::Duration;
+
+use super::{Nemesis, SECOND};
+use crate::{Cluster, Host, Image, Rehearsal, Trouble};
+
+impl Nemesis<'_> {
+    pub(super) fn jump_clocks(&mut self) {
+        self.cluster.set_timers(2, 12 * SECOND);
+        let (hosts, lull) = (self.cluster.shared_machine(), self.span());
+        self.pass(lull);
+        let jump_ms = self.pick(&[4000, 6000, 70_000, 8 * 86_400_000]);
+        let (wall, monotonic) = self.pick(&[(1, 0), (-1, 0), (1, 1), (0, 1)]);
+        self.cluster.skew_clocks(&hosts, wall * jump_ms);
+        self.cluster.leap_clocks(&hosts, monotonic * Duration::from_millis(jump_ms as u64));
+        self.later(move |it| it.skew_clocks(&hosts, 0));
+    }
+
+    /// The other keepers are then cut off in turn, so that each may side with another process.
+    pub(super) fn run_twice(&mut self, keeper: Host, trouble: Trouble) {
+        let keeper = self.lasting_suspect(keeper);
+        self.cluster.record.on_wrong_disk = Some(keeper);
+        let disk = self.cluster.image(keeper);
+        if trouble == Trouble::OldMachine {
+            self.cluster.swap_disk(keeper, Image::default());
+            self.cluster.restart(keeper);
+            let span = self.span();
+            self.pass(span);
+        }
+        let mut diverted = self.cluster.keepers();
+        diverted.extend(self.cluster.clients.iter().map(|client| client.host));
+        diverted.retain(|host| *host != keeper && self.cluster.world.happens(0.5));
+        let fickleness = self.pick(&[0.0, 0.0, 0.05, 1.0]);
+        self.cluster.start_twin(keeper, disk, &diverted, fickleness);
+        for _ in 0..self.pick(&[0, 2, 4]) {
+            let (others, span) = (self.cluster.keepers(), self.span() + SECOND / 5);
+            let [one, other] = [(); 2].map(|()| self.pick(&others));
+            match self.pick(&[true, false]) {
+                true => self.cluster.pause(one),
+                false => [[one, other], [other, one]]
+                    .iter()
+                    .for_each(|[a, b]| self.cluster.block(&[*a], &[*b])),
+            }
+            self.cluster.load(8, Duration::ZERO, span);
+            self.pass(span);
+            self.cluster.resume(one);
+            self.cluster.heal();
+        }
+        self.later(Cluster::stop_twin);
+    }
+
+    /// With a reboot, or without.
+    pub(super) fn change_disk(&mut self, keeper: Host, disk: Image) {
+        self.pick(&[Cluster::swap_disk, Cluster::remount])(self.cluster, keeper, disk);
+    }
+
+    pub(super) fn revert(&mut self, keeper: Host) {
+        let (keeper, laggard) = (self.lasting_suspect(keeper), self.pick(&self.cluster.keepers()));
+        let (disk, machine) = (self.cluster.image(keeper), self.cluster.snapshot_machine(keeper));
+        self.cluster.isolate(&[laggard]);
+        // No promise covers a machine that loses less than a second, or whose peer's clock is wrong too.
+        let span = SECOND + self.span();
+        self.cluster.load(8, Duration::ZERO, span);
+        self.pass(span);
+        self.cluster.record.on_wrong_disk = Some(keeper);
+        let troubles = &self.cluster.plan.troubles;
+        let has_wrong_clock =
+            [Trouble::ClockSkew, Trouble::MachineClock].iter().any(|it| troubles.contains(it));
+        match !has_wrong_clock && self.cluster.world.happens(0.5) {
+            true => self.cluster.revert_machine(keeper, machine),
+            false => self.cluster.remount(keeper, disk),
+        }
+        self.cluster.heal();
+        let mut others = self.cluster.keepers();
+        others.retain(|it| ![keeper, laggard].contains(it));
+        self.cluster.block(&others, &[keeper, laggard]);
+        self.cluster.restart(keeper);
+        self.cluster.load(8, Duration::ZERO, span);
+        self.pass(span);
+        self.heal_later();
+    }
+
+    /// An operator ends this by emptying the disk, or by putting the right one back.
+    pub(super) fn boot_from_rehearsal(&mut self, keeper: Host) {
+        let keeper = self.lasting_suspect(keeper);
+        let (starts, deposits) = (self.pick(&[1, 1, 2, 5]), self.pick(&[0, 1, 4]));
+        let recovers = self.cluster.world.happens(0.1);
+        let other = self.pick(&self.cluster.keepers());
+        let loses = (other != keeper && self.cluster.world.happens(0.5)).then_some(other);
+        let rehearsal = Rehearsal { starts, deposits, recovers, loses };
+        let copy = self.cluster.rehearse(rehearsal).swap_remove(keeper.index());
+        for _ in 0..self.pick(&[0, 1, 1, 3]) {
+            self.disturb_keepers();
+        }
+        let own = self.cluster.image(keeper);
+        self.change_disk(keeper, copy);
+        for _ in 0..self.pick(&[1, 1, 3]) {
+            self.cluster.restart(keeper);
+            self.disturb_keepers();
+        }
+        let disk = self.pick(&[own, Image::default()]);
+        self.cluster.record.on_wrong_disk = Some(keeper);
+        self.change_disk(keeper, disk);
+        self.later(move |it| it.restart(keeper));
+    }
+
+    /// Mostly a fault that leads to an election, and then some calls.
+    fn disturb_keepers(&mut self) {
+        use Trouble::{Blackout, Isolation, KeeperCrash, KeeperPause, SeveredPair};
+        if self.cluster.world.happens(0.7) {
+            let trouble = self.pick(&[Blackout, Isolation, KeeperCrash, KeeperPause, SeveredPair]);
+            let keeper = self.pick(&self.cluster.keepers());
+            self.strike(trouble, keeper);
+        }
+        let (span, calls) = (self.span() + self.span(), self.pick(&[0, 1, 8]));
+        self.cluster.load(calls, Duration::ZERO, span);
+        self.pass(span);
+    }
+
+    /// Another keeper may be faulty from the moment at which the new machine has caught up.
+    pub(super) fn replace_suspects_machine(&mut self) {
+        self.end_troubles();
+        let keeper = self.suspect;
+        tracing::info!(?keeper, "a faulty keeper's machine is replaced");
+        self.cluster.record.on_wrong_disk = Some(keeper);
+        self.cluster.swap_disk(keeper, Image::default());
+        self.cluster.restart(keeper);
+        self.suspect_is_fixed = false;
+        self.pass_until(2 * SECOND, |it| it.is_ready(keeper));
+    }
+}
