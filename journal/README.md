@@ -135,6 +135,7 @@ Each file is named after its symptom.
 - [A bound on each pass](design/bounded-passes.md)
 - [Threads and batches](design/threads-and-batches.md)
 - [Threads and links](design/threads-and-links.md)
+- [Import cycles within a crate](design/import-cycles.md)
 - [Who did it](design/who-did-it.md)
 - [Work that was set aside](design/work-set-aside.md)
 - [The worker process](design/worker-process.md)
