@@ -5,8 +5,8 @@ use twinrun_proto::outcome::Member;
 use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId};
 
 use super::order::Order;
-use super::{Listed, Pool, Worker};
-use crate::timing::{SENDER_HEARD, SPILL_AFTER};
+use super::{LEAST_REACH, Listed, Pool, Worker};
+use crate::timing::SENDER_HEARD;
 use crate::{Crew, Issuer, Past};
 
 /// What a piece of work asks of its workers. Work with equal demands can share a dispatch.
@@ -134,7 +134,9 @@ impl Pool {
         let worst = crew.iter().map(|member| reluctance(member.machine)).max().filter(|_| complete);
         if worst == Some(Reluctance::None) {
             let booked = crew.iter().filter_map(|it| self.get(it.node)).map(|it| it.booked.until());
-            if booked.max().is_some_and(|until| until - self.clock.monotonic() > SPILL_AFTER)
+            if booked
+                .max()
+                .is_some_and(|until| until - self.clock.monotonic() > order.booking_limit())
                 && self.ring.widen(self.now())
             {
                 self.restock();
@@ -204,7 +206,6 @@ impl Pool {
         avoid: Option<NodeId>,
     ) -> Result<(NodeId, Incarnation), Shortage> {
         let now = self.now();
-        self.ping_quiet_senders();
         let builds = &self.view.builds;
         // A trial's own code and settings send the effect, so it must not reach past its share.
         let trial = builds.trial.filter(|trial| trial.covers(entity));
@@ -233,16 +234,16 @@ impl Pool {
         };
         let reluctance = |it: &Worker| (is_unwanted(it), is_second_choice(it), is_quiet(it));
         let best = self.best(1, self.order_for_senders(), fits, reluctance);
-        let Some(sender) = best.first().and_then(|it| self.get(it.node)) else {
-            // On a busy host, every worker may be late with its answer to that ping.
-            let may_answer = |it: &Worker| fits(it) && it.is_reached(now) && !it.is_out(now);
-            return Err(match self.workers.values().any(may_answer) {
-                true => Shortage::Passing,
-                false => Shortage::Lasting,
-            });
+        // On a busy host, every worker may be late with its answer to a ping.
+        let may_answer = |it: &Worker| fits(it) && it.is_reached(now) && !it.is_out(now);
+        let process = match best.first().and_then(|it| self.get(it.node)) {
+            Some(sender) => sender.process.filter(|_| !is_quiet(sender)).ok_or(Shortage::Passing),
+            None if self.workers.values().any(may_answer) => Err(Shortage::Passing),
+            None => Err(Shortage::Lasting),
         };
-        let process = sender.process.filter(|_| !is_quiet(sender)).ok_or(Shortage::Passing)?;
-        Ok((self.mark_drawn(best)[0].node, process))
+        let next = self.likeliest(|it| (!fits(it), is_unwanted(it), is_second_choice(it)));
+        next.into_iter().for_each(|node| self.keep_eligible(node));
+        process.map(|process| (self.mark_drawn(best)[0].node, process))
     }
 
     /// The same rule for a claim that was held back since its sender was drawn.
@@ -255,16 +256,30 @@ impl Pool {
                 && !self.view.is_quarantined(it.member.machine)
         });
         let silence = now - sender.ok_or(Shortage::Lasting)?.heard;
-        if silence > SENDER_HEARD / 2 {
-            self.ping_quiet_senders();
-        }
+        self.keep_eligible(node);
         if silence > SENDER_HEARD { Err(Shortage::Passing) } else { Ok(()) }
     }
 
-    /// Pinging early keeps the workers that run no handlers eligible while effects flow.
-    fn ping_quiet_senders(&mut self) {
-        let now = self.now();
-        self.ping_each(|it| now - it.heard > SENDER_HEARD / 2 && it.unanswered_since().is_none());
+    /// Pinging early keeps a worker that runs no handlers eligible as a sender while effects flow.
+    fn keep_eligible(&mut self, node: NodeId) {
+        let is_due = |it: &Worker| {
+            self.now() - it.heard > SENDER_HEARD / 2 && it.unanswered_since().is_none()
+        };
+        if self.get(node).is_some_and(is_due) {
+            self.ping(node);
+        }
+    }
+
+    /// The few workers that are worth such pings. Waking hundreds would cost more than the work does.
+    fn likeliest<R: Ord>(&self, reluctance: impl Fn(&Worker) -> R) -> SmallVec<[NodeId; 16]> {
+        let (now, patience) = (self.now(), self.patience.for_answers());
+        let rank = |it: &Worker| {
+            let is_unready = !it.is_ready(now, patience);
+            (is_unready, reluctance(it), it.is_suspect(now), it.place, it.member.node)
+        };
+        let mut ranked: SmallVec<[_; 16]> = self.workers.values().map(rank).collect();
+        ranked.sort_unstable();
+        ranked.into_iter().take(LEAST_REACH).map(|(.., node)| node).collect()
     }
 
     fn allows(&self, demand: &Demand, machine: MachineId) -> bool {

@@ -24,6 +24,13 @@ pub enum Order {
     Scattered,
 }
 
+impl Order {
+    /// A worker that is booked further ahead is chosen only if none in reach has more room.
+    pub fn booking_limit(self) -> Duration {
+        if matches!(self, Self::Packed { .. }) { PACKED_UP_TO } else { SPILL_AFTER }
+    }
+}
+
 /// What a batch is expected to cost each of its workers.
 #[derive(Clone, Copy, Default)]
 pub struct Cost {

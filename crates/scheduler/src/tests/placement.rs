@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::ms;
 use super::rig::Rig;
+use super::{ms, payer};
 
 /// How many workers are sent anything in `span`, with so many invocations each millisecond.
 fn workers_used(rig: &mut Rig, per_ms: usize, span: Duration) -> usize {
@@ -64,4 +64,33 @@ fn costly_handlers_are_spread_over_the_keepers_share_and_then_beyond() {
         rig.assert_all_committed();
         assert!(workers.contains(&used) && p99(&rig) < ms(6), "{used} workers, {:?}", p99(&rig));
     }
+}
+
+#[test]
+fn a_busy_keeper_with_room_in_its_share_leaves_the_other_workers_alone() {
+    let mut rig = Rig::new(3, 600);
+    assert!(workers_used(&mut rig, 300, ms(600)) <= 16);
+    rig.assert_all_committed();
+    let pinged = rig.hosts.iter().filter(|host| host.pings > 0).count();
+    assert!(pinged <= 200, "{pinged} workers were pinged");
+}
+
+#[test]
+fn effects_keep_only_a_few_of_many_workers_awake() {
+    let mut rig = Rig::new(3, 600);
+    let senders_found = |rig: &mut Rig| {
+        rig.hosts.iter_mut().for_each(|host| host.pings = 0);
+        let is_found = |_: &u32| {
+            rig.run_for(ms(1));
+            rig.scheduler.advance_clock(rig.now());
+            rig.scheduler.pick_sender(&payer(0), None, None).is_ok()
+        };
+        (0..500).filter(is_found).count()
+    };
+    assert!(senders_found(&mut rig) > 490);
+    let awake: Vec<_> = (0..600).filter(|at| rig.hosts[*at].pings > 2).collect();
+    assert_eq!(awake.len(), 16);
+
+    awake.iter().for_each(|at| rig.hosts[*at].paused_until = rig.moment + ms(1000));
+    assert!(senders_found(&mut rig) > 450, "others take their place");
 }
