@@ -81,7 +81,7 @@ paths:
           description: The entity is deleted, by this request or an earlier one
           content:
             application/json:
-              schema: {type: object, required: [deleted], additionalProperties: false, properties: {deleted: {const: true}}}
+              schema: {type: object, required: [deleted], additionalProperties: false, properties: {deleted: {type: boolean, enum: [true]}}}
         default: *problem
   /v1/entities/{type}/{key}/queries/{name}:
     get:
@@ -207,7 +207,7 @@ paths:
                       type: object
                       required: [entity, version, schema, state]
                       additionalProperties: false
-                      properties: {entity: {type: string}, version: {type: integer, minimum: 0}, schema: {type: integer, minimum: 0}, state: {}, deleted: {const: true}}
+                      properties: {entity: {type: string}, version: {type: integer, minimum: 0}, schema: {type: integer, minimum: 0}, state: {}, deleted: {type: boolean, enum: [true]}}
         default: *problem
   /v1/entities/{type}:
     get:
@@ -935,8 +935,8 @@ components:
               token: {type: [string, 'null'], description: 'The token that the client showed, as its name and the first digits of its SHA-256, such as `checkout:3fa9c1`'}
               idempotency_key: {type: [string, 'null'], description: Of that invocation}
               events: {type: array, items: {}}
-              deleted: {const: true, description: It deleted its entity}
-              erased: {const: true, description: 'Its entity is deleted, and it has lost its events, its origin and its key'}
+              deleted: {type: boolean, enum: [true], description: It deleted its entity}
+              erased: {type: boolean, enum: [true], description: 'Its entity is deleted, and it has lost its events, its origin and its key'}
     Queried:
       type: object
       required: [result, version]
