@@ -107,6 +107,7 @@ Each file is named after its symptom.
 - [A restore says whether it replaces its cluster or copies it](design/restore-kinds.md)
 - [Review](design/review.md)
 - [A rollback that strands nothing](design/rollbacks.md)
+- [Fields that an old build carries along](design/carried-fields.md)
 - [Rolling upgrades](design/rolling-upgrades.md)
 - [The roofline on separate machines](design/roofline.md)
 - [Salvaging a split that has lost commits](design/salvaging-splits.md)

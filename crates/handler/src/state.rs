@@ -12,7 +12,8 @@ use twinrun_proto::limits::STATE_BYTES;
 
 use crate::error::{Error, Result, panic_text};
 use crate::invocation::Invocation;
-use crate::lossless::{self, Upgrades};
+use crate::lossless::carried::{self, Fields};
+use crate::lossless::{self, Loss, Upgrades};
 
 /// The state of one type of entity. It is stored as JSON, and starts as its `Default`.
 ///
@@ -21,9 +22,16 @@ pub trait State: Serialize + DeserializeOwned + PartialEq + Default + 'static {
     /// The entity type, such as `account`.
     const TYPE: &'static str;
 
-    /// Raise this whenever the stored shape changes. A build never runs a handler on state of a
-    /// later schema than its own: it asks to be tried again.
+    /// Raise this whenever the stored shape changes, except by a new [carried](Self::CARRIED) field. A
+    /// build never runs a handler on state of a later schema than its own: it asks to be tried again.
     const SCHEMA: u32 = 1;
+
+    /// The stored names of top-level fields that other builds of this schema may lack. Those leave them
+    /// unread and write them back unchanged, so adding such a field can be rolled back.
+    ///
+    /// Name only what every handler may safely ignore, such as a note. A build that knew nothing of a
+    /// hold or a limit would spend the money that it guards.
+    const CARRIED: &'static [&'static str] = &[];
 
     /// Reads state that was written under the earlier schema `from`. Nothing checks what an
     /// implementation of this, or of [`Self::migrate_text`], keeps of the stored data.
@@ -67,7 +75,38 @@ thread_local! {
     static NEEDS_UPGRADE: Cell<Option<TypeId>> = const { Cell::new(None) };
 }
 
+/// `None` unless there are carried fields. A later schema carries none along, so that it can remove or
+/// rename them as it does any other field.
+#[inline]
+pub(crate) fn carried_fields<S: State>(
+    schema: u32,
+    stored: &[u8],
+) -> Option<Result<Fields<'_>, Loss>> {
+    (carried::is_marked(stored) && schema == S::SCHEMA).then(|| Fields::of::<S>(stored))
+}
+
+/// What to store in place of `encoded`, if this build or the `earlier` schema and state has carried fields.
+#[inline]
+pub(crate) fn with_carried_fields<S: State>(
+    encoded: &[u8],
+    earlier: Option<(u32, &[u8])>,
+) -> Option<Result<Vec<u8>, Loss>> {
+    let fields = earlier
+        .and_then(|(schema, stored)| carried_fields::<S>(schema, stored))
+        .or_else(|| (!S::CARRIED.is_empty()).then(|| Ok(Fields::default())))?;
+    Some(fields.and_then(|fields| fields.into_text_to_store(encoded, S::CARRIED)))
+}
+
+#[inline(always)]
 pub(crate) fn decode<S: State>(schema: u32, stored: &[u8], upgrades: &Upgrades) -> Result<S> {
+    match carried_fields::<S>(schema, stored) {
+        None => decode_whole(schema, stored, upgrades),
+        Some(Ok(fields)) => decode_whole(schema, &fields.into_text_to_read(), upgrades),
+        Some(Err(loss)) => Err(unreadable::<S>(schema, loss)),
+    }
+}
+
+fn decode_whole<S: State>(schema: u32, stored: &[u8], upgrades: &Upgrades) -> Result<S> {
     let read = || upgrades.read::<S, S>(stored, lossless::read_state).map_err(Error::retry);
     let migrate = || {
         let migrated = S::migrate_text(schema, str::from_utf8(stored)?);
@@ -77,11 +116,13 @@ pub(crate) fn decode<S: State>(schema: u32, stored: &[u8], upgrades: &Upgrades) 
         .unwrap_or_else(|panic| {
             Err(Error::retry(format_args!("it panicked: {}", panic_text(&*panic))))
         });
-    // A corrected build may be able to read it, so the ID is not used up.
-    decoded.map_err(|error: Error| {
-        let cause = error.message();
-        Error::retry(format_args!("cannot read {} state of schema {schema}: {cause}", S::TYPE))
-    })
+    decoded.map_err(|error| unreadable::<S>(schema, error.message()))
+}
+
+/// A corrected build may be able to read it, so the ID is not used up.
+#[cold]
+fn unreadable<S: State>(schema: u32, cause: impl std::fmt::Display) -> Error {
+    Error::retry(format_args!("cannot read {} state of schema {schema}: {cause}", S::TYPE))
 }
 
 /// Fails if this build could not store the state again even as it reads it, which is no handler's fault.
@@ -92,13 +133,16 @@ pub(crate) fn check_storable<S: State>(
     upgrades: &Upgrades,
 ) -> Result<()> {
     let state: S = decode(schema, stored, upgrades)?;
-    let why = match json::encode(&state) {
-        Err(why) => why.to_string(),
-        Ok(text) if text.len() > STATE_BYTES => format!("it would have {} bytes", text.len()),
-        Ok(text) => match lossless::check_stored(&state, &text) {
-            Err(loss) => loss.to_string(),
-            Ok(()) => return Ok(()),
-        },
+    let bytes_to_store = || -> Result<usize, Loss> {
+        let text = json::encode(&state)?;
+        lossless::check_stored(&state, &text)?;
+        let carrying = with_carried_fields::<S>(&text, Some((schema, stored))).transpose()?;
+        Ok(carrying.map_or(text.len(), |text| text.len()))
+    };
+    let why = match bytes_to_store() {
+        Err(loss) => loss.to_string(),
+        Ok(bytes) if bytes > STATE_BYTES => format!("it would have {bytes} bytes"),
+        Ok(_) => return Ok(()),
     };
     Err(Error::retry(format_args!(
         "this build cannot store the {} state that it read: {why}",

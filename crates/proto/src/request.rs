@@ -239,7 +239,7 @@ pub struct Record {
     pub schema: u32,
     /// The last clock reading of the turn that wrote this. Later turns never see an earlier one.
     pub at: Timestamp,
-    /// Canonical JSON.
+    /// Canonical JSON, except that the fields which other builds may carry along come first, each after a space.
     pub value: Bytes,
     pub seal: Seal,
 }

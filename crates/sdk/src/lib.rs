@@ -24,5 +24,9 @@ struct Recipes;
 struct Deletion;
 
 #[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/builds.md")]
+struct Builds;
+
+#[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/handlers.md")]
 struct HandlersPage;

@@ -6,6 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::{App, Context, Key, Result, State};
 
+use crate::annotated::{add_with_notes, add_without_notes};
+
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Purse<const SCHEMA: u32> {
     pub stored: u64,
@@ -33,6 +35,7 @@ pub struct Counted {
 }
 
 pub fn add_to<const SCHEMA: u32>(app: App) -> App {
+    let app = if SCHEMA == 1 { add_without_notes(app) } else { add_with_notes(app) };
     crate::lossy::add_vault(app, SCHEMA)
         .public("add", add::<SCHEMA>)
         .public("add_after", add_after::<SCHEMA>)

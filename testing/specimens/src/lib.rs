@@ -4,6 +4,7 @@
 //! | Module | Its handlers |
 //! | --- | --- |
 //! | [`sound`] | use every runtime call, and must never diverge |
+//! | [`annotated`] | belong to the type `till`, to which a second build adds a carried field |
 //! | [`calling`] | make atomic calls |
 //! | [`drifting`] | go around the runtime, and must be reported as nondeterministic |
 //! | [`evolving`] | belong to the type `purse`, which has two schemas |
@@ -14,6 +15,7 @@
 //! | [`trespassing`] | use files, sockets, processes and threads of their own, and must be stopped |
 //! | [`timed`] | are of a chosen size, for benchmarks |
 
+pub mod annotated;
 pub mod calling;
 pub mod drifting;
 pub mod evolving;

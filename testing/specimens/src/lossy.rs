@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::{App, Context, Result, State};
 
+use crate::annotated::show;
+
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Locker {
     #[serde(flatten)]
@@ -71,9 +73,6 @@ pub fn add_vault(app: App, schema: u32) -> App {
     async fn fill(cx: Context<Vault>, (balance, reserve): (Option<u64>, u128)) -> Result<()> {
         *cx.state().await = Vault { balance, reserve };
         Ok(())
-    }
-    async fn show<S: State>(cx: Context<S>, _: ()) -> Result<String> {
-        Ok(serde_json::to_string(&*cx.state().await)?)
     }
     match schema {
         1 => app.public("fill", fill).public("show", show::<Vault>),

@@ -23,7 +23,7 @@ use crate::effect_lookup;
 use crate::input::{self, Decode};
 use crate::invocation::Invoker;
 use crate::invocation::registry::{CheckInput, EntityType, Entry, Registry, Start};
-use crate::lossless::{Upgrade, Upgrades};
+use crate::lossless::{Upgrade, Upgrades, carried};
 use crate::outside::{Effect, Outcome};
 use crate::schemas::{Describe, Schemas};
 use crate::state::{self, State};
@@ -210,6 +210,8 @@ impl App {
             _ => check_identifier("handler", name),
         });
         valid.unwrap_or_else(|error| panic!("cannot register {}/{name}: {error}", S::TYPE));
+        carried::check_names::<S>(S::CARRIED)
+            .unwrap_or_else(|why| panic!("cannot register {}: in State::CARRIED, {why}", S::TYPE));
 
         let start: Arc<Start> = Arc::new(move |invocation| {
             let handler = handler.clone();

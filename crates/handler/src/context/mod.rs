@@ -137,10 +137,44 @@ impl<S: State> Context<S> {
         encoded
     }
 
-    /// A failure that the build's own reading of the state has caused must not use up the ID.
+    /// The schema and the text of the state that this invocation began with.
     #[inline]
+    fn stored(&self) -> Option<(u32, &[u8])> {
+        self.invocation.record.as_ref().map(|record| (record.state_schema(), &*record.value))
+    }
+
+    /// The encoded state is in `out`, from `start` on. This stays off the path of other states.
+    #[inline(never)]
+    fn add_carried_fields(&self, out: &mut Vec<u8>, start: usize) {
+        match state::with_carried_fields::<S>(&out[start..], self.stored()) {
+            None => {}
+            Some(Err(loss)) => self.invocation.require_lossless("the state", Err(loss)),
+            Some(Ok(text)) => {
+                self.invocation.limit("the state", text.len(), STATE_BYTES);
+                out.truncate(start);
+                out.extend_from_slice(&text);
+            }
+        }
+    }
+
+    #[cold]
+    fn carries_unread_fields(&self) -> bool {
+        let fields = self.stored().and_then(|(schema, it)| state::carried_fields::<S>(schema, it));
+        matches!(fields, Some(Ok(fields)) if fields.has_unread())
+    }
+
+    /// A failure that the build's own reading of the state has caused must not use up the ID.
+    #[inline(always)]
     fn encode_changed_state(&self, state: &S, out: &mut Vec<u8>) {
-        let encoding = AssertUnwindSafe(|| _ = self.encode_state(state, out));
+        let encoding = AssertUnwindSafe(|| {
+            let start = out.len();
+            self.encode_state(state, out);
+            if !S::CARRIED.is_empty()
+                || self.stored().is_some_and(|(_, it)| lossless::carried::is_marked(it))
+            {
+                self.add_carried_fields(out, start);
+            }
+        });
         let Err(unwinding) = catch_unwind(encoding) else { return };
         if let Some(record) = &self.invocation.record
             && !record.is_tombstone()
@@ -199,11 +233,13 @@ impl<S: State> Context<S> {
         }
         let deleted = invocation.record.as_ref().map_or(0, |record| record.schema & DELETED);
         match (&*self.state.borrow(), &invocation.record) {
-            (Some(state), _) if deleted != 0 && *state == S::default() => {
+            (Some(state), _)
+                if deleted != 0 && *state == S::default() && !self.carries_unread_fields() =>
+            {
                 return invocation.commit(TOMBSTONE, NO_STATE, json);
             }
             (Some(state), _) => self.encode_changed_state(state, json),
-            (None, None) => _ = self.encode_state(&S::default(), json),
+            (None, None) => self.encode_changed_state(&S::default(), json),
             (None, Some(untouched)) => {
                 return invocation.commit(untouched.schema, &untouched.value, json);
             }

@@ -8,6 +8,7 @@
 //! | [`check_stored`] | decodes the text, and compares the two values with `==` and by their [`fingerprint`]s, with the [`variants`] of any untagged enums | builds their [`tree`]s, to name the field |
 //! | [`read`], and [`check_stored`] if the text has a list | encodes the value again, and compares the bytes | applies the rule of [`containment`], and then any of the [`upgrades`] |
 
+pub(crate) mod carried;
 mod containment;
 mod fingerprint;
 mod model;

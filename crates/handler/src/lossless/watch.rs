@@ -91,6 +91,14 @@ impl Notes {
         self.structs.borrow()
     }
 
+    /// The names and aliases of a `T`'s own fields. Serde lists none for a struct with a flattened field.
+    pub fn fields_of<T: DeserializeOwned>() -> Option<&'static [Name]> {
+        let notes = Self::default();
+        // The text ends before any inner struct is met, and before any default or conversion runs.
+        drop(notes.decode_in_place::<T>("{"));
+        notes.structs.into_inner().first().map(|it| it.fields)
+    }
+
     /// The field which has this name, in a struct that `text` contains.
     pub fn identify<T: DeserializeOwned>(
         text: &[u8],

@@ -246,7 +246,12 @@ impl TestKit {
     pub fn store<S: State>(&mut self, key: &str, schema: u32, state: impl Serialize) {
         let entity = entity_of::<S>(key);
         let version = self.records.get(&entity).map_or(1, |record| record.version + 1);
-        let value = encode(&state).expect("the state has a JSON form");
+        let mut value = encode(&state).expect("the state has a JSON form");
+        if let Some(marked) = state::with_carried_fields::<S>(&value, None)
+            && schema == S::SCHEMA
+        {
+            value = marked.expect("the state is an object").into();
+        }
         let record = Record::new(&entity, version, schema, self.now(), value);
         self.records.insert(entity, record);
     }

@@ -124,11 +124,15 @@ async fn all_move_on(callers: &[Caller], or_refused: bool) {
 
 /// Runs a command, as an operator would.
 pub async fn operate(lab: &Lab, command: &str) -> Value {
+    serde_json::from_str(&output_of(lab, &format!("{command} --json --wait 60")).await).unwrap()
+}
+
+pub async fn output_of(lab: &Lab, command: &str) -> String {
     let mut twinrun = tokio::process::Command::new(TWINRUN);
     twinrun.env("TWINRUN_CLUSTER", lab.cluster.manifest_file()).args(command.split(' '));
-    let output = twinrun.args(["--json", "--wait", "60"]).output().await.unwrap();
+    let output = twinrun.output().await.unwrap();
     assert!(output.status.success(), "{command}: {output:?}");
-    serde_json::from_slice(&output.stdout).unwrap()
+    String::from_utf8(output.stdout).unwrap()
 }
 
 async fn listed(lab: &Lab, what: &str, command: &str) -> Vec<Value> {

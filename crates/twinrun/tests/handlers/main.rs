@@ -3,6 +3,7 @@
 mod admin;
 mod builds;
 mod calls;
+mod carried;
 mod feed;
 mod lab;
 mod mistakes;
