@@ -138,6 +138,7 @@ Each file is named after its symptom.
 - [Threads and links](design/threads-and-links.md)
 - [Import cycles within a crate](design/import-cycles.md)
 - [Who did it](design/who-did-it.md)
+- [Traces, metrics by handler, and workers' health](design/traces.md)
 - [Work that was set aside](design/work-set-aside.md)
 - [The worker process](design/worker-process.md)
 - [What a worker spends](design/worker-speed.md)

@@ -7,6 +7,7 @@ use twinrun_proto::dated::dated_key;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::names::{check_identifier, check_key};
 use twinrun_proto::outcome::Refusal;
+use twinrun_proto::trace::TraceParent;
 use twinrun_proto::{Entity, json, limits};
 
 use crate::Error;
@@ -98,11 +99,11 @@ impl Invocation {
         Self(EncodedRequest::of_call(entity, key, twinrun_proto::deletion::HANDLER, b"null"))
     }
 
-    /// Passes a W3C `traceparent` on to the services that the handler calls. One that is malformed
-    /// is dropped, as that standard asks.
+    /// Puts the call in the trace of a W3C `traceparent`, with the services that its handler calls. One
+    /// that is malformed is dropped, as that standard asks.
     #[must_use]
     pub fn traced(self, traceparent: &str) -> Self {
-        Self(self.0.traced(Some(traceparent).filter(|it| crate::traceparent::is_valid(it))))
+        Self(self.0.traced(Some(traceparent).filter(|it| TraceParent::parse(it).is_some())))
     }
 
     pub fn request(&self) -> &EncodedRequest {

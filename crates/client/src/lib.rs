@@ -34,7 +34,6 @@ mod invocation;
 mod keys;
 mod query;
 pub mod survey;
-mod traceparent;
 mod vouch;
 
 pub use calls::{Answer, Outcome, Patience, Question, Topic, Vouched};

@@ -13,7 +13,9 @@ use prometheus::proto::{
 use serde::Serialize;
 use twinrun_client::Client;
 use twinrun_client::admin::{ArchiveReport, Backlog, Tallies, sum_counters, sum_queues, word};
-use twinrun_proto::activity::{Activity, LATENCY_BOUNDS_US, Latency, STAGES};
+use twinrun_proto::activity::{
+    Activity, CallResult, HandlerActivity, LATENCY_BOUNDS_US, Latency, STAGES,
+};
 use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus, WaitReason};
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, NodeId, ShardId};
@@ -44,6 +46,7 @@ pub struct Vitals {
     /// 0 if none was found.
     pub last_disk_damage: u64,
     pub vain_reads: u64,
+    pub dropped_spans: u64,
 }
 
 pub(crate) fn count_response(method: &Method, path: &str, status: StatusCode) {
@@ -101,6 +104,7 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     page.directory(&view);
     page.archive(&lanes, &view);
     page.latency(&lanes);
+    page.handlers(&lanes);
     let text = prometheus::TextEncoder.encode_to_string(&page.0).expect("no family is empty");
     Ok(response::bytes(StatusCode::OK, prometheus::TEXT_FORMAT, text.into()))
 }
@@ -127,6 +131,8 @@ impl Page {
         self.gauge("disk_damage_timestamp_seconds", help, [(None, vitals.last_disk_damage)]);
         let help = "Reads of the disk for an ID or a history page that was not there";
         self.counter("vain_reads_total", help, [(None, vitals.vain_reads)]);
+        let help = "Spans that the collector did not take";
+        self.counter("dropped_spans_total", help, [(None, vitals.dropped_spans)]);
     }
 
     fn counters(&mut self, lanes: &[LaneStatus]) {
@@ -259,13 +265,31 @@ impl Page {
         self.add("stage_seconds", help, MetricType::HISTOGRAM, stages);
     }
 
-    fn counter(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = Sample>) {
-        let metrics = metrics(samples, |metric, value| {
-            let mut counter = Counter::default();
-            counter.set_value(value);
-            metric.set_counter(counter);
+    fn handlers(&mut self, lanes: &[LaneStatus]) {
+        let mut handlers = BTreeMap::<&str, HandlerActivity>::new();
+        for part in lanes.iter().flat_map(|lane| lane.activity.by_handler.values()) {
+            let sum = handlers.entry(&part.name).or_default();
+            sum.latency.merge(&part.latency);
+            sum.results.iter_mut().zip(part.results).for_each(|(sum, count)| *sum += count);
+        }
+        let handler = |name: &str| ("handler", name.to_owned());
+        let counts = handlers.iter().flat_map(|(name, it)| {
+            let labels = CallResult::WORDS.map(|word| [handler(name), ("outcome", word.into())]);
+            labels.into_iter().zip(it.results)
         });
-        self.add(name, help, MetricType::COUNTER, metrics);
+        let (counts, help) = (metrics(counts, set_counter), "Calls and sends, by how they ended");
+        self.add("handler_invocations_total", help, MetricType::COUNTER, counts);
+        let times = handlers.iter().map(|(name, it)| {
+            let mut metric = histogram_of(&it.latency);
+            metric.set_label(vec![label(handler(name))]);
+            metric
+        });
+        let help = "From a call's or a send's arrival at its leader to its proven outcome";
+        self.add("handler_seconds", help, MetricType::HISTOGRAM, times.collect());
+    }
+
+    fn counter(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = Sample>) {
+        self.add(name, help, MetricType::COUNTER, metrics(samples, set_counter));
     }
 
     fn gauge(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = Sample>) {
@@ -308,6 +332,12 @@ fn total(counts: impl Iterator<Item = Option<u64>> + Clone) -> Option<u64> {
     if found > 0 { Some(found) } else { counts.sum() }
 }
 
+fn set_counter(metric: &mut Metric, value: f64) {
+    let mut counter = Counter::default();
+    counter.set_value(value);
+    metric.set_counter(counter);
+}
+
 fn set_gauge(metric: &mut Metric, value: f64) {
     let mut gauge = Gauge::default();
     gauge.set_value(value);
@@ -334,6 +364,10 @@ fn state_label(state: impl Serialize) -> Option<(&'static str, String)> {
 fn histogram(lanes: &[LaneStatus], pick: impl Fn(&Activity) -> &Latency) -> Metric {
     let mut latency = Latency::default();
     lanes.iter().for_each(|lane| latency.merge(pick(&lane.activity)));
+    histogram_of(&latency)
+}
+
+fn histogram_of(latency: &Latency) -> Metric {
     let mut so_far = 0;
     let buckets = LATENCY_BOUNDS_US.iter().zip(latency.buckets).map(|(bound, count)| {
         so_far += count;

@@ -80,6 +80,13 @@ impl Options {
         self.keeper_args.extend(["--vote-records".into(), VOTE_RECORDS.into()]);
     }
 
+    /// Has every node send its spans to this OTLP/HTTP collector.
+    pub fn send_spans_to(&mut self, endpoint: &str) {
+        for args in [&mut self.keeper_args, &mut self.worker_args] {
+            args.push(format!("--otlp-endpoint={endpoint}"));
+        }
+    }
+
     /// Refuses what can be refused before anything is written.
     pub(crate) fn check(&self) -> anyhow::Result<()> {
         ensure!(

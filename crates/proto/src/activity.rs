@@ -1,6 +1,7 @@
 //! How fast a lane concludes invocations, and on which entities. Only operators look at this.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ pub const LATENCY_BOUNDS_US: [u64; 15] = [
 ];
 /// Hot entities are counted over windows of this length.
 pub const HOT_WINDOW: Duration = Duration::from_secs(2);
+/// Each is some thirty series of metrics, and a handler may send to any name.
+const MOST_HANDLERS: usize = 500;
 const HOT_SLOTS: usize = 32;
 /// So many invocations of a window are counted one by one. The rest are sampled, to spare a busy lane.
 const COUNTED_EXACTLY: u64 = 1024;
@@ -36,6 +39,62 @@ pub struct Activity {
     /// How many effects each service has performed, accepted or refused since the process started.
     pub effects_answered: BTreeMap<Name, u64>,
     pub last_error: Option<LastError>,
+    /// By [`EncodedRequest::kind`], since the process started.
+    pub by_handler: BTreeMap<Seal, HandlerActivity>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandlerActivity {
+    /// As in `account.deposit`.
+    pub name: String,
+    /// In the order of [`CallResult::WORDS`].
+    pub results: [u64; CallResult::WORDS.len()],
+    /// From arrival to a proven outcome.
+    pub latency: Latency,
+}
+
+/// How an invocation left its leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallResult {
+    Committed,
+    /// A query's.
+    Answered,
+    /// A send's, whether it committed, bounced or was discarded.
+    Delivered,
+    Declined,
+    Cancelled,
+    Failed,
+    /// Its copies kept diverging.
+    Rejected,
+    Refused,
+    Unavailable,
+}
+
+impl CallResult {
+    pub const WORDS: [&str; 9] = [
+        "committed",
+        "answered",
+        "delivered",
+        "declined",
+        "cancelled",
+        "failed",
+        "rejected",
+        "refused",
+        "unavailable",
+    ];
+
+    pub fn word(self) -> &'static str {
+        Self::WORDS[self as usize]
+    }
+
+    pub fn is_error(self) -> bool {
+        matches!(self, Self::Failed | Self::Rejected | Self::Refused | Self::Unavailable)
+    }
+}
+
+/// The entity type and the handler, as in `account.deposit`.
+pub fn handler_name(request: &EncodedRequest) -> String {
+    [request.entity().kind(), ".", request.handler()].concat()
 }
 
 /// The latest invocation that failed, was put off or was refused. It tells an operator why.
@@ -103,6 +162,29 @@ impl Meter {
         self.activity.latency.record(latency);
     }
 
+    /// An invocation has a proven outcome, so long after it arrived.
+    #[inline]
+    pub fn record_outcome(&mut self, request: &EncodedRequest, result: CallResult, took: Duration) {
+        let handlers = &mut self.activity.by_handler;
+        let has_room = handlers.len() < MOST_HANDLERS;
+        let handler = match handlers.entry(request.kind()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(_) if !has_room => return,
+            Entry::Vacant(new) => {
+                new.insert(HandlerActivity { name: handler_name(request), ..Default::default() })
+            }
+        };
+        handler.results[result as usize] += 1;
+        handler.latency.record(took);
+    }
+
+    /// It counts only for a handler that has had an outcome, as a caller may ask for any name.
+    pub fn record_turned_away(&mut self, request: &EncodedRequest, result: CallResult) {
+        if let Some(handler) = self.activity.by_handler.get_mut(&request.kind()) {
+            handler.results[result as usize] += 1;
+        }
+    }
+
     /// A call or a send has ended.
     pub fn record_ending(&mut self, now: Moment, shard: ShardId, entity: &Entity) {
         self.turn_window(now);
@@ -136,7 +218,7 @@ impl Meter {
     }
 
     pub fn record_error(&mut self, at: Timestamp, request: &EncodedRequest, message: &str) {
-        let handler = format!("{}.{}", request.entity().kind(), request.handler());
+        let handler = handler_name(request);
         let message = message[..message.floor_char_boundary(limits::MESSAGE_BYTES)].into();
         self.activity.last_error = Some(LastError { at, handler, message });
     }

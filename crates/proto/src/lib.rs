@@ -65,6 +65,7 @@ pub mod time;
 pub mod timeline;
 pub mod timer;
 pub mod token;
+pub mod trace;
 pub mod version;
 pub mod view;
 pub mod word;

@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use twinrun_net::NodeArgs;
+use twinrun_telemetry::TraceArgs;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -33,6 +34,8 @@ pub struct Args {
     /// MiB of memory for finding invocation IDs [default: an eighth of what the process may use]
     #[arg(long, value_name = "MIB", env = "TWINRUN_INDEX_CACHE_MB")]
     pub index_cache_mb: Option<NonZeroU32>,
+    #[command(flatten)]
+    pub traces: TraceArgs,
 }
 
 impl Args {

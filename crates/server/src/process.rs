@@ -37,11 +37,12 @@ pub fn run(args: Args, sidecar: Option<Sidecar>) -> anyhow::Result<()> {
     twinrun_net::ignore_reload_signals();
     twinrun_net::logging::init();
     twinrun_net::log_relay::start()?;
-    threads::stop_on_panic(http::THREAD_NAME);
+    threads::stop_on_panic(&[http::THREAD_NAME, twinrun_telemetry::THREAD_NAME]);
     twinrun_net::allow_many_sockets()?;
     let https = args.https_certificate.clone();
     let node = Node::start_with_https(args.node.clone(), Role::Keeper, https)?;
     let config = node.config().context("the configuration is loaded at the start")?;
+    let _exporting = twinrun_telemetry::start(&args.traces, &node)?;
 
     let data_dir = DataDir::at(&args.data_dir);
     let folder = data_dir.present_folder();

@@ -12,15 +12,16 @@ pub(crate) fn spawn_runtime(name: String) -> io::Result<Handle> {
     std::thread::Builder::new().name(name).spawn(run).map(|_| handle)
 }
 
-/// Makes a panic stop the process, unless it is on a thread whose name starts with `spared`.
+/// Makes a panic stop the process, unless it is on a thread whose name starts with one of `spared`.
 ///
 /// A panic is a broken invariant, and a keeper that lost a lane would look well and serve only part
 /// of its shards. The peers take over from a dead process at once.
-pub(crate) fn stop_on_panic(spared: &'static str) {
+pub(crate) fn stop_on_panic(spared: &'static [&str]) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if !std::thread::current().name().is_some_and(|name| name.starts_with(spared)) {
+        let is_spared = |name: &str| spared.iter().any(|it| name.starts_with(it));
+        if !std::thread::current().name().is_some_and(is_spared) {
             std::process::exit(101);
         }
     }));

@@ -43,6 +43,9 @@ pub struct Args {
     /// Keep a continuous archive in this existing folder, or at s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     archive: Option<String>,
+    /// Send spans of sampled calls to this OTLP/HTTP collector, such as http://localhost:4318
+    #[arg(long, value_name = "URL")]
+    otlp_endpoint: Option<String>,
     /// Let the token inject faults
     #[arg(long)]
     allow_faults: bool,
@@ -63,7 +66,7 @@ fn service(text: &str) -> Result<(String, String), String> {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let Args { dir, keepers, workers, copies, shards, port, app, allow_faults, .. } = args;
-    let options = Options {
+    let mut options = Options {
         keepers,
         workers,
         copies,
@@ -77,6 +80,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         services: args.services.into_iter().collect(),
         ..Options::new(std::env::current_exe()?, dir)
     };
+    args.otlp_endpoint.inspect(|endpoint| options.send_spans_to(endpoint));
     let told_to_stop = shutdown_signal();
     let mut cluster = Cluster::launch(options)?;
     eprintln!("starting {keepers} keepers and {workers} workers");

@@ -20,6 +20,7 @@ pub mod scenario;
 mod site;
 pub mod sweep;
 pub mod timings;
+pub mod traces;
 mod web;
 pub mod workload;
 

@@ -27,7 +27,17 @@ pub struct Answer {
 
 impl Answer {
     pub fn new(status: StatusCode, value: &impl Serialize) -> Self {
-        let body = Bytes::from(serde_json::to_vec(value).expect("answers have only string keys"));
+        Self::of_bytes(
+            status,
+            serde_json::to_vec(value).expect("answers have only string keys").into(),
+        )
+    }
+
+    pub fn empty() -> Self {
+        Self::of_bytes(StatusCode::OK, Bytes::new())
+    }
+
+    fn of_bytes(status: StatusCode, body: Bytes) -> Self {
         let digest = content_digest(&body).try_into().expect("base64 is fit for a header");
         Self { status, body, digest, retry_after_s: None, is_lost: false, offers_http2: false }
     }

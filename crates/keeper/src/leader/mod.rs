@@ -35,6 +35,7 @@ mod invocation;
 mod key_expiry;
 mod listing;
 mod names;
+mod observation;
 mod operator;
 mod padded_keys;
 mod policies;
@@ -54,6 +55,7 @@ mod waiting_calls;
 
 use std::collections::VecDeque;
 
+use twinrun_proto::activity::CallResult;
 use twinrun_proto::admin::{ServiceQueue, ShardAsk};
 use twinrun_proto::archive::Archived;
 use twinrun_proto::audit::Operation;
@@ -587,6 +589,13 @@ impl Leader {
             self.budget.load.note_finished(now - invocation.queued);
         }
         invocation.record_stages(&mut out.meter, now);
+        observation::note_concluded(
+            &invocation,
+            &outcome.0.conclusion.end,
+            self.proposal.shard,
+            now,
+            out,
+        );
         let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
         let entity = invocation.request.entity().clone();
         self.splitter.note_invocation(&entity);
@@ -666,6 +675,11 @@ impl Leader {
                     }
                     self.splitter.note_invocation(ended.request.entity());
                     ended.record_stages(&mut out.meter, now);
+                    out.meter.record_outcome(
+                        &ended.request,
+                        CallResult::Delivered,
+                        now - ended.arrived,
+                    );
                     out.meter.record_ending(now, proposal.shard, ended.request.entity());
                 }
                 sends.inbox.note_ended(send);

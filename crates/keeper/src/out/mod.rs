@@ -13,6 +13,7 @@ use twinrun_proto::bundle::Bundle;
 use twinrun_proto::client::{Leadership, Reply, ToClient};
 use twinrun_proto::proof::{Proven, Statement};
 use twinrun_proto::stream::Receipt;
+use twinrun_proto::trace::TracedCall;
 use twinrun_proto::view::{Change, Role, View};
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
@@ -29,6 +30,8 @@ use crate::{ClientId, Config, Output, Router};
 pub struct Out {
     pub counters: Counters,
     pub meter: Meter,
+    /// `None` unless this keeper sends spans.
+    pub traced_calls: Option<Vec<TracedCall>>,
     pub callers: Callers,
     pub detours: Detours,
     outputs: Vec<Output>,
@@ -62,6 +65,7 @@ impl Out {
         Self {
             counters,
             meter,
+            traced_calls: None,
             callers,
             detours,
             outputs,
@@ -82,6 +86,10 @@ impl Out {
             std::mem::swap(outputs, &mut self.outputs);
         }
         outputs.append(&mut self.outputs);
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
     }
 
     pub fn take_news(&mut self) -> News {

@@ -2,6 +2,7 @@
 
 mod http;
 mod registry;
+mod timing;
 
 use std::fmt;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use twinrun_proto::effect::{Fate, Setback, Unsent};
 pub use self::http::{BadHttpService, Http};
 pub(crate) use self::http::{ReadFile, recording_reads};
 pub(crate) use self::registry::Services;
+pub(crate) use self::timing::CallTimes;
 
 /// Something outside that handlers look things up in, or have effects on.
 ///
@@ -46,7 +48,7 @@ pub trait Service: Send + Sync + 'static {
 pub struct Call {
     /// `None` for a lookup.
     pub effect: Option<EffectCall>,
-    /// The W3C `traceparent` of the request that invoked the handler.
+    /// The W3C `traceparent` to pass on: that of this call's span if it has one, or else the caller's.
     pub traceparent: Option<Box<str>>,
     pub(crate) claim: Option<ClaimCheck>,
 }

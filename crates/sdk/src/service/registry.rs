@@ -10,12 +10,13 @@ use futures_util::future::LocalBoxFuture;
 use twinrun_handler::{App, BadWire, Wire};
 use twinrun_proto::{Name, limits};
 
-use super::{Call, Failure, Service};
+use super::{Call, CallTimes, Failure, Service};
 
 #[derive(Clone, Default)]
 pub(crate) struct Services {
     app: App,
     by_name: BTreeMap<Name, Arc<dyn Erased>>,
+    call_times: CallTimes,
 }
 
 trait Erased: Send + Sync {
@@ -44,7 +45,7 @@ impl<S: Service> Erased for S {
 
 impl Services {
     pub fn new(app: App) -> Self {
-        Self { app, by_name: BTreeMap::new() }
+        Self { app, by_name: BTreeMap::new(), call_times: CallTimes::default() }
     }
 
     /// Fails if an effect on this service has other types than the service.
@@ -58,6 +59,10 @@ impl Services {
     /// The handlers, which now know the types of these services' answers.
     pub fn app(&self) -> App {
         self.app.clone()
+    }
+
+    pub fn call_times(&self) -> CallTimes {
+        self.call_times.clone()
     }
 
     pub fn names(&self) -> Vec<Name> {
@@ -81,13 +86,19 @@ impl Services {
         let Some(service) = self.by_name.get(name) else {
             return Err(Failure::Unsent(format!("this worker has no service named {name:?}")));
         };
-        match AssertUnwindSafe(service.call(request, call)).catch_unwind().await {
+        let stopwatch = self.call_times.start(name, call);
+        let traced =
+            stopwatch.traceparent().map(|own| Call { traceparent: Some(own), ..call.clone() });
+        let call = traced.as_ref().unwrap_or(call);
+        let result = match AssertUnwindSafe(service.call(request, call)).catch_unwind().await {
             Ok(Ok(answer)) => Ok(answer),
             Ok(Err(Failure::Unsent(why))) => Err(Failure::Unsent(cut(why))),
             Ok(Err(Failure::Unknown(why))) => Err(Failure::Unknown(cut(why))),
             // The panic's own message may quote a credential.
             Err(_) => Err(Failure::Unknown(format!("the service {name:?} panicked"))),
-        }
+        };
+        stopwatch.stop(&result);
+        result
     }
 }
 

@@ -1,10 +1,12 @@
 //! A worker's flags.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::value_parser;
 use twinrun_net::NodeArgs;
 use twinrun_proto::limits;
+use twinrun_telemetry::TraceArgs;
 
 pub(super) const MOST_THREADS: u16 = 256;
 
@@ -35,4 +37,9 @@ pub struct WorkerArgs {
     /// Join with a new program even if it cannot read all of a sample of stored data.
     #[arg(long, env = "TWINRUN_FORCE_BUILD")]
     pub(super) force_build: bool,
+    /// Serve /healthz, /livez and /metrics here, in plain HTTP and to anyone.
+    #[arg(long, value_name = "IP:PORT", env = "TWINRUN_WORKER_HTTP")]
+    pub(super) http: Option<SocketAddr>,
+    #[command(flatten)]
+    pub(super) traces: TraceArgs,
 }

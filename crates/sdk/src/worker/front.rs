@@ -34,6 +34,7 @@ pub struct Front {
     pub tasks: Vec<Output>,
     /// Whether the main thread looks here at each tick.
     pub is_watched: bool,
+    pub time_in_handlers: Duration,
 }
 
 /// Each channel of a keeper's connection is one of its threads, and a link of its own to the frontend.
@@ -55,8 +56,8 @@ pub struct Calls {
 impl Front {
     pub fn new(frontend: Frontend, cores: u16) -> Self {
         let pools = [0, Pool::SIZE].map(|first| Pool::new(first, cores));
-        let (keepers, listener, read_at, tasks, is_watched) = Default::default();
-        Self { frontend, pools, keepers, listener, read_at, tasks, is_watched }
+        let (keepers, listener, read_at, tasks, is_watched, time_in_handlers) = Default::default();
+        Self { frontend, pools, keepers, listener, read_at, tasks, is_watched, time_in_handlers }
     }
 
     pub fn pool(&mut self, executor: ExecutorId) -> &mut Pool {

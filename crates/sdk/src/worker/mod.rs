@@ -3,7 +3,7 @@
 //! | Thread | Runs |
 //! | --- | --- |
 //! | handlers | the keepers' links and the handlers, which can use no other socket: see [`serving`] |
-//! | main | lookups, and the links while handlers run long (see [`runner`]); joining, signals and the [`watchdog`] |
+//! | main | lookups, and the links while handlers run long (see [`runner`]); joining, signals, [`health`] and the [`watchdog`] |
 //! | work | the closures of `cx.thread`, confined in the same way |
 //! | effects | claimed effects, so that a handler that hangs cannot lose a bank's answer |
 
@@ -19,6 +19,7 @@ mod halt;
 #[cfg(not(target_os = "linux"))]
 #[path = "no_halt.rs"]
 mod halt;
+mod health;
 mod join;
 mod last_resort;
 mod pool;

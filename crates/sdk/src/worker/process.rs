@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{Instant, interval_at, sleep};
 use twinrun_handler::App;
 use twinrun_handler::engine::Identity;
@@ -16,6 +16,7 @@ use twinrun_proto::view::Role;
 use super::args::{MOST_THREADS, WorkerArgs};
 use super::bequest::FilesOf;
 use super::effects::Effects;
+use super::health::Health;
 use super::join::{await_another_history, join};
 use super::program::Program;
 use super::runner::Runner;
@@ -63,6 +64,8 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
         backtraces::prepare();
         let mut stop = pin!(shutdown_signal());
         let node = Node::start_or_resume(args.node, Role::Worker, &FilesOf::Node)?;
+        let exporting = twinrun_telemetry::start(&args.traces, &node)?;
+        let http = args.http.map(twinrun_net::bind).transpose()?;
         let description = node.describe(Some(program.build));
         let member = Member { node: node.id(), machine: description.machine_id() };
         let identity = Identity { member, incarnation: node.incarnation(), build: program.build };
@@ -71,7 +74,9 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
         install_reader(&node, app.clone())?;
         let listener = node.listen().await?;
         let effects = Effects::start(&node, services.clone())?;
-        let watchdog = Watchdog::new((args.memory_limit_mib as usize) << 20);
+        let memory_limit = (args.memory_limit_mib as usize) << 20;
+        let watchdog = Watchdog::new(memory_limit);
+        let (threads, call_times) = (args.threads.map_or_else(cores, Ok)?, services.call_times());
         let setting = Setting {
             app,
             identity,
@@ -79,16 +84,38 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
             services,
             effects: effects.clone(),
             watchdog: watchdog.clone(),
-            cores: args.threads.map_or_else(cores, Ok)?,
+            cores: threads,
             hang_limit: Duration::from_millis(args.hang_limit_ms.into()),
         };
         let runner = Runner::start(setting)?;
         runner.name_culprit(Program::culprit());
         tracing::info!(name = %node.name(), address = %description.address, build = %program.build, "serving");
 
+        let health = Rc::new(Health {
+            node: node.clone(),
+            build: program.build,
+            threads,
+            memory_limit,
+            runner: runner.clone(),
+            effects: effects.clone(),
+            call_times,
+            has_joined: false.into(),
+            is_draining: false.into(),
+        });
+        if let Some(http) = http {
+            tracing::info!(http = %http.local_addr()?, "answering probes");
+            spawn_local(health.clone().serve(http));
+        }
         let mut process = Process { listener, runner, effects, watchdog: watchdog.clone() };
         let check = TakeoverCheck::new(node.clone(), program.build, args.force_build);
-        let start_joining = || tokio::spawn(join(node.clone(), description.clone(), check.clone()));
+        let start_joining = || {
+            let joining = join(node.clone(), description.clone(), check.clone());
+            let health = health.clone();
+            spawn_local(async move {
+                joining.await;
+                health.has_joined.set(true);
+            })
+        };
         let alarm = tokio::select! {
             () = &mut stop => None,
             // It has not joined with this build, so it has no work to finish.
@@ -96,10 +123,12 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
             () = await_another_history(node.clone(), description.clone(), check.clone()) => Some(Alarm::AnotherHistory),
             alarm = process.serve(start_joining) => Some(alarm),
         };
+        health.is_draining.set(true);
         let next = process.drain(alarm).await?;
         for effect in process.effects.claims().unlogged_answers() {
             tracing::error!(%effect, "stopping with an answer that no keeper has confirmed");
         }
+        drop(exporting);
         match next {
             Next::Exit if last_resort::is_armed() || watchdog.culprit().is_some() => crashes::exit(),
             Next::Exit => Ok(()),

@@ -110,6 +110,10 @@ impl Runner {
         self.shared.front.lock().has_links()
     }
 
+    pub fn time_in_handlers(&self) -> Duration {
+        self.shared.front.lock().time_in_handlers
+    }
+
     pub fn has_had_links(&self) -> bool {
         self.connections.get() > 0
     }

@@ -109,6 +109,7 @@ impl Shared {
                 now = self.now();
                 meter.count_run(now.moment - began.moment, (progress.steps() - steps_before) as u32)
             });
+            front.time_in_handlers += now.moment - began.moment;
             front.pool(id).note_returned(id, now.moment, spent);
             front.update(now.moment, id, executor.take_updates(now.moment - began.moment));
             let running_for = now.moment - *running_since.get_or_insert(began.moment);

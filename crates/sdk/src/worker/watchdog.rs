@@ -223,7 +223,7 @@ impl Watchdog {
     }
 }
 
-fn memory_used() -> usize {
+pub fn memory_used() -> usize {
     memory_stats::memory_stats().map_or(0, |used| used.physical_mem)
 }
 

@@ -55,6 +55,7 @@ impl Keeper {
             https_expires: self.node.https_expires(),
             worker_expires: self.workers.borrow().clone(),
             rejected_files: self.node.rejected_files(),
+            dropped_spans: twinrun_telemetry::dropped_spans(),
             vain_reads: twinrun_storage::vain_reads(),
             last_disk_damage: twinrun_storage::last_damage(),
         }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use clap::value_parser;
 use twinrun_bench::parts::Part;
 use twinrun_bench::scenario::Scenario;
+use twinrun_bench::traces::Sampling;
 use twinrun_bench::workload::{Accounts, Keys, Mix, Workload};
 use twinrun_bench::{Opening, Options, Site};
 
@@ -58,6 +59,12 @@ pub struct Run {
     /// Send dated idempotency keys, which expire, in place of random UUIDs
     #[arg(long)]
     pub dated_keys: bool,
+    /// Trace this share of the invocations, such as 0.01, to a collector that counts the spans
+    #[arg(long, value_name = "SHARE", value_parser = share, conflicts_with_all = ["http", "cluster"])]
+    pub sampled: Option<f64>,
+    /// With --sampled, give every other invocation a traceparent that is not sampled
+    #[arg(long, requires = "sampled")]
+    pub all_traceparents: bool,
     /// Search from --rate for the highest rate with p99 within 20 ms
     #[arg(long, conflicts_with = "scenario")]
     pub sweep: bool,
@@ -214,6 +221,9 @@ impl Run {
             opening,
             http,
             batches,
+            sampling: self
+                .sampled
+                .map(|share| Sampling { share, marks_all: self.all_traceparents }),
             threads,
             part: self.part.unwrap_or(Part::WHOLE),
             warm_up: self.warm_up,

@@ -10,6 +10,7 @@ use anyhow::{bail, ensure};
 use serde::Serialize;
 use twinrun_bench::report::{Figures, Report};
 use twinrun_bench::scenario::{LOAD_FACTOR, Load, Scenario};
+use twinrun_bench::traces::SpanCounter;
 use twinrun_bench::workload::{Mix, Schedule, Workload};
 use twinrun_bench::{Bench, Measured, Options, Site, parts, plot, sweep, timings};
 
@@ -24,7 +25,7 @@ const PROBE_SECONDS: u32 = 4;
 pub fn run(args: Args) -> anyhow::Result<()> {
     until_interrupted(async {
         match args.step {
-            None => load(args.run).await,
+            None => load_and_count_spans(args.run).await,
             Some(Step::Fund(args)) => fund(args).await,
             Some(Step::Merge(args)) => merge(args).await,
             Some(Step::Timings(args)) => time(args).await,
@@ -45,7 +46,14 @@ pub async fn until_interrupted(
     }
 }
 
-async fn load(args: Run) -> anyhow::Result<()> {
+async fn load_and_count_spans(args: Run) -> anyhow::Result<()> {
+    let spans = args.sampled.map(|_| SpanCounter::start()).transpose()?;
+    let ended = load(args, spans.as_ref()).await;
+    spans.inspect(|spans| eprintln!("note: the collector took {} spans", spans.count()));
+    ended
+}
+
+async fn load(args: Run, spans: Option<&SpanCounter>) -> anyhow::Result<()> {
     let (options, seconds) = (args.options()?, args.seconds.unwrap_or(SECONDS));
     let has_one_rate = args.sweep || args.scenario.is_some() || args.part.is_some();
     ensure!(
@@ -56,7 +64,11 @@ async fn load(args: Run) -> anyhow::Result<()> {
     let site = match &args.cluster {
         Some(file) => Site::attach(file)?.with_banks(args.banks.clone()),
         None => {
-            args.own.start(|it| args.scenario.into_iter().for_each(|s| s.configure(it))).await?
+            let configure = |cluster: &mut _| {
+                args.scenario.inspect(|it| it.configure(cluster));
+                spans.inspect(|it| it.configure(cluster));
+            };
+            args.own.start(configure).await?
         }
     };
     let bench = Bench::open(site, options).await?;

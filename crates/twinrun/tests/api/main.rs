@@ -28,6 +28,8 @@ mod schemas;
 mod sends;
 mod stalling;
 mod tokens;
+mod traces;
 mod turns;
 mod warnings;
 mod worker_faults;
+mod worker_health;

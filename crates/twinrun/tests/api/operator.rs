@@ -16,7 +16,7 @@ fn an_unknown_payout_stays_debited_until_it_is_settled_once() {
         (&effect["entity"], &effect["idempotency_key"]),
         (&json!("account/alice"), &json!("p"))
     );
-    assert_eq!(metric(&rig, "twinrun_effects{state=\"unknown\"}"), 1.0);
+    assert_eq!(rig.metric("twinrun_effects{state=\"unknown\"}"), 1.0);
 
     let path = format!("/v1/effects/{}", effect["key"].as_str().unwrap());
     let settle = |body| rig.post(&format!("{path}/settle"), body);
@@ -43,7 +43,7 @@ fn a_paused_service_holds_its_effects_and_cursors_list_each_once() {
     rig.order("/v1/services/bank", json!({"deduplicates_for_s": 60})).ok();
     let policy = rig.order("/v1/services/bank", json!({"paused": true})).ok();
     assert_eq!(policy, json!({"paused": true, "deduplicates_for_s": 60}));
-    let is_known = || metric(&rig, "twinrun_service_paused{service=\"bank\"}") == 3.0;
+    let is_known = || rig.metric("twinrun_service_paused{service=\"bank\"}") == 3.0;
     eventually("every keeper knows", || is_known().then_some(()));
     for n in 0..20 {
         rig.fund(&format!("a{n}"), 1);
@@ -91,13 +91,13 @@ fn a_quarantined_machine_gets_no_work_until_it_is_released() {
     let rig = Rig::start(|options| options.copies = Some(2));
     // A keeper does not list a worker that it first hears of as quarantined.
     eventually("every keeper has every worker", || {
-        let count = |state| metric(&rig, &format!("twinrun_workers{{state=\"{state}\"}}"));
+        let count = |state| rig.metric(&format!("twinrun_workers{{state=\"{state}\"}}"));
         (count("up") + count("slow") == 3.0 * 6.0).then_some(())
     });
     let machine = rig.order("/v1/machines/worker-1/quarantine", json!({"note": "bad fan"})).ok();
     assert_eq!((&machine["trust"], &machine["note"]), (&json!("quarantined"), &json!("bad fan")));
     eventually("every keeper knows", || {
-        (metric(&rig, "twinrun_workers{state=\"quarantined\"}") == 3.0).then_some(())
+        (rig.metric("twinrun_workers{state=\"quarantined\"}") == 3.0).then_some(())
     });
     assert_eq!(rig.state_of("worker-1"), "quarantined");
     for n in 0..40 {
@@ -121,16 +121,13 @@ fn each_call_is_counted_and_timed_once() {
         "twinrun_invocation_seconds_count",
         r#"twinrun_stage_seconds_count{origin="call",stage="crew"}"#,
     ];
-    // A leader does not time a call that the one before it had begun.
-    let counted = eventually("no leader changes during the calls", || {
-        let (elections, key) = (metric(&rig, "twinrun_elections_total"), rand::random::<u64>());
-        let before = series.map(|it| metric(&rig, it));
+    let counted = rig.under_steady_leaders(|key| {
+        let before = series.map(|it| rig.metric(it));
         for n in 0..40 {
             rig.invoke(&format!("account/a{n}/deposit"), &key.to_string(), json!({"amount": 1}))
                 .ok();
         }
-        let counted = [0, 1, 2].map(|nth| metric(&rig, series[nth]) - before[nth]);
-        (metric(&rig, "twinrun_elections_total") == elections).then_some(counted)
+        [0, 1, 2].map(|nth| rig.metric(series[nth]) - before[nth])
     });
     assert_eq!(counted, [40.0; 3]);
 }
@@ -157,12 +154,33 @@ fn every_alert_watches_a_real_metric_and_has_a_runbook_entry() {
     }
 }
 
-/// Summed over the keepers.
-fn metric(rig: &Rig, series: &str) -> f64 {
-    let of_one = |_| {
-        let text = rig.get("/metrics").ok();
-        let mut lines = text.as_str().unwrap().lines();
-        lines.find_map(|line| line.strip_prefix(series)?.trim().parse().ok()).unwrap_or(0.0)
+#[test]
+fn invocations_are_counted_by_handler_and_a_caller_cannot_add_names() {
+    let rig = Rig::start(|_| {});
+    rig.fund("alice", 1000);
+    let count = |handler: &str, outcome: &str| {
+        let labels = format!(r#"handler="account.{handler}",outcome="{outcome}""#);
+        format!("twinrun_handler_invocations_total{{{labels}}}")
     };
-    rig.keepers.iter().map(of_one).sum()
+    let expected = [
+        (count("transfer", "committed"), 1.0),
+        (count("transfer", "declined"), 1.0),
+        (count("credit", "delivered"), 1.0),
+        (count("made_up", "refused"), 0.0),
+        (r#"twinrun_handler_seconds_count{handler="account.transfer"}"#.into(), 2.0),
+    ];
+    let counted = rig.under_steady_leaders(|key| {
+        let before = expected.clone().map(|(series, _)| (rig.metric(&series), series));
+        for (handler, amount) in
+            [("transfer", 1), ("transfer", 9999), ("transfer", -1), ("made_up", 2)]
+        {
+            let (target, key) = (format!("account/alice/{handler}"), format!("{key}/{amount}"));
+            let body = json!({"amount": amount, "to": "bob"}).to_string();
+            rig.invocation(&target, &key).header("prefer", "wait=25").send(body);
+        }
+        before.map(|(before, series)| (series.clone(), rig.metric(&series) - before))
+    });
+    assert_eq!(counted, expected);
+    // A refusal is not kept, so a keeper's client that asks twice is refused twice.
+    assert!(rig.metric(&count("transfer", "refused")) >= 1.0);
 }

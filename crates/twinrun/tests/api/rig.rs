@@ -170,6 +170,26 @@ impl Rig {
             .clone()
     }
 
+    /// Summed over the keepers.
+    pub fn metric(&self, series: &str) -> f64 {
+        let of_one = |_| {
+            let text = self.get("/metrics").ok();
+            let mut lines = text.as_str().unwrap().lines();
+            lines.find_map(|line| line.strip_prefix(series)?.trim().parse().ok()).unwrap_or(0.0)
+        };
+        self.keepers.iter().map(of_one).sum()
+    }
+
+    /// Repeats some calls, with a new number for their keys, until no leader changes during them. A
+    /// leader neither times nor traces a call that the one before it had logged.
+    pub fn under_steady_leaders<T>(&self, calls: impl Fn(u64) -> T) -> T {
+        eventually("no leader changes during the calls", || {
+            let (elections, result) =
+                (self.metric("twinrun_elections_total"), calls(rand::random()));
+            (self.metric("twinrun_elections_total") == elections).then_some(result)
+        })
+    }
+
     /// All that the bank was asked.
     pub fn bank_log(&self) -> Vec<Action> {
         let url = format!("{}/log?from=0", self.cluster.manifest().services["bank"]);

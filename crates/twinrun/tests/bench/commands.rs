@@ -67,6 +67,16 @@ fn a_bench_starts_its_own_cluster_and_plots_several_rates() {
 }
 
 #[test]
+fn a_bench_traces_a_share_of_its_load() {
+    let dir = TempDir::new().unwrap();
+    let line = format!("bench {LOAD} --workers 4 --sampled 0.5 --all-traceparents");
+    let output = twinrun(dir.path(), &line).output().unwrap();
+    let notes = String::from_utf8(output.stderr.clone()).unwrap();
+    success(output);
+    assert!(notes.contains("the collector took") && !notes.contains("took 0 spans"), "{notes}");
+}
+
+#[test]
 fn timings_cover_each_call_at_each_size_by_each_way_in() {
     let dir = TempDir::new().unwrap();
     let line = "bench timings --samples 5 --copies 2 --workers 4 --json";

@@ -13,6 +13,7 @@ use super::Http;
 use crate::audit::Books;
 use crate::measure::Tally;
 use crate::reply::Reply;
+use crate::traces::Sampling;
 use crate::workload::{Arrivals, Kind, Operation};
 
 /// Past this many open requests, more are counted as errors unsent, so that memory has a bound.
@@ -35,6 +36,7 @@ pub struct Pacer {
     pub http: Option<Arc<Http>>,
     /// Whether all that is due in one turn goes over HTTP as one batch.
     pub batches: bool,
+    pub sampling: Option<Sampling>,
     /// Where to keep the invocations that are due before this time, and end.
     pub kept: Option<(Duration, Kept)>,
 }
@@ -117,9 +119,10 @@ impl Pacer {
             return Err(Reply::Overloaded);
         }
         let (pacer, slot) = open()?;
-        let question = match operation.kind {
-            Kind::Read => Question::Read(entity),
-            _ => operation.invocation_of(entity, &self.books.accounts).into(),
+        let question = match (operation.kind, self.sampling) {
+            (Kind::Read, _) => Question::Read(entity),
+            (_, None) => operation.invocation_of(entity, &self.books.accounts).into(),
+            (_, Some(it)) => it.apply(operation.invocation_of(entity, &self.books.accounts)).into(),
         };
         self.client.submit(question, move |answer| {
             pacer.finish(&operation, due, &Reply::of_answer(operation.kind, answer));

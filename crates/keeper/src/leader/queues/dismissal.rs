@@ -7,6 +7,7 @@ use twinrun_shard::sends::Receiving;
 
 use super::Queues;
 use crate::leader::budget::Budget;
+use crate::leader::observation::note_turned_away;
 use crate::leader::proposal::Proposal;
 use crate::out::Out;
 
@@ -26,6 +27,7 @@ pub fn turn_away(
         return proposal.push_sized(park, limits::MESSAGE_BYTES);
     }
     let Some(invocation) = queues.dismiss(id) else { return };
+    note_turned_away(&invocation, reply, proposal.shard, out);
     budget.release(invocation.permit);
     let in_time = invocation.rare.as_ref().and_then(|it| it.refused_askers).unwrap_or(usize::MAX);
     for (nth, (asker, seal)) in invocation.askers.iter().enumerate() {
