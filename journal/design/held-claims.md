@@ -72,3 +72,17 @@ Leaders went by the logged policy, which those disks lacked, and sent before an 
 
 A keeper that runs an archiver now holds claims whatever its view says. The policy still covers the keepers that lack the flag.
 The price is that `--no-archive` no longer lets effects go while keepers have `--archive`. That had been a race of up to 200 ms with the archiver, which logs the policy again.
+
+## A claim that is held across a base
+
+After a gap, a restore listed the effects whose claims follow the new base. A review found that one could be claimed just before that base, be sent at the cut that names it, and so be missed.
+That race was not seen in a run. The list now has every effect that is open in the base.
+
+The same review ran these on real processes, with about 150 payouts a second and a bank that lost some answers. Each was restored to its last cut and to an early one, and every key was repeated. None hid or repeated a payout.
+
+| Story | Payouts at risk |
+| --- | --- |
+| Disks go back to a snapshot, while the workers live and the archive is down | 75 held claims were used after the snapshot |
+| The same with the archive up | 234 |
+| Two of five keepers are down, and return | 1,071 in 6 s of partial cuts |
+| They lose their disks, and `recover` follows | 322 |

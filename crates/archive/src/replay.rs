@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use twinrun_backup::{Backup, RowSink, Writer, wait_while};
 use twinrun_keeper::image::{EffectRow, Head, apply, parse};
-use twinrun_proto::disk::{Disk, LogEntry, Row, Store, StoreFork};
+use twinrun_proto::disk::{Disk, LogEntry, LogId, Row, Store, StoreFork};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::proof::Proven;
@@ -137,7 +137,7 @@ impl<'a> Replay<'a> {
     ) -> anyhow::Result<Effects> {
         let end = self.reader.runtime.block_on(self.reader.timeline.cut(number))?;
         self.wanted = end.manifest.shards().filter_map(|id| Some((id, after(id)?))).collect();
-        self.shards.iter_mut().for_each(|shard| shard.collect_claims(&self.wanted));
+        self.shards.iter_mut().try_for_each(|shard| shard.collect_claims(&self.wanted))?;
         self.advance_to(number)?;
         self.shards.retain(|shard| shard.claimed.is_some());
         let mut effects = self.effects()?;
@@ -185,7 +185,7 @@ impl<'a> Replay<'a> {
         })?;
         let store = staged?.expect("the wait has ended");
         let mut shard = Shard::new(child, &self.cut, disk, store, Head::of_charter(&charter))?;
-        shard.collect_claims(&self.wanted);
+        shard.collect_claims(&self.wanted)?;
         Ok(shard)
     }
 }
@@ -228,10 +228,15 @@ impl Shard {
         shard.checkpoint().map(|()| shard)
     }
 
-    fn collect_claims(&mut self, wanted: &BTreeMap<ShardId, u64>) {
-        if let Some(after) = wanted.get(&self.id) {
-            (self.claimed, self.claimed_after) = (Some(Effects::new()), *after);
+    fn collect_claims(&mut self, wanted: &BTreeMap<ShardId, u64>) -> anyhow::Result<()> {
+        let Some(&after) = wanted.get(&self.id) else { return Ok(()) };
+        let mut claimed = Effects::new();
+        // A claim from before the replay began may have been held, and used since.
+        if after.max(LogId::FIRST.index) < self.state.applied() {
+            claimed.extend(self.state.tables.all::<EffectKey>()?.map(|row| (row.key, row)));
         }
+        (self.claimed, self.claimed_after) = (Some(claimed), after);
+        Ok(())
     }
 
     fn replay(&mut self, Reader { timeline, runtime }: Reader, cuts: &[Cut]) -> anyhow::Result<()> {

@@ -10,7 +10,6 @@ use twinrun_client::admin::{parse_rfc3339, wall_clock};
 use twinrun_local::Options;
 use twinrun_proto::ShardId;
 
-use crate::lost_commits::{accept_the_loss, lose_two_disks};
 use crate::site::{Site, eventually, twinrun};
 
 pub fn archived(archive: &Path, base_every: &str) -> impl FnOnce(&mut Options) + use<> {
@@ -292,6 +291,20 @@ fn a_damaged_heartbeat_and_a_refused_restore_do_not_stop_the_cluster() {
     }
 }
 
+/// Loses two disks. One keeper returns only afterwards, as shards that had demoted it would otherwise
+/// elect the survivor with no recovery.
+fn force_a_recovery(site: &mut Site, disks: &Path) {
+    let keepers = ["keeper-0", "keeper-1", "keeper-2"];
+    keepers.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
+    keepers[..2].iter().for_each(|keeper| fs::remove_dir_all(disks.join(keeper)).unwrap());
+    keepers[1..].iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
+    eventually("every shard serves", || {
+        _ = site.try_run(&[&"recover", &"--gone", &keepers[0], &"--accept-data-loss"]);
+        site.cluster.waiting_for().unwrap().is_empty()
+    });
+    site.cluster.restart(keepers[0]).unwrap();
+}
+
 #[test]
 fn a_forced_recovery_gets_a_new_base_and_effects_are_listed_across_the_gap() {
     let (dir, archive, mut site) = start("24h");
@@ -304,8 +317,7 @@ fn a_forced_recovery_gets_a_new_base_and_effects_are_listed_across_the_gap() {
     // No cut has a claim for this one, so it cannot have been sent.
     site.run("service pause bank");
     site.invoke("account/a payout", "open", payout(1));
-    lose_two_disks(&mut site, &dir.path().join("old"));
-    accept_the_loss(&mut site);
+    force_a_recovery(&mut site, &dir.path().join("old"));
     site.run("service resume bank");
     site.fund("b", 100);
     site.invoke("account/b payout", "after", payout(1));
@@ -315,6 +327,29 @@ fn a_forced_recovery_gets_a_new_base_and_effects_are_listed_across_the_gap() {
     let report = restore(&archive, &dir.path().join("new"), &["--copy", "--until", &time]).unwrap();
     let later = report["later_effects"].as_array().unwrap().iter();
     assert_eq!(Vec::from_iter(later.map(|it| &it["idempotency_key"])), ["before", "open", "after"]);
+}
+
+/// A claim can be held from before a base until after it, so the log need not show that it was used.
+#[test]
+fn a_payout_that_is_open_in_the_base_after_a_gap_is_listed_without_a_later_claim() {
+    let (dir, archive, mut site) = start("24h");
+    site.cluster.kill("keeper-0").unwrap();
+    site.run("service pause bank");
+    let time = await_archive(&site);
+    let (identity, away) = (sorted_files(&archive)[0].join("identity"), dir.path().join("away"));
+    fs::rename(&identity, &away).unwrap();
+    force_a_recovery(&mut site, &dir.path().join("old"));
+    site.invoke("specimen/s wire_later", "in the gap", json!(1));
+    eventually("it is issued", || site.export().all("effect").len() == 1);
+    fs::rename(&away, &identity).unwrap();
+    await_archive(&site);
+    let key = site.export().all("effect")[0]["key"].as_str().unwrap().to_owned();
+    site.invoke("specimen/s wire_reported", "webhook", json!(key));
+    eventually("it has ended", || site.export().all("effect").is_empty());
+    await_archive(&site);
+
+    let report = restore(&archive, &dir.path().join("new"), &["--copy", "--until", &time]).unwrap();
+    assert_eq!(report["later_effects"][0]["key"], key);
 }
 
 #[test]
