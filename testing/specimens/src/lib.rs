@@ -11,6 +11,7 @@
 //! | [`harmful`] | fail, or take their worker down with them |
 //! | [`lossy`] | store what would not read back, and must be refused |
 //! | [`personal`] | belong to the type `person`, which can be deleted |
+//! | [`reminding`] | belong to the type `calendar`, and cancel its timers |
 //! | [`sending`] | make many sends |
 //! | [`trespassing`] | use files, sockets, processes and threads of their own, and must be stopped |
 //! | [`timed`] | are of a chosen size, for benchmarks |
@@ -22,6 +23,7 @@ pub mod evolving;
 pub mod harmful;
 pub mod lossy;
 pub mod personal;
+pub mod reminding;
 pub mod sending;
 pub mod sound;
 pub mod timed;
@@ -49,7 +51,7 @@ impl Specimen {
 }
 
 pub fn add_to(app: App) -> App {
-    calling::add_to(sending::add_to(lossy::add_to(personal::add_to(app))))
+    calling::add_to(sending::add_to(lossy::add_to(personal::add_to(reminding::add_to(app)))))
         .public("trespass", trespassing::trespass)
         .public("medley", sound::medley)
         .public("proclaim", sound::proclaim)

@@ -123,3 +123,33 @@ async fn timers_are_listed_until_they_fire() {
         "{timers:?}"
     );
 }
+
+#[tokio::test]
+async fn a_cancelled_timer_is_still_gone_after_every_keeper_is_killed() {
+    let mut lab = Lab::start(3, &[]).await;
+    let calls = [
+        ("plan", json!(["kept", 86_400_000])),
+        ("plan", json!(["dropped", 3_600_000])),
+        ("call_off", json!("dropped")),
+    ];
+    let admin = lab.client.admin();
+    let timers = async || {
+        let timers = admin.timers(Cursor::default(), 10).await.unwrap().items;
+        json!(Vec::from_iter(timers.iter().map(|it| &it.input)))
+    };
+    let mut lists = Vec::new();
+    for (id, (handler, input)) in calls.iter().enumerate() {
+        let call =
+            Invocation::new("calendar/ann".parse().unwrap(), handler, &id.to_string(), input)
+                .unwrap();
+        committed::<()>(lab.client.invoke(call).await.unwrap());
+        lists.push(timers().await);
+    }
+    assert_eq!(json!(lists), json!([["kept"], ["dropped", "kept"], ["kept"]]));
+
+    let keepers = ["keeper-0", "keeper-1", "keeper-2"];
+    keepers.iter().for_each(|keeper| lab.cluster.kill(keeper).unwrap());
+    keepers.iter().for_each(|keeper| lab.cluster.restart(keeper).unwrap());
+    lab.cluster.wait_until_ready().unwrap();
+    assert_eq!(timers().await, json!(["kept"]));
+}
