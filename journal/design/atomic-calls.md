@@ -63,7 +63,7 @@ The second won. It costs 3.5 more round trips, and only for calls to an entity t
   were refused or late. Waiting 2 ms for the other invitations made that 34.8 ms and none. Real machines are not so punctual, so a shard now picks the callee that it calls most.
 - **A lost wake-up.** An entity that was back and wanted by nobody could refuse a run just before its record was dropped. Two of the first 200 seeds found it.
 - **Lost commits.** A repeat of a forgotten delegation could be in line when the old host ended it, which crashed the leader. Delegations whose messages were lost took a small shard's whole room. One seed in 1,500 found each.
-- **An export showed half of a call,** as its parts were in flight. It now counts them as stored, so the feed repeats them after the export's cursor.
+- **An export showed half of a call,** as its parts were in flight. It now counts them as stored, and its cursor [passes over them](../bugs/history/feed-repeats-exported-parts.md).
 - **Two faulty copies could agree** when a nested callee went wrong differently in each, as the digest missed it. Eleven of 33,600 seeds found it.
 - **The checker wrongly demanded that parts' sends run in order.** A parked send gives up its place.
 

@@ -88,9 +88,11 @@ impl Backup {
     pub fn export(&self, mut out: impl Write) -> anyhow::Result<()> {
         let mut write = |line: Line| line.write(&mut out);
         let ends = self.cut.surveys().iter().map(|it| (it.shard, it.feed_end.found()));
-        let cursor = self.manifest.history.map(|it| FeedCursor::after_cut(it, ends).to_string());
-        write(Line::Cut { format: FORMAT, summary: self.summary(), cursor })?;
         let newest = self.cut.newest_states();
+        let ahead = newest.iter().map(|(entity, record)| (entity, record.version));
+        let cursor =
+            self.manifest.history.map(|it| FeedCursor::after_cut(it, ends, ahead).to_string());
+        write(Line::Cut { format: FORMAT, summary: self.summary(), cursor })?;
         for shard in self.manifest.shards() {
             let survey = &self.cut.surveys()[usize::from(shard.0)];
             self.read_shard(shard)?.for_each_current(|rows| {

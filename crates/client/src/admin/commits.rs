@@ -50,7 +50,7 @@ pub struct CommitPage<C> {
 pub(super) enum Sources {
     /// The page has a run of their commits.
     History(Vec<Sealed<HistoryPart>>),
-    /// The second copy of the page's progress holds them. The page has all their commits.
+    /// The second copy of the page's progress holds them. The page has all their commits that its reader lacks.
     Feed(Box<FeedPage>),
 }
 
@@ -85,11 +85,11 @@ impl<C> CommitPage<C> {
             source.and_then(|it| report(it).ok()).is_some_and(|it| text(&it) == text(shown))
         });
         are_given
-            && match self.sources {
+            && match &self.sources {
                 Sources::History(_) => {
                     self.commits.is_sorted_by(|a, b| a.version.abs_diff(b.version) == 1)
                 }
-                Sources::Feed(_) => given.is_empty(),
+                Sources::Feed(twin) => given.values().all(|it| twin.leaves_out(it)),
             }
     }
 }

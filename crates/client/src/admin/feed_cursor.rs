@@ -8,8 +8,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::commits::{FeedFilter, FeedPosition};
 use twinrun_proto::names::check_identifier;
-use twinrun_proto::{Seal, ShardId, TimelineId, Timestamp, codec};
+use twinrun_proto::{Entity, Seal, ShardId, TimelineId, Timestamp, codec};
 
+use super::feed_exported::Exported;
 use crate::Error;
 use crate::admin::paging::{parse_cursor, show_cursor};
 use crate::admin::parse_rfc3339;
@@ -27,6 +28,7 @@ pub struct FeedCursor {
     pub(super) filter: FeedFilter,
     /// Which shard comes first, so that small pages starve none.
     pub(super) turn: u16,
+    pub(super) exported: Exported,
 }
 
 impl FeedCursor {
@@ -58,6 +60,7 @@ impl FeedCursor {
     /// Leaves out the entities of other types, as does every cursor that follows from it.
     pub fn of_type(mut self, entity_type: &str) -> Result<Self, Error> {
         check_identifier("entity type", entity_type)?;
+        self.exported.keep_type(entity_type);
         match self.filter.entity_type.get_or_insert(entity_type.into()) {
             kept if *kept == entity_type => Ok(self),
             kept => Err(Error::bad_request(format_args!("the cursor follows the type {kept}"))),
@@ -65,9 +68,11 @@ impl FeedCursor {
     }
 
     /// After all the commits in a backup, given the end of each of its shards and that end's mark.
-    pub fn after_cut(
+    /// `ahead` has the version of each entity whose last commits in the backup lie beyond those ends.
+    pub fn after_cut<'a>(
         history: TimelineId,
         ends: impl Iterator<Item = (ShardId, (FeedPosition, Seal))>,
+        ahead: impl Iterator<Item = (&'a Entity, u64)>,
     ) -> Self {
         let (mut positions, mut marks) = (BTreeMap::new(), Seal::default());
         // A shard without commits may be a split's child, which must not be read before its parent.
@@ -75,7 +80,8 @@ impl FeedCursor {
             positions.insert(shard, end);
             marks = marks + mark;
         }
-        Self { history: Some(history), positions, marks: Some(marks), ..Self::default() }
+        let exported = Exported::new(ahead);
+        Self { history: Some(history), positions, marks: Some(marks), exported, ..Self::default() }
     }
 }
 
@@ -85,24 +91,30 @@ enum Stored {
     /// This and the next are the two cases of the `Option` that a cursor of release 0.2 begins with.
     Unused(BTreeMap<ShardId, Bytes>, u16),
     Unmarked(TimelineId, BTreeMap<ShardId, Bytes>, u16),
-    Marked {
-        history: Option<TimelineId>,
-        /// By shard, so that each takes a few bytes: 1 plus its page, or else 0, and its `read`.
-        positions: Vec<(u64, usize)>,
-        marks: Option<Seal>,
-        filter: FeedFilter,
-        turn: u16,
-    },
+    Marked(Marked),
+    AfterExport(Marked, Exported),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Marked {
+    history: Option<TimelineId>,
+    /// By shard, so that each takes a few bytes: 1 plus its page, or else 0, and its `read`.
+    positions: Vec<(u64, usize)>,
+    marks: Option<Seal>,
+    filter: FeedFilter,
+    turn: u16,
 }
 
 impl From<FeedCursor> for Stored {
-    fn from(FeedCursor { history, positions: by_shard, marks, filter, turn }: FeedCursor) -> Self {
+    fn from(cursor: FeedCursor) -> Self {
+        let FeedCursor { history, positions: by_shard, marks, filter, turn, exported } = cursor;
         let mut positions = Vec::new();
         for (shard, FeedPosition { page, read }) in by_shard {
             positions.resize(shard.0.into(), (0, 0));
             positions.push((page.saturating_add(1), read));
         }
-        Self::Marked { history, positions, marks, filter, turn }
+        let marked = Marked { history, positions, marks, filter, turn };
+        if exported.is_empty() { Self::Marked(marked) } else { Self::AfterExport(marked, exported) }
     }
 }
 
@@ -117,12 +129,15 @@ impl From<Stored> for FeedCursor {
                 let positions = positions.into_iter().map(decode).collect();
                 Self { history: Some(history), positions, turn, ..Self::default() }
             }
-            Stored::Marked { history, positions, marks, filter, turn } => {
+            Stored::AfterExport(marked, exported) => {
+                Self { exported, ..Stored::Marked(marked).into() }
+            }
+            Stored::Marked(Marked { history, positions, marks, filter, turn }) => {
                 let decode = |(shard, (page, read)): (u16, (u64, usize))| {
                     Some((ShardId(shard), FeedPosition { page: page.checked_sub(1)?, read }))
                 };
                 let positions = (0..=u16::MAX).zip(positions).filter_map(decode).collect();
-                Self { history, positions, marks, filter, turn }
+                Self { history, positions, marks, filter, turn, exported: Exported::default() }
             }
         }
     }
@@ -150,14 +165,25 @@ mod tests {
     fn a_cursor_of_2520_shards_with_4_gb_of_commits_each_fits_in_a_url() {
         let end = (FeedPosition { page: 2_000_000, read: 19 }, Seal(1));
         let ends = (0..2521).filter(|shard| *shard != 7).map(|shard| (ShardId(shard), end));
-        let cursor = FeedCursor::after_cut(TimelineId(1), ends);
+        let cursor = FeedCursor::after_cut(TimelineId(1), ends, std::iter::empty());
         let text = cursor.to_string();
         assert!(text.len() < 14_000, "{} bytes", text.len());
         assert_eq!(text.parse::<FeedCursor>().unwrap().positions, cursor.positions);
     }
 
     #[test]
-    fn a_cursor_of_the_last_release_keeps_its_place() {
+    fn a_cursor_of_release_0_4_keeps_its_text() {
+        const MARKED: u8 = 2;
+        let (history, positions) = (Some(TimelineId(9)), vec![(301u64, 5usize)]);
+        let text =
+            show_cursor(&(MARKED, history, positions, Some(Seal(7)), FeedFilter::default(), 4u16));
+        let cursor: FeedCursor = text.parse().unwrap();
+        assert_eq!(cursor.positions, [(ShardId(0), FeedPosition { page: 300, read: 5 })].into());
+        assert_eq!(cursor.to_string(), text);
+    }
+
+    #[test]
+    fn a_cursor_of_release_0_2_keeps_its_place() {
         let positions =
             [(ShardId(0), Bytes::new()), (ShardId(3), codec::encode(&(300u64, 5usize)))];
         let text = show_cursor(&(Some(TimelineId(9)), BTreeMap::from(positions), 4u16));

@@ -44,6 +44,11 @@ impl FeedPage {
         *self.cursor.history.get_or_insert(history)
     }
 
+    /// Whether the reader has this commit from the export that it started with.
+    pub fn leaves_out(&self, commit: &PastCommit) -> bool {
+        self.start.exported.has(commit)
+    }
+
     pub(super) fn is_at_end(&self) -> bool {
         self.tips.len() == self.cursor.positions.len() && self.parents.is_empty()
     }
@@ -98,7 +103,8 @@ impl FeedPage {
                 continue;
             }
             self.parts.extend((!commits.is_empty()).then(|| sealed.clone()));
-            self.commits.extend(commits);
+            commits.iter().for_each(|it| self.cursor.exported.pass(it));
+            self.commits.extend(commits.into_iter().filter(|it| !self.start.exported.has(it)));
             self.cursor.positions.insert(shard, next);
             self.marks.insert(shard, next_mark);
             if is_at_end {

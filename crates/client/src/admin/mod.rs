@@ -15,6 +15,7 @@ mod entity_types;
 mod faults;
 mod feed;
 mod feed_cursor;
+mod feed_exported;
 mod feed_progress;
 mod handover;
 mod history;
