@@ -23,3 +23,13 @@ Only the chosen options were built and timed.
 
 Neither Debian nor conda-forge had the OpenTelemetry Collector, and conda-forge's Jaeger is 1.31, from before Jaeger took OTLP. Rotel's makers publish their collector on PyPI.
 It passes what it accepts on to the same mock that the plain test uses, so both tests make the same assertions.
+
+## What it costs
+
+With tracing off, `testing/cost/count` on the `halvard` mix gave 34,344 instructions for a commit at the leader before, and 34,556 after, which is 0.6% more. Each ending is now counted for its handler.
+That tool leaves out the worker's process, where each lookup now reads the clock twice and updates a histogram.
+
+## What went wrong
+
+- The first draft gave stages to every call. One that is turned away in its queue still has its arrival as the start of each later stage, so its whole wait would have been called `log`.
+- Rotel 0.0.1a15 sent gzip although it was told not to compress, so the mock saw no span. The mock now reads gzip.
