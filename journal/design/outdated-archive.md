@@ -20,6 +20,9 @@ Only the last was built. The others were weighed by reasoning.
 
 A cut's outlines bring each shard's logged cut, so the check costs one read of the archive. Effects wait for one more commit, and an idle cluster writes one more object for each cut.
 
+At first only that shard knew the cut. While it had no leader, an outdated copy took partial cuts and released a payout that the original knew nothing of. Every replica is told of each cut anyway,
+so a partial cut now also needs the last one that each leader has heard of. Whole cuts ignore that unproven note, so damage to it cannot stop the archive.
+
 History has no record of its own in the cuts. A span is dropped only once two more cuts have been logged, as the first may have been written before it. Up to 64 spans share that wait.
 
 An operator who has only an outdated copy gives the archive up, and another begins in it. Cuts carry their archive's ID, so a restore refuses to list effects across that seam.

@@ -230,12 +230,12 @@ impl Task {
     }
 
     async fn check_freshness(&self, draft: &Draft) -> anyhow::Result<()> {
-        let logged = || draft.logged_cuts().map(|(_, cut)| cut);
-        try_join_all(logged().map(|it| freshness::check(&self.timeline, it))).await?;
+        let logged = draft.earlier_cuts();
+        try_join_all(logged.iter().map(|it| freshness::check(&self.timeline, Some(*it)))).await?;
         // A copy that is being brought up to date can get its cuts in any order.
         let next = self.last.as_ref().map_or(1, |it| it.number + 1);
         ensure!(
-            logged().flatten().all(|it| it.number < next || !self.timeline.is_archive_of(it)),
+            logged.iter().all(|it| it.number < next || !self.timeline.is_archive_of(*it)),
             "{} was missing, although the cluster has logged that cut or a later one",
             self.timeline.show(&record_name(next))
         );

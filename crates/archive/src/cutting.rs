@@ -1,5 +1,6 @@
 //! Takes one cut of a running cluster, uploads the log up to it, and tells the shards.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -40,6 +41,7 @@ struct Tip {
     head: Head,
     lineage: Lineage,
     last_cut: Option<CutMark>,
+    announced_cut: Option<CutMark>,
 }
 
 /// The entry after which a stretch of log begins, with its seal, as far as the archive knows those.
@@ -66,8 +68,8 @@ impl Draft {
             }
             let survey = Survey::new(shard, &extent.view.slots, extent.split, head);
             surveys.push(survey.of_outline(&outline.rows)?);
-            let Outline { leader, last_cut, .. } = outline;
-            tips.push(Tip { shard, leader, head, lineage, last_cut });
+            let Outline { leader, last_cut, announced_cut, .. } = outline;
+            tips.push(Tip { shard, leader, head, lineage, last_cut, announced_cut });
             time = time.max(outline.at);
         }
         if let Some(why) = silence {
@@ -110,6 +112,14 @@ impl Draft {
     /// The last cut that each of those has logged.
     pub fn logged_cuts(&self) -> impl Iterator<Item = (ShardId, Option<CutMark>)> {
         self.tips.iter().map(|tip| (tip.shard, tip.last_cut))
+    }
+
+    /// The cuts that the archive must have before it gets this one. Without the announced ones, a
+    /// partial cut would know nothing of what the silent shards have logged.
+    pub fn earlier_cuts(&self) -> BTreeSet<CutMark> {
+        let announced = self.tips.iter().filter_map(|tip| tip.announced_cut);
+        let logged = self.tips.iter().filter_map(|tip| tip.last_cut);
+        logged.chain(announced.filter(|_| self.silence.is_some())).collect()
     }
 
     /// The parts of a cut that follows `previous`, or `None` if no log leads from that one to this.
@@ -262,7 +272,7 @@ pub fn announce(
             through: part.head.last_entry(),
             restorable_to,
             needs_restore,
-            cut: cut.number,
+            cut: Some(cut.mark()),
         });
         let holders = view.nodes.keys().filter(|node| {
             view.placement.get(&shard).is_some_and(|placement| placement.is_held_by(**node))

@@ -37,7 +37,7 @@ pub enum AdminAsk {
 }
 
 /// Names one consistent cut across all shards. Whoever wants the cut draws it at random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CutId(pub u64);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -39,12 +39,12 @@ pub struct Archived {
     pub restorable_to: Option<Timestamp>,
     /// Whether the cluster has forgotten commits that the archive has, so that only a restore releases effects.
     pub needs_restore: bool,
-    /// The cut's number. While one shard is down, nothing else tells an idle one that cuts still come.
-    pub cut: u64,
+    /// A shard has logged it. While one shard is down, nothing else tells an idle one that cuts still come.
+    pub cut: Option<CutMark>,
 }
 
 /// Names one cut of one archive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CutMark {
     pub archive_id: u32,
     pub number: u64,
@@ -73,4 +73,6 @@ pub struct Outline {
     pub lineage: Bytes,
     pub rows: Vec<Row>,
     pub last_cut: Option<CutMark>,
+    /// The last cut that this replica was told of, whichever shard logged it.
+    pub announced_cut: Option<CutMark>,
 }

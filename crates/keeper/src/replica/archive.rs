@@ -41,7 +41,8 @@ impl Replica {
         let lineage = self.replicator.lineage().through(self.state.head().last_entry());
         let (head, lineage) = (self.state.head().encode(), codec::encode(&lineage));
         let last_cut = self.state.tables.get_agreed(&LastCutKey)?;
-        Ok(Some(Outline { leader: env.config.node, at: env.wall(), head, lineage, rows, last_cut }))
+        let (leader, announced_cut) = (env.config.node, self.upkeep.archived.cut);
+        Ok(Some(Outline { leader, at: env.wall(), head, lineage, rows, last_cut, announced_cut }))
     }
 
     /// Whether the log has another entry in this one's place. Keepers that are all reverted with their

@@ -352,12 +352,12 @@ fn a_payout_that_is_open_in_the_base_after_a_gap_is_listed_without_a_later_claim
     assert_eq!(report["later_effects"][0]["key"], key);
 }
 
-#[test]
-fn a_shard_that_is_down_holds_no_other_shards_effects_and_a_restore_lists_those() {
+/// Also gives two keepers without which shard 0 is down, and a funded account that can do without them.
+fn start_five_keepers() -> (TempDir, PathBuf, Site, Vec<String>, String) {
     let dir = TempDir::new().unwrap();
     let archive = dir.path().join("archive");
     fs::create_dir(&archive).unwrap();
-    let mut site = Site::start(&dir.path().join("old"), |options| {
+    let site = Site::start(&dir.path().join("old"), |options| {
         (options.keepers, options.shards) = (5, Some(5));
         archived(&archive, "24h")(options)
     });
@@ -370,7 +370,50 @@ fn a_shard_that_is_down_holds_no_other_shards_effects_and_a_restore_lists_those(
     let account = (0..100).map(|it| it.to_string()).find(survives).unwrap();
     site.fund(&account, 100);
     await_archive(&site);
-    dead.iter().for_each(|keeper| site.cluster.kill(&view.name_of(*keeper)).unwrap());
+    (dir, archive, site, dead.iter().map(|it| view.name_of(*it).to_string()).collect(), account)
+}
+
+#[test]
+fn an_outdated_copy_is_refused_also_while_the_shard_that_logs_the_cuts_is_down() {
+    let (dir, archive, mut site, dead, account) = start_five_keepers();
+    let timeline = sorted_files(&archive).remove(0);
+    let cuts = || {
+        let folders = sorted_files(&timeline.join("cuts/000000"));
+        let files = folders.iter().flat_map(|it| sorted_files(it));
+        // The others are still being written.
+        Vec::from_iter(files.filter(|it| it.file_name().unwrap().len() == 3))
+    };
+    let await_warning = |site: &Site, cause: &str| {
+        let nodes = site.cluster.manifest().nodes.iter();
+        for keeper in nodes.filter(|it| it.name.starts_with("keeper") && !dead.contains(&it.name)) {
+            eventually("each keeper says why it adds no cut", || {
+                assert_eq!(site.payouts(), 0);
+                fs::read_to_string(&keeper.log).unwrap().contains(cause)
+            });
+        }
+    };
+    let copied = cuts().len();
+    await_archive(&site);
+    let [identity, hidden] = [&*timeline, dir.path()].map(|it| it.join("identity"));
+    fs::rename(&identity, &hidden).unwrap();
+    dead.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
+    await_warning(&site, "/identity/");
+    site.invoke(&format!("account/{account} payout"), "meanwhile", payout(1));
+
+    let later = cuts().into_iter().enumerate().skip(copied);
+    let later = Vec::from_iter(later.map(|(nth, cut)| (cut, dir.path().join(nth.to_string()))));
+    later.iter().for_each(|(cut, away)| fs::rename(cut, away).unwrap());
+    fs::rename(&hidden, &identity).unwrap();
+    await_warning(&site, "this is an outdated copy");
+    // Backwards, so that no keeper adds a cut before all are there.
+    later.iter().rev().for_each(|(cut, away)| fs::rename(away, cut).unwrap());
+    eventually("it is paid", || site.payouts() == 1);
+}
+
+#[test]
+fn a_shard_that_is_down_holds_no_other_shards_effects_and_a_restore_lists_those() {
+    let (dir, archive, mut site, dead, account) = start_five_keepers();
+    dead.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
     // A whole cut that was under way could still take in the payout.
     eventually("the cuts are partial", || {
         let mut logs = site.cluster.manifest().nodes.iter().map(|it| fs::read_to_string(&it.log));
@@ -381,7 +424,7 @@ fn a_shard_that_is_down_holds_no_other_shards_effects_and_a_restore_lists_those(
     let report = restore(&archive, &dir.path().join("during"), &["--copy"]).unwrap();
     assert_eq!(report["later_effects"][0]["key"], site.payout_keys()[0]);
 
-    dead.iter().for_each(|keeper| site.cluster.restart(&view.name_of(*keeper)).unwrap());
+    dead.iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
     site.cluster.wait_until_ready().unwrap();
     await_archive(&site);
     let after = restore(&archive, &dir.path().join("after"), &["--copy"]).unwrap();
