@@ -99,7 +99,12 @@ impl Folder {
     }
 
     pub fn config(&self) -> anyhow::Result<Config> {
-        ensure!(self.exists()?, "{} holds no cluster; run `twinrun init`", self.0.display());
+        ensure!(
+            self.exists()?,
+            "{} holds no cluster; give the folder of its twinrun.toml with --dir, or make one with \
+             `twinrun init`",
+            self.0.display()
+        );
         let path = self.config_file();
         Config::parse(&files::read(&path)?).with_context(|| path.display().to_string())
     }

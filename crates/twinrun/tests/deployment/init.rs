@@ -29,7 +29,7 @@ fn mistakes_name_their_cause() {
         ("init --keeper a --keeper b", "at least 3 keepers"),
         ("init --keeper a --keeper b --keeper a:1", "two keepers are on a"),
         ("init --keeper a --keeper b --keeper c:port", "host:port"),
-        ("init worker w", "holds no cluster"),
+        ("init worker w", "holds no cluster; give the folder of its twinrun.toml with --dir"),
         ("init worker ../w --dir c", "node name"),
         ("init token admin --scope read --dir c", "choose another name"),
         ("init authority switch --dir c", "add one first"),
