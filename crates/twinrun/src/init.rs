@@ -21,6 +21,9 @@ pub struct Args {
     #[arg(long = "keeper", value_name = "HOST[:PORT][@ZONE]")]
     #[arg(default_values = ["keeper-0", "keeper-1", "keeper-2"])]
     keepers: Vec<String>,
+    /// A further name under which every founder serves HTTPS, such as a load balancer's. Repeatable
+    #[arg(long = "host", value_name = "HOST")]
+    shared_hosts: Vec<String>,
     /// Also make credentials for this many workers
     #[arg(long, value_name = "N", default_value_t = 0)]
     workers: u16,
@@ -161,7 +164,8 @@ fn create(args: &Args) -> anyhow::Result<()> {
     let folder = args.place.folder();
     folder.create(args.copies, args.shards, founders.clone())?;
     for (Founder { name, .. }, host) in founders.iter().zip(hosts) {
-        folder.issue(Role::Keeper, name, &[host.into()], CERTIFICATE_DAYS)?;
+        let hosts = [&[host.into()], &args.shared_hosts[..]].concat();
+        folder.issue(Role::Keeper, name, &hosts, CERTIFICATE_DAYS)?;
     }
     for n in 0..args.workers {
         folder.issue(Role::Worker, &format!("worker-{n}"), &[], CERTIFICATE_DAYS)?;

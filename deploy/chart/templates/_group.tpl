@@ -1,0 +1,124 @@
+{{/*
+What keepers and workers share. Each template takes a group: its values, with `release`, `name` and
+`role` added. Pod N of a group runs the node NAME-N.
+*/}}
+
+{{- define "twinrun.labels" -}}
+app.kubernetes.io/name: twinrun
+app.kubernetes.io/instance: {{ quote .release }}
+app.kubernetes.io/component: {{ quote .name }}
+{{- end }}
+
+{{- define "twinrun.metadata" -}}
+name: {{ .release }}-{{ .name }}
+labels: {{- include "twinrun.labels" . | nindent 2 }}
+{{- end }}
+
+{{- define "twinrun.serviceAndBudget" -}}
+apiVersion: v1
+kind: Service
+metadata: {{- include "twinrun.metadata" . | nindent 2 }}
+spec:
+  clusterIP: None
+  # A keeper becomes ready only once its peers have reached it.
+  publishNotReadyAddresses: true
+  selector: {{- include "twinrun.labels" . | nindent 4 }}
+  ports:
+    - {name: metrics, port: 7480}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {{- include "twinrun.metadata" . | nindent 2 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- include "twinrun.labels" . | nindent 6 }}
+{{- end }}
+
+{{- define "twinrun.statefulSet" -}}
+replicas: {{ .replicas }}
+minReadySeconds: {{ .minReadySeconds }}
+serviceName: {{ .release }}-{{ .name }}
+# No keeper is ready alone, so they must start together. Updates still go one pod at a time.
+podManagementPolicy: Parallel
+selector:
+  matchLabels: {{- include "twinrun.labels" . | nindent 4 }}
+{{- end }}
+
+{{- define "twinrun.podMetadata" -}}
+labels: {{- include "twinrun.labels" . | nindent 2 }}
+{{- with .annotations }}
+annotations: {{- toYaml . | nindent 2 }}
+{{- end }}
+{{- end }}
+
+{{/* It ends in the list of volumes, which the caller may continue. */}}
+{{- define "twinrun.pod" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+# The program is then not process 1, for which the kernel drops signals that have no handler.
+shareProcessNamespace: true
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 7400
+  runAsGroup: 7400
+  fsGroup: 7400
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+affinity:
+  podAntiAffinity:
+    requiredDuringSchedulingIgnoredDuringExecution:
+      - topologyKey: kubernetes.io/hostname
+        labelSelector:
+          matchLabels: {{- include "twinrun.labels" . | nindent 12 }}
+topologySpreadConstraints:
+  - topologyKey: topology.kubernetes.io/zone
+    maxSkew: 1
+    whenUnsatisfiable: {{ .zoneSpread }}
+    labelSelector:
+      matchLabels: {{- include "twinrun.labels" . | nindent 8 }}
+{{- with pick . "nodeSelector" "tolerations" "priorityClassName" "imagePullSecrets" }}
+{{ toYaml . }}
+{{- end }}
+volumes:
+  - name: config
+    configMap: {name: {{ quote .release }}}
+  - name: credentials
+    secret: {secretName: {{ .release }}-{{ .name }}, defaultMode: 0440}
+  {{- with .volumes }}{{ toYaml . | nindent 2 }}{{ end }}
+{{- end }}
+
+{{/* It ends in the list of variables, which the caller may continue. */}}
+{{- define "twinrun.container" -}}
+image: {{ required (printf "set %ss.image to an image made with deploy/Containerfile" .role) .image | quote }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+ports:
+  - {name: metrics, containerPort: 7480}
+{{- with pick . "resources" "envFrom" }}
+{{ toYaml . }}
+{{- end }}
+env:
+  - name: POD_INDEX
+    valueFrom:
+      fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+  # Pods on one node fail together, and so must never run two copies of anything.
+  - name: TWINRUN_MACHINE
+    valueFrom:
+      fieldRef: {fieldPath: spec.nodeName}
+  - {name: TWINRUN_CREDENTIALS, value: /etc/twinrun/nodes/{{ .name }}-$(POD_INDEX).pem}
+  - {name: TWINRUN_CONFIG, value: /etc/twinrun/config/twinrun.toml}
+  - {name: TWINRUN_LOG_FORMAT, value: json}
+  {{- with .env }}{{ toYaml . | nindent 2 }}{{ end }}
+{{- end }}
+
+{{/* Whole folders, as a file that is mounted by subPath would never be renewed. */}}
+{{- define "twinrun.mounts" -}}
+- {name: config, mountPath: /etc/twinrun/config, readOnly: true}
+- {name: credentials, mountPath: /etc/twinrun/nodes, readOnly: true}
+{{- with .volumeMounts }}
+{{ toYaml . }}
+{{- end }}
+{{- end }}
