@@ -137,6 +137,7 @@ Each file is named after its symptom.
 - [Threads and batches](design/threads-and-batches.md)
 - [Threads and links](design/threads-and-links.md)
 - [Import cycles within a crate](design/import-cycles.md)
+- [A Helm chart](design/kubernetes.md)
 - [Who did it](design/who-did-it.md)
 - [Traces, metrics by handler, and workers' health](design/traces.md)
 - [Work that was set aside](design/work-set-aside.md)

@@ -29,6 +29,7 @@ workers:
   # identical executables form a crew.
   image: ""
   # Each needs a node of its own. Seven leave two crews of three while one restarts.
+  # After you lower this, run `twinrun node remove` for each worker that has gone.
   replicas: 7
   minReadySeconds: 0
   # A worker restarts itself in good order at --memory-limit-mib, which is 1024. Allow twice that.

@@ -101,7 +101,7 @@ class Life:
 
     def an_operator_founds_the_cluster_once(self) -> None:
         self.ledger.make_files()
-        self.ledger.deploy("keepers.minReadySeconds=0")
+        self.ledger.deploy()
         self.ledger.await_keepers_running()
         self.ledger.twinrun("found")
         self.ledger.await_rollout("keeper", "worker")

@@ -18,7 +18,12 @@ class Release:
         self.api, self.kubelet, self.namespace = api, kubelet, namespace
         self.folder = SCRATCH / namespace
         self.service = f"twinrun.{namespace}.svc"
-        self._values = ["keepers.image=one", "workers.image=one", "workers.args={worker}"]
+        self._values = [
+            "keepers.image=one",
+            "workers.image=one",
+            "workers.args={worker}",
+            "keepers.minReadySeconds=0",
+        ]
         labels = {"pod-security.kubernetes.io/enforce": "restricted"}
         api.call("POST", "namespaces", {"metadata": {"name": namespace, "labels": labels}})
 
