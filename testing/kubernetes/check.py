@@ -115,21 +115,21 @@ class Life:
         assert len({it["topology.kubernetes.io/zone"] for it in labels}) == 3, labels
 
     def workers_scale_to_one_on_each_node_and_back(self) -> None:
-        self.ledger.deploy("workers.replicas=9")
+        self.ledger.deploy("workers.replicas=5")
         self.ledger.await_rollout("worker")
         self.check_machines()
-        files = self.ledger.sandboxes("worker")["worker-8"].execute("ls", "-R", "/etc", stdin="")
-        assert "worker-8.pem" in files
+        files = self.ledger.sandboxes("worker")["worker-4"].execute("ls", "-R", "/etc", stdin="")
+        assert "worker-4.pem" in files
         assert "keeper" not in files
 
-        self.ledger.deploy("workers.replicas=10")
-        tenth = ("get", "pod/twinrun-worker-9", "--output=jsonpath={.status.conditions}")
-        wait_until("it finds no node", lambda: "anti-affinity" in self.ledger.kubectl(*tenth))
+        self.ledger.deploy("workers.replicas=6")
+        sixth = ("get", "pod/twinrun-worker-5", "--output=jsonpath={.status.conditions}")
+        wait_until("it finds no node", lambda: "anti-affinity" in self.ledger.kubectl(*sixth))
 
         with self.paying():
-            self.ledger.deploy("workers.replicas=7")
-            wait_until("seven are left", lambda: len(self.ledger.pods("worker")) == 7)
-        for name in ("worker-7", "worker-8"):
+            self.ledger.deploy("workers.replicas=3")
+            wait_until("three are left", lambda: len(self.ledger.pods("worker")) == 3)
+        for name in ("worker-3", "worker-4"):
             self.ledger.twinrun("node", "remove", name)
 
     def a_restart_waits_until_the_last_keeper_votes(self) -> None:

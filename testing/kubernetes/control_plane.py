@@ -16,7 +16,7 @@ Object = dict[str, Any]
 
 ADDRESS = "10.0.0.1"
 BRIDGE = "pods"
-NODES = 9
+NODES = 5
 KUBECONFIG = SCRATCH / "kubeconfig"
 # Those that watch over nodes are left out, as no node sends heartbeats.
 CONTROLLERS = (
@@ -33,8 +33,9 @@ class ApiError(OSError):
 def make_certificate(name: str) -> tuple[Path, Path]:
     certificate, key = SCRATCH / f"{name}.crt", SCRATCH / f"{name}.key"
     subject = ("-subj", f"/CN={name}", "-addext", f"subjectAltName=IP:{ADDRESS}")
+    kind = ("-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256")
     files = ("-keyout", key, "-out", certificate)
-    run("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", *subject, *files)
+    run("openssl", "req", "-x509", "-nodes", *kind, *subject, *files)
     return certificate, key
 
 
@@ -69,7 +70,7 @@ class ControlPlane:
             f"--tls-private-key-file={key}",
             f"--token-auth-file={tokens}",
             f"--service-account-issuer=https://{ADDRESS}",
-            f"--service-account-key-file={key}",
+            f"--service-account-key-file={certificate}",
             f"--service-account-signing-key-file={key}",
             "--disable-admission-plugins=TaintNodesByCondition",
         )

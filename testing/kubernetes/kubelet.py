@@ -111,7 +111,7 @@ class Kubelet:
                     reported = is_ready
             time.sleep(PAUSE)
             is_ready, _ = sandbox.probe()
-        while not sandbox.stop():
+        while not sandbox.stop(self._pods[uid]["metadata"]["deletionGracePeriodSeconds"]):
             time.sleep(PAUSE)
         removal = {"gracePeriodSeconds": 0, "preconditions": {"uid": uid}}
         wait_until(f"{path} is removed", lambda: self._api.call("DELETE", path, removal))

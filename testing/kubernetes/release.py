@@ -22,6 +22,7 @@ class Release:
             "keepers.image=one",
             "workers.image=one",
             "workers.args={worker}",
+            "workers.replicas=3",
             "keepers.minReadySeconds=0",
         ]
         labels = {"pod-security.kubernetes.io/enforce": "restricted"}
@@ -29,7 +30,7 @@ class Release:
 
     def make_files(self) -> None:
         founders = (f"--keeper=twinrun-{it}.twinrun-keeper.{self.namespace}.svc" for it in KEEPERS)
-        self.init(*founders, f"--host={self.service}", "--workers=100")
+        self.init(*founders, f"--host={self.service}", "--workers=10", "--copies=2")
 
     def init(self, *words: str) -> None:
         run("twinrun", "init", *words, f"--dir={self.folder}")
@@ -53,6 +54,8 @@ class Release:
         self.kubectl("scale", "statefulset/twinrun-worker", "--replicas=0")
         wait_until("the workers have stopped", lambda: not self.pods("worker"))
         self.helm("uninstall", "twinrun")
+        # Keepers that stop together would look for successors for 10 s.
+        self.kubectl("delete", "pods", "--all", "--grace-period=1", "--wait=false")
         wait_until("no pod is left", lambda: not self.pods())
 
     def pods(self, group: str = "") -> dict[str, Object]:

@@ -68,8 +68,7 @@ class Sandbox:
         self._link = f"pod{number}"
         self._root = SCRATCH / "roots" / self._link
         (self._container,) = pod["spec"]["containers"]
-        self._grace = pod["spec"]["terminationGracePeriodSeconds"]
-        self._kill_at: float | None = None
+        self._told_to_stop: float | None = None
         self._make_network()
         if not is_isolated:
             self.connect()
@@ -145,12 +144,12 @@ class Sandbox:
                 subprocess.run(words, stdin=pipe, capture_output=True, text=True, timeout=PATIENCE)
             )
 
-    def stop(self) -> bool:
+    def stop(self, grace: int) -> bool:
         """Call it until it returns True."""
-        if self._kill_at is None:
-            self._kill_at = time.monotonic() + self._grace
+        if self._told_to_stop is None:
+            self._told_to_stop = time.monotonic()
             self._process.terminate()
-        elif time.monotonic() > self._kill_at:
+        elif time.monotonic() > self._told_to_stop + grace:
             self._process.kill()
         if self._process.poll() is None:
             return False
