@@ -46,3 +46,8 @@ Pods took 90 s to go when `helm uninstall` stopped workers and keepers together,
 ## The image
 
 It copies a built program. A build stage would not reach the SDK of a project that takes it by path, and would give another executable, and so another build, than the one that was tested.
+
+## The check
+
+It took 144 s on three busy cores with seven workers and orderly full stops. It takes 85 s with three workers, and keepers that are killed after a second. It caught each of five planted mistakes:
+the pod's name as its machine, a budget of two, no readiness probe, no advertised name and no `--machine-id-file`.

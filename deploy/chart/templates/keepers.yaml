@@ -24,7 +24,8 @@ spec:
   # Setting `idle` by mistake stops no keeper that runs.
   updateStrategy: {type: OnDelete}
   {{- else }}
-  updateStrategy: {type: RollingUpdate}
+  # With no partition, a deleted pod can come back with its old settings.
+  updateStrategy: {type: RollingUpdate, rollingUpdate: {partition: 0}}
   {{- end }}
   volumeClaimTemplates:
     - metadata: {name: data}
