@@ -51,3 +51,5 @@ It copies a built program. A build stage would not reach the SDK of a project th
 
 It took 144 s on three busy cores with seven workers and orderly full stops. It takes 85 s with three workers, and keepers that are killed after a second. It caught each of five planted mistakes:
 the pod's name as its machine, a budget of two, no readiness probe, no advertised name and no `--machine-id-file`.
+
+In 2 of 6 runs on an overloaded host, `kubectl delete` never returned, although the pods had been replaced and their keepers served. The check and the manual now give it `--wait=false`.

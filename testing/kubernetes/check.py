@@ -216,7 +216,9 @@ class Life:
             restore = f"twinrun restore {BACKUP} --replaces {flags} --config $TWINRUN_CONFIG"
             sandbox.execute("sh", "-c", restore, stdin="")
         self.ledger.deploy("keepers.idle=false")
-        self.ledger.kubectl("delete", "pods", "--selector=app.kubernetes.io/component=keeper")
+        # kubectl can wait for ever for a pod that comes back at once under the same name.
+        keepers = "--selector=app.kubernetes.io/component=keeper"
+        self.ledger.kubectl("delete", "pods", keepers, "--wait=false")
         self.ledger.await_rollout("keeper")
 
     def a_further_pool_serves(self) -> None:
