@@ -158,7 +158,9 @@ impl Dialer {
 
 fn check_peer(peer: &Identity, expected: Option<NodeId>, purpose: Purpose) -> Result<(), String> {
     let role = match purpose {
-        Purpose::Client | Purpose::Peer | Purpose::Affiliation => Role::Keeper,
+        Purpose::Client | Purpose::Peer | Purpose::Affiliation | Purpose::BuildCheck => {
+            Role::Keeper
+        }
         Purpose::Work => Role::Worker,
         Purpose::Ops => peer.role,
     };

@@ -29,6 +29,8 @@ pub enum Purpose {
     Ops,
     /// To a keeper, whatever its history: one `StandingAsk`. No injected fault cuts it.
     Affiliation,
+    /// From a worker to a keeper: one [shared check](crate::shared_check) of its build.
+    BuildCheck,
 }
 
 #[derive(Serialize, Deserialize)]

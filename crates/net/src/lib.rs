@@ -38,6 +38,7 @@ pub mod resolver;
 mod retries;
 mod rights;
 mod sending;
+pub mod shared_check;
 mod signal;
 mod socket;
 mod throttle;

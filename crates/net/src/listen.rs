@@ -172,7 +172,10 @@ fn check_purpose(access: &Access, caller: &Evidence, purpose: Purpose) -> Result
         (_, Purpose::Peer | Purpose::Work | Purpose::Ops) if !is_keeper(caller) => {
             Err("only a keeper may open this kind of link".into())
         }
-        (Role::Keeper, Purpose::Client | Purpose::Peer | Purpose::Affiliation) => Ok(()),
+        (
+            Role::Keeper,
+            Purpose::Client | Purpose::Peer | Purpose::Affiliation | Purpose::BuildCheck,
+        ) => Ok(()),
         (Role::Worker, Purpose::Work) | (_, Purpose::Ops) => Ok(()),
         _ => Err(format!("this node does not serve {purpose:?}")),
     }

@@ -7,15 +7,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
+use tokio::sync::{mpsc, oneshot};
 use twinrun_net::Grant;
 use twinrun_net::config::{Config, Founder};
+use twinrun_net::shared_check::{Checks, Verdict};
 use twinrun_net::*;
 use twinrun_proto::admin::{AdminAnswer, NodeAsk};
 use twinrun_proto::client::{Call, ToClient};
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::limits::FRAME_BYTES;
 use twinrun_proto::view::{self, Role};
-use twinrun_proto::{NodeId, TimelineId};
+use twinrun_proto::{BuildId, NodeId, TimelineId};
 
 const CLIENT: Purpose = Purpose::Client;
 const PEER: Purpose = Purpose::Peer;
@@ -561,4 +563,48 @@ async fn an_https_certificate_that_is_out_of_date_does_not_replace_a_valid_one()
         }
         assert_eq!((node.https_expires(), node.rejected_files()), (expires, 1));
     }
+}
+
+#[tokio::test]
+async fn workers_of_one_build_share_one_check_and_another_takes_over_from_one_that_is_lost() {
+    let cluster = Cluster::new();
+    let (keeper, mut listener) = cluster.start(Role::Keeper, "keeper").await;
+    let (worker, _listener) = cluster.start(Role::Worker, "worker").await;
+    let (checks, (begin, mut begun)) = (Checks::default(), mpsc::unbounded_channel());
+    let mut ask = async |build| {
+        let link = worker.dialer().dial(keeper.address(), None, Purpose::BuildCheck).await.unwrap();
+        let (begin, before) = (begin.clone(), checks.workers_of(build));
+        tokio::spawn(checks.clone().serve(listener.accept().await));
+        let asking = tokio::spawn(shared_check::ask(link, build, async move {
+            let (end, ended) = oneshot::channel();
+            begin.send(end).unwrap();
+            ended.await.unwrap()
+        }));
+        while checks.workers_of(build) == before {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        asking
+    };
+    let lost = ask(BuildId(1)).await;
+    let _never_ended = begun.recv().await.unwrap();
+    let mut waiting = Vec::new();
+    for _ in 0..20 {
+        waiting.push(ask(BuildId(1)).await);
+    }
+    assert!(begun.is_empty());
+
+    let of_another_build = ask(BuildId(2)).await;
+    begun.recv().await.unwrap().send(Verdict::Refused("a card".into())).unwrap();
+    assert_eq!(of_another_build.await.unwrap(), Some(Verdict::Refused("a card".into())));
+
+    lost.abort();
+    begun.recv().await.unwrap().send(Verdict::Passed).unwrap();
+    for asking in waiting {
+        assert_eq!(asking.await.unwrap(), Some(Verdict::Passed));
+    }
+    assert!(begun.is_empty());
+
+    let latecomer = ask(BuildId(1)).await;
+    begun.recv().await.unwrap().send(Verdict::Refused("newer data".into())).unwrap();
+    assert_eq!(latecomer.await.unwrap(), Some(Verdict::Refused("newer data".into())));
 }

@@ -184,11 +184,18 @@ async fn follow_version(node: &Node, mut views: watch::Receiver<Arc<View>>) -> a
 }
 
 async fn deal_links(mut listener: Listener, node: Node, lanes: Lanes, as_copy: Option<Arriving>) {
+    let checks = twinrun_net::shared_check::Checks::default();
     loop {
         match listener.accept().await {
             link if link.purpose == Purpose::Affiliation => {
                 let standing = (lanes.standing(), lanes.view());
                 tokio::spawn(answer_as_member(link, node.clone(), standing, as_copy.clone()));
+            }
+            link if link.purpose == Purpose::BuildCheck => {
+                // A verdict may quote stored data, so it is only for those who may sample that.
+                if link.peer.id().is_some_and(|worker| lanes.view().deploys_by_restart(worker)) {
+                    tokio::spawn(checks.clone().serve(link));
+                }
             }
             link => lanes.adopt(link),
         }

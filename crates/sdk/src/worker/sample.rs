@@ -2,17 +2,24 @@
 //! restart with a new program counts towards activating it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use tokio::sync::{SetOnce, oneshot};
-use twinrun_client::Client;
 use twinrun_client::admin::{Cursor, describe_unreadable};
+use twinrun_client::survey::Survey;
+use twinrun_client::{Client, ConnectError};
 use twinrun_handler::App;
-use twinrun_net::Node;
-use twinrun_proto::BuildId;
+use twinrun_net::shared_check::{self, Verdict};
+use twinrun_net::{Node, Purpose, Retries};
+use twinrun_proto::admin::ShardAsk;
 use twinrun_proto::deployment::Census;
 use twinrun_proto::view::View;
+use twinrun_proto::{BuildId, ShardId};
 
 use super::threads::{WorkPool, boundary};
+
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Lets the node read samples. That runs the user's decoders, hooks and migrations, so it is confined.
 pub fn install_reader(node: &Node, app: App) -> std::io::Result<()> {
@@ -45,19 +52,33 @@ impl TakeoverCheck {
     }
 
     /// Never returns if the check fails, as the worker then exits with the [refusal](Self::refusal).
-    pub async fn run(&self, view: Arc<View>) {
-        let is_new = view.builds.active != Some(self.build);
-        if self.is_forced || !is_new || !view.deploys_by_restart(self.node.id()) {
-            return;
-        }
-        match self.first_unreadable().await {
-            Ok(None) => {}
-            Ok(Some(why)) => {
-                _ = self.refusal.set(why);
-                std::future::pending().await
+    pub async fn run(&self, mut view: Arc<View>) {
+        let mut retries = Retries::up_to(LONGEST_PAUSE);
+        while self.is_needed(&view) {
+            match self.shared_verdict().await {
+                Some(Verdict::Passed) => return,
+                Some(Verdict::Refused(why)) => {
+                    _ = self.refusal.set(why);
+                    std::future::pending().await
+                }
+                Some(Verdict::Incomplete(error)) => {
+                    // A shard that is down must not keep workers from the shards that serve. Each
+                    // worker sees that for itself, as the fault may lie with the one that checked.
+                    if self.is_a_shard_down().await {
+                        return tracing::warn!(
+                            error,
+                            "cannot check this build against all stored data"
+                        );
+                    }
+                    tracing::warn!(error, "this build's check was cut short; trying again");
+                }
+                None => {}
             }
-            // A shard that is down must not keep workers from the shards that serve.
-            Err(error) => tracing::warn!(%error, "cannot check this build against all stored data"),
+            retries.wait().await;
+            let (dialer, contacts) = (self.node.dialer(), self.node.contacts());
+            if let Ok((newer, _)) = Survey::find_view(&dialer, &contacts, LONGEST_PAUSE).await {
+                view = newer;
+            }
         }
     }
 
@@ -67,9 +88,47 @@ impl TakeoverCheck {
         anyhow::anyhow!("build {build} cannot use {why}. To join anyway, pass --force-build")
     }
 
+    fn is_needed(&self, view: &View) -> bool {
+        let is_new = view.builds.active != Some(self.build);
+        !self.is_forced && is_new && view.deploys_by_restart(self.node.id())
+    }
+
+    /// Contacts are sorted, so workers meet at the same keeper.
+    async fn shared_verdict(&self) -> Option<Verdict> {
+        for address in self.node.contacts() {
+            if let Ok(keeper) = self.node.dialer().dial(&address, None, Purpose::BuildCheck).await
+                && let Some(verdict) = shared_check::ask(keeper, self.build, self.check()).await
+            {
+                return Some(verdict);
+            }
+        }
+        None
+    }
+
+    async fn check(&self) -> Verdict {
+        tracing::info!("checking this build against stored data");
+        let found = self.first_unreadable().await;
+        tracing::info!("this build's check has ended");
+        match found {
+            Ok(unreadable) => unreadable.map_or(Verdict::Passed, Verdict::Refused),
+            Err(error) => Verdict::Incomplete(error.to_string()),
+        }
+    }
+
+    async fn is_a_shard_down(&self) -> bool {
+        // With no keeper in reach, there is nothing to join either.
+        let Ok(client) = self.client().await else { return false };
+        let (admin, shards) = (client.admin(), 0..client.view().slots.count());
+        try_join_all(shards.map(|it| admin.ask_shard(ShardId(it), ShardAsk::Slots))).await.is_err()
+    }
+
+    async fn client(&self) -> Result<Client, ConnectError> {
+        Client::discover(self.node.dialer(), &self.node.contacts()).await
+    }
+
     async fn first_unreadable(&self) -> anyhow::Result<Option<String>> {
         let read = self.node.sample_reader().get().expect("it is set before the worker joins");
-        let admin = Client::discover(self.node.dialer(), &self.node.contacts()).await?.admin();
+        let admin = self.client().await?.admin();
         let catalog = self.node.catalog().get().expect("it is set before the worker joins");
         let census = Census { readable: catalog.state_schemas.clone(), except: None };
         let mut later = admin.census(&census).await?;

@@ -122,3 +122,46 @@ async fn a_worker_that_restarts_with_a_build_that_cannot_read_the_state_joins_on
     let _forced = restart.arg("--force-build").spawn().unwrap();
     eventually("the worker joins", async || builds().await == 2).await;
 }
+
+#[tokio::test]
+async fn workers_that_restart_together_share_their_checks_and_none_joins_unchecked() {
+    let mut lab = Lab::start(12, &[]).await;
+    let fill = invocation("vault/full", "fill", "fill", (5000, 0));
+    committed::<()>(lab.client.invoke(fill).await.unwrap());
+    let workers = Vec::from_iter(lab.cluster.manifest().workers().cloned());
+    workers.iter().for_each(|worker| lab.cluster.kill(&worker.name).unwrap());
+
+    let dir = tempfile::tempdir().unwrap();
+    let (program, log) = (another_build(dir.path()), dir.path().join("log"));
+    let restart_all = |flags: &[&str]| {
+        Vec::from_iter(workers.iter().map(|worker| {
+            let log = fs::File::options().create(true).append(true).open(&log).unwrap();
+            let mut restart = tokio::process::Command::new(&program);
+            restart.args(&worker.argv[1..]).args(flags).stderr(log).kill_on_drop(true);
+            restart.spawn().unwrap()
+        }))
+    };
+    for mut refused in restart_all(&["--next-schema"]) {
+        let ended = tokio::time::timeout(Duration::from_secs(120), refused.wait()).await;
+        assert!(!ended.expect("the worker has joined").unwrap().success());
+    }
+    let said = fs::read_to_string(&log).unwrap();
+    assert_eq!(said.matches("`balance` is stored").count(), workers.len(), "{said}");
+
+    let admin = lab.client.admin();
+    let old = admin.directory_view().await.unwrap().builds.active;
+    let _sound = restart_all(&[]);
+    eventually("every worker joins", async || {
+        admin.view().await.unwrap().nodes.values().all(|node| node.build != old)
+    })
+    .await;
+    let said = fs::read_to_string(&log).unwrap();
+    let under_way = said.lines().scan(0, |count, line| {
+        *count += usize::from(line.contains("checking this build"));
+        *count -= usize::from(line.contains("check has ended"));
+        Some(*count)
+    });
+    // A worker goes to the next keeper if the first is slow to answer.
+    let keepers = lab.cluster.manifest().keepers().count();
+    assert!((1..=keepers).contains(&under_way.max().unwrap()), "{said}");
+}
