@@ -107,6 +107,7 @@ Each file is named after its symptom.
 - [A restore says whether it replaces its cluster or copies it](design/restore-kinds.md)
 - [Review](design/review.md)
 - [A rollback that strands nothing](design/rollbacks.md)
+- [One check for all the workers that restart together](design/shared-check.md)
 - [Fields that an old build carries along](design/carried-fields.md)
 - [Rolling upgrades](design/rolling-upgrades.md)
 - [The roofline on separate machines](design/roofline.md)
