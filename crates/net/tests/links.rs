@@ -571,6 +571,7 @@ async fn workers_of_one_build_share_one_check_and_another_takes_over_from_one_th
     let (keeper, mut listener) = cluster.start(Role::Keeper, "keeper").await;
     let (worker, _listener) = cluster.start(Role::Worker, "worker").await;
     let (checks, (begin, mut begun)) = (Checks::default(), mpsc::unbounded_channel());
+    #[expect(clippy::async_yields_async, reason = "the task ends only after later steps")]
     let mut ask = async |build| {
         let link = worker.dialer().dial(keeper.address(), None, Purpose::BuildCheck).await.unwrap();
         let (begin, before) = (begin.clone(), checks.workers_of(build));
