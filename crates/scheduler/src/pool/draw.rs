@@ -241,7 +241,10 @@ impl Pool {
             None if self.workers.values().any(may_answer) => Err(Shortage::Passing),
             None => Err(Shortage::Lasting),
         };
-        let next = self.likeliest(|it| (!fits(it), is_unwanted(it), is_second_choice(it)));
+        // Waking hundreds would cost more than the work does, so a few do while nothing fails. After
+        // a failure no issuer is preferred, and those few may all share its cause.
+        let awake = if issuer.is_some() { LEAST_REACH } else { self.workers.len() };
+        let next = self.likeliest(awake, |it| (!fits(it), is_unwanted(it), is_second_choice(it)));
         next.into_iter().for_each(|node| self.keep_eligible(node));
         process.map(|process| (self.mark_drawn(best)[0].node, process))
     }
@@ -270,8 +273,12 @@ impl Pool {
         }
     }
 
-    /// The few workers that are worth such pings. Waking hundreds would cost more than the work does.
-    fn likeliest<R: Ord>(&self, reluctance: impl Fn(&Worker) -> R) -> SmallVec<[NodeId; 16]> {
+    /// The workers that are most worth such pings. Their order is stable, unlike that of a draw.
+    fn likeliest<R: Ord>(
+        &self,
+        count: usize,
+        reluctance: impl Fn(&Worker) -> R,
+    ) -> SmallVec<[NodeId; 16]> {
         let (now, patience) = (self.now(), self.patience.for_answers());
         let rank = |it: &Worker| {
             let is_unready = !it.is_ready(now, patience);
@@ -279,7 +286,7 @@ impl Pool {
         };
         let mut ranked: SmallVec<[_; 16]> = self.workers.values().map(rank).collect();
         ranked.sort_unstable();
-        ranked.into_iter().take(LEAST_REACH).map(|(.., node)| node).collect()
+        ranked.into_iter().take(count).map(|(.., node)| node).collect()
     }
 
     fn allows(&self, demand: &Demand, machine: MachineId) -> bool {

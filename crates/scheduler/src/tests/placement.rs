@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use twinrun_proto::NodeId;
+
 use super::rig::Rig;
 use super::{ms, payer};
+use crate::Issuer;
 
 /// How many workers are sent anything in `span`, with so many invocations each millisecond.
 fn workers_used(rig: &mut Rig, per_ms: usize, span: Duration) -> usize {
@@ -75,22 +78,34 @@ fn a_busy_keeper_with_room_in_its_share_leaves_the_other_workers_alone() {
     assert!(pinged <= 200, "{pinged} workers were pinged");
 }
 
+/// Asks for a sender each millisecond for half a second, and returns those that were found.
+fn senders(rig: &mut Rig, failed: Option<NodeId>) -> Vec<NodeId> {
+    rig.hosts.iter_mut().for_each(|host| host.pings = 0);
+    let issuer = rig.view.builds.active.map(|build| Issuer { build, has_just_suspended: false });
+    let pick = |_| {
+        rig.run_for(ms(1));
+        rig.scheduler.advance_clock(rig.now());
+        Some(rig.scheduler.pick_sender(&payer(0), issuer, failed).ok()?.0)
+    };
+    (0..500).filter_map(pick).collect()
+}
+
 #[test]
 fn effects_keep_only_a_few_of_many_workers_awake() {
     let mut rig = Rig::new(3, 600);
-    let senders_found = |rig: &mut Rig| {
-        rig.hosts.iter_mut().for_each(|host| host.pings = 0);
-        let is_found = |_: &u32| {
-            rig.run_for(ms(1));
-            rig.scheduler.advance_clock(rig.now());
-            rig.scheduler.pick_sender(&payer(0), None, None).is_ok()
-        };
-        (0..500).filter(is_found).count()
-    };
-    assert!(senders_found(&mut rig) > 490);
+    assert!(senders(&mut rig, None).len() > 490);
     let awake: Vec<_> = (0..600).filter(|at| rig.hosts[*at].pings > 2).collect();
     assert_eq!(awake.len(), 16);
 
     awake.iter().for_each(|at| rig.hosts[*at].paused_until = rig.moment + ms(1000));
-    assert!(senders_found(&mut rig) > 450, "others take their place");
+    assert!(senders(&mut rig, None).len() > 450, "others take their place");
+}
+
+#[test]
+fn an_effect_that_has_failed_is_tried_beyond_those_few() {
+    let mut rig = Rig::new(3, 96);
+    senders(&mut rig, None);
+    let usual = senders(&mut rig, None);
+    let others = senders(&mut rig, Some(usual[0])).into_iter().filter(|it| !usual.contains(it));
+    assert!(others.count() > 150);
 }
