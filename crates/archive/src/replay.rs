@@ -303,7 +303,7 @@ impl Shard {
 
     fn save(&mut self, dir: &Path) -> anyhow::Result<()> {
         let mut writer = Writer::create(dir, self.id, self.state.head())?;
-        let mut scan = self.state.tables.scan();
+        let mut scan = self.state.tables.unchecked_scan();
         while let Some(rows) = scan.next(CHUNK_BYTES)? {
             match rows.is_empty() {
                 true => std::thread::yield_now(),

@@ -77,7 +77,9 @@ impl Rig {
         let agreement = Agreement { digest, proof: Proof::of(place, [1, 2].map(NodeId), digest) };
         let applied = self.state.agree(agreement).unwrap().expect("the proof is sound");
         let mut sum = Sum::default();
-        sum.add_rows(&self.state.tables.scan().next(usize::MAX).unwrap().unwrap_or_default());
+        sum.add_rows(
+            &self.state.tables.unchecked_scan().next(usize::MAX).unwrap().unwrap_or_default(),
+        );
         assert_eq!(sum, self.state.head().sum);
         applied
     }

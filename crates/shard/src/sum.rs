@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::Seal;
-use twinrun_proto::disk::{Row, Table};
+use twinrun_proto::disk::{Damaged, Row, Scan, Table};
 
 /// An order-free checksum of a set of rows. It is kept up from the values as they were written, so
 /// a pass over the stored rows that gives another sum has found damage.
@@ -27,6 +27,31 @@ impl Sum {
 
     pub(crate) fn replace(&mut self, old: u64, new: u64) {
         self.0 = self.0.wrapping_sub(old).wrapping_add(new);
+    }
+}
+
+/// A scan that ends only if its rows have the expected sum.
+pub(crate) struct CheckedScan {
+    rows: Box<dyn Scan>,
+    expected: Sum,
+    found: Sum,
+}
+
+impl CheckedScan {
+    pub fn new(rows: Box<dyn Scan>, expected: Sum) -> Self {
+        Self { rows, expected, found: Sum::default() }
+    }
+}
+
+impl Scan for CheckedScan {
+    fn next(&mut self, max_bytes: usize) -> Result<Option<Vec<Row>>, Damaged> {
+        let rows = self.rows.next(max_bytes)?;
+        match &rows {
+            Some(rows) => self.found.add_rows(rows),
+            None if self.found == self.expected => {}
+            None => return Err(Damaged("its rows do not add up to its head".into())),
+        }
+        Ok(rows)
     }
 }
 

@@ -42,7 +42,7 @@ impl Export {
             Chunk { session, scan: 0, number: 0, head, membership, lineage, term_ends, rows };
         let scan = match types {
             Some(types) => state.tables.scan_types(types),
-            None => state.tables.scan(),
+            None => state.tables.unchecked_scan(),
         };
         Self { scan: Some(scan), last, used_at: now, is_of_types: types.is_some() }
     }

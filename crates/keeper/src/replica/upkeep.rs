@@ -139,7 +139,7 @@ impl Upkeep {
         let kept = state.tables.get_agreed(&KeptKey)?;
         let scrub = self.scrub.get_or_insert_with(|| {
             state.tables.store.verify_checkpoint();
-            let (scan, expected) = (state.tables.scan(), state.head().sum);
+            let (scan, expected) = (state.tables.unchecked_scan(), state.head().sum);
             let divisible_bytes = (state.tables.surplus() == Ok(None)).then_some(0);
             Scrub { scan, expected, found: Sum::default(), kept, divisible_bytes }
         });

@@ -14,7 +14,7 @@ use twinrun_proto::{NodeId, Sealed, Timestamp};
 use crate::context::{Context, Halt, ensure};
 use crate::entry::split::{ShedReport, Surplus};
 use crate::rows::{Home, KeptKey, Layout, LayoutKey, Phase, SalvageKey, SplittingKey};
-use crate::sum::{Sum, key_seal, row_digest};
+use crate::sum::{CheckedScan, Sum, key_seal, row_digest};
 use crate::tables::Tables;
 
 /// Returns whether it has shed any slots.
@@ -84,8 +84,14 @@ impl Tables {
         SurplusSum { surplus, task, sum: None }
     }
 
-    /// Every agreed row. They add up to [`Tables::stored_sum`].
+    /// Every agreed row. In place of its end, it fails unless they have added up to [`Tables::stored_sum`].
+    /// Replicas can check the rows that their leader names, but not that it has missed none.
     pub fn scan(&mut self) -> Box<dyn Scan> {
+        Box::new(CheckedScan::new(self.unchecked_scan(), self.stored_sum))
+    }
+
+    /// The same rows, for a reader that adds them up itself.
+    pub fn unchecked_scan(&mut self) -> Box<dyn Scan> {
         let rows = self.store.scan();
         self.without_shed_rows(rows)
     }

@@ -26,7 +26,6 @@ pub struct Copier {
 /// A pass over one state of the store.
 struct Listing {
     scan: Box<dyn Scan>,
-    listed: Sum,
     expected: Sum,
 }
 
@@ -84,24 +83,20 @@ impl Copier {
 
     fn start_list(&mut self, tables: &mut Tables, proposal: &mut Proposal) {
         let (scan, expected) = (tables.scan(), tables.stored_sum);
-        self.listing = Some(Listing { scan, listed: Sum::default(), expected });
+        self.listing = Some(Listing { scan, expected });
         proposal.push(Item::Split(Step::StartList));
     }
 
     /// Logs the next portion of the list, if one is under way.
     fn list(&mut self, tuning: &Tuning, proposal: &mut Proposal) -> Result<(), Damaged> {
-        let Some(Listing { scan, listed, expected }) = &mut self.listing else {
+        let Some(Listing { scan, expected }) = &mut self.listing else {
             return Ok(());
         };
         match scan.next(tuning.listed_bytes())? {
             Some(rows) if rows.is_empty() => {}
             Some(rows) => {
-                listed.add_rows(&rows);
                 let rows = rows.into_iter().map(Listed::from).collect();
                 proposal.push_sized(Item::Split(Step::List(rows)), tuning.listed_bytes());
-            }
-            None if listed != expected => {
-                return Err(Damaged("its rows do not add up to its head".into()));
             }
             None => {
                 proposal.push(Item::Split(Step::EndList(*expected)));
