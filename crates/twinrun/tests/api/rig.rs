@@ -16,6 +16,7 @@ use crate::openapi;
 use crate::turns::await_turn;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_twinrun");
+const TRIES_IN_DOUBT: usize = 4;
 
 pub struct Rig {
     pub cluster: Cluster,
@@ -217,11 +218,13 @@ impl Request<'_> {
         }
         let request = self.request.body(body.into()).unwrap();
         // If the leader changes meanwhile, a keeper cannot vouch for a refusal, and a caller asks again.
-        eventually("no earlier send is in doubt", || {
-            let answer = self.rig.exchange(request.clone());
+        // Such a try takes all of its wait, so a limit on time could leave no room for a second.
+        let is_certain = |answer: &Answer| {
             let detail = answer.body["detail"].as_str().unwrap_or_default();
-            (!detail.contains("an earlier send may have started, though")).then_some(answer)
-        })
+            !detail.contains("an earlier send may have started, though")
+        };
+        let mut answers = (0..TRIES_IN_DOUBT).map(|_| self.rig.exchange(request.clone()));
+        answers.find(is_certain).expect("each try has left an earlier send in doubt")
     }
 }
 

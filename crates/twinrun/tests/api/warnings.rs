@@ -1,14 +1,16 @@
 //! Trouble that a keeper survives still shows in its metrics.
 
 use std::fs;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use serde_json::json;
+use serde_json::{Value, json};
 use twinrun_net::provision::Folder;
 
 use crate::rig::{Rig, eventually};
 
 const EXPIRY: &str = "certificate_expiry_timestamp_seconds";
+/// The shortest silence after which a keeper sends a call to the same leader again.
+const RESEND_AFTER_MS: u64 = 500;
 
 /// The value of the first series that starts with `name`, once the keeper has one.
 fn metric(rig: &Rig, name: &str) -> f64 {
@@ -50,6 +52,10 @@ fn certificates_files_and_damage_at_a_start_are_reported() {
     assert_eq!(rig.balance("alice"), 1);
 }
 
+fn elections(cluster: &Value) -> u64 {
+    cluster["shards"].as_array().unwrap().iter().filter_map(|shard| shard["term"].as_u64()).sum()
+}
+
 #[test]
 fn invocations_that_end_with_no_outcome_are_counted_and_explained() {
     // The mock of the bank knows nothing of risk scores.
@@ -61,10 +67,16 @@ fn invocations_that_end_with_no_outcome_are_counted_and_explained() {
     for (handler, status, counter) in
         [("authorize", 503, "unavailable"), ("deposit", 400, "refused")]
     {
+        let (before, start) = (rig.get("/v1/cluster").ok(), Instant::now());
+        assert_eq!(before["counters"][counter], 0);
         let answer = rig.invoke(&format!("account/alice/{handler}"), "k", body.clone());
+        let silences = start.elapsed().as_millis() as u64 / RESEND_AFTER_MS;
         assert_eq!(answer.status, status, "{answer:?}");
         let cluster = rig.get("/v1/cluster").ok();
-        assert_eq!(cluster["counters"][counter], 1);
+        // It leaves no outcome, so each resend runs and counts again. Nearly always there is none.
+        let resends = silences + elections(&cluster).abs_diff(elections(&before));
+        let counted = cluster["counters"][counter].as_u64().unwrap();
+        assert!((1..=1 + resends).contains(&counted), "{counted} after at most {resends} resends");
         assert_eq!(cluster["last_error"]["handler"], format!("account.{handler}"));
         assert_eq!(cluster["last_error"]["message"], answer.body["detail"]);
     }
