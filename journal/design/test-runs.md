@@ -264,3 +264,12 @@ Seed 414 of `--lost-split` showed that the audit took a log with no store for a 
 | `split-reroute` | The parent passes a late send on, so it does harm only if a later one overtakes it. | Any such send fails a run that had no recovery. 18 seeds. |
 | `model-called-off` | Its election had two restarted processes, which [now need a third vote](replaced-keepers.md). | A script with a listed process. |
 | `model-inherited-vote` | The child's quick searches missed it. The long runs were not tried. | A script. |
+
+## The last sweep
+
+Seeds from 930000000, on the code of `a6d2c0f4`. These failed:
+
+| Seed | Cause |
+| --- | --- |
+| 930011537 of `--lockers` | A deleted entity's events stayed, as [an erasure trusted a damaged leader](../bugs/history/erasure-trusts-its-leader.md). Fixed. |
+| 930018842 of `--lost-commits` | `recover` refuses [by design](splits-by-fork.md#what-is-left). Both disks that had the child's slots were lost, just after the parent had shed those rows on a fourth keeper. |
