@@ -39,7 +39,7 @@ Both changes were timed together, with 12 keepers, a million accounts and 12 s a
 The workers' machines were still nearly full, with 25 processes on 2 cores, so later runs gave them 4.
 
 **What a review found.** If those 16 could not reach the bank, only 263 and 420 of 700 payouts ended within 8 s, where all had before. The sound workers were never heard from, and so never chosen.
-A retry, or any effect of a failing service, now pings all in reach again. So the old cost can return while a service fails often, though only for the keeper's own share.
+A retry, or any effect of a failing service, now pings all in reach again, and two runs paid all 700 within 0.7 s each. So the old cost can return while a service fails often, though only for the keeper's own share.
 
 **Five minutes with faults**, with both changes and no profile: 119.4 committed, with 40/167, where the floor had 37/90 before and 35/89 after. No payout was unknown. About 57,000 calls, or 0.13% with the reads, were refused or got no answer.
 Only one keeper refused any. The logs show that a second keeper's machine stalled by itself for some 8 s, while the first had no power, which left one shard with one replica.

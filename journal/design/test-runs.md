@@ -267,7 +267,7 @@ Seed 414 of `--lost-split` showed that the audit took a log with no store for a 
 
 ## The last sweep
 
-Seeds from 930000000, on the code of `a6d2c0f4`. These failed:
+40,000 seeds from 930000000 ran over nine of the simulator's modes, on code just before `96e86af2` and with its change. Two failed:
 
 | Seed | Cause |
 | --- | --- |
