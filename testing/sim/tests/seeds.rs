@@ -4,11 +4,19 @@ use twinrun_sim::{Plan, run};
 
 #[test]
 fn every_promise_holds() {
-    for seed in 0..150 {
-        if let (_, Err(failure)) = run(Plan::random(seed)) {
-            panic!("seed {seed} fails {failure}");
+    /// Each then has about as many seeds as one of the other tests.
+    const THREADS: usize = 10;
+    std::thread::scope(|scope| {
+        for thread in 0..THREADS {
+            scope.spawn(move || {
+                for seed in (0..150).skip(thread).step_by(THREADS) {
+                    if let (_, Err(failure)) = run(Plan::random(seed)) {
+                        panic!("seed {seed} fails {failure}");
+                    }
+                }
+            });
         }
-    }
+    });
 }
 
 #[test]
