@@ -3,7 +3,7 @@
 ## The problem
 
 A folder whose volume is not mounted is empty and writable. When all keepers saw one, they took it for an archive that had yet to begin.
-A tester found that history moved there, and was missing once the volume was back. The cuts were worse. In a story with real processes, two payouts were released by cuts in the empty folder, the site was
+A test found that history moved there, and was missing once the volume was back. The cuts were worse. In a story with real processes, two payouts were released by cuts in the empty folder, the site was
 lost, and the cluster that was restored from the real volume paid both again.
 
 ## Options
@@ -29,5 +29,5 @@ The keepers' edit that logs the ID at first counted as any other edit of retenti
 
 ## Expiry and restores
 
-The same tester found that `--keep-history` deleted spans which kept cuts still named. Expiry asked the running shards what they had dropped, but their policy may be the very mistake that a restore is to undo.
+Another test found that `--keep-history` deleted spans which kept cuts still named. Expiry asked the running shards what they had dropped, but their policy may be the very mistake that a restore is to undo.
 It now reads the oldest base that it keeps, which it read back anyway, and deletes only the history that this base has expired. So history leaves the archive only if `--keep-archive` is set too.

@@ -1,6 +1,6 @@
 # Atomic calls that a forced recovery leaves half done
 
-**The problem.** A tester lost two disks of a shard under load, and ran `recover`. In five of six recoveries some calls had lost parts, and in four, 4 to 11 parts had run twice.
+**The problem.** A test lost two disks of a shard under load, and ran `recover`. In five of six recoveries some calls had lost parts, and in four, 4 to 11 parts had run twice.
 The operator got only ranges of stream positions.
 
 ## What is lost, and what Twinrun added
@@ -42,7 +42,7 @@ In 550 seeds of `--purses --lost-commits`, 1,612 calls were listed and 27 parts 
 
 `call-half-done.patch` is caught within 9 seeds. `call-unpaused.patch` got past 80, as the simulated operator searched at once. With one who can be 2 s late, it is caught within 12.
 
-On real processes, the tester's load met 12 recoveries, with five keepers. Eleven left half-done calls, from 3 to 112. The calls were then repeated. No part ran twice, and each call that the feed showed as half done was listed.
+On real processes, that test's load met 12 recoveries, with five keepers. Eleven left half-done calls, from 3 to 112. The calls were then repeated. No part ran twice, and each call that the feed showed as half done was listed.
 
 The first version waited for a shard that had lost its leader just after the roll call, and so needed a recovery itself. That is the likely cause of one timeout in a process test. The command now ends once a shard has had no leader for 5 s.
 
@@ -57,13 +57,13 @@ It is what a forced recovery does to plain sends, and the command states it.
 
 ## A part that ran twice all the same
 
-A second tester found parts twice in the feed in two of about 50 recoveries. One of the two logs has the commits:
+Later tests found parts twice in the feed in two of about 50 recoveries. One of the two logs has the commits:
 
 | Time | Commits under one key |
 | --- | --- |
 | 47.3 s | The fee that the payer had posted. Neither the payer's part nor its callee's is left. |
 | 57.7 s, as the search ends | A call of three parts, which a send of that lost callee starts. |
-| 62.6 s, as the tester repeats the key | The payer, its callee, the fee again, and the call of three parts again. |
+| 62.6 s, as the test repeats the key | The payer, its callee, the fee again, and the call of three parts again. |
 
 So the outer call had lost all its parts, and the inner one ran whole for each of two sends. That is the first and third case above. The other log has only the two parts' tags, which are adjacent in the same way.
 The six runs without sends had no such part. `a_repeat_of_an_invocation_that_was_lost_whole_makes_its_sends_again` plays it in the simulator, and finds the first sends in a listed range. The manual had not said so, and now does.

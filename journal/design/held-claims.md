@@ -67,7 +67,7 @@ Each restore hid no payout, and repeating every key paid none twice. Without par
 
 ## A rollback to before the archive
 
-A tester took a snapshot of all disks while 148 payouts waited, turned the archive on, let them be paid, and put the snapshot back. The bank paid all 148 again.
+A test took a snapshot of all disks while 148 payouts waited, turned the archive on, let them be paid, and put the snapshot back. The bank paid all 148 again.
 Leaders went by the logged policy, which those disks lacked, and sent before an archiver had logged it anew. With a limit on the service none was repeated, which hid the fault at first.
 
 A keeper that runs an archiver now holds claims whatever its view says. The policy still covers the keepers that lack the flag.

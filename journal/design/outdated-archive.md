@@ -2,7 +2,7 @@
 
 ## The problem
 
-A copy has the archive's [ID](archive-identity.md) too. A tester copied one while the cluster ran, and gave it to the keepers one by one. They carried on in it, and the histories of 13 of 30 accounts got 503.
+A copy has the archive's [ID](archive-identity.md) too. A test copied one while the cluster ran, and gave it to the keepers one by one. They carried on in it, and the histories of 13 of 30 accounts got 503.
 Payouts fared worse. After a forced recovery, the copy's cuts had a gap that looked like an outage, in which nothing is sent. A restore across it listed none of 640 payouts, and their retries paid all again.
 With the rule below, that story hid and repeated none.
 

@@ -35,7 +35,7 @@ If the third keeper is down and the other two restart at once, their shards wait
 A replaced keeper whose process never ended is a listed process. Beside the other original, it sees what it would see if C had died and its peer had rebooted, and that must serve.
 This is the running clone of the guarantees, and `recover` tells the operator to end such processes. With vote records, a restart within five minutes counts as the same process.
 
-The third keeper knows of the recovery only by its disk. On an empty one it votes for the originals, which a tester saw serve old balances.
+The third keeper knows of the recovery only by its disk. On an empty one it votes for the originals, which served old balances in a test.
 They see what they would after a power cut in which the third lost its disk, and that must serve too.
 
 A review ran the changed scripts and their old forms against seven faults that were planted in the check for witnesses. With that check turned off, the old script of a disk that predates the election failed and the new one passed,

@@ -38,7 +38,7 @@ A payment's commit pays for a look at a list that is usually empty, once for eac
 I first fenced every build whose workers did not answer, as its schemas are unknown. Reading the upgrade steps showed that this would refuse their last one: the old build is gone, and what it has suspended waits for that very activation.
 So a silent build is fenced only in a rollback, or if it is the newer of the two.
 
-A fenced send was at first parked, like any that is put off. A tester who numbered one entity's sends then saw them run out of order at rollbacks that succeeded, such as 88 before 74, since later sends pass a parked one.
+A fenced send was at first parked, like any that is put off. A test that numbered one entity's sends then saw them run out of order at rollbacks that succeeded, such as 88 before 74, since later sends pass a parked one.
 After a killed command, their growing pauses also kept sends waiting for 39 s where calls waited for 31. A fenced send now keeps its place in memory, as one that waits for a retry does, and runs when no fence awaits its change.
 
 ## What is left

@@ -21,8 +21,8 @@ With a house share of 2%, three keepers peaked near 131. Twelve committed 280, 3
 
 The first run, on 40 million accounts, committed 97 of 120, and 51,180 payouts became `unknown`. The same keepers had carried 119 with 24 workers.
 
-**Wrong guesses.** We blamed the limit on open calls, which shrinks when work is late, and then the window of a hot entity. Neither was changed. We also blamed idle connections to the bank for the unknown payouts,
-and now close them after a second. No later run had any, but we did not show that this was the cause.
+**Wrong guesses.** I blamed the limit on open calls, which shrinks when work is late, and then the window of a hot entity. Neither was changed. I also blamed idle connections to the bank for the unknown payouts,
+and now close them after a second. No later run had any, but I did not show that this was the cause.
 
 **The cause** was two rules that are free with 16 workers or fewer:
 

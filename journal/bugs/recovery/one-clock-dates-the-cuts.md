@@ -1,0 +1,13 @@
+# One keeper's clock dates the archive's cuts while no workers answer
+
+**Found by** reading what the record check excuses.
+
+**How it showed.** Under `twinrun dev --archive`, all workers were paused for 10 s, and one keeper then got a `clock_skew` of an hour for 3 s. Once the fault was cleared and the workers were back, `status` said
+that the archive could be restored to an hour ahead. A restore `--until` 5 s after a later deposit gave the last cut before the fault, which lacked that deposit. It printed that cut's true time.
+With the workers running, a skew of 4 s moved the cuts by 4 s, and skews of 40 s and an hour did not move them.
+
+**Cause.** An outline has `Env::wall`, which is the keeper's own clock if no two workers bear out a time. A cut takes the latest of its outlines' times and of the previous cut's.
+Expiry goes by the earlier of the last cut's time and its keeper's clock. So by reading, a keeper that leads shard 0 with such a clock deletes cuts that `--keep-archive` should keep. The injected fault does not reach that reading.
+
+**Open,** with no test. A leader could give no outline without a witnessed time, but then nothing would be archived while the workers are down.
+Keeping the previous cut's time is wrong too: after an outage of the archive, `--until` would give later commits than it was asked for.
