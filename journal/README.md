@@ -132,6 +132,7 @@ Each file is named after its symptom.
 - [Sends as streams](design/streams.md)
 - [A node's surroundings](design/surroundings.md)
 - [The tail on one host](design/tail-latency.md)
+- [Release 0.3 on separate machines](design/release-0.3-machines.md)
 - [Release 0.5 on many machines](design/runs-on-many-machines.md)
 - [Runs of the simulator and of chaos](design/test-runs.md)
 - [The beat, and cores of their own](design/the-beat.md)

@@ -8,6 +8,7 @@ One host cannot answer these, as its links cost almost nothing and its cores are
 2. Do 12 keepers commit three times what 3 do? One host has cores for 3.
 3. Do 600 workers and 40 million accounts hold 120,000 a second through a paused worker, a corrupt one and a keeper's loss of power? A worker needs about a tenth of a core there, so the same machines can run 25 each.
 4. The first such run refused a fifth of its calls. Was that the keepers' pings to idle workers? They cost little on one host, where no packet passes a tunnel. This needs the same machines.
+5. Does that run fail no call on the final build, if only the planned faults strike?
 
 Keepers had 8 virtual cores, generators 4 and workers' machines 2, unless a run says otherwise. The network was a tunnel with a round trip of 2 ms or more, and other tenants took up to 3 of a keeper's cores.
 Every audit passed. Rates are in thousands a second, and a pair of times is p50/p99 in ms. [Performance](../../docs/performance.md#separate-machines) has the last runs.
@@ -45,3 +46,11 @@ A retry, or any effect of a failing service, now pings all in reach again, and t
 Only one keeper refused any. The logs show that a second keeper's machine stalled by itself for some 8 s, while the first had no power, which left one shard with one replica.
 
 **A restart with a new build** stopped all work for 50 s, as each of the 600 workers checked it against all stored data. They now share one check.
+
+## Long runs on one host
+
+On 40 million accounts at 120, a build with no profile had 25/118 over 5 minutes, with refusals about every 100 s. Other tenants took 6%. A second run of 110 s had 9/27, and a flat profile:
+leading lanes spent a quarter of their time polling and an eighth writing to sockets, and saves and merges took up to 2.6 cores. Nothing was changed. With a fresh profile on a quiet host, 5 minutes gave 8/18.
+
+The `steady-state` scenario at 60 was cut to 270 s and 200,000 accounts, as its checks take longer than its load. It had no error, its p99 went from 26 to 28, all 3.7 million repeated keys were refused, and the feed of 30 million commits was whole.
+But from the second third to the last, the keepers' disks grew by 10 to 15%, their memory by 7 to 16% and their open files by 11 to 16%. That compares from second 90, and so may only show logs and caches that still fill. The full twelve minutes have no result.
