@@ -15,9 +15,9 @@ use crate::{Error, Result};
 
 /// The version of the newest files under the directory. Older ones are read as they are.
 ///
-/// Format 3 adds the history table to the manifest. Format 6 adds the salts of linked runs. Each also keeps
-/// earlier releases from opening logs and rows that they cannot read.
-pub const FORMAT: u32 = 6;
+/// Format 3 adds the history table to the manifest. Format 6 adds the salts of linked runs. Every format also
+/// keeps earlier releases from opening logs and rows that they cannot read.
+pub const FORMAT: u32 = 7;
 /// The first format that was released.
 pub const OLDEST_FORMAT: u32 = 2;
 
