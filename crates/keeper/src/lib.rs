@@ -29,6 +29,7 @@ mod out;
 mod peer;
 pub mod recovery;
 mod replica;
+mod restored_log;
 mod round_trips;
 mod routing;
 mod store_forks;
