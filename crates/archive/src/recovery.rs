@@ -149,7 +149,9 @@ impl Recovery {
         }
         let mut rows: Vec<_> = match later {
             Later::Ignore => Vec::new(),
-            Later::List => self.later_effects(replay).context(CANNOT_LIST)?.into_values().collect(),
+            Later::List => {
+                self.later_effects(replay, &backup).context(CANNOT_LIST)?.into_values().collect()
+            }
         };
         rows.sort_by_key(|row| (row.issued, row.key));
         Ok((backup.followed_by(rows.clone()), rows))
@@ -177,8 +179,9 @@ impl Recovery {
         Ok(deleted)
     }
 
-    fn later_effects(&self, mut replay: Replay) -> anyhow::Result<Effects> {
-        let (known, mut later) = (replay.effects()?, Effects::new());
+    fn later_effects(&self, mut replay: Replay, backup: &Backup) -> anyhow::Result<Effects> {
+        let (mut known, mut later) = (replay.effects()?, Effects::new());
+        known.extend(backup.decided_effects().map(|row| (row.key, row)));
         for (timeline, last) in &self.successors {
             self.add_chains(&mut later, timeline, 0, last.number)?;
             later.extend(effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?);

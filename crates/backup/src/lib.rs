@@ -114,6 +114,14 @@ impl Backup {
         summary
     }
 
+    /// The effects that it has and that have no row, as their parts of atomic calls were on their way.
+    pub fn decided_effects(&self) -> impl Iterator<Item = EffectRow> {
+        self.issued_by_parts().filter_map(|issued| match issued {
+            Content::Effect(row) => Some(*row),
+            _ => None,
+        })
+    }
+
     fn issued_by_parts(&self) -> impl Iterator<Item = Content> {
         let (salt, roots) = (self.manifest.salt.unwrap_or_default(), self.manifest.slots.roots());
         self.cut.decided().flat_map(move |part| part.issues(salt, roots))

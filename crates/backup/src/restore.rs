@@ -146,6 +146,7 @@ impl Backup {
         later.extend(
             self.deleted_later.iter().filter(|it| is_held(it)).cloned().map(AfterCut::Deletion),
         );
+        later.splice(..0, self.cut.loose_ends(shard, self.manifest.salt.unwrap_or_default()));
         Ok(restored_log(shard, &head, &held.effects, &later, self.manifest.taken))
     }
 }

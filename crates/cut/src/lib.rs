@@ -6,6 +6,7 @@
 //! | `survey` | Checks one shard's rows against their proof. |
 //! | `cut` | Checks that the shards fit together: no send is lost, and none is made up. |
 //! | `parts`, `in_flight` | The parts of atomic calls and the sends that were on their way. |
+//! | `loose_ends` | What a restore must tell a shard about those. |
 //! | `manifest` | Describes a cut. |
 //! | `states` | Exports the states of some types from a running cluster, in pages. |
 
@@ -13,6 +14,7 @@ pub mod cut;
 pub mod damage;
 pub mod extent;
 mod in_flight;
+mod loose_ends;
 pub mod manifest;
 pub mod parts;
 mod states;

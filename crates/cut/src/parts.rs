@@ -14,7 +14,7 @@ use twinrun_proto::outcome::{Commit, Ending, Outcome, Outgoing};
 use twinrun_proto::request::{Purpose, Record, Subject};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::{Entity, codec};
-use twinrun_shard::rows::TimerKey;
+use twinrun_shard::rows::{DecidedEffect, DecidedEffectKey, TimerKey};
 
 #[derive(Clone)]
 pub struct Decided {
@@ -59,11 +59,28 @@ impl Decided {
             let id = StreamId { from: root, to: root, epoch: Epoch(0) }.at(0);
             Content::Queued(Box::new(Queued { id, send, since: at, parked: None }))
         });
-        sends.chain(self.commit.effects.iter().cloned().map(move |effect| {
-            let key = EffectKey::new(root, self.subject.id(), effect.ordinal).salted(salt);
-            let issuer = (from.clone(), self.subject.idempotency_key().cloned());
-            Content::Effect(Box::new(EffectRow::new(key, issuer, effect, Stage::Open, at)))
-        }))
+        sends.chain(self.effects(salt, roots).map(|row| Content::Effect(Box::new(row))))
+    }
+
+    pub fn effects(&self, salt: Salt, roots: u16) -> impl Iterator<Item = EffectRow> {
+        let Self { subject, commit } = self;
+        commit.effects.iter().cloned().map(move |effect| {
+            let key = EffectKey::new(subject.entity.shard(roots), subject.id(), effect.ordinal);
+            let issuer = (subject.entity.clone(), subject.idempotency_key().cloned());
+            EffectRow::new(key.salted(salt), issuer, effect, Stage::Open, commit.record.at)
+        })
+    }
+
+    /// The same effects, as a restore names them to their shard.
+    pub fn effects_to_doubt(&self, salt: Salt, roots: u16) -> impl Iterator<Item = DecidedEffect> {
+        self.effects(salt, roots).map(|EffectRow { key, entity, effect, .. }| {
+            let issued_as = DecidedEffectKey(self.subject.id(), effect.ordinal);
+            DecidedEffect { entity, issued_as, key }
+        })
+    }
+
+    pub fn entity(&self) -> &Entity {
+        &self.subject.entity
     }
 }
 

@@ -170,6 +170,10 @@ impl Survey {
         &self.sides[usize::from(self.sides[0].slots != self.owned)]
     }
 
+    pub fn owns(&self, entity: &Entity) -> bool {
+        self.held().slots.is_some_and(|slots| slots.contains(Slot::of(entity, self.shards)))
+    }
+
     pub fn holds(&self, row: &Row, content: &Content) -> anyhow::Result<bool> {
         Ok(self.held().includes(self.shard, self.home(row)?, content))
     }

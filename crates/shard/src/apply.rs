@@ -189,6 +189,7 @@ impl<'e> Parts<'_, 'e> {
                     ensure(cx.entry.is_restored, "a deletion that no restore has lost")?;
                     deletion::delete_again(cx, outbox, history, &entity)?
                 }
+                AfterCut::DecidedEffect(it) => Effects { cx, outbox }.expect_decided(*it)?,
                 AfterCut::Resumed(entity) => Turns { cx, inbox, outbox, arena }.abandon(&entity)?,
             },
             Item::Withhold(key) => answer(cx, |cx| Effects { cx, outbox }.withhold(key))?,

@@ -152,6 +152,9 @@ impl Cluster {
         view.inherit_retention(old.retention);
         view.place_restored(cut.surveys().iter().map(|survey| survey.shard));
         self.outside.doubted.extend(cut.surveys().iter().flat_map(|it| &it.held().effects));
+        let (salt, roots) = (old.beginning.salt().unwrap_or_default(), old.slots.roots());
+        let decided = cut.decided().flat_map(|part| part.effects(salt, roots));
+        self.outside.doubted.extend(decided.map(|effect| effect.key));
         parts.iter().for_each(|(_, rows)| self.outside.inherited.note(rows));
         let view = Arc::new(view);
         let taken = EPOCH + Duration::from_micros(self.world.now.0);
@@ -161,7 +164,9 @@ impl Cluster {
             let (mut image, id) = (Image::default(), self.world.process(keeper).id);
             for ((head, rows), survey) in parts.iter().zip(cut.surveys()) {
                 if view.placement[&survey.shard].is_held_by(id) {
-                    let log = restored_log(survey.shard, head, &survey.held().effects, &[], taken);
+                    let ends = cut.loose_ends(survey.shard, salt);
+                    let log =
+                        restored_log(survey.shard, head, &survey.held().effects, &ends, taken);
                     image.fill(survey.shard, head.encode(), rows, log);
                 }
             }

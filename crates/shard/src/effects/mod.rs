@@ -16,6 +16,7 @@
 
 mod backoffs;
 mod checks;
+mod decided;
 mod holds;
 mod inherited;
 mod lookups;
@@ -80,6 +81,9 @@ impl Effects<'_, '_> {
         let mut row = EffectRow::new(key, issuer, effect, stage, self.cx.entry.at);
         row.origin.build = Some(build).filter(|_| !self.replays_earlier_release());
         row.cause = by.cause(self.cx.entry.version).map(|it| it.text(by.subject.entity.name));
+        if let Some(key) = self.take_decided(by, &row)? {
+            return self.store_decided(EffectRow { key, ..row }).map(|()| (key, true));
+        }
         self.stop_if_key_is_in_doubt(by, &mut row)?;
         let is_in_doubt = row.is_stopped;
         self.allow_lookups(&mut row);

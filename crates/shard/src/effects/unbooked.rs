@@ -79,7 +79,7 @@ impl Effects<'_, '_> {
     }
 
     /// Moves the unbooked effect that has this key to another one. Returns whether there was one.
-    fn vacate(&mut self, key: EffectKey) -> Result<bool, Damaged> {
+    pub(super) fn vacate(&mut self, key: EffectKey) -> Result<bool, Damaged> {
         let old = self.cx.tables.get(&key)?.filter(|it| it.origin.kind == Kind::Unbooked);
         let Some(old) = old else { return Ok(false) };
         self.store_unbooked(old)?;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::effect::{Effect, EffectKey};
-use twinrun_proto::{Entity, Name, Timestamp};
+use twinrun_proto::{Entity, InvocationId, Name, Timestamp};
 
 use super::EffectRow;
 
@@ -19,6 +19,22 @@ pub enum AfterCut {
     Resumed(Entity),
     /// This entity was deleted after the cut.
     Deletion(Entity),
+    /// The old cluster went on to store the part that issues it.
+    DecidedEffect(Box<DecidedEffect>),
+}
+
+/// An effect's invocation and ordinal. Unlike its key, those are the same in a copy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DecidedEffectKey(pub InvocationId, pub u16);
+
+/// An effect that a restored cut has, in a part of an atomic call that has yet to reach its entity.
+/// It is a row until that part is stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DecidedEffect {
+    pub entity: Entity,
+    pub issued_as: DecidedEffectKey,
+    /// The one that it had in the old cluster, and that its handler was given.
+    pub key: EffectKey,
 }
 
 /// What an effect's row says of its making. A whole row cannot be logged, as it must end its encoding.

@@ -34,7 +34,10 @@ pub use self::home::Home;
 pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey};
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
-pub use self::later_effects::{AfterCut, IssuedEffect, LaterEffects, LaterEffectsKey, UnbookedKey};
+pub use self::later_effects::{
+    AfterCut, DecidedEffect, DecidedEffectKey, IssuedEffect, LaterEffects, LaterEffectsKey,
+    UnbookedKey,
+};
 pub use self::loans::{
     Borrowed, BorrowedKey, CallPause, CallPauseKey, Delegation, DelegationKey, Loan, LoanKey,
 };
@@ -123,6 +126,7 @@ book! {
         b'c' UncancelledKey<'_> => Uncancelled: entity,
         b'e' EffectKey => EffectRow: entity,
         b'f' LaterEffectsKey<'_> => LaterEffects: entity,
+        b'i' DecidedEffectKey => DecidedEffect: entity,
         b'h' HoldKey<'_> => Hold: entity,
         b'r' BackoffsKey<'_> => Backoffs: entity,
         b'l' LiveTimerKey<'_> => LiveTimer: entity,

@@ -21,12 +21,17 @@ pub fn balanced_tokens(export: &Export) -> u64 {
 }
 
 pub fn keep_giving(site: &Site, count: usize) -> JoinSet<()> {
+    keep_giving_with(site, count, "nothing")
+}
+
+/// `extra` is what the first callee does besides.
+pub fn keep_giving_with(site: &Site, count: usize, extra: &'static str) -> JoinSet<()> {
     let mut callers = JoinSet::new();
     for caller in 0..count {
         let client = site.client.clone();
         let calls = async move {
             for nth in 0u64.. {
-                let input = json!([[format!("m{}", nth % 50), "nothing"], ["fees", "nothing"]]);
+                let input = json!([[format!("m{}", nth % 50), extra], ["fees", "nothing"]]);
                 let give = invocation(&format!("specimen/p{caller}-{nth} give"), "k", input);
                 _ = client.invoke_raw(give).await;
             }

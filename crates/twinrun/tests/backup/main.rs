@@ -2,6 +2,7 @@
 
 mod archive;
 mod audit;
+mod callees_effects;
 mod calls;
 mod cold_history;
 mod cuts;
