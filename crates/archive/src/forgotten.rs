@@ -1,7 +1,7 @@
 //! Finds the effects that a cluster may have sent before its disks forgot them.
 //!
 //! Each shard's log agrees with the abandoned one up to some index. An effect that ended by then is in
-//! the books. Any other that the abandoned log claimed, or left open, may have been sent unbooked.
+//! the books. Any other that the abandoned log claimed, or left with a claim, may have been sent unbooked.
 
 use anyhow::ensure;
 use twinrun_client::admin::rfc3339;
@@ -9,11 +9,11 @@ use twinrun_proto::ShardId;
 
 use crate::choosing;
 use crate::layout::{Base, Cut};
-use crate::replay::{Effects, Reader, Replay};
+use crate::replay::{Findings, Reader, Replay};
 
 /// Empty unless the cluster had forgotten commits by the cut `target`.
-pub fn effects(reader: Reader, target: &Cut) -> anyhow::Result<Effects> {
-    let (Reader { timeline, runtime, .. }, mut effects) = (reader, Effects::new());
+pub fn effects(reader: Reader, target: &Cut) -> anyhow::Result<Findings> {
+    let (Reader { timeline, runtime, .. }, mut effects) = (reader, Findings::default());
     let Some(mut end) = target.chain.abandoned else { return Ok(effects) };
     let cut = |number| runtime.block_on(timeline.cut(number));
     let abandoned = cut(end)?;
@@ -49,7 +49,7 @@ pub fn effects(reader: Reader, target: &Cut) -> anyhow::Result<Effects> {
         }
         // A chain with no base has released no effect.
         if let Some(base) = start {
-            effects.extend(Replay::load(reader, base)?.effects_between(forgotten_after, end)?);
+            effects.merge(Replay::load(reader, base)?.effects_between(forgotten_after, end)?);
         }
         end = if is_complete { 0 } else { chain.first_cut - 1 };
     }

@@ -10,10 +10,9 @@ use twinrun_client::admin::rfc3339;
 use twinrun_keeper::image::EffectRow;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::{Entity, Name, TimelineId, Timestamp};
-use twinrun_shard::rows::Kind;
 
 use crate::layout::{Cut, Record, record_name};
-use crate::replay::{Effects, Reader, Replay, effects_of_damaged_cut};
+use crate::replay::{Deletions, Findings, Reader, Replay, effects_of_damaged_cut};
 use crate::timeline::Timeline;
 use crate::{Location, choosing, forgotten};
 
@@ -70,9 +69,7 @@ impl Recovery {
         dir: &Path,
         later: Later,
     ) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
-        if later == Later::List {
-            self.successors = self.runtime.block_on(self.find_successors())?;
-        }
+        self.successors = self.runtime.block_on(self.find_successors(later))?;
         // A fence cannot be undone, so an archive that cannot be restored must be refused before it.
         let (replayed, known) = (self.replay(dir, later)?, self.last.number);
         self.fence()?;
@@ -85,10 +82,23 @@ impl Recovery {
     }
 
     /// A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.
-    async fn successors(&self) -> anyhow::Result<Vec<(Timeline, Cut)>> {
-        let mut found = timelines(&self.timeline.location, |id| id != self.timeline.id)
-            .await
-            .context(CANNOT_LIST)?;
+    async fn successors(&self, later: Later) -> anyhow::Result<Vec<(Timeline, Cut)>> {
+        let mut found = Vec::new();
+        for timeline in timelines(&self.timeline.location, |id| id != self.timeline.id).await? {
+            match timeline.last_cut().await {
+                Ok(last) => found.extend(last.map(|cut| (timeline, cut))),
+                Err(error) => {
+                    let id = timeline.id;
+                    ensure!(
+                        matches!(timeline.last_record().await, Ok(Some((_, Record::Fence)))),
+                        "cannot tell whether timeline {id} carries on these books; once its cluster \
+                         has stopped for good, move its folder out of the archive: {error:#}"
+                    );
+                    ensure!(later == Later::Ignore, error.context(CANNOT_LIST));
+                    tracing::warn!("entities that timeline {id} deleted are back: {error:#}");
+                }
+            }
+        }
         found.retain(|(_, last)| {
             matches!(last.beginning, Beginning::Restore { kind: RestoreKind::Replacement, .. })
                 && last.manifest.salt == self.target.manifest.salt
@@ -98,8 +108,8 @@ impl Recovery {
     }
 
     /// The same, if all of them are fenced.
-    async fn find_successors(&self) -> anyhow::Result<Vec<(Timeline, Cut)>> {
-        let found = self.successors().await?;
+    async fn find_successors(&self, later: Later) -> anyhow::Result<Vec<(Timeline, Cut)>> {
+        let found = self.successors(later).await?;
         for (timeline, last) in &found {
             let fence = record_name(timeline.fence_number(last).await?);
             // It may be production, so only a command that names it may fence it.
@@ -137,31 +147,33 @@ impl Recovery {
     /// that may have been sent, oldest first.
     pub fn replay(&self, dir: &Path, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
         let base = self.target.chain.latest_base.expect("only such a cut is chosen");
-        let mut replay = Replay::load_or_earlier(self.reader(), base)?;
+        let mut replay = Replay::load(self.reader(), base)?;
         replay.advance_to(self.target.number)?;
         let mut backup = replay.save(dir)?;
-        match self.deleted_by_now() {
-            Ok(deleted) => backup.deleted_later.extend(&deleted - &replay.deleted()?),
+        let deleted = match self.deleted_since(&replay.deletions()?, later) {
             Err(error) if later == Later::Ignore => {
-                tracing::warn!("entities that were deleted after the cut are back: {error:#}")
+                tracing::warn!("entities that were deleted after the cut are back: {error:#}");
+                BTreeSet::new()
             }
-            Err(error) => return Err(error.context(CANNOT_LIST)),
-        }
-        let mut rows: Vec<_> = match later {
-            Later::Ignore => Vec::new(),
-            Later::List => {
-                self.later_effects(replay, &backup).context(CANNOT_LIST)?.into_values().collect()
-            }
+            deleted => deleted.context(CANNOT_LIST)?,
         };
-        rows.sort_by_key(|row| (row.issued, row.key));
+        let mut known = replay.effects()?;
+        known.extend(backup.decided_effects());
+        let findings = match later {
+            Later::Ignore => Findings::default(),
+            Later::List => self.read_later_logs(replay).context(CANNOT_LIST)?,
+        };
+        let with_cause = |entity: Entity| (entity.clone(), findings.deletion_cause(&entity));
+        backup.deleted_later.extend(deleted.into_iter().map(with_cause));
+        let rows = findings.effects_beyond(&known);
         Ok((backup.followed_by(rows.clone()), rows))
     }
 
     /// A deleted entity keeps a row for ever, so the last cuts have them all. It is empty if the target
     /// is the last cut of all.
-    fn deleted_by_now(&self) -> anyhow::Result<BTreeSet<Entity>> {
+    fn deleted_since(&self, known: &Deletions, later: Later) -> anyhow::Result<BTreeSet<Entity>> {
         let (successors, mut deleted) =
-            (self.runtime.block_on(self.successors())?, BTreeSet::new());
+            (self.runtime.block_on(self.successors(later))?, BTreeSet::new());
         let own = (self.last.number != self.target.number).then_some((&self.timeline, &self.last));
         for (timeline, last) in
             successors.iter().map(|(timeline, last)| (timeline, last)).chain(own)
@@ -173,43 +185,35 @@ impl Recovery {
             if let Some(base) = cut.chain.latest_base {
                 let mut replay = Replay::load(Reader { timeline, ..self.reader() }, base)?;
                 replay.advance_to(cut.number)?;
-                deleted.extend(replay.deleted()?);
+                deleted.extend(replay.deletions()?.beyond(known));
             }
         }
         Ok(deleted)
     }
 
-    fn later_effects(&self, mut replay: Replay, backup: &Backup) -> anyhow::Result<Effects> {
-        let (mut known, mut later) = (replay.effects()?, Effects::new());
-        known.extend(backup.decided_effects().map(|row| (row.key, row)));
-        for (timeline, last) in &self.successors {
-            self.add_chains(&mut later, timeline, 0, last.number)?;
-            later.extend(effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?);
-        }
+    fn read_later_logs(&self, replay: Replay) -> anyhow::Result<Findings> {
+        let mut own = Findings::default();
         let end =
-            self.add_chains(&mut later, &self.timeline, self.target.number, self.last.number)?;
+            self.add_chains(&mut own, &self.timeline, self.target.number, self.last.number)?;
         if self.target.chain.abandoned.is_none() {
-            later.extend(replay.effects_through(end)?);
+            own.merge(replay.effects_through(end)?);
         }
-        later.extend(forgotten::effects(self.reader(), &self.target)?);
-        later.extend(effects_of_damaged_cut(self.reader(), &self.last)?);
-        // A key that is used again after a loss may be given another request, which books nothing of the first.
-        let is_known = |row: &EffectRow| {
-            known.get(&row.key).is_some_and(|it| {
-                (&it.effect.service, &it.effect.request)
-                    == (&row.effect.service, &row.effect.request)
-            })
-        };
-        // An unbooked effect is only a restore's note of one that another timeline issued.
-        later.retain(|_, row| !is_known(row) && row.origin.kind != Kind::Unbooked);
-        Ok(later)
+        own.merge(forgotten::effects(self.reader(), &self.target)?);
+        own.merge(effects_of_damaged_cut(self.reader(), &self.last)?);
+        let mut all = own.without_notes();
+        for (timeline, last) in &self.successors {
+            let mut found = effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?;
+            self.add_chains(&mut found, timeline, 0, last.number)?;
+            all.merge(found.of_successor(self.last.time()));
+        }
+        Ok(all)
     }
 
     /// Adds the effects up to the cut `end` of the chains that begin after the cut `after`. Returns the
     /// last cut before those chains.
     fn add_chains(
         &self,
-        effects: &mut Effects,
+        effects: &mut Findings,
         timeline: &Timeline,
         after: u64,
         mut end: u64,
@@ -231,7 +235,7 @@ impl Recovery {
             }
             // Nothing that was issued in a gap is sent before the next chain has a base.
             if let Some(base) = chain.first_base.filter(|_| chain.abandoned.is_none()) {
-                effects.extend(
+                effects.merge(
                     Replay::load(Reader { timeline, ..self.reader() }, base)?
                         .effects_through(end)?,
                 );
@@ -250,17 +254,15 @@ fn timeline_named(name: &str) -> Option<TimelineId> {
     u64::from_str_radix(name, 16).ok().map(TimelineId).filter(|id| id.to_string() == name)
 }
 
-/// Those that have a cut, each with its last.
 async fn timelines(
     location: &Location,
     is_wanted: impl Fn(TimelineId) -> bool,
-) -> anyhow::Result<Vec<(Timeline, Cut)>> {
-    let (names, mut found) = (location.list("").await?, Vec::new());
-    for id in names.iter().filter_map(|name| timeline_named(name)).filter(|id| is_wanted(*id)) {
-        let timeline = Timeline { location: location.clone(), id };
-        found.extend(timeline.last_cut().await?.map(|cut| (timeline, cut)));
-    }
-    Ok(found)
+) -> anyhow::Result<Vec<Timeline>> {
+    let mut names = location.list("").await?;
+    // Keepers that restore on their own must come to the same findings.
+    names.sort_unstable();
+    let ids = names.iter().filter_map(|name| timeline_named(name)).filter(|id| is_wanted(*id));
+    Ok(ids.map(|id| Timeline { location: location.clone(), id }).collect())
 }
 
 /// With its last cut. It never guesses, as the newest timeline may be that of a staging copy.
@@ -268,7 +270,10 @@ async fn choose_timeline(
     location: Location,
     wanted: Option<&str>,
 ) -> anyhow::Result<(Timeline, Cut)> {
-    let mut found = timelines(&location, |id| wanted.is_none_or(|it| it == id.to_string())).await?;
+    let mut found = Vec::new();
+    for timeline in timelines(&location, |id| wanted.is_none_or(|it| it == id.to_string())).await? {
+        found.extend(timeline.last_cut().await?.map(|cut| (timeline, cut)));
+    }
     let shown = location.show("");
     if found.len() > 1 {
         found.sort_by_key(|(_, cut)| cut.time());

@@ -3,6 +3,7 @@
 //! Entries hold the outcomes that workers agreed on, so no handler runs. Each cut's heads are proven,
 //! so a replay that reaches them has the very rows that the cluster had.
 
+mod findings;
 mod tail;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use twinrun_backup::{Backup, RowSink, Writer, wait_while};
 use twinrun_keeper::image::{EffectRow, Head, apply, parse};
+use twinrun_proto::audit::AuditKey;
 use twinrun_proto::disk::{Disk, LogEntry, LogId, Row, Store, StoreFork};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::fault::Faults;
@@ -23,9 +25,10 @@ use twinrun_proto::view::Shape;
 use twinrun_proto::{ShardId, codec};
 use twinrun_replication::entry;
 use twinrun_shard::split::Charter;
-use twinrun_shard::{AnyStatement, ShardState};
+use twinrun_shard::{AnyStatement, Note, ShardState};
 use twinrun_storage::Storage;
 
+pub use self::findings::{Deletions, Findings};
 pub use self::tail::effects_of_damaged_cut;
 use crate::layout::{Base, BaseId, BasePart, Cut};
 use crate::timeline::Timeline;
@@ -37,8 +40,6 @@ const SEGMENTS_IN_FLIGHT: usize = 4;
 /// A store keeps its changes in memory until a checkpoint.
 const CHECKPOINT_BYTES: usize = 128 << 20;
 const CHUNK_BYTES: usize = 128 << 10;
-
-pub type Effects = BTreeMap<EffectKey, EffectRow>;
 
 /// An archive as threads that block see it.
 #[derive(Clone, Copy)]
@@ -66,14 +67,14 @@ struct Shard {
     /// By child. It is the last fork before a charter that the child starts from.
     forks: BTreeMap<ShardId, StoreFork>,
     charters: BTreeMap<ShardId, Charter>,
-    /// The effects that have been claimed, once those are wanted.
-    claimed: Option<Effects>,
-    /// Only claims after this index count.
-    claimed_after: u64,
+    /// `None` until they are wanted.
+    findings: Option<Findings>,
+    /// Only entries after this index count for those.
+    wanted_after: u64,
 }
 
 impl<'a> Replay<'a> {
-    pub fn load(reader: Reader<'a>, base: BaseId) -> anyhow::Result<Self> {
+    fn load_only(reader: Reader<'a>, base: BaseId) -> anyhow::Result<Self> {
         let Reader { timeline, runtime } = reader;
         let Base { heads } = runtime.block_on(timeline.read(&base.manifest_name()))?;
         let cut = runtime.block_on(timeline.cut(base.after_cut))?;
@@ -89,10 +90,10 @@ impl<'a> Replay<'a> {
     }
 
     /// Falls back on the bases before this one in its chain. Each leads to the same proven heads.
-    pub fn load_or_earlier(reader: Reader<'a>, mut base: BaseId) -> anyhow::Result<Self> {
+    pub fn load(reader: Reader<'a>, mut base: BaseId) -> anyhow::Result<Self> {
         let mut first_refusal = None;
         loop {
-            let refusal = match Self::load(reader, base) {
+            let refusal = match Self::load_only(reader, base) {
                 Ok(replay) => return Ok(replay),
                 Err(refusal) => refusal,
             };
@@ -125,7 +126,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Goes on to a cut, and gives every effect that may have been sent on the way or since.
-    pub fn effects_through(self, number: u64) -> anyhow::Result<Effects> {
+    pub fn effects_through(self, number: u64) -> anyhow::Result<Findings> {
         self.effects_between(|_| Some(0), number)
     }
 
@@ -134,31 +135,47 @@ impl<'a> Replay<'a> {
         mut self,
         after: impl Fn(ShardId) -> Option<u64>,
         number: u64,
-    ) -> anyhow::Result<Effects> {
+    ) -> anyhow::Result<Findings> {
         let end = self.reader.runtime.block_on(self.reader.timeline.cut(number))?;
         self.wanted = end.manifest.shards().filter_map(|id| Some((id, after(id)?))).collect();
         self.shards.iter_mut().try_for_each(|shard| shard.collect_claims(&self.wanted))?;
         self.advance_to(number)?;
-        self.shards.retain(|shard| shard.claimed.is_some());
-        let mut effects = self.effects()?;
-        effects.extend(self.shards.iter_mut().flat_map(|it| it.claimed.take()).flatten());
-        Ok(effects)
+        let mut findings = Findings::default();
+        for shard in &mut self.shards {
+            if let Some(of_shard) = shard.findings.take() {
+                findings.merge(of_shard);
+                let rows = shard.state.tables.all::<EffectKey>()?;
+                findings.add_open(rows.filter(EffectRow::may_have_happened));
+            }
+        }
+        Ok(findings)
     }
 
     /// The effects that the present cut has rows for.
-    pub fn effects(&mut self) -> anyhow::Result<Effects> {
-        let mut effects = Effects::new();
+    pub fn effects(&mut self) -> anyhow::Result<Vec<EffectRow>> {
+        let mut effects = Vec::new();
         for shard in &mut self.shards {
-            effects.extend(shard.state.tables.all::<EffectKey>()?.map(|row| (row.key, row)));
+            effects.extend(shard.state.tables.all::<EffectKey>()?);
         }
         Ok(effects)
     }
 
-    /// The entities that are deleted as of the present cut.
-    pub fn deleted(&mut self) -> anyhow::Result<std::collections::BTreeSet<twinrun_proto::Entity>> {
+    /// Those of the present cut.
+    pub fn deletions(&mut self) -> anyhow::Result<Deletions> {
         let of_shards =
             self.shards.par_iter_mut().map(|shard| shard.state.tables.deleted_entities());
-        Ok(of_shards.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
+        let records = of_shards.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
+        let mut deletions = Deletions::default();
+        for (entity, version, seal) in records {
+            // A split leaves stale records in its other half.
+            let latest = deletions.records.entry(entity).or_default();
+            *latest = (version, seal).max(*latest);
+        }
+        for shard in &mut self.shards {
+            let audited = shard.state.tables.all::<AuditKey>()?;
+            deletions.operations.extend(audited.map(|it| it.operation.id));
+        }
+        Ok(deletions)
     }
 
     /// Writes the present cut into an empty folder, and puts it through all the checks of a backup.
@@ -222,20 +239,20 @@ impl Shard {
         let shape = Shape { copies: cut.manifest.copies, shards: cut.manifest.slots.roots() };
         let state =
             ShardState::new(id, shape, store, head, Faults::new(0)).begun_from(cut.beginning);
-        let (unsaved_bytes, forks, charters, claimed, claimed_after) = Default::default();
+        let (unsaved_bytes, forks, charters, findings, wanted_after) = Default::default();
         let mut shard =
-            Self { id, state, disk, unsaved_bytes, forks, charters, claimed, claimed_after };
+            Self { id, state, disk, unsaved_bytes, forks, charters, findings, wanted_after };
         shard.checkpoint().map(|()| shard)
     }
 
     fn collect_claims(&mut self, wanted: &BTreeMap<ShardId, u64>) -> anyhow::Result<()> {
         let Some(&after) = wanted.get(&self.id) else { return Ok(()) };
-        let mut claimed = Effects::new();
+        let mut findings = Findings::default();
         // A claim from before the replay began may have been held, and used since.
         if after.max(LogId::FIRST.index) < self.state.applied() {
-            claimed.extend(self.state.tables.all::<EffectKey>()?.map(|row| (row.key, row)));
+            findings.add_open(self.state.tables.all::<EffectKey>()?);
         }
-        (self.claimed, self.claimed_after) = (Some(claimed), after);
+        (self.findings, self.wanted_after) = (Some(findings), after);
         Ok(())
     }
 
@@ -266,9 +283,8 @@ impl Shard {
         }
         ensure!(logged.index == self.state.applied() + 1, "the entries before it are missing");
         let mut claims = Vec::new();
-        for statement in
-            &apply(&mut self.state, entry::id(logged), parse(logged)?, true)?.statements
-        {
+        let applied = apply(&mut self.state, entry::id(logged), parse(logged)?, true)?;
+        for statement in &applied.statements {
             match statement {
                 AnyStatement::Charter(it) => {
                     drop(self.charters.insert(it.child, Charter::clone(it)))
@@ -277,14 +293,19 @@ impl Shard {
                 _ => {}
             }
         }
-        if let Some(claimed) = &mut self.claimed
-            && logged.index > self.claimed_after
+        if let Some(findings) = &mut self.findings
+            && logged.index > self.wanted_after
         {
+            for note in &applied.notes {
+                if let Note::Deleted(entity, cause) = note {
+                    findings.add_deletion(entity.clone(), cause.clone());
+                }
+            }
             for key in claims {
                 // The same entry may hand the effect's slot to a child, which hides its row from `get`.
                 let tables = &mut self.state.tables;
                 let row = tables.get(&key)?.or(tables.get_agreed(&key)?);
-                claimed.insert(key, row.with_context(|| format!("the effect {key} has no row"))?);
+                findings.add_claimed(row.with_context(|| format!("the effect {key} has no row"))?);
             }
         }
         self.forks.extend(self.state.take_fork().map(|(child, _, fork)| (child, fork)));

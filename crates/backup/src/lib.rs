@@ -15,6 +15,7 @@ mod shard_file;
 mod take;
 mod window;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
@@ -23,7 +24,7 @@ use serde::Serialize;
 use twinrun_client::admin::rfc3339;
 use twinrun_cut::damage;
 use twinrun_keeper::image::{Content, EffectRow};
-use twinrun_proto::{Name, ShardId};
+use twinrun_proto::{Entity, Name, ShardId};
 
 pub use self::export::export_types;
 pub use self::restore::{Keeper, wait_while};
@@ -41,8 +42,9 @@ pub struct Backup {
     manifest: Manifest,
     cut: Cut,
     later: Vec<EffectRow>,
-    /// The entities that were deleted after the cut, if an archive shows that.
-    pub deleted_later: Vec<twinrun_proto::Entity>,
+    /// The entities that were deleted after the cut, if an archive shows that. Each has its deletion's
+    /// cause, if that is known.
+    pub deleted_later: BTreeMap<Entity, Option<Name>>,
 }
 
 /// What a backup holds.
@@ -75,7 +77,13 @@ impl Backup {
             survey(shard).map_err(|error| damage::as_damage(error, damaged))
         });
         let cut = Cut::check(surveys.collect::<Result<_, _>>()?)?;
-        Ok(Self { dir: dir.into(), manifest, cut, later: Vec::new(), deleted_later: Vec::new() })
+        Ok(Self {
+            dir: dir.into(),
+            manifest,
+            cut,
+            later: Vec::new(),
+            deleted_later: BTreeMap::new(),
+        })
     }
 
     /// Adds the effects that the old cluster issued after the cut. Its replacement will not send them again.

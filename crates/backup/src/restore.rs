@@ -90,7 +90,7 @@ impl Backup {
         // Keepers that were given different logs must refuse each other.
         let seal =
             self.later_for(kind).iter().map(Seal::of).fold(Seal::of(&self.manifest), Seal::then);
-        let seal = self.deleted_later.iter().map(Seal::of).fold(seal, Seal::then);
+        let seal = self.deleted_later.iter().map(|it| Seal::of(&it)).fold(seal, Seal::then);
         view.beginning = Beginning::of_restore(seal, kind, salt, may_have_padded_keys);
         view.place_restored(self.manifest.shards());
         view.paused_handlers = self.manifest.paused_handlers.clone();
@@ -139,13 +139,14 @@ impl Backup {
         let effects = self.later_for(kind).iter().filter(|it| is_held(&it.entity));
         let mut later: Vec<_> = services.chain(effects.cloned().map(AfterCut::from)).collect();
         // No handler resumes on a deleted entity, so its inline effects would never be put in doubt.
-        let deleted = BTreeSet::from_iter(&self.deleted_later);
-        let is_ended = |it: &&Entity| kind == RestoreKind::Copy || deleted.contains(it);
+        let is_ended =
+            |it: &&Entity| kind == RestoreKind::Copy || self.deleted_later.contains_key(it);
         let ended = BTreeSet::from_iter(held.suspended.iter().filter(is_ended));
         later.extend(ended.into_iter().cloned().map(AfterCut::Resumed));
-        later.extend(
-            self.deleted_later.iter().filter(|it| is_held(it)).cloned().map(AfterCut::Deletion),
-        );
+        for (entity, cause) in self.deleted_later.iter().filter(|(it, _)| is_held(it)) {
+            later.push(AfterCut::Deletion(entity.clone()));
+            later.push(AfterCut::DeletionHandler { entity: entity.clone(), cause: cause.clone() });
+        }
         later.splice(..0, self.cut.loose_ends(shard, self.manifest.salt.unwrap_or_default()));
         Ok(restored_log(shard, &head, &held.effects, &later, self.manifest.taken))
     }

@@ -87,7 +87,13 @@ async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
     let create = |shard, head: &Head| Ok(Writer::create(dir, shard, head)?);
     let (manifest, cut) = copy(source, create).await?;
     manifest.write(dir)?;
-    Ok(Backup { dir: dir.into(), manifest, cut, later: Vec::new(), deleted_later: Vec::new() })
+    Ok(Backup {
+        dir: dir.into(),
+        manifest,
+        cut,
+        later: Vec::new(),
+        deleted_later: Default::default(),
+    })
 }
 
 /// Tries once to take a cut, and gives each shard's rows to the sink that `open` makes for it.

@@ -60,7 +60,11 @@ impl Operation {
     /// The commit with this version has deleted the entity.
     pub fn of_deletion(entity: &Entity, version: u64, token: Option<TokenId>) -> Self {
         let details = serde_json::json!({"entity": entity.as_str()});
-        Self::new(Seal::of(&(entity, version)), token, "entity.delete", &details)
+        Self::new(Self::id_of_deletion(entity, version), token, "entity.delete", &details)
+    }
+
+    pub fn id_of_deletion(entity: &Entity, version: u64) -> Seal {
+        Seal::of(&(entity, version))
     }
 
     /// The start of a timeline from a backup. That takes keepers' credentials, and no token.

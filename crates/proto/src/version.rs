@@ -90,6 +90,9 @@ impl Version {
     pub const DELETIONS: Self = Self::RELEASE_0_5;
     /// A child that has no slots yet runs all that its parent forwards, effects' outcomes included.
     pub const SALVAGED_SENDS: Self = Self::RELEASE_0_5;
+
+    /// A restore leaves the state of an entity that was deleted later to its deletion handler.
+    pub const WHOLE_LATER_DELETIONS: Self = Self::RELEASE_0_6;
 }
 
 impl Default for Version {

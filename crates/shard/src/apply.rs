@@ -91,12 +91,9 @@ impl<'e> Parts<'_, 'e> {
                     self.outbox.post_held(self.cx)?;
                     match Control::decode(message)? {
                         Control::Erase(deletion) => self.cx.tables.await_erasure(&deletion)?,
-                        Control::DeleteAgain(entity) => deletion::delete_again(
-                            self.cx,
-                            self.outbox,
-                            self.logs.history,
-                            &entity,
-                        )?,
+                        Control::DeleteAgain(entity) => {
+                            deletion::close_again(self.cx, self.outbox, self.logs.history, &entity)?
+                        }
                         message => split::receive(
                             self.cx,
                             (&mut self.inbox, self.outbox),
@@ -187,7 +184,11 @@ impl<'e> Parts<'_, 'e> {
                 AfterCut::Effect(row) => Effects { cx, outbox }.list_as_unbooked(*row)?,
                 AfterCut::Deletion(entity) => {
                     ensure(cx.entry.is_restored, "a deletion that no restore has lost")?;
-                    deletion::delete_again(cx, outbox, history, &entity)?
+                    deletion::close_again(cx, outbox, history, &entity)?
+                }
+                AfterCut::DeletionHandler { entity, cause } => {
+                    ensure(cx.entry.is_restored, "a deletion that no restore has lost")?;
+                    deletion::send_to_handler(cx, outbox, entity, cause)?
                 }
                 AfterCut::DecidedEffect(it) => Effects { cx, outbox }.expect_decided(*it)?,
                 AfterCut::Resumed(entity) => Turns { cx, inbox, outbox, arena }.abandon(&entity)?,

@@ -136,6 +136,8 @@ pub enum Note {
     },
     /// A search may have paused, listed or resumed atomic calls.
     CallSearch,
+    /// With the cause of the deletion, for a restore that reads the log after its cut.
+    Deleted(Entity, Name),
 }
 
 #[derive(Debug)]

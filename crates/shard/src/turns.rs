@@ -26,7 +26,7 @@ use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
 use crate::output::{AnyStatement, Offspring, SendNote};
 use crate::rows::DelegationKey;
 use crate::rows::decode;
-use crate::sends::{Inbox, Outbox, Timers, refusal, timers};
+use crate::sends::{Inbox, Outbox, Received, Timers, refusal, timers};
 use crate::tables::State;
 use crate::{deletion, history};
 
@@ -73,6 +73,13 @@ impl<'e> Turns<'_, 'e> {
             && self.cx.tables.is_cancelled_timer(received.send.to, received.send.purpose)?
         {
             return Ok(self.end_send(admitted)?);
+        }
+        if let Some(Received { id, send, .. }) = &admitted.send
+            && self.cx.entry.is_restored
+            && admitted.suspended().is_none()
+            && self.cx.tables.is_held_timer(*id, send.to, send.purpose)?
+        {
+            return Ok(self.inbox.park(self.cx, *id, deletion::HELD_TIMER.into())?);
         }
         match &mut CommitRef::of(turn.outcome, self.arena) {
             Some(commit) => {
@@ -150,7 +157,7 @@ impl<'e> Turns<'_, 'e> {
         ensure(version == state.version + 1, "a version out of turn")?;
         let cause = admitted.cause(self.cx.entry.version);
         if commit.record.is_deleted() && self.cx.entry.version >= Version::DELETIONS {
-            let of = (admitted.entity(), cause.and_then(|it| it.token));
+            let of = (admitted.entity(), cause);
             deletion::begin(self.cx, self.outbox, of, commit, &mut state.links)?;
         }
         logs.history.append(self.cx, subject.entity.name, cause, commit, &mut state.links)?;

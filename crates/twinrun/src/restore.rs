@@ -84,7 +84,7 @@ struct Report {
     /// Absent if nothing after the cut is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     later_effects: Option<Vec<LaterEffect>>,
-    /// These were deleted after the cut, and are restored as deleted.
+    /// These were deleted after the cut, and are deleted again.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     later_deletions: Vec<Entity>,
 }
@@ -127,8 +127,11 @@ pub fn run(Args { source, kind, dir, output, point, keeper }: Args) -> anyhow::R
         None => configure_local_cluster(&dir.expect("clap requires one of them"), backup.copies())?,
     };
     keepers.iter().try_for_each(|keeper| backup.restore(keeper, kind))?;
-    let report =
-        Report { summary: backup.summary(), later_effects, later_deletions: backup.deleted_later };
+    let report = Report {
+        summary: backup.summary(),
+        later_effects,
+        later_deletions: backup.deleted_later.into_keys().collect(),
+    };
     report.advise(kind);
     output.show(&report, || report.describe())
 }
@@ -174,8 +177,9 @@ impl Report {
         ));
         if let [first, ..] = &self.later_deletions[..] {
             remark(&format!(
-                "Entities that were deleted after {taken} stay deleted, so the books lack what they \
-                 held then ({} in all, such as {first}). `--json` lists them.",
+                "Entities that were deleted after {taken} stay closed ({} in all, such as {first}; \
+                 `--json` lists them). Their deletion handlers run again. `twinrun sends` will list \
+                 those that decline, and the timers that they leave.",
                 self.later_deletions.len()
             ));
         }

@@ -13,6 +13,7 @@
 //! | [`personal`] | belong to the type `person`, which can be deleted |
 //! | [`reminding`] | belong to the type `calendar`, and cancel its timers |
 //! | [`sending`] | make many sends |
+//! | [`standing`] | belong to the type `mandate`, whose deletion cancels a timer and pays out |
 //! | [`trespassing`] | use files, sockets, processes and threads of their own, and must be stopped |
 //! | [`timed`] | are of a chosen size, for benchmarks |
 
@@ -26,6 +27,7 @@ pub mod personal;
 pub mod reminding;
 pub mod sending;
 pub mod sound;
+pub mod standing;
 pub mod timed;
 pub mod trespassing;
 
@@ -51,6 +53,7 @@ impl Specimen {
 }
 
 pub fn add_to(app: App) -> App {
+    let app = standing::add_to(app);
     calling::add_to(sending::add_to(lossy::add_to(personal::add_to(reminding::add_to(app)))))
         .public("trespass", trespassing::trespass)
         .public("medley", sound::medley)

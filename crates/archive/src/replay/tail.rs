@@ -8,12 +8,12 @@ use twinrun_proto::disk::{LogEntry, LogId};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::{ShardId, Timestamp};
 
-use super::{Effects, Reader, Replay, Shard};
+use super::{Findings, Reader, Replay, Shard};
 use crate::layout::{Base, BaseId, Cut};
 
 /// Empty unless a damaged record follows the cut `last`.
-pub fn effects_of_damaged_cut(reader: Reader, last: &Cut) -> anyhow::Result<Effects> {
-    let mut effects = Effects::new();
+pub fn effects_of_damaged_cut(reader: Reader, last: &Cut) -> anyhow::Result<Findings> {
+    let mut effects = Findings::default();
     let Some(damage) = reader.runtime.block_on(reader.timeline.damage_after(last))? else {
         return Ok(effects);
     };
@@ -21,7 +21,7 @@ pub fn effects_of_damaged_cut(reader: Reader, last: &Cut) -> anyhow::Result<Effe
     // A chain with no base releases no effect, and nor does one that follows forgotten commits.
     let base = base_of_next_cut(reader, last)?.filter(|_| last.chain.abandoned.is_none());
     let Some(base) = base else { return Ok(effects) };
-    let mut replay = Replay::load_or_earlier(reader, base)?;
+    let mut replay = Replay::load(reader, base)?;
     replay.advance_to(last.number)?;
     for id in (0..).map(ShardId) {
         if usize::from(id.0) == replay.shards.len() {
@@ -70,7 +70,7 @@ impl Shard {
         &mut self,
         reader: Reader,
         after: u64,
-        effects: &mut Effects,
+        effects: &mut Findings,
     ) -> anyhow::Result<()> {
         let Reader { timeline, runtime, .. } = reader;
         let (folder, reached) = (format!("log/{}", self.id.0), self.state.head().last_entry());
@@ -80,7 +80,7 @@ impl Shard {
         // Those of an earlier term were lost in a forced recovery.
         segments.retain(|(end, _)| end.term >= reached.term);
         segments.sort_unstable();
-        self.claimed = Some(Effects::new());
+        self.findings = Some(Findings::default());
         // The cut lay at the end of one of them, and a split may have moved its open effects since.
         for name in [None].into_iter().chain(segments.iter().map(|(_, name)| Some(name))) {
             if let Some(name) = name.map(|name| format!("{folder}/{name}")) {
@@ -90,10 +90,11 @@ impl Shard {
             }
             for row in self.state.tables.all_applied::<EffectKey>()? {
                 // `get` hides the stale rows of a split's other half.
-                effects.extend(self.state.tables.get(&row.key)?.map(|row| (row.key, row)));
+                effects
+                    .add_open(self.state.tables.get(&row.key)?.filter(|it| it.may_have_happened()));
             }
         }
-        effects.extend(self.claimed.take().unwrap_or_default());
+        effects.merge(self.findings.take().unwrap_or_default());
         Ok(())
     }
 }

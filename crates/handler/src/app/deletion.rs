@@ -16,6 +16,12 @@ impl App {
     /// still run, and so do postings to it, starting from the `Default` state.
     #[must_use]
     pub fn deletion<S: State>(self, handler: impl Handler<S, (), Output = ()>) -> Self {
-        self.register(HANDLER, Invoker::Deletion, false, (input::json_input, None), handler)
+        self.register(
+            HANDLER,
+            Invoker::Deletion,
+            false,
+            (input::json_input, super::check_input::<()>()),
+            handler,
+        )
     }
 }

@@ -172,6 +172,8 @@ impl Entry {
         match subject.purpose() {
             None if subject.is_query() => self.invoker == Invoker::Query,
             None => self.public || self.invoker == Invoker::Deletion,
+            // No handler can name a deletion handler, so only a restore makes such a send.
+            Some(Purpose::Plain) if self.invoker == Invoker::Deletion => true,
             Some(Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_)) => {
                 self.invoker == Invoker::Send
             }
@@ -190,7 +192,7 @@ fn admit_after_deletion(request: &Request, record: &Record) -> Result<(), Box<En
     let reason = format!("{} is deleted", request.subject.entity);
     match request.subject.purpose() {
         _ if !record.is_deleted() => Ok(()),
-        None if request.handler == deletion::HANDLER && !record.is_tombstone() => Ok(()),
+        _ if request.handler == deletion::HANDLER && !record.is_tombstone() => Ok(()),
         None => Err(refuse(Refusal::Deleted, reason).into()),
         Some(Purpose::Plain | Purpose::Bouncing | Purpose::Hosted | Purpose::Loan) => {
             Err(Ending::Decline { reason }.into())

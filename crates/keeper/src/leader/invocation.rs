@@ -66,7 +66,8 @@ pub struct Rare {
     /// How many clients were waiting when its refusal was logged. Another leader may have run it
     /// before a later one asked.
     pub refused_askers: Option<usize>,
-    /// It is a timer that was cancelled after it had fired. Replicas will leave out what its crew does.
+    /// It is a timer that was cancelled after it had fired, or that is held for an operator. Replicas
+    /// will leave out what its crew does.
     pub is_cancelled: bool,
     /// The entities that it calls, and the size of their states.
     pub need: Option<NeedId>,

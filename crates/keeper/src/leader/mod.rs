@@ -644,6 +644,7 @@ impl Leader {
                     out.meter.record_answered_effect(service);
                 }
             }
+            Note::Deleted(..) => {}
             Note::CallSearch => self.queues.loans.follow_search(tables)?,
             Note::Withdrawn { id, reason } => {
                 let reply = Reply::Unavailable { message: reason.clone() };

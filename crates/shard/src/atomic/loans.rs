@@ -97,7 +97,7 @@ impl<'e> Turns<'_, 'e> {
 
     fn after_loan(&mut self, logs: &mut CommitLogs, ended: Option<Loan>) -> Result<(), Damaged> {
         match ended.filter(|loan| loan.ends_in_deletion) {
-            Some(loan) => deletion::delete_again(self.cx, self.outbox, logs.history, &loan.entity),
+            Some(loan) => deletion::close_again(self.cx, self.outbox, logs.history, &loan.entity),
             None => Ok(()),
         }
     }

@@ -10,17 +10,18 @@
 //! What was in flight may commit on a deleted entity. Each such commit is erased in the same way.
 
 mod due;
+mod repeated;
 mod rows;
 mod search;
 
 use twinrun_proto::audit::Operation;
-use twinrun_proto::deletion::{HANDLER, NO_STATE, TOMBSTONE};
+use twinrun_proto::commits::Cause;
+use twinrun_proto::deletion::HANDLER;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::outcome::{Commit, Ending, Outcome};
-use twinrun_proto::request::Record;
-use twinrun_proto::{Entity, Seal, Timestamp, TokenId, codec};
+use twinrun_proto::{Entity, Timestamp, TokenId};
 
 use self::due::Due;
+pub(crate) use self::repeated::{HELD_TIMER, close_again, send_to_handler};
 pub(crate) use self::rows::erase_reply;
 pub use self::search::Search;
 use self::search::is_settled;
@@ -29,7 +30,8 @@ use crate::context::Context;
 use crate::entry::Erasure;
 use crate::history::Writer;
 use crate::in_place::CommitRef;
-use crate::rows::{Deletion, DeletionKey, ErasedKey, Layout, Links, LoanKey};
+use crate::output::Note;
+use crate::rows::{Deletion, DeletionKey, ErasedKey, Links};
 use crate::sends::{Control, Outbox};
 
 /// Call this before a commit whose record is marked as deleted is added to the history.
@@ -37,16 +39,28 @@ use crate::sends::{Control, Outbox};
 pub(crate) fn begin(
     cx: &mut Context,
     outbox: &mut Outbox,
-    (entity, token): (Entity, Option<&str>),
+    (entity, cause): (Entity, Option<Cause>),
     commit: &CommitRef,
     links: &mut Links,
 ) -> Result<(), Damaged> {
     if commit.handler == HANDLER {
         links.clear();
-        let token = token.and_then(TokenId::decoded);
+        if let Some(cause) = cause {
+            cx.output.note(Note::Deleted(entity.clone(), cause.text(entity.as_str())));
+        }
+        let token = cause.and_then(|it| TokenId::decoded(it.token?));
         audit::record(cx, Operation::of_deletion(&entity, commit.record.version, token))?;
     }
-    let deletion = Deletion { at: cx.entry.at.0, entity, version: commit.record.version };
+    await_erasure(cx, outbox, entity, commit.record.version)
+}
+
+fn await_erasure(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    entity: Entity,
+    version: u64,
+) -> Result<(), Damaged> {
+    let deletion = Deletion { at: cx.entry.at.0, entity, version };
     cx.tables.await_erasure(&deletion)?;
     // A child that these routes lack gets the row from its parent, as this message is ahead of `Rerouted`.
     let (own, message) = (cx.entry.shard, Control::Erase(deletion));
@@ -74,44 +88,5 @@ pub(crate) fn apply(cx: &mut Context, history: &mut Writer, item: Erasure) -> Re
             cx.tables.replace(&slot, Some(&later));
         }
     }
-    Ok(())
-}
-
-/// Repeats a deletion that came after the cut which this cluster was restored to. No handler runs.
-pub(crate) fn delete_again(
-    cx: &mut Context,
-    outbox: &mut Outbox,
-    history: &mut Writer,
-    entity: &Entity,
-) -> Result<(), Damaged> {
-    if !cx.layout().owns(entity) {
-        // The message goes round until a split's child has adopted the slot.
-        let Layout { routes, owned } = cx.layout();
-        let next =
-            if owned.is_some() { routes.shard_of(entity) } else { routes.slot_of(entity).root };
-        return Control::DeleteAgain(entity.clone()).send(cx, outbox, next);
-    }
-    // A part that is on its way belongs to a call that has committed, so it must be stored first.
-    let mut slot = cx.tables.open(&LoanKey(entity.as_str()))?;
-    if let Some(loan) = &mut slot.row {
-        loan.ends_in_deletion = true;
-        cx.tables.save(&slot);
-        return Ok(());
-    }
-    let (version, at) = cx.tables.record(entity)?.map(|it| (it.version, it.at)).unwrap_or_default();
-    let record = Record::new(entity, version + 1, TOMBSTONE, at.max(cx.entry.at), NO_STATE.into());
-    let (events, result, sends, effects, findings) = Default::default();
-    let commit =
-        Commit { record, handler: HANDLER.into(), events, result, sends, effects, findings };
-    let outcome =
-        codec::encode(&Outcome { ending: Ending::Commit(commit), calls: Seal::default() });
-    let arena = bumpalo::Bump::new();
-    let commit = CommitRef::of(&outcome, &arena).expect("it was just encoded");
-
-    let located = cx.tables.locate(entity);
-    let mut state = cx.tables.state(located)?;
-    begin(cx, outbox, (entity.clone(), None), &commit, &mut state.links)?;
-    history.append(cx, entity.as_str(), None, &commit, &mut state.links)?;
-    cx.tables.replace_state(located, &state, commit.encoded_record);
     Ok(())
 }

@@ -6,6 +6,7 @@
 //! from those that had their keys, or be the same. The old key would lose a different effect, and a
 //! new key would perform the same one twice. So they are never sent, and are left to an operator.
 
+use twinrun_proto::deletion;
 use twinrun_proto::disk::Damaged;
 
 use super::{EffectRow, Effects, Stage};
@@ -30,6 +31,9 @@ impl Effects<'_, '_> {
             Some(why) => why,
             None if self.follows_inherited_unknown(by, row.effect.ordinal)? => {
                 "it follows an inline effect that a restore left unknown, and is not sent".into()
+            }
+            None if by.send.as_ref().is_some_and(|it| it.send.handler == deletion::HANDLER) => {
+                "it is not sent, as the old cluster has run this deletion too".into()
             }
             None => return Ok(()),
         };

@@ -1,7 +1,7 @@
 //! The rows by which a shard erases what [deleted](crate::deletion) entities have left in it.
 
 use serde::{Deserialize, Serialize};
-use twinrun_proto::Entity;
+use twinrun_proto::{Entity, Timestamp};
 
 /// Sorts by time.
 #[derive(Serialize)]
@@ -20,3 +20,14 @@ pub struct Deletion {
 /// When the shard last ended an erasure. Each replica then purges its files.
 #[derive(Serialize)]
 pub struct ErasedKey;
+
+#[derive(Serialize)]
+pub struct ClosureKey<'a>(pub &'a str);
+
+/// A restore has closed this entity, as it was deleted after the cut.
+#[derive(Serialize, Deserialize)]
+pub struct Closure {
+    pub entity: Entity,
+    /// The time of that cut.
+    pub at: Timestamp,
+}

@@ -17,10 +17,12 @@ pub enum AfterCut {
     /// under the copy's salt it would be given other IDs for the effects that it has issued.
     /// Any restore ends it if the entity was deleted later.
     Resumed(Entity),
-    /// This entity was deleted after the cut.
+    /// This entity was deleted after the cut, so it is closed.
     Deletion(Entity),
     /// The old cluster went on to store the part that issues it.
     DecidedEffect(Box<DecidedEffect>),
+    /// And its deletion handler runs again, on the restored state.
+    DeletionHandler { entity: Entity, cause: Option<Name> },
 }
 
 /// An effect's invocation and ordinal. Unlike its key, those are the same in a copy.

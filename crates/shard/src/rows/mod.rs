@@ -24,7 +24,7 @@ use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, Extras, InvocationId, Seal, TokenId};
 
-pub use self::deletions::{Deletion, DeletionKey, ErasedKey};
+pub use self::deletions::{Closure, ClosureKey, Deletion, DeletionKey, ErasedKey};
 pub use self::effects::{
     BY_HANDLER, EffectExtra, EffectRow, EffectStage, Kind, Lookups, OpenClaim, Origin, Received,
     Stage, is_presumed_unperformed, reporter_of,
@@ -130,6 +130,7 @@ book! {
         b'h' HoldKey<'_> => Hold: entity,
         b'r' BackoffsKey<'_> => Backoffs: entity,
         b'l' LiveTimerKey<'_> => LiveTimer: entity,
+        b'q' ClosureKey<'_> => Closure: entity,
         b't' TimerKey => Timer: from,
     }
 }

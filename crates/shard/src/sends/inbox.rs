@@ -8,7 +8,7 @@ use twinrun_proto::proof::{Conclusion, End, Statement};
 use twinrun_proto::request::{Bounce, Purpose};
 use twinrun_proto::stream::{Epoch, PendingSend, Receipt, Report, SendId, StreamId, TrackedSend};
 use twinrun_proto::version::Version;
-use twinrun_proto::{Entity, Seal, ShardId, codec};
+use twinrun_proto::{Entity, Seal, ShardId, codec, deletion};
 
 use super::by_shard::ByShard;
 use super::forwarding;
@@ -316,14 +316,19 @@ impl<'e> Inbox<'e> {
         self.report(received, Some(reason));
     }
 
-    /// A cancelled timer ends instead, as no build may ever be able to run it.
+    /// A cancelled timer ends instead, as no build may ever be able to run it. So does a restore's
+    /// deletion of an entity that has no state.
     fn retry_later(
         &mut self,
         cx: &mut Context,
         received: &Received,
         reason: String,
     ) -> Result<(), Damaged> {
-        if cx.tables.is_cancelled_timer(received.send.to, received.send.purpose)? {
+        let send = received.send;
+        if cx.tables.is_cancelled_timer(send.to, send.purpose)?
+            || send.handler == deletion::HANDLER
+                && cx.tables.record(&Entity::decoded(send.to))?.is_some_and(|it| it.is_tombstone())
+        {
             cx.tables.clear_strikes(received.id.invocation())?;
             return self.end_committed(cx, received);
         }

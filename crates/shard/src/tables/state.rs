@@ -51,12 +51,14 @@ impl Tables {
         self.with_state_row(self.locate(entity), |row| row.is_some_and(|it| it.record.is_deleted()))
     }
 
-    /// It reads every agreed state row.
-    pub fn deleted_entities(&mut self) -> Result<Vec<Entity>, Damaged> {
+    /// Each with its record's version and seal. It reads every agreed state row.
+    pub fn deleted_entities(&mut self) -> Result<Vec<(Entity, u64, Seal)>, Damaged> {
         let (mut deleted, mut part) = (Vec::new(), 0);
         while self.store.visit_state(part, &mut |name, row| {
-            if in_place::record(&mut Cursor(row)).is_some_and(|it| it.is_deleted()) {
-                deleted.extend(str::from_utf8(name).map(Entity::decoded));
+            if let Some(record) = in_place::record(&mut Cursor(row)).filter(|it| it.is_deleted())
+                && let Ok(name) = str::from_utf8(name)
+            {
+                deleted.push((Entity::decoded(name), record.version, record.seal));
             }
         })? {
             part += 1;

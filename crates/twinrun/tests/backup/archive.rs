@@ -480,7 +480,7 @@ fn a_damaged_missing_or_foreign_object_is_refused_by_name() {
 fn a_restore_gets_past_a_damaged_base_and_last_cut_and_hides_no_payout() {
     let (dir, archive, site) = start("300ms");
     site.fund("a", 100);
-    await_archive(&site);
+    let before = await_archive(&site);
     let timeline = sorted_files(&archive).remove(0);
     let manifests = || {
         let bases = sorted_files(&timeline.join("bases")).into_iter();
@@ -498,6 +498,8 @@ fn a_restore_gets_past_a_damaged_base_and_last_cut_and_hides_no_payout() {
     // The last of them may be newer than the last cut.
     manifests().iter().rev().take(2).for_each(|it| fs::write(it, "").unwrap());
     assert_eq!(restore_as("--copy"), whole);
+    let earlier = restore(&archive, &dir.path().join("earlier"), &["--copy", "--until", &before]);
+    assert_eq!(earlier.unwrap()["later_effects"][0]["key"], paid);
 
     // The archive is cut back until its last cut is the one that released the payout.
     let mut cuts = sorted_files(&timeline.join("cuts/000000/000"));

@@ -198,6 +198,7 @@ fn a_payout_that_a_deleted_entity_awaited_at_the_cut_is_in_doubt_after_a_restore
 
     restore(&archive, &new, &["--replaces", "--until", &before]).unwrap();
     let restored = Site::start(&new, |_| {});
-    // The ledger's repair finds no balance to debit, so the payout is an orphan.
-    eventually("the payout is in doubt", || is_listed(&restored, "orphaned"));
+    eventually("the payout is in doubt", || is_listed(&restored, "unknown"));
+    // The ledger declines a deletion until its repair has debited the balance.
+    eventually("the account is deleted", || restored.export().all("entity").is_empty());
 }

@@ -377,7 +377,9 @@ impl Opener for Opening<'_> {
         let request = &self.open[slot].request;
         if request.is_timer()
             && let Some(purpose) = request.decode().subject.purpose()
-            && self.tables.is_cancelled_timer(request.entity().as_str(), purpose)?
+            && let Some(id) = request.send_id()
+            && (self.tables.is_cancelled_timer(request.entity().as_str(), purpose)?
+                || self.tables.is_held_timer(id, request.entity().as_str(), purpose)?)
         {
             self.open[slot].rare().is_cancelled = true;
         }

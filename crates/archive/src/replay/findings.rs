@@ -1,0 +1,121 @@
+//! What a replay learns about the effects and deletions that a restored cut lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use twinrun_keeper::image::EffectRow;
+use twinrun_proto::audit::Operation;
+use twinrun_proto::effect::EffectKey;
+use twinrun_proto::{Entity, Name, Seal, Timestamp};
+use twinrun_shard::rows::Kind;
+
+/// A key alone names no payment, as after a loss or a restore it may be given another request.
+type Identity = (EffectKey, Seal);
+
+fn identity(row: &EffectRow) -> Identity {
+    (row.key, Seal::of(&(&row.effect.service, &row.effect.request)))
+}
+
+/// It only grows: nothing that one log shows takes the place of what another has shown.
+#[derive(Default)]
+pub struct Findings {
+    claimed: BTreeMap<Identity, EffectRow>,
+    /// These may have had a claim that is not in the log which was read.
+    open: BTreeMap<Identity, EffectRow>,
+    /// Restores' notes of the effects that other timelines may have sent.
+    noted: BTreeMap<Identity, EffectRow>,
+    /// For each entity, the client's call that first deleted it.
+    deletion_causes: BTreeMap<Entity, Name>,
+}
+
+impl Findings {
+    pub fn add_claimed(&mut self, row: EffectRow) {
+        self.claimed.entry(identity(&row)).or_insert(row);
+    }
+
+    pub fn add_open(&mut self, rows: impl IntoIterator<Item = EffectRow>) {
+        for row in rows {
+            let found = match row.origin.kind {
+                Kind::Committed | Kind::Inline | Kind::Inherited => &mut self.open,
+                Kind::Unbooked => &mut self.noted,
+                // It was stopped as it was issued.
+                Kind::KeyInDoubt { .. } => continue,
+            };
+            let kept = found.entry(identity(&row)).or_insert_with(|| row.clone());
+            kept.maybe_performed |= row.may_have_happened();
+            kept.is_stopped &= row.is_stopped;
+        }
+    }
+
+    pub fn add_deletion(&mut self, entity: Entity, cause: Name) {
+        self.deletion_causes.entry(entity).or_insert(cause);
+    }
+
+    pub fn deletion_cause(&self, entity: &Entity) -> Option<Name> {
+        self.deletion_causes.get(entity).cloned()
+    }
+
+    pub fn merge(&mut self, Self { claimed, open, noted, deletion_causes }: Self) {
+        claimed.into_values().for_each(|row| self.add_claimed(row));
+        self.add_open(open.into_values().chain(noted.into_values()));
+        deletion_causes.into_iter().for_each(|(entity, cause)| self.add_deletion(entity, cause));
+    }
+
+    /// For the timeline that is restored. Every cut of it has its notes, or has booked them.
+    #[must_use]
+    pub fn without_notes(self) -> Self {
+        Self { noted: BTreeMap::new(), ..self }
+    }
+
+    /// For a successor of the timeline that is restored, and whose own log has all until `end`. What the
+    /// successor was handed from that time it never sent. What it was handed from a later time stays, as
+    /// the timeline that sent it may have left the archive.
+    #[must_use]
+    pub fn of_successor(mut self, end: Timestamp) -> Self {
+        for rows in [&mut self.open, &mut self.noted] {
+            rows.retain(|_, row| row.may_have_happened() && (!row.is_stopped || row.issued > end));
+        }
+        self
+    }
+
+    /// The effects that may have been sent and are not among `known`, oldest first.
+    pub fn effects_beyond(self, known: &[EffectRow]) -> Vec<EffectRow> {
+        // A note gets another key if its own is taken.
+        let making =
+            |row: &EffectRow| Seal::of(&(&row.entity, row.issued, &row.cause, &row.effect));
+        let Self { claimed, open: mut found, mut noted, .. } = self;
+        found.extend(claimed);
+        let originals = BTreeSet::from_iter(found.values().chain(known).map(making));
+        noted.retain(|_, note| !originals.contains(&making(note)));
+        noted.extend(found);
+        known.iter().for_each(|row| drop(noted.remove(&identity(row))));
+        let mut rows = Vec::from_iter(noted.into_values());
+        rows.sort_by_key(|row| (row.issued, row.key));
+        rows
+    }
+}
+
+/// The deletions that one cut has.
+#[derive(Default)]
+pub struct Deletions {
+    /// The version and the seal of each deleted entity's record.
+    pub(super) records: BTreeMap<Entity, (u64, Seal)>,
+    /// The IDs in the audit log, which keeps one for each deletion.
+    pub(super) operations: BTreeSet<Seal>,
+}
+
+impl Deletions {
+    /// The entities that the `other` cut has not deleted, or has deleted fewer times.
+    pub fn beyond(&self, other: &Self) -> impl Iterator<Item = Entity> {
+        let is_beyond = |(entity, record): &(&Entity, &(u64, Seal))| {
+            let has_fewer = |it| it != *record && other.count(entity) < self.count(entity);
+            other.records.get(entity).is_none_or(has_fewer)
+        };
+        self.records.iter().filter(is_beyond).map(|(entity, _)| entity.clone())
+    }
+
+    /// One that a restore has closed counts as deleted once, even if its handler declines.
+    fn count(&self, entity: &Entity) -> usize {
+        let ids = (1..=self.records[entity].0).map(|it| Operation::id_of_deletion(entity, it));
+        ids.filter(|id| self.operations.contains(id)).count().max(1)
+    }
+}

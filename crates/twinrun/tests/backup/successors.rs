@@ -1,0 +1,150 @@
+//! Restores after restores list each effect that may have been sent, and no other.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::archive::{archived, await_archive, payout, restore, sorted_files, start};
+use crate::site::{Site, eventually};
+
+/// The timelines of one set of books, which share an archive.
+struct Family {
+    dir: TempDir,
+    archive: PathBuf,
+    /// In the order in which they began.
+    timelines: Vec<String>,
+    restores: usize,
+}
+
+impl Family {
+    fn found() -> (Self, Site) {
+        let (dir, archive, site) = start("24h");
+        let mut family = Self { dir, archive, timelines: Vec::new(), restores: 0 };
+        site.fund("a", 100);
+        family.note_timeline_of(&site);
+        (family, site)
+    }
+
+    fn note_timeline_of(&mut self, site: &Site) {
+        await_archive(site);
+        let folders = sorted_files(&self.archive);
+        let mut ids = folders.iter().map(|it| it.file_name().unwrap().to_str().unwrap().to_owned());
+        self.timelines.push(ids.find(|it| !self.timelines.contains(it)).unwrap());
+    }
+
+    /// Gives the idempotency keys of the later effects.
+    fn replace(&mut self, nth: usize, flags: &[&str]) -> Result<Vec<Value>, String> {
+        self.restores += 1;
+        let flags = [&["--replaces", "--timeline", &self.timelines[nth]], flags].concat();
+        let report = restore(&self.archive, &self.last_folder(), &flags)?;
+        let later = report["later_effects"].as_array().into_iter().flatten();
+        Ok(later.map(|it| it["idempotency_key"].clone()).collect())
+    }
+
+    fn start_last(&mut self) -> Site {
+        let site = Site::start(&self.last_folder(), archived(&self.archive, "24h"));
+        self.note_timeline_of(&site);
+        site
+    }
+
+    fn last_folder(&self) -> PathBuf {
+        self.dir.path().join(self.restores.to_string())
+    }
+}
+
+fn pay(site: &Site, key: &str, amount: u64) {
+    site.invoke("account/a payout", key, payout(amount));
+    eventually("it is paid", || site.payouts() == 1 && site.export().all("effect").is_empty());
+    await_archive(site);
+}
+
+#[test]
+fn a_payout_that_one_restore_listed_is_listed_by_the_next() {
+    let (mut family, first) = Family::found();
+    drop(first);
+    family.replace(0, &[]).unwrap();
+    let second = family.start_last();
+    second.run("service resume *");
+    let before = await_archive(&second);
+    pay(&second, "rent", 1);
+    drop(second);
+    assert_eq!(family.replace(1, &["--until", &before]).unwrap(), ["rent"]);
+    drop(family.start_last());
+    family.replace(2, &[]).unwrap();
+
+    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"]);
+    // Only the third timeline's note of it is left.
+    fs::remove_dir_all(family.archive.join(&family.timelines[1])).unwrap();
+    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"]);
+}
+
+#[test]
+fn two_requests_that_were_sent_under_one_key_are_both_listed() {
+    let (mut family, first) = Family::found();
+    let before = await_archive(&first);
+    pay(&first, "rent", 1);
+    drop(first);
+    family.replace(0, &["--until", &before, "--ignore-later"]).unwrap();
+    let second = family.start_last();
+    second.run("service resume *");
+    pay(&second, "rent", 2);
+    drop(second);
+    family.replace(1, &[]).unwrap();
+    assert_eq!(family.replace(0, &["--until", &before]).unwrap(), ["rent", "rent"]);
+}
+
+#[test]
+fn what_a_successor_never_claimed_is_not_listed() {
+    let (mut family, first) = Family::found();
+    first.run("service pause bank");
+    first.run("handler pause specimen/wire");
+    first.invoke("account/a payout", "open at the cut", payout(1));
+    first.invoke("specimen/s wire_later", "by a timer", json!(2));
+    let before = await_archive(&first);
+    first.run("service resume bank");
+    first.run("handler resume specimen/wire");
+    eventually("both are paid", || first.payouts() == 2 && first.export().all("effect").is_empty());
+    await_archive(&first);
+    drop(first);
+
+    assert_eq!(family.replace(0, &["--until", &before]).unwrap().len(), 1);
+    let second = family.start_last();
+    second.run("handler resume specimen/wire");
+    second.invoke("account/a payout", "in doubt", payout(3));
+    eventually("the timer has run", || second.export().all("send").is_empty());
+    await_archive(&second);
+    drop(second);
+    family.replace(1, &[]).unwrap();
+    assert_eq!(family.replace(0, &[]).unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_later_payout_that_was_never_claimed_is_not_listed() {
+    let (mut family, first) = Family::found();
+    first.run("service pause bank");
+    let before = await_archive(&first);
+    first.invoke("account/a payout", "paused", payout(1));
+    await_archive(&first);
+    assert_eq!(family.replace(0, &["--until", &before]).unwrap(), [""; 0]);
+}
+
+#[test]
+fn no_flag_gets_past_a_successor_that_is_not_fenced() {
+    let (mut family, first) = Family::found();
+    let before = await_archive(&first);
+    drop(first);
+    family.replace(0, &[]).unwrap();
+    drop(family.start_last());
+    let flags = ["--until", &before, "--ignore-later"];
+    let refused = family.replace(0, &flags).unwrap_err();
+    assert!(refused.contains(&format!("--timeline {}", family.timelines[1])), "{refused}");
+
+    // Of a fenced one, the fence is enough.
+    family.replace(1, &[]).unwrap();
+    let mut cuts = sorted_files(&family.archive.join(&family.timelines[1]).join("cuts/000000/000"));
+    cuts.retain(|it| !it.to_str().unwrap().contains('#'));
+    cuts.iter().rev().skip(1).for_each(|it| fs::remove_file(it).unwrap());
+    family.replace(0, &flags).unwrap();
+}

@@ -1,0 +1,61 @@
+//! Handlers of the type `mandate`, which has a standing order and is paid out when it is deleted.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinrun_ledger::BankPayout;
+use twinrun_sdk::{App, Context, Error, Outcome, Result, State, TimerId};
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Mandate {
+    balance: u64,
+    next: Option<TimerId>,
+}
+
+impl State for Mandate {
+    const TYPE: &'static str = "mandate";
+}
+
+async fn deposit(cx: Context<Mandate>, amount: u64) -> Result<()> {
+    cx.state().await.balance += amount;
+    Ok(())
+}
+
+async fn refund_later(cx: Context<Mandate>, amount: u64) -> Result<()> {
+    cx.send_after(Duration::from_millis(1), deposit, amount);
+    Ok(())
+}
+
+/// The deletion cancels only the latest order.
+async fn order(cx: Context<Mandate>, amount: u64) -> Result<()> {
+    cx.state().await.next = Some(cx.send_after(Duration::from_millis(1), pay, amount));
+    Ok(())
+}
+
+async fn pay(cx: Context<Mandate>, amount: u64) -> Result<()> {
+    let (account, reference) = (cx.key().into(), amount.to_string());
+    let amount = amount.try_into().map_err(Error::decline)?;
+    cx.effect(BankPayout { account, reference, amount, destination: "wire".into() }, paid);
+    Ok(())
+}
+
+async fn paid(_: Context<Mandate>, _: Outcome<BankPayout>) -> Result<()> {
+    Ok(())
+}
+
+async fn delete(cx: Context<Mandate>, (): ()) -> Result<()> {
+    let Mandate { balance, next } = std::mem::take(&mut *cx.state().await);
+    if let Some(timer) = next {
+        cx.cancel(timer);
+    }
+    if balance > 0 { pay(cx, balance).await } else { Ok(()) }
+}
+
+pub fn add_to(app: App) -> App {
+    app.public("deposit", deposit)
+        .public("refund_later", refund_later)
+        .public("order", order)
+        .internal("pay", pay)
+        .outcome("paid", paid)
+        .deletion(delete)
+}
