@@ -10,6 +10,7 @@ use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Entity, Name, codec};
 
 use crate::cut::{Cut, SendStage};
+use crate::parts::is_listed;
 
 /// Passed through as text, so that no number is rounded.
 pub struct Json(pub Bytes);
@@ -58,7 +59,6 @@ pub(crate) fn describe_queued(queued: Queued) -> anyhow::Result<Option<SendInFli
     describe(queued.send, false, queued.parked.map(|it| it.reason))
 }
 
-/// The steps of atomic calls have none, unless one is parked.
 fn describe(
     send: PendingSend,
     declined: bool,
@@ -66,6 +66,7 @@ fn describe(
 ) -> anyhow::Result<Option<SendInFlight>> {
     let PendingSend { from, to, handler, body, purpose, cause, .. } = send;
     let (kind, input, effect) = match purpose {
+        _ if !is_listed(purpose, parked.is_some()) => return Ok(None),
         Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) | Purpose::Posting => {
             ("send", Some(body), None)
         }
@@ -73,8 +74,7 @@ fn describe(
         Purpose::Outcome(key) => ("outcome", None, Some(key.to_string())),
         Purpose::Repair(key) => ("repair", None, Some(key.to_string())),
         Purpose::Lookup(key) => ("lookup", None, Some(key.to_string())),
-        Purpose::Loan if parked.is_some() => ("part", None, None),
-        Purpose::Hosted | Purpose::Loan => return Ok(None),
+        Purpose::Hosted | Purpose::Loan => ("part", None, None),
     };
     let input = input.map(Json);
     Ok(Some(SendInFlight {

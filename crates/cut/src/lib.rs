@@ -19,6 +19,8 @@ pub mod manifest;
 pub mod parts;
 mod states;
 pub mod survey;
+#[cfg(test)]
+mod tests;
 
 pub use self::in_flight::{Json, SendInFlight, token_in};
 pub use self::states::{ExportCursor, ExportPage, ExportedState, export};

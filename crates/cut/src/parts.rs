@@ -14,6 +14,7 @@ use twinrun_proto::outcome::{Commit, Ending, Outcome, Outgoing};
 use twinrun_proto::request::{Purpose, Record, Subject};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::{Entity, codec};
+use twinrun_shard::call_search::step_with_part;
 use twinrun_shard::rows::{DecidedEffect, DecidedEffectKey, TimerKey};
 
 #[derive(Clone)]
@@ -25,11 +26,11 @@ pub struct Decided {
 impl Decided {
     /// The part that this send carries, if it carries one.
     pub fn in_send(send: &PendingSend) -> anyhow::Result<Option<Self>> {
-        if send.purpose != Purpose::Loan {
+        // The line that lists a half-done call has the purpose of a step, and is none.
+        let step = step_with_part(send);
+        let Some((_, Part { subject, outcome })) = step.as_ref().and_then(LoanStep::commit) else {
             return Ok(None);
-        }
-        let step: LoanStep = codec::decode(&send.body)?;
-        let Some((_, Part { subject, outcome })) = step.commit() else { return Ok(None) };
+        };
         let Ending::Commit(commit) = codec::decode::<Outcome>(outcome)?.ending else {
             bail!("a part of an atomic call is not a commit");
         };
@@ -92,4 +93,10 @@ pub fn newest_states<'a>(parts: impl Iterator<Item = &'a Decided>) -> BTreeMap<E
     states
         .extend(parts.iter().map(|part| (part.subject.entity.clone(), part.commit.record.clone())));
     states
+}
+
+/// Whether a cut lists such a send as one in flight. Of the steps of calls, it lists only a part that is
+/// parked, which follows a commit that is lost and so does not count as stored.
+pub(crate) fn is_listed(purpose: Purpose, is_parked: bool) -> bool {
+    !purpose.is_step_of_call() || purpose == Purpose::Loan && is_parked
 }

@@ -14,7 +14,7 @@ use twinrun_proto::{Entity, ShardId};
 use twinrun_shard::history::FeedEnd;
 use twinrun_shard::split::Home;
 
-use crate::parts::Decided;
+use crate::parts::{Decided, is_listed};
 
 pub struct Survey {
     pub shard: ShardId,
@@ -83,12 +83,10 @@ impl Holdings {
         match content {
             Content::Entity(_, record) => self.entities += u64::from(!record.is_tombstone()),
             Content::Id(_) => self.ids += 1,
-            // One that is parked follows a commit that is lost, and will never be stored.
-            Content::Queued(queued) if queued.send.purpose.is_step_of_call() => {
-                let part = Decided::in_send(&queued.send)?;
-                self.decided.extend(part.filter(|_| queued.parked.is_none()))
+            Content::Queued(queued) if is_listed(queued.send.purpose, queued.parked.is_some()) => {
+                self.queued += 1
             }
-            Content::Queued(_) => self.queued += 1,
+            Content::Queued(step) => self.decided.extend(Decided::in_send(&step.send)?),
             Content::Suspended(entity) => self.suspended.push(entity.clone()),
             Content::Timer(_) => self.timers += 1,
             Content::Effect(effect) => self.effects.push(effect.key),
