@@ -1,12 +1,15 @@
 //! Proves from their rows alone that copies of all shards are one consistent cut.
 //!
-//! Sends are all that passes between shards, and those from one shard to another are numbered. So
+//! Shards change each other's entities only by sends, and those from one shard to another are numbered. So
 //! the copies fit together if, for each pair of shards:
 //!
 //! - the receiver has used no position that the sender has not given out, and
 //! - each position that the sender has given out is used at the receiver, or is still in the outbox.
 //!
 //! Each slot must also have exactly one owner, which it has not at the handover of a split.
+//!
+//! Receipts and reports also tell a sender how its sends ended. No state depends on that, so a cut may have
+//! such news too early, and a restore [takes it back](Cut::loose_ends).
 
 use std::collections::BTreeMap;
 

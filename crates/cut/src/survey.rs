@@ -12,6 +12,7 @@ use twinrun_proto::slots::{Slot, SlotMap, SlotRange, Split};
 use twinrun_proto::stream::{Batch, Epoch, SendId};
 use twinrun_proto::{Entity, ShardId};
 use twinrun_shard::history::FeedEnd;
+use twinrun_shard::rows::{OutstandingKey, UnendedSend};
 use twinrun_shard::split::Home;
 
 use crate::parts::{Decided, is_listed};
@@ -53,6 +54,10 @@ pub struct Holdings {
     pub queued: u64,
     /// The parts of atomic calls that it has taken and not stored.
     pub decided: Vec<Decided>,
+    /// The direct sends in its queue.
+    pub unended: Vec<UnendedSend>,
+    /// Its own direct sends that were taken, and of whose end it has yet to hear.
+    pub outstanding: BTreeSet<OutstandingKey>,
     pub effects: Vec<EffectKey>,
     /// The entities that a suspended invocation holds.
     pub suspended: Vec<Entity>,
@@ -84,13 +89,22 @@ impl Holdings {
             Content::Entity(_, record) => self.entities += u64::from(!record.is_tombstone()),
             Content::Id(_) => self.ids += 1,
             Content::Queued(queued) if is_listed(queued.send.purpose, queued.parked.is_some()) => {
-                self.queued += 1
+                self.queued += 1;
+                self.unended.extend(UnendedSend::of(queued));
             }
             Content::Queued(step) => self.decided.extend(Decided::in_send(&step.send)?),
             Content::Suspended(entity) => self.suspended.push(entity.clone()),
             Content::Timer(_) => self.timers += 1,
             Content::Effect(effect) => self.effects.push(effect.key),
-            _ => {}
+            Content::Outstanding(send) => _ = self.outstanding.insert((*send).into()),
+            Content::Outbound { .. }
+            | Content::Batch(_)
+            | Content::Inbound { .. }
+            | Content::Released { .. }
+            | Content::Owned(_)
+            | Content::Splitting { .. }
+            | Content::Policies(_)
+            | Content::Other => {}
         }
         Ok(())
     }

@@ -1,21 +1,18 @@
 //! What a copy of a store means, for those who read one outside a keeper.
 
 use twinrun_proto::disk::{Damaged, Row, Table};
-use twinrun_proto::effect::EffectKey;
 use twinrun_proto::order::Policies;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::request::Record;
 use twinrun_proto::slots::SlotRange;
+use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, InvocationId, ShardId, codec};
 pub use twinrun_shard::split::Phase;
-use twinrun_shard::split::{Layout, LayoutKey, Splitting, SplittingKey};
+use twinrun_shard::split::{Layout, Splitting};
 
 pub use twinrun_shard::migration::convert;
 pub use twinrun_shard::rows::{AfterCut, EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
-use twinrun_shard::rows::{
-    BatchKey, BookKey, Hold, HoldKey, InboundKey, Outbound, OutboundKey, PoliciesKey, QueuedKey,
-    ReleasedKey, TimerKey,
-};
+use twinrun_shard::rows::{BookKind, Hold, Outbound, Outstanding};
 pub use twinrun_shard::sends::first_position;
 pub use twinrun_shard::{Head, Sum};
 
@@ -44,6 +41,8 @@ pub enum Content {
         used: Positions,
     },
     Queued(Box<Queued>),
+    /// A direct send of this shard's that was taken, and of whose end it has yet to hear.
+    Outstanding(SendId),
     Timer(Timer),
     /// An invocation that has issued an inline effect, and has not ended.
     Suspended(Entity),
@@ -78,37 +77,57 @@ impl Content {
                 Ok(Self::Id(InvocationId(id)))
             }
             Table::History => Ok(Self::Other),
-            Table::Metadata => Self::of_book(key, value).map_err(|_| damaged("is malformed")),
+            Table::Metadata => {
+                let kind = key.first().copied().and_then(BookKind::of);
+                let kind = kind.ok_or_else(|| damaged("is of no known kind"))?;
+                Self::of_book(kind, &key[1..], value).map_err(|_| damaged("is malformed"))
+            }
         }
     }
 
-    fn of_book(key: &[u8], value: &[u8]) -> Result<Self, codec::Malformed> {
-        let Some((&prefix, key)) = key.split_first() else { return Ok(Self::Other) };
-        Ok(match prefix {
-            OutboundKey::PREFIX => {
+    fn of_book(kind: BookKind, key: &[u8], value: &[u8]) -> Result<Self, codec::Malformed> {
+        use BookKind::*;
+
+        Ok(match kind {
+            OutboundKey => {
                 Self::Outbound { to: codec::decode(key)?, stream: codec::decode(value)? }
             }
-            BatchKey::PREFIX => Self::Batch(codec::decode(value)?),
-            InboundKey::PREFIX => {
+            BatchKey => Self::Batch(codec::decode(value)?),
+            InboundKey => {
                 Self::Inbound { from: codec::decode(key)?, stream: codec::decode(value)? }
             }
-            ReleasedKey::PREFIX => {
+            ReleasedKey => {
                 Self::Released { from: codec::decode(key)?, used: codec::decode(value)? }
             }
-            QueuedKey::PREFIX => Self::Queued(codec::decode(value)?),
-            TimerKey::PREFIX => Self::Timer(codec::decode(value)?),
-            EffectKey::PREFIX => Self::Effect(codec::decode(value)?),
-            HoldKey::PREFIX => {
+            QueuedKey => Self::Queued(codec::decode(value)?),
+            TimerKey => Self::Timer(codec::decode(value)?),
+            EffectKey => Self::Effect(codec::decode(value)?),
+            HoldKey => {
                 let Hold { entity, suspended, .. } = codec::decode(value)?;
                 suspended.map_or(Self::Other, |_| Self::Suspended(entity))
             }
-            LayoutKey::PREFIX => Self::Owned(codec::decode::<Layout>(value)?.owned),
-            SplittingKey::PREFIX => {
+            LayoutKey => Self::Owned(codec::decode::<Layout>(value)?.owned),
+            SplittingKey => {
                 let Splitting { child, moving, phase } = codec::decode(value)?;
                 Self::Splitting { child, offset: moving.first, phase }
             }
-            PoliciesKey::PREFIX => Self::Policies(codec::decode(value)?),
-            _ => Self::Other,
+            PoliciesKey => Self::Policies(codec::decode(value)?),
+            OutstandingKey => Self::Outstanding(codec::decode::<Outstanding>(value)?.send.id),
+            // What a loan or a delegation has decided is in a step, and so in a batch or a queue.
+            BorrowedKey | DelegationKey | LoanKey | CallPauseKey => Self::Other,
+            // These only order, find or explain the sends, timers and effects that other rows hold.
+            EpochKey | PastStreamKey | InLineKey | LossesKey | InterventionKey | StrikesKey
+            | TimerBaseKey | LiveTimerKey | BackoffsKey | UncancelledKey => Self::Other,
+            // An earlier restore has left these, and they hold for the next too.
+            UnbookedKey | LaterEffectsKey | DecidedEffectKey | ClosureKey => Self::Other,
+            // A restored split goes on from these as after a restart.
+            CharterKey | KeptKey | UnsettledReleaseKey | SalvageKey | InheritanceKey
+            | CancellationKey => Self::Other,
+            // The shard's own records and upkeep.
+            AuditKey | RecordedKey | OpenPageKey | ExtentKey | SpanKey | BucketKey
+            | KeyWindowKey | DeletionKey | ErasedKey | FencesKey | LastCutKey | ViewKey => {
+                Self::Other
+            }
         })
     }
 }

@@ -191,6 +191,7 @@ impl<'e> Parts<'_, 'e> {
                     deletion::send_to_handler(cx, outbox, entity, cause)?
                 }
                 AfterCut::DecidedEffect(it) => Effects { cx, outbox }.expect_decided(*it)?,
+                AfterCut::UnendedSend(it) => sends::reopen(cx, *it)?,
                 AfterCut::Resumed(entity) => Turns { cx, inbox, outbox, arena }.abandon(&entity)?,
             },
             Item::Withhold(key) => answer(cx, |cx| Effects { cx, outbox }.withhold(key))?,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::effect::{Effect, EffectKey};
 use twinrun_proto::{Entity, InvocationId, Name, Timestamp};
 
-use super::EffectRow;
+use super::{EffectRow, UnendedSend};
 
 /// What a restore tells a shard about the old cluster's life after the cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub enum AfterCut {
     DecidedEffect(Box<DecidedEffect>),
     /// And its deletion handler runs again, on the restored state.
     DeletionHandler { entity: Entity, cause: Option<Name> },
+    /// This shard had heard how it ended, and its receiver's copy is from before that.
+    UnendedSend(Box<UnendedSend>),
 }
 
 /// An effect's invocation and ordinal. Unlike its key, those are the same in a copy.

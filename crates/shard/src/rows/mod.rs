@@ -13,6 +13,7 @@ mod split;
 mod timers;
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::audit::AuditKey;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::outcome::Crew;
@@ -48,13 +49,29 @@ pub use self::timers::{LiveTimer, LiveTimerKey, Timer, TimerBase, TimerBaseKey, 
 /// Each kind of row must say what a split does with it.
 macro_rules! book {
     (
-        stays { $($prefix:literal $key:ty => $row:ty,)* }
-        is_copied { $($copied:literal $copied_key:ty => $copied_row:ty,)* }
-        moves { $($moved:literal $moved_key:ty => $moved_row:ty: $($entity:ident).+,)* }
+        stays { $($prefix:literal $key:ident $(<$life:lifetime>)? => $row:ty,)* }
+        is_copied { $($copied:literal $copied_key:ident $(<$copied_life:lifetime>)? => $copied_row:ty,)* }
+        moves { $($moved:literal $moved_key:ident $(<$moved_life:lifetime>)? => $moved_row:ty: $($entity:ident).+,)* }
     ) => {
-        $(impl BookKey for $key { type Row = $row; const PREFIX: u8 = $prefix; })*
-        $(impl BookKey for $copied_key { type Row = $copied_row; const PREFIX: u8 = $copied; })*
-        $(impl BookKey for $moved_key {
+        /// The kinds of row in the book, named after their keys. Match on it with no default arm, so
+        /// that the compiler asks about each new kind.
+        #[derive(Clone, Copy)]
+        pub enum BookKind { $($key,)* $($copied_key,)* $($moved_key,)* }
+
+        impl BookKind {
+            pub fn of(prefix: u8) -> Option<Self> {
+                match prefix {
+                    $($prefix => Some(Self::$key),)*
+                    $($copied => Some(Self::$copied_key),)*
+                    $($moved => Some(Self::$moved_key),)*
+                    _ => None,
+                }
+            }
+        }
+
+        $(impl BookKey for $key $(<$life>)? { type Row = $row; const PREFIX: u8 = $prefix; })*
+        $(impl BookKey for $copied_key $(<$copied_life>)? { type Row = $copied_row; const PREFIX: u8 = $copied; })*
+        $(impl BookKey for $moved_key $(<$moved_life>)? {
             type Row = $moved_row;
             const PREFIX: u8 = $moved;
 
@@ -80,7 +97,7 @@ macro_rules! book {
 
 book! {
     stays {
-        b'A' twinrun_proto::audit::AuditKey => twinrun_proto::audit::AuditRecord,
+        b'A' AuditKey => twinrun_proto::audit::AuditRecord,
         b'C' CharterKey => Charter,
         b'D' InterventionKey => twinrun_proto::admin::InterventionRecord,
         b'E' EpochKey => Epoch,

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize, Serializer};
 use twinrun_proto::admin::{Mark, SendAction};
+use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Table;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::stream::{Batch, Epoch, PendingSend, SendId, StreamId, TrackedSend};
@@ -67,6 +68,27 @@ impl From<SendId> for OutstandingKey {
 pub struct Outstanding {
     pub send: TrackedSend,
     pub handler: Name,
+}
+
+/// A direct send that is in its receiver's queue, as a restore names it to its sender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnendedSend {
+    pub send: TrackedSend,
+    pub handler: Name,
+    /// That of the invocation which made it.
+    pub idempotency_key: Name,
+}
+
+impl UnendedSend {
+    /// `None` unless it is direct.
+    pub fn of(Queued { id, send, .. }: &Queued) -> Option<Self> {
+        let cause = send.cause.as_deref().filter(|_| send.is_direct)?;
+        Some(Self {
+            send: TrackedSend { id: *id, from: send.from.clone(), to: send.to.clone() },
+            handler: send.handler.clone(),
+            idempotency_key: Cause::without_token(cause).into(),
+        })
+    }
 }
 
 /// Finds a direct send that ended without a commit. Like its invocation's ID, it is kept for ever.

@@ -18,6 +18,7 @@ mod order;
 mod outbox;
 mod progress;
 mod queue;
+mod reopening;
 pub(crate) mod timers;
 
 pub(crate) use self::control::{ArchivedSpans, Control};
@@ -30,6 +31,7 @@ pub use self::outbox::first_position;
 pub use self::progress::{is_pending, recall_bytes, sends_of};
 pub(crate) use self::progress::{progress, refusal};
 pub(crate) use self::queue::Received;
+pub(crate) use self::reopening::reopen;
 pub(crate) use self::timers::{Timers, fire};
 pub use crate::entry::{Receiving, Sending};
 pub use crate::in_place::BatchRef;

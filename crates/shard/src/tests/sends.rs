@@ -437,3 +437,24 @@ fn the_record_of_a_retry_does_not_answer_for_a_send_that_has_left() {
     rig.apply(vec![turn]);
     assert!(!is_done(&mut rig));
 }
+
+#[test]
+fn a_restore_reopens_a_send_only_for_the_invocation_that_made_it() {
+    use twinrun_proto::stream::{Receipt, TrackedSend};
+
+    use crate::rows::{AfterCut, UnendedSend};
+
+    let mut rig = Rig::new();
+    let (batch, _) = pay(&mut rig, "paid");
+    let mut receipt = Receipt { stream: batch.stream, taken: 1, committed: Default::default() };
+    receipt.committed.insert(0);
+    rig.apply(vec![Item::Sending(Sending::Acknowledge { receipt: prove(receipt), through: 1 })]);
+    let send = TrackedSend { id: batch.stream.at(0), from: account("ann"), to: account("bob") };
+    for (key, is_pending) in [("lost in a recovery", false), ("paid", true), ("paid", true)] {
+        let (handler, idempotency_key) = ("credit".into(), key.into());
+        let unended = Box::new(UnendedSend { send: send.clone(), handler, idempotency_key });
+        rig.apply(vec![Item::RestoredLater(Box::new(AfterCut::UnendedSend(unended)))]);
+        let found = crate::sends::is_pending(&mut rig.state.tables, send.id.into());
+        assert_eq!(found.unwrap(), is_pending, "{key}");
+    }
+}

@@ -12,6 +12,7 @@ mod fixture;
 mod forgotten;
 mod histories;
 mod keys;
+mod late_senders;
 mod later_deletions;
 mod lost_commits;
 mod lost_site;
