@@ -102,7 +102,11 @@ pub async fn export(
     let types = Vec::from_iter(types.iter().copied().map(Name::from));
     let as_error = |error: anyhow::Error| {
         let passing = Error::Unavailable(format!("cannot export: {error:#}"));
-        error.downcast().ok().filter(|it| matches!(it, Error::Forbidden(_))).unwrap_or(passing)
+        error
+            .downcast()
+            .ok()
+            .filter(|it| matches!(it, Error::Forbidden(_) | Error::Overloaded))
+            .unwrap_or(passing)
     };
     if let Some(cursor) = cursor {
         if cursor.cut.types != types {
@@ -123,8 +127,13 @@ pub async fn export(
     loop {
         let cut = OpenCut { id: CutId(rand::random()), types: types.clone() };
         match cut.first_page(client).await.map_err(as_error) {
-            Err(Error::Unavailable(_)) if began.elapsed() < client.patience().wait => {
-                sleep(RETRY_AFTER.max(began.elapsed() / 2)).await
+            Err(Error::Unavailable(_) | Error::Overloaded)
+                if began.elapsed() < client.patience().wait =>
+            {
+                // Those that were refused together must not all come back together.
+                let pause =
+                    RETRY_AFTER.max(began.elapsed() / 2).mul_f64(rand::random_range(0.5..1.0));
+                sleep(pause.min(client.patience().wait.saturating_sub(began.elapsed()))).await
             }
             page => return page,
         }
@@ -136,6 +145,9 @@ impl OpenCut {
         let extent = Extent::find(client).await?;
         let terms = try_join_all(extent.shards().map(|shard| catch_up(client, shard))).await?;
         let taken = wall_clock();
+        // One shard admits it first. Otherwise each of many exports might get a place at only some shards.
+        let first = ShardId(0);
+        client.admin().ask(Destination::Leader(first), self.ask(first, BackupAsk::Cut)).await?;
         let opened = extent.shards().zip(terms).map(|it| self.open(client, &extent, it));
         let (surveys, starts): (Vec<_>, Vec<_>) = try_join_all(opened).await?.into_iter().unzip();
         let cut = extent.fit(surveys)?;

@@ -239,6 +239,8 @@ pub enum AdminAnswer {
     Loans(Page<crate::Entity>),
     Deleted(crate::Sealed<commits::DeletedEntities>),
     LastCut(crate::Sealed<Option<crate::archive::CutMark>>),
+    /// There is no room for this just now, and nothing was started.
+    Overloaded,
 }
 
 /// A page may be short, or even empty, and still have a next.

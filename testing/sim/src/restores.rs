@@ -124,7 +124,8 @@ impl Cluster {
         Some(rows)
     }
 
-    fn ask_all(&mut self, asks: Vec<(Destination, AdminAsk)>) -> Option<Vec<AdminAnswer>> {
+    /// Asks them side by side. `None` if one has no answer within a second.
+    pub fn ask_all(&mut self, asks: Vec<(Destination, AdminAsk)>) -> Option<Vec<AdminAnswer>> {
         let questions = asks.into_iter().map(|(to, ask)| Question::Admin(to, Box::new(ask)));
         let admin =
             |answer| if let Ok(Answer::Admin(answer)) = answer { Some(*answer) } else { None };

@@ -206,6 +206,7 @@ async fn answer_to(client: &Client, question: Question) -> Result<AdminAnswer, E
         Answer::Admin(answer) => match *answer {
             AdminAnswer::NotFound(message) => Err(Error::NotFound(message)),
             AdminAnswer::Refused(message) => Err(Error::Conflict(message)),
+            AdminAnswer::Overloaded => Err(Error::Overloaded),
             answer => Ok(answer),
         },
         other => Err(unexpected(&other)),

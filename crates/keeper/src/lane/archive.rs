@@ -9,24 +9,23 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::{Sealed, ShardId};
 
 use super::Lane;
+use super::markers::Markers;
 use crate::asker::Asker;
-use crate::peer::Peer;
+use crate::peer::{Marker, Peer};
 
-/// Enough that a marker which comes back late does not start its cut again.
-const REMEMBERED_CUTS: usize = 1024;
 /// Several keepers may take cuts at once while they settle which of them archives.
 const OPEN_CUTS: usize = 8;
 
 #[derive(Default)]
 pub struct Outlines {
-    heard: VecDeque<CutId>,
+    markers: Markers,
     open: VecDeque<(CutId, BTreeMap<ShardId, Outline>)>,
 }
 
 impl Lane {
-    pub(super) fn take_outlines(&mut self, cut: CutId) {
+    pub(super) fn take_outlines(&mut self, marker: Marker<CutId>) {
         let Self { env, local, out, outlines, replicas, .. } = self;
-        if outlines.heard.contains(&cut) {
+        if !outlines.markers.hear(&marker) {
             return;
         }
         let mut led = BTreeMap::new();
@@ -36,11 +35,9 @@ impl Lane {
                 Err(damage) => replica.rebuild(env, local, out, &damage),
             }
         }
-        outlines.heard.push_front(cut);
-        outlines.heard.truncate(REMEMBERED_CUTS);
-        outlines.open.push_front((cut, led));
+        outlines.open.push_front((marker.cut, led));
         outlines.open.truncate(OPEN_CUTS);
-        out.broadcast(&Peer::ArchiveCut(Sealed::new(cut)));
+        out.broadcast(&Peer::ArchiveCut(Sealed::new(marker)));
     }
 
     pub(super) fn serve_archiver(&mut self, asker: Asker, shard: ShardId, ask: ArchiveAsk) {
@@ -49,7 +46,7 @@ impl Lane {
                 if !self.with_leader(shard, |_, _, _, _, _| Ok(())) {
                     return self.out.reply(asker, Reply::NotLeader(self.out.other_leader(shard)));
                 }
-                self.take_outlines(cut);
+                self.take_outlines(self.outlines.markers.make(&self.env, cut));
                 let open = self.outlines.open.iter().find(|(id, _)| *id == cut);
                 match open.and_then(|(_, led)| led.get(&shard)) {
                     Some(outline) => AdminAnswer::Outline(Sealed::copy_of(outline)),

@@ -11,25 +11,29 @@
 //! A lost marker, or a change of leader or of link, can spoil a cut. So nothing rests on this
 //! argument: whoever asked for the cut checks it on the rows, and asks for another if it fails.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use twinrun_proto::admin::{AdminAnswer, BackupAsk};
 use twinrun_proto::client::Reply;
 use twinrun_proto::{Moment, Sealed, ShardId, codec};
 
 use super::Lane;
+use super::markers::Markers;
 use crate::asker::Asker;
-use crate::peer::{CutKey, Peer};
+use crate::peer::{CutKey, Marker, Peer};
 use crate::replica::Export;
 
-/// Each cut that is open keeps old files on disk, and a thread for each shard.
+/// Each cut that is open keeps old files on disk, and threads for each shard. Exports have as many places
+/// of their own, so that they never keep a backup from starting.
 const OPEN_CUTS: usize = 8;
-/// Enough that a marker which comes back late does not start its cut again.
-const REMEMBERED_CUTS: usize = 64;
+/// Readers often stop early, so an export that has been unused for this long gives way to a new one.
+/// That also bounds how often scans begin that nobody reads.
+const GIVES_WAY_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Cuts {
-    heard: VecDeque<CutKey>,
+    markers: Markers,
     open: Vec<(CutKey, BTreeMap<ShardId, Export>)>,
 }
 
@@ -41,58 +45,75 @@ impl Cuts {
     fn export(&mut self, cut: &CutKey, shard: ShardId) -> Option<&mut Export> {
         self.open.iter_mut().find(|(id, _)| id == cut)?.1.get_mut(&shard)
     }
+
+    fn is_open(&self, cut: &CutKey) -> bool {
+        self.open.iter().any(|(id, _)| id == cut)
+    }
+
+    /// Returns whether there is then a place for this cut.
+    fn make_room(&mut self, (_, types): &CutKey, now: Moment) -> bool {
+        let alike =
+            self.open.iter().enumerate().filter(|(_, it)| it.0.1.is_some() == types.is_some());
+        if alike.clone().count() < OPEN_CUTS {
+            return true;
+        }
+        // One that has been read to its end is kept only in case its last answer was lost, and goes first.
+        let needed_at = |exports: &BTreeMap<_, Export>| {
+            let is_finished = exports.values().all(Export::is_finished);
+            exports.values().map(Export::used_at).max().filter(|_| !is_finished)
+        };
+        let idlest = alike.map(|(place, (_, exports))| (needed_at(exports), place)).min();
+        let gives_way = |used_at: Moment| types.is_some() && now - used_at >= GIVES_WAY_AFTER;
+        let freed = idlest.filter(|(needed_at, _)| needed_at.is_none_or(gives_way));
+        freed.map(|(_, place)| self.open.remove(place)).is_some()
+    }
 }
 
 impl Lane {
-    pub(super) fn take_cut(&mut self, cut: &CutKey) {
-        let Self { env, out, cuts, replicas, .. } = self;
-        if cuts.heard.contains(cut) {
+    pub(super) fn take_cut(&mut self, marker: Marker<CutKey>) {
+        let (Self { env, out, cuts, replicas, .. }, cut) = (self, &marker.cut);
+        if !cuts.markers.hear(&marker) || cuts.is_open(cut) {
             return;
         }
-        cuts.heard.push_front(cut.clone());
-        cuts.heard.truncate(REMEMBERED_CUTS);
-        cuts.open.retain(|(_, exports)| !exports.values().all(Export::is_finished));
-        // Exports have places of their own, so that they never keep a backup from starting.
-        let is_alike = |(open, _): &(CutKey, _)| open.1.is_some() == cut.1.is_some();
-        let mut taken = cuts.open.iter().filter(|it| is_alike(it)).count();
-        if taken == OPEN_CUTS && cut.1.is_some() {
-            // Readers often stop early, so the export that has been unused for longest gives way.
-            let used_at =
-                |exports: &BTreeMap<_, Export>| exports.values().map(Export::used_at).max();
-            cuts.open.sort_by_key(|it| (!is_alike(it), used_at(&it.1)));
-            cuts.open.remove(0);
-            taken -= 1;
-        }
-        if taken < OPEN_CUTS {
+        if cuts.make_room(cut, env.now.moment) {
             let held = replicas.iter_mut().filter(|(shard, _)| **shard != ShardId::DIRECTORY);
             let led = held.filter_map(|(shard, replica)| {
                 Some((*shard, replica.export_if_leading(cut.1.as_deref(), env.now.moment)?))
             });
             cuts.open.push((cut.clone(), led.collect()));
         }
-        out.broadcast(&Peer::Cut(Sealed::new(cut.clone())));
+        out.broadcast(&Peer::Cut(Sealed::new(marker)));
+    }
+
+    /// Answers a client that asks for a cut, unless this lane has no part of it and does not lead the shard.
+    fn begin_cut(&mut self, cut: &CutKey, shard: ShardId) -> Option<AdminAnswer> {
+        let leads = self.with_leader(shard, |_, _, _, _, _| Ok(()));
+        // A cut that is refused here costs no other lane anything.
+        if leads
+            && !self.cuts.markers.has_heard_of(cut)
+            && self.cuts.make_room(cut, self.env.now.moment)
+        {
+            self.take_cut(self.cuts.markers.make(&self.env, cut.clone()));
+        }
+        let (keeper, is_open) = (self.env.config.node, self.cuts.is_open(cut));
+        Some(match self.cuts.export(cut, shard) {
+            Some(export) => AdminAnswer::Cut { keeper, head: export.head().encode() },
+            None if !leads => return None,
+            None if cut.1.is_some() && !is_open => AdminAnswer::Overloaded,
+            None => AdminAnswer::Refused(format!(
+                "its leader is newer than the cut, or {OPEN_CUTS} backups are running"
+            )),
+        })
     }
 
     pub(super) fn serve_cut(&mut self, asker: Asker, cut: &CutKey, shard: ShardId, ask: BackupAsk) {
         let answer = match ask {
-            BackupAsk::Cut => {
-                let leads = self.with_leader(shard, |_, _, _, _, _| Ok(()));
-                if leads {
-                    self.take_cut(cut);
+            BackupAsk::Cut => match self.begin_cut(cut, shard) {
+                Some(answer) => answer,
+                None => {
+                    return self.out.reply(asker, Reply::NotLeader(self.out.other_leader(shard)));
                 }
-                let keeper = self.env.config.node;
-                match self.cuts.export(cut, shard) {
-                    Some(export) => AdminAnswer::Cut { keeper, head: export.head().encode() },
-                    None if leads => AdminAnswer::Refused(format!(
-                        "its leader is newer than the cut, or {OPEN_CUTS} backups are running"
-                    )),
-                    None => {
-                        return self
-                            .out
-                            .reply(asker, Reply::NotLeader(self.out.other_leader(shard)));
-                    }
-                }
-            }
+            },
             BackupAsk::Rows { chunk } => self.pull_rows(cut, shard, chunk),
             BackupAsk::KeepOpen => {
                 if let Some(export) = self.cuts.export(cut, shard) {

@@ -13,7 +13,7 @@ use twinrun_proto::admin::CutId;
 use twinrun_proto::client::Leadership;
 use twinrun_proto::incident::Withholding;
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
+use twinrun_proto::{Incarnation, NodeId, Seal, Sealed, ShardId};
 use twinrun_shard::split::{ChildReport, ShedReport};
 
 use self::effects::EffectMessage;
@@ -67,9 +67,9 @@ pub enum Peer {
     Discharge(ShardId, Sealed<Discharge>),
     /// The marker of a backup's cut. What the sender says after it is not in the cut.
     /// Sealed because it is passed on: damaged markers would each start a cut, and never die out.
-    Cut(Sealed<CutKey>),
+    Cut(Sealed<Marker<CutKey>>),
     /// The same for a cut of the archive.
-    ArchiveCut(Sealed<CutId>),
+    ArchiveCut(Sealed<Marker<CutId>>),
     /// For this shard's leader, about the limits and senders of effects.
     Effects(ShardId, EffectMessage),
     /// For this shard's leader.
@@ -99,3 +99,15 @@ pub enum SplitReport {
 /// A cut, with the types that it is limited to. They are part of its name, so that whoever may only
 /// export states cannot read a backup.
 pub type CutKey = (CutId, Option<Vec<twinrun_proto::Name>>);
+
+/// Tells every lane to take its part of a cut. It is passed on unchanged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Marker<K> {
+    pub cut: K,
+    pub origin: MarkerOrigin,
+    /// It rises with each marker of that origin.
+    pub number: u64,
+}
+
+/// The lane that a client asked for a cut: its keeper's process, and its number there.
+pub type MarkerOrigin = (Incarnation, u16);

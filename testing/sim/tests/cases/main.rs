@@ -10,6 +10,7 @@ mod dated_keys;
 mod directory_restarts;
 mod effects;
 mod elections;
+mod exports;
 mod failed_syncs;
 mod failover;
 mod forced_elections;
