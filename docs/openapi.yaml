@@ -41,14 +41,14 @@ paths:
           content:
             application/json:
               schema: {$ref: '#/components/schemas/Committed', not: {required: [sends]}}
-        '202':
+        '202': &pending
           description: >-
             Not yet a success. The invocation committed, and a send is on its way that may still bounce.
             Repeat the request, and never under a new key
           content:
             application/json:
               schema: {$ref: '#/components/schemas/Committed', required: [sends]}
-        '424':
+        '424': &bounced
           description: >-
             Final. The invocation committed, and a direct send bounced. Its other sends stand, so do not
             retry it under a new key
@@ -74,14 +74,24 @@ paths:
       operationId: delete
       summary: Delete an entity for good, with its history and its stored replies
       security: [{token: [delete]}]
-      description: It is safe to repeat. The type's deletion handler may decline.
-      parameters: *entity
+      description: It invokes the type's deletion handler, which may decline. A repeat gets the outcome that its key has.
+      parameters:
+        - $ref: '#/components/parameters/type'
+        - $ref: '#/components/parameters/key'
+        - name: Idempotency-Key
+          in: header
+          description: Deletions without one share a key, so a further try needs its own
+          schema: {$ref: '#/components/schemas/Key'}
+        - $ref: '#/components/parameters/prefer'
+        - {name: traceparent, in: header, schema: {type: string}}
       responses:
         '200':
-          description: The entity is deleted, by this request or an earlier one
+          description: The entity is deleted, under this key or another. The direct sends that this key made have committed
           content:
             application/json:
               schema: {type: object, required: [deleted], additionalProperties: false, properties: {deleted: {type: boolean, enum: [true]}}}
+        '202': *pending
+        '424': *bounced
         default: *problem
   /v1/entities/{type}/{key}/queries/{name}:
     get:

@@ -67,11 +67,16 @@ def test_a_new_key_has_the_present_date_and_an_old_one_has_expired(
 
 def test_a_deleted_account_takes_no_call(client: Client, account: str) -> None:
     client.invoke(account, "deposit", {"amount": 1}, key="in")
-    with pytest.raises(twinrun.Declined):
-        client.delete(account)
+    for key in (None, "first"):
+        with pytest.raises(twinrun.Declined):
+            client.delete(account, key=key)
     client.invoke(account, "withdraw", {"amount": 1}, key="out")
-    for _ in range(2):
+    with pytest.raises(twinrun.Declined):
+        client.delete(account, key="first")
+    with pytest.raises(twinrun.Refused, match="new idempotency key"):
         client.delete(account)
+    for key in ("second", "second", None):
+        client.delete(account, key=key)
     assert [client.get(account), *client.get_all([account])] == [None, None]
     with pytest.raises(twinrun.EntityDeleted):
         client.invoke(account, "deposit", {"amount": 1}, key="new")

@@ -31,6 +31,11 @@ export interface InvokeOptions extends SubmitOptions {
   key: string;
 }
 
+export interface DeleteOptions extends CallOptions {
+  /** The idempotency key. Deletions without one share a key, so a further try needs its own. */
+  key?: string;
+}
+
 export interface HistoryOptions extends CallOptions {
   /** Only the commits at or after this time. */
   after?: Date | string;
@@ -102,9 +107,11 @@ export class Client {
     return operations.unlessProblem<{ cancelled: boolean }>(await this.#call(operations.cancel(entity, key), options)).cancelled;
   }
 
-  /** Deletes an entity for good, or throws `Declined`. It is safe to repeat. */
-  async delete(entity: string, options: CallOptions = {}): Promise<void> {
-    operations.unlessProblem(await this.#call(operations.remove(entity), options));
+  /** Deletes an entity for good, or throws what `invoke` would. It is safe to repeat. */
+  async delete(entity: string, options: DeleteOptions = {}): Promise<void> {
+    const answer = await this.#call(operations.remove(entity, options.key), options);
+    // Any other answer is an invocation's, and is no success.
+    if (!('deleted' in answer)) operations.committed(answer);
   }
 
   /** Reads an entity's latest state, or `null` if it was never written or is deleted. */

@@ -91,8 +91,8 @@ export function cancel(entity: string, key: string): Operation {
   return { method: 'POST', target: `${invocationPath(entity, key)}/cancel`, isWrite: true };
 }
 
-export function remove(entity: string): Operation {
-  return { method: 'DELETE', target: entityPath(entity), isWrite: true, goesAlone: true };
+export function remove(entity: string, key?: string): Operation {
+  return { method: 'DELETE', target: entityPath(entity), key: key === undefined ? key : idempotencyKey(key), isWrite: true, goesAlone: true };
 }
 
 export function get(entity: string): Operation {

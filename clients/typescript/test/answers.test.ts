@@ -98,10 +98,11 @@ test('a new key has the present date, and an old one has expired', async () => {
 test('a deleted account takes no call', async () => {
   const account = newAccount();
   await client.invoke(account, 'deposit', { amount: 1 }, { key });
-  await assert.rejects(client.delete(account), Declined);
+  for (const key of [undefined, 'first']) await assert.rejects(client.delete(account, { key }), Declined);
   await client.invoke(account, 'withdraw', { amount: 1 }, { key: 'out' });
-  await client.delete(account);
-  await client.delete(account);
+  await assert.rejects(client.delete(account, { key: 'first' }), Declined);
+  await assert.rejects(client.delete(account), /new idempotency key/);
+  for (const key of ['second', 'second', undefined]) await client.delete(account, { key });
   assert.deepEqual([await client.get(account), ...(await client.getAll([account]))], [null, null]);
   await assert.rejects(client.invoke(account, 'deposit', { amount: 1 }, { key: 'new' }), EntityDeleted);
   await assert.rejects(client.recall(account, key), (error) => error instanceof ReplyErased && error.hasCommitted);

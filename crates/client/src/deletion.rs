@@ -1,15 +1,17 @@
 //! Deletes an entity.
 
+use serde::de::IgnoredAny;
 use twinrun_proto::Entity;
+use twinrun_proto::deletion::DEFAULT_KEY;
 use twinrun_proto::outcome::Refusal;
 
-use crate::{Client, Ended, Error, Invocation, new_key};
+use crate::{Client, Ended, Error, Invocation, Patience};
 
 /// What came of asking for an entity's deletion.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "the deletion handler may have declined"]
 pub enum Deletion {
-    /// The entity is deleted, by this call or an earlier one.
+    /// The entity is deleted, under this key or another. The sends that this key made have committed.
     Done,
     /// The entity stays, as its deletion handler ended in this way and not in a commit.
     Prevented(Ended<()>),
@@ -19,27 +21,56 @@ impl Deletion {
     /// Reads how the [invocation](Invocation::of_deletion) ended.
     pub fn of(ended: Result<Ended<()>, Error>) -> Result<Self, Error> {
         match ended {
-            Ok(Ended::Committed(_))
-            | Err(
-                Error::Pending(_)
-                | Error::Bounced(_)
-                | Error::ReplyErased { has_committed: true }
-                | Error::Refused { why: Refusal::Deleted, .. },
-            ) => Ok(Self::Done),
-            Ok(ended) => Ok(Self::Prevented(ended)),
-            // The caller never saw the key, and a new one will get an answer.
-            Err(Error::KeyExpired | Error::ReplyErased { .. }) => {
-                Err(Error::Unavailable("the deletion has no known outcome; ask again".into()))
+            Ok(Ended::Committed(_)) | Err(Error::Refused { why: Refusal::Deleted, .. }) => {
+                Ok(Self::Done)
             }
-            Err(error) => Err(error),
+            ended => ended.map(Self::Prevented),
         }
     }
 }
 
 impl Client {
-    /// Runs the entity's deletion handler. Unless that declines, the entity is deleted for good, with its
-    /// history and its stored replies. It needs the `delete` scope, and is safe to repeat.
+    /// Runs the entity's deletion handler, or gives the outcome that the idempotency key already has.
+    /// Unless the handler declines, the entity is deleted for good, with its history and its stored
+    /// replies. It needs the `delete` scope, and fails as [`invoke`](Self::invoke) does.
+    pub async fn delete_with_key(&self, entity: &Entity, key: &str) -> Result<Deletion, Error> {
+        Deletion::of(self.invoke(Invocation::of_deletion(entity.clone(), key)).await)
+    }
+
+    /// As [`delete_with_key`](Self::delete_with_key), under a key that all such calls share. So it is
+    /// safe to repeat, and runs the handler once. A further try needs a key of its own.
     pub async fn delete(&self, entity: &Entity) -> Result<Deletion, Error> {
-        Deletion::of(self.invoke(Invocation::of_deletion(entity.clone(), &new_key())).await)
+        match self.check_keyless_deletion(entity).await {
+            Ok(client) => client.delete_with_key(entity, DEFAULT_KEY).await,
+            Err(error) => Deletion::of(Err(error)),
+        }
+    }
+
+    /// Refuses a deletion that names no key, if an earlier one has ended and the entity has a state.
+    /// Nobody can tell whether it is a late copy, which must not run, or a new try, for which the stored
+    /// outcome would be a wrong answer. Otherwise gives a client with the rest of this one's patience.
+    pub async fn check_keyless_deletion(&self, entity: &Entity) -> Result<Self, Error> {
+        let began = self.driver().now();
+        let rest = || self.with_patience(self.patience().after(self.driver().now() - began));
+        let asker = self.with_patience(Patience::yielding(self.patience().wait));
+        let earlier = match asker.recall::<IgnoredAny>(entity, DEFAULT_KEY).await {
+            // One that is still running is joined, and one whose sends have not committed says so.
+            Ok(None) | Err(Error::Unavailable(_) | Error::Pending(_) | Error::Bounced(_)) => {
+                return Ok(rest());
+            }
+            Ok(Some(Ended::Declined { reason, .. })) => format!("was declined ({reason})"),
+            Ok(Some(Ended::Committed(_))) | Err(Error::ReplyErased { has_committed: true }) => {
+                "has committed, and the entity has got a state since".into()
+            }
+            Ok(Some(_)) | Err(Error::ReplyErased { .. }) => "has ended without a commit".into(),
+            Err(error) => return Err(error),
+        };
+        if rest().get_raw(entity).await?.is_some_and(|record| record.is_tombstone()) {
+            let message = format!("{entity} is deleted");
+            return Err(Error::Refused { why: Refusal::Deleted, message });
+        }
+        Err(Error::bad_request(format_args!(
+            "a deletion of {entity} with no key {earlier}; to try again, give a new idempotency key"
+        )))
     }
 }

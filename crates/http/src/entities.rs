@@ -3,8 +3,7 @@
 use hyper::StatusCode;
 use serde_json::value::RawValue;
 use twinrun_client::{
-    Client, Committed, Deletion, Ended, Entity, Error, Invocation, Patience, Queried, Question,
-    new_key,
+    Client, Committed, Deletion, Ended, Entity, Error, Patience, Queried, Question,
 };
 use twinrun_proto::TokenId;
 
@@ -101,15 +100,20 @@ pub(crate) async fn delete(
     request: Request<'_>,
 ) -> Result<Response, Problem> {
     let done = || response::json(StatusCode::OK, &serde_json::json!({"deleted": true}));
-    let question = on_behalf_of(token, Invocation::of_deletion(entity, &new_key()).into());
-    let client = client.with_patience(Patience::yielding(request.wait()));
-    match Relayed::ask(&client, question, &request).await {
-        Err(problem) if problem.code == Code::EntityDeleted => Ok(done()),
-        relayed => relayed?.write(|vouched, view| {
-            let ended = vouched.ended(view).transpose().ok_or_else(relay::damaged)?;
-            Problem::unless_deleted(Deletion::of(ended)?).map(|()| done())
-        }),
-    }
+    let relayed = async {
+        let question = on_behalf_of(token, relay::deletion(entity.clone(), &request)?);
+        let mut client = client.with_patience(Patience::yielding(request.wait()));
+        if !request.has_idempotency_key() {
+            client = client.check_keyless_deletion(&entity).await?;
+        }
+        Relayed::ask(&client, question, &request).await?.write(|vouched, view| {
+            match Deletion::of(vouched.ended(view).transpose().ok_or_else(relay::damaged)?) {
+                Ok(deletion) => Problem::unless_deleted(deletion).map(|()| done()),
+                Err(error) => answer(Err(error)),
+            }
+        })
+    };
+    relayed.await.or_else(|it| if it.code == Code::EntityDeleted { Ok(done()) } else { Err(it) })
 }
 
 impl Problem {

@@ -3,6 +3,8 @@
 
 use futures_util::FutureExt;
 use twinrun_client::{Answer, Client, Entity, Invocation, Query, Question, Topic, Vouched};
+use twinrun_proto::deletion::DEFAULT_KEY;
+use twinrun_proto::names::check_key;
 use twinrun_proto::view::View;
 
 use crate::request::Request;
@@ -17,10 +19,23 @@ pub(crate) fn invocation(
 ) -> Result<Question, Problem> {
     let sealed =
         Invocation::from_json(entity, handler, &request.idempotency_key()?, request.body()?)?;
-    Ok(match request.traceparent() {
+    Ok(traced(sealed, request))
+}
+
+/// A keeper never makes up a key, as a proxy may give the same request to another.
+pub(crate) fn deletion(entity: Entity, request: &Request) -> Result<Question, Problem> {
+    let key = request.has_idempotency_key().then(|| request.idempotency_key()).transpose()?;
+    let key = key.as_deref().unwrap_or(DEFAULT_KEY);
+    check_key("idempotency key", key).map_err(Problem::bad_request)?;
+    Ok(traced(Invocation::of_deletion(entity, key), request))
+}
+
+#[inline]
+fn traced(sealed: Invocation, request: &Request) -> Question {
+    match request.traceparent() {
         Some(traceparent) => sealed.traced(traceparent).into(),
         None => sealed.into(),
-    })
+    }
 }
 
 pub(crate) fn query(entity: Entity, name: &str, request: &Request) -> Result<Question, Problem> {
@@ -104,13 +119,7 @@ fn confirm(question: &Question, request: &Request) -> Result<Topic, Problem> {
         Route::Invoke(entity, handler) => invocation(entity, &handler, request).ok(),
         Route::Query(entity, name) => query(entity, &name, request).ok(),
         Route::Read(entity) => Some(Question::Read(entity)),
-        Route::Delete(entity) => match question {
-            // This keeper chose the key, so the request cannot confirm it.
-            Question::Invoke(it) => {
-                Some(Invocation::of_deletion(entity, it.idempotency_key()?).into())
-            }
-            _ => None,
-        },
+        Route::Delete(entity) => deletion(entity, request).ok(),
         Route::ReadAll => read_all(request).ok().flatten(),
         Route::Recall(entity, key) => Some(Question::Recall { entity, key }),
         Route::Cancel(entity, key) => Some(Question::Cancel { entity, key }),

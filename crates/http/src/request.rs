@@ -191,6 +191,13 @@ impl<'a> Request<'a> {
             .map_err(|error| Problem::bad_request(format!("the body is not acceptable: {error}")))
     }
 
+    pub fn has_idempotency_key(&self) -> bool {
+        match self {
+            Self::Whole(head, _) => head.headers.contains_key(IDEMPOTENCY_KEY),
+            Self::Line(line, _) => line.fields.key.is_some(),
+        }
+    }
+
     /// With the spaces that [`KEY_PADDING`] says it had, as release 0.1 may have stored it with them.
     pub fn idempotency_key(&self) -> Result<Cow<'a, str>, Problem> {
         let head = match self {

@@ -8,6 +8,14 @@ use crate::request::{Record, RecordRef};
 /// The name of every type's deletion handler. It is no identifier, so no other handler can have it.
 pub const HANDLER: &str = "(delete)";
 
+/// The idempotency key of every deletion that names none. It is undated, so a restored cluster runs it
+/// again, and gives its effects the keys that they had.
+pub const DEFAULT_KEY: &str = "(delete)";
+
+/// The result of a deletion. Every other is canonical JSON, which has no such space. So a key's row shows
+/// by itself that it is a deletion's, whose repeats must go on telling how its sends have ended.
+pub const RESULT: &[u8] = b" null";
+
 /// Set in the schema of every record from an entity's deletion on.
 pub const DELETED: u32 = 1 << 31;
 

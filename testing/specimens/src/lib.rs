@@ -6,6 +6,7 @@
 //! | [`sound`] | use every runtime call, and must never diverge |
 //! | [`annotated`] | belong to the type `till`, to which a second build adds a carried field |
 //! | [`calling`] | make atomic calls |
+//! | [`closing`] | belong to the type `estate`, whose deletion makes a send |
 //! | [`drifting`] | go around the runtime, and must be reported as nondeterministic |
 //! | [`evolving`] | belong to the type `purse`, which has two schemas |
 //! | [`harmful`] | fail, or take their worker down with them |
@@ -19,6 +20,7 @@
 
 pub mod annotated;
 pub mod calling;
+pub mod closing;
 pub mod drifting;
 pub mod evolving;
 pub mod harmful;
@@ -54,6 +56,7 @@ impl Specimen {
 
 pub fn add_to(app: App) -> App {
     let app = standing::add_to(app);
+    let app = closing::add_to(app);
     calling::add_to(sending::add_to(lossy::add_to(personal::add_to(reminding::add_to(app)))))
         .public("trespass", trespassing::trespass)
         .public("medley", sound::medley)

@@ -128,9 +128,12 @@ class Client(_BaseClient):
         """Ends a key for good, or gives `False` if it has run. `recall` then has its outcome."""
         return self._run(_operations.cancel(entity, key), timeout)
 
-    def delete(self, entity: str, *, timeout: float | None = None) -> None:
-        """Deletes an entity for good, or raises `Declined`. It is safe to repeat."""
-        self._run(_operations.delete(entity), timeout)
+    def delete(self, entity: str, *, key: Key | None = None, timeout: float | None = None) -> None:
+        """Deletes an entity for good, or raises what `invoke` would. It is safe to repeat.
+
+        Deletions without an idempotency `key` share one, so a further try needs its own.
+        """
+        self._run(_operations.delete(entity, key), timeout)
 
     def get_all(
         self, entities: Iterable[str], *, timeout: float | None = None
@@ -332,8 +335,10 @@ class AsyncClient(_BaseClient):
     async def cancel(self, entity: str, key: Key, *, timeout: float | None = None) -> bool:
         return await self._run(_operations.cancel(entity, key), timeout)
 
-    async def delete(self, entity: str, *, timeout: float | None = None) -> None:
-        await self._run(_operations.delete(entity), timeout)
+    async def delete(
+        self, entity: str, *, key: Key | None = None, timeout: float | None = None
+    ) -> None:
+        await self._run(_operations.delete(entity, key), timeout)
 
     async def get_all(
         self, entities: Iterable[str], *, timeout: float | None = None

@@ -142,10 +142,14 @@ def cancel(entity: str, key: Key) -> Operation[bool]:
     )
 
 
-def delete(entity: str) -> Operation[None]:
-    return Operation(
-        "DELETE", _entity_path(entity), _raise_if_problem, is_read=False, is_batchable=False
-    )
+def delete(entity: str, key: Key | None) -> Operation[None]:
+    def decode(answer: Answer) -> None:
+        # Any other answer is an invocation's, and is no success.
+        if "deleted" not in answer:
+            _committed(answer)
+
+    key = None if key is None else _idempotency_key(key)
+    return Operation("DELETE", _entity_path(entity), decode, key, is_read=False, is_batchable=False)
 
 
 def query(entity: str, handler: str | Handler[Any, Any], body: object) -> Operation[Queried]:

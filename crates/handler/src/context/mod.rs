@@ -229,7 +229,7 @@ impl<S: State> Context<S> {
     fn commit(&self, json: &mut Vec<u8>) {
         let (invocation, result_bytes) = (&*self.invocation, json.len());
         if invocation.step.request.handler == deletion::HANDLER {
-            return invocation.commit(TOMBSTONE, NO_STATE, json);
+            return invocation.commit(TOMBSTONE, NO_STATE, deletion::RESULT);
         }
         let deleted = invocation.record.as_ref().map_or(0, |record| record.schema & DELETED);
         match (&*self.state.borrow(), &invocation.record) {

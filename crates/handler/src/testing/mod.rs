@@ -167,13 +167,10 @@ impl TestKit {
     }
 
     /// Runs the [deletion handler](App::deletion) of an entity such as `account/alice`. It succeeds
-    /// too if the entity is deleted already.
+    /// too if the entity is deleted already, and reports its sends as any invocation does.
     pub fn delete(&mut self, entity: &str) -> Result<(), Rejection> {
         match self.invoke(entity, twinrun_proto::deletion::HANDLER, ()) {
-            Ok(_)
-            | Err(Rejection::Deleted | Rejection::Pending { .. } | Rejection::Bounced { .. }) => {
-                Ok(())
-            }
+            Ok(_) | Err(Rejection::Deleted) => Ok(()),
             Err(rejection) => Err(rejection),
         }
     }

@@ -204,7 +204,8 @@ impl Admission {
                     proposal.push_sized(Item::Unpad { request, padded }, bytes);
                     proposal.ending.insert(id);
                     repeat(env, asker, (entity, key), tables, proposal, out)?;
-                } else if let Some(objection) = self.expiry.objection(env, key.date, retention)
+                } else if let Some(objection) =
+                    self.expiry.objection(env, (&request, key.date), retention)
                     && !request.is_query()
                 {
                     proposal.refuse_once_proven(asker, seal, objection, out);

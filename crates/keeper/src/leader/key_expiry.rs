@@ -7,6 +7,7 @@
 use twinrun_proto::Moment;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::limits::KEY_LEAD;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::retention::Retention;
@@ -101,9 +102,16 @@ impl KeyExpiry {
     }
 
     /// Why a key that is neither used nor expired is not started, if it is not.
+    ///
+    /// A deletion may always have an undated key, as no other can be repeated after a restore.
     #[inline]
-    pub fn objection(&self, env: &Env, date: Option<Date>, retention: Retention) -> Option<Reply> {
-        if date.is_none() && retention.refuse_undated_keys {
+    pub fn objection(
+        &self,
+        env: &Env,
+        (request, date): (&EncodedRequest, Option<Date>),
+        retention: Retention,
+    ) -> Option<Reply> {
+        if date.is_none() && retention.refuse_undated_keys && !request.is_deletion() {
             let message = "this cluster takes only dated idempotency keys: make one with the \
                            client's `new_key`, or write `dated_` and a UUIDv7";
             return Some(Reply::refused(Refusal::BadRequest, message.into()));

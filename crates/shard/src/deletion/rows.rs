@@ -1,10 +1,10 @@
 //! Erases pages of history and stored replies. An ID keeps its row, so its key never runs again.
 
-use twinrun_proto::codec;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::proof::{Conclusion, End};
+use twinrun_proto::{codec, deletion};
 
 use super::due::Due;
 use crate::address::IdRef;
@@ -14,6 +14,8 @@ use crate::rows::{Home, IdRow, OpenPageKey};
 
 pub fn erase_reply(Conclusion { end, .. }: &mut Conclusion) {
     match end {
+        // It has nothing of the entity. No log of release 0.5 has this result.
+        End::Committed { result, .. } if *result == deletion::RESULT => {}
         End::Committed { .. } => *end = End::Erased { has_committed: true },
         End::Declined { .. } | End::Failed { .. } => *end = End::Erased { has_committed: false },
         End::Diverged { .. } | End::Cancelled | End::Erased { .. } => {}

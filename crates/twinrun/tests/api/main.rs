@@ -6,6 +6,7 @@ mod bad_requests;
 mod batches;
 mod cancel;
 mod cli;
+mod deletions;
 mod digests;
 mod faults;
 mod files;
