@@ -97,6 +97,16 @@ pub(crate) fn with_carried_fields<S: State>(
     Some(fields.and_then(|fields| fields.into_text_to_store(encoded, S::CARRIED)))
 }
 
+/// Whether dropping this stored text loses nothing. A user's `PartialEq` cannot tell, as it may leave
+/// fields out.
+#[cold]
+pub(crate) fn is_text_of_default<S: State>(stored: &[u8]) -> bool {
+    json::encode(&S::default()).is_ok_and(|text| match with_carried_fields::<S>(&text, None) {
+        None => text == stored,
+        Some(marked) => marked.is_ok_and(|text| text == stored),
+    })
+}
+
 #[inline(always)]
 pub(crate) fn decode<S: State>(schema: u32, stored: &[u8], upgrades: &Upgrades) -> Result<S> {
     match carried_fields::<S>(schema, stored) {

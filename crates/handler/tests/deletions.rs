@@ -52,3 +52,9 @@ fn a_deletion_whose_send_bounces_is_no_success() {
     assert!(matches!(answer, Err(Rejection::Bounced { .. })), "{answer:?}");
     assert!(kit.is_deleted::<Jar>("ann"));
 }
+
+#[test]
+fn a_late_state_is_dropped_only_if_it_is_stored_as_the_default_is() {
+    assert_eq!(delete_with(100).0.state::<Jar>("ann").coins, 100);
+    assert!(delete_with(0).0.list::<Jar>("").is_empty());
+}

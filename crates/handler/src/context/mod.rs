@@ -157,12 +157,6 @@ impl<S: State> Context<S> {
         }
     }
 
-    #[cold]
-    fn carries_unread_fields(&self) -> bool {
-        let fields = self.stored().and_then(|(schema, it)| state::carried_fields::<S>(schema, it));
-        matches!(fields, Some(Ok(fields)) if fields.has_unread())
-    }
-
     /// A failure that the build's own reading of the state has caused must not use up the ID.
     #[inline(always)]
     fn encode_changed_state(&self, state: &S, out: &mut Vec<u8>) {
@@ -233,11 +227,6 @@ impl<S: State> Context<S> {
         }
         let deleted = invocation.record.as_ref().map_or(0, |record| record.schema & DELETED);
         match (&*self.state.borrow(), &invocation.record) {
-            (Some(state), _)
-                if deleted != 0 && *state == S::default() && !self.carries_unread_fields() =>
-            {
-                return invocation.commit(TOMBSTONE, NO_STATE, json);
-            }
             (Some(state), _) => self.encode_changed_state(state, json),
             (None, None) => self.encode_changed_state(&S::default(), json),
             (None, Some(untouched)) => {
@@ -245,6 +234,9 @@ impl<S: State> Context<S> {
             }
         }
         let (result, state) = json.split_at(result_bytes);
+        if deleted != 0 && state::is_text_of_default::<S>(state) {
+            return invocation.commit(TOMBSTONE, NO_STATE, result);
+        }
         invocation.commit(S::SCHEMA | deleted, state, result);
     }
 }

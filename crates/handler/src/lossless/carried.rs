@@ -47,10 +47,6 @@ impl<'a> Fields<'a> {
         Ok(fields)
     }
 
-    pub fn has_unread(&self) -> bool {
-        !self.unread.is_empty()
-    }
-
     /// What the build must read whole.
     pub fn into_text_to_read(self) -> Vec<u8> {
         join(&Members::new(), &self.read)
