@@ -9,6 +9,7 @@ use twinrun_net::{Rights, TokenDigest};
 use twinrun_proto::{NodeId, TokenId};
 
 use crate::access::Held;
+use crate::budget::Room;
 use crate::metrics::{self, Vitals};
 use crate::request::Request;
 use crate::response::{self, Response};
@@ -55,6 +56,7 @@ impl Api {
         &self,
         (route, token): (&Route, Option<TokenId>),
         request: Request<'_>,
+        room: &Room,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Response, Problem> {
         let client = &self.client;
@@ -72,12 +74,28 @@ impl Api {
             Route::Health => self.health(),
             Route::Dashboard(file) => Ok(file.serve()),
             // Boxed, so that the rare requests do not enlarge the future of every request.
-            Route::History(entity) => Box::pin(commits::history(client, entity, request)).await,
-            Route::Changes { is_posted } => {
-                Box::pin(commits::changes(client, *is_posted, request, hung_up)).await
-            }
             Route::Delete(entity) => {
                 Box::pin(entities::delete(client, entity.clone(), token, request)).await
+            }
+            _ => Box::pin(self.gather((route, token), request, room, hung_up)).await,
+        }
+    }
+
+    /// Serves every route that is more than one question to one shard, which that shard would limit.
+    async fn gather(
+        &self,
+        (route, token): (&Route, Option<TokenId>),
+        request: Request<'_>,
+        room: &Room,
+        hung_up: impl Future<Output = ()>,
+    ) -> Result<Response, Problem> {
+        let (client, charge) =
+            (&self.client, room.gathering.admit((route, token), &request).await?);
+        // Boxed, so that a request which waits for room is small.
+        match route {
+            Route::History(entity) => Box::pin(commits::history(client, entity, request)).await,
+            Route::Changes { is_posted } => {
+                Box::pin(commits::changes(client, *is_posted, request, &charge, hung_up)).await
             }
             Route::ReadAll => Box::pin(reads::read_all(client, request)).await,
             Route::List(kind) => Box::pin(listings::list(client, kind, request)).await,
@@ -87,6 +105,7 @@ impl Api {
             Route::Operator(command) => {
                 Box::pin(operator::run(client, &self.host, (command.clone(), token), request)).await
             }
+            _ => unreachable!("`answer` has served it"),
         }
     }
 

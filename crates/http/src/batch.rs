@@ -100,7 +100,7 @@ impl Batch {
                 return Err(Problem::new(Code::TooLarge, why));
             }
             request.check_parameters(route.parameters())?;
-            self.api.answer((started.insert(route), token), request, pending()).await
+            self.api.answer((started.insert(route), token), request, &self.room, pending()).await
         }
         .await;
         Ended { line, answer, route: started }

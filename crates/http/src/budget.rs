@@ -8,6 +8,8 @@ use futures_util::future::{AbortHandle, AbortRegistration, Abortable};
 use parking_lot::Mutex;
 use twinrun_net::budget::{Budget, Evict, Lease};
 
+use crate::gathering::{Gathering, Share};
+
 /// Connections with no valid token yet that are in a handshake or a request, and so have buffers.
 const TALKING_STRANGERS: usize = 2048;
 /// Of all request bodies and answers that are over [`SMALL_BYTES`].
@@ -24,6 +26,7 @@ pub struct Budgets {
     talking: Budget,
     bytes: Budget,
     calls: Budget,
+    gathering: Arc<Gathering>,
 }
 
 impl Budgets {
@@ -31,7 +34,7 @@ impl Budgets {
     pub fn new(connections: usize) -> Self {
         let [strangers, talking, bytes, calls] =
             [connections / 2, TALKING_STRANGERS, LARGE_BYTES, BATCHED_CALLS].map(Budget::new);
-        Self { strangers, talking, bytes, calls }
+        Self { strangers, talking, bytes, calls, gathering: Gathering::new() }
     }
 
     /// Waits until there is room for a new connection.
@@ -39,7 +42,8 @@ impl Budgets {
         let (abort, registration) = AbortHandle::new_pair();
         let evict: Evict = Arc::new(move || abort.abort());
         let as_stranger = Mutex::new([Some(self.strangers.lease(1, &evict).await), None]);
-        let room = Room { evict, bytes: self.bytes.clone(), calls: self.calls.clone() };
+        let gathering = self.gathering.share();
+        let room = Room { evict, bytes: self.bytes.clone(), calls: self.calls.clone(), gathering };
         let caller =
             Caller { is_known: false.into(), as_stranger, talking: self.talking.clone(), room };
         (caller, Eviction(registration))
@@ -71,6 +75,7 @@ pub(crate) struct Room {
     evict: Evict,
     bytes: Budget,
     calls: Budget,
+    pub gathering: Share,
 }
 
 /// The budget is used up, by callers that are not stalling.

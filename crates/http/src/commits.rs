@@ -11,6 +11,7 @@ use twinrun_client::admin::{
 use twinrun_client::{Client, Error, Patience};
 use twinrun_proto::{Entity, Timestamp};
 
+use crate::gathering::Charge;
 use crate::operator::DEFAULT_PAGE;
 use crate::relay::write_twice;
 use crate::request::Request;
@@ -65,6 +66,7 @@ pub(crate) async fn changes(
     client: &Client,
     is_posted: bool,
     request: Request<'_>,
+    charge: &Charge,
     hung_up: impl Future<Output = ()>,
 ) -> Result<Response, Problem> {
     let cursor = feed_start(&request, is_posted)?;
@@ -72,7 +74,7 @@ pub(crate) async fn changes(
     let give_up = async { _ = tokio::time::timeout(wait, hung_up).await };
     let patience = request.wait().clamp(*FEED_PATIENCE.start(), *FEED_PATIENCE.end());
     let admin = client.with_patience(Patience::insisting(patience)).admin();
-    let page = admin.changes_until(cursor, limit(&request)?, give_up).await;
+    let page = admin.changes_resting(cursor, limit(&request)?, give_up, || charge.suspend()).await;
     let page = page.map_err(Problem::of_cursor)?;
     let is_answer = || match (feed_start(&request, is_posted), limit(&request)) {
         (Ok(start), Ok(limit)) => page.is_answer_to(&start, limit),

@@ -56,7 +56,7 @@ pub(crate) async fn respond(
             let batch = Batch { api: api.clone(), token, room: caller.room.clone(), shared };
             return Box::pin(batch.start(request, lease)).await.map(Answer::Streamed);
         }
-        let answer = api.answer((route, token_id), request, hung_up).await;
+        let answer = api.answer((route, token_id), request, &caller.room, hung_up).await;
         need.check_after_running(rights())?;
         preconditions::apply_to_read(&head, answer?).map(Answer::Whole)
     };

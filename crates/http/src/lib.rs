@@ -14,6 +14,7 @@ mod connection;
 mod dashboard;
 mod entities;
 mod exchange;
+mod gathering;
 mod hang_up;
 mod line;
 mod listings;

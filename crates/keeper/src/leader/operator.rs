@@ -163,7 +163,8 @@ pub fn handle(
             AdminAnswer::NotFound("this names no entity, or no type of entity".into())
         }
         ShardAsk::Past(ask) => {
-            let bytes = (128 * ask.limit() as usize).min(twinrun_shard::history::ANSWER_BYTES);
+            // One commit may fill an answer, so a low limit promises nothing.
+            let bytes = if ask.limit() == 0 { 0 } else { twinrun_shard::history::ANSWER_BYTES };
             match &ask {
                 PastAsk::History(HistoryAsk { entity, .. }) if queues.loans.is_lent(entity) => {
                     let (entity, question) = (entity.clone(), ((asker, bytes), Item::Past(ask)));

@@ -266,3 +266,54 @@ fn a_call_that_has_waited_for_its_entity_stays_in_that_entitys_line() {
     assert!(budget.starts_left == 0 && budget.in_use(Class::WaitingCall).count > 0);
     assert_eq!(waiting.in_shared_lines(&queues), 0);
 }
+
+/// Puts reads of so many entities, beginning with `first`, and gives how many of them are refused.
+fn refused_reads(
+    env: &Env,
+    queues: &mut Queues,
+    (first, width): (u64, u64),
+    calls: std::ops::Range<u64>,
+) -> usize {
+    let (mut out, mut replies) = (Out::new(&env.config, env.view.clone()), Vec::new());
+    for call in calls {
+        let read = ((first..first + width).map(account).collect(), Seal(call));
+        queues.read_all(env, Asker::Client(crate::ClientId(1), call), read, &mut out);
+    }
+    out.drain_into(&mut replies);
+    replies.len()
+}
+
+#[test]
+fn a_flood_of_reads_of_several_is_refused_while_others_still_have_room() {
+    for (width, flood, most) in [(3, 10_000, 1500), (1000, 200, 8)] {
+        let (env, mut state) = keeper_with(Book::default());
+        let queues = &mut load(&env, &mut state.tables).0;
+        let taken = flood as usize - refused_reads(&env, queues, (0, width), 0..flood);
+        assert!((1..=most).contains(&taken), "{taken} reads of {width} are open");
+        assert_eq!(refused_reads(&env, queues, (0, width), 0..1), 0, "a resend is refused");
+        assert_eq!(refused_reads(&env, queues, (1, width), flood..flood + 1), 0);
+    }
+}
+
+/// Even a page of one commit may fill an answer.
+#[test]
+fn questions_about_history_are_limited_by_what_their_answers_may_hold() {
+    use twinrun_proto::commits::{HistoryAsk, PastAsk};
+
+    let (env, mut state) = keeper_with(Book::default());
+    let tables = &mut state.tables;
+    let (mut queues, mut proposal) = (load(&env, tables).0, Proposal::new(STREAM.to, 1));
+    let effects = Effects::load(&env, (STREAM.to, 1), tables).unwrap();
+    let out = &mut Out::new(&env.config, env.view.clone());
+    for _ in 0..1000 {
+        let ask = HistoryAsk { entity: account(0), through: u64::MAX, before: None, limit: 1 };
+        let asked = (Asker::Nobody, ShardAsk::Past(PastAsk::History(ask)));
+        let (parts, others) = (
+            (&effects, &mut queues, &mut proposal),
+            (&mut Default::default(), &mut Default::default()),
+        );
+        operator::handle(&env, asked, tables, parts, others, out).unwrap();
+    }
+    let logged = std::iter::from_fn(|| proposal.questions.pop()).count();
+    assert!((1..=128).contains(&logged), "{logged} are logged");
+}

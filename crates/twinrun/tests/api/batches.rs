@@ -11,7 +11,7 @@ use crate::openapi;
 use crate::rig::{Rig, eventually};
 
 /// Each line of the answer as it comes, once it has passed its digest and the OpenAPI document.
-fn stream(rig: &Rig, token: &str, calls: &[Value]) -> impl Iterator<Item = Value> + use<> {
+pub fn stream(rig: &Rig, token: &str, calls: &[Value]) -> impl Iterator<Item = Value> + use<> {
     let body: String = calls.iter().map(|call| format!("{call}\r\n")).collect();
     let content = content_digest(body.as_bytes());
     let request = content_digest(format!("POST\n/v1/batch\n\n{content}").as_bytes());

@@ -10,6 +10,7 @@ mod deletions;
 mod digests;
 mod faults;
 mod files;
+mod gathering;
 mod history;
 mod http_semantics;
 mod keys;

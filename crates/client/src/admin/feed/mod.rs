@@ -55,13 +55,25 @@ impl Admin {
         limit: u32,
         give_up: impl Future<Output = ()>,
     ) -> Result<CommitPage<FeedCursor>, Error> {
+        self.changes_resting(cursor, limit, give_up, || async {}).await
+    }
+
+    /// For a server that limits the pages which it gathers at once. `rest` is called whenever the page
+    /// is empty and waits for news, and nothing more is read until its future has resolved.
+    pub async fn changes_resting<Rested: Future<Output = ()>>(
+        &self,
+        cursor: FeedCursor,
+        limit: u32,
+        give_up: impl Future<Output = ()>,
+        rest: impl Fn() -> Rested,
+    ) -> Result<CommitPage<FeedCursor>, Error> {
         check_limit(limit)?;
         // Until the reader has a cursor, each repeat of its request would take a later "now", and
         // skip the commits in between.
         let starts_now = cursor.filter.since == FeedFilter::NOW;
         let mut reading = Reading::filled(self, cursor, limit).await?;
         if !starts_now {
-            reading.await_commits(give_up).await?;
+            reading.await_commits(give_up, rest).await?;
         }
         reading.twins.into_page()
     }
@@ -122,7 +134,11 @@ impl<'a> Reading<'a> {
         self.twins.step(FeedPage::fix_start)
     }
 
-    async fn await_commits(&mut self, give_up: impl Future<Output = ()>) -> Result<(), Error> {
+    async fn await_commits<Rested: Future<Output = ()>>(
+        &mut self,
+        give_up: impl Future<Output = ()>,
+        rest: impl Fn() -> Rested,
+    ) -> Result<(), Error> {
         let (client, mut give_up) = (&self.admin.client, pin!(give_up));
         let (mut watches, mut watched) = (FuturesUnordered::new(), BTreeSet::new());
         let mut pause = Duration::ZERO;
@@ -135,10 +151,16 @@ impl<'a> Reading<'a> {
                     shard
                 });
             }
+            let rested = rest();
+            let news = async {
+                let shard = watches.select_next_some().await;
+                rested.await;
+                shard
+            };
             let shard = tokio::select! {
                 biased;
                 () = &mut give_up => break,
-                shard = watches.select_next_some() => shard,
+                shard = news => shard,
             };
             watched.remove(&shard);
             self.twins.step(|it| it.tips.remove(&shard))?;

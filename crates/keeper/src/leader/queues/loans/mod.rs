@@ -8,6 +8,7 @@
 //! | `delegating` | Hands invocations to that host. |
 //! | `callers` | Takes an invocation from its first call to its run on the borrowed states. |
 //! | `postings` | Lists the postings that wait in this shard's queues. |
+//! | `read_room` | Bounds the reads of several entities. |
 //! | `reads` | Reads lent entities, and several entities at once. |
 //! | `search` | Holds calls back after a forced recovery, and completes parked parts. |
 //! | `survey` | Asks the shards of a read which postings are on their way. |
@@ -22,6 +23,7 @@ mod delegating;
 mod demand;
 mod lender;
 mod postings;
+mod read_room;
 mod reads;
 mod search;
 mod survey;
@@ -196,7 +198,7 @@ impl Loans {
                 && self.refused.is_empty()
                 && self.actions.items.is_empty())
             || self.delegations.has_changes();
-        if is_due { now } else { self.sweep_at.min(self.reads.due.unwrap_or(Moment::NEVER)) }
+        if is_due { now } else { self.sweep_at.min(self.reads.due()) }
     }
 
     fn add_arrival(&mut self, arrival: Arrival) {

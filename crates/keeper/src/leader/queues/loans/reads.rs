@@ -16,16 +16,17 @@ use twinrun_shard::entry::{Atomic, Item};
 
 use super::borrower::Need;
 use super::lender::Question;
+use super::read_room::ReadRoom;
 use super::survey::Survey;
 use super::{Arrival, Loans, Task, too_many_waiting};
-use crate::asker::Asker;
+use crate::asker::{Asker, ClientId};
 use crate::env::Env;
 use crate::leader::invocation::NeedId;
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::Queues;
 use crate::leader::timing::GIVE_UP_READ_AFTER;
 use crate::out::Out;
-use crate::peer::postings::{Delay, Pending, PostingsAnswer};
+use crate::peer::postings::{Delay, Pending, PostingsAnswer, SurveyId};
 
 /// The type of the host to which reads have their entities lent. No user's type can have this name, so
 /// the host has no invocations, and nothing writes to a loan that a read has.
@@ -34,14 +35,18 @@ const READER: &str = "(read)";
 /// A read that must ask again or start again first pauses for one part in so many of its age.
 const PAUSES_PER_AGE: u32 = 16;
 
-/// This shard's reads of several entities.
+/// This shard's reads of several entities. No message or poll goes through all of them.
 #[derive(Default)]
 pub struct Reads {
     open: BTreeMap<NeedId, Read>,
     /// They all have this host, and so share their loans.
     host: Option<Entity>,
     surveys: u64,
-    pub due: Option<Moment>,
+    by_survey: BTreeMap<SurveyId, NeedId>,
+    by_due: BTreeSet<(Moment, NeedId)>,
+    /// A client sends a slow call again, which must not open a second read.
+    calls: BTreeSet<(Option<(ClientId, u64)>, Seal)>,
+    room: ReadRoom,
 }
 
 struct Read {
@@ -50,6 +55,8 @@ struct Read {
     entities: Vec<Entity>,
     nonce: Seal,
     since: Moment,
+    /// When it is next advanced.
+    due: Moment,
     stage: Stage,
     survey: Option<Survey>,
     /// The receivers that it has returned since it last had no loans.
@@ -76,8 +83,39 @@ enum Stage {
 impl Reads {
     pub fn note_borrowed(&mut self, now: Moment, id: NeedId) {
         if let Some(read) = self.open.get_mut(&id).filter(|it| it.stage == Stage::Borrowing) {
-            (read.stage, self.due) = (Stage::Checking, Some(now));
+            read.stage = Stage::Checking;
+            self.wake(now, id);
         }
+    }
+
+    pub fn due(&self) -> Moment {
+        self.by_due.first().map_or(Moment::NEVER, |(due, _)| *due)
+    }
+
+    fn wake(&mut self, now: Moment, id: NeedId) {
+        let read = self.take(id).expect("it is open");
+        self.put(id, Read { due: now, ..read });
+    }
+
+    fn put(&mut self, id: NeedId, read: Read) {
+        self.by_survey.extend(read.survey.as_ref().map(|survey| (survey.id(), id)));
+        self.by_due.insert((read.due, id));
+        self.open.insert(id, read);
+    }
+
+    /// The read must then be put back or closed.
+    fn take(&mut self, id: NeedId) -> Option<Read> {
+        let read = self.open.remove(&id)?;
+        if let Some(survey) = &read.survey {
+            self.by_survey.remove(&survey.id());
+        }
+        self.by_due.remove(&(read.due, id));
+        Some(read)
+    }
+
+    fn close(&mut self, read: &Read) {
+        self.calls.remove(&(read.asker.call(), read.nonce));
+        self.room.release(&read.entities);
     }
 }
 
@@ -97,9 +135,10 @@ impl Loans {
 
     pub fn note_postings(&mut self, now: Moment, answer: Sealed<PostingsAnswer>) {
         let Some(answer) = answer.open() else { return };
-        for survey in self.reads.open.values_mut().filter_map(|read| read.survey.as_mut()) {
+        let Some(&id) = self.reads.by_survey.get(&answer.survey) else { return };
+        if let Some(Read { survey: Some(survey), .. }) = self.reads.open.get_mut(&id) {
             survey.note(&answer);
-            self.reads.due = Some(now);
+            self.reads.wake(now, id);
         }
     }
 
@@ -136,8 +175,9 @@ impl Loans {
         out: &mut Out,
     ) {
         if let Some(id) = self.borrower.find_waiting(&parties, priority)
-            && let Some(read) = self.reads.open.remove(&id)
+            && let Some(read) = self.reads.take(id)
         {
+            self.reads.close(&read);
             out.reply(read.asker, too_large());
             self.borrower.remove(id);
         }
@@ -161,9 +201,15 @@ impl Queues {
             || !layout.owns(&entities[0])
         {
             return out.reply(asker, Reply::Garbled);
+        } else if reads.calls.contains(&(asker.call(), nonce)) {
+            return;
         } else if borrower.needs.len() >= env.config.tuning.open_invocations {
             return out.reply(asker, too_many_waiting());
+        } else if !reads.room.admit(&entities) {
+            out.counters.overloaded += 1;
+            return out.reply(asker, Reply::Overloaded);
         }
+        reads.calls.insert((asker.call(), nonce));
         let host = reads.host.get_or_insert_with(|| {
             let mut hosts = (0..u64::MAX).map(|nth| Entity::decoded(&format!("{READER}/{nth}")));
             hosts.find(|host| layout.owns(host)).expect("this shard has a slot")
@@ -174,34 +220,43 @@ impl Queues {
         need.entities.extend(entities.iter().cloned().collect::<BTreeSet<_>>());
         let (since, stage) = (env.now.moment, Stage::Looking);
         let (survey, returned, receiver, is_outrun) = Default::default();
-        let read =
-            Read { asker, entities, nonce, since, stage, survey, returned, receiver, is_outrun };
-        reads.open.insert(borrower.needs.insert(need), read);
-        (*is_active, reads.due) = (true, Some(since));
+        let read = Read {
+            asker,
+            entities,
+            nonce,
+            since,
+            due: since,
+            stage,
+            survey,
+            returned,
+            receiver,
+            is_outrun,
+        };
+        reads.put(borrower.needs.insert(need), read);
+        *is_active = true;
     }
 
     pub(super) fn poll_reads(&mut self, env: &Env, proposal: &mut Proposal, out: &mut Out) {
         let now = env.now.moment;
-        if self.loans.reads.due.take_if(|due| *due <= now).is_none() {
-            return;
-        }
-        for (id, mut read) in std::mem::take(&mut self.loans.reads.open) {
-            match self.advance_read(now, id, &mut read) {
-                Ok(true) => self.log_read(env, (id, read), proposal, out),
+        let due = self.loans.reads.by_due.iter().take_while(|(due, _)| *due <= now);
+        for id in BTreeSet::from_iter(due.map(|(_, id)| *id)) {
+            let mut read = self.loans.reads.take(id).expect("it is open");
+            let is_exact = self.advance_read(now, id, &mut read);
+            if is_exact == Ok(false) {
+                read.due = read.since + GIVE_UP_READ_AFTER;
+                if let Some(survey) = &mut read.survey {
+                    survey.ask_if_due(env, proposal.shard, out);
+                    read.due = read.due.min(survey.ask_at);
+                }
+                self.loans.reads.put(id, read);
+                continue;
+            }
+            self.loans.reads.close(&read);
+            match is_exact {
+                Ok(_) => self.log_read(env, (id, read), proposal, out),
                 Err(message) => {
                     tracing::debug!(cause = message, "a read of several entities is refused");
                     out.reply(read.asker, Reply::Unavailable { message });
-                }
-                Ok(false) => {
-                    let mut due = read.since + GIVE_UP_READ_AFTER;
-                    if let Some(survey) = &mut read.survey {
-                        survey.ask_if_due(env, proposal.shard, out);
-                        due = due.min(survey.ask_at);
-                    }
-                    let reads = &mut self.loans.reads;
-                    reads.due = Some(reads.due.map_or(due, |other| other.min(due)));
-                    reads.open.insert(id, read);
-                    continue;
                 }
             }
             self.loans.borrower.remove(id);

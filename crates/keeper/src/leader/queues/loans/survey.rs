@@ -36,16 +36,18 @@ impl Survey {
         }
     }
 
+    pub fn id(&self) -> SurveyId {
+        self.query.survey
+    }
+
     /// An entity whose shard has yet to answer.
     pub fn awaited(&self) -> Option<&Entity> {
         self.unanswered.first()
     }
 
     pub fn note(&mut self, answer: &PostingsAnswer) {
-        if answer.survey == self.query.survey {
-            answer.entities.iter().for_each(|entity| _ = self.unanswered.remove(entity));
-            self.pending.extend_from_slice(&answer.pending);
-        }
+        answer.entities.iter().for_each(|entity| _ = self.unanswered.remove(entity));
+        self.pending.extend_from_slice(&answer.pending);
     }
 
     pub fn ask_if_due(&mut self, env: &Env, from: ShardId, out: &mut Out) {
