@@ -123,7 +123,7 @@ paths:
     post:
       operationId: cancel
       summary: End an idempotency key for good, unless its invocation has already logged a step
-      description: It needs no body and no `Idempotency-Key` header. A repeat gets the same `cancelled`.
+      description: It needs no body and no `Idempotency-Key` header. A repeat gets the same `cancelled`. It gets 503 while such an invocation has yet to end.
       security: [{token: [invoke]}]
       parameters: *invocation
       responses:
@@ -139,9 +139,7 @@ paths:
                   cancelled: {type: boolean}
                   status:
                     type: integer
-                    description: >-
-                      If it is not cancelled, the status that a repeat of the invocation would now get.
-                      503 while the invocation waits for an inline effect
+                    description: If it is not cancelled, the status that a repeat of the invocation would now get
                   outcome:
                     description: With `status`, the body of that answer
                     oneOf: [{$ref: '#/components/schemas/Committed'}, {$ref: '#/components/schemas/Problem'}]

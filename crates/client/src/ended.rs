@@ -27,7 +27,7 @@ pub enum Ended<R> {
     Diverged { attempts: u8, crews: Vec<Vec<String>>, effects: Vec<EffectKey> },
     /// Every copy panicked or passed a limit.
     Failed { message: String, effects: Vec<EffectKey> },
-    /// Its key was [cancelled](crate::Client::cancel) before it had run.
+    /// Its key was [cancelled](crate::Client::cancel) before it had written or sent anything.
     Cancelled,
 }
 
@@ -37,8 +37,7 @@ pub enum Ended<R> {
 pub enum Cancel<R> {
     /// Nothing has run under the key, and nothing ever will.
     Done,
-    /// With what a repeat of the invocation would now give. That is [`Error::Unavailable`] while it
-    /// waits for an inline effect.
+    /// With what a repeat of the invocation would now give.
     TooLate(Result<Ended<R>, Error>),
 }
 

@@ -12,7 +12,8 @@ use crate::{Answer, Cancel, Client, Error, Question, Topic, Vouched};
 impl Client {
     /// Ends an idempotency key for good, unless its invocation has already logged a step.
     ///
-    /// Fails with [`Error::Refused`] if the entity's type is known not to exist.
+    /// Fails with [`Error::Refused`] if the entity's type is known not to exist, and with
+    /// [`Error::Unavailable`] while an invocation that has logged a step has yet to end.
     pub async fn cancel<R: DeserializeOwned>(
         &self,
         entity: &Entity,

@@ -187,7 +187,7 @@ pub struct Unused {
     pub nonce: Seal,
 }
 
-/// An invocation has issued an inline effect and has yet to end. It can never be cancelled.
+/// An invocation has logged a step and has yet to end. It ends as cancelled only if it is withdrawn.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Underway {
     pub id: InvocationId,

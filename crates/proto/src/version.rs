@@ -41,6 +41,10 @@ impl Version {
     /// A parked send's mark is a field of its row, and must be a whole word of a bounce's note.
     pub const MARK_FIELDS: Self = Self::RELEASE_0_5;
 
+    /// A call that is withdrawn ends as cancelled if a caller has asked for that, and is refused if its
+    /// entity is deleted.
+    pub const TRUE_WITHDRAWALS: Self = Self::RELEASE_0_6;
+
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;
     /// Replicas check the order of the sends between two entities.

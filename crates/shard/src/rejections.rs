@@ -98,20 +98,28 @@ impl<'e> Turns<'_, 'e> {
         Ok(self.reject(&admitted, End::Failed { message })?)
     }
 
-    /// The invocation is forgotten as if it had never arrived, so its caller can repeat it. One that
-    /// a caller could not cancel fails, as that caller waits for its outcome.
+    /// The first inline effect of this invocation was never sent.
     pub fn withdrawn(&mut self, Withdrawn { subject, reason }: Withdrawn) -> Result<(), Damaged> {
         let uncancelled = UncancelledKey(&subject.entity);
         match subject.send_id() {
             Some(send) => self.inbox.park(self.cx, send, reason)?,
             None if self.cx.tables.size_of(&uncancelled)? > 0 => {
                 self.cx.tables.remove(&uncancelled)?;
-                let admitted = Admitted::new(self.borrow(&subject), true, None);
-                self.reject(&admitted, End::Failed { message: reason })?;
+                self.cancel_withdrawn(&Admitted::new(self.borrow(&subject), true, None), reason)?;
             }
             None => self.cx.output.note(Note::Withdrawn { id: subject.id(), reason }),
         }
         Ok(())
+    }
+
+    /// A call that is withdrawn has done nothing, and is forgotten so that its caller can repeat it. If
+    /// a cancellation came while it was under way, that takes effect instead.
+    pub fn cancel_withdrawn(&mut self, admitted: &Admitted, reason: String) -> Result<(), Damaged> {
+        let end = match self.cx.entry.version >= Version::TRUE_WITHDRAWALS {
+            true => End::Cancelled,
+            false => End::Failed { message: reason },
+        };
+        self.reject(admitted, end)
     }
 
     /// Ends the invocation that was suspended on this entity when a copy was made of its cluster.

@@ -16,9 +16,6 @@ use twinrun_proto::{MachineId, Name, NodeId, Seal};
 /// Microseconds on the recorder's one monotonic clock.
 pub type Micros = u64;
 
-/// The ledger's 30 s, less the 5 s by which a leader's clock may be off.
-const PAYOUT_TIMEOUT: Micros = 25_000_000;
-
 /// Accounts are named by their key, such as `alice`. Only the feed needs to be in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -123,7 +120,7 @@ pub enum Answer {
     },
     Failed,
     Cancelled,
-    /// A cancellation came too late, and the invocation had yet to end.
+    /// A cancellation found the invocation under way.
     Underway,
     KeyReused,
     /// The key is too old to run, and any outcome that it had is forgotten.
@@ -233,15 +230,6 @@ impl History {
     pub fn began(&self, account: &str, key: &str) -> Option<Micros> {
         let calls = self.calls.iter().filter(|it| it.key == key && it.account == account);
         calls.map(|it| it.sent).min()
-    }
-
-    /// The ledger's handlers fail in one case only: an inline payout could not be sent for its whole
-    /// timeout, and a caller whose cancellation came too late waits for an outcome.
-    pub fn may_have_failed(&self, call: &Call) -> bool {
-        let began = self.began(&call.account, &call.key).unwrap_or(call.sent);
-        matches!(call.operation, Operation::PayoutNow { .. })
-            && call.answered - began >= PAYOUT_TIMEOUT
-            && !self.bank.iter().any(|it| it.reference == call.key && it.account == call.account)
     }
 }
 

@@ -2,6 +2,9 @@
 
 use crate::{Answer, Call, Check, History, Micros, Operation, Report};
 
+/// The ledger's 30 s, less the 5 s by which a leader's clock may be off.
+const PAYOUT_TIMEOUT: Micros = 25_000_000;
+
 /// All the calls that share an ID, as the one thing that happened.
 pub struct Invocation<'a> {
     /// The call that first got a final answer, or any call if none did.
@@ -39,7 +42,7 @@ fn collapse_one<'a>(calls: &[&'a Call], report: &mut Report) -> Invocation<'a> {
     let mut invocation =
         Invocation { call: first, began: first.sent, delivered: Micros::MAX, in_doubt: false };
     for call in calls {
-        if contradicts(call, first) {
+        if contradicts(call, first) || is_cancelled_without_cause(call, first, calls) {
             let detail = format_args!("one ID had two outcomes: {first:?} and {call:?}");
             report.fail(Check::Repeats, &call.account, detail);
         }
@@ -53,13 +56,24 @@ fn collapse_one<'a>(calls: &[&'a Call], report: &mut Report) -> Invocation<'a> {
     invocation
 }
 
+/// An invocation that is under way is cancelled only if it is withdrawn: a payment by the busy entity
+/// that ran it, and an inline payout once it could not be sent for its whole timeout.
+fn is_cancelled_without_cause(call: &Call, first: &Call, calls: &[&Call]) -> bool {
+    let may_be_withdrawn = |it: &&Call| match it.operation {
+        Operation::Pay { .. } => true,
+        Operation::PayoutNow { .. } => first.answered >= it.sent + PAYOUT_TIMEOUT,
+        _ => false,
+    };
+    (&call.answer, &first.answer) == (&Answer::Underway, &Answer::Cancelled)
+        && !calls.iter().any(may_be_withdrawn)
+}
+
 fn contradicts(call: &Call, first: &Call) -> bool {
     let same_request = call.operation == first.operation;
     match (&call.answer, &first.answer) {
         (Answer::NotRun | Answer::Unknown, _) => false,
         (Answer::Expired, _) => first.sent > call.answered,
-        (Answer::Unused, _) => call.sent > first.answered,
-        (Answer::Underway, outcome) => *outcome == Answer::Cancelled || call.sent > first.answered,
+        (Answer::Unused | Answer::Underway, _) => call.sent > first.answered,
         // No request has used a cancelled key, so all get the same answer.
         (answer, Answer::Cancelled) => *answer != Answer::Cancelled,
         (Answer::KeyReused, _) => same_request,

@@ -226,9 +226,6 @@ impl Cluster {
 
     pub(crate) fn submit(&mut self, after: Duration, job: Job) {
         let client = self.clients[self.world.dice.random_range(0..self.clients.len())].host;
-        if let Question::Cancel { key, .. } = &job.question {
-            self.record.cancelled.insert(key.clone());
-        }
         self.record.open_calls += usize::from(job.purpose.is_counted());
         self.world.remind(after, client.port(0), Chore::Submit(Box::new(job)));
     }

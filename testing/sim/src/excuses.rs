@@ -30,9 +30,7 @@ impl Cluster {
     pub(crate) fn check_rejections(&self) -> Result<(), Failure> {
         let has_no_cause = |call: &&Call| match &call.answer {
             Answer::Diverged { crews, .. } => !self.may_diverge(crews),
-            Answer::Failed => {
-                !(self.record.cancelled.contains(&call.key) && self.history().may_have_failed(call))
-            }
+            Answer::Failed => true,
             _ => false,
         };
         match self.record.history.calls.iter().find(has_no_cause) {

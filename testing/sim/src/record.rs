@@ -8,7 +8,6 @@ use twinrun_client::{Answer, Error};
 use twinrun_proto::client::Sends;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::limits::CLOCK_SKEW;
-use twinrun_proto::proof::End;
 use twinrun_proto::{Moment, Name};
 
 use crate::Failure;
@@ -34,8 +33,6 @@ pub(crate) struct Record {
     pub settling: BTreeMap<EffectKey, Name>,
     /// Effects settled as not performed, each with how many requests had left workers by then.
     pub fenced: Vec<(EffectKey, usize)>,
-    /// The keys that a client has tried to cancel.
-    pub cancelled: BTreeSet<Name>,
     /// The keeper that was last given an old, empty or torn disk.
     pub on_wrong_disk: Option<crate::Host>,
     pub forgotten: Vec<crate::runbook::Forgotten>,
@@ -132,17 +129,11 @@ impl Record {
             Ok(_) | Err(_) => None,
         };
         // The ledger never panics or hangs, and no request here is malformed.
-        if noted.as_ref().is_none_or(|noted| *noted == Noted::Failed && !is_withdrawn(&result)) {
+        if noted.as_ref().is_none_or(|noted| *noted == Noted::Failed) {
             self.fail("Replies", format!("a sound request was answered with {result:?}"));
         }
         noted.unwrap_or(Noted::Unknown)
     }
-}
-
-/// The audit checks that such a call had cause to fail.
-fn is_withdrawn(result: &Result<Answer, Error>) -> bool {
-    matches!(result, Ok(Answer::Concluded(outcome)) if matches!(&outcome.conclusion.end,
-        End::Failed { message } if message.starts_with("an effect could not be sent to bank")))
 }
 
 fn describe(answer: &Noted) -> &'static str {

@@ -177,7 +177,10 @@ impl Vouched {
     pub fn cancel<R: DeserializeOwned>(&self, view: &View) -> Result<Cancel<R>, Error> {
         let ended = match self.answer()? {
             Answer::Concluded(outcome) => outcome.decode(view),
-            Answer::Underway => Err(Error::Unavailable("this invocation is still running".into())),
+            Answer::Underway => {
+                let why = "this invocation is still running, and may yet commit; cancel it again";
+                return Err(Error::Unavailable(why.into()));
+            }
             other => return Err(unexpected(&other)),
         };
         Ok(if matches!(ended, Ok(Ended::Cancelled)) {

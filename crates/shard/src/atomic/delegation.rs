@@ -7,15 +7,16 @@ use twinrun_proto::atomic::Hosted;
 use twinrun_proto::atomic::loan::{HostedEnd, LoanStep};
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::outcome::Crew;
+use twinrun_proto::outcome::{Crew, Refusal};
 use twinrun_proto::proof::End;
 use twinrun_proto::request::{Purpose, Subject};
 use twinrun_proto::stream::{PendingSend, SendId};
-use twinrun_proto::{Entity, InvocationId, TokenId, codec};
+use twinrun_proto::version::Version;
+use twinrun_proto::{Entity, InvocationId, TokenId, codec, deletion};
 
 use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
-use crate::output::Note;
+use crate::output::{AnyStatement, Note};
 use crate::rows::{Delegation, DelegationKey, Strikes, StrikesKey, decode};
 use crate::sends::Received;
 use crate::turns::{CommitLogs, Turns};
@@ -131,11 +132,24 @@ impl<'e> Turns<'_, 'e> {
                 Some(Delegation { request, is_uncancelled: true, .. }),
             ) => {
                 let admitted = self.readmit(&request.subject, diverged)?;
-                self.reject(&admitted, End::Failed { message })?;
+                self.cancel_withdrawn(&admitted, message)?;
             }
             (HostedEnd::Unknown(_), Some(Delegation { request, .. })) => {
                 let admitted = self.readmit(&request.subject, diverged)?;
                 self.reject(&admitted, End::Failed { message: LOST_AT_HOST.into() })?;
+            }
+            // Its host cannot refuse it, as only this shard knows that the key is unused.
+            (HostedEnd::Withdrawn(_), Some(Delegation { request, .. }))
+                if self.cx.entry.version >= Version::TRUE_WITHDRAWALS
+                    && request.handler != deletion::HANDLER
+                    && self.cx.tables.is_deleted(&request.subject.entity)? =>
+            {
+                let message = format!("{} is deleted", request.subject.entity);
+                self.cx.output.declare(AnyStatement::Refused {
+                    id,
+                    why: Refusal::Deleted,
+                    message,
+                });
             }
             (HostedEnd::Withdrawn(reason), Some(_)) => {
                 self.cx.output.note(Note::Withdrawn { id, reason })

@@ -2,11 +2,12 @@
 
 use twinrun_proto::atomic::{Hosted, Joint, Part, Wanted};
 use twinrun_proto::dated::KeyId;
-use twinrun_proto::outcome::{Commit, Ending, Outcome};
+use twinrun_proto::outcome::{Commit, Ending, Outcome, Refusal};
 use twinrun_proto::proof::{End, Place, Proof, Proven, Statement};
 use twinrun_proto::request::{Cancellation, Record, Subject};
 use twinrun_proto::stream::{Batch, Epoch, PendingSend, Predecessor, SendId, StreamId};
-use twinrun_proto::{Entity, NodeId, Seal, codec};
+use twinrun_proto::version::Version;
+use twinrun_proto::{Entity, NodeId, Seal, codec, deletion};
 
 use crate::entry::{Atomic, Item, Receiving, Sending};
 use crate::rig::{Rig, SHARD, account, commit, request};
@@ -220,14 +221,27 @@ fn a_part_whose_loan_is_lost_is_completed_only_on_the_state_that_it_follows() {
     }
 }
 
+/// Ann hands her payment to Bob. Gives the item with which he would put it off.
+fn delegate(rig: &mut Rig) -> Item {
+    let (request, wanted) =
+        (request(&account("ann"), "pay"), Wanted { entities: Vec::new(), seed: [0; 16] });
+    let hosted = Box::new(Hosted { request, wanted, since: rig.now, brings_loan: false });
+    let delegate = Item::Atomic(Atomic::Delegate { host: account("bob"), hosted, token: None });
+    let (send, _) = post(rig, delegate).remove(0);
+    Item::Receiving(Receiving::Park { send, reason: "busy".into() })
+}
+
 #[test]
 fn a_delegated_invocation_can_be_ended_only_by_its_host() {
-    for is_cancelled in [false, true] {
-        let (mut rig, request) = (Rig::new(), request(&account("ann"), "pay"));
-        let (id, wanted) = (request.subject.id(), Wanted { entities: Vec::new(), seed: [0; 16] });
-        let hosted = Box::new(Hosted { request, wanted, since: rig.now, brings_loan: false });
-        let delegate = Item::Atomic(Atomic::Delegate { host: account("bob"), hosted, token: None });
-        let (send, _) = post(&mut rig, delegate).remove(0);
+    for (version, end_if_cancelled) in [
+        (Version::RELEASE_0_6, None),
+        (Version::RELEASE_0_6, Some(End::Cancelled)),
+        (Version::RELEASE_0_5, None),
+        (Version::RELEASE_0_5, Some(End::Failed { message: "busy".into() })),
+    ] {
+        let (mut rig, ann, is_cancelled) = (Rig::new(), account("ann"), end_if_cancelled.is_some());
+        rig.version = version;
+        let put_off = delegate(&mut rig);
         let at_home = deposit(&mut rig, "ann", "pay");
         assert!(is_void(&mut rig, at_home));
         if is_cancelled {
@@ -236,19 +250,28 @@ fn a_delegated_invocation_can_be_ended_only_by_its_host() {
             assert!(matches!(answer, AnyStatement::Answer(Answer::Underway(_))));
         }
 
-        // Its ID is free again once the host has given up, unless a caller was told that it is in use.
-        post_and_deliver(
-            &mut rig,
-            Item::Receiving(Receiving::Park { send, reason: "busy".into() }),
-        );
-        let end = rig
-            .state
-            .tables
-            .conclusion(&account("ann"), KeyId { id, date: None })
-            .unwrap()
-            .map(|it| it.end);
-        assert_eq!(end, is_cancelled.then(|| End::Failed { message: "busy".into() }));
+        // Its ID is free again once the host has given up, unless a caller has cancelled it meanwhile.
+        post_and_deliver(&mut rig, put_off);
+        let stored = rig.state.tables.conclusion(&ann, KeyId::of(&ann, "pay")).unwrap();
+        assert_eq!(stored.map(|it| it.end), end_if_cancelled);
         let at_home = deposit(&mut rig, "ann", "pay");
         assert_eq!(is_void(&mut rig, at_home), is_cancelled);
     }
+}
+
+#[test]
+fn a_delegated_invocation_whose_entity_is_deleted_meanwhile_is_refused_for_that() {
+    let (mut rig, ann) = (Rig::new(), account("ann"));
+    rig.version = Version::RELEASE_0_6;
+    let put_off = delegate(&mut rig);
+    let record = Record::new(&ann, 1, deletion::TOMBSTONE, rig.now, deletion::NO_STATE.into());
+    let deleted = Commit { record, handler: deletion::HANDLER.into(), ..rig.commit(&ann) };
+    let deleted = rig.turn(&request(&ann, "delete").subject, Ending::Commit(deleted));
+    assert!(!is_void(&mut rig, deleted));
+
+    let withdrawal = post(&mut rig, put_off).remove(0);
+    let told = rig.apply(vec![deliver(&withdrawal)]).statements;
+    assert!(
+        told.iter().any(|it| matches!(it, AnyStatement::Refused { why: Refusal::Deleted, .. }))
+    );
 }

@@ -41,7 +41,11 @@ fn a_key_is_cancelled_for_good_or_else_its_outcome_is_given() {
         rig.fund(&account, 1);
         let payout = rig.invocation(&format!("account/{account}/payout_now"), "open");
         payout.header("prefer", "wait=1").send(r#"{"amount":1,"destination":"iban"}"#);
-        (cancel(&rig, &account, "open")["status"] == 503).then_some(())
+        // It may yet be paid or be cancelled, so the cancellation has no answer.
+        let path = format!("/v1/entities/account/{account}/invocations/open/cancel");
+        let answer = rig.request("POST", &path).send("");
+        (answer.status == 503 && answer.body["detail"].as_str()?.contains("still running"))
+            .then_some(())
     });
 }
 

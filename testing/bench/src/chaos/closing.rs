@@ -121,9 +121,7 @@ pub async fn complete(
         }
     }
     for call in history.calls.iter().filter(|call| call.answer == Answer::Failed) {
-        if !history.may_have_failed(call) {
-            findings.note(format!("a sound request has failed: {call:?}"));
-        }
+        findings.note(format!("a sound request has failed: {call:?}"));
     }
     history.closing = read_accounts(history, lanes).await?;
     Ok(())

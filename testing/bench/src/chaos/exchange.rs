@@ -233,8 +233,7 @@ fn answer_of(status: u16, body: &[u8], verb: Verb) -> anyhow::Result<Answer> {
         let Cancellation { cancelled, status, outcome } = serde_json::from_slice(body)?;
         return match (cancelled, status.zip(outcome)) {
             (true, None) => Ok(Answer::Cancelled),
-            (false, Some((503, _))) => Ok(Answer::Underway),
-            (false, Some((status, it))) if status != 410 => {
+            (false, Some((status, it))) if !matches!(status, 410 | 503) => {
                 answer_of(status, it.get().as_bytes(), Verb::Invoke)
             }
             _ => bail!("{}", body.escape_ascii()),

@@ -60,12 +60,7 @@ fn check_orders(record: &Purses, closing: &Closing) -> Result<(), Failure> {
                 told.sort();
                 told == lines
             }
-            // One that its host puts off fails, if it has been too late to cancel.
-            Some((_, End::Failed { message }))
-                if order.is_cancelled && message.contains("wait for entities") =>
-            {
-                lines.is_empty()
-            }
+            Some((_, End::Cancelled)) if !order.is_cancelled => false,
             Some((_, End::Failed { message })) if message.contains("call") => false,
             _ => lines.is_empty() && returns == 0,
         };

@@ -49,7 +49,7 @@ fn a_cancelled_key_stays_so_through_a_failover_a_split_and_a_restore() -> Result
 }
 
 #[test]
-fn a_payout_that_could_not_be_cancelled_is_never_forgotten() -> Result<(), Failure> {
+fn a_payout_that_is_cancelled_late_and_never_sent_ends_as_cancelled() -> Result<(), Failure> {
     script(|cluster, _, _| {
         cluster.set_bank_paused(true);
         cluster.run_for(SECOND);
@@ -62,7 +62,7 @@ fn a_payout_that_could_not_be_cancelled_is_never_forgotten() -> Result<(), Failu
         // Its effect cannot be sent, which would otherwise leave its key unused.
         cluster.run_for(120 * SECOND);
         cluster.cancel("ann", &key, payout);
-        assert_eq!(answers(cluster, &key).last(), Some(&Answer::Failed));
+        assert_eq!(answers(cluster, &key).last(), Some(&Answer::Cancelled));
         assert_eq!((balance(cluster), cluster.bank_requests()), (Some(100), 0));
     })
 }
