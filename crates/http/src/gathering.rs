@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use twinrun_net::Scope;
-use twinrun_proto::limits::{BORROWED_BYTES, READ_ENTITIES};
+use twinrun_proto::limits::{READ_ENTITIES, READ_OVERHEAD};
 use twinrun_proto::{Name, TokenId};
 
 use crate::request::Request;
@@ -22,6 +22,9 @@ const TOKEN_BYTES: usize = PORT_BYTES / 2;
 const CONNECTION_BYTES: usize = TOKEN_BYTES / 2;
 /// A full page, and the shards' answers that it is checked against.
 const PAGE_BYTES: usize = 2 << 20;
+/// For each name in a read of several. At this rate one batch never has more open than a shard takes,
+/// so its reads wait here and are not refused there.
+const NAME_BYTES: usize = 10 << 10;
 
 /// The room of one HTTP port.
 pub(crate) struct Gathering {
@@ -96,7 +99,7 @@ fn bytes_of(route: &Route, request: &Request) -> usize {
         // Its states come in one answer, which their shard limits. Until then it costs by its names.
         Route::ReadAll => {
             let names = request.body().unwrap_or_default().split(|byte| *byte == b',');
-            names.take(READ_ENTITIES).count() * (BORROWED_BYTES / READ_ENTITIES)
+            (names.take(READ_ENTITIES).count() + READ_OVERHEAD) * NAME_BYTES
         }
         // An operator's order has a short answer, and may be what ends an overload.
         _ if route.scope() == Some(Scope::Admin) => 0,

@@ -28,6 +28,8 @@ pub const CALL_DEPTH: usize = 8;
 pub const BORROWED_BYTES: usize = 2 << 20;
 /// Entities in one read of several.
 pub const READ_ENTITIES: usize = 1000;
+/// What such a read costs besides its names, counted in names.
+pub const READ_OVERHEAD: usize = 4;
 /// The events that one handler emits, together.
 pub const EVENT_BYTES: usize = 256 << 10;
 /// The answers that one handler receives from outside, together.

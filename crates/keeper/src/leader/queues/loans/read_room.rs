@@ -7,11 +7,9 @@
 use std::collections::BTreeMap;
 
 use twinrun_proto::Entity;
-use twinrun_proto::limits::READ_ENTITIES;
+use twinrun_proto::limits::{READ_ENTITIES, READ_OVERHEAD};
 
-/// What a read costs besides its names, counted in names.
-const OVERHEAD: usize = 4;
-const ROOM: usize = 8 * (READ_ENTITIES + OVERHEAD);
+const ROOM: usize = 8 * (READ_ENTITIES + READ_OVERHEAD);
 
 #[derive(Default)]
 pub struct ReadRoom {
@@ -22,7 +20,7 @@ pub struct ReadRoom {
 impl ReadRoom {
     /// Returns whether a read of these entities may start. If so, it is charged.
     pub fn admit(&mut self, entities: &[Entity]) -> bool {
-        let charge = entities.len() + OVERHEAD;
+        let charge = entities.len() + READ_OVERHEAD;
         let held = self.by_owner.get(&entities[0]).unwrap_or(&0) + charge;
         let has_room = held + self.used + charge <= ROOM;
         if has_room {
@@ -33,7 +31,7 @@ impl ReadRoom {
     }
 
     pub fn release(&mut self, entities: &[Entity]) {
-        let charge = entities.len() + OVERHEAD;
+        let charge = entities.len() + READ_OVERHEAD;
         let held = self.by_owner.get_mut(&entities[0]).expect("it was admitted");
         (self.used, *held) = (self.used - charge, *held - charge);
         if *held == 0 {
