@@ -72,6 +72,9 @@ impl Recovery {
         self.successors = self.runtime.block_on(self.find_successors(later))?;
         // A fence cannot be undone, so an archive that cannot be restored must be refused before it.
         let (replayed, known) = (self.replay(dir, later)?, self.last.number);
+        if !self.runtime.block_on(is_fenced(&self.timeline, &self.last))? {
+            replayed.0.rehearse_start(RestoreKind::Replacement)?;
+        }
         self.fence()?;
         if self.last.number == known {
             return Ok(replayed);
@@ -111,10 +114,9 @@ impl Recovery {
     async fn find_successors(&self, later: Later) -> anyhow::Result<Vec<(Timeline, Cut)>> {
         let found = self.successors(later).await?;
         for (timeline, last) in &found {
-            let fence = record_name(timeline.fence_number(last).await?);
             // It may be production, so only a command that names it may fence it.
             ensure!(
-                matches!(timeline.find(&fence).await?, Some(Record::Fence)),
+                is_fenced(timeline, last).await?,
                 "timeline {0} has carried on these books until {1}, and may still send effects; to \
                  go back past it, first fence it by a restore with `--replaces --timeline {0}`",
                 timeline.id,
@@ -248,6 +250,11 @@ impl Recovery {
     fn reader(&self) -> Reader<'_> {
         Reader { timeline: &self.timeline, runtime: &self.runtime }
     }
+}
+
+async fn is_fenced(timeline: &Timeline, last: &Cut) -> anyhow::Result<bool> {
+    let fence = record_name(timeline.fence_number(last).await?);
+    Ok(matches!(timeline.find(&fence).await?, Some(Record::Fence)))
 }
 
 fn timeline_named(name: &str) -> Option<TimelineId> {

@@ -4,12 +4,13 @@
 //! | --- | --- |
 //! | `take`, `window` | Asks a running cluster for a cut, and copies it as fast as the link allows. |
 //! | `shard_file` | The folder's format. |
-//! | `restore` | Fills a keeper's data directory. |
+//! | `restore`, `rehearsal` | Fills a keeper's data directory, and finds out whether it would start. |
 //! | `export` | Writes JSON Lines. |
 //!
 //! A [`Backup`] exists only once all those checks have passed, whether it was just taken or opened.
 
 mod export;
+mod rehearsal;
 mod restore;
 mod shard_file;
 mod take;

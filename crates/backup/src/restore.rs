@@ -15,10 +15,10 @@ use std::time::Duration;
 use anyhow::ensure;
 use rayon::prelude::*;
 use twinrun_cut::manifest::Manifest;
-use twinrun_keeper::image::{AfterCut, EffectRow, restored_log};
+use twinrun_keeper::image::{AfterCut, EffectRow, Head, restored_log};
 use twinrun_net::Identity;
 use twinrun_net::config::Config;
-use twinrun_proto::disk::{Disk, LogWrite};
+use twinrun_proto::disk::{Disk, LogWrite, Store};
 use twinrun_proto::slots::Slot;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::view::{OTHER_SERVICES, View};
@@ -72,7 +72,8 @@ impl Backup {
         let held: Vec<ShardId> = self.manifest.shards().filter(is_held).collect();
         held.into_par_iter().try_for_each(|shard| {
             let mut disk = storage.lane(|| {});
-            let log = self.fill_store(&mut disk, shard, kind)?;
+            let (_, head) = self.fill_store(&mut disk, shard)?;
+            let log = self.first_log(shard, &head, kind);
             let ticket = disk.write(log.into_iter().map(|write| (shard, write)).collect());
             wait_while(&disk, || disk.synced() < ticket)
         })?;
@@ -86,12 +87,7 @@ impl Backup {
     fn first_view(&self, config: &Config, kind: RestoreKind) -> View {
         let split = self.cut.split_under_way(&self.manifest.slots, self.manifest.split);
         let mut view = config.view_with(self.manifest.slots.clone(), split);
-        let Manifest { salt, may_have_padded_keys, .. } = self.manifest;
-        // Keepers that were given different logs must refuse each other.
-        let seal =
-            self.later_for(kind).iter().map(Seal::of).fold(Seal::of(&self.manifest), Seal::then);
-        let seal = self.deleted_later.iter().map(|it| Seal::of(&it)).fold(seal, Seal::then);
-        view.beginning = Beginning::of_restore(seal, kind, salt, may_have_padded_keys);
+        view.beginning = self.beginning(kind);
         view.place_restored(self.manifest.shards());
         view.paused_handlers = self.manifest.paused_handlers.clone();
         view.inherit_retention(self.manifest.retention);
@@ -106,6 +102,15 @@ impl Backup {
         view
     }
 
+    pub(crate) fn beginning(&self, kind: RestoreKind) -> Beginning {
+        let Manifest { salt, may_have_padded_keys, .. } = self.manifest;
+        // Keepers that were given different logs must refuse each other.
+        let seal =
+            self.later_for(kind).iter().map(Seal::of).fold(Seal::of(&self.manifest), Seal::then);
+        let seal = self.deleted_later.iter().map(|it| Seal::of(&it)).fold(seal, Seal::then);
+        Beginning::of_restore(seal, kind, salt, may_have_padded_keys)
+    }
+
     /// A copy's effects are its own, and the archive that it was made from may still be growing.
     fn later_for(&self, kind: RestoreKind) -> &[EffectRow] {
         if kind == RestoreKind::Replacement { &self.later } else { &[] }
@@ -115,13 +120,11 @@ impl Backup {
         self.later_for(kind).iter().map(|it| it.effect.service.clone()).collect()
     }
 
-    /// Returns the log that goes with the store.
-    fn fill_store(
+    pub(crate) fn fill_store(
         &self,
         disk: &mut impl Disk,
         shard: ShardId,
-        kind: RestoreKind,
-    ) -> anyhow::Result<Vec<LogWrite>> {
+    ) -> anyhow::Result<(Box<dyn Store>, Head)> {
         let (reader, mut store) = (self.read_shard(shard)?, disk.stage(shard));
         let head = reader.head();
         reader.for_each(|rows| {
@@ -130,6 +133,15 @@ impl Backup {
         })?;
         store.checkpoint(head.encode());
         wait_while(disk, || store.is_saving())?;
+        Ok((store, head))
+    }
+
+    pub(crate) fn first_log(
+        &self,
+        shard: ShardId,
+        head: &Head,
+        kind: RestoreKind,
+    ) -> Vec<LogWrite> {
         let held = self.cut.surveys()[usize::from(shard.0)].held();
         let is_held = |entity: &Entity| {
             held.slots
@@ -148,7 +160,7 @@ impl Backup {
             later.push(AfterCut::DeletionHandler { entity: entity.clone(), cause: cause.clone() });
         }
         later.splice(..0, self.cut.loose_ends(shard, self.manifest.salt.unwrap_or_default()));
-        Ok(restored_log(shard, &head, &held.effects, &later, self.manifest.taken))
+        restored_log(shard, head, &held.effects, &later, self.manifest.taken)
     }
 }
 

@@ -5,12 +5,12 @@ use twinrun_proto::effect::EffectKey;
 use twinrun_proto::proof::Place;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Seal, ShardId, Timestamp};
+use twinrun_proto::{Seal, ShardId, Timestamp, codec, limits};
 use twinrun_shard::Head;
 use twinrun_shard::entry::{Entry, Item, Sending};
 use twinrun_shard::rows::AfterCut;
 
-/// Keeps each entry below a batch's size.
+/// Bounds how long one entry takes to apply, as a small item may rewrite a large row.
 const ITEMS_PER_ENTRY: usize = 1024;
 
 /// The log of a shard that is restored to `head`, whose store has these effects. `later` tells what
@@ -28,8 +28,21 @@ pub fn restored_log(
     let deletes = later.iter().any(|it| matches!(it, AfterCut::Deletion(_)));
     let later = later.iter().map(|it| Item::RestoredLater(Box::new(it.clone())));
     let mut items = restored_items(head, effects, deletes, at).into_iter().chain(later);
-    let entries = std::iter::repeat_with(|| Vec::from_iter(items.by_ref().take(ITEMS_PER_ENTRY)));
+    let entries = std::iter::repeat_with(|| next_entry(&mut items));
     log_after(shard, head.last_entry(), entries.take_while(|items| !items.is_empty()), at)
+}
+
+/// Like a leader's, it ends with the item that fills a batch, and so it fits a link.
+fn next_entry(items: &mut impl Iterator<Item = Item>) -> Vec<Item> {
+    let (mut entry, mut bytes) = (Vec::new(), 0);
+    while bytes < limits::BATCH_BYTES
+        && entry.len() < ITEMS_PER_ENTRY
+        && let Some(item) = items.next()
+    {
+        bytes += codec::with_encoded(&item, <[u8]>::len);
+        entry.push(item);
+    }
+    entry
 }
 
 /// Keepers that restore on their own must come to the same items.
@@ -75,4 +88,26 @@ fn what_a_restore_sends_has_ids_that_the_old_cluster_never_gave_out() {
         _ => panic!("the sends would go on in the old leader's epoch"),
     };
     assert!(epoch(1) == epoch(1) && epoch(1) != epoch(2) && epoch(1) != Epoch::RELEASED);
+}
+
+#[test]
+fn every_entry_fits_a_link_however_large_the_later_effects_are() {
+    use twinrun_proto::effect::Effect;
+
+    // These bytes cannot be compressed.
+    let noise = (0..limits::BODY_BYTES as u64 / 8).flat_map(|it| Seal::of(&it).0.to_le_bytes());
+    let (request, entity) = (noise.collect(), "account/ann".parse().unwrap());
+    let (ordinal, service, timeout, on_outcome, on_orphan, memo, trace) = Default::default();
+    let effect = Effect { ordinal, service, request, timeout, on_outcome, on_orphan, memo, trace };
+    let key = EffectKey::new(ShardId(0), twinrun_proto::InvocationId([1; 16]), 0);
+    let stage = twinrun_shard::rows::Stage::Open;
+    let row = twinrun_shard::rows::EffectRow::new(key, (entity, None), effect, stage, Timestamp(1));
+    let log = restored_log(ShardId(0), &Head::default(), &[], &vec![row.into(); 100], Timestamp(1));
+    let mut total = 0;
+    for write in log {
+        let LogWrite::Append(entries) = write else { continue };
+        assert!(entries[0].data.len() < limits::FRAME_BYTES / 2, "{}", entries[0].data.len());
+        total += entries[0].data.len();
+    }
+    assert!(total > 100 * limits::BODY_BYTES);
 }

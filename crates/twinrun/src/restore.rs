@@ -113,6 +113,10 @@ pub fn run(Args { source, kind, dir, output, point, keeper }: Args) -> anyhow::R
     let kind = if kind.copy { RestoreKind::Copy } else { RestoreKind::Replacement };
     let keeper = keeper.map(NewKeeper::load).transpose()?;
     dir.as_deref().map(check_new).transpose()?;
+    // A fence cannot be undone, so this must be found before it.
+    dir.iter()
+        .chain(keeper.as_ref().map(|it| &it.data_dir))
+        .try_for_each(|it| check_writable(it))?;
     let scratch;
     let (backup, later_effects) = if is_archive(&source) {
         scratch =
@@ -212,6 +216,14 @@ fn check_new(dir: &Path) -> anyhow::Result<()> {
     let is_new = twinrun_files::list(dir)?.is_empty();
     ensure!(is_new, "{} is not empty, and a restore overwrites nothing", dir.display());
     Ok(())
+}
+
+/// It leaves nothing behind, and makes no folder.
+fn check_writable(dir: &Path) -> anyhow::Result<()> {
+    let whole = std::path::absolute(dir)?;
+    let nearest = whole.ancestors().find(|it| twinrun_files::exists(it).unwrap_or(true));
+    let probe = tempfile::tempfile_in(nearest.unwrap_or(&whole));
+    probe.map(drop).with_context(|| format!("cannot write to {}", dir.display()))
 }
 
 impl NewKeeper {

@@ -8,6 +8,7 @@ mod cold_history;
 mod cuts;
 mod deletion;
 mod effects;
+mod fencing;
 mod fixture;
 mod forgotten;
 mod histories;
