@@ -2,14 +2,17 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `take`, `window` | Asks a running cluster for a cut, and copies it as fast as the link allows. |
+//! | `take`, `pace`, `window` | Asks a running cluster for a cut, and copies it as fast as the link allows. |
+//! | `archived_history` | Adds the history that has moved to the archive. |
 //! | `shard_file` | The folder's format. |
 //! | `restore`, `rehearsal` | Fills a keeper's data directory, and finds out whether it would start. |
 //! | `export` | Writes JSON Lines. |
 //!
 //! A [`Backup`] exists only once all those checks have passed, whether it was just taken or opened.
 
+mod archived_history;
 mod export;
+mod pace;
 mod rehearsal;
 mod restore;
 mod shard_file;
@@ -18,6 +21,7 @@ mod window;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 
 use anyhow::ensure;
 use rayon::prelude::*;
@@ -31,7 +35,7 @@ pub use self::export::export_types;
 pub use self::restore::{Keeper, wait_while};
 use self::shard_file::Reader;
 pub use self::shard_file::{RowSink, Writer};
-pub use self::take::{Source, copy, take};
+pub use self::take::{ArchivedHistory, Source, copy, take};
 pub use twinrun_cut::cut::{Cut, Inconsistent};
 pub use twinrun_cut::extent::Extent;
 pub use twinrun_cut::manifest::Manifest;
@@ -42,6 +46,7 @@ pub struct Backup {
     dir: PathBuf,
     manifest: Manifest,
     cut: Cut,
+    archived_spans: u64,
     later: Vec<EffectRow>,
     /// The entities that were deleted after the cut, if an archive shows that. Each has its deletion's
     /// cause, if that is known.
@@ -61,16 +66,25 @@ pub struct Summary {
     pub timers: u64,
     pub effects: u64,
     pub bytes: u64,
+    /// How many spans of history it names and does not hold.
+    pub spans_only_in_archive: u64,
 }
 
 impl Backup {
     /// Reads all of it, and fails unless it is complete, intact and consistent.
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
-        let manifest = Manifest::read(dir)?;
+        Self::verify(dir, Manifest::read(dir)?)
+    }
+
+    fn verify(dir: &Path, manifest: Manifest) -> anyhow::Result<Self> {
+        let archived_spans = AtomicU64::new(0);
         let survey = |shard| {
             let reader = read_shard(dir, &manifest, shard)?;
             let mut survey = Survey::new(shard, &manifest.slots, manifest.split, reader.head());
-            reader.for_each_current(|rows| survey.note(rows))?;
+            reader.for_each_current(|rows| {
+                archived_history::count_spans(rows, &archived_spans)?;
+                survey.note(rows)
+            })?;
             anyhow::Ok(survey)
         };
         let surveys = manifest.shards().collect::<Vec<_>>().into_par_iter().map(|shard| {
@@ -78,13 +92,12 @@ impl Backup {
             survey(shard).map_err(|error| damage::as_damage(error, damaged))
         });
         let cut = Cut::check(surveys.collect::<Result<_, _>>()?)?;
-        Ok(Self {
-            dir: dir.into(),
-            manifest,
-            cut,
-            later: Vec::new(),
-            deleted_later: BTreeMap::new(),
-        })
+        Ok(Self::new(dir, manifest, cut, archived_spans.into_inner()))
+    }
+
+    fn new(dir: &Path, manifest: Manifest, cut: Cut, archived_spans: u64) -> Self {
+        let (later, deleted_later) = Default::default();
+        Self { dir: dir.into(), manifest, cut, archived_spans, later, deleted_later }
     }
 
     /// Adds the effects that the old cluster issued after the cut. Its replacement will not send them again.
@@ -111,6 +124,7 @@ impl Backup {
             timers: total(|survey| survey.held().timers),
             effects: total(|survey| survey.held().effects.len() as u64),
             bytes: total(|survey| survey.bytes),
+            spans_only_in_archive: self.archived_spans,
         };
         summary.entities += self.cut.decided().filter(|part| part.creates_entity()).count() as u64;
         for issued in self.issued_by_parts() {

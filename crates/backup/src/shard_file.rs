@@ -17,6 +17,11 @@ const SYNC_BYTES: usize = 1 << 20;
 
 /// Takes one shard's rows. It may block.
 pub trait RowSink: Send + 'static {
+    /// A running cluster's rows are shown here first, decoded.
+    fn note(&mut self, _rows: &[Row]) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// `rows` is an encoded list.
     fn add(&mut self, rows: Bytes) -> anyhow::Result<()>;
     fn finish(self) -> anyhow::Result<()>;

@@ -3,13 +3,14 @@
 use std::num::NonZeroU64;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{sleep, sleep_until};
 use twinrun_client::admin::wall_clock;
 use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error};
@@ -22,9 +23,10 @@ use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId};
 use twinrun_proto::disk::Row;
 use twinrun_proto::{Name, NodeId, ShardId, codec};
 
-use crate::Backup;
+use crate::pace::Pace;
 use crate::shard_file::{RowSink, Writer};
 use crate::window::Window;
+use crate::{Backup, archived_history};
 
 const ATTEMPTS: u32 = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -41,11 +43,19 @@ pub struct Source {
     pub bytes_per_second: NonZeroU64,
 }
 
+/// What a backup does about the history that has moved to the archive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ArchivedHistory {
+    Copy,
+    LeaveOut,
+}
+
 /// Makes the folder `dir` and fills it, or fails and leaves none.
 /// `on_retry` is told why each cut was given up for another.
 pub async fn take(
     source: &Source,
     dir: &Path,
+    history: ArchivedHistory,
     on_retry: impl Fn(&anyhow::Error),
 ) -> anyhow::Result<Backup> {
     let cannot = || format!("cannot make the folder {}", dir.display());
@@ -54,7 +64,7 @@ pub async fn take(
     await_audit_copies(&source.client).await;
     let mut attempts = 1;
     loop {
-        match attempt(source, dir).await {
+        match attempt(source, dir, history).await {
             Ok(backup) => return Ok(backup),
             Err(error) if attempts < ATTEMPTS && may_pass(&error) => on_retry(&error),
             Err(error) => {
@@ -83,17 +93,44 @@ fn may_pass(error: &anyhow::Error) -> bool {
     !error.is::<io::Error>() && !matches!(error.downcast_ref(), Some(Error::Forbidden(_)))
 }
 
-async fn attempt(source: &Source, dir: &Path) -> anyhow::Result<Backup> {
-    let create = |shard, head: &Head| Ok(Writer::create(dir, shard, head)?);
-    let (manifest, cut) = copy(source, create).await?;
-    manifest.write(dir)?;
-    Ok(Backup {
-        dir: dir.into(),
-        manifest,
-        cut,
-        later: Vec::new(),
-        deleted_later: Default::default(),
-    })
+async fn attempt(source: &Source, dir: &Path, history: ArchivedHistory) -> anyhow::Result<Backup> {
+    let count = Arc::new(AtomicU64::new(0));
+    let create = |shard, head: &Head| {
+        Ok(CountingWriter {
+            file: Writer::create(dir, shard, head)?,
+            archived_spans: count.clone(),
+        })
+    };
+    let (mut manifest, cut) = copy(source, create).await?;
+    let backup = match count.load(Ordering::Relaxed) {
+        1.. if history == ArchivedHistory::Copy => {
+            let pace = Pace::new(source.bytes_per_second);
+            archived_history::add(&source.client, &pace, dir, &mut manifest).await?;
+            Backup::verify(dir, manifest)?
+        }
+        archived_spans => Backup::new(dir, manifest, cut, archived_spans),
+    };
+    backup.manifest.write(dir)?;
+    Ok(backup)
+}
+
+struct CountingWriter {
+    file: Writer,
+    archived_spans: Arc<AtomicU64>,
+}
+
+impl RowSink for CountingWriter {
+    fn note(&mut self, rows: &[Row]) -> anyhow::Result<()> {
+        archived_history::count_spans(rows, &self.archived_spans)
+    }
+
+    fn add(&mut self, rows: bytes::Bytes) -> anyhow::Result<()> {
+        self.file.add(rows)
+    }
+
+    fn finish(self) -> anyhow::Result<()> {
+        self.file.finish()
+    }
 }
 
 /// Tries once to take a cut, and gives each shard's rows to the sink that `open` makes for it.
@@ -111,7 +148,7 @@ pub async fn copy<S: RowSink>(
     };
     let parts = try_join_all(shards().zip(terms).map(find)).await?;
 
-    let pace = Pace { bytes_per_second: source.bytes_per_second, next: Mutex::new(Instant::now()) };
+    let pace = Pace::new(source.bytes_per_second);
     let window = Window::default();
     let copy = async |part: &Part| {
         let keeper = extent.view.name_of(part.keeper);
@@ -164,6 +201,7 @@ impl<'a> Part<'a> {
             let save = move || {
                 let rows: Vec<Row> = codec::decode(&encoded)?;
                 survey.add(&rows)?;
+                writer.note(&rows)?;
                 writer.add(encoded)?;
                 anyhow::Ok((writer, survey, rows.is_empty()))
             };
@@ -196,20 +234,5 @@ impl<'a> Part<'a> {
 
     async fn ask(&self, keeper: NodeId, ask: AdminAsk) -> Result<AdminAnswer, Error> {
         self.client.with_patience(LANE_PATIENCE).admin().ask(Destination::Keeper(keeper), ask).await
-    }
-}
-
-/// Spaces the shards' requests out evenly, and saves nothing up for a burst.
-struct Pace {
-    bytes_per_second: NonZeroU64,
-    next: Mutex<Instant>,
-}
-
-impl Pace {
-    fn turn_after(&self, bytes: usize) -> Instant {
-        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second.get() as f64);
-        let mut next = self.next.lock().expect("nothing panics under this lock");
-        *next = Instant::now().max(*next + cost);
-        *next
     }
 }

@@ -109,7 +109,7 @@ fn scope_needed(ask: &Ask) -> Scope {
             AdminAsk::Node(_, NodeAsk::ColdHistory(ref ask)) => match ask.clone().open() {
                 Some(ColdAsk::History { .. }) => Scope::Read,
                 Some(ColdAsk::Scan { .. }) => Scope::Feed,
-                Some(ColdAsk::Check(_)) | None => Scope::Admin,
+                Some(ColdAsk::Check(_) | ColdAsk::Content { .. }) | None => Scope::Admin,
             },
             AdminAsk::Shard(_, ShardAsk::Audit { .. }) => Scope::Feed,
             AdminAsk::Export(..) | AdminAsk::Shard(_, ShardAsk::CatchUp) => Scope::Feed,

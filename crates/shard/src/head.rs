@@ -32,6 +32,9 @@ pub(crate) enum Basis {
     /// The rows are still those of a split's parent, whose proof of the [`Charter`] this is. The
     /// chain begins with the seal of the charter's voters.
     Forked(Proof),
+    /// A backup has [put archived history back](crate::history::rejoining) among rows that had this
+    /// proof and this sum. Only a restored shard begins so.
+    Rejoined(Proof, Sum),
 }
 
 impl Head {
@@ -50,6 +53,12 @@ impl Head {
         Some(proof.quorum.history == timeline && self.chain == Seal::of(&voters))
     }
 
+    /// `None` unless the shard's own replicas have proven this head.
+    pub(crate) fn rejoined(self, sum: Sum) -> Option<Self> {
+        let Basis::Proven(proof) = self.basis else { return None };
+        Some(Self { sum, basis: Basis::Rejoined(proof, self.sum), ..self })
+    }
+
     pub fn index(&self) -> u64 {
         self.last_entry().index
     }
@@ -59,7 +68,9 @@ impl Head {
         match self.basis {
             Basis::Empty => LogId::default(),
             Basis::Released(proof) => LogId { term: proof.place.term, index: proof.place.index },
-            Basis::Proven(proof) => LogId { term: proof.place.term, index: proof.place.index },
+            Basis::Proven(proof) | Basis::Rejoined(proof, _) => {
+                LogId { term: proof.place.term, index: proof.place.index }
+            }
             Basis::Forked(_) => LogId::FIRST,
         }
     }
@@ -79,6 +90,7 @@ impl Head {
             Basis::Empty => *self == Self::default(),
             Basis::Released(proof) => proof.proves(shard, self.digest()),
             Basis::Proven(proof) => proof.proves(shard, self.digest()),
+            Basis::Rejoined(proof, sum) => proof.proves(shard, Self { sum, ..*self }.digest()),
             Basis::Forked(proof) => {
                 proof.proves(proof.place.shard, Charter::seal_of(shard, self.sum, self.chain))
             }

@@ -342,7 +342,7 @@ impl ShardState {
 
     /// Whether any entry of the current format has been applied.
     fn is_converted(&self) -> bool {
-        let is_stored = matches!(self.head.basis, Basis::Proven(_) | Basis::Forked(_));
+        let is_stored = !matches!(self.head.basis, Basis::Empty | Basis::Released(_));
         self.pending.back().map_or(is_stored, |last| !last.is_released)
     }
 }

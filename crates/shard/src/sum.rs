@@ -10,6 +10,12 @@ use twinrun_proto::disk::{Damaged, Row, Scan, Table};
 pub struct Sum(pub(crate) u64);
 
 impl Sum {
+    pub(crate) fn of(rows: &[Row]) -> Self {
+        let mut sum = Self::default();
+        sum.add_rows(rows);
+        sum
+    }
+
     pub fn add_rows(&mut self, rows: &[Row]) {
         for row in rows {
             self.replace(0, row_digest(key_seal(row.table, &row.key), Some(&row.value)));

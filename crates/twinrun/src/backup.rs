@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
-use twinrun_backup::{Backup, Source, Summary};
+use twinrun_backup::{ArchivedHistory, Backup, Source, Summary};
 use twinrun_net::cluster_named_in;
 use twinrun_proto::Name;
 
@@ -17,6 +17,9 @@ pub struct BackupArgs {
     /// Take nothing, and check the backup that is in this folder
     #[arg(long)]
     verify: bool,
+    /// Leave out the history that has moved to the archive, as when that is down or lost
+    #[arg(long, conflicts_with = "verify")]
+    without_archived_history: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -44,8 +47,11 @@ pub struct Live {
     pub target: Target,
 }
 
-pub fn backup(BackupArgs { backup, verify, output, live }: BackupArgs) -> anyhow::Result<()> {
-    let backup = if verify { Backup::open(&backup)? } else { live.take(&backup)? };
+pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
+    let BackupArgs { backup, verify, without_archived_history, output, live } = args;
+    let history =
+        if without_archived_history { ArchivedHistory::LeaveOut } else { ArchivedHistory::Copy };
+    let backup = if verify { Backup::open(&backup)? } else { live.take(&backup, history)? };
     show(output, &backup.summary())
 }
 
@@ -55,7 +61,7 @@ pub fn export(ExportArgs { backup, types, live }: ExportArgs) -> anyhow::Result<
         Some(dir) => Backup::open(&dir)?.export(out),
         None if types.is_empty() => {
             let scratch = tempfile::tempdir()?;
-            live.take(&scratch.path().join("cut"))?.export(out)
+            live.take(&scratch.path().join("cut"), ArchivedHistory::LeaveOut)?.export(out)
         }
         None => {
             let export = async { unless_reader_left(live.export_types(&types, out).await) };
@@ -84,12 +90,17 @@ impl Live {
     }
 
     #[tokio::main(flavor = "current_thread")]
-    async fn take(&self, dir: &Path) -> anyhow::Result<Backup> {
-        self.take_of(cluster_named_in(&self.target.access()?.authority()?)?, dir).await
+    async fn take(&self, dir: &Path, history: ArchivedHistory) -> anyhow::Result<Backup> {
+        self.take_of(cluster_named_in(&self.target.access()?.authority()?)?, dir, history).await
     }
 
     /// A restore refuses the credentials of `cluster`, which wrote the data.
-    pub async fn take_of(&self, cluster: Name, dir: &Path) -> anyhow::Result<Backup> {
+    pub async fn take_of(
+        &self,
+        cluster: Name,
+        dir: &Path,
+        history: ArchivedHistory,
+    ) -> anyhow::Result<Backup> {
         // Every shard's file is open until the copy ends. If the limit stays, it may still be enough.
         _ = twinrun_net::allow_many_sockets();
         let source = Source {
@@ -99,7 +110,7 @@ impl Live {
                 .expect("clap checks the range"),
         };
         let warn = |why: &anyhow::Error| remark(&format!("warning: taking another cut: {why:#}"));
-        twinrun_backup::take(&source, dir, warn).await
+        twinrun_backup::take(&source, dir, history, warn).await
     }
 }
 
@@ -108,7 +119,7 @@ pub fn show(output: Output, summary: &Summary) -> anyhow::Result<()> {
 }
 
 pub fn describe(summary: &Summary) -> String {
-    fields([
+    let held = fields([
         ("cluster", summary.cluster.to_string()),
         ("taken", summary.taken.clone()),
         ("shards", summary.shards.to_string()),
@@ -118,5 +129,9 @@ pub fn describe(summary: &Summary) -> String {
         ("timers", summary.timers.to_string()),
         ("effects", summary.effects.to_string()),
         ("bytes", summary.bytes.to_string()),
-    ])
+    ]);
+    match summary.spans_only_in_archive {
+        0 => held,
+        spans => format!("{held}\nOld history is only in the archive (spans: {spans})."),
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use twinrun_backup::ArchivedHistory;
+
 use crate::backup::{Live, show};
 use crate::remote::{Output, Target, as_problem, finish, remark};
 
@@ -60,7 +62,8 @@ async fn moved(keepers: Vec<String>, output: Output, target: Target) -> anyhow::
 async fn copied(backup: PathBuf, output: Output, live: Live) -> anyhow::Result<()> {
     let (access, patience) = (live.target.access()?, live.target.patience());
     let cluster = access.declare_copied(patience).await.map_err(as_problem)?;
-    let summary = live.take_of(cluster, &backup).await?.summary();
+    // Keepers on copied disks stay away from the archive.
+    let summary = live.take_of(cluster, &backup, ArchivedHistory::LeaveOut).await?.summary();
     remark(&format!(
         "Stop these keepers, and run `twinrun restore {} --copy` for each, with an empty data \
          directory.",

@@ -117,7 +117,7 @@ impl Cluster {
                 Some(AdminAnswer::History(Sealed::new(lookup.into_part())))
             }
             ColdAsk::Scan { span, start, scan } => self.pages(span)?.scan(start, scan).ok(),
-            ColdAsk::Check(_) => None,
+            ColdAsk::Check(_) | ColdAsk::Content { .. } => None,
         }
     }
 

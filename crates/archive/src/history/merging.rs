@@ -12,9 +12,9 @@ use tokio::runtime::Handle;
 use twinrun_proto::commits::Span;
 use twinrun_proto::retention::Retention;
 use twinrun_proto::{Seal, ShardId, TimelineId, codec};
-use twinrun_shard::history::cold::StoredCommit;
+use twinrun_shard::history::cold::{Block, Index, StoredCommit};
 
-use super::objects::{Block, Index, Objects};
+use super::objects::Objects;
 use crate::timeline::Timeline;
 
 const PARTS: usize = 16;

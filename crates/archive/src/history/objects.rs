@@ -8,12 +8,11 @@
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use twinrun_proto::commits::Span;
 use twinrun_proto::disk::Row;
 use twinrun_proto::{Seal, ShardId, codec};
-use twinrun_shard::history::cold::{SpanPages, StoredCommit};
+use twinrun_shard::history::cold::{Index, SpanContent, SpanPages, StoredCommit};
 
 use crate::Location;
 use crate::timeline::Timeline;
@@ -21,35 +20,6 @@ use crate::timeline::Timeline;
 /// Spans that end within 2 to this power of pages share a folder, so that an expiry lists few others.
 const GROUP_BITS: u32 = 20;
 const ZSTD_LEVEL: i32 = 1;
-
-#[derive(Serialize, Deserialize)]
-pub struct Index {
-    /// Names the blocks. Two shards that merge the same spans get different ones, so that neither
-    /// deletes a block that the other is about to use.
-    pub id: Seal,
-    /// The spans of level 0 that it was made of, in order.
-    pub leaves: Vec<Span>,
-    pub blocks: Vec<Block>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Block {
-    /// The entity and version of its first commit.
-    pub first: (Vec<u8>, u64),
-    pub seal: Seal,
-}
-
-impl Index {
-    /// From the one that has this page.
-    pub fn leaves_from(&self, page: u64) -> &[Span] {
-        &self.leaves[self.leaves.partition_point(|leaf| leaf.end <= page)..]
-    }
-
-    /// The number of the only block that may have this commit.
-    pub fn block_of(&self, key: (&[u8], u64)) -> Option<usize> {
-        self.blocks.partition_point(|it| (&it.first.0[..], it.first.1) <= key).checked_sub(1)
-    }
-}
 
 /// The objects of one archived span.
 #[derive(Clone)]
@@ -95,10 +65,7 @@ impl Objects {
     }
 
     pub async fn index(&self) -> anyhow::Result<Index> {
-        let name = self.own_name();
-        let encoded = self.unpack(&name, self.timeline.read(&name).await?).await?;
-        ensure!(Seal::of_bytes(&encoded) == self.span.seal, self.foreign(&name));
-        Ok(codec::decode(&encoded)?)
+        Ok(codec::decode(&self.content().await?)?)
     }
 
     pub async fn write_block(&self, index: &Index, commits: Bytes) -> anyhow::Result<()> {
@@ -131,13 +98,17 @@ impl Objects {
         self.timeline.delete((0..index.blocks.len()).map(|nth| self.name(index.id, nth))).await
     }
 
+    /// The [`SpanContent`], encoded.
+    pub async fn content(&self) -> anyhow::Result<Bytes> {
+        let name = self.own_name();
+        let content = self.unpack(&name, self.timeline.read(&name).await?).await?;
+        ensure!(SpanContent::checked(self.span, &content).is_some(), self.foreign(&name));
+        Ok(content)
+    }
+
     /// Whether the object that the span's seal stands for is intact.
     pub async fn check(&self) -> anyhow::Result<()> {
-        if self.span.level == 0 {
-            self.pages().await.map(drop)
-        } else {
-            self.index().await.map(drop)
-        }
+        self.content().await.map(drop)
     }
 
     fn check_pages(&self, rows: &[u8]) -> Option<SpanPages> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use bytes::Bytes;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::runtime::Handle;
@@ -16,12 +17,12 @@ use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::commits::{ColdAsk, FeedPosition, PastCommit, Scan, Span, SpansAsk};
 use twinrun_proto::{Entity, Seal, Sealed, ShardId};
 use twinrun_shard::history::PageId;
-use twinrun_shard::history::cold::{Lookup, SpanPages, StoredCommit};
+use twinrun_shard::history::cold::{Index, Lookup, SpanPages, StoredCommit};
 
-use super::objects::{Index, Objects};
+use super::objects::Objects;
 use crate::Location;
 
-/// For each of the three kinds of object. An answer uses only a small part of one.
+/// For each of the four kinds of object. An answer uses only a small part of one.
 const CACHE_BYTES: u64 = 32 << 20;
 const MICROS: u64 = 1_000_000;
 const OPEN_QUESTIONS: usize = 32;
@@ -79,6 +80,12 @@ impl Server {
                 }
                 other => Ok(other),
             },
+            ColdAsk::Content { span, offset } => {
+                let content = self.reader.content(span).await?;
+                let start = content.len().min(offset as usize);
+                let end = content.len().min(start + ColdAsk::PIECE_BYTES);
+                Ok(AdminAnswer::Rows(Some(content.slice(start..end))))
+            }
             ColdAsk::Check(span) => {
                 Objects::of(&self.reader.location, span)?.check().await.map(|()| AdminAnswer::Done)
             }
@@ -133,12 +140,19 @@ pub(super) struct Reader {
     location: Location,
     pages: Cached<SpanPages>,
     indexes: Cached<Index>,
+    contents: Cached<Bytes>,
     sorted: Cached<Option<Vec<StoredCommit>>>,
 }
 
 impl Reader {
     pub(super) fn new(location: Location) -> Self {
-        Self { location, pages: Cached::new(), indexes: Cached::new(), sorted: Cached::new() }
+        Self {
+            location,
+            pages: Cached::new(),
+            indexes: Cached::new(),
+            contents: Cached::new(),
+            sorted: Cached::new(),
+        }
     }
 
     async fn scan(
@@ -188,6 +202,14 @@ impl Reader {
         let read =
             async { Ok(weighed(Some(Objects::of(&self.location, span)?.sorted_pages().await?))) };
         Ok(self.sorted.get(span.seal, read).await?.as_deref().and_then(find))
+    }
+
+    async fn content(&self, span: Span) -> anyhow::Result<Arc<Bytes>> {
+        let read = async {
+            let content = Objects::of(&self.location, span)?.content().await?;
+            Ok((content.len(), content))
+        };
+        self.contents.get(span.seal, read).await
     }
 
     async fn index(&self, span: Span) -> anyhow::Result<Arc<Index>> {

@@ -89,6 +89,12 @@ pub enum ColdAsk {
     Scan { span: Span, start: FeedPosition, scan: Scan },
     /// Answered with `Done` if the keeper finds this span intact.
     Check(Span),
+    /// Answered with `Rows`: a piece of the span's encoded rows or index. Only the last one is not full.
+    Content { span: Span, offset: u64 },
+}
+
+impl ColdAsk {
+    pub const PIECE_BYTES: usize = 128 << 10;
 }
 
 /// A question that reads one shard's own pages in order.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::atomic::search::SearchAnswer;
 use twinrun_proto::commits::{FeedPart, FeedPosition, HistoryAsk, HistoryPart, Scan, Span};
@@ -24,6 +25,54 @@ pub fn keys_of(span: &Span) -> Vec<Bytes> {
     pages.flat_map(PageId::row_keys).map(Bytes::from).collect()
 }
 
+/// What an archived span's seal stands for.
+pub enum SpanContent {
+    Rows(Vec<Row>),
+    Index(Index),
+}
+
+impl SpanContent {
+    /// `None` unless it has the span's seal.
+    pub fn checked(span: Span, encoded: &[u8]) -> Option<Self> {
+        if span.level > 0 {
+            let index = codec::decode(encoded).ok()?;
+            return (Seal::of_bytes(encoded) == span.seal).then_some(Self::Index(index));
+        }
+        let rows: Vec<Row> = codec::decode(encoded).ok()?;
+        (Sum::of(&rows).seal() == span.seal).then_some(Self::Rows(rows))
+    }
+}
+
+/// Of a merged span.
+#[derive(Serialize, Deserialize)]
+pub struct Index {
+    /// Names the blocks. Two shards that merge the same spans get different ones, so that neither
+    /// deletes a block that the other is about to use.
+    pub id: Seal,
+    /// The spans of level 0 that it was made of, in order.
+    pub leaves: Vec<Span>,
+    pub blocks: Vec<Block>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Block {
+    /// The entity and version of its first commit.
+    pub first: (Vec<u8>, u64),
+    pub seal: Seal,
+}
+
+impl Index {
+    /// From the one that has this page.
+    pub fn leaves_from(&self, page: u64) -> &[Span] {
+        &self.leaves[self.leaves.partition_point(|leaf| leaf.end <= page)..]
+    }
+
+    /// The number of the only block that may have this commit.
+    pub fn block_of(&self, key: (&[u8], u64)) -> Option<usize> {
+        self.blocks.partition_point(|it| (&it.first.0[..], it.first.1) <= key).checked_sub(1)
+    }
+}
+
 /// The pages of a span of level 0, which are those that the shard's replicas agreed on.
 pub struct SpanPages {
     span: Span,
@@ -33,10 +82,8 @@ pub struct SpanPages {
 impl SpanPages {
     /// `None` unless the rows add up to the span's seal.
     pub fn checked(span: Span, rows: &[Row]) -> Option<Self> {
-        let mut sum = Sum::default();
-        sum.add_rows(rows);
         let page = |row: &Row| Some((PageId::of_key(&row.key)?.number, row.value.clone()));
-        (sum.seal() == span.seal)
+        (Sum::of(rows).seal() == span.seal)
             .then(|| Self { span, pages: rows.iter().filter_map(page).collect() })
     }
 

@@ -20,6 +20,7 @@ mod parts;
 mod protocol_4;
 mod protocol_5;
 mod reader;
+pub mod rejoining;
 mod retention;
 mod spans;
 #[cfg(test)]

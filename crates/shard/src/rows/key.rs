@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
-use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::disk::{Damaged, Row, Table};
 use twinrun_proto::{Entity, codec};
 
 pub type RawKey = SmallVec<[u8; 32]>;
@@ -32,6 +32,12 @@ pub trait BookKey: Serialize {
 
     fn entity(_: &Self::Row) -> Option<&Entity> {
         None
+    }
+
+    /// Decodes a row, if it is of this kind.
+    fn read(row: &Row) -> Result<Option<Self::Row>, Damaged> {
+        let is_of_kind = row.table == Table::Metadata && row.key.first() == Some(&Self::PREFIX);
+        is_of_kind.then(|| decode(&row.value)).transpose()
     }
 }
 

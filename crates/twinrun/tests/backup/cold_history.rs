@@ -112,8 +112,9 @@ fn archived_history_reads_as_before_after_a_split_and_a_restore_and_damage_is_re
     assert!(all.len() == ACCOUNTS.len() && all.values().all(|commits| commits.len() == 80));
     site.run("retention --keep-history-on-disk 1s");
     await_all(&site, &all, |extent| extent.newest_dropped);
-    let backup = dir.path().join("backup");
-    site.backup(&backup);
+    let [backup, whole] = ["backup", "whole"].map(|it| dir.path().join(it));
+    site.try_run(&[&"backup", &backup, &"--without-archived-history"]).unwrap();
+    site.backup(&whole);
     let exported: FeedCursor =
         site.export().all("cut")[0]["cursor"].as_str().unwrap().parse().unwrap();
 
@@ -143,6 +144,8 @@ fn archived_history_reads_as_before_after_a_split_and_a_restore_and_damage_is_re
     }
     assert_eq!(history(&site, "a", Selection::default()).unwrap().len(), 81);
     drop(site);
+
+    check(&Site::restore_as("--copy", &whole, &dir.path().join("alone"), |_| {}));
 
     // These keepers have nothing in their caches.
     let copy =

@@ -180,6 +180,13 @@ fn a_cut_stays_open_while_a_slow_copy_waits_for_its_turn() {
         cluster: "any".into(),
         bytes_per_second: rate.try_into().unwrap(),
     };
-    site.runtime.block_on(twinrun_backup::take(&source, &slow, |_| {})).unwrap();
+    site.runtime
+        .block_on(twinrun_backup::take(
+            &source,
+            &slow,
+            twinrun_backup::ArchivedHistory::Copy,
+            |_| {},
+        ))
+        .unwrap();
     assert_eq!(Export::of(&slow).money(), 20);
 }

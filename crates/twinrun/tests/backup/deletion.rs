@@ -15,8 +15,8 @@ use crate::cold_history::await_all;
 use crate::site::{Site, eventually, invocation};
 
 /// They repeat themselves, so that a compressed block has them only once it is decoded.
-const ANN: &str = "ann@example.org ann@example.org";
-const BOB: &str = "bob@example.org bob@example.org";
+pub const ANN: &str = "ann@example.org ann@example.org";
+pub const BOB: &str = "bob@example.org bob@example.org";
 
 fn contains(bytes: &[u8], text: &str) -> bool {
     bytes.windows(text.len()).any(|it| it[0] == text.as_bytes()[0] && it == text.as_bytes())
@@ -37,7 +37,7 @@ fn has_compressed(file: &[u8], text: &str) -> bool {
     })
 }
 
-fn files_with(path: &Path, text: &str) -> Vec<PathBuf> {
+pub fn files_with(path: &Path, text: &str) -> Vec<PathBuf> {
     if let Ok(entries) = fs::read_dir(path) {
         return entries.flatten().flat_map(|entry| files_with(&entry.path(), text)).collect();
     }
@@ -49,11 +49,11 @@ fn call(site: &Site, target: &str, key: &str, text: &str) -> Result<Ended<Value>
     site.runtime.block_on(site.client.invoke(invocation(target, key, json!(text))))
 }
 
-fn lines(text: &str) -> Vec<Value> {
+pub fn lines(text: &str) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-fn by_entity(feed: &[Value]) -> BTreeMap<String, Vec<Value>> {
+pub fn by_entity(feed: &[Value]) -> BTreeMap<String, Vec<Value>> {
     let mut commits = BTreeMap::<_, Vec<_>>::new();
     for commit in feed {
         commits.entry(commit["entity"].as_str().unwrap().into()).or_default().push(commit.clone());

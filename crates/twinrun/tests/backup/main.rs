@@ -22,3 +22,4 @@ mod site;
 mod splits;
 mod successors;
 mod warehouse;
+mod whole_history;
