@@ -97,6 +97,8 @@ impl Version {
 
     /// A restore leaves the state of an entity that was deleted later to its deletion handler.
     pub const WHOLE_LATER_DELETIONS: Self = Self::RELEASE_0_6;
+    /// An outcome handler that an operator has discarded never runs again.
+    pub const FINAL_DISCARDS: Self = Self::RELEASE_0_6;
 }
 
 impl Default for Version {

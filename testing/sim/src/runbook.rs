@@ -73,7 +73,6 @@ impl Cluster {
                 self.close(&effect);
             } else {
                 self.outside.doubted.insert(key);
-                self.note_rerun(&effect);
             }
             self.intervene(id, SendAction::Discard);
         }

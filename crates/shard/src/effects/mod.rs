@@ -17,6 +17,7 @@
 mod backoffs;
 mod checks;
 mod decided;
+mod discards;
 mod holds;
 mod inherited;
 mod lookups;
@@ -233,7 +234,10 @@ impl Effects<'_, '_> {
         change: impl FnOnce(&mut Self, &mut EffectRow) -> Result<Row, Damaged>,
     ) -> Result<(), Damaged> {
         let mut slot = self.cx.tables.open(&key)?;
-        slot.row.iter_mut().for_each(|row| self.end_lookups_if_recovered(row));
+        if let Some(row) = &mut slot.row {
+            self.end_lookups_if_recovered(row);
+            self.mark_if_discarded(row);
+        }
         if let Some(row) = &mut slot.row
             && (change(self, row)? == Row::Close || self.advance_effect(row)? == Row::Close)
         {
@@ -251,6 +255,8 @@ impl Effects<'_, '_> {
         }
         self.apply_deferred_settlement(row)?;
         match row.stage {
+            // Its answers wait to be compared with its settlement, as judging one now could run the handler.
+            Stage::Open if row.is_discarded() => {}
             Stage::Open | Stage::Inline => self.seek_outcome(row)?,
             Stage::Settled(_) | Stage::Unheard(_) => return self.compare_with_settlement(row),
             Stage::InlineUnknown | Stage::Orphaned | Stage::Conflict(_) => {}

@@ -14,9 +14,9 @@ use twinrun_proto::{Entity, Seal, Timestamp};
 use super::checks::{
     check_closing, check_decision, check_settlement, check_withholding, no_such_effect,
 };
-use super::{EffectRow, Effects, Row, Stage, finish_judging, start_judging};
+use super::{EffectRow, Effects, Row, Stage, start_judging};
 use crate::output::{AttemptResult, Note, SendNote};
-use crate::rows::{BY_HANDLER, EffectStage, Kind, reporter_of};
+use crate::rows::{BY_HANDLER, EffectExtra, EffectStage, Kind, reporter_of};
 
 fn damaged() -> AdminAnswer {
     AdminAnswer::Refused("the settlement was damaged on its way; try again".into())
@@ -152,33 +152,13 @@ impl Effects<'_, '_> {
         self.cx.output.note(Note::Notable(key, "an effect is closed by hand"));
         self.change_effect(key, |this, row| {
             this.record_settlement(row, settlement)?;
+            row.extras.remove(|it| *it == EffectExtra::Discarded);
             this.call_off_repair(row).map(|()| Row::Keep)
         })?;
         if let Some(row) = self.cx.tables.get(&key)? {
             self.end_abandoned_repair(&row)?;
         }
         Ok(())
-    }
-
-    /// An operator has discarded an outcome handler that can never run again. The entity has not
-    /// heard the outcome, so the effect is unknown, and a settlement invokes the handler afresh.
-    pub fn outcome_discarded(&mut self, key: EffectKey) -> Result<(), Damaged> {
-        self.change_effect(key, |_, row| {
-            row.end_telling();
-            row.end_lookups();
-            // As an unknown effect, it would accept a repeat of the settlement that is known to be wrong.
-            if matches!(row.stage, Stage::Conflict(_)) {
-                row.detail += "; an operator discarded the call of its outcome handler, \
-                               so its entity has heard no outcome";
-                return Ok(Row::Keep);
-            }
-            if row.stage == Stage::Open {
-                finish_judging(row);
-            }
-            (row.stage, row.maybe_performed, row.is_stopped) = (Stage::Open, true, true);
-            row.detail = "an operator discarded the call of its outcome handler".into();
-            Ok(Row::Keep)
-        })
     }
 
     /// A handler has learned the outcome some other way. That can be before the service's own answer,
@@ -236,7 +216,8 @@ impl Effects<'_, '_> {
 
     /// Invokes the outcome handler with the row's settlement, and notes that it has yet to commit.
     pub(super) fn tell_settlement(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
-        let Some(settlement) = row.stage.settlement().cloned() else { return Ok(()) };
+        let settlement = row.stage.settlement().filter(|_| !row.is_discarded());
+        let Some(settlement) = settlement.cloned() else { return Ok(()) };
         let performed = settlement.performed;
         row.deferred = (!self.replays_earlier_release()).then_some(settlement);
         self.notify_outcome(row, News::Settled { performed })
@@ -266,7 +247,7 @@ impl Effects<'_, '_> {
         } else if performed && !row.may_have_happened() {
             let why = "it was settled as performed, and it was refused or never sent";
             self.list_conflict(row, settlement, why);
-        } else if performed && is_routine && row.claims.is_empty() {
+        } else if performed && is_routine && row.claims.is_empty() && !row.is_discarded() {
             // For a service that only accepts requests, this is how every effect ends. Until its outcome
             // handler has committed, an operator may discard that call, and the effect must be listed.
             return Ok(if row.untold_settlement().is_some() { Row::Keep } else { Row::Close });

@@ -19,6 +19,8 @@ const LATE_ANSWER: Duration = Duration::from_secs(30);
 pub const BY_HANDLER: &str = "(a handler of its entity)";
 const KEY_IN_DOUBT: &str = "the cluster that was backed up may have sent this request or a different \
     one under this key, so settle it as performed only if the service has performed this very request";
+const NEVER_TOLD: &str = "its entity hears no outcome, so once it is settled, correct the entity \
+    and close it with `--close`";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EffectRow {
@@ -72,6 +74,9 @@ pub struct EffectRow {
 pub enum EffectExtra {
     /// An effect without this field is never looked up.
     Lookups(Lookups),
+    /// Its outcome handler was discarded after effects of its own, which another run would repeat under
+    /// new keys. So its entity is never told, and it is listed until an operator closes it.
+    Discarded,
 }
 
 /// The questions to an effect's service about what became of it.
@@ -270,11 +275,15 @@ impl EffectRow {
     }
 
     pub fn lookups(&self) -> Option<&Lookups> {
-        self.extras.get(|EffectExtra::Lookups(it)| Some(it))
+        self.extras.get(|it| if let EffectExtra::Lookups(it) = it { Some(it) } else { None })
     }
 
     pub fn lookups_mut(&mut self) -> Option<&mut Lookups> {
-        self.extras.get_mut(|EffectExtra::Lookups(it)| Some(it))
+        self.extras.get_mut(|it| if let EffectExtra::Lookups(it) = it { Some(it) } else { None })
+    }
+
+    pub fn is_discarded(&self) -> bool {
+        self.extras.get(|it| (*it == EffectExtra::Discarded).then_some(())).is_some()
     }
 
     /// Leaves it to an operator. A lookup's settlement runs the outcome handler with nobody asked, so
@@ -362,15 +371,17 @@ impl EffectRow {
     pub fn state(&self) -> EffectState {
         match self.stage {
             Stage::Open if self.is_stopped && !self.is_busy() => EffectState::Unknown,
+            Stage::Open if self.is_discarded() => EffectState::Unknown,
             Stage::Open | Stage::Inline | Stage::InlineUnknown => EffectState::Pending,
             Stage::Orphaned => EffectState::Orphaned,
+            Stage::Settled(_) if self.is_discarded() => EffectState::Conflict,
             Stage::Settled(_) => EffectState::Settled,
             Stage::Conflict(_) | Stage::Unheard(_) => EffectState::Conflict,
         }
     }
 
     pub fn describe(self) -> EffectInfo {
-        let state = self.state();
+        let (state, is_discarded) = (self.state(), self.is_discarded());
         let reported = self
             .waiting_settlement()
             .map(|it| (reporter_of(it), if it.performed { "performed" } else { "not performed" }));
@@ -399,6 +410,7 @@ impl EffectRow {
             Kind::KeyInDoubt { .. } => format!("{detail}; {KEY_IN_DOUBT}"),
             _ => detail,
         };
+        let detail = if is_discarded { format!("{detail}; {NEVER_TOLD}") } else { detail };
         let inline = !matches!(
             origin.kind,
             Kind::Committed | Kind::Unbooked | Kind::KeyInDoubt { is_inline: false }

@@ -22,14 +22,13 @@ use twinrun_check::{BankRequest, PayoutOutcome};
 use twinrun_client::calls::Patience;
 use twinrun_client::{Answer, Invocation, Question};
 use twinrun_handler::State;
-use twinrun_proto::admin::{EffectInfo, ParkedSend};
+use twinrun_proto::admin::ParkedSend;
 use twinrun_proto::limits::CLOCK_SKEW;
 use twinrun_proto::proof::End;
 use twinrun_proto::{Entity, Moment, Name, Timestamp};
 
 use crate::audit::unfinished;
 use crate::hosts::{Job, Purpose};
-use crate::operator::reference_of;
 use crate::plan::pick;
 use crate::workload::PATIENT;
 use crate::world::EPOCH;
@@ -70,8 +69,6 @@ pub(crate) struct Errand {
     pub end: Option<End>,
     /// Its send is listed, and can never be run again because it has had effects.
     is_stranded: bool,
-    /// How often an operator has had its outcome handler run afresh, which repeats its second effect.
-    reruns: usize,
 }
 
 fn desk(key: &str) -> Entity {
@@ -170,14 +167,7 @@ impl Cluster {
         let delay =
             if task.is_slow() { self.time_for_slow_errand() } else { Duration::from_millis(ms) };
         let slip = Slip { id, to, delay, due: Timestamp(0) };
-        self.record.errands.push_mut(Errand {
-            task,
-            desk,
-            slip,
-            end: None,
-            is_stranded: false,
-            reruns: 0,
-        })
+        self.record.errands.push_mut(Errand { task, desk, slip, end: None, is_stranded: false })
     }
 
     pub(crate) fn open_doors(&mut self) {
@@ -216,11 +206,6 @@ impl Cluster {
         has_ended
     }
 
-    pub(crate) fn note_rerun(&mut self, effect: &EffectInfo) {
-        let number: usize = reference_of(effect).parse().expect("it is a number");
-        self.record.errands[number / 4].reruns += 1;
-    }
-
     /// An errand commits, unless it is made not to, or corrupt workers ran it.
     pub(crate) fn check_errands_ends(&self) -> Result<(), Failure> {
         let has_no_cause = |errand: &&Errand| match (&errand.end, errand.task) {
@@ -244,10 +229,8 @@ impl Cluster {
                 told.iter().filter(|(r, _)| r == reference).map(|(_, p)| *p).collect();
             let is_paid = sent.iter().any(|payout| payout.outcome == PayoutOutcome::Paid);
             let is_settled = self.record.settling.values().any(|settled| settled == reference);
-            let number: usize = reference.parse().expect("it is a number");
-            let runs = 1 + if number % 4 == 1 { self.record.errands[number / 4].reruns } else { 0 };
-            let is_true = is_settled || runs > 1 || told == [is_paid];
-            if sent.len() > runs || told.len() > runs || !is_true {
+            let is_true = is_settled || told == [is_paid];
+            if sent.len() > 1 || told.len() > 1 || !is_true {
                 let detail =
                     format!("effect {reference} was sent as {sent:?} and told as {told:?}");
                 return Err(Failure::new("Errands", detail));

@@ -1,5 +1,6 @@
 //! Each case is a list of things that happen to one effect, and what must then be true of it.
 
+mod discarded;
 mod inherited;
 mod lookups;
 mod stages;
