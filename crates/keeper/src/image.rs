@@ -123,6 +123,8 @@ impl Content {
             // A restored split goes on from these as after a restart.
             CharterKey | KeptKey | UnsettledReleaseKey | SalvageKey | InheritanceKey
             | CancellationKey => Self::Other,
+            // The answers that it waits for are in the streams.
+            CatchUpKey => Self::Other,
             // The shard's own records and upkeep.
             AuditKey | RecordedKey | OpenPageKey | ExtentKey | SpanKey | BucketKey
             | KeyWindowKey | DeletionKey | ErasedKey | FencesKey | LastCutKey | ViewKey => {

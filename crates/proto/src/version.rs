@@ -99,6 +99,8 @@ impl Version {
     pub const WHOLE_LATER_DELETIONS: Self = Self::RELEASE_0_6;
     /// An outcome handler that an operator has discarded never runs again.
     pub const FINAL_DISCARDS: Self = Self::RELEASE_0_6;
+    /// Work that may have run in lost commits is marked, and its effects are not sent.
+    pub const MARKED_RERUNS: Self = Self::RELEASE_0_6;
 }
 
 impl Default for Version {

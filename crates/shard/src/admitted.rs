@@ -1,6 +1,6 @@
 //! An invocation that a log item may end.
 
-use twinrun_proto::commits::Cause;
+use twinrun_proto::commits::{Cause, Rerun};
 use twinrun_proto::outcome::{dated_input_seal, input_seal};
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal, TokenId};
@@ -22,6 +22,8 @@ pub struct Admitted<'e> {
     pub send: Option<Received<'e>>,
     /// Its client's. A send has its own in its cause.
     pub token: Option<&'e str>,
+    /// That of the send which has brought a delegated invocation's end.
+    pub hosts_rerun: Option<Rerun>,
 }
 
 impl<'e> Admitted<'e> {
@@ -36,6 +38,7 @@ impl<'e> Admitted<'e> {
             retried,
             send,
             token: None,
+            hosts_rerun: None,
         }
     }
 
@@ -52,7 +55,13 @@ impl<'e> Admitted<'e> {
     #[inline]
     pub fn cause(&self, version: Version) -> Option<Cause<'e>> {
         match self.subject.idempotency_key() {
-            Some(key) => Some(Cause::new(self.token, key, self.subject.entity.name, version)),
+            Some(key) => {
+                let rerun = self.hosts_rerun.or_else(|| self.hold.as_ref()?.rerun());
+                Some(Cause {
+                    rerun,
+                    ..Cause::new(self.token, key, self.subject.entity.name, version)
+                })
+            }
             None => self.send.as_ref()?.send.cause(version),
         }
     }

@@ -19,7 +19,7 @@ use crate::output::{Answer, AnyStatement};
 use crate::rows::AfterCut;
 use crate::sends::{self, Control, Cursors, Inbox, Outbox, Timers};
 use crate::turns::{CommitLogs, Turns, check_crew};
-use crate::{audit, deletion, fences, history, keys, last_cut, policies, split};
+use crate::{audit, deletion, fences, history, keys, last_cut, policies, reruns, split};
 
 /// Decoded copies of the rows that nearly every entry changes. Each entry writes its changes to them
 /// through, so they can be dropped between any two entries, and must be when one is undone.
@@ -93,6 +93,15 @@ impl<'e> Parts<'_, 'e> {
                         Control::Erase(deletion) => self.cx.tables.await_erasure(&deletion)?,
                         Control::DeleteAgain(entity) => {
                             deletion::close_again(self.cx, self.outbox, self.logs.history, &entity)?
+                        }
+                        Control::Recovered(term) => sends::catch_up::answer(
+                            self.cx,
+                            self.outbox,
+                            proven.batch.stream.from,
+                            term,
+                        )?,
+                        Control::CaughtUp(term) => {
+                            sends::catch_up::note_answer(self.cx, proven.batch.stream.from, term)?
                         }
                         message => split::receive(
                             self.cx,
@@ -177,6 +186,9 @@ impl<'e> Parts<'_, 'e> {
                 Effects { cx, outbox }.take_steps(time, steps, |Effects { cx, outbox }, it| {
                     Turns { cx, inbox, outbox, arena }.withdrawn(it)
                 })?
+            }
+            Item::Recovered { shards, has_archiver } => {
+                reruns::note_recovery(cx, outbox, shards, has_archiver)?
             }
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
             Item::RestoredLater(later) => match *later {

@@ -29,6 +29,7 @@ pub mod migration;
 mod output;
 mod policies;
 mod rejections;
+mod reruns;
 #[cfg(test)]
 mod rig;
 pub mod rows;

@@ -69,6 +69,7 @@ use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec, prefetch};
 use twinrun_scheduler::{Ended, Scheduler};
 use twinrun_shard::entry::{EntryWriter, Item};
+use twinrun_shard::rows::SalvageKey;
 use twinrun_shard::sends::SendNote;
 use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Lost, Note, Tables};
 
@@ -177,12 +178,24 @@ impl Leader {
         Ok(leader)
     }
 
-    /// Must come before a new leader's first poll.
-    pub fn note_recoveries(&mut self, recoveries: u64, tables: &mut Tables) -> Result<(), Damaged> {
-        match self.proposal.shard {
-            ShardId::DIRECTORY => Ok(()),
-            _ => self.queues.loans.load_search(recoveries, tables, &mut self.proposal),
+    /// Must come before a new leader's first poll. Its log has been through so many forced recoveries.
+    pub fn note_recoveries(
+        &mut self,
+        env: &Env,
+        recoveries: u64,
+        tables: &mut Tables,
+    ) -> Result<(), Damaged> {
+        if self.proposal.shard == ShardId::DIRECTORY {
+            return Ok(());
         }
+        self.queues.loans.follow_search(tables)?;
+        if recoveries > tables.get(&SalvageKey)?.unwrap_or_default().recoveries {
+            self.queues.loans.await_search(&mut self.proposal);
+            let (view, has_archiver) = (&env.view, env.config.has_archiver);
+            let shards = view.shards().filter(|it| !view.is_unstarted_child(*it)).count() as u16;
+            self.proposal.push(Item::Recovered { shards, has_archiver });
+        }
+        Ok(())
     }
 
     /// What operators are shown. It includes calls that have waited long, or a hang would look idle.

@@ -103,7 +103,7 @@ impl Replica {
             let mut leader = Leader::take_office(env, office, *suspensions, tables, out)?;
             leader.record_interruptions(env, self.recovered_by.take(), tables)?;
             let recoveries = self.replicator.lineage().recoveries();
-            self.leader.insert(Box::new(leader)).note_recoveries(recoveries, tables)?;
+            self.leader.insert(Box::new(leader)).note_recoveries(env, recoveries, tables)?;
             self.state.note_leading(term);
         } else {
             self.succession = Some((term, suspensions));

@@ -1,5 +1,6 @@
 //! What a commit goes back to.
 
+use super::Rerun;
 use crate::Name;
 use crate::cursor::Put;
 use crate::stream::PendingSend;
@@ -9,9 +10,10 @@ use crate::version::Version;
 ///
 /// It is stored as one text, in which no key can be mistaken for a mark, as none has a control character:
 ///
-/// 1. if it has a token: a tab, one byte for the length of the token's ID, and that ID;
-/// 2. the key;
-/// 3. since protocol 5: a newline and the entity.
+/// 1. the mark of a [`Rerun`], if it has one;
+/// 2. if it has a token: a tab, one byte for the length of the token's ID, and that ID;
+/// 3. the key;
+/// 4. since protocol 5: a newline and the entity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cause<'a> {
     pub idempotency_key: &'a str,
@@ -19,6 +21,7 @@ pub struct Cause<'a> {
     pub origin: Option<&'a str>,
     /// The text of the client's [`TokenId`](crate::TokenId).
     pub token: Option<&'a str>,
+    pub rerun: Option<Rerun>,
 }
 
 impl<'a> Cause<'a> {
@@ -34,7 +37,7 @@ impl<'a> Cause<'a> {
         version: Version,
     ) -> Self {
         let origin = Some(origin).filter(|_| version >= Version::COMMIT_ORIGINS);
-        Self { idempotency_key, origin, token }
+        Self { idempotency_key, origin, token, rerun: None }
     }
 
     pub fn of_send(send: &'a PendingSend, version: Version) -> Option<Self> {
@@ -49,7 +52,22 @@ impl<'a> Cause<'a> {
             return Self::parse(text, from);
         }
         let (token, key) = Self::split_token(text);
-        Self::new(token, key, from, version)
+        Self { rerun: Rerun::split_off(text).0, ..Self::new(token, key, from, version) }
+    }
+
+    /// What a history keeps of it. Work that had no cause has one with no key while it is marked.
+    #[inline]
+    pub fn for_history(self) -> Option<Self> {
+        let is_only_a_mark = self.rerun.is_some() && self.idempotency_key.is_empty();
+        (!is_only_a_mark).then_some(Self { rerun: None, ..self })
+    }
+
+    /// What a timer with this delay carries of it.
+    pub fn for_timer(self, delay: std::time::Duration) -> Option<Self> {
+        match self.rerun.and_then(|it| it.after(delay)) {
+            None => self.for_history(),
+            rerun => Some(Self { rerun, ..self }),
+        }
     }
 
     /// What a send carries of it.
@@ -61,13 +79,13 @@ impl<'a> Cause<'a> {
 
     /// Reads the text in a row of the entity `holder`.
     pub fn parse(text: &'a str, holder: &'a str) -> Self {
-        let (token, text) = Self::split_token(text);
+        let (rerun, (token, text)) = (Rerun::split_off(text).0, Self::split_token(text));
         let (idempotency_key, origin) = match text.split_once(Self::SEPARATOR) {
             Some((key, "")) => (key, Some(holder)),
             Some((key, origin)) => (key, Some(origin)),
             None => (text, None),
         };
-        Self { idempotency_key, origin, token }
+        Self { idempotency_key, origin, token, rerun }
     }
 
     /// The token that the text of a cause names.
@@ -82,6 +100,7 @@ impl<'a> Cause<'a> {
 
     #[inline]
     fn split_token(text: &'a str) -> (Option<&'a str>, &'a str) {
+        let (_, text) = Rerun::split_off(text);
         if let [Self::TOKEN_MARK, length, ..] = *text.as_bytes()
             && let Some(marked) = text.get(2..)
             && let Some((token, rest)) = marked.split_at_checked(length.into())
@@ -104,13 +123,17 @@ impl<'a> Cause<'a> {
         if let Some(cause) = cause {
             let token = cause.token.map_or(0, |token| 2 + token.len());
             let origin = cause.origin_for(holder).map_or(0, |origin| 1 + origin.len());
-            out.put_varint((token + cause.idempotency_key.len() + origin) as u64);
+            let rerun = cause.rerun.map_or(0, |_| Rerun::TEXT_BYTES);
+            out.put_varint((rerun + token + cause.idempotency_key.len() + origin) as u64);
             cause.put_text(holder, out);
         }
     }
 
     #[inline]
     fn put_text(self, holder: &str, out: &mut Vec<u8>) {
+        if let Some(rerun) = self.rerun {
+            out.extend_from_slice(rerun.text().as_bytes());
+        }
         if let Some(token) = self.token {
             out.extend_from_slice(&[Self::TOKEN_MARK, token.len() as u8]);
             out.extend_from_slice(token.as_bytes());
@@ -133,8 +156,11 @@ impl<'a> Cause<'a> {
 fn a_cause_is_read_as_it_was_written() {
     // The first ID's length is the separator's byte.
     for token in [Some("pay:3fa9c1"), Some("checkout:3fa9c1"), None] {
-        for origin in [Some("account/ann"), Some("account/bob"), None] {
-            let (cause, mut put) = (Cause { idempotency_key: "ké", origin, token }, Vec::new());
+        let reruns = [None, Some(Rerun::within(std::time::Duration::from_secs(9)))];
+        let origins = [Some("account/ann"), Some("account/bob"), None];
+        for (origin, rerun) in origins.into_iter().flat_map(|it| reruns.map(|rerun| (it, rerun))) {
+            let (cause, mut put) =
+                (Cause { idempotency_key: "ké", origin, token, rerun }, Vec::new());
             let text = cause.text("account/ann");
             assert_eq!(Cause::parse(&text, "account/ann"), cause);
             Cause::put(Some(cause), "account/ann", &mut put);

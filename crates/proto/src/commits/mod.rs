@@ -4,6 +4,7 @@
 
 mod cause;
 pub mod protocol_4;
+mod rerun;
 mod spans;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::cause::Cause;
+pub use self::rerun::Rerun;
 pub use self::spans::{ColdAsk, Extent, Relocation, Scan, Span, SpanList, SpansAsk};
 use crate::names::check_identifier;
 use crate::slots::SlotRange;

@@ -5,7 +5,7 @@
 
 use twinrun_proto::atomic::Hosted;
 use twinrun_proto::atomic::loan::{HostedEnd, LoanStep};
-use twinrun_proto::commits::Cause;
+use twinrun_proto::commits::{Cause, Rerun};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::{Crew, Refusal};
 use twinrun_proto::proof::End;
@@ -103,7 +103,7 @@ impl<'e> Turns<'_, 'e> {
         logs: &mut CommitLogs,
         id: InvocationId,
         diverged: Vec<Crew>,
-        end: HostedEnd,
+        (end, hosts_rerun): (HostedEnd, Option<Rerun>),
     ) -> Result<(), Halt> {
         let mut slot = self.cx.tables.open(&DelegationKey(id))?;
         // The invocation may have been withdrawn and delegated again since the inquiry.
@@ -119,7 +119,8 @@ impl<'e> Turns<'_, 'e> {
             (HostedEnd::Committed(decided, part, build, crew), delegation) => {
                 let token = delegation.and_then(|it| it.token);
                 let token = token.map(|it| &*self.arena.alloc_str(it.as_str()));
-                let admitted = Admitted { token, ..self.readmit(&part.subject, diverged)? };
+                let admitted =
+                    Admitted { token, hosts_rerun, ..self.readmit(&part.subject, diverged)? };
                 self.commit_part(logs, &admitted, (&part, &decided.decision), (build, &crew))?;
             }
             (_, None) => {}

@@ -153,7 +153,8 @@ impl<'e> Turns<'_, 'e> {
             }
             LoanStep::Inquire { id, send } => self.answer_inquiry((to, from), id, send)?,
             LoanStep::Conclude { id, diverged, end } => {
-                self.conclude_hosted(logs, id, diverged, end)?
+                let rerun = received.send.cause(self.cx.entry.version).and_then(|it| it.rerun);
+                self.conclude_hosted(logs, id, diverged, (end, rerun))?
             }
         }
         Ok(self.inbox.end_committed(self.cx, &received)?)

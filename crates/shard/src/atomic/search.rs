@@ -6,14 +6,11 @@
 //! Such a call is listed as a parked send to its caller. So it moves, is backed up, raises an alert and is
 //! discarded as any other is. Until then its caller makes no atomic call when it is repeated.
 
-use std::time::Duration;
-
 use twinrun_proto::admin::{AdminAnswer, SendAction};
 use twinrun_proto::atomic::loan::LoanStep;
 use twinrun_proto::atomic::search::{KeptParts, SearchAsk, SearchStep};
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::limits::CLOCK_SKEW;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
 use twinrun_proto::{Seal, Sealed, ShardId, codec};
@@ -22,15 +19,12 @@ use super::decision::follows_state;
 use crate::context::Context;
 use crate::history;
 use crate::output::Note;
+use crate::reruns::MISDATED_BY;
 use crate::rows::{
     BatchKey, BookKey, CallPause, CallPauseKey, InterventionKey, Key, LoanKey, Parked, Queued,
     QueuedKey, Retry,
 };
 use crate::tables::Tables;
-
-/// A lost commit follows all that the log has kept, but may be dated before them. Two clocks can each
-/// be off by the tolerated skew, and a leader that is cut off goes on logging for less than that.
-const MISDATED_BY: Duration = CLOCK_SKEW.saturating_mul(3);
 
 /// The first item of a recovered shard.
 pub(super) fn note_recovery(cx: &mut Context) -> Result<(), Damaged> {

@@ -53,7 +53,7 @@ impl Effects<'_, '_> {
                 (Some(Awaited { key, call, asked }), u32::from(ordinal) + 1);
             let suspended = Suspended { request, build, tape, awaits, effects, next_ordinal };
             hold.suspended = Some(Box::new(suspended));
-            hold.extras = Default::default();
+            hold.extras.remove(|it| matches!(it, HoldExtra::Token(_)));
             admitted.token_id().into_iter().for_each(|it| hold.extras.set(HoldExtra::Token(it)));
         })?;
         if is_in_doubt {

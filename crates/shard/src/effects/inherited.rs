@@ -13,6 +13,9 @@ use super::{EffectRow, Effects, Stage};
 use crate::admitted::Admitted;
 use crate::rows::Kind;
 
+const MAY_BE_REPEAT: &str = "it is not sent, as commits that a forced recovery has lost may have sent \
+    it under this key or another, so look for its request in the service's records";
+
 impl Effects<'_, '_> {
     /// A restore or an operator is taking over this effect, which its invocation may still await.
     pub(super) fn mark_as_inherited(&self, row: &mut EffectRow) {
@@ -29,6 +32,7 @@ impl Effects<'_, '_> {
     ) -> Result<(), Damaged> {
         row.detail = match self.doubt_as_repeat(row)? {
             Some(why) => why,
+            None if row.is_of_rerun() => MAY_BE_REPEAT.into(),
             None if self.follows_inherited_unknown(by, row.effect.ordinal)? => {
                 "it follows an inline effect that a restore left unknown, and is not sent".into()
             }

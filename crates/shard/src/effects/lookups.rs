@@ -18,20 +18,37 @@ impl Effects<'_, '_> {
     /// which must then not run again by itself. So only new effects are looked up.
     pub(super) fn allow_lookups(&self, issued: &mut EffectRow) {
         if self.cx.entry.version >= Version::EFFECT_LOOKUPS {
-            let lookups = Lookups { recoveries: self.recoveries(), ..Lookups::default() };
+            let recoveries = match self.cx.entry.version >= Version::MARKED_RERUNS {
+                true => Lookups::UNCOUNTED,
+                false => self.cx.entry.term / TERMS_PER_RECOVERY,
+            };
+            let lookups = Lookups { recoveries, ..Lookups::default() };
             issued.extras.set(EffectExtra::Lookups(lookups));
         }
     }
 
-    fn recoveries(&self) -> u64 {
-        self.cx.entry.term / TERMS_PER_RECOVERY
+    pub fn end_all_lookups(&mut self) -> Result<(), Damaged> {
+        self.change_each(|row| row.lookups().is_some(), EffectRow::end_lookups)
     }
 
-    /// A forced recovery logs nothing for each effect, so each finds out when it next changes.
+    /// Under release 0.5 a forced recovery logged nothing for each effect, so each finds out when it
+    /// next changes.
     pub(super) fn end_lookups_if_recovered(&self, row: &mut EffectRow) {
-        if row.lookups().is_some_and(|it| it.recoveries != self.recoveries()) {
+        let Some(lookups) = row.lookups_mut().filter(|it| is_counted(it)) else { return };
+        if lookups.recoveries != self.cx.entry.term / TERMS_PER_RECOVERY {
             row.end_lookups();
+        } else if self.cx.entry.version >= Version::MARKED_RERUNS {
+            lookups.recoveries = Lookups::UNCOUNTED;
         }
+    }
+
+    /// Has those effects find out now. Their counts would mean nothing to a split's child.
+    pub fn prepare_for_handover(&mut self) -> Result<(), Damaged> {
+        let entry = self.cx.entry;
+        if entry.version < Version::MARKED_RERUNS || entry.term < TERMS_PER_RECOVERY {
+            return Ok(());
+        }
+        self.change_each(|row| row.lookups().is_some_and(is_counted), |_| {})
     }
 
     pub(super) fn look_up(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
@@ -68,4 +85,8 @@ impl Effects<'_, '_> {
             Ok(Row::Keep)
         })
     }
+}
+
+fn is_counted(lookups: &Lookups) -> bool {
+    lookups.recoveries != Lookups::UNCOUNTED
 }

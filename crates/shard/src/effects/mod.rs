@@ -21,6 +21,7 @@ mod discards;
 mod holds;
 mod inherited;
 mod lookups;
+mod recovery;
 mod settlement;
 #[cfg(test)]
 mod tests;

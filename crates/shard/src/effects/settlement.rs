@@ -43,8 +43,7 @@ impl Effects<'_, '_> {
                 row.detail = "it was open in the backup that this cluster was restored from".into();
             }
             this.mark_as_inherited(row);
-            row.end_lookups();
-            (row.maybe_performed, row.is_stopped) = (true, true);
+            row.leave_to_operator();
             Ok(Row::Keep)
         })
     }
@@ -63,8 +62,7 @@ impl Effects<'_, '_> {
                         row.detail = "an operator withheld it".into();
                     }
                     this.mark_as_inherited(row);
-                    row.end_lookups();
-                    (row.maybe_performed, row.is_stopped) = (true, true);
+                    row.leave_to_operator();
                     AdminAnswer::Done
                 }
                 _ => AdminAnswer::Refused("this effect does not wait to be sent".into()),

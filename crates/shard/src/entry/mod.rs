@@ -100,7 +100,7 @@ pub enum Item {
     Publish(Box<View>, Seal),
     Change(Box<Change>),
 
-    /// This effect was open in the backup that the shard is restored from, or at a forced recovery.
+    /// This effect was open in the backup that the shard is restored from.
     Restored(EffectKey),
     /// Only in entries before protocol 6.
     Withhold(EffectKey),
@@ -149,6 +149,11 @@ pub enum Item {
     Fence(Box<twinrun_proto::Sealed<twinrun_proto::deployment::Fence>>),
     Erasure(Box<Erasure>),
     LastCut(Box<twinrun_proto::Sealed<twinrun_proto::archive::LastCutAsk>>),
+    /// The shard has just been through a forced recovery, in a cluster of at least so many shards.
+    Recovered {
+        shards: u16,
+        has_archiver: bool,
+    },
 }
 
 /// The items by which history leaves a shard.

@@ -45,7 +45,7 @@ impl Writer {
             None => out.put_bytes(commit.handler.as_bytes()),
             Some(decision) => out.put_bytes(decision.appended_to(commit.handler).as_bytes()),
         }
-        Cause::put(cause, entity, out);
+        Cause::put(cause.and_then(Cause::for_history), entity, out);
         out.put_bytes(commit.events);
         put_links(&links[..levels.min(links.len())], out);
         for level in 0..levels {

@@ -2,7 +2,7 @@
 
 use bumpalo::Bump;
 use bytes::Bytes;
-use twinrun_proto::commits::Cause;
+use twinrun_proto::commits::{Cause, Rerun};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Proof, Statement};
 use twinrun_proto::request::Purpose;
@@ -55,6 +55,14 @@ impl<'a> SendRef<'a> {
     #[inline]
     pub fn cause(&self, version: Version) -> Option<Cause<'a>> {
         Some(Cause::carried(self.cause?, self.from, self.is_direct, version))
+    }
+
+    #[cold]
+    pub fn marked(self, rerun: Rerun, arena: &'a Bump) -> Self {
+        let mut send = self.to_pending();
+        rerun.mark(&mut send.cause);
+        let encoded = arena.alloc_slice_copy(&codec::encode(&send));
+        Self::read(&mut Cursor(encoded)).expect("it was just encoded")
     }
 
     pub fn to_pending(self) -> PendingSend {

@@ -174,7 +174,7 @@ proptest! {
         for (read, send) in read.sends.iter().zip(sends) {
             assert_eq!((read.encoded, read.delay), (&*codec::encode(&send), send.delay));
             let (mut copied, is_direct) = (Vec::new(), cause.is_some());
-            let of_key = |key| twinrun_proto::commits::Cause { idempotency_key: key, origin: None, token: None };
+            let of_key = |key| twinrun_proto::commits::Cause { idempotency_key: key, origin: None, token: None, rerun: None };
 read.put_pending("account/a", cause.as_deref().map(of_key), is_direct, &mut copied);
             let Outgoing { to, handler, body, bounce, delay: _ } = send;
             let purpose = if bounce.is_some() { Purpose::Bouncing } else { Purpose::Plain };

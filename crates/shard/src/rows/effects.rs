@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::{EffectInfo, EffectState};
+use twinrun_proto::commits::Rerun;
 use twinrun_proto::effect::{
     BY_LOOKUP, ClaimReport, Effect, EffectKey, Fate, LOOK_UP, Settlement, TRANSMIT_TIME, Token,
     claim_lifetime,
@@ -89,8 +90,12 @@ pub struct Lookups {
     pub evidence: String,
     /// The service only accepted the request, so a lookup is the effect's ordinary end.
     pub is_routine: bool,
-    /// How many forced recoveries its shard had had when it was issued.
+    /// How many forced recoveries its shard had had when release 0.5 issued it, or else [`Self::UNCOUNTED`].
     pub recoveries: u64,
+}
+
+impl Lookups {
+    pub const UNCOUNTED: u64 = u64::MAX;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,6 +154,7 @@ pub enum Kind {
     Inherited,
     /// Its invocation made it on being told that an inherited effect is unknown. In that cluster the
     /// invocation may have taken another branch, and sent a different request under this key.
+    /// Or its invocation is a [`Rerun`], whose first run may have sent it under any key.
     KeyInDoubt {
         is_inline: bool,
     },
@@ -286,7 +292,18 @@ impl EffectRow {
         self.extras.get(|it| (*it == EffectExtra::Discarded).then_some(())).is_some()
     }
 
-    /// Leaves it to an operator. A lookup's settlement runs the outcome handler with nobody asked, so
+    /// Whether the work that issued it, or its outcome handler, may have run in commits that are lost.
+    pub fn is_of_rerun(&self) -> bool {
+        self.cause.as_deref().is_some_and(|it| Rerun::split_off(it).0.is_some())
+    }
+
+    /// It may have been performed by an attempt of which this shard knows nothing.
+    pub fn leave_to_operator(&mut self) {
+        self.end_lookups();
+        (self.maybe_performed, self.is_stopped) = (true, true);
+    }
+
+    /// A lookup's settlement runs the outcome handler with nobody asked, so
     /// there must be none once that handler may have run before: in a call that was discarded, or in
     /// commits that a restore or a forced recovery has undone. It would repeat its effects under new keys.
     pub fn end_lookups(&mut self) {
@@ -382,6 +399,7 @@ impl EffectRow {
 
     pub fn describe(self) -> EffectInfo {
         let (state, is_discarded) = (self.state(), self.is_discarded());
+        let is_of_rerun = self.is_of_rerun();
         let reported = self
             .waiting_settlement()
             .map(|it| (reporter_of(it), if it.performed { "performed" } else { "not performed" }));
@@ -407,7 +425,7 @@ impl EffectRow {
             None => detail,
         };
         let detail = match origin.kind {
-            Kind::KeyInDoubt { .. } => format!("{detail}; {KEY_IN_DOUBT}"),
+            Kind::KeyInDoubt { .. } if !is_of_rerun => format!("{detail}; {KEY_IN_DOUBT}"),
             _ => detail,
         };
         let detail = if is_discarded { format!("{detail}; {NEVER_TOLD}") } else { detail };

@@ -14,6 +14,7 @@ mod timers;
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::audit::AuditKey;
+use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::outcome::Crew;
@@ -118,6 +119,7 @@ book! {
         b'Y' InheritanceKey => Inheritance,
         b'Z' CancellationKey => twinrun_proto::slots::Cancellation,
         b'a' LastCutKey => twinrun_proto::archive::CutMark,
+        b'1' CatchUpKey => CatchUp,
         b'v' ViewKey => View,
         b'x' ExtentKey => twinrun_proto::commits::Extent,
         b'w' SpanKey => twinrun_proto::commits::Span,
@@ -215,11 +217,17 @@ pub struct Hold {
 pub enum HoldExtra {
     /// That of the client whose invocation is suspended.
     Token(TokenId),
+    /// The suspended invocation may have gone on in commits that are lost.
+    Rerun(Rerun),
 }
 
 impl Hold {
     pub fn token(&self) -> Option<TokenId> {
-        self.extras.get(|HoldExtra::Token(token)| Some(*token))
+        self.extras.get(|it| if let HoldExtra::Token(it) = it { Some(*it) } else { None })
+    }
+
+    pub fn rerun(&self) -> Option<Rerun> {
+        self.extras.get(|it| if let HoldExtra::Rerun(it) = it { Some(*it) } else { None })
     }
 
     /// Whether this invocation may take a turn.

@@ -129,6 +129,19 @@ pub struct Inbound {
 #[derive(Serialize)]
 pub struct PastStreamKey(pub StreamId);
 
+#[derive(Serialize)]
+pub struct CatchUpKey;
+
+/// A recovered shard has yet to take all the sends that were made before its recovery.
+#[derive(Serialize, Deserialize)]
+pub struct CatchUp {
+    /// That of the recovery's entry. It tells the answers from those to an earlier recovery.
+    pub term: u64,
+    /// The shards whose streams may still have such sends.
+    pub awaited: Vec<ShardId>,
+    pub rerun: twinrun_proto::commits::Rerun,
+}
+
 /// By sender: the positions that were used under release 0.1, which ran sends in any order.
 #[derive(Serialize)]
 pub struct ReleasedKey(pub ShardId);

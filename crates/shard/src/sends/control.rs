@@ -1,4 +1,4 @@
-//! The messages of splits and deletions, which travel on the streams.
+//! The messages of splits, deletions and recoveries, which travel on the streams.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,10 @@ pub enum Control {
     DeleteAgain(Entity),
     /// To a child that has deleted its rows, ahead of the new ones.
     ArchivedSpans(Box<ArchivedSpans>),
+    /// To every shard: the sender has lost commits, and goes on in this term.
+    Recovered(u64),
+    /// The answer to that. The lost commits cannot have taken the sends that follow it.
+    CaughtUp(u64),
 }
 
 /// Takes the place of the child's spans of one origin, from the page `first` on.

@@ -209,8 +209,12 @@ impl<'e> Inbox<'e> {
             Epoch::RELEASED => Some(cx.tables.get(&ReleasedKey(stream.from))?.unwrap_or_default()),
             _ => None,
         };
+        let rerun = super::catch_up::rerun_of_sends_from(cx, stream.from)?;
         for send in batch.sends() {
-            let (id, send) = send?;
+            let (id, mut send) = send?;
+            if let Some(rerun) = rerun {
+                send = send.marked(rerun, self.queue.arena());
+            }
             if used.is_some() {
                 // The release may have suspended it on an inline effect, and it can now resume.
                 cx.output.note(Note::Wake(Entity::decoded(send.to)));

@@ -8,6 +8,7 @@
 //! statement, and a send that runs in the entry that takes it costs the receiver no row at all.
 
 mod by_shard;
+pub(crate) mod catch_up;
 mod control;
 mod firing_order;
 pub(crate) mod forwarding;

@@ -74,6 +74,10 @@ impl<'e> Queue<'e> {
         }
     }
 
+    pub(super) fn arena(&self) -> &'e Bump {
+        self.fresh.bump()
+    }
+
     #[inline]
     pub fn push(&mut self, id: SendId, send: SendRef<'e>) {
         let SendId { stream, position } = id;

@@ -37,7 +37,7 @@ impl Timers {
         let has_id = cx.entry.version >= Version::CANCELLABLE_TIMERS && send.is_timer_of(&from);
         let (id, delay) = (has_id.then_some(id), send.delay.take().unwrap_or_default());
         let due = advance_base(cx, &from, clock, age_of(clock, cx))? + delay;
-        let cause = cause.map(|it| it.text(from.as_str()));
+        let cause = cause.and_then(|it| it.for_timer(delay)).map(|it| it.text(from.as_str()));
         // A split brings timers that another shard's entries have set.
         let entry = first_position(cx.entry.shard, cx.entry.shape.shards) + cx.entry.index;
         let set = match cx.entry.version >= Version::WITNESSED_TIMERS {

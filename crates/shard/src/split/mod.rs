@@ -110,9 +110,12 @@ pub(crate) fn receive(
         }
         Control::Clear(attempt) => copy::start_clearing(cx, Some((from, attempt))),
         Control::KeepsRows => salvage::note_kept_rows(cx, from),
-        Control::Erase(_) | Control::DeleteAgain(_) => unreachable!("it is not about a split"),
+        Control::Erase(_)
+        | Control::DeleteAgain(_)
+        | Control::Recovered(_)
+        | Control::CaughtUp(_) => unreachable!("it is not about a split"),
         Control::Forget => salvage::forget(cx),
-        Control::AdoptSalvaged(routes) => salvage::adopt(cx, routes),
+        Control::AdoptSalvaged(routes) => salvage::adopt(cx, outbox, routes),
     }
 }
 

@@ -10,6 +10,7 @@ use super::handover::{release, start_rerouting};
 use super::transfer::ship;
 use super::{copy, fork, salvage, shed};
 use crate::context::{Context, Halt, ensure};
+use crate::effects::Effects;
 use crate::entry::split::Step;
 use crate::history;
 use crate::rows::{CancellationKey, CharterKey, ForkId, Layout, Phase, Splitting, SplittingKey};
@@ -72,6 +73,7 @@ impl Parent {
                 start_rerouting(cx, outbox, slot.row.as_mut().expect("it has a phase"))?;
             }
             (Step::Release, Some(phase)) if *phase == Phase::Rerouting { awaited: [].into() } => {
+                Effects { cx, outbox }.prepare_for_handover()?;
                 *phase = release(cx, outbox, history)?;
             }
             (Step::End, Some(Phase::Adopted)) => slot.row = None,

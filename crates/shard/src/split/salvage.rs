@@ -142,12 +142,16 @@ pub(super) fn forget(cx: &mut Context) -> Result<(), Damaged> {
 }
 
 /// If this shard has split again in commits that it has lost, its leader goes on to salvage that split.
-pub(super) fn adopt(cx: &mut Context, routes: SlotMap) -> Result<(), Damaged> {
+pub(super) fn adopt(cx: &mut Context, outbox: &mut Outbox, routes: SlotMap) -> Result<(), Damaged> {
     if cx.layout().owned.is_some() {
         return Ok(());
     }
     let owned = routes.origin_of(cx.entry.shard).map(|(_, given)| given);
     reroute(cx, routes)?;
     cx.set_layout(Layout { routes: cx.layout().routes.clone(), owned })?;
+    if cx.entry.version >= Version::MARKED_RERUNS {
+        // Either half may have worked on these rows in the commits that it has lost.
+        crate::reruns::mark_open_work(cx, outbox, 0)?;
+    }
     crate::sends::link_early_sends(cx)
 }

@@ -374,7 +374,11 @@ impl Tables {
     }
 
     /// The first rows of the book among these keys, as the overlay shows them.
-    fn book_between(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
+    pub(crate) fn book_between(
+        &mut self,
+        keys: Range<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<Row>, Damaged> {
         let changes = || self.overlay.changes(Table::Metadata).filter(|it| keys.contains(&it.0));
         // Each change may hide one stored row.
         let stored = self.store.book(keys.clone(), limit.saturating_add(changes().count()))?;

@@ -326,7 +326,8 @@ fn a_bounce_names_the_entity_on_which_its_invocation_began() {
     let decline = rig.turn(&subject, Ending::Decline { reason: "closed".into() });
     let back = batch_in(rig.apply(vec![accept(prove(batch)), decline]).statements);
     let (_, bounce) = back.sends().next().unwrap().unwrap();
-    let expected = Cause { idempotency_key: "one", origin: Some("account/ann"), token: None };
+    let expected =
+        Cause { idempotency_key: "one", origin: Some("account/ann"), token: None, rerun: None };
     assert_eq!(Cause::of_send(&bounce, rig.version), Some(expected));
 }
 

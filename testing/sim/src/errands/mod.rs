@@ -7,6 +7,8 @@
 mod floods;
 mod handlers;
 mod order;
+#[cfg(test)]
+mod recoveries;
 mod slow;
 
 use std::collections::BTreeMap;

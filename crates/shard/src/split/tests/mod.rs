@@ -5,6 +5,7 @@ mod copies;
 mod feed_gaps;
 mod forks;
 mod forwarding;
+mod reruns;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -26,7 +26,8 @@ Each shard will go on from the log of its source.
   - Its idempotency key is forgotten, so a repeat of it runs again. So does a send or a timer that
     is back in its queue, and its own sends are then made a second time.
   - A send or an atomic call may keep only some of its commits. `twinrun sends` lists those.
-  - An effect whose claim is lost may be performed a second time.
+  - Effects that were open become unknown, and so do those that such sends and timers lead to.
+    `twinrun effects` lists them. A client that repeats a lost call has its effects sent again.
 Do this only if the missing keepers, or two of a shard's disks, are gone for good. If one
 keeper is missing and can be started, even with an empty disk, start it instead.
 The old processes of those keepers must have ended. Power off a machine that is only cut off

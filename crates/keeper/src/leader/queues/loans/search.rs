@@ -13,7 +13,7 @@ use twinrun_proto::{Entity, InvocationId, Seal, Timestamp};
 use twinrun_shard::Tables;
 use twinrun_shard::call_search::{half_done_calls, step_with_part, unfinished_calls};
 use twinrun_shard::entry::{Atomic, Item};
-use twinrun_shard::rows::{CallPauseKey, Phase, Queued, QueuedKey, SalvageKey, SplittingKey};
+use twinrun_shard::rows::{CallPauseKey, Phase, Queued, QueuedKey, SplittingKey};
 
 use super::borrower::Need;
 use super::{Loans, Task, Unchecked};
@@ -73,20 +73,10 @@ impl Loans {
         self.search.is_paused
     }
 
-    /// For a new leader, whose log has been through so many forced recoveries.
-    pub fn load_search(
-        &mut self,
-        recoveries: u64,
-        tables: &mut Tables,
-        proposal: &mut Proposal,
-    ) -> Result<(), Damaged> {
-        self.follow_search(tables)?;
-        let known = tables.get(&SalvageKey)?.unwrap_or_default().recoveries;
-        if recoveries > known {
-            proposal.push(Item::Atomic(Atomic::Recovered));
-            self.search.is_paused = true;
-        }
-        Ok(())
+    /// For the first leader after a forced recovery.
+    pub fn await_search(&mut self, proposal: &mut Proposal) {
+        proposal.push(Item::Atomic(Atomic::Recovered));
+        self.search.is_paused = true;
     }
 
     /// A step of a search has been applied to `tables`.

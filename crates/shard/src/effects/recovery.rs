@@ -1,0 +1,41 @@
+//! What becomes of effects when their shard has lost commits. [`crate::reruns`] has the rule.
+
+use twinrun_proto::Timestamp;
+use twinrun_proto::commits::Rerun;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::effect::EffectKey;
+
+use super::{EffectRow, Effects, Row};
+
+impl Effects<'_, '_> {
+    /// The claims stay, as their workers may yet report. `rerun` is given the time of an effect's issue.
+    pub fn recovered(&mut self, rerun: impl Fn(Timestamp) -> Rerun) -> Result<(), Damaged> {
+        // An orphan that is settled may have yet to be told to its outcome handler.
+        let is_open = |row: &EffectRow| row.stage.settlement().is_none() || row.repair.is_some();
+        self.change_each(is_open, |row| {
+            rerun(row.issued).mark(&mut row.cause);
+            if row.stage.settlement().is_none() {
+                if !row.is_stopped {
+                    row.detail =
+                        "its shard has lost commits, in which it may have been sent".into();
+                }
+                row.leave_to_operator();
+            }
+        })
+    }
+
+    pub(super) fn change_each(
+        &mut self,
+        is_wanted: impl Fn(&EffectRow) -> bool,
+        change: impl Fn(&mut EffectRow),
+    ) -> Result<(), Damaged> {
+        let mut wanted = self.cx.tables.all_applied::<EffectKey>()?;
+        wanted.retain(|row| self.cx.layout().owns(&row.entity) && is_wanted(row));
+        wanted.into_iter().try_for_each(|EffectRow { key, .. }| {
+            self.change_effect(key, |_, row| {
+                change(row);
+                Ok(Row::Keep)
+            })
+        })
+    }
+}

@@ -1,0 +1,80 @@
+//! Keeps a shard that has lost commits from sending their effects again.
+//!
+//! Nothing shows how far the lost commits got with the work that the rows still have open. So every
+//! open effect may have been sent, and all other open work gets the mark of a [`Rerun`]. That work runs
+//! as usual, which brings the books back. The mark passes to its sends, timers, calls and outcome
+//! handlers, on any shard, and an effect that is issued under it is unknown from the start.
+
+use std::time::Duration;
+
+use twinrun_proto::Timestamp;
+use twinrun_proto::codec;
+use twinrun_proto::commits::Rerun;
+use twinrun_proto::disk::{Damaged, Row};
+use twinrun_proto::limits::CLOCK_SKEW;
+
+use crate::context::Context;
+use crate::effects::Effects;
+use crate::history;
+use crate::rows::{BookKey, HoldExtra, HoldKey, Key, PoliciesKey, QueuedKey, TimerKey};
+use crate::sends::{Outbox, catch_up};
+
+/// A lost commit follows all that the log has kept, but may be dated before them. Two clocks can each
+/// be off by the tolerated skew, and a leader that is cut off goes on logging for less than that.
+pub const MISDATED_BY: Duration = CLOCK_SKEW.saturating_mul(3);
+
+/// An archive that was on before the loss has the claim of every effect that was sent, and lets none go
+/// if the log has lost any of those.
+pub fn note_recovery(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    shards: u16,
+    has_archiver: bool,
+) -> Result<(), Damaged> {
+    match has_archiver && cx.tables.get(&PoliciesKey)?.is_some_and(|it| it.retention.archive) {
+        true => Effects { cx, outbox }.end_all_lookups(),
+        false => mark_open_work(cx, outbox, shards),
+    }
+}
+
+/// A child that has no slots does this once it has them.
+pub fn mark_open_work(cx: &mut Context, outbox: &mut Outbox, shards: u16) -> Result<(), Damaged> {
+    if cx.layout().owned.is_none() {
+        return Ok(());
+    }
+    let lost_from = history::last_commit_at(cx.tables, cx.entry.shard)?;
+    let lost_until = cx.entry.at + MISDATED_BY;
+    let rerun = |ready: Timestamp| Rerun::within(lost_until - ready.max(lost_from));
+
+    let queued = cx.tables.book_under(&[QueuedKey::PREFIX])?;
+    change_own::<QueuedKey>(cx, queued, |it| rerun(it.since).mark(&mut it.send.cause))?;
+    let not_due = TimerKey { due: lost_until.0, set: (0, 0) }.raw();
+    let due = cx.tables.book_between(&[TimerKey::PREFIX][..]..&not_due[..], usize::MAX)?;
+    change_own::<TimerKey>(cx, due, |it| rerun(Timestamp(it.key.due)).mark(&mut it.cause))?;
+    let holds = cx.tables.book_under(&[HoldKey::PREFIX])?;
+    change_own::<HoldKey>(cx, holds, |hold| {
+        if let Some(suspended) = &hold.suspended {
+            let own = rerun(suspended.tape.began);
+            hold.extras.set(HoldExtra::Rerun(hold.rerun().map_or(own, |it| it.max(own))));
+        }
+    })?;
+    // This comes first, so that what the effects post is not taken for older than it is.
+    catch_up::begin(cx, outbox, shards, rerun(lost_from))?;
+    Effects { cx, outbox }.recovered(rerun)
+}
+
+/// The rows of a split's other half are only in some replicas' stores.
+fn change_own<K: BookKey>(
+    cx: &mut Context,
+    rows: Vec<Row>,
+    change: impl Fn(&mut <K as BookKey>::Row),
+) -> Result<(), Damaged> {
+    for Row { table, key, value } in rows {
+        let mut row = K::decode(&value)?;
+        if <K as BookKey>::entity(&row).is_some_and(|it| cx.layout().owns(it)) {
+            change(&mut row);
+            cx.tables.replace_bytes(table, &key, Some(&value), Some(&codec::encode(&row)));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! Tells a recovered shard which of the sends that it takes may have run in the commits that it has lost.
+//!
+//! Any that was made before the recovery may have. So the shard asks every shard for an answer on its
+//! stream, and marks the sends that come ahead of that.
+
+use twinrun_proto::ShardId;
+use twinrun_proto::commits::Rerun;
+use twinrun_proto::disk::Damaged;
+
+use super::{Control, Outbox};
+use crate::context::Context;
+use crate::rows::{CatchUp, CatchUpKey};
+
+/// `shards` is the leader's count, as the log may have lost the latest splits.
+pub fn begin(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    shards: u16,
+    rerun: Rerun,
+) -> Result<(), Damaged> {
+    let (slot, term) = (cx.tables.open(&CatchUpKey)?, cx.entry.term);
+    let awaited = Vec::from_iter((0..shards.max(cx.layout().routes.count())).map(ShardId));
+    for &to in &awaited {
+        let is_own = to == cx.entry.shard;
+        let message = if is_own { Control::CaughtUp(term) } else { Control::Recovered(term) };
+        message.send(cx, outbox, to)?;
+    }
+    let rerun = slot.row.as_ref().map_or(rerun, |earlier| earlier.rerun.max(rerun));
+    cx.tables.replace(&slot, Some(&CatchUp { term, awaited, rerun }));
+    Ok(())
+}
+
+pub(super) fn rerun_of_sends_from(
+    cx: &mut Context,
+    from: ShardId,
+) -> Result<Option<Rerun>, Damaged> {
+    Ok(awaiting(cx, from)?.map(|it| it.rerun))
+}
+
+pub fn answer(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    to: ShardId,
+    term: u64,
+) -> Result<(), Damaged> {
+    Control::CaughtUp(term).send(cx, outbox, to)?;
+    match awaiting(cx, to)? {
+        // That shard may have lost this one's question along with its commits.
+        Some(own) => Control::Recovered(own.term).send(cx, outbox, to),
+        None => Ok(()),
+    }
+}
+
+pub fn note_answer(cx: &mut Context, from: ShardId, term: u64) -> Result<(), Damaged> {
+    let mut slot = cx.tables.open(&CatchUpKey)?;
+    if let Some(row) = slot.row.as_mut().filter(|it| it.term == term) {
+        row.awaited.retain(|it| *it != from);
+        slot.row.take_if(|it| it.awaited.is_empty());
+        cx.tables.save(&slot);
+    }
+    Ok(())
+}
+
+fn awaiting(cx: &mut Context, shard: ShardId) -> Result<Option<CatchUp>, Damaged> {
+    Ok(cx.tables.get(&CatchUpKey)?.filter(|it| it.awaited.contains(&shard)))
+}
