@@ -46,7 +46,7 @@ Seed 1503 of `--spare` left a paid effect pending for good. The parent dropped a
 But a salvaged child takes the parent's row, which says that the entity has been told. A refund would have been lost in the same way, also in a split by fork.
 A child that has no slots yet has run nothing, so it now takes all that is forwarded, unparked. That also ends seed 815, whose sends were parked for no reason.
 
-Seed 2479 is a refusal by design, as no disk has the child's rows. In seed 119 of `--spare --troubles Split` nothing is recovered. Its sends were still being declined 58 s before the deadline, and were not tried again in time.
+Seed 2479 was taken for a refusal by design, as no disk had the child's rows. It was [a bug](../bugs/recovery/recover-gives-up-a-splits-child.md). In seed 119 of `--spare --troubles Split` nothing is recovered. Its sends were still being declined 58 s before the deadline, and were not tried again in time.
 
 On real processes, 32 recoveries under load killed the survivor before, during and after a split. Ten were salvaged. None lost an earlier commit, ran a debit twice or skipped a commit in the feed.
 

@@ -345,8 +345,8 @@ impl Leader {
         self.sends.handle(env, (from, envelope), tables, parts, out)
     }
 
-    pub fn handle_split_report(&mut self, env: &Env, report: SplitReport) {
-        self.splitter.handle_report(env.now.moment, report, &mut self.proposal);
+    pub fn handle_split_report(&mut self, env: &Env, report: SplitReport, out: &mut Out) {
+        self.splitter.handle_report(env, report, &mut self.proposal, out);
     }
 
     pub fn handle_new_leader(&mut self, shard: ShardId, out: &mut Out) {

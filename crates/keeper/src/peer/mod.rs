@@ -94,6 +94,8 @@ pub enum Peer {
 pub enum SplitReport {
     Child(Sealed<ChildReport>),
     Shed(Sealed<ShedReport>),
+    /// This keeper's disk has this child's store, and its log up to the adoption of its slots.
+    Adoption(Sealed<(NodeId, ShardId)>),
 }
 
 /// A cut, with the types that it is limited to. They are part of its name, so that whoever may only

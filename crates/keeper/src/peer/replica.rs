@@ -20,6 +20,8 @@ pub enum ReplicaMessage {
     },
     /// From the leader of a split's parent, to the child's replicas.
     Charter(Box<Proven<Charter>>),
+    /// The leader of this parent waits to hear that the replica's disk has the adoption of its slots.
+    AskAdoption(twinrun_proto::ShardId),
 }
 
 impl ReplicaMessage {

@@ -161,7 +161,12 @@ fn is_salvageable(roll: &RollCall, view: &View, child: ShardId) -> bool {
         return false;
     };
     best(roll, parent).is_some_and(|(_, replica)| {
-        replica.layout.as_ref().is_some_and(|layout| layout.owned.is_some())
+        let has_slots = replica.layout.as_ref().map(|layout| layout.owned.is_some());
+        if has_slots == Some(false) || roll.replicas(parent).all(|(_, it)| !it.has_store) {
+            // The parent gets all the rows that it was ever given, and passes these on.
+            return is_salvageable(roll, view, parent);
+        }
+        has_slots == Some(true)
             && replica.lineage.last().index > 0
             && replica.kept.is_none_or(|kept| kept.has_offset(given.first))
     })

@@ -1,14 +1,15 @@
 //! What every replica does with its store for a split: it offers the fork to the child, and later
-//! adds up the other half's rows and frees their memory.
+//! vouches for the child's adoption, adds up the other half's rows and frees their memory.
 
 use std::sync::Arc;
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::view::View;
-use twinrun_proto::{Moment, Sealed, ShardId};
+use twinrun_proto::{Moment, NodeId, Sealed, ShardId};
 use twinrun_shard::ShardState;
-use twinrun_shard::split::SurplusSum;
+use twinrun_shard::split::{LayoutKey, SurplusSum};
 
+use super::Replica;
 use super::timing::{EVICTION_PACE, REPORT_AGAIN};
 use crate::env::Env;
 use crate::out::Out;
@@ -22,6 +23,24 @@ pub struct SplitUpkeep {
     reports: u32,
     is_evicting: bool,
     poll_at: Moment,
+    /// An index by which the agreed entries had given the shard its slots.
+    adopted_by: Option<u64>,
+}
+
+impl Replica {
+    /// It says nothing unless a recovery could go on from this disk alone, with the shard's slots.
+    pub(super) fn report_adoption(
+        &self,
+        env: &Env,
+        (leader, parent): (NodeId, ShardId),
+        out: &mut Out,
+    ) {
+        let durable = self.replicator.log().durable();
+        if self.can_apply() && self.split_upkeep.adopted_by.is_some_and(|index| index <= durable) {
+            let report = SplitReport::Adoption(Sealed::new((env.config.node, self.shard)));
+            out.send(leader, Peer::Split(parent, report));
+        }
+    }
 }
 
 impl SplitUpkeep {
@@ -37,6 +56,10 @@ impl SplitUpkeep {
         }
         if env.now.moment < self.poll_at {
             return Ok(());
+        }
+        if self.adopted_by.is_none() {
+            let owned = state.tables.get_agreed(&LayoutKey)?.and_then(|it| it.owned);
+            self.adopted_by = owned.map(|_| state.head().index());
         }
         let view = &env.view;
         self.fork.take_if(|it| view.version >= it.id.view_version && !view.is_forking(it.child));

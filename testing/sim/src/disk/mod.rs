@@ -183,6 +183,14 @@ impl Image {
         self.shards.get(&shard)?.log.values().last().map(|it| (it.term, it.index))
     }
 
+    /// As if one shard's files were replaced with those of another disk.
+    #[must_use]
+    pub fn with_shard_of(mut self, shard: ShardId, other: &Self) -> Self {
+        self.shards.remove(&shard);
+        self.shards.extend(other.shards.get(&shard).map(|it| (shard, it.clone())));
+        self
+    }
+
     /// Whether it has a checkpoint of the shard, or else the whole log. A fork with no charter is neither.
     pub(crate) fn has_store(&self, shard: ShardId) -> bool {
         let Some(Shard { head, log, .. }) = self.shards.get(&shard) else { return false };

@@ -41,16 +41,6 @@ fn a_recovery_that_loses_any_part_of_a_split_keeps_the_accounts_from_before_it()
         cluster.cut_power(holders[0]);
         cluster.run_for(SECOND / 100 * [1, 30, 200][seed as usize / 6 % 3]);
         lose_all_disks_but_the_first(&mut cluster, &holders);
-        // A parent that has moved to the fourth keeper has shed the rows there, and that log is the best.
-        if count(&cluster, "a placement is adopted") > 0
-            && count(&cluster, SHEDS) > 0
-            && matches!(
-                cluster.recover_all(),
-                Err(Refusal::LostSlots(ShardId(1)) | Refusal::EmptySource(ShardId(1)))
-            )
-        {
-            continue;
-        }
         // A child can turn out to need a recovery only once its parent has sent the charter again.
         for _ in 0..2 {
             assert_eq!(cluster.recover_all(), Ok(()), "seed {seed}");
@@ -68,17 +58,63 @@ fn a_recovery_that_loses_any_part_of_a_split_keeps_the_accounts_from_before_it()
     assert!(salvages >= 10, "only {salvages} runs had a salvage");
 }
 
+fn assert_recovers_whole(cluster: &mut Cluster) {
+    for _ in 0..2 {
+        assert_eq!(cluster.recover_all(), Ok(()));
+        cluster.run_for(6 * SECOND);
+    }
+    assert_eq!(deposit(cluster, 1), Some(1001));
+}
+
 #[test]
-fn a_recovery_is_refused_if_the_parent_has_shed_the_rows_that_the_child_has_lost() {
+fn a_parent_keeps_the_rows_until_all_three_disks_of_its_child_have_them() {
+    for catches_up in [false, true] {
+        let (mut cluster, holders) = splitting(0, 3);
+        let survivor = holders[0];
+        cluster.withhold_log(ShardId(1), survivor);
+        cluster.run_for(60 * SECOND);
+        assert_eq!(count(&cluster, SHEDS), 2, "only the child may shed");
+        if catches_up {
+            cluster.tamper(|_, _, _| {});
+            assert!(cluster.run_until(60 * SECOND, |it| count(it, SHEDS) >= 5));
+        }
+        cluster.cut_power(survivor);
+        cluster.tamper(|_, _, _| {});
+        lose_all_disks_but_the_first(&mut cluster, &holders);
+        assert_recovers_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn a_child_and_its_own_child_are_both_filled_from_the_rows_of_the_first_parent() {
+    let (mut cluster, holders) = splitting(0, 4);
+    let has_shards = |count| move |it: &Cluster| it.views().all(|it| it.slots.count() == count);
+    cluster.cut_power(holders[0]);
+    assert!(cluster.run_until(9 * SECOND, has_shards(2)));
+    cluster.split(ShardId(1), 2);
+    assert!(cluster.run_until(9 * SECOND, has_shards(3)));
+    lose_all_disks_but_the_first(&mut cluster, &holders);
+    assert_recovers_whole(&mut cluster);
+}
+
+#[test]
+fn a_recovery_is_refused_if_the_parent_has_shed_the_rows_that_all_of_the_childs_disks_have_lost() {
     let (mut cluster, holders) = splitting(0, 3);
     let survivor = holders[0];
     cluster.withhold_log(ShardId(1), survivor);
-    let has_shed = |it: &Cluster| count(it, SHEDS) >= 5;
-    assert!(cluster.run_until(60 * SECOND, has_shed));
-    cluster.cut_power(survivor);
+    cluster.run_for(5 * SECOND);
+    let before_adoption = cluster.image(survivor);
     cluster.tamper(|_, _, _| {});
-    lose_all_disks_but_the_first(&mut cluster, &holders);
-    assert_eq!(cluster.recover_all(), Err(Refusal::LostSlots(ShardId(1))));
+    assert!(cluster.run_until(60 * SECOND, |it| count(it, SHEDS) >= 5));
+    cluster.run_for(5 * SECOND);
+    for (older, refusal) in [
+        (before_adoption, Refusal::LostSlots(ShardId(1))),
+        (Image::default(), Refusal::EmptySource(ShardId(1))),
+    ] {
+        cluster.swap_disk(survivor, cluster.image(survivor).with_shard_of(ShardId(1), &older));
+        lose_all_disks_but_the_first(&mut cluster, &holders);
+        assert_eq!(cluster.recover_all(), Err(refusal));
+    }
 }
 
 /// The survivor never sees the parent's fork. It gets the child's log, and none of its snapshot.
@@ -102,11 +138,6 @@ fn a_child_whose_only_log_has_no_store_begins_empty_and_is_filled_by_its_parent(
         holders.iter().for_each(|keeper| cluster.cut_power(*keeper));
         cluster.tamper(|_, _, _| {});
         lose_all_disks_but_the_first(&mut cluster, &holders);
-        // By then the survivor has shed the rows from its parent's store too.
-        if has_parents_log && seed >= 2 {
-            assert_eq!(cluster.recover_all(), Err(Refusal::EmptySource(ShardId(1))), "seed {seed}");
-            continue;
-        }
         for _ in 0..2 {
             assert_eq!(cluster.recover_all(), Ok(()), "seed {seed}");
             cluster.run_for(6 * SECOND);

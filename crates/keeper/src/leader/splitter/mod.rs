@@ -38,6 +38,7 @@ use super::timing::{
     ASK_FOR_SALVAGE_EVERY, FINISH_SPLIT_AGAIN, REST_AFTER_CANCELLED_SPLIT, SPLIT_STEP,
 };
 use crate::Tuning;
+use crate::env::Env;
 use crate::out::Out;
 use crate::peer::SplitReport;
 
@@ -172,10 +173,17 @@ impl Splitter {
         self.salvager.note_cleared(child, attempt);
     }
 
-    pub fn handle_report(&mut self, now: Moment, report: SplitReport, proposal: &mut Proposal) {
+    pub fn handle_report(
+        &mut self,
+        env: &Env,
+        report: SplitReport,
+        proposal: &mut Proposal,
+        out: &mut Out,
+    ) {
         match report {
-            SplitReport::Child(report) => self.start.handle_report(now, report),
-            SplitReport::Shed(report) => self.shed_reports.handle(report, proposal),
+            SplitReport::Child(report) => self.start.handle_report(env.now.moment, report),
+            SplitReport::Shed(report) => self.shed_reports.handle(&env.view, report, proposal, out),
+            SplitReport::Adoption(report) => self.shed_reports.note_adoption(report),
         }
     }
 
