@@ -73,6 +73,30 @@ impl Error {
         }
     }
 
+    /// Whether no repeat of the invocation can end otherwise.
+    pub fn is_final(&self) -> bool {
+        match self {
+            Self::Bounced(_) | Self::KeyReused | Self::KeyExpired | Self::ReplyErased { .. } => {
+                true
+            }
+            Self::Refused { why, .. } => *why == Refusal::Deleted,
+            Self::Unavailable(_) | Self::Pending(_) | Self::Overloaded | Self::Shape { .. } => {
+                false
+            }
+            Self::Forbidden(_) | Self::NotFound(_) | Self::Conflict(_) => false,
+        }
+    }
+
+    /// What is known of an invocation whose repeat has failed so, after a try that gave `earlier`.
+    /// A repeat that started nothing does not say that the earlier try did not.
+    #[must_use]
+    pub fn after(self, earlier: Self) -> Self {
+        let knowledge = |it: &Self| {
+            (it.is_final(), it.committed().is_some(), matches!(it, Self::Unavailable(_)))
+        };
+        std::cmp::max_by_key(earlier, self, knowledge)
+    }
+
     pub(crate) fn shape(why: impl ToString) -> Self {
         Self::Shape { why: why.to_string(), commit: None }
     }

@@ -1,6 +1,7 @@
 //! `twinrun invoke --file`
 
-use crate::cli::{json, run};
+use crate::access::withdraw;
+use crate::cli::{command, json, run};
 use crate::rig::{Rig, eventually};
 
 #[test]
@@ -43,4 +44,42 @@ fn a_payroll_that_is_run_again_pays_each_row_once() {
     run(&rig, 0, "handler resume account/deposit");
     assert!(run(&rig, 0, "invoke --file moves.csv --wait 60").contains("2 committed"));
     assert_eq!(rig.balance("cy"), 2);
+}
+
+#[test]
+fn a_row_that_has_committed_is_not_called_refused_when_its_repeat_is() {
+    let rig = Rig::start(|_| {});
+    let token = rig.new_token("invoke");
+    rig.fund("ann", 5);
+    // Ann's row stays pending, and Bob's answer is the reason to repeat it.
+    run(&rig, 0, "handler pause account/credit");
+    let rows =
+        "key,entity,handler,to,amount\n1,account/ann,transfer,cy,5\n2,account/bob,deposit,,1";
+    std::fs::write(rig.dir().join("rows.csv"), rows).unwrap();
+    let pay = "invoke --file rows.csv --token-file config/tokens/test-invoke.token";
+    let shown = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            rig.await_balance("ann", 0);
+            rig.await_balance("bob", 1);
+            withdraw(&rig, &token);
+        });
+        run(&rig, 75, pay)
+    });
+    assert!(!shown.contains("refused"), "{shown}");
+}
+
+#[test]
+fn a_file_gets_past_a_deleted_entity_and_more_rows_than_a_client_keeps_open() {
+    let rig = Rig::faulty(2, 4);
+    let write = |text: &str| std::fs::write(rig.dir().join("rows.csv"), text).unwrap();
+    run(&rig, 0, "delete account/gone");
+    write("key,entity,amount\n1,gone,1\n2,ann,2");
+    let (_, shown) = command(&rig, "invoke account deposit --file rows.csv --in-order --wait 60");
+    assert!(shown.contains("1 committed, 1 refused") && !shown.contains("Run the file"), "{shown}");
+
+    let large = "x".repeat(250_000);
+    let row = |number| format!("{number},ann-{number},\"\"\"{large}\"\"\"\n");
+    write(&format!("key,entity,body\n{}", String::from_iter((0..300).map(row))));
+    let shown = run(&rig, 0, "invoke calendar call_off --file rows.csv --wait 60");
+    assert!(shown.contains("300 rows: 300 committed"), "{shown}");
 }

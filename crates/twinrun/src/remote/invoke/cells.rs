@@ -9,14 +9,7 @@ use serde::de::IgnoredAny;
 use serde_json::Value;
 use twinrun_proto::catalog::Catalog;
 
-const FORMULA_ERRORS: [&str; 10] = [
-    "#CALC!", "#DIV/0!", "#ERROR!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#SPILL!",
-    "#VALUE!",
-];
-const MONTHS: &str =
-    "january february march april may june july august september october november december";
-/// A spreadsheet rounds a number that has more.
-const SPREADSHEET_DIGITS: usize = 15;
+use super::spreadsheet::{check_not_spoilt, check_text};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -101,7 +94,9 @@ impl Kind {
                     "the handler declares no single type for it: add `:text`, `:number` or `:json` to its header"
                 )
             }
-            Self::Text | Self::Undeclared => Value::from(cell).to_string(),
+            Self::Text | Self::Undeclared => {
+                check_text(cell).map(|()| Value::from(cell).to_string())?
+            }
             Self::Json => syntax().map(|_| cell.into())?,
             Self::Boolean => match cell.to_lowercase().as_str() {
                 "true" | "yes" | "1" => "true".into(),
@@ -115,30 +110,6 @@ impl Kind {
             Self::Integer | Self::Number => number(cell, has_decimal_comma)?,
         })
     }
-}
-
-/// A spreadsheet saves a long account number or amount as 1.23457E+17, and a failed formula as #N/A.
-pub fn check_not_spoilt(cell: &str) -> anyhow::Result<()> {
-    let is_rounded = cell.contains("E+") && cell.replace(',', ".").parse::<f64>().is_ok();
-    ensure!(!is_rounded, "a spreadsheet may have dropped digits: format its column as text");
-    ensure!(!FORMULA_ERRORS.contains(&cell), "a spreadsheet's formula has failed here");
-    Ok(())
-}
-
-/// Whether a spreadsheet takes this for a number, a date or a time, and saves it in a form of its own.
-pub fn is_reformatted(cell: &str) -> bool {
-    let is_kept = |it: i64| it.to_string() == cell && cell.len() <= SPREADSHEET_DIGITS;
-    let are_digits = |word: &&str| word.bytes().all(|it| it.is_ascii_digit());
-    let is_month = |word: &&str| {
-        let mut starts = MONTHS.split(' ').filter_map(|it| it.get(..word.len().max(3)));
-        starts.any(|it| it.eq_ignore_ascii_case(word))
-    };
-    let words = cell.split([' ', '-', '+', '/', '.', ',', ':']).filter(|it| !it.is_empty());
-    let words = Vec::from_iter(words);
-    (words.len() <= 3 || cell.contains(':'))
-        && words.iter().any(are_digits)
-        && words.iter().all(|it| are_digits(it) || is_month(it))
-        && !cell.parse().is_ok_and(is_kept)
 }
 
 /// The digits are copied, and never pass through a float.
@@ -164,19 +135,6 @@ fn number(cell: &str, has_decimal_comma: bool) -> anyhow::Result<String> {
     let whole = groups.concat();
     let whole = &whole[whole.find(|it| it != '0').unwrap_or(whole.len() - 1)..];
     Ok(fraction.map_or_else(|| format!("{sign}{whole}"), |it| format!("{sign}{whole}.{it}")))
-}
-
-#[test]
-fn only_what_looks_like_a_number_or_a_date_is_reformatted() {
-    for cell in
-        ["007", "+44", "1.10", "2027-05-01", "5/1", "may-1", "2027-05-01 9:30", "4111111111111111"]
-    {
-        assert!(is_reformatted(cell), "{cell}");
-    }
-    for cell in ["0", "17", "may", "pay-007", "2027-05-bob", "01234567-0123-7123-8123-012345678901"]
-    {
-        assert!(!is_reformatted(cell), "{cell}");
-    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{IsTerminal, Write};
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
@@ -18,6 +18,8 @@ use crate::remote::output::{Output, remark};
 
 /// Enough to fill the keepers' batches.
 const ROWS_AT_ONCE: usize = 1024;
+/// A client that has too much open refuses a call at once.
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
 const TERMINAL_PROGRESS: Duration = Duration::from_millis(200);
 const LOGGED_PROGRESS: Duration = Duration::from_secs(5);
 
@@ -40,8 +42,8 @@ struct Run {
     client: Client,
     output: Output,
     in_order: bool,
-    /// How many rows the cluster has answered.
-    answered: Cell<usize>,
+    /// When the cluster last answered a row, or else when the run began.
+    answered_at: Cell<Instant>,
     is_stopped: Cell<bool>,
     /// Those with a row that a later run may yet commit. A row that needs it would be declined for good.
     unsettled: RefCell<HashSet<Entity>>,
@@ -56,9 +58,18 @@ pub async fn run(
     client: Client,
     output: Output,
 ) -> anyhow::Result<()> {
-    let (answered, is_stopped, unsettled, outcomes, first_failure) = Default::default();
-    let run =
-        Run { client, output, in_order, answered, is_stopped, unsettled, outcomes, first_failure };
+    let answered_at = Instant::now().into();
+    let (is_stopped, unsettled, outcomes, first_failure) = Default::default();
+    let run = Run {
+        client,
+        output,
+        in_order,
+        answered_at,
+        is_stopped,
+        unsettled,
+        outcomes,
+        first_failure,
+    };
     let is_terminal = std::io::stderr().is_terminal();
     let period = if is_terminal { TERMINAL_PROGRESS } else { LOGGED_PROGRESS };
     let mut all = pin!(run.all(rows));
@@ -110,38 +121,45 @@ impl Run {
 
     /// A row may only be waiting behind the others, so it is tried for as long as any are answered.
     async fn invoke(&self, row: &Row) -> Result<Ended<Json>, Error> {
+        let mut doubt = None;
         loop {
-            let before = self.answered.get();
-            let ended = self.client.invoke(row.invocation.clone()).await;
+            let mut ended = self.client.invoke(row.invocation.clone()).await;
             let is_open =
                 matches!(ended, Err(Error::Unavailable(_) | Error::Overloaded | Error::Pending(_)));
-            if is_open && self.answered.get() > before {
-                continue;
-            } else if is_open || matches!(ended, Err(Error::Forbidden(_))) {
-                self.is_stopped.set(true);
-            } else {
-                self.answered.update(|count| count + 1);
+            let is_silent = self.answered_at.get().elapsed() >= self.client.patience().wait;
+            match &ended {
+                Err(Error::Forbidden(_)) => self.is_stopped.set(true),
+                _ if !is_open => self.answered_at.set(Instant::now()),
+                _ if is_silent => self.is_stopped.set(true),
+                _ => {}
             }
-            return ended;
+            if let Some(earlier) = doubt {
+                ended = ended.map_err(|error| error.after(earlier));
+            }
+            if !is_open || is_silent {
+                return ended;
+            }
+            doubt = ended.err();
+            tokio::time::sleep(OVERLOAD_PAUSE).await;
         }
     }
 
     fn note(&self, Row { line, invocation }: &Row, ended: Result<Ended<Json>, Error>) {
         let (line, request) = (*line, invocation.request());
-        let (outcome, is_final) = match &ended {
-            Ok(Ended::Committed(_)) => ("committed", true),
-            Ok(Ended::Declined { .. }) => ("declined", true),
-            Ok(Ended::Cancelled) => ("cancelled", true),
-            Ok(_) => ("rejected", true),
-            Err(Error::Bounced(_)) => ("bounced", true),
-            Err(Error::KeyExpired) => ("expired", true),
-            Err(Error::ReplyErased { .. }) => ("erased", true),
-            Err(Error::Pending(_)) => ("pending", false),
-            Err(Error::Unavailable(_) | Error::Shape { .. }) => ("unknown", false),
-            Err(_) => ("refused", false),
+        let outcome = match &ended {
+            Ok(Ended::Committed(_)) => "committed",
+            Ok(Ended::Declined { .. }) => "declined",
+            Ok(Ended::Cancelled) => "cancelled",
+            Ok(_) => "rejected",
+            Err(Error::Bounced(_)) => "bounced",
+            Err(Error::KeyExpired) => "expired",
+            Err(Error::ReplyErased { .. }) => "erased",
+            Err(Error::Pending(_)) => "pending",
+            Err(Error::Unavailable(_) | Error::Shape { .. }) => "unknown",
+            Err(_) => "refused",
         };
         *self.outcomes.borrow_mut().entry(outcome).or_default() += 1;
-        if !is_final {
+        if ended.as_ref().is_err_and(|error| !error.is_final()) {
             self.unsettled.borrow_mut().insert(request.entity().clone());
             self.is_stopped.update(|is_stopped| is_stopped || self.in_order);
         }

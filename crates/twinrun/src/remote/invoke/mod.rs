@@ -4,6 +4,7 @@ mod cells;
 mod ending;
 mod file;
 mod rows;
+mod spreadsheet;
 
 use std::io::Read;
 use std::path::{Path, PathBuf};

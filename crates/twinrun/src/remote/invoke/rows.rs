@@ -9,7 +9,8 @@ use twinrun_client::{Entity, Invocation};
 use twinrun_proto::json::canonicalize;
 use twinrun_proto::names::portable_key;
 
-use super::cells::{Input, Kind, check_not_spoilt, is_reformatted};
+use super::cells::{Input, Kind};
+use super::spreadsheet::{check_not_spoilt, check_text, is_kept};
 use crate::remote::sheet;
 
 const MISTAKES_SHOWN: usize = 20;
@@ -103,8 +104,17 @@ impl Reader {
             bail!("line {}: a cell runs on, as a double quote is not closed", sheet::line(open));
         }
         let headings: Vec<_> = header.iter().map(heading).collect();
+        let is_heading = |cell: &&str| {
+            let name = heading(cell).0;
+            !name.is_empty() && headings.iter().any(|it| it.0.eq_ignore_ascii_case(name))
+        };
         let row = |record: &StringRecord| {
             sheet::check_width(record, header.len())?;
+            // The rows below it would run with their fields swapped.
+            ensure!(
+                !(is_header(record) && record.iter().filter(is_heading).count() > 1),
+                "this header differs from the first: run each of the joined files by itself"
+            );
             let cells = headings.iter().zip(record.iter().map(str::trim));
             let cells = cells.filter(|(_, text)| !text.is_empty()).map(|(&(name, kind), text)| {
                 (name, Value::Cell { text, kind, has_decimal_comma: delimiter != b',' })
@@ -179,11 +189,12 @@ impl Fields<'_> {
                 json.into()
             }
             Some((_, Value::Cell { text, kind, .. })) => {
-                check_not_spoilt(text).with_context(|| format!("`{name}` is {text:?}"))?;
+                let check = if name == "body" { check_not_spoilt } else { check_text };
+                check(text).with_context(|| format!("`{name}` is {text:?}"))?;
                 // Once it has been rewritten, nothing shows that the row has run already.
                 ensure!(
-                    name == "body" || kind == Some(Kind::Text) || !is_reformatted(text),
-                    "`{name}` is {text:?}, which a spreadsheet rewrites as a number or a date, so that the row \
+                    name == "body" || kind == Some(Kind::Text) || is_kept(text),
+                    "`{name}` is {text:?}, which a spreadsheet rewrites as a number, a date or a formula, so that the row \
                      would run again: if no spreadsheet will save this file, name the column `{name}:text`"
                 );
                 text.into()
@@ -304,6 +315,15 @@ mod tests {
             ("0003,bob,1", "`key` is \"0003\", which a spreadsheet rewrites"),
             ("#REF!,bob,1", "`key` is \"#REF!\": a spreadsheet"),
             ("pay-3,#N/A,1", "`to` is \"#N/A\": a spreadsheet"),
+            ("=\"100234\",bob,1", "`key` is \"=\\\"100234\\\"\": it begins with a quote"),
+            ("'100235,bob,1", "`key` is \"'100235\": it begins with a quote"),
+            ("1234e5,bob,1", "`key` is \"1234e5\", which a spreadsheet rewrites"),
+            ("pay-3,#NV,1", "`to` is \"#NV\": a spreadsheet"),
+            ("pay-3,#¡VALOR!,1", "`to` is \"#¡VALOR!\": a spreadsheet"),
+            ("pay-3,Err:502,1", "`to` is \"Err:502\": a spreadsheet"),
+            ("pay-3,1.23457e+17,1", "`to` is \"1.23457e+17\": a spreadsheet"),
+            ("pay-3, \"bob\", 1", "`to` is \"\\\"bob\\\"\": it begins with a quote"),
+            ("key,amount,to", "this header differs from the first"),
             ("pay-3,\"bob,1\npay-4,eve\",1", "a cell runs on"),
             ("pay-3,bob,\"1", "a cell runs on"),
         ] {
