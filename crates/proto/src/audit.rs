@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::version::Version;
 use crate::{Entity, Name, Seal, ShardId, Timestamp, TokenId, token};
 
 /// Who sends an operator's question or command.
@@ -58,9 +59,22 @@ impl Operation {
     }
 
     /// The commit with this version has deleted the entity.
-    pub fn of_deletion(entity: &Entity, version: u64, token: Option<TokenId>) -> Self {
-        let details = serde_json::json!({"entity": entity.as_str()});
-        Self::new(Self::id_of_deletion(entity, version), token, "entity.delete", &details)
+    pub fn of_deletion(
+        entity: &Entity,
+        version: u64,
+        token: Option<TokenId>,
+        rules: Version,
+    ) -> Self {
+        let mut details = serde_json::json!({"entity": entity.as_str()}).to_string();
+        if rules < Version::WHOLE_AUDITED_NAMES {
+            details = token::redact_runs(&details, 0);
+        }
+        Self {
+            id: Self::id_of_deletion(entity, version),
+            token,
+            action: "entity.delete".into(),
+            details,
+        }
     }
 
     pub fn id_of_deletion(entity: &Entity, version: u64) -> Seal {

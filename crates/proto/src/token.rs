@@ -8,6 +8,8 @@ use crate::cursor::as_text;
 
 /// How every token begins.
 pub const PREFIX: &str = "twr_";
+/// Half of a token's digits. Fewer leave over 128 bits of it unknown.
+const REVEALING_DIGITS: usize = 32;
 /// The longest name of a token.
 pub const NAME_BYTES: usize = 32;
 /// How many hexadecimal digits of the token's SHA-256 follow its name.
@@ -44,12 +46,21 @@ impl TokenId {
     }
 }
 
-/// The text with the secret part of each token left out.
+/// The text with the secret part of each token left out. A name such as `twr_1001` is no token.
 pub fn redact(text: &str) -> String {
+    redact_runs(text, REVEALING_DIGITS)
+}
+
+/// Leaves out each run of at least this many hexadecimal digits that follows the prefix.
+pub(crate) fn redact_runs(text: &str, digits: usize) -> String {
     let mut pieces = text.split(PREFIX);
     let first = pieces.next().unwrap_or_default().to_owned();
-    let rests = pieces.map(|it| it.trim_start_matches(|c: char| c.is_ascii_hexdigit()));
-    rests.fold(first, |text, rest| format!("{text}{PREFIX}...{rest}"))
+    pieces.fold(first, |text, piece| {
+        match piece.trim_start_matches(|c: char| c.is_ascii_hexdigit()) {
+            rest if piece.len() - rest.len() >= digits => format!("{text}{PREFIX}...{rest}"),
+            _ => format!("{text}{PREFIX}{piece}"),
+        }
+    })
 }
 
 impl fmt::Display for TokenId {

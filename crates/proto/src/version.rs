@@ -44,6 +44,8 @@ impl Version {
     /// A call that is withdrawn ends as cancelled if a caller has asked for that, and is refused if its
     /// entity is deleted.
     pub const TRUE_WITHDRAWALS: Self = Self::RELEASE_0_6;
+    /// The audit log has a deleted entity's name as it is, even if that looks like a token.
+    pub const WHOLE_AUDITED_NAMES: Self = Self::RELEASE_0_6;
 
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;

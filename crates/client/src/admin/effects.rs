@@ -10,9 +10,9 @@ use serde_json::value::RawValue;
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, Page, ShardAsk};
 use twinrun_proto::effect::{BY_RESTORE, ClaimReport, EffectKey, Settlement};
 use twinrun_proto::view::View;
-use twinrun_proto::{Entity, Name, ShardId, limits};
+use twinrun_proto::{Entity, Name, ShardId};
 
-use super::{Admin, Cursor, Listing, PAGE_ITEMS, Tallies, rfc3339, wall_clock};
+use super::{Admin, Cursor, Listing, PAGE_ITEMS, Tallies, free_text, rfc3339, wall_clock};
 use crate::Error;
 use crate::error::unexpected;
 
@@ -153,10 +153,7 @@ impl Admin {
     /// it the same way again succeeds and changes nothing.
     pub async fn settle(&self, key: EffectKey, decision: Decision) -> Result<(), Error> {
         let Decision { performed, note, by, close: closes, dry_run } = decision;
-        if note.len().max(by.len()) > limits::MESSAGE_BYTES {
-            let most = limits::MESSAGE_BYTES;
-            return Err(Error::bad_request(format!("`note` and `by` may each have {most} bytes")));
-        }
+        let (note, by) = (free_text(&note)?, free_text(&by)?);
         let settlement = Settlement { performed, by, note, at: wall_clock() };
         let seal = if closes { settlement.closing_seal_for(key) } else { settlement.seal_for(key) };
         self.ask_about(key, ShardAsk::Settle { key, settlement, seal, closes, dry_run })

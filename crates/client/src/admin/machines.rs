@@ -6,7 +6,7 @@ use serde::Serialize;
 use twinrun_proto::view::{Change, Role, Trust, View};
 use twinrun_proto::{MachineId, Name};
 
-use super::{Admin, natural, rfc3339, wall_clock};
+use super::{Admin, free_text, natural, rfc3339, wall_clock};
 use crate::Error;
 
 #[derive(Clone, Debug, Serialize)]
@@ -65,7 +65,7 @@ impl Admin {
 
     pub async fn quarantine(&self, name: &str, note: String) -> Result<MachineReport, Error> {
         let machine = self.machine(name).await?.name;
-        self.change(Change::Quarantine { machine, note }).await?;
+        self.change(Change::Quarantine { machine, note: free_text(&note)? }).await?;
         self.machine(name).await
     }
 

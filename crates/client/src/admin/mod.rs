@@ -39,6 +39,7 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk};
 pub use twinrun_proto::deployment::Deployment;
+use twinrun_proto::limits::MESSAGE_BYTES;
 use twinrun_proto::names::check_policy_name;
 use twinrun_proto::order::Revision;
 pub use twinrun_proto::order::ServiceEdit;
@@ -211,6 +212,17 @@ async fn answer_to(client: &Client, question: Question) -> Result<AdminAnswer, E
         },
         other => Err(unexpected(&other)),
     }
+}
+
+/// An operator's own words, as the cluster may store them. Any reader can see those, so a token that was
+/// pasted among them is left out.
+fn free_text(text: &str) -> Result<String, Error> {
+    if text.len() > MESSAGE_BYTES {
+        return Err(Error::bad_request(format!(
+            "`note` and `by` may each have {MESSAGE_BYTES} bytes"
+        )));
+    }
+    Ok(twinrun_proto::token::redact(text))
 }
 
 /// Sorts worker-10 after worker-9.

@@ -8,10 +8,10 @@ use twinrun_proto::admin::{
 use twinrun_proto::names::check_handler_name;
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::view::Change;
-use twinrun_proto::{Entity, Name, Sealed, limits};
+use twinrun_proto::{Entity, Name, Sealed};
 
 use super::effects::{map, shown};
-use super::{Admin, Cursor, Listing, rfc3339};
+use super::{Admin, Cursor, Listing, free_text, rfc3339};
 use crate::Error;
 
 #[derive(Clone, Debug, Serialize)]
@@ -102,10 +102,7 @@ impl Admin {
         action: SendAction,
         Signature { by, note }: Signature,
     ) -> Result<(), Error> {
-        if note.len().max(by.len()) > limits::MESSAGE_BYTES {
-            let most = limits::MESSAGE_BYTES;
-            return Err(Error::bad_request(format!("`note` and `by` may each have {most} bytes")));
-        }
+        let (note, by) = (free_text(&note)?, free_text(&by)?);
         let missing = || Error::NotFound(format!("no shard has the send {id} in its queue"));
         // A shard's root never changes, so only a shard that this view lacks needs the directory.
         let receiver = match self.view().await?.slots.range_of(id.stream.to) {

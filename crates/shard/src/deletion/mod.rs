@@ -49,7 +49,10 @@ pub(crate) fn begin(
             cx.output.note(Note::Deleted(entity.clone(), cause.text(entity.as_str())));
         }
         let token = cause.and_then(|it| TokenId::decoded(it.token?));
-        audit::record(cx, Operation::of_deletion(&entity, commit.record.version, token))?;
+        audit::record(
+            cx,
+            Operation::of_deletion(&entity, commit.record.version, token, cx.entry.version),
+        )?;
     }
     await_erasure(cx, outbox, entity, commit.record.version)
 }

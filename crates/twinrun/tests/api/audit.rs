@@ -52,3 +52,24 @@ fn each_change_is_listed_once_with_its_token_after_a_failover() {
     let reader = rig.new_token("read");
     rig.request("GET", "/v1/audit").token(Some(&reader)).send("").problem(403, "forbidden", "feed");
 }
+
+#[test]
+fn a_pasted_token_is_stored_nowhere_and_a_name_that_begins_like_one_is_kept() {
+    let (rig, _bank) = Rig::with_a_senseless_bank();
+    rig.fund("alice", 100);
+    rig.invoke("account/alice/payout", "p", json!({"amount": 30, "destination": "iban"})).ok();
+    let effect = rig.await_list("/v1/effects?state=unknown", "effects", 1)[0]["key"].clone();
+    let note = format!("twr_1001 ran with {}", rig.token());
+    let path = format!("/v1/effects/{}/settle", effect.as_str().unwrap());
+    rig.post(&path, json!({"performed": true, "by": rig.token(), "note": note})).ok();
+    rig.order("/v1/machines/worker-1/quarantine", json!({"note": note})).ok();
+    let settled = json!(rig.await_list("/v1/effects?state=settled", "effects", 1));
+    for shown in [settled, rig.get("/v1/machines").ok()].map(|it| it.to_string()) {
+        assert!(shown.contains("twr_1001 ran with twr_...") && !shown.contains(&rig.token()));
+    }
+
+    run(&rig, 0, "delete account/twr_1001");
+    let log = rig.get("/v1/audit").ok();
+    let deletion = log["records"].as_array().unwrap().last().unwrap();
+    assert_eq!(deletion["details"], json!({"entity": "account/twr_1001"}));
+}
