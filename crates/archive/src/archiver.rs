@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use futures_util::future::try_join_all;
+use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until};
 use twinrun_backup::Source;
@@ -22,6 +23,7 @@ use twinrun_proto::view::Role;
 use crate::cutting::{Draft, announce};
 use crate::keeper::Keeper;
 use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_name};
+use crate::scrub::Scrub;
 use crate::timeline::Timeline;
 use crate::{Location, base, expiry, freshness, history, identity, policy};
 
@@ -99,6 +101,7 @@ impl Archiver {
             has_checked_storage: false,
             copying: JoinSet::new(),
             copied: None,
+            scrubbing: None,
         };
         task.run(&tending).await
     }
@@ -120,6 +123,16 @@ struct Task {
     copying: JoinSet<Option<(BaseId, Base)>>,
     /// A base that no cut names yet.
     copied: Option<(BaseId, Base)>,
+    scrubbing: Option<Scrubbing>,
+}
+
+/// The scrub of the last cut's base, and of the log since.
+struct Scrubbing {
+    base: BaseId,
+    last_cut: watch::Sender<u64>,
+    task: JoinSet<String>,
+    /// The name of the object at which that has ended.
+    suspect: Option<String>,
 }
 
 impl Task {
@@ -195,6 +208,8 @@ impl Task {
         if !is_own_chain {
             (self.copying, self.copied) = (JoinSet::new(), None);
         }
+        let base = cut.as_ref().and_then(|it| it.chain.latest_base).filter(|_| is_own_chain);
+        self.scrubbing.take_if(|it| Some(it.base) != base);
         self.last = cut;
     }
 
@@ -216,7 +231,8 @@ impl Task {
             return Ok(());
         }
         self.check_freshness(&draft).await?;
-        let cut = self.next_cut(&draft).await?;
+        let is_intact = self.is_intact().await?;
+        let cut = self.next_cut(&draft, is_intact).await?;
         if self.timeline.create(&record_name(cut.number), &Record::Cut(cut.clone())).await? {
             if let Some(why) = draft.silence.as_ref().filter(|_| cut.last_whole + 1 == cut.number) {
                 tracing::warn!(error = format!("{why:#}"), "the archive gets only partial cuts");
@@ -225,6 +241,7 @@ impl Task {
             spawn_local(announce(&self.source.client, &cut, &Vec::from_iter(draft.shards())));
             self.note_cut(Some(cut));
             self.review_base();
+            self.review_scrub();
         }
         Ok(())
     }
@@ -240,6 +257,25 @@ impl Task {
             self.timeline.show(&record_name(next))
         );
         Ok(())
+    }
+
+    /// Whether the last cut can be restored, as far as the scrub knows. It may have looked while an outdated
+    /// copy stood in the archive's place, so its find is read again once the place has been checked.
+    async fn is_intact(&mut self) -> anyhow::Result<bool> {
+        let Some(scrubbing) = &mut self.scrubbing else { return Ok(true) };
+        if let Some(ended) = scrubbing.task.try_join_next() {
+            scrubbing.suspect = Some(ended?);
+        }
+        let Some(suspect) = &scrubbing.suspect else { return Ok(true) };
+        let is_intact = self.timeline.examine::<()>(suspect).await?.is_ok();
+        match is_intact {
+            true => self.scrubbing = None,
+            false => tracing::error!(
+                object = self.timeline.show(suspect),
+                "the archive cannot be restored, as an object is damaged or missing"
+            ),
+        }
+        Ok(is_intact)
     }
 
     async fn is_its_turn(&mut self) -> bool {
@@ -265,12 +301,12 @@ impl Task {
         self.progress_at.elapsed() >= silence + STAGGER * rank as u32
     }
 
-    async fn next_cut(&mut self, draft: &Draft) -> anyhow::Result<Cut> {
+    async fn next_cut(&mut self, draft: &Draft, is_intact: bool) -> anyhow::Result<Cut> {
         let (client, previous) = (&self.source.client, self.last.as_ref());
         let number = previous.map_or(1, |it| it.number + 1);
         let partial_after = previous.filter(|_| draft.silence.is_some());
         let last_whole = partial_after.map_or(number, |it| it.last_whole);
-        let continued = match previous.filter(|it| it.archive_id == self.archive_id) {
+        let continued = match previous.filter(|it| is_intact && it.archive_id == self.archive_id) {
             Some(previous) => tokio::select! {
                 parts = draft.upload_log(client, &self.timeline, previous) => parts?.zip(Some(previous.chain)),
                 error = self.keep_beating(number) => return Err(error),
@@ -336,6 +372,19 @@ impl Task {
             latest_base: new.or(chain.latest_base),
             ..chain
         }
+    }
+
+    fn review_scrub(&mut self) {
+        let Some(cut) = &self.last else { return };
+        let Some(base) = cut.chain.latest_base else { return };
+        let scrubbing = self.scrubbing.get_or_insert_with(|| {
+            let ((last_cut, last), mut task) = (watch::channel(cut.number), JoinSet::new());
+            let (timeline, bytes_per_second) =
+                (self.timeline.clone(), self.source.bytes_per_second);
+            task.spawn_local(Scrub { timeline, base, last, bytes_per_second }.find_flaw());
+            Scrubbing { base, last_cut, task, suspect: None }
+        });
+        scrubbing.last_cut.send_replace(cut.number);
     }
 
     fn review_base(&mut self) {

@@ -23,7 +23,7 @@ pub async fn take(source: &Source, timeline: &Timeline, id: BaseId) -> anyhow::R
     // A replay could not start that child, whose rows are the parent's from before the base.
     ensure!(cut.surveys().iter().all(|survey| survey.fork.is_none()), FORKING);
     let base = Base { heads: cut.surveys().iter().map(|survey| survey.head).collect() };
-    timeline.create(&id.manifest_name(), &base).await?;
+    timeline.store(&id.manifest_name(), &base).await?;
     Ok(base)
 }
 
@@ -43,7 +43,7 @@ impl Upload {
         let name = self.id.part_name(self.shard, self.number);
         let part = BasePart { chunks: std::mem::take(&mut self.chunks), is_last };
         (self.number, self.bytes) = (self.number + 1, 0);
-        self.runtime.block_on(self.timeline.create(&name, &part)).map(drop)
+        self.runtime.block_on(self.timeline.store(&name, &part))
     }
 }
 

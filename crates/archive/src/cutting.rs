@@ -54,7 +54,7 @@ impl Draft {
         let client =
             source.client.with_patience(if is_outage { OUTAGE_PATIENCE } else { LEADER_PATIENCE });
         let (outlines, mut silence) = (extent.shards().map(|it| outline(&client, id, it)), None);
-        let mut time = previous.map(Cut::time).unwrap_or_default();
+        let mut time = None;
         let (mut tips, mut surveys, mut has_forgotten) = (Vec::new(), Vec::new(), false);
         for (shard, outline) in extent.shards().zip(try_join_all(outlines).await?) {
             let Ok(outline) = outline.map_err(|why| silence = Some(why)) else { continue };
@@ -75,6 +75,8 @@ impl Draft {
         if let Some(why) = silence {
             return Self::partial(id, previous.filter(|_| !has_forgotten), tips, why);
         }
+        let time = time.context("no two machines agree on the time, so a cut cannot be dated")?;
+        let time = previous.map_or(time, |it| it.time().max(time));
         let (manifest, _) = extent.check(&source.cluster, surveys, time)?;
         Ok(Self { id, manifest, has_forgotten, silence: None, tips })
     }
@@ -186,7 +188,7 @@ impl Tip {
             (after, last_seal) = (Some(last), Some(seal));
             if bytes >= OBJECT_BYTES || last == through {
                 let segment = Segment { first: entries[0].index, last, seal };
-                timeline.create(&segment.name(self.shard), &entries).await?;
+                timeline.store(&segment.name(self.shard), &entries).await?;
                 segments.push(segment);
                 (entries, bytes) = (Vec::new(), 0);
             }

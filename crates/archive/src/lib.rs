@@ -14,6 +14,7 @@
 //! | `archiver` | A keeper's loop: which keeper archives, and when. |
 //! | `policy` | Makes the shards hold their effects for the archive. |
 //! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
+//! | `scrub` | Reads back what a restore of the last cut needs. |
 //! | `history` | Moves old history here, and serves it. |
 //! | `expiry` | Deletes what the retention policy no longer wants. |
 //! | `choosing` | Finds the cut for a time. |
@@ -36,6 +37,7 @@ mod location;
 mod policy;
 mod recovery;
 mod replay;
+mod scrub;
 mod timeline;
 
 pub use self::archiver::{Archiver, Settings};

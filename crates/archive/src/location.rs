@@ -112,7 +112,10 @@ impl Location {
         // A volume can go during a write, and even come back and cover what was written.
         if self.folder.is_some() {
             self.check_place().await?;
-            ensure!(self.has(name).await?, "{} is gone since it was written", self.show(name));
+        }
+        // The library also says that an object exists if S3 has refused two overlapping writes of it.
+        if self.folder.is_some() || !is_new {
+            ensure!(self.has(name).await?, "{} is not there after its write", self.show(name));
         }
         Ok(is_new)
     }
@@ -226,6 +229,29 @@ mod tests {
     fn builder() -> AmazonS3Builder {
         let builder = AmazonS3Builder::new().with_endpoint("http://127.0.0.1:1");
         builder.with_access_key_id("the-id").with_secret_access_key("the-secret")
+    }
+
+    #[tokio::test]
+    async fn a_write_that_conflicts_with_a_failed_one_does_not_count_as_stored() {
+        use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            loop {
+                let (mut socket, mut head) =
+                    (BufReader::new(listener.accept().await.unwrap().0), String::new());
+                while socket.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+                let status = if head.starts_with("PUT") { "409 Conflict" } else { "404 Not Found" };
+                let answer =
+                    format!("HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: 0\r\n\r\n");
+                socket.write_all(answer.as_bytes()).await.unwrap();
+            }
+        });
+        let builder = builder().with_endpoint(endpoint).with_allow_http(true);
+        let location = Location::in_bucket("bucket/ledger", builder).unwrap();
+        let refusal = location.put("x", Vec::new(), PutMode::Create).await.unwrap_err();
+        assert_eq!(refusal.to_string(), "s3://bucket/ledger/x is not there after its write");
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! includes the timeline, so an intact object in the wrong place is refused too.
 
 use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
 use object_store::PutMode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -25,6 +26,12 @@ impl std::fmt::Display for NotIntact {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(&self.0)
     }
+}
+
+/// What is wrong with an object that the archive must have.
+pub enum Flaw {
+    Missing,
+    Damaged,
 }
 
 #[derive(Clone)]
@@ -54,6 +61,18 @@ impl Timeline {
     /// Returns false if the object exists. That may be by this very call, if it was repeated on its way.
     pub async fn create(&self, name: &str, content: &impl Serialize) -> anyhow::Result<bool> {
         self.put(name, content, PutMode::Create).await
+    }
+
+    /// Returns once the object has been read back intact. Whoever writes this name must give this content.
+    pub async fn store(&self, name: &str, content: &impl Serialize) -> anyhow::Result<()> {
+        self.create(name, content).await?;
+        match self.examine::<()>(name).await? {
+            Ok(_) => return Ok(()),
+            // It would otherwise be in the way of every further try.
+            Err(Flaw::Damaged) => self.replace(name, content).await?,
+            Err(Flaw::Missing) => {}
+        }
+        bail!("{} did not read back as it was written", self.show(name))
     }
 
     pub async fn replace(&self, name: &str, content: &impl Serialize) -> anyhow::Result<()> {
@@ -98,9 +117,31 @@ impl Timeline {
     }
 
     pub async fn find<T: DeserializeOwned>(&self, name: &str) -> anyhow::Result<Option<T>> {
+        let Some(sealed) = self.find_intact(name).await? else { return Ok(None) };
+        let (_, _, content): (u32, &str, T) =
+            codec::decode(&sealed).with_context(|| self.damaged(name))?;
+        Ok(Some(content))
+    }
+
+    /// Checks a whole object, and gives the start of its content with its size. The outer error says nothing of it.
+    pub async fn examine<T: DeserializeOwned>(
+        &self,
+        name: &str,
+    ) -> anyhow::Result<Result<(T, usize), Flaw>> {
+        Ok(match self.find_intact(name).await {
+            Ok(Some(sealed)) => codec::decode_start::<(u32, &str, T)>(&sealed)
+                .map(|(_, _, content)| (content, sealed.len()))
+                .ok_or(Flaw::Damaged),
+            Ok(None) => self.location.check_place().await.map(|()| Err(Flaw::Missing))?,
+            Err(error) => error.downcast().map(|NotIntact(_)| Err(Flaw::Damaged))?,
+        })
+    }
+
+    /// The object without its seal.
+    async fn find_intact(&self, name: &str) -> anyhow::Result<Option<Bytes>> {
         let (path, shown) = (self.path(name), self.show(name));
         let Some(object) = self.location.get(&path).await? else { return Ok(None) };
-        let damaged = || NotIntact(format!("{shown} is damaged"));
+        let damaged = || self.damaged(name);
         let (sealed, seal) = object.split_last_chunk().with_context(damaged)?;
         ensure!(Seal::of_bytes(sealed).0.to_le_bytes() == *seal, damaged());
         let (format, written_as): (u32, &str) =
@@ -110,8 +151,11 @@ impl Timeline {
             written_as == path,
             NotIntact(format!("{shown} is foreign: it was written as {written_as}"))
         );
-        let (_, _, content): (u32, &str, T) = codec::decode(sealed).with_context(damaged)?;
-        Ok(Some(content))
+        Ok(Some(object.slice_ref(sealed)))
+    }
+
+    fn damaged(&self, name: &str) -> NotIntact {
+        NotIntact(format!("{} is damaged", self.show(name)))
     }
 
     pub async fn cut(&self, number: u64) -> anyhow::Result<Cut> {

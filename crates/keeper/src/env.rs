@@ -29,6 +29,8 @@ pub struct Env {
     pub resumed_at: Moment,
     /// The time that two workers' clocks bear out, if there is one.
     pub witnessed: Option<WitnessedTime>,
+    /// The time that two keepers' clocks bear out. They are compared only while that one is lacking.
+    pub keepers_time: Option<Timestamp>,
     /// The workers' clocks agree with each other and not with this keeper's.
     pub clock_is_wrong: bool,
     /// Too few workers answer this keeper for it to run a handler.
@@ -57,6 +59,7 @@ impl Env {
             now,
             resumed_at: now.moment,
             witnessed,
+            keepers_time: None,
             clock_is_wrong,
             reaches_no_crew,
             synced,
@@ -86,6 +89,11 @@ impl Env {
     /// The time to log and to decide by. One machine's wrong clock must not reach an entity, whose
     /// time could then never be put back.
     pub fn wall(&self) -> Timestamp {
-        self.witnessed.map_or(self.now.wall, |time| time.at)
+        self.agreed_time().unwrap_or(self.now.wall)
+    }
+
+    /// A time that two machines bear out. What is dated or erased by the time must wait for one.
+    pub fn agreed_time(&self) -> Option<Timestamp> {
+        self.witnessed.map(|time| time.at).or(self.keepers_time)
     }
 }

@@ -117,9 +117,12 @@ impl Router {
 }
 
 impl PeerMessage {
-    /// Whether it only times a link.
+    /// Whether it only times a link, or compares clocks.
     pub fn is_probe(&self) -> bool {
-        matches!(self.0, Peer::Probe(..) | Peer::ProbeAnswer(..))
+        matches!(
+            self.0,
+            Peer::Probe(..) | Peer::ProbeAnswer(..) | Peer::AskClock(_) | Peer::Clock(..)
+        )
     }
 
     /// The shard whose lane gets this, or `None` if every lane does.
@@ -132,6 +135,7 @@ impl PeerMessage {
             Peer::Pong | Peer::ArchiveCut(_) => None,
             Peer::Probe(shard, _) | Peer::ProbeAnswer(shard, _) => Some(*shard),
             Peer::Effects(shard, _) | Peer::PassedEffects(shard, _) => Some(*shard),
+            Peer::AskClock(shard) | Peer::Clock(shard, _) => Some(*shard),
             Peer::Split(shard, _) => Some(*shard),
             Peer::AskDischarge(shard) | Peer::Discharge(shard, _) => Some(*shard),
             Peer::AvoidSender(_) | Peer::Withheld(_) | Peer::Dialled { .. } => None,

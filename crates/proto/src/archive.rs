@@ -43,6 +43,16 @@ pub struct Archived {
     pub cut: Option<CutMark>,
 }
 
+impl Archived {
+    /// Whether this news has been overtaken. Later news may take back what can be restored.
+    pub fn precedes(self, other: Self) -> bool {
+        let is_earlier = |(own, other): (CutMark, CutMark)| {
+            own.archive_id == other.archive_id && own.number < other.number
+        };
+        self.through < other.through || self.cut.zip(other.cut).is_some_and(is_earlier)
+    }
+}
+
 /// Names one cut of one archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CutMark {
@@ -67,7 +77,8 @@ pub enum LastCutAsk {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outline {
     pub leader: NodeId,
-    pub at: Timestamp,
+    /// `None` unless two machines bear it out.
+    pub at: Option<Timestamp>,
     pub head: Bytes,
     /// The encoded lineage of the log up to that head.
     pub lineage: Bytes,

@@ -74,6 +74,27 @@ pub struct WitnessedTime {
 }
 
 impl WitnessedTime {
+    /// This machine's time if two of these readings bear it out, or else one that two of them agree on.
+    /// Each comes with the moment at which it arrived.
+    pub fn among(
+        readings: impl Iterator<Item = (ClockReading, Moment)> + Clone,
+        now: Now,
+    ) -> Option<Self> {
+        // Each reading, and what its clock should read by now.
+        let clocks = readings.map(|(read, arrived)| (read, read.wall + (now.moment - arrived)));
+        let witness = |at: Timestamp| {
+            // Replicas check the reading itself, as this keeper's monotonic clock may be wrong too.
+            let agrees = |(read, by_now): &(ClockReading, Timestamp)| {
+                read.wall.is_near(at) && by_now.is_near(at)
+            };
+            let mut attestors = clocks.clone().filter(agrees).map(|(read, _)| read);
+            let first = attestors.next()?;
+            let second = attestors.find(|other| other.machine != first.machine)?;
+            Some(Self { at, readings: [first, second] })
+        };
+        witness(now.wall).or_else(|| clocks.clone().find_map(|(_, by_now)| witness(by_now)))
+    }
+
     /// `None` if the readings do not bear it out.
     pub fn get(&self) -> Option<Timestamp> {
         let [first, second] = self.readings;

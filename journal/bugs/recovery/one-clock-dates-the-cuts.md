@@ -9,5 +9,13 @@ With the workers running, a skew of 4 s moved the cuts by 4 s, and skews of 40 s
 **Cause.** An outline has `Env::wall`, which is the keeper's own clock if no two workers bear out a time. A cut takes the latest of its outlines' times and of the previous cut's.
 Expiry goes by the earlier of the last cut's time and its keeper's clock. So by reading, a keeper that leads shard 0 with such a clock deletes cuts that `--keep-archive` should keep. The injected fault does not reach that reading.
 
-**Open,** with no test. A leader could give no outline without a witnessed time, but then nothing would be archived while the workers are down.
-Keeping the previous cut's time is wrong too: after an outage of the archive, `--until` would give later commits than it was asked for.
+**Fix.** While no two workers bear out a time, a lane asks the other keepers for theirs, and applies the same rule to those readings. `Env::agreed_time` gives either, or none.
+A cut, an erasure and an operator's change wait for such a time. By reading, the same clock could erase a deleted entity's commits early, and date an audit record so that a poller skipped others.
+
+**Options.** With no outline unless workers answer, nothing would be archived while they are down. A cut with no time of its own needs a new format, and `status` could not say how far it reaches.
+Keeping the previous cut's time is wrong: after an outage of the archive, `--until` would give later commits than it was asked for.
+
+**Test.** `a_fast_clock_dates_no_cut_and_no_audit_record_and_erases_nothing`.
+
+**Cost.** Four small messages a second from each lane to each keeper, only while workers are lacking. With no workers, one keeper down and another's clock wrong, operators' changes get 503.
+In the simulator those messages roll no dice, so that the seeds keep their courses.

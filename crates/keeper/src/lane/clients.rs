@@ -88,6 +88,15 @@ impl Lane {
 
     fn handle_admin(&mut self, asker: Asker, ask: AdminAsk, sender: Sender) {
         let operation = ask.operation(sender);
+        let shard = if let AdminAsk::Shard(shard, _) = ask { shard } else { ShardId::DIRECTORY };
+        // A record with a wrong time would make those who poll the audit log skip others.
+        if operation.is_some()
+            && self.env.agreed_time().is_none()
+            && self.replicas.get(&shard).is_some_and(|it| it.is_leader())
+        {
+            let message = "no two machines agree on the time, so the change cannot be recorded";
+            return self.out.reply(asker, Reply::Unavailable { message: message.into() });
+        }
         let answer = match ask {
             AdminAsk::Shard(shard, ask) => {
                 return self.ask_leader(asker, shard, |leader, env, _, tables, out| {

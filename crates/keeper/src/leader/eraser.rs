@@ -66,7 +66,7 @@ impl Eraser {
 
 fn search_if_due(env: &Env, tables: &mut Tables) -> Result<Option<Search>, Damaged> {
     let within = Duration::from_secs(env.view.retention.erase_within_s.into());
-    let now = env.witnessed.map_or(env.now.wall, |time| time.at);
+    let Some(now) = env.agreed_time() else { return Ok(None) };
     match tables.list::<DeletionKey>(&[], 1)?.first() {
         Some((_, oldest)) if Timestamp(oldest.at) + within / 2 <= now => {
             Search::start(tables, env.view.retention.erasable_at(now))

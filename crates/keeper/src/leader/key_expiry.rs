@@ -143,6 +143,6 @@ impl KeyExpiry {
 #[inline]
 pub fn too_early(env: &Env, date: Option<Date>) -> Option<Reply> {
     let message = "the idempotency key's date is in the future: check the caller's clock";
-    (date? > Date::of(env.witnessed.map_or(env.now.wall, |time| time.at) + KEY_LEAD))
+    (date? > Date::of(env.wall() + KEY_LEAD))
         .then(|| Reply::Unavailable { message: message.into() })
 }

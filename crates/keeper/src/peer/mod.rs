@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::CutId;
 use twinrun_proto::client::Leadership;
 use twinrun_proto::incident::Withholding;
+use twinrun_proto::time::ClockReading;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Incarnation, NodeId, Seal, Sealed, ShardId};
 use twinrun_shard::split::{ChildReport, ShedReport};
@@ -87,6 +88,9 @@ pub enum Peer {
     /// Times a round trip between this shard's lanes. The answer repeats when it was sent.
     Probe(ShardId, u64),
     ProbeAnswer(ShardId, u64),
+    /// Answered with `Clock`, for this shard's lane.
+    AskClock(ShardId),
+    Clock(ShardId, ClockReading),
 }
 
 /// What a replica tells the leader of a shard that splits. The leader logs the seal with it.

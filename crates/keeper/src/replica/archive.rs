@@ -42,7 +42,15 @@ impl Replica {
         let (head, lineage) = (self.state.head().encode(), codec::encode(&lineage));
         let last_cut = self.state.tables.get_agreed(&LastCutKey)?;
         let (leader, announced_cut) = (env.config.node, self.upkeep.archived.cut);
-        Ok(Some(Outline { leader, at: env.wall(), head, lineage, rows, last_cut, announced_cut }))
+        Ok(Some(Outline {
+            leader,
+            at: env.agreed_time(),
+            head,
+            lineage,
+            rows,
+            last_cut,
+            announced_cut,
+        }))
     }
 
     /// Whether the log has another entry in this one's place. Keepers that are all reverted with their
@@ -95,7 +103,9 @@ impl Replica {
     }
 
     pub fn note_archived(&mut self, archived: Archived) {
-        self.upkeep.archived = self.upkeep.archived.max(archived);
+        if !archived.precedes(self.upkeep.archived) {
+            self.upkeep.archived = archived;
+        }
         if let Some(leader) = &mut self.leader {
             leader.note_archived(archived);
         }

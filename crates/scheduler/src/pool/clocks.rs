@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use twinrun_proto::time::{ClockReading, WitnessedTime};
+use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{Now, Timestamp};
 
 use super::{Pool, Worker};
@@ -35,19 +35,6 @@ impl Pool {
     }
 
     pub fn witnessed_time(&self, now: Now) -> Option<WitnessedTime> {
-        // Each worker's last reading, and what its clock should read by now.
-        let clocks = self.workers.values().filter_map(|worker| worker.clock);
-        let clocks = clocks.map(|(read, arrived)| (read, read.wall + (now.moment - arrived)));
-        let witness = |at: Timestamp| {
-            // Replicas check the reading itself, as this keeper's monotonic clock may be wrong too.
-            let agrees = |(read, by_now): &(ClockReading, Timestamp)| {
-                read.wall.is_near(at) && by_now.is_near(at)
-            };
-            let mut attestors = clocks.clone().filter(agrees).map(|(read, _)| read);
-            let first = attestors.next()?;
-            let second = attestors.find(|other| other.machine != first.machine)?;
-            Some(WitnessedTime { at, readings: [first, second] })
-        };
-        witness(now.wall).or_else(|| clocks.clone().find_map(|(_, by_now)| witness(by_now)))
+        WitnessedTime::among(self.workers.values().filter_map(|worker| worker.clock), now)
     }
 }

@@ -1,0 +1,77 @@
+//! Reads back, again and again, all that a restore of the last cut needs.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+use twinrun_proto::ShardId;
+
+use crate::layout::{Base, BaseId, BasePart, Record, record_name};
+use crate::timeline::{Flaw, Timeline};
+
+/// The pause between two passes is as long as the scrub has run, within these bounds. So while the log
+/// grows, its first hours are not read over and over.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+pub struct Scrub {
+    pub timeline: Timeline,
+    pub base: BaseId,
+    /// The number of the last cut.
+    pub last: tokio::sync::watch::Receiver<u64>,
+    pub bytes_per_second: NonZeroU64,
+}
+
+impl Scrub {
+    /// Returns the name of an object that is missing or is not intact.
+    pub async fn find_flaw(self) -> String {
+        let began = Instant::now();
+        loop {
+            sleep(began.elapsed().clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+            if let Err(name) = self.pass().await {
+                return name;
+            }
+        }
+    }
+
+    async fn pass(&self) -> Result<(), String> {
+        let Base { heads } = self.read(self.base.manifest_name()).await?;
+        for shard in (0..heads.len() as u16).map(ShardId) {
+            let mut number = 0;
+            while !self.read::<BasePart>(self.base.part_name(shard, number)).await?.is_last {
+                number += 1;
+            }
+        }
+        let last = *self.last.borrow();
+        for number in self.base.after_cut..=last {
+            let Record::Cut(cut) = self.read(record_name(number)).await? else { break };
+            for (shard, part) in cut.manifest.shards().zip(&cut.parts) {
+                let in_base = heads.get(usize::from(shard.0)).map_or(0, |head| head.index());
+                for segment in part.segments.iter().filter(|it| it.last.index > in_base) {
+                    self.read::<()>(segment.name(shard)).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Storage that does not answer says nothing of the object, so the pass waits for it.
+    async fn read<T: DeserializeOwned>(&self, name: String) -> Result<T, String> {
+        loop {
+            match self.timeline.examine(&name).await {
+                Ok(Ok((content, bytes))) => {
+                    sleep(
+                        Duration::from_secs(bytes as u64)
+                            .div_f64(self.bytes_per_second.get() as f64),
+                    )
+                    .await;
+                    return Ok(content);
+                }
+                Ok(Err(Flaw::Missing | Flaw::Damaged)) => return Err(name),
+                Err(_) => sleep(RETRY_AFTER).await,
+            }
+        }
+    }
+}
