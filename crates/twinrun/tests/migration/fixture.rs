@@ -34,6 +34,11 @@ impl Fixture {
             format!("{}/tests/migration/release-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         let dir = TempDir::new().unwrap();
         tar::Archive::new(GzDecoder::new(File::open(file).unwrap())).unpack(&dir).unwrap();
+        // From release 0.5 on, this file tells a copy from its original, for which the fixture stands.
+        for keeper in 0..KEEPERS {
+            let home = dir.path().join(format!("cluster/keeper-{keeper}/home"));
+            twinrun_files::if_present(&home, fs::remove_file).unwrap();
+        }
         Self { release, dir }
     }
 
@@ -178,7 +183,7 @@ pub fn view(site: &Site) -> Arc<View> {
 }
 
 /// The fields that the release's export has, of every entity, send, timer and effect.
-fn essence(export: &[Value]) -> BTreeSet<String> {
+pub fn essence(export: &[Value]) -> BTreeSet<String> {
     let fields = |line: &Value| match line["type"].as_str().unwrap() {
         "entity" => Some("type entity version schema state"),
         "send" | "timer" => Some("type due from to handler input"),

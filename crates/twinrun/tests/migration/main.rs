@@ -1,6 +1,7 @@
 //! Opens what each release wrote. `write-fixture` says what the fixtures hold.
 
 mod answers;
+mod archived;
 mod cases;
 mod fixture;
 mod history;
@@ -32,6 +33,11 @@ macro_rules! for_each_release {
             #[test]
             fn release_0_4() {
                 $case(&Fixture::unpack("0.4"));
+            }
+
+            #[test]
+            fn release_0_5() {
+                $case(&Fixture::unpack("0.5"));
             }
         }
     )*};
