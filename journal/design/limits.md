@@ -22,4 +22,4 @@ So a line may move to the guarantees on one test only: there are two runs that g
 - **Acting through `main`.** Running handlers in a forked process would keep the payout from happening three times. It would then happen never, beside a 200, as the channel has no reader there. That is another wrong answer, and it
   would put a process boundary into every lookup.
 - **Padded keys.** The store does differ between the two runs, by one 128-bit hash. Finding it takes up to 24,000 lookups for each new invocation, for ever, which would stop the cluster.
-- **Lists** of effects, sends and timers come from replicated rows, so two replicas could vouch for them, unlike counters and texts. No order is carried out on a list's word, as every replica checks a settlement or a bounce against its own row.
+- **Lists** of effects, sends and timers were counted among the damaged texts, on the claim that no order is carried out on a list's word. That was wrong, and [they now have proofs](../bugs/keepers/lists-trust-one-keeper.md).

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use twinrun_client::calls::{Calls, Destination, OPEN_BYTES, OPEN_CALLS};
 use twinrun_client::{Answer, Entity, Error, Invocation, Outcome, Patience, Question, Topic};
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, NodeAsk, Page};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, EffectState, LaneAsk, NodeAsk, Page, ShardAsk};
 use twinrun_proto::bundle::Bundle;
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, Sends, ToClient};
 use twinrun_proto::fault::{Fault, FaultKind};
+use twinrun_proto::lists::{List, ListAsk, Listed};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{
@@ -495,13 +496,34 @@ fn known_issue_damage_to_an_operators_counter_before_its_keeper_seals_it_shows()
 
 /// The list would go on after a later key, and so leave out the effects in between.
 #[test]
-#[should_panic(expected = "a damaged reply is believed")]
-fn known_issue_damage_to_an_operators_list_before_its_keeper_seals_it_shows() {
+fn damage_to_an_operators_list_before_its_keeper_seals_it_shows() {
     let page = |next: &'static str| {
-        let page = Page { items: Vec::new(), next: Some(next.into()), owned: None };
-        Reply::Admin(AdminAnswer::Effects(page).into())
+        AdminAnswer::Effects(Page { items: Vec::new(), next: Some(next.into()), owned: None })
     };
-    assert_damage_before_the_seal_shows(page("1"), page("9"));
+    let ask = |state| ListAsk::Page { list: List::Effects(state), after: "".into(), limit: 9 };
+    let asked = || {
+        let (mut rig, list) = (Rig::new(), ShardAsk::List(ask(EffectState::Conflict)));
+        let list = AdminAsk::Shard(SHARD, list).into();
+        let call = rig.submit(Question::Admin(Destination::Leader(SHARD), list));
+        (rig, call)
+    };
+    let (mut rig, call) = asked();
+    let Ask::Admin(_, _, sender) = &call.ask else { unreachable!() };
+    let listed = |question| prove(Listed { question, answer: codec::encode(&page("1")) });
+    let sound = listed(ask(EffectState::Conflict).seal(sender.nonce));
+
+    let unproven = Reply::Admin(page("9").into()).to(&call);
+    let earlier = listed(ask(EffectState::Conflict).seal(Seal(1))).to(&call);
+    let of_another_list = listed(ask(EffectState::Settled).seal(sender.nonce)).to(&call);
+    let flipped = flips(&sound.statement).into_iter();
+    let flipped = flipped.map(|statement| Proven { statement, proof: sound.proof }.to(&call));
+    for damaged in flipped.chain([unproven, earlier, of_another_list]) {
+        let (mut rig, _) = asked();
+        rig.calls.handle_message(rig.now, link(0), damaged);
+        assert!(rig.result().is_none(), "a damaged reply is believed");
+    }
+    rig.reply(0, &call, sound);
+    assert!(matches!(rig.result(), Some(Ok(Answer::Admin(_)))));
 }
 
 /// `twinrun changes --follow` tries again after every `Unavailable`.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
-use crate::audit::{AuditKey, AuditRecord};
+use crate::audit::AuditRecord;
 use crate::catalog::Catalog;
 use crate::deployment::{Census, Fence, Unreadable};
 use crate::disk::LogId;
@@ -53,13 +53,10 @@ pub enum BackupAsk {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShardAsk {
-    /// `after` is the `next` of the page before, or empty.
-    Effects {
-        state: EffectState,
-        after: Bytes,
-        limit: u32,
-    },
-    Effect(EffectKey),
+    /// Answered with a proof.
+    List(crate::lists::ListAsk),
+    /// The same by the leader's word alone, which costs the other replicas nothing. It is for metrics.
+    Estimate(crate::lists::ListAsk),
     Settle {
         key: EffectKey,
         settlement: Settlement,
@@ -68,21 +65,8 @@ pub enum ShardAsk {
         closes: bool,
         dry_run: bool,
     },
-    ParkedSends {
-        after: Bytes,
-        limit: u32,
-    },
     /// Sealed, so that no flipped bit ends another send.
     Intervene(crate::Sealed<Intervention>),
-    Interventions {
-        after: Bytes,
-        limit: u32,
-    },
-    /// In the order in which they are due.
-    Timers {
-        after: Bytes,
-        limit: u32,
-    },
     /// Makes an effect that waits to be sent unknown instead, so that it can be settled.
     Withhold(EffectKey),
     /// From a worker whose leader has not acknowledged this report. Answered once it is committed.
@@ -104,11 +88,6 @@ pub enum ShardAsk {
     },
     CallSearch(crate::Sealed<crate::atomic::search::SearchAsk>),
     Relocate(crate::Sealed<commits::Relocation>),
-    /// This shard's part of the audit log, or the directory's.
-    Audit {
-        after: AuditKey,
-        limit: u32,
-    },
     /// From a keeper: copies of the directory's records, which backups would otherwise lack.
     KeepAudit(Vec<AuditRecord>),
     Names(crate::listing::NamesAsk),
@@ -119,11 +98,6 @@ pub enum ShardAsk {
     },
     /// Logs a fence that lasts this long. Answered with `Fenced`.
     Fence(crate::Sealed<(Fence, std::time::Duration)>),
-    /// The entities that are lent.
-    Loans {
-        after: Bytes,
-        limit: u32,
-    },
     LastCut(crate::Sealed<crate::archive::LastCutAsk>),
 }
 

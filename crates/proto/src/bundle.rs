@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::lists::Listed;
 use crate::proof::{
     Concluded, EntryProof, Expired, Proof, Proven, Reading, Readings, Statement, Underway, Unused,
 };
@@ -39,6 +40,7 @@ pub enum ClientStatement {
     Unused(Unused),
     Underway(Underway),
     Expired(Expired),
+    Listed(Listed),
     /// Shows that a send of each of its calls has committed. It may come from any keeper.
     Receipt(Receipt),
 }
@@ -84,6 +86,7 @@ impl ClientStatement {
             Unused::TAG => codec::decode(fields).map(Self::Unused).ok(),
             Underway::TAG => codec::decode(fields).map(Self::Underway).ok(),
             Expired::TAG => codec::decode(fields).map(Self::Expired).ok(),
+            Listed::TAG => codec::decode(fields).map(Self::Listed).ok(),
             Receipt::TAG => codec::decode(fields).map(Self::Receipt).ok(),
             _ => None,
         }

@@ -196,9 +196,11 @@ impl Table {
         key.first_chunk().filter(|_| self.is_dated()).map(|it| Date(u32::from_be_bytes(*it)))
     }
 
-    /// Whether each half of a split sheds the other's rows. Dated rows are left to expire.
+    /// Each half of a split sheds the other's rows of these. Dated rows are left to expire.
+    pub const DIVIDED: [Self; 3] = [Self::State, Self::Ids, Self::Metadata];
+
     pub fn is_divided(self) -> bool {
-        matches!(self, Self::State | Self::Ids | Self::Metadata)
+        Self::DIVIDED.contains(&self)
     }
 }
 
@@ -351,10 +353,9 @@ pub trait Store: Send {
     /// Keeps the rows as they are now for [`Disk::stage_fork`], and copies none.
     fn fork(&mut self) -> StoreFork;
 
-    /// Adds up a number for each row as it is now, with wrapping, in the [divided](Table::is_divided)
-    /// tables.
-    fn add_up(&mut self, term: RowFn<u64>) -> Box<dyn Task<u64>> {
-        Box::new(ScannedSum { scan: self.scan(), term, sum: 0 })
+    /// Adds up a number for each row of these tables as it is now, with wrapping.
+    fn add_up(&mut self, tables: &[Table], term: RowFn<u64>) -> Box<dyn Task<u64>> {
+        Box::new(ScannedSum { scan: self.scan(), tables: tables.into(), term, sum: 0 })
     }
 
     /// Lets the store drop the rows that `is_unwanted` picks, whenever it likes. Until it has, reads
@@ -454,6 +455,7 @@ impl Scan for Finished<Vec<Row>> {
 /// [`Store::add_up`] for a store that has no threads of its own.
 struct ScannedSum {
     scan: Box<dyn Scan>,
+    tables: Vec<Table>,
     term: RowFn<u64>,
     sum: u64,
 }
@@ -461,7 +463,8 @@ struct ScannedSum {
 impl Task<u64> for ScannedSum {
     fn poll(&mut self) -> Result<Option<u64>, Damaged> {
         let Some(rows) = self.scan.next(1 << 20)? else { return Ok(Some(self.sum)) };
-        for Row { table, key, value } in rows.iter().filter(|row| row.table.is_divided()) {
+        for Row { table, key, value } in rows.iter().filter(|row| self.tables.contains(&row.table))
+        {
             self.sum = self.sum.wrapping_add((self.term)(*table, key, value));
         }
         Ok(None)

@@ -48,6 +48,7 @@ pub mod incident;
 pub mod json;
 pub mod limits;
 pub mod listing;
+pub mod lists;
 pub mod names;
 pub mod order;
 pub mod outcome;

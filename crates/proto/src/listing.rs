@@ -96,6 +96,10 @@ impl FirstKeys {
         self.keys[start..].iter().map(|at| key_at(&self.bytes, at))
     }
 
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.keys.binary_search_by(|at| key_at(&self.bytes, at).cmp(key)).is_ok()
+    }
+
     pub fn has_all(&self) -> bool {
         self.first_dropped.is_none()
     }

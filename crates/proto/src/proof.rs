@@ -223,4 +223,5 @@ macro_rules! statements {
 statements! {
     1 => Concluded, 2 => Unused, 3 => Reading, 4 => Batch, 5 => Receipt, 6 => Claim,
     7 => crate::view::View, 8 => Report, 9 => Underway, 20 => Expired, 21 => Readings,
+    22 => crate::lists::Listed,
 }

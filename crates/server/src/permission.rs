@@ -4,6 +4,7 @@ use twinrun_net::{Peer, Resource, Rights, Scope};
 use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk, ShardAsk};
 use twinrun_proto::client::Ask;
 use twinrun_proto::commits::{ColdAsk, PastAsk};
+use twinrun_proto::lists::{List, ListAsk};
 use twinrun_proto::view::{Change, Role, View};
 
 /// An error tells the caller why not.
@@ -24,7 +25,7 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
             let is_for_own_claims = matches!(ask, Ask::Admin(admin, ..) if matches!(**admin,
                 AdminAsk::Shard(_, ShardAsk::Claims(of, _)) if of == worker.id()));
             // By these it finds the shard to which a split has moved a claim, and whether its effect has ended.
-            let is_tracing_a_claim = matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Slots | ShardAsk::Effect(_))));
+            let is_tracing_a_claim = matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Slots | ShardAsk::List(ListAsk::Effect(_)))));
             require(
                 is_own_report
                     || is_for_own_claims
@@ -111,21 +112,24 @@ fn scope_needed(ask: &Ask) -> Scope {
                 Some(ColdAsk::Scan { .. }) => Scope::Feed,
                 Some(ColdAsk::Check(_) | ColdAsk::Content { .. }) | None => Scope::Admin,
             },
-            AdminAsk::Shard(_, ShardAsk::Audit { .. }) => Scope::Feed,
+            AdminAsk::Shard(_, ShardAsk::List(ref ask) | ShardAsk::Estimate(ref ask)) => {
+                match ask {
+                    ListAsk::Page { list: List::Audit(_), .. } => Scope::Feed,
+                    ListAsk::Page { list: List::Loans, .. } => Scope::Admin,
+                    ListAsk::Page { list: List::Effects(_) | List::ParkedSends, .. }
+                    | ListAsk::Page { list: List::Interventions | List::Timers, .. }
+                    | ListAsk::Effect(_) => Scope::Read,
+                }
+            }
             AdminAsk::Export(..) | AdminAsk::Shard(_, ShardAsk::CatchUp) => Scope::Feed,
             AdminAsk::Lane(LaneAsk::Status | LaneAsk::Ping)
             | AdminAsk::Directory(Change::Nothing)
             | AdminAsk::Node(_, NodeAsk::Catalog | NodeAsk::HttpAnswers | NodeAsk::DiskCaveat)
             | AdminAsk::Shard(
                 _,
-                ShardAsk::Effects { .. }
-                | ShardAsk::Effect(_)
-                | ShardAsk::Slots
+                ShardAsk::Slots
                 | ShardAsk::Past(PastAsk::History(_) | PastAsk::Spans(_) | PastAsk::Deleted(_))
-                | ShardAsk::Names(_)
-                | ShardAsk::ParkedSends { .. }
-                | ShardAsk::Interventions { .. }
-                | ShardAsk::Timers { .. },
+                | ShardAsk::Names(_),
             ) => Scope::Read,
             _ => Scope::Admin,
         },

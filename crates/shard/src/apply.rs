@@ -247,6 +247,7 @@ impl<'e> Parts<'_, 'e> {
             Item::Policies(sealed) => answer(cx, |cx| policies::log(cx, *sealed))?,
             Item::Fence(sealed) => answer(cx, |cx| fences::log(cx, *sealed))?,
             Item::LastCut(sealed) => answer(cx, |cx| last_cut::apply(cx, *sealed))?,
+            Item::List(question) => cx.output.answer(Answer::Listed(question.state(cx.tables)?)),
             Item::Publish(view, seal) => self.view.publish(cx, *view, seal)?,
             Item::Change(change) => answer(cx, |cx| self.view.change(cx, &change))?,
         }

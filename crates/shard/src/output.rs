@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::effect::{Claim, EffectKey, Token};
+use twinrun_proto::lists::Listed;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Concluded, Expired, Reading, Readings, Statement, Underway, Unused};
@@ -98,6 +99,7 @@ pub enum Answer {
     Unused(Unused),
     Underway(Underway),
     Expired(Expired),
+    Listed(Listed),
     Admin(Box<AdminAnswer>),
 }
 
@@ -219,6 +221,7 @@ impl AnyStatement {
             Self::Answer(Answer::Unused(unused)) => unused.seal(),
             Self::Answer(Answer::Underway(underway)) => underway.seal(),
             Self::Answer(Answer::Expired(expired)) => expired.seal(),
+            Self::Answer(Answer::Listed(listed)) => listed.seal(),
             Self::Answer(Answer::Admin(answer)) => Seal::of(answer),
         }
     }

@@ -101,6 +101,11 @@ impl Rig {
     }
 }
 
+/// Polls background work until it has ended.
+pub fn finish<T>(mut poll: impl FnMut() -> Result<Option<T>, Damaged>) -> Result<T, Damaged> {
+    std::iter::repeat_with(|| poll().transpose()).flatten().next().unwrap()
+}
+
 pub fn account(name: &str) -> Entity {
     Entity::new("account", name).unwrap()
 }

@@ -1,4 +1,6 @@
 //! Picks the rows that listings and exports read. The store's own threads do the reading.
+//!
+//! Nothing is given out until a second pass over the same rows has found them to be the agreed ones.
 
 use std::sync::Arc;
 
@@ -12,8 +14,8 @@ use twinrun_proto::{Entity, Name, codec};
 
 use crate::in_place;
 use crate::rows::{
-    BatchKey, BookKey, DelegationKey, InboundKey, LoanKey, OutboundKey, Queued, QueuedKey,
-    ReleasedKey,
+    BatchKey, BookKey, Delegation, DelegationKey, InboundKey, Loan, LoanKey, OutboundKey, Queued,
+    QueuedKey, ReleasedKey,
 };
 use crate::split::{LayoutKey, SplittingKey};
 use crate::tables::Tables;
@@ -56,7 +58,8 @@ impl Tables {
         let opening = self.store.scan_picked(&[Table::Metadata], Arc::new(is_in_opening));
         let body = self.store.scan_picked(&[Table::Metadata, Table::State], Arc::new(is_in_body));
         let (opening, body) = (self.without_shed_rows(opening), self.without_shed_rows(body));
-        Box::new(ExportScan { opening: Some(opening), body })
+        let check = Some(self.gather_checked(|_, _, _, _| {}));
+        Box::new(ExportScan { check, opening: Some(opening), body })
     }
 
     /// The first of the agreed entities that `ask` selects.
@@ -64,39 +67,68 @@ impl Tables {
         &mut self,
         ask: &NamesAsk,
         max_bytes: usize,
-    ) -> Result<Box<dyn Task<FirstKeys>>, Damaged> {
+    ) -> Result<Box<dyn Task<FirstNames>>, Damaged> {
         let (layout, ask) = (self.layout()?, ask.clone());
-        let is_listed = move |_, key: &[u8], row: &[u8]| {
-            selects(&ask, key)
-                && in_place::record(&mut Cursor(row)).is_none_or(|it| it.schema != TOMBSTONE)
-                && str::from_utf8(key).is_ok_and(|name| layout.owns_name(name))
+        let is_selected = move |name: &[u8]| {
+            name.starts_with(ask.prefix.as_bytes())
+                && name > ask.after.as_bytes()
+                && str::from_utf8(name).is_ok_and(|name| layout.owns_name(name))
         };
-        Ok(self.store.first_keys(Arc::new(is_listed), max_bytes))
+        let is_wanted = is_selected.clone();
+        let away = self.gather_checked(move |away: &mut Vec<Entity>, table, key, row| {
+            away.extend(away_entity(table, key, row).filter(|it| is_wanted(it.as_str().as_bytes())))
+        })?;
+        let is_listed = move |_, key: &[u8], row: &[u8]| {
+            is_selected(key)
+                && in_place::record(&mut Cursor(row)).is_none_or(|it| it.schema != TOMBSTONE)
+        };
+        let stored = self.store.first_keys(Arc::new(is_listed), max_bytes);
+        Ok(Box::new(NamesScan { away: Err(away), stored }))
     }
+}
 
-    /// The entities that `ask` selects, that have no agreed row, and whose first commit another shard may
-    /// have decided.
-    pub fn undecided_names(&mut self, ask: &NamesAsk) -> Result<Vec<Entity>, Damaged> {
-        let lent = self.all::<LoanKey>()?.map(|loan| loan.entity);
-        let delegating = self.all::<DelegationKey>()?.map(|it| it.request.subject.entity);
-        let mut names = Vec::new();
-        for entity in lent.chain(delegating) {
-            let key = entity.as_str().as_bytes();
-            if selects(ask, key) && self.store.get(Table::State, key)?.is_none() {
-                names.push(entity);
-            }
+pub struct FirstNames {
+    pub stored: FirstKeys,
+    /// These are not among them, but another shard may have decided their first commit.
+    pub undecided: Vec<Entity>,
+}
+
+struct NamesScan {
+    /// The pass that checks the rows, until it has ended.
+    away: Result<Vec<Entity>, Box<dyn Task<Vec<Entity>>>>,
+    stored: Box<dyn Task<FirstKeys>>,
+}
+
+impl Task<FirstNames> for NamesScan {
+    fn poll(&mut self) -> Result<Option<FirstNames>, Damaged> {
+        if let Err(check) = &mut self.away
+            && let Some(away) = check.poll()?
+        {
+            self.away = Ok(away);
         }
-        Ok(names)
+        let Ok(away) = &mut self.away else { return Ok(None) };
+        Ok(self.stored.poll()?.map(|stored| {
+            away.retain(|it| !stored.contains(it.as_str().as_bytes()));
+            FirstNames { stored, undecided: std::mem::take(away) }
+        }))
     }
 }
 
 struct ExportScan {
+    /// `None` once the rows have passed it.
+    check: Option<Result<Box<dyn Task<()>>, Damaged>>,
     opening: Option<Box<dyn Scan>>,
     body: Box<dyn Scan>,
 }
 
 impl Scan for ExportScan {
     fn next(&mut self, max_bytes: usize) -> Result<Option<Vec<Row>>, Damaged> {
+        if let Some(check) = &mut self.check
+            && check.as_mut().map_err(|damage| damage.clone())?.poll()?.is_none()
+        {
+            return Ok(Some(Vec::new()));
+        }
+        self.check = None;
         let Some(opening) = &mut self.opening else { return self.body.next(max_bytes) };
         let rows = opening.next(max_bytes)?;
         self.opening.take_if(|_| rows.is_none());
@@ -108,6 +140,14 @@ fn queued_send(row: &[u8]) -> Option<PendingSend> {
     codec::decode::<Queued>(row).ok().map(|it| it.send)
 }
 
-fn selects(ask: &NamesAsk, name: &[u8]) -> bool {
-    name.starts_with(ask.prefix.as_bytes()) && name > ask.after.as_bytes()
+/// The entity that this row shows to be lent, or to have delegated an invocation. A row that does not
+/// decode fails the check of its pass.
+fn away_entity(table: Table, key: &[u8], row: &[u8]) -> Option<Entity> {
+    match (table, *key.first()?) {
+        (Table::Metadata, LoanKey::PREFIX) => codec::decode(row).ok().map(|it: Loan| it.entity),
+        (Table::Metadata, DelegationKey::PREFIX) => {
+            codec::decode(row).ok().map(|it: Delegation| it.request.subject.entity)
+        }
+        _ => None,
+    }
 }

@@ -74,6 +74,7 @@ Release 0.5 [covers all but the first](../../design/send-order-gaps.md).
 
 **Test.** `replicas_void_a_send_that_passes_an_earlier_one_between_the_same_entities` in `crates/shard/src/tests/sends.rs`.
 
-## Refusals' texts, lists and counters: open
+## Refusals' texts and counters: open
 
-One keeper makes each of these, and seals what its memory then holds. Three expected failures in `crates/client/tests/calls.rs` flip a bit before that seal, and the client believes the reply.
+One keeper makes each of these, and seals what its memory then holds. Two expected failures in `crates/client/tests/calls.rs` flip a bit before that seal, and the client believes the reply.
+Lists were among them, and [now have proofs](lists-trust-one-keeper.md).

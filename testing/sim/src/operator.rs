@@ -12,6 +12,7 @@ use twinrun_proto::admin::{
     ShardAsk,
 };
 use twinrun_proto::effect::{EffectKey, Settlement};
+use twinrun_proto::lists::{List, ListAsk};
 use twinrun_proto::stream::SendId;
 use twinrun_proto::{Sealed, ShardId};
 
@@ -40,7 +41,7 @@ impl Cluster {
         patience: Patience,
         state: EffectState,
     ) -> Option<Vec<EffectInfo>> {
-        let ask = |after| ShardAsk::Effects { state, after, limit: PAGE };
+        let ask = |after| List::Effects(state).page(after, PAGE);
         self.list(patience, ask, |answer| match answer {
             AdminAnswer::Effects(page) => Some(page),
             _ => None,
@@ -48,7 +49,7 @@ impl Cluster {
     }
 
     pub fn parked_sends(&mut self) -> Option<Vec<ParkedSend>> {
-        let ask = |after| ShardAsk::ParkedSends { after, limit: PAGE };
+        let ask = |after| List::ParkedSends.page(after, PAGE);
         self.list(PATIENT, ask, |answer| match answer {
             AdminAnswer::ParkedSends(page) => Some(page),
             _ => None,
@@ -56,7 +57,7 @@ impl Cluster {
     }
 
     pub(crate) fn effect(&mut self, key: EffectKey) -> Option<AdminAnswer> {
-        self.ask_family(PATIENT, key.shard, ShardAsk::Effect(key))
+        self.ask_family(PATIENT, key.shard, ShardAsk::List(ListAsk::Effect(key)))
     }
 
     /// Settles an effect by what the bank's log says now, which a slow request can yet make wrong.

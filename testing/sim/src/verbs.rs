@@ -257,6 +257,14 @@ impl Cluster {
         self.keepers[keeper.index()].drive.lock().checkpoints_to_spoil = count;
     }
 
+    /// A running keeper loses all rows of one kind in this entity's shard, and nothing tells it so.
+    pub fn lose_rows<K: twinrun_shard::rows::BookKey>(&mut self, keeper: Host, entity: &Entity) {
+        info!(host = %self.name(keeper), "fault: lost rows");
+        self.note_corrupt(keeper);
+        let shard = self.newest_view().shard_of(entity);
+        self.keepers[keeper.index()].drive.lock().rows_to_lose = Some((shard, K::PREFIX));
+    }
+
     /// Ends every fault, and starts every node.
     pub fn calm_down(&mut self) {
         self.stop_twin();

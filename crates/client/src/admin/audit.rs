@@ -5,8 +5,9 @@ use std::fmt;
 
 use futures_util::future::try_join_all;
 use serde::{Serialize, Serializer};
-use twinrun_proto::admin::{AdminAnswer, Page, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, Page};
 use twinrun_proto::audit::{AuditKey, AuditRecord, Operation};
+use twinrun_proto::lists::List;
 use twinrun_proto::{Name, ShardId, Timestamp, TokenId};
 
 use super::paging::{check_limit, parse_cursor, show_cursor};
@@ -87,7 +88,7 @@ impl Admin {
         after: AuditKey,
         limit: u32,
     ) -> Result<Page<AuditRecord>, Error> {
-        match self.ask_shard(shard, ShardAsk::Audit { after, limit }).await? {
+        match self.ask_shard(shard, List::Audit(after).page(Default::default(), limit)).await? {
             AdminAnswer::Audit(page) => Ok(page),
             other => Err(unexpected(&other)),
         }

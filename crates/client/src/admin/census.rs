@@ -8,7 +8,9 @@ use tokio::time::{Instant, sleep};
 use twinrun_proto::Sealed;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::deployment::{Census, Fence, Unreadable};
+use twinrun_proto::lists::List;
 
+use super::paging::Place;
 use super::{Admin, Listing, PAGE_ITEMS};
 use crate::Error;
 use crate::error::unexpected;
@@ -20,7 +22,7 @@ const READS_AT_ONCE: usize = 64;
 
 impl Admin {
     /// Looks at every entity, and gives those of a later schema than the census lists, or of a type
-    /// that it lacks. Entities that are created or moved meanwhile may make a count slightly too high.
+    /// that it lacks.
     pub async fn census(&self, census: &Census) -> Result<Vec<Unreadable>, Error> {
         let ask = |after, _| ShardAsk::Census { census: Sealed::new(census.clone()), after };
         let open = |answer| match answer {
@@ -28,7 +30,8 @@ impl Admin {
             other => Err(Box::new(other)),
         };
         let mut groups = BTreeMap::<_, Unreadable>::new();
-        for found in Listing::gather(|cursor| self.list(cursor, PAGE_ITEMS, ask, open)).await? {
+        let page = |cursor| self.walk_shards((cursor, Place::Local), PAGE_ITEMS, ask, open);
+        for found in Listing::gather(page).await? {
             let group = groups.entry((found.example.kind().to_owned(), found.schema));
             group.and_modify(|it| it.count += found.count).or_insert(found);
         }
@@ -68,12 +71,12 @@ impl Admin {
     /// An atomic call commits in its host's shard, and reaches a called entity's row as the loan returns.
     /// A read waits for that.
     async fn recall_loans(&self) -> Result<(), Error> {
-        let ask = |after, limit| ShardAsk::Loans { after, limit };
         let open = |answer| match answer {
             AdminAnswer::Loans(page) => Ok(page),
             other => Err(Box::new(other)),
         };
-        let lent = Listing::gather(|cursor| self.list(cursor, PAGE_ITEMS, ask, open)).await?;
+        let lent =
+            Listing::gather(|cursor| self.list(List::Loans, cursor, PAGE_ITEMS, open)).await?;
         let read = |entity| async move { self.client.get_raw(&entity).await.map(drop) };
         stream::iter(lent).map(read).buffer_unordered(READS_AT_ONCE).try_collect().await
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, Page, ShardAsk};
 use twinrun_proto::effect::{BY_RESTORE, ClaimReport, EffectKey, Settlement};
+use twinrun_proto::lists::{List, ListAsk};
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, Name, ShardId};
 
@@ -89,7 +90,8 @@ impl Admin {
         // An `Instant` cannot lie as far ahead as the longest `Duration`.
         let patience = patience.min(Duration::from_secs(u32::MAX.into()));
         let (hasty, until, limit) = (&self.hasty.admin(), Instant::now() + patience, PAGE_ITEMS);
-        let page = |ask| async move {
+        let page = |list, after| async move {
+            let ask = ShardAsk::Estimate(ListAsk::Page { list, after, limit });
             match hasty.ask_shard(shard, ask).await? {
                 AdminAnswer::Effects(page) => Ok(map(page, drop)),
                 AdminAnswer::ParkedSends(page) => Ok(map(page, drop)),
@@ -97,11 +99,10 @@ impl Admin {
             }
         };
         let effects = Backlog::STATES.map(|state| {
-            let ask = move |after| page(ShardAsk::Effects { state, after, limit });
+            let ask = move |after| page(List::Effects(state), after);
             tallies.count((shard, Some(discriminant(&state))), until, ask)
         });
-        let sends = tallies
-            .count((shard, None), until, |after| page(ShardAsk::ParkedSends { after, limit }));
+        let sends = tallies.count((shard, None), until, |after| page(List::ParkedSends, after));
         let (effects, parked_sends) = try_join(try_join_all(effects), sends).await?;
         Ok(Backlog { effects, parked_sends })
     }
@@ -113,8 +114,7 @@ impl Admin {
         limit: u32,
     ) -> Result<Listing<EffectReport>, Error> {
         let view = self.view().await?;
-        let ask = |after, limit| ShardAsk::Effects { state, after, limit };
-        self.list(cursor, limit, ask, |answer| match answer {
+        self.list(List::Effects(state), cursor, limit, |answer| match answer {
             AdminAnswer::Effects(page) => Ok(map(page, |info| EffectReport::new(info, &view))),
             other => Err(other.into()),
         })
@@ -143,7 +143,7 @@ impl Admin {
     }
 
     pub async fn effect(&self, key: EffectKey) -> Result<EffectReport, Error> {
-        match self.ask_about(key, ShardAsk::Effect(key)).await? {
+        match self.ask_about(key, ShardAsk::List(ListAsk::Effect(key))).await? {
             AdminAnswer::Effect(info) => Ok(EffectReport::new(info, &self.client.view())),
             other => Err(unexpected(&other)),
         }

@@ -9,8 +9,10 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use twinrun_proto::admin::{AdminAnswer, Page, ShardAsk};
+use twinrun_proto::lists::List;
+use twinrun_proto::slots::{SlotMap, SlotRange};
 use twinrun_proto::{Sealed, ShardId, codec};
 
 use super::Admin;
@@ -22,15 +24,60 @@ use crate::error::unexpected;
 pub const PAGE_ITEMS: u32 = 1000;
 /// A page that has taken this long ends early.
 pub(super) const PAGE_TIME: Duration = Duration::from_secs(2);
+/// Before a shard is asked the same again.
+const PAUSE: Duration = Duration::from_millis(5);
 
 /// Where a listing goes on. Its text is safe in a URL. The default is the start.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     shard: u16,
     after: Bytes,
-    /// How many shards there are at least. The next page may be asked of a client with an older view.
-    #[serde(default)]
+    /// How many shards the listing began with, or 0 before that. The next page may be asked of a client
+    /// with another view.
     shards: u16,
+    /// The last of this shard's slots at its last page.
+    last_slot: Option<u16>,
+    /// The later shards that have taken over rows which were yet to be listed. A row keeps its key as it
+    /// moves, so each goes on where its parent then was.
+    heirs: Vec<(u16, Bytes)>,
+}
+
+/// What a shard's `next` names.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    /// A row's key, which means the same in a split's child.
+    Key,
+    /// Something that only this shard's leader knows.
+    Local,
+}
+
+impl Cursor {
+    /// The cursor that follows a page of this one. `slots` must show the splits that have left the shard
+    /// with `owned`. One after a shard's last page moves only rows that are listed already.
+    fn follow(
+        mut self,
+        (next, place): (Option<Bytes>, Place),
+        owned: SlotRange,
+        slots: &SlotMap,
+    ) -> Option<Self> {
+        let is_heir = |child: &u16| {
+            slots.origin_of(ShardId(*child)).is_some_and(|(parent, moved)| {
+                parent.0 == self.shard
+                    && owned.last < moved.first
+                    && self.last_slot.is_none_or(|last| moved.first <= last)
+            })
+        };
+        let start = if place == Place::Key { self.after.clone() } else { Bytes::new() };
+        let heirs = (self.shards..slots.count()).filter(is_heir);
+        self.heirs.extend(heirs.map(|child| (child, start.clone())));
+        self.last_slot = next.as_ref().map(|_| owned.last);
+        (self.shard, self.after) = match next {
+            Some(after) => (self.shard, after),
+            None if self.shard + 1 < self.shards => (self.shard + 1, Bytes::new()),
+            None => self.heirs.pop()?,
+        };
+        Some(self)
+    }
 }
 
 /// A page may be short and still have a next.
@@ -74,35 +121,52 @@ impl<T> Listing<T> {
 }
 
 impl Admin {
-    /// Walks the shards in order. `ask` is given `after` and a limit, and `open` finds the page in
-    /// a shard's answer, or hands the answer back.
-    pub(super) async fn list<T>(
+    /// Walks the shards, and meets once each row that exists throughout, however they split. `ask` is
+    /// given `after` and a limit, and `open` finds the page in a shard's answer, or hands the answer back.
+    pub(super) async fn walk_shards<T>(
         &self,
-        mut cursor: Cursor,
+        (mut cursor, place): (Cursor, Place),
         limit: u32,
         ask: impl Fn(Bytes, u32) -> ShardAsk,
         open: impl Fn(AdminAnswer) -> Result<Page<T>, Box<AdminAnswer>>,
     ) -> Result<Listing<T>, Error> {
         check_limit(limit)?;
         let (start, mut items) = (Instant::now(), Vec::new());
-        self.view_that(|view| view.slots.count() >= cursor.shards, SPLITTING).await?;
-        // An item that a split moves meanwhile goes to a later shard, and may be listed twice.
-        while cursor.shard < self.client.view().slots.count() {
-            let room = limit.saturating_sub(items.len() as u32);
+        if cursor.shards == 0 {
+            cursor.shards = self.client.view().slots.count().max(cursor.shard.saturating_add(1));
+        }
+        loop {
+            let (shard, room) = (ShardId(cursor.shard), limit.saturating_sub(items.len() as u32));
             if room == 0 || start.elapsed() > PAGE_TIME {
                 return Ok(Listing { items, next: Some(cursor) });
             }
-            let answer = self.ask_shard(ShardId(cursor.shard), ask(cursor.after, room)).await?;
+            self.view_that(|view| view.slots.count() > shard.0, SPLITTING).await?;
+            let answer = self.ask_shard(shard, ask(cursor.after.clone(), room)).await?;
             let page = open(answer).map_err(|other| unexpected(&other))?;
-            let shards =
-                self.view_with_splits(ShardId(cursor.shard), page.owned).await?.slots.count();
+            // A child shows none of its rows until it has its slots.
+            let owned = page.owned.ok_or_else(|| Error::Unavailable(SPLITTING.into()))?;
+            let view = self.view_with_splits(shard, page.owned).await?;
             items.extend(page.items);
-            cursor = match page.next {
-                Some(after) => Cursor { shard: cursor.shard, after, shards },
-                None => Cursor { shard: cursor.shard + 1, after: Bytes::new(), shards },
-            };
+            if page.next.as_ref() == Some(&cursor.after) {
+                sleep(PAUSE).await;
+            }
+            match cursor.follow((page.next, place), owned, &view.slots) {
+                Some(next) => cursor = next,
+                None => return Ok(Listing { items, next: None }),
+            }
         }
-        Ok(Listing { items, next: None })
+    }
+
+    /// A page of a list, each shard's part of which two of its replicas vouch for.
+    pub(super) async fn list<T>(
+        &self,
+        list: List,
+        cursor: Cursor,
+        limit: u32,
+        open: impl Fn(AdminAnswer) -> Result<Page<T>, Box<AdminAnswer>>,
+    ) -> Result<Listing<T>, Error> {
+        let ask = |after, limit| list.page(after, limit);
+        self.walk_shards((cursor, Place::Key), limit, ask, open).await
     }
 }
 
@@ -116,9 +180,12 @@ impl std::str::FromStr for Cursor {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        // Release 0.3 gave no count of shards.
-        let uncounted = |(shard, after)| Self { shard, after, shards: 0 };
-        parse_cursor(text).or_else(|_| parse_cursor(text).map(uncounted))
+        // Releases up to 0.5 did not follow splits, and 0.3 gave no count of shards.
+        let counted = |(shard, after, shards)| Self { shard, after, shards, ..Self::default() };
+        let uncounted = |(shard, after)| counted((shard, after, 0));
+        parse_cursor(text)
+            .or_else(|_| parse_cursor(text).map(counted))
+            .or_else(|_| parse_cursor(text).map(uncounted))
     }
 }
 
@@ -158,6 +225,9 @@ mod tests {
     #[test]
     fn a_cursor_without_a_count_of_shards_keeps_its_place() {
         let cursor = show_cursor(&(3u16, Bytes::from("key"))).parse();
-        assert_eq!(cursor.ok(), Some(Cursor { shard: 3, after: "key".into(), shards: 0 }));
+        let place = Cursor { shard: 3, after: "key".into(), ..Cursor::default() };
+        assert_eq!(cursor.ok(), Some(place.clone()));
+        let counted = show_cursor(&(3u16, Bytes::from("key"), 5u16)).parse();
+        assert_eq!(counted.ok(), Some(Cursor { shards: 5, ..place }));
     }
 }

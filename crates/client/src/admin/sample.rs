@@ -8,6 +8,7 @@ use twinrun_proto::view::Trial;
 use twinrun_proto::{BuildId, NodeId};
 
 use super::faults::RELAY_TIME;
+use super::paging::Place;
 use super::{Admin, Cursor, Listing, ask};
 use crate::calls::Destination;
 use crate::{Error, Patience};
@@ -20,7 +21,8 @@ impl Admin {
             other => Err(Box::new(other)),
         };
         // A shard chooses the size of its page, and this limit adds no other shard's to it.
-        self.list(cursor, 1, |after, _| ShardAsk::Sample { after }, open).await
+        self.walk_shards((cursor, Place::Local), 1, |after, _| ShardAsk::Sample { after }, open)
+            .await
     }
 
     /// Gives `Conflict` if the build cannot read the whole sample, `except` for a trial's entities.

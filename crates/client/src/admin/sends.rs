@@ -5,6 +5,7 @@ use serde_json::value::RawValue;
 use twinrun_proto::admin::{
     AdminAnswer, Intervention, InterventionRecord, ParkedSend, SendAction, ShardAsk, TimerInfo,
 };
+use twinrun_proto::lists::List;
 use twinrun_proto::names::check_handler_name;
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::view::Change;
@@ -56,8 +57,7 @@ impl Admin {
         cursor: Cursor,
         limit: u32,
     ) -> Result<Listing<SendReport>, Error> {
-        let ask = |after, limit| ShardAsk::ParkedSends { after, limit };
-        self.list(cursor, limit, ask, |answer| match answer {
+        self.list(List::ParkedSends, cursor, limit, |answer| match answer {
             AdminAnswer::ParkedSends(page) => Ok(map(page, SendReport::parked)),
             other => Err(other.into()),
         })
@@ -70,8 +70,7 @@ impl Admin {
         cursor: Cursor,
         limit: u32,
     ) -> Result<Listing<SendReport>, Error> {
-        let ask = |after, limit| ShardAsk::Interventions { after, limit };
-        self.list(cursor, limit, ask, |answer| match answer {
+        self.list(List::Interventions, cursor, limit, |answer| match answer {
             AdminAnswer::Interventions(page) => Ok(map(page, SendReport::handled)),
             other => Err(other.into()),
         })
@@ -87,8 +86,7 @@ impl Admin {
             handler,
             input: shown(&input),
         };
-        let ask = |after, limit| ShardAsk::Timers { after, limit };
-        self.list(cursor, limit, ask, |answer| match answer {
+        self.list(List::Timers, cursor, limit, |answer| match answer {
             AdminAnswer::Timers(page) => Ok(map(page, report)),
             other => Err(other.into()),
         })

@@ -144,7 +144,7 @@ impl Vouched {
             Some(ClientStatement::Unused(_)) => Ok(Answer::Unused),
             Some(ClientStatement::Underway(_)) => Ok(Answer::Underway),
             Some(ClientStatement::Expired(_)) => Err(Error::KeyExpired),
-            Some(ClientStatement::Receipt(_)) | None => Err(damaged()),
+            Some(ClientStatement::Listed(_) | ClientStatement::Receipt(_)) | None => Err(damaged()),
         }
     }
 

@@ -15,7 +15,7 @@ use twinrun_proto::proof::{Concluded, End};
 use twinrun_proto::request::Cancellation;
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
-use twinrun_proto::{Backoff, Moment, NodeId, Seal};
+use twinrun_proto::{Backoff, Moment, NodeId, Seal, codec};
 
 use super::answer::{Evidence, Source};
 use super::{Answer, Destination, Outcome, Patience, Question, verify};
@@ -197,6 +197,10 @@ impl<T> Open<T> {
             ClientStatement::Unused(_) => Answer::Unused,
             ClientStatement::Underway(_) => Answer::Underway,
             ClientStatement::Expired(_) => return Next::Finish(Err(Error::KeyExpired)),
+            ClientStatement::Listed(it) => match codec::decode(&it.answer) {
+                Ok(answer) => Answer::Admin(answer),
+                Err(_) => return self.distrust(),
+            },
             ClientStatement::Receipt(_) => return self.distrust(),
         };
         Next::Finish(Ok(answer))
@@ -209,6 +213,7 @@ impl<T> Open<T> {
         match (reply, &self.call.ask) {
             (Joined | Reply::Repeated | Reply::SendQueued, _) => Next::Wait,
             (Reply::View(view, _), Ask::Subscribe) => Next::Finish(Ok(Answer::View(view))),
+            (Reply::Admin(_), ask) if verify::list_of(ask).is_some() => self.distrust(),
             (Reply::Admin(answer), Ask::Admin(..)) => Next::Finish(Ok(Answer::Admin(answer))),
             (Reply::View(..) | Reply::Admin(_), _) => self.distrust(),
             (Reply::Refused { .. }, ask) if cannot_be_refused(ask) => {

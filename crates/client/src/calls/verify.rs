@@ -1,12 +1,13 @@
 //! Checks that a proven statement answers the question that was put.
 
+use twinrun_proto::admin::{AdminAsk, ShardAsk};
 use twinrun_proto::atomic::EntityState;
 use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::Ask;
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::proof::{Concluded, Conclusion, End, Reading, Readings, Underway, Unused};
 use twinrun_proto::stream::Receipt;
-use twinrun_proto::{InvocationId, ShardId};
+use twinrun_proto::{InvocationId, Seal, ShardId};
 
 #[inline]
 pub(super) fn statement(ask: &Ask, statement: &ClientStatement) -> bool {
@@ -17,8 +18,16 @@ pub(super) fn statement(ask: &Ask, statement: &ClientStatement) -> bool {
         ClientStatement::Unused(it) => unused(ask, it),
         ClientStatement::Underway(it) => underway(ask, it),
         ClientStatement::Expired(it) => key_of(ask) == Some(it.key),
+        ClientStatement::Listed(it) => list_of(ask) == Some(it.question),
         ClientStatement::Receipt(_) => false,
     }
+}
+
+/// The seal of the question, if it is for an operator's list.
+pub(super) fn list_of(ask: &Ask) -> Option<Seal> {
+    let Ask::Admin(ask, _, sender) = ask else { return None };
+    let AdminAsk::Shard(_, ShardAsk::List(ask)) = &**ask else { return None };
+    Some(ask.seal(sender.nonce))
 }
 
 /// Whether an invocation's ID has ended as that of another request.

@@ -16,7 +16,7 @@
 //! | `fences` | Stops the writes of a build that is being withdrawn. |
 //! | `eraser` | Finds and erases the rows of deleted entities. |
 //! | `policies` | Says which pauses, declarations, builds and quarantines the other parts follow. |
-//! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit, and `names` serves listings of entities. |
+//! | `operator` | Answers an operator's questions and commands. `feed_watchers` holds those that wait for a commit, `names` serves listings of entities, and `censuses` counts them. |
 //! | `audit` | Records a forced recovery or a restore. `questions` has every other operator's change recorded. |
 //! | `timing` | Every timeout, with its reason. |
 
@@ -25,6 +25,7 @@ mod arrivals;
 mod arriving;
 mod audit;
 mod budget;
+mod censuses;
 mod effects;
 mod endings;
 mod eraser;
@@ -76,6 +77,7 @@ use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Lost, Note, Ta
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
 use self::budget::{Budget, Class};
+use self::censuses::Censuses;
 pub use self::effects::Backlog;
 use self::effects::Effects;
 use self::endings::{Endings, Waits};
@@ -122,6 +124,7 @@ pub struct Leader {
     splitter: Splitter,
     feed_watchers: FeedWatchers,
     name_scans: NameScans,
+    censuses: Censuses,
     history: HistoryUpkeep,
     /// For the directory: a keeper waits for an entry that states the view.
     must_restate_view: bool,
@@ -167,6 +170,7 @@ impl Leader {
             splitter: Splitter::load(now, shard, tables)?,
             feed_watchers: FeedWatchers::default(),
             name_scans: NameScans::default(),
+            censuses: Censuses::default(),
             history: HistoryUpkeep::default(),
             must_restate_view: false,
             proposal,
@@ -263,7 +267,7 @@ impl Leader {
     pub fn handle_operator(
         &mut self,
         env: &Env,
-        (asker, ask): (Asker, ShardAsk),
+        (asker, ask, nonce): (Asker, ShardAsk, Seal),
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
@@ -288,10 +292,10 @@ impl Leader {
         }
         operator::handle(
             env,
-            (asker, ask),
+            (asker, ask, nonce),
             tables,
             (&self.effects, &mut self.queues, &mut self.proposal),
-            (&mut self.feed_watchers, &mut self.name_scans),
+            (&mut self.feed_watchers, &mut self.name_scans, &mut self.censuses),
             out,
         )
     }
@@ -430,6 +434,7 @@ impl Leader {
         }
         self.feed_watchers.poll(now, tables, out)?;
         self.name_scans.drop_abandoned(now);
+        self.censuses.drop_abandoned(now);
         self.eraser.poll(env, tables, &mut self.proposal)?;
         if let Some(time) = env.witnessed {
             self.timers.note_lead(time, || scheduler.lead_of(time.at, env.now));
@@ -566,6 +571,9 @@ impl Leader {
                 match answer {
                     Answer::Reading(statement) => sends.replies.answer_read(asker, statement, seal),
                     Answer::Readings(statement) => {
+                        sends.replies.answer(asker.call(), &statement, seal)
+                    }
+                    Answer::Listed(statement) => {
                         sends.replies.answer(asker.call(), &statement, seal)
                     }
                     Answer::Unused(statement) => {

@@ -7,18 +7,18 @@
 use std::time::Duration;
 
 use twinrun_proto::disk::{Damaged, Task};
-use twinrun_proto::listing::{FirstKeys, Names, NamesAnswer, NamesAsk, Tenure};
+use twinrun_proto::listing::{Names, NamesAnswer, NamesAsk, Tenure};
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Entity, Moment};
-use twinrun_shard::Tables;
+use twinrun_shard::{FirstNames, Tables};
 
 use crate::env::Env;
 
 /// A scan keeps this many chunks' worth of names, which is 16 MiB by default.
 const CHUNKS_PER_SCAN: usize = 128;
 /// These bound a shard's memory and threads, however many listings run.
-const KEPT_SCANS: usize = 4;
-const KEPT_FOR: Duration = Duration::from_secs(60);
+pub const KEPT_SCANS: usize = 4;
+pub const KEPT_FOR: Duration = Duration::from_secs(60);
 /// A scan that is asked about this often keeps its place, so that listings cannot starve each other.
 const IN_USE_FOR: Duration = Duration::from_millis(500);
 /// This bounds the time for which an answer keeps its lane from payments.
@@ -30,9 +30,8 @@ pub struct NameScans(Vec<NameScan>);
 struct NameScan {
     ask: NamesAsk,
     owned: Option<SlotRange>,
-    undecided: Vec<Entity>,
     /// The task, until it has ended.
-    names: Result<FirstKeys, Box<dyn Task<FirstKeys>>>,
+    names: Result<FirstNames, Box<dyn Task<FirstNames>>>,
     used_at: Moment,
     has_given_last: bool,
 }
@@ -66,8 +65,7 @@ impl NameScans {
             self.0.remove(0);
         }
         let names = Err(tables.first_names(&ask, CHUNKS_PER_SCAN * env.config.tuning.chunk_bytes)?);
-        let undecided = tables.undecided_names(&ask)?;
-        self.0.push(NameScan { ask, owned, undecided, names, used_at: now, has_given_last: false });
+        self.0.push(NameScan { ask, owned, names, used_at: now, has_given_last: false });
         Ok(NamesAnswer::Scanning)
     }
 
@@ -78,8 +76,9 @@ impl NameScans {
 
 impl NameScan {
     fn covers(&self, ask: &NamesAsk) -> bool {
-        let is_used_up =
-            |it: &FirstKeys| !it.has_all() && it.after(ask.after.as_bytes()).len() == 0;
+        let is_used_up = |FirstNames { stored: it, .. }: &FirstNames| {
+            !it.has_all() && it.after(ask.after.as_bytes()).len() == 0
+        };
         self.ask.prefix == ask.prefix
             && self.ask.after <= ask.after
             && !self.names.as_ref().is_ok_and(is_used_up)
@@ -91,14 +90,15 @@ impl NameScan {
         {
             self.names = Ok(names);
         }
-        let Ok(names) = &self.names else { return Ok(NamesAnswer::Scanning) };
+        let Ok(FirstNames { stored: names, undecided }) = &self.names else {
+            return Ok(NamesAnswer::Scanning);
+        };
         let mut rest = names.after(ask.after.as_bytes());
         let page = rest.by_ref().take(ask.limit.clamp(1, NAMES_PER_ANSWER) as usize);
         let stored = page.map(|name| Entity::decoded(&String::from_utf8_lossy(name))).collect();
         let has_more = rest.len() > 0 || !names.has_all();
         self.has_given_last = !has_more;
-        let undecided =
-            self.undecided.iter().filter(|it| *it.as_str() > *ask.after).cloned().collect();
+        let undecided = undecided.iter().filter(|it| *it.as_str() > *ask.after).cloned().collect();
         Ok(NamesAnswer::Names(Names { stored, has_more, undecided, owned: self.owned }))
     }
 }

@@ -1,27 +1,24 @@
 //! Lists effects, sends and timers for an operator, and logs the operator's decisions about them.
 
-use twinrun_proto::admin::{AdminAnswer, EffectInfo, SendAction, ShardAsk, TimerInfo};
+use twinrun_proto::admin::{AdminAnswer, SendAction, ShardAsk};
 use twinrun_proto::atomic::search::{SearchAnswer, SearchAsk};
-use twinrun_proto::audit::AuditKey;
 use twinrun_proto::client::Reply;
 use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::EffectKey;
 use twinrun_proto::listing::NamesAnswer;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId};
-use twinrun_proto::{Sealed, Timestamp, codec, limits};
+use twinrun_proto::{Seal, Sealed, codec, limits};
 use twinrun_shard::entry::{Atomic, HistoryStep, Item};
 use twinrun_shard::history::parts_of_calls;
-use twinrun_shard::rows::{
-    EffectRow, InterventionKey, Key, Loan, LoanKey, QueuedKey, Timer, TimerKey,
-};
-use twinrun_shard::{Tables, check_closing, check_settlement, no_such_effect};
+use twinrun_shard::rows::QueuedKey;
+use twinrun_shard::{Tables, check_closing, check_settlement};
 
+use super::censuses::Censuses;
 use super::effects::{Effects, handle_brought_report};
 use super::feed_watchers::FeedWatchers;
 use super::invocation::Stage;
-use super::listing::{page, parked_sends};
+use super::listing::draft;
 use super::names::NameScans;
 use super::proposal::Proposal;
 use super::queues::Queues;
@@ -31,23 +28,23 @@ use crate::out::Out;
 
 pub fn handle(
     env: &Env,
-    (asker, ask): (Asker, ShardAsk),
+    (asker, ask, nonce): (Asker, ShardAsk, Seal),
     tables: &mut Tables,
     (effects, queues, proposal): (&Effects, &mut Queues, &mut Proposal),
-    (watchers, name_scans): (&mut FeedWatchers, &mut NameScans),
+    (watchers, name_scans, censuses): (&mut FeedWatchers, &mut NameScans, &mut Censuses),
     out: &mut Out,
 ) -> Result<(), Damaged> {
     let answer = match ask {
-        ShardAsk::Effects { state, after, limit } => {
-            let pick = |row| {
-                let info = describe_effect(env, effects, row);
-                (info.state == state).then(|| EffectInfo { request: Default::default(), ..info })
-            };
-            AdminAnswer::Effects(page::<EffectKey, _, _>(tables, &after, limit, pick)?)
+        ShardAsk::List(ask) => {
+            let (question, draft) = draft(env, (ask, nonce), (effects, &queues.view), tables)?;
+            let asker = (asker, codec::with_encoded(&draft, <[u8]>::len));
+            match (question.ask.shows_commits(), Item::List(question.into())) {
+                (true, item) => queues.loans.ask_after_parts(env, (asker, item), proposal, out),
+                (false, item) => proposal.ask(env, asker, item, out),
+            }
+            return Ok(());
         }
-        ShardAsk::ParkedSends { after, limit } => {
-            AdminAnswer::ParkedSends(parked_sends(tables, env, &queues.view, &after, limit)?)
-        }
+        ShardAsk::Estimate(ask) => draft(env, (ask, nonce), (effects, &queues.view), tables)?.1,
         ShardAsk::Intervene(sealed) => match sealed.clone().open() {
             None => AdminAnswer::Refused("the order was damaged on its way".into()),
             Some(order) if order.note.len().max(order.by.len()) > limits::MESSAGE_BYTES => {
@@ -101,19 +98,6 @@ pub fn handle(
                 return Ok(());
             }
         },
-        ShardAsk::Interventions { after, limit } => {
-            AdminAnswer::Interventions(page::<InterventionKey, _, _>(tables, &after, limit, Some)?)
-        }
-        ShardAsk::Timers { after, limit } => {
-            let describe = |Timer { key, from, send, .. }| {
-                let (to, handler, input) = (send.to, send.handler, send.body);
-                Some(TimerInfo { due: Timestamp(key.due), from, to, handler, input })
-            };
-            AdminAnswer::Timers(page::<TimerKey, _, _>(tables, &after, limit, describe)?)
-        }
-        ShardAsk::Audit { after, limit } => {
-            AdminAnswer::Audit(page::<AuditKey, _, _>(tables, &after.raw(), limit, Some)?)
-        }
         ShardAsk::KeepAudit(records) => {
             proposal.ask(env, (asker, 0), Item::AuditCopies(records), out);
             return Ok(());
@@ -126,16 +110,8 @@ pub fn handle(
                 out.reply(asker, Reply::Garbled);
                 return Ok(());
             };
-            AdminAnswer::Census(twinrun_shard::census::page(
-                tables,
-                proposal.term,
-                &census,
-                &after,
-            )?)
-        }
-        ShardAsk::Loans { after, limit } => {
-            let lent = |loan: Loan| Some(loan.entity);
-            AdminAnswer::Loans(page::<LoanKey, _, _>(tables, &after, limit, lent)?)
+            let office = (env.now.moment, proposal.term);
+            AdminAnswer::Census(censuses.page(office, (census, after), tables)?)
         }
         ShardAsk::CallSearch(sealed) => {
             match sealed.clone().open() {
@@ -169,6 +145,10 @@ pub fn handle(
                 PastAsk::History(HistoryAsk { entity, .. }) if queues.loans.is_lent(entity) => {
                     let (entity, question) = (entity.clone(), ((asker, bytes), Item::Past(ask)));
                     queues.loans.ask_when_back(env, entity, question, out)
+                }
+                PastAsk::Feed(_) => {
+                    let question = ((asker, bytes), Item::Past(ask));
+                    queues.loans.ask_after_parts(env, question, proposal, out)
                 }
                 _ => proposal.ask(env, (asker, bytes), Item::Past(ask), out),
             }
@@ -215,10 +195,6 @@ pub fn handle(
             out.reply_admin(asker, AdminAnswer::CaughtUp { term: proposal.term });
             return Ok(());
         }
-        ShardAsk::Effect(key) => match tables.get(&key)? {
-            Some(row) => AdminAnswer::Effect(describe_effect(env, effects, row)),
-            None => no_such_effect(),
-        },
         ShardAsk::Settle { settlement, .. }
             if settlement.note.len().max(settlement.by.len()) > limits::MESSAGE_BYTES =>
         {
@@ -250,14 +226,4 @@ fn is_suspended(tables: &mut Tables, id: SendId) -> Result<bool, Damaged> {
     let Some(queued) = tables.get(&QueuedKey(id))? else { return Ok(false) };
     let suspended = tables.hold(&queued.send.to)?.and_then(|hold| hold.suspended);
     Ok(suspended.is_some_and(|it| it.request.subject.send_id() == Some(id)))
-}
-
-/// Adds what only the leader knows: why the effect waits to be sent.
-fn describe_effect(env: &Env, effects: &Effects, row: EffectRow) -> EffectInfo {
-    let mut info = row.describe();
-    if let Some(reason) = effects.claims.wait_reason(env.now.moment, &effects.view, info.key) {
-        let separator = if info.detail.is_empty() { "" } else { "; " };
-        info.detail = format!("{}{separator}{}", reason.describe(), info.detail);
-    }
-    info
 }

@@ -143,7 +143,7 @@ fn order_a_bounce(mut book: Book) -> (Queues, Proposal) {
 
     let order =
         Intervention { id, action: SendAction::Bounce, by: "ops".into(), note: "slow".into() };
-    let asked = (Asker::Nobody, ShardAsk::Intervene(Sealed::new(order)));
+    let asked = (Asker::Nobody, ShardAsk::Intervene(Sealed::new(order)), Default::default());
     let (parts, out) =
         ((&effects, &mut queues, &mut proposal), &mut Out::new(&env.config, env.view.clone()));
     operator::handle(
@@ -151,7 +151,7 @@ fn order_a_bounce(mut book: Book) -> (Queues, Proposal) {
         asked,
         tables,
         parts,
-        (&mut Default::default(), &mut Default::default()),
+        (&mut Default::default(), &mut Default::default(), &mut Default::default()),
         out,
     )
     .unwrap();
@@ -307,10 +307,10 @@ fn questions_about_history_are_limited_by_what_their_answers_may_hold() {
     let out = &mut Out::new(&env.config, env.view.clone());
     for _ in 0..1000 {
         let ask = HistoryAsk { entity: account(0), through: u64::MAX, before: None, limit: 1 };
-        let asked = (Asker::Nobody, ShardAsk::Past(PastAsk::History(ask)));
+        let asked = (Asker::Nobody, ShardAsk::Past(PastAsk::History(ask)), Default::default());
         let (parts, others) = (
             (&effects, &mut queues, &mut proposal),
-            (&mut Default::default(), &mut Default::default()),
+            (&mut Default::default(), &mut Default::default(), &mut Default::default()),
         );
         operator::handle(&env, asked, tables, parts, others, out).unwrap();
     }

@@ -70,6 +70,8 @@ pub const INQUIRE_EVERY: Duration = ms(1000);
 pub const RETRY_PARKED: Backoff = Backoff::new(ms(250), ms(60_000));
 /// A new leader tries the parked sends this far apart, as they take the room of all other sends.
 pub const INHERITED_RETRIES_APART: Duration = Duration::from_micros(250);
+/// A census keeps its place for this long after a question. Its client waits for the log between two.
+pub const CENSUS_IN_USE_FOR: Duration = ms(5000);
 /// A send that has waited this long is listed for an operator, whatever it waits for.
 pub const LIST_SEND_AFTER: Duration = ms(5000);
 
@@ -115,6 +117,8 @@ pub const KEEP_RECALLED_IN_LINE_FOR: Duration = ms(2000);
 pub const GIVE_UP_READ_AFTER: Duration = ms(5000);
 /// A delegated invocation's host is asked about it after this long, in case it has lost it.
 pub const INQUIRE_OF_HOST: Backoff = Backoff::new(ms(1000), ms(64_000));
+/// Only a forced recovery loses a probe of a loan, and each repeat waits in a stream while its host is down.
+pub const PROBE_AGAIN: Backoff = Backoff::new(ms(1000), ms(8000));
 /// A loan that is still wanted back after this long is asked for through the log, as its host may
 /// have lost the commit that took it.
 pub const REMIND_AFTER: Duration = ms(1000);

@@ -8,7 +8,7 @@ use twinrun_proto::disk::{Damaged, Row, Scan, Task};
 use twinrun_proto::slots::SlotRange;
 use twinrun_replication::{Log, Replicator};
 use twinrun_shard::split::KeptKey;
-use twinrun_shard::{ShardState, Sum};
+use twinrun_shard::{FoundBase, ShardState, Sum};
 
 use super::Local;
 use super::head::stored_head;
@@ -26,6 +26,7 @@ struct Scrub {
     scan: Box<dyn Scan>,
     expected: Sum,
     found: Sum,
+    base: FoundBase,
     kept: Option<SlotRange>,
     /// `None` if the scan also has the other half of a split.
     divisible_bytes: Option<u64>,
@@ -137,16 +138,18 @@ impl Upkeep {
             return Ok(());
         }
         let kept = state.tables.get_agreed(&KeptKey)?;
+        let base = state.tables.look_for_base()?;
         let scrub = self.scrub.get_or_insert_with(|| {
             state.tables.store.verify_checkpoint();
             let (scan, expected) = (state.tables.unchecked_scan(), state.head().sum);
             let divisible_bytes = (state.tables.surplus() == Ok(None)).then_some(0);
-            Scrub { scan, expected, found: Sum::default(), kept, divisible_bytes }
+            Scrub { scan, expected, found: Sum::default(), base, kept, divisible_bytes }
         });
         self.scrub_at = env.now.moment + SCRUB_PACE;
         match scrub.scan.next(env.config.tuning.chunk_bytes / PIECES)? {
             Some(rows) => {
                 scrub.found.add_rows(&rows);
+                scrub.base.add_rows(&rows);
                 let divisible = rows.iter().filter(|row| row.table.is_divided());
                 let bytes: usize = divisible.map(|row| row.key.len() + row.value.len()).sum();
                 scrub.divisible_bytes = scrub.divisible_bytes.map(|sum| sum + bytes as u64);
@@ -156,6 +159,7 @@ impl Upkeep {
             }
             None => {
                 tracing::debug!("a scrub found nothing wrong");
+                state.tables.learn_base(scrub.base)?;
                 state.tables.divisible_bytes =
                     scrub.divisible_bytes.filter(|_| scrub.kept == kept).unwrap_or(0);
                 (self.scrub, self.scrub_at) =

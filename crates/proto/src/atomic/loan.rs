@@ -44,6 +44,17 @@ pub enum LoanStep {
     Conclude { id: InvocationId, diverged: Vec<Crew>, end: HostedEnd },
     /// To the host, about an invocation that this send has brought it and that has long had no end.
     Inquire { id: InvocationId, send: SendId },
+    /// To the host, which sends it back as an `Echo`. The loan goes on.
+    Probe(ProbeId),
+    /// To the lender. It follows every commit that the host had decided when the probe was sent.
+    Echo(ProbeId),
+}
+
+/// The term of a lender's leader, and how many readers had come to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeId {
+    pub term: u64,
+    pub readers: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +73,7 @@ impl LoanStep {
     pub const REMIND: &str = "(remind)";
     pub const RETURN: &str = "(return)";
     pub const CONCLUDE: &str = "(conclude)";
+    pub const ECHO: &str = "(echo)";
 
     /// These two are as a commit or a conclusion that a return follows.
     pub const COMMIT_AND_RETURN: &str = "(commit, return)";
@@ -76,6 +88,8 @@ impl LoanStep {
             Self::Return { .. } => Self::RETURN,
             Self::Conclude { .. } => Self::CONCLUDE,
             Self::Inquire { .. } => "(inquire)",
+            Self::Probe(_) => "(probe)",
+            Self::Echo(_) => Self::ECHO,
         }
     }
 

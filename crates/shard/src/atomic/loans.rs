@@ -35,11 +35,15 @@ impl<'e> Turns<'_, 'e> {
         Ok(self.post_step((loan.entity, loan.host), &step, None)?)
     }
 
-    pub(super) fn remind(&mut self, entity: Entity) -> Result<(), Halt> {
+    pub(super) fn tell_host(
+        &mut self,
+        entity: Entity,
+        step: impl FnOnce(LoanId) -> LoanStep,
+    ) -> Result<(), Halt> {
         let Some(Loan { host, id, .. }) = self.cx.tables.get(&LoanKey(entity.as_str()))? else {
             return Ok(());
         };
-        Ok(self.post_step((entity, host), &LoanStep::Remind(id), None)?)
+        Ok(self.post_step((entity, host), &step(id), None)?)
     }
 
     pub(super) fn give_back(&mut self, entity: Entity, host: Entity) -> Result<(), Halt> {
@@ -151,6 +155,8 @@ impl<'e> Turns<'_, 'e> {
                     self.after_loan(logs, slot.row)?;
                 }
             }
+            LoanStep::Probe(id) => self.post_step((to, from), &LoanStep::Echo(id), None)?,
+            LoanStep::Echo(_) => {}
             LoanStep::Inquire { id, send } => self.answer_inquiry((to, from), id, send)?,
             LoanStep::Conclude { id, diverged, end } => {
                 let rerun = received.send.cause(self.cx.entry.version).and_then(|it| it.rerun);

@@ -46,7 +46,8 @@ impl Turns<'_, '_> {
     pub fn atomic_item(&mut self, logs: &mut CommitLogs, item: Atomic) -> Result<(), Halt> {
         match item {
             Atomic::Lend { entity, host, term } => self.lend(entity, host, term),
-            Atomic::Remind(entity) => self.remind(entity),
+            Atomic::Remind(entity) => self.tell_host(entity, LoanStep::Remind),
+            Atomic::Probe(entity, id) => self.tell_host(entity, |_| LoanStep::Probe(id)),
             Atomic::Return { entity, host } => self.give_back(entity, host),
             Atomic::Deliver(send) => self.deliver(logs, send),
             Atomic::Delegate { host, hosted, token } => self.delegate(host, &hosted, token),

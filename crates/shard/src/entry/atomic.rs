@@ -42,4 +42,6 @@ pub enum Atomic {
     Search(Box<Sealed<SearchAsk>>),
     /// Commits this parked part, if it follows its entity's state.
     Complete(SendId),
+    /// Has the host of this entity mark the end of the parts that it has sent so far.
+    Probe(Entity, twinrun_proto::atomic::loan::ProbeId),
 }

@@ -2,6 +2,7 @@
 
 mod atomic;
 mod erasure;
+mod list;
 pub(crate) mod packing;
 mod sends;
 pub(crate) mod split;
@@ -23,6 +24,7 @@ use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, TimelineId, Times
 
 pub use self::atomic::Atomic;
 pub use self::erasure::Erasure;
+pub use self::list::ListQuestion;
 pub use self::sends::{Receiving, Sending};
 pub use self::writer::{EncodedTurn, EntryWriter};
 use crate::rows::TimerKey;
@@ -154,6 +156,7 @@ pub enum Item {
         shards: u16,
         has_archiver: bool,
     },
+    List(Box<ListQuestion>),
 }
 
 /// The items by which history leaves a shard.

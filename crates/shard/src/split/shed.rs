@@ -76,11 +76,12 @@ impl Tables {
 
     pub fn add_up(&mut self, surplus: Surplus) -> SurplusSum {
         let (Surplus { kept, owned }, roots) = (surplus, self.roots());
-        let task = self.store.add_up(Arc::new(move |table, key, value| {
+        let digest: RowFn<u64> = Arc::new(move |table, key, value| {
             let owner = owner(table, key, value, roots);
             let is_surplus = owner.has_left(owned) && !owner.has_left(kept);
             row_digest(key_seal(table, key), is_surplus.then_some(value))
-        }));
+        });
+        let task = self.store.add_up(&Table::DIVIDED, digest);
         SurplusSum { surplus, task, sum: None }
     }
 
@@ -104,10 +105,13 @@ impl Tables {
     /// See [`Store::begin_purge`](twinrun_proto::disk::Store::begin_purge). An erasure cannot reach the rows
     /// that scans leave out, so those go whole.
     pub fn begin_purge(&mut self, erased_at: Timestamp) -> Result<bool, Damaged> {
-        let left_out = self.left_out().collect::<Result<Vec<_>, _>>()?;
-        let is_dropped: RowFn<bool> =
-            Arc::new(move |table, key, value| left_out.iter().any(|it| it(table, key, value)));
+        let is_dropped = self.is_left_out()?;
         Ok(self.store.begin_purge(erased_at, is_dropped))
+    }
+
+    pub(crate) fn is_left_out(&mut self) -> Result<RowFn<bool>, Damaged> {
+        let left_out = self.left_out().collect::<Result<Vec<_>, _>>()?;
+        Ok(Arc::new(move |table, key, value| left_out.iter().any(|it| it(table, key, value))))
     }
 
     /// Each picks rows that the store may still have, although they are out of the shard's sum.

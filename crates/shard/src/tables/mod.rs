@@ -5,6 +5,7 @@ mod expiry;
 mod overlay;
 mod spans;
 mod state;
+mod subtotal;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,6 +22,8 @@ use self::expiry::DatedChanges;
 pub use self::expiry::due_buckets;
 use self::overlay::Overlay;
 pub use self::state::{State, decode_state};
+pub use self::subtotal::FoundBase;
+use self::subtotal::Subtotal;
 use crate::address::{Address, EntityRef};
 use crate::rows::{
     BookKey, DelegationKey, Deletion, DeletionKey, Hold, HoldKey, Key, KeyWindow, KeyWindowKey,
@@ -34,7 +37,7 @@ type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 /// How many keys to [`Tables::warm`] at a time: about as many cache misses as a core overlaps.
 pub const WARM_KEYS: usize = 32;
 /// A portion ends once its rows are this large.
-const PORTION_BYTES: usize = 4 << 20;
+pub(crate) const PORTION_BYTES: usize = 4 << 20;
 /// The store copies rows before their size is known, so this bounds how far a portion overshoots.
 const COPIED_AT_A_TIME: usize = 16;
 
@@ -79,6 +82,7 @@ pub struct Tables {
     pub(crate) sum_before_entry: Sum,
     /// Of the store alone.
     pub stored_sum: Sum,
+    subtotal: Subtotal,
     /// The size of the rows that a split would divide, as a scrub last found it. It is 0 until the
     /// first scrub since the store was opened or has shed rows.
     pub divisible_bytes: u64,
@@ -105,6 +109,7 @@ impl Tables {
             sum,
             sum_before_entry: sum,
             stored_sum: sum,
+            subtotal: Subtotal::new(sum),
             divisible_bytes: 0,
             layout: None,
             unsplit: unsplit.into(),
@@ -132,18 +137,21 @@ impl Tables {
 
     pub(crate) fn begin_entry(&mut self, index: u64) {
         self.overlay.begin_entry(index);
+        self.subtotal.begin_entry(index);
         self.sum_before_entry = self.sum;
     }
 
     /// Stores the changes of entries up to `index`, which left the rows with this sum.
     pub(crate) fn store_through(&mut self, index: u64, sum: Sum) {
         self.overlay.store_through(index, &mut *self.store);
+        self.subtotal.store_through(index);
         self.stored_sum = sum;
     }
 
     /// Forgets the changes of entries after `index`, which left the rows with this sum.
     pub(crate) fn roll_back(&mut self, index: u64, sum: Sum) {
         self.overlay.roll_back(index);
+        self.subtotal.roll_back(index);
         (self.sum, self.layout, self.key_window) = (sum, None, None);
     }
 
@@ -354,6 +362,41 @@ impl Tables {
         Ok(Portion { next: Some(last), ..portion })
     }
 
+    /// Shows `visit` the rows of one kind after the raw key `after`, in key order and as the overlay has
+    /// them, for as long as it returns true. Each comes with its raw key and its size.
+    ///
+    /// A row of the other half of a split is `None`. Each replica drops those at a time of its own.
+    pub(crate) fn walk<K: BookKey>(
+        &mut self,
+        after: &[u8],
+        mut visit: impl FnMut(Bytes, usize, Option<K::Row>) -> bool,
+    ) -> Result<(), Damaged> {
+        let (mut start, end) = ([after, &[0]].concat().max(vec![K::PREFIX]), [K::PREFIX + 1]);
+        let mut changes = BTreeMap::new();
+        for (key, value) in self.overlay.changes(Table::Metadata) {
+            if (&start[..]..&end[..]).contains(&key) {
+                changes.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
+            }
+        }
+        while start[..] < end[..] {
+            let stored = self.store.book(&start[..]..&end[..], COPIED_AT_A_TIME)?;
+            let last = stored.get(COPIED_AT_A_TIME - 1);
+            start = last.map_or(end.into(), |last| [&last.key, &[0][..]].concat());
+            let later = changes.split_off(&start[..]);
+            let mut rows =
+                BTreeMap::from_iter(stored.into_iter().map(|it| (it.key, Some(it.value))));
+            rows.extend(std::mem::replace(&mut changes, later));
+            for (key, value) in rows {
+                if let Some(value) = value
+                    && !visit(key, value.len(), self.unless_foreign::<K>(Some(decode(&value)?))?)
+                {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Every agreed row of one kind.
     pub fn all<K: BookKey>(&mut self) -> Result<impl Iterator<Item = K::Row> + use<K>, Damaged> {
         Ok(self.list::<K>(&[], usize::MAX)?.into_iter().map(|(_, row)| row))
@@ -481,6 +524,7 @@ impl Tables {
         if old_digest != 0 {
             self.overlay.delete(address.table, address.key);
             self.sum.replace(old_digest, 0);
+            self.subtotal.replace(address.table, old_digest, 0);
         }
         0
     }
@@ -496,6 +540,7 @@ impl Tables {
         let value = self.overlay.put(address.table, address.key, write);
         let digest = row_digest(address.seal, Some(value));
         self.sum.replace(old_digest, digest);
+        self.subtotal.replace(address.table, old_digest, digest);
         (value, digest)
     }
 

@@ -5,6 +5,7 @@ mod erasures;
 mod items;
 mod queries;
 mod released_logs;
+mod selections;
 mod sends;
 mod storing;
 mod timers;

@@ -54,9 +54,13 @@ impl<T: Send + 'static> Drop for Background<T> {
 }
 
 /// See [`Store::add_up`](twinrun_proto::disk::Store::add_up).
-pub fn add_up(shared: &Arc<Shared>, layers: &Layers, term: RowFn<u64>) -> Background<u64> {
-    let tables = Table::ALL.into_iter().filter(|table| table.is_divided());
-    let tables = Vec::from_iter(tables.map(|it| (it, Layer::sources(&layers.of(it)))));
+pub fn add_up(
+    shared: &Arc<Shared>,
+    layers: &Layers,
+    tables: &[Table],
+    term: RowFn<u64>,
+) -> Background<u64> {
+    let tables = Vec::from_iter(tables.iter().map(|&it| (it, Layer::sources(&layers.of(it)))));
     let hasher = layers.hasher;
     Background::start(shared, layers.shard, move |is_unwanted| {
         let mut sum = 0u64;

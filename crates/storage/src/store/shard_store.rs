@@ -219,9 +219,9 @@ impl Store for ShardStore {
         Arc::new(Fork::of(&self.layers, self.shared.clone()))
     }
 
-    fn add_up(&mut self, term: RowFn<u64>) -> Box<dyn Task<u64>> {
-        self.freeze_all();
-        Box::new(add_up(&self.shared, &self.layers, term))
+    fn add_up(&mut self, tables: &[Table], term: RowFn<u64>) -> Box<dyn Task<u64>> {
+        tables.iter().for_each(|table| self.freeze(*table));
+        Box::new(add_up(&self.shared, &self.layers, tables, term))
     }
 
     fn shed(&mut self, is_unwanted: RowFn<bool>) {

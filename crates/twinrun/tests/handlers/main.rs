@@ -6,6 +6,7 @@ mod calls;
 mod carried;
 mod feed;
 mod lab;
+mod lists;
 mod mistakes;
 mod rollback;
 mod sends;

@@ -242,6 +242,8 @@ pub(crate) struct Drive {
     /// A scan had no rows ready, or a fetch had not ended, so its lane is owed a wake.
     pub owes_wake: bool,
     pub checkpoints_to_spoil: u32,
+    /// When this shard's store next lists rows, it has lost those of the book with this prefix.
+    pub rows_to_lose: Option<(ShardId, u8)>,
     /// Each shard's [`Image::election_term`] when its replica was last opened.
     pub elections_found: BTreeMap<ShardId, u64>,
     /// How long each lane's latest sync takes.

@@ -145,6 +145,10 @@ impl Store for VirtualStore {
     }
 
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
+        let lost = self.drive.lock().rows_to_lose.take_if(|(shard, _)| *shard == self.shard);
+        if let Some((_, prefix)) = lost {
+            self.rows.0[Table::Metadata as usize].retain(|key, _| key[0] != prefix);
+        }
         let from = (Bound::Included(keys.start), Bound::Unbounded);
         let rows = self.rows.0[Table::Metadata as usize].range::<[u8], _>(from);
         let rows = rows.take_while(|(key, _)| **key < keys.end).take(limit);

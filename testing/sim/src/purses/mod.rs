@@ -6,6 +6,8 @@
 mod checks;
 mod handlers;
 #[cfg(test)]
+mod reader_tests;
+#[cfg(test)]
 mod tests;
 mod torn;
 

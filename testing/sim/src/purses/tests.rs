@@ -13,7 +13,7 @@ use crate::{Cluster, Image, Plan};
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Cluster {
-    fn purses_on<const N: usize>(&self, shard: u16) -> [Name; N] {
+    pub(super) fn purses_on<const N: usize>(&self, shard: u16) -> [Name; N] {
         let view = self.newest_view();
         let keys = (0..).map(|nth| Name::from(format!("p{nth}")));
         let mut keys = keys.filter(|key| view.shard_of(&purse(key)) == ShardId(shard));

@@ -3,6 +3,7 @@
 use twinrun_check::{Answer, Operation, PayoutOutcome};
 use twinrun_client::calls::Patience;
 use twinrun_proto::admin::EffectState::{self, Conflict, Pending, Unknown};
+use twinrun_proto::effect::EffectKey;
 use twinrun_proto::view::ServicePolicy;
 use twinrun_sim::{Cluster, Failure, Host, Plan, Services};
 
@@ -64,6 +65,19 @@ const THROTTLES: Services = Services { gateway_throttles: 1.0, ..Services::SOUND
 
 fn stalls(seconds: u32) -> Services {
     Services { bank_stalls: 1.0, stall: seconds * SECOND, ..Services::SOUND }
+}
+
+#[test]
+fn a_leader_that_has_lost_an_effects_row_gives_no_list_without_it() -> Result<(), Failure> {
+    script(|cluster, leader, _| {
+        cluster.set_bank_paused(true);
+        cluster.run_for(SECOND);
+        cluster.invoke("ann", payout("iban"));
+        cluster.run_for(SECOND);
+        cluster.lose_rows::<EffectKey>(leader, &Cluster::account("ann"));
+        assert_eq!(listed(cluster, Pending), 1);
+        cluster.set_bank_paused(false);
+    })
 }
 
 #[test]

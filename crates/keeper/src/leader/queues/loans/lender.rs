@@ -60,6 +60,12 @@ impl Lender {
         !self.is_empty() && self.entities.get(entity).is_some_and(|it| it.host.is_some())
     }
 
+    /// The entities that the rows show as lent.
+    pub fn lent(&self) -> impl Iterator<Item = &Entity> {
+        let lent = self.entities.iter().filter(|(_, it)| it.host.is_some() && !it.is_unconfirmed);
+        lent.map(|(entity, _)| entity)
+    }
+
     pub fn is_lent_to(&self, Parties { entity, host }: &Parties) -> bool {
         self.entities.get(entity).is_some_and(|it| it.host.as_ref() == Some(host))
     }

@@ -9,6 +9,7 @@
 //! | `callers` | Takes an invocation from its first call to its run on the borrowed states. |
 //! | `postings` | Lists the postings that wait in this shard's queues. |
 //! | `read_room` | Bounds the reads of several entities. |
+//! | `readers` | Holds the feed and operators' lists until confirmed calls' parts have come. |
 //! | `reads` | Reads lent entities, and several entities at once. |
 //! | `search` | Holds calls back after a forced recovery, and completes parked parts. |
 //! | `survey` | Asks the shards of a read which postings are on their way. |
@@ -24,6 +25,7 @@ mod demand;
 mod lender;
 mod postings;
 mod read_room;
+mod readers;
 mod reads;
 mod search;
 mod survey;
@@ -34,13 +36,13 @@ mod waiters;
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use twinrun_proto::atomic::loan::{LoanStep, Parties, Priority, Signal};
+use twinrun_proto::atomic::loan::{LoanStep, Parties, Priority, ProbeId, Signal};
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::SendId;
-use twinrun_proto::{Entity, InvocationId, Moment, Sealed};
+use twinrun_proto::{Entity, InvocationId, Moment, Sealed, codec};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::Tables;
 use twinrun_shard::entry::{Atomic, Item};
@@ -53,6 +55,7 @@ use crate::leader::budget::Budget;
 use self::delegating::Delegations;
 use self::demand::{Demand, should_host};
 use self::lender::{Lender, Question};
+use self::readers::Readers;
 use self::reads::Reads;
 use self::search::Search;
 use super::{Queues, Slot};
@@ -76,6 +79,7 @@ pub struct Loans {
     actions: Actions,
     /// Loans that an item has touched, until their rows have been read.
     unchecked: Vec<Unchecked>,
+    readers: Readers,
     reads: Reads,
     search: Search,
     refused: Vec<(Slot, Reply)>,
@@ -110,6 +114,7 @@ enum Event {
 
     Reminded(Parties),
     Concluded(InvocationId),
+    Echoed(Entity, ProbeId),
 }
 
 enum Unchecked {
@@ -173,6 +178,10 @@ impl Loans {
             }
 
             LoanStep::REMIND => Some(Event::Reminded(borrowed(to))),
+            LoanStep::ECHO => match codec::decode(body) {
+                Ok(LoanStep::Echo(id)) => Some(Event::Echoed(to, id)),
+                _ => None,
+            },
             LoanStep::CONCLUDE | LoanStep::CONCLUDE_AND_RETURN => {
                 LoanStep::concluded_id(body).map(Event::Concluded)
             }
@@ -262,6 +271,7 @@ impl Queues {
         }
         if now >= self.loans.sweep_at {
             self.loans.sweep_at = now + SWEEP_LOANS_EVERY;
+            self.loans.readers.probe(now, proposal.term, &mut self.loans.actions);
             self.loans.lender.sweep();
             self.loans.borrower.sweep(now);
             self.inquire_of_hosts(now, budget);
@@ -304,6 +314,7 @@ impl Queues {
                     None => {
                         let queue = self.entities.find((&entity).into());
                         queue.inspect(|queue| self.entities.list_as_ready(*queue));
+                        self.loans.readers.note_back(&entity);
                         self.loans.lender.note_back(entity, queue.is_some());
                     }
                 },
@@ -389,7 +400,10 @@ impl Queues {
                     Some(Event::Concluded(id)) => {
                         self.withdraw_unless_delegated(id, budget, out);
                     }
-                    None => {}
+                    Some(Event::Echoed(entity, id)) if id.term == self.office.1 => {
+                        loans.readers.note_echo(&entity, id)
+                    }
+                    Some(Event::Echoed(..)) | None => {}
                 }
             }
             Arrival::Returned(entity) => loans.unchecked.push(Unchecked::Lent(entity)),
@@ -415,6 +429,7 @@ impl Loans {
             };
             proposal.push_sized(Item::Atomic(item), bytes);
         }
+        self.readers.release(env, proposal, out);
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         for (parties, signal, silences) in self.actions.signals.drain(..) {
             let to =
