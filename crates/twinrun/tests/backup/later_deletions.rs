@@ -98,7 +98,7 @@ fn a_second_deletion_is_applied_again_and_an_earlier_one_is_not() {
     old.run("handler resume mandate/deposit");
     eventually("both have a state", || old.export().all("entity").len() == 2);
     let before = await_archive(&old);
-    old.run("delete mandate/ann");
+    old.run("delete mandate/ann --key again");
     await_archive(&old);
     drop(old);
 
