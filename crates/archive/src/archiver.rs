@@ -21,10 +21,11 @@ use twinrun_proto::archive::LONGEST_CUT_PERIOD;
 use twinrun_proto::view::Role;
 
 use crate::cutting::{Draft, announce};
+use crate::heartbeat::Heartbeat;
 use crate::keeper::Keeper;
 use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_name};
 use crate::scrub::Scrub;
-use crate::timeline::Timeline;
+use crate::timeline::{NotIntact, Timeline};
 use crate::{Location, base, expiry, freshness, history, identity, policy};
 
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
@@ -98,6 +99,7 @@ impl Archiver {
             last: None,
             heartbeat: None,
             progress_at: Instant::now(),
+            own_heartbeat: Heartbeat::default(),
             has_checked_storage: false,
             copying: JoinSet::new(),
             copied: None,
@@ -118,6 +120,7 @@ struct Task {
     heartbeat: Option<u64>,
     /// When one of those two last changed.
     progress_at: Instant,
+    own_heartbeat: Heartbeat,
     has_checked_storage: bool,
     /// One base at most.
     copying: JoinSet<Option<(BaseId, Base)>>,
@@ -178,6 +181,36 @@ impl Task {
     async fn follow(&mut self, keeper: &Keeper) -> anyhow::Result<Option<u64>> {
         self.archive_id = identity::find_or_begin(keeper).await?;
         self.timeline = keeper.timeline.bound_to(self.archive_id);
+        let followed = self.read_on().await;
+        if followed.as_ref().is_err_and(|error| error.is::<NotIntact>()) {
+            self.mend_last_record().await?;
+        }
+        followed
+    }
+
+    /// A damaged record may be a fence. So it is only put back as this keeper has seen it, or dropped with
+    /// an archive that the operator has given up.
+    async fn mend_last_record(&mut self) -> anyhow::Result<()> {
+        let Some(number) = self.timeline.last_number().await? else { return Ok(()) };
+        let name = record_name(number);
+        if self.timeline.examine::<()>(&name).await?.is_ok() {
+            // The damage is further back, where the scrub deals with it.
+            self.note_cut(None);
+        } else if let Some(seen) = self.last.as_ref().filter(|it| it.number == number) {
+            self.timeline.replace(&name, &Record::Cut(seen.clone())).await?;
+        } else {
+            ensure!(
+                number == 1 || self.timeline.cut(number - 1).await?.archive_id != self.archive_id,
+                "{} is damaged; unless a restore has replaced this cluster, begin another archive with \
+                 `twinrun retention --no-archive`",
+                self.timeline.show(&name)
+            );
+            self.timeline.delete([name].into_iter()).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_on(&mut self) -> anyhow::Result<Option<u64>> {
         let mut found = None;
         if let Some(last) = &self.last {
             // It begins with the cut that it knows, so it notices an archive that has been begun anew.
@@ -221,6 +254,12 @@ impl Task {
         }
         if !self.has_checked_storage {
             self.timeline.check_conditional_writes().await?;
+            // Some shared volumes have no modes of their own.
+            if let Err(error) =
+                self.timeline.location.make_private(&self.timeline.id.to_string()).await
+            {
+                tracing::warn!(%error, "other users may be able to read the archive");
+            }
             self.has_checked_storage = true;
         }
         if let Some(ended) = self.copying.try_join_next() {
@@ -309,7 +348,7 @@ impl Task {
         let continued = match previous.filter(|it| is_intact && it.archive_id == self.archive_id) {
             Some(previous) => tokio::select! {
                 parts = draft.upload_log(client, &self.timeline, previous) => parts?.zip(Some(previous.chain)),
-                error = self.keep_beating(number) => return Err(error),
+                error = self.own_heartbeat.keep_up(&self.timeline, number, TAKE_OVER_AFTER / 2) => return Err(error),
             },
             None => None,
         };
@@ -346,16 +385,6 @@ impl Task {
             parts,
             chain,
         })
-    }
-
-    /// Without this, all keepers would upload the same log to an archive that is slow already.
-    async fn keep_beating(&self, cut: u64) -> anyhow::Error {
-        loop {
-            sleep(TAKE_OVER_AFTER / 2).await;
-            if let Err(error) = self.timeline.beat(cut).await {
-                return error;
-            }
-        }
     }
 
     fn with_new_base(&self, chain: Chain, parts: &[Part]) -> Chain {

@@ -13,7 +13,7 @@ use twinrun_proto::{ShardId, Timestamp, codec};
 use twinrun_shard::rows::{BookKey, ExtentKey, Key};
 
 use crate::keeper::Keeper;
-use crate::layout::{BASES, Base, BaseId, BasePart, CUTS, Cut, FAN_OUT, OLDEST_CUT};
+use crate::layout::{BASES, Base, BaseId, BasePart, CUTS, Cut, FAN_OUT, MANIFEST, OLDEST_CUT};
 use crate::timeline::Timeline;
 use crate::{choosing, history};
 
@@ -67,13 +67,15 @@ async fn keep_cuts_since(timeline: &Timeline, last: &Cut, since: Timestamp) -> a
     let slots = last.manifest.slots.clone().with_split(last.manifest.split);
     let first_pages = read_back(timeline, base, &slots).await?;
 
-    timeline.replace(OLDEST_CUT, &oldest.last_whole).await?;
+    // A full archive takes no write until these have made room.
+    timeline.delete_under(BASES, move |name| is_older(name) && !name.ends_with(MANIFEST)).await?;
     let start = timeline.cut(base.after_cut).await?;
     for (shard, part) in start.manifest.shards().zip(&start.parts) {
         let head = part.head.index();
         let ends_before = move |name: &str| field(name, 1).is_some_and(|last| last <= head);
         timeline.delete_under(&format!("log/{}", shard.0), ends_before).await?;
     }
+    timeline.replace(OLDEST_CUT, &oldest.last_whole).await?;
     let is_earlier = move |name: &str| {
         let number =
             name.split('/').try_fold(0, |all, it| Some(all * FAN_OUT + it.parse::<u64>().ok()?));
@@ -83,7 +85,7 @@ async fn keep_cuts_since(timeline: &Timeline, last: &Cut, since: Timestamp) -> a
     for (origin, page) in first_pages {
         history::delete_before(timeline, origin, page).await?;
     }
-    // These go last, so that an expiry which is interrupted is begun again.
+    // Their manifests go last, so that an expiry which is interrupted is begun again.
     timeline.delete_under(BASES, is_older).await
 }
 

@@ -30,6 +30,7 @@ use twinrun_replication::Lineage;
 
 pub const CUTS: &str = "cuts";
 pub const BASES: &str = "bases";
+pub const MANIFEST: &str = "manifest";
 pub const OLDEST_CUT: &str = "oldest-cut";
 pub const KEEPERS: &str = "keepers";
 pub const HEARTBEAT: &str = "heartbeat";
@@ -159,7 +160,7 @@ impl Segment {
 
 impl BaseId {
     pub fn manifest_name(self) -> String {
-        format!("{self}/manifest")
+        format!("{self}/{MANIFEST}")
     }
 
     pub fn part_name(self, shard: ShardId, part: u64) -> String {

@@ -11,7 +11,7 @@
 //! | `timeline` | Reads and writes one timeline's objects, and refuses those that are not intact. |
 //! | `identity` | Begins the archive, and tells it from an empty folder in its place. |
 //! | `freshness` | Tells it from an outdated copy. |
-//! | `archiver` | A keeper's loop: which keeper archives, and when. |
+//! | `archiver`, `heartbeat` | A keeper's loop: which keeper archives, and when. |
 //! | `policy` | Makes the shards hold their effects for the archive. |
 //! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
 //! | `scrub` | Reads back what a restore of the last cut needs. |
@@ -29,6 +29,7 @@ mod cutting;
 mod expiry;
 mod forgotten;
 mod freshness;
+mod heartbeat;
 mod history;
 mod identity;
 mod keeper;

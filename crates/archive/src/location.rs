@@ -1,6 +1,8 @@
 //! Where an archive is, and how to reach it.
 
-use std::path::PathBuf;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Component, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,16 +14,25 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 
 const S3_SCHEME: &str = "s3://";
 /// After that the archiver begins a newer cut, which is of more use than the one that failed.
 const RETRY_FOR: Duration = Duration::from_secs(5);
+/// A request fails after this much silence, however long it takes in all.
+const SILENCE: Duration = Duration::from_secs(30);
+/// The library shows no progress of an upload, so each gets the time that its size needs at this rate.
+/// A base uploads an object for every shard at once, so this is a small share of a modest link.
+const SLOWEST_UPLOAD_BYTES_PER_S: usize = 8000;
+/// The library has no way to turn off a timeout that keeps the settings from the environment.
+const NEVER: Duration = Duration::from_secs(86_400);
 const SLOW_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Location {
     store: Arc<dyn ObjectStore>,
+    /// The same, with no limit on the wait for an answer.
+    uploader: Arc<dyn ObjectStore>,
     shown: String,
     folder: Option<PathBuf>,
     credentials: Vec<String>,
@@ -37,10 +48,18 @@ impl Location {
             return Self::in_bucket(rest, AmazonS3Builder::from_env());
         }
         ensure!(!text.contains("://"), "an archive is a folder, or {S3_SCHEME}BUCKET/PREFIX");
-        let folder = std::fs::canonicalize(text).or_else(|_| std::path::absolute(text))?;
+        let mut folder = PathBuf::new();
+        // The library refuses `..`. The rest is not looked up, as its volume may hang.
+        for part in std::path::absolute(text)?.components() {
+            folder.push(part);
+            if part == Component::ParentDir {
+                folder = folder.canonicalize()?;
+            }
+        }
         let files = LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true);
         let store = Arc::new(PrefixStore::new(files, Path::from_absolute_path(&folder)?));
         Ok(Self {
+            uploader: store.clone(),
             store,
             shown: text.into(),
             folder: Some(folder),
@@ -50,7 +69,9 @@ impl Location {
     }
 
     fn in_bucket(address: &str, builder: AmazonS3Builder) -> anyhow::Result<Self> {
-        use AmazonS3ConfigKey::{AccessKeyId, Endpoint, S3Endpoint, SecretAccessKey, Token};
+        use AmazonS3ConfigKey::{
+            AccessKeyId, Client, Endpoint, S3Endpoint, SecretAccessKey, Token,
+        };
         let setting = |key| builder.get_config_value(&key).filter(|it| !it.is_empty());
         let endpoints = [Endpoint, S3Endpoint].into_iter().filter_map(setting);
         ensure!(
@@ -67,10 +88,20 @@ impl Location {
 
         _ = twinrun_net::ring_provider().install_default();
         let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
-        let bucket = builder.with_bucket_name(bucket).with_retry(retry).build()?;
-        let store = Arc::new(PrefixStore::new(bucket, Path::parse(prefix)?));
+        let limited = |builder: AmazonS3Builder, key, time| {
+            builder.with_config(Client(key), humantime::format_duration(time).to_string())
+        };
+        let builder = limited(
+            builder.with_bucket_name(bucket).with_retry(retry),
+            ClientConfigKey::Timeout,
+            NEVER,
+        );
+        let build = |builder: AmazonS3Builder| {
+            anyhow::Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
+        };
         Ok(Self {
-            store,
+            store: build(limited(builder.clone(), ClientConfigKey::ReadTimeout, SILENCE))?,
+            uploader: build(builder)?,
             shown: format!("{S3_SCHEME}{address}"),
             folder: None,
             credentials,
@@ -102,8 +133,18 @@ impl Location {
         mode: PutMode,
     ) -> anyhow::Result<bool> {
         self.check_place().await?;
+        // A write to a folder cannot be called off, so each try would keep another thread.
+        let time = match self.folder {
+            Some(_) => NEVER,
+            None => {
+                SILENCE + Duration::from_secs((content.len() / SLOWEST_UPLOAD_BYTES_PER_S) as u64)
+            }
+        };
+        let path = name.into();
+        let write =
+            tokio::time::timeout(time, self.uploader.put_opts(&path, content.into(), mode.into()));
         let written =
-            self.watch(name, self.store.put_opts(&name.into(), content.into(), mode.into())).await;
+            self.watch(name, write).await.map_err(|late| self.failure("write", name, &late))?;
         let is_new = match written {
             Ok(_) => true,
             Err(Error::AlreadyExists { .. }) => false,
@@ -172,6 +213,15 @@ impl Location {
             }
         }
         Ok(())
+    }
+
+    /// Keeps other users of the machine out of a folder. Its group may be that of the other keepers.
+    pub(crate) async fn make_private(&self, name: &str) -> std::io::Result<()> {
+        let Some(folder) = self.folder.as_ref().map(|it| it.join(name)) else { return Ok(()) };
+        match tokio::fs::metadata(&folder).await?.permissions().mode() {
+            mode if mode & 0o007 == 0 => Ok(()),
+            mode => tokio::fs::set_permissions(folder, Permissions::from_mode(mode & !0o007)).await,
+        }
     }
 
     pub(crate) fn show(&self, name: &str) -> String {
@@ -252,6 +302,14 @@ mod tests {
         let location = Location::in_bucket("bucket/ledger", builder).unwrap();
         let refusal = location.put("x", Vec::new(), PutMode::Create).await.unwrap_err();
         assert_eq!(refusal.to_string(), "s3://bucket/ledger/x is not there after its write");
+    }
+
+    #[test]
+    fn a_folder_is_not_looked_up_when_it_is_named() {
+        let dir = tempfile::tempdir().unwrap();
+        let link = dir.path().join("link");
+        std::os::unix::fs::symlink(dir.path(), &link).unwrap();
+        assert_eq!(Location::parse(link.to_str().unwrap()).unwrap().folder, Some(link));
     }
 
     #[test]

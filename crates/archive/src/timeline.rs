@@ -173,7 +173,7 @@ impl Timeline {
     }
 
     /// It is found by listing, as a search would take a missing record for the end.
-    async fn last_number(&self) -> anyhow::Result<Option<u64>> {
+    pub async fn last_number(&self) -> anyhow::Result<Option<u64>> {
         let mut unvisited = vec![(self.path(CUTS), 0, 0)];
         while let Some((folder, level, number)) = unvisited.pop() {
             if level == CUT_LEVELS {

@@ -22,6 +22,7 @@ mod refusals;
 mod scrub;
 mod site;
 mod splits;
+mod strained;
 mod successors;
 mod warehouse;
 mod whole_history;

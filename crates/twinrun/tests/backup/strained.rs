@@ -1,0 +1,48 @@
+//! An archive that is sound, but slow or full.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::process::Command;
+use std::time::Duration;
+
+use crate::archive::{await_archive, sorted_files, start};
+use crate::site::eventually;
+
+#[test]
+fn an_answer_that_keeps_coming_is_awaited_however_long_it_takes() {
+    let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let (mut socket, listing) =
+            (listener.accept().unwrap().0, "<ListBucketResult></ListBucketResult>");
+        BufReader::new(&socket).lines().find(|line| line.as_ref().unwrap().is_empty());
+        write!(socket, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", listing.len()).unwrap();
+        for byte in listing.bytes() {
+            std::thread::sleep(Duration::from_millis(850));
+            socket.write_all(&[byte]).unwrap();
+        }
+    });
+    let mut restore = Command::new(env!("CARGO_BIN_EXE_twinrun"));
+    restore.args(["restore", "s3://bucket/ledger", "--copy", "--dir"]).arg(dir.path().join("new"));
+    restore.env_clear().envs([
+        ("AWS_ENDPOINT_URL", &*endpoint),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", "mock-id"),
+        ("AWS_SECRET_ACCESS_KEY", "mock-secret"),
+    ]);
+    let said = String::from_utf8(restore.output().unwrap().stderr).unwrap();
+    assert!(said.contains("has no cut"), "{said}");
+}
+
+#[test]
+fn expiry_makes_room_before_it_writes() {
+    let (_dir, archive, site) = start("300ms");
+    await_archive(&site);
+    let timeline = sorted_files(&archive).remove(0);
+    let first_rows = sorted_files(&timeline.join("bases"))[0].join("0");
+    // Nothing can be written in a folder's place, as nothing can be on a full volume.
+    fs::create_dir_all(timeline.join("oldest-cut/in-the-way")).unwrap();
+    site.run("retention --keep-archive 1s");
+    eventually("the first base's rows are deleted", || fs::metadata(&first_rows).is_err());
+}
