@@ -123,6 +123,7 @@ impl Backup {
             Content::Batch(_) | Content::Queued(_) => {
                 return Ok(self.cut.sends_in(content)?.into_iter().map(Line::Send).collect());
             }
+            Content::Timer(timer) if !self.cut.has_timer(&timer) => return Ok(Vec::new()),
             Content::Timer(Timer {
                 key,
                 from,
@@ -134,7 +135,17 @@ impl Backup {
                 Line::Timer { due, from, to, handler, input: Json(body), token: token_in(&cause) }
             }
             Content::Effect(row) => effect_line(token_in(&row.cause), row.describe()),
-            _ => return Ok(Vec::new()),
+            Content::Id(_)
+            | Content::Outbound { .. }
+            | Content::Inbound { .. }
+            | Content::Released { .. }
+            | Content::Outstanding(_)
+            | Content::LiveTimer(_)
+            | Content::Suspended(_)
+            | Content::Owned(_)
+            | Content::Splitting { .. }
+            | Content::Policies(_)
+            | Content::Other => return Ok(Vec::new()),
         }])
     }
 }

@@ -121,7 +121,7 @@ impl Backup {
             entities: total(|survey| survey.held().entities),
             ids: total(|survey| survey.held().ids),
             sends_in_flight: self.cut.sends_in_flight(),
-            timers: total(|survey| survey.held().timers),
+            timers: self.cut.stored_timers(),
             effects: total(|survey| survey.held().effects.len() as u64),
             bytes: total(|survey| survey.bytes),
             spans_only_in_archive: self.archived_spans,
@@ -129,7 +129,7 @@ impl Backup {
         summary.entities += self.cut.decided().filter(|part| part.creates_entity()).count() as u64;
         for issued in self.issued_by_parts() {
             match issued {
-                Content::Timer(_) => summary.timers += 1,
+                Content::Timer(it) => summary.timers += u64::from(self.cut.has_timer(&it)),
                 Content::Effect(_) => summary.effects += 1,
                 _ => summary.sends_in_flight += 1,
             }

@@ -11,7 +11,7 @@
 //! Receipts and reports also tell a sender how its sends ended. No state depends on that, so a cut may have
 //! such news too early, and a restore [takes it back](Cut::loose_ends).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use twinrun_keeper::image::first_position;
 use twinrun_proto::positions::Positions;
@@ -19,9 +19,10 @@ use twinrun_proto::request::Record;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::{Entity, ShardId};
+use twinrun_shard::rows::{Timer, TimerName};
 
 use crate::parts::{self, Decided};
-use crate::survey::{Received, Survey};
+use crate::survey::{Holdings, Received, Sent, Survey};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Inconsistent {
@@ -43,7 +44,11 @@ pub enum SendStage {
     Taken,
 }
 
-pub struct Cut(Vec<Survey>);
+pub struct Cut {
+    surveys: Vec<Survey>,
+    /// The timers that the parts on their way have cancelled.
+    pub(crate) cancelled: BTreeSet<TimerName>,
+}
 
 impl Cut {
     /// `surveys` is in the order of the shards.
@@ -54,7 +59,8 @@ impl Cut {
                 check_pair(sender, receiver)?;
             }
         }
-        Ok(Self(surveys))
+        let cut = Self { surveys, cancelled: BTreeSet::new() };
+        Ok(Self { cancelled: cut.decided().flat_map(Decided::cancels).collect(), ..cut })
     }
 
     /// Fails if a shard is in a fork or a handover that neither these slots nor this split account for. A view
@@ -68,7 +74,8 @@ impl Cut {
     }
 
     fn unknown_handover(&self, slots: &SlotMap, split: Option<Split>) -> Option<Split> {
-        let mut handovers = self.0.iter().filter_map(|survey| survey.handover.or(survey.fork));
+        let mut handovers =
+            self.surveys.iter().filter_map(|survey| survey.handover.or(survey.fork));
         handovers.find(|it| Some(*it) != split && it.child >= slots.next_shard())
     }
 
@@ -79,11 +86,11 @@ impl Cut {
     }
 
     pub fn surveys(&self) -> &[Survey] {
-        &self.0
+        &self.surveys
     }
 
     pub fn progress(&self, (from, to): (ShardId, ShardId), position: u64) -> SendStage {
-        let receiver = &self.0[usize::from(to.0)];
+        let receiver = &self.surveys[usize::from(to.0)];
         match receiver.received.get(&from) {
             Some(Received { latest: Some((_, taken)), .. }) if position < *taken => {
                 SendStage::Taken
@@ -99,7 +106,7 @@ impl Cut {
 
     /// The parts of atomic calls that have yet to reach their entities.
     pub fn decided(&self) -> impl Iterator<Item = &Decided> {
-        self.0.iter().flat_map(move |shard| {
+        self.surveys.iter().flat_map(move |shard| {
             let sent =
                 shard.sent.iter().flat_map(|(to, it)| it.decided.iter().map(|part| (*to, part)));
             let untaken = sent.filter(move |(to, (at, _))| {
@@ -114,15 +121,40 @@ impl Cut {
         parts::newest_states(self.decided())
     }
 
+    /// Whether a timer that has yet to fire is in the cut. It is not if a part has cancelled it.
+    pub fn has_timer(&self, timer: &Timer) -> bool {
+        timer.name().is_none_or(|name| !self.cancelled.contains(&name))
+    }
+
+    /// How many of the timers that have rows are in the cut.
+    pub fn stored_timers(&self) -> u64 {
+        let of_shard = |held: &Holdings| {
+            let cancelled = held.unfired_timers.iter().filter(|it| self.cancelled.contains(it));
+            held.timers - cancelled.count() as u64
+        };
+        self.surveys.iter().map(Survey::held).map(of_shard).sum()
+    }
+
+    /// Whether the send of a timer that has fired will end without running. Its row stays until its turn.
+    pub(crate) fn is_called_off(&self, fired: &TimerName) -> bool {
+        self.cancelled.contains(fired)
+            || !self.surveys.iter().any(|it| it.held().live_timers.contains(fired))
+    }
+
     pub fn sends_in_flight(&self) -> u64 {
         let of_shard = |shard: &Survey| {
-            let sends = shard.sent.iter().flat_map(|(to, it)| it.sends.iter().map(|at| (*to, *at)));
-            let is_untaken = |&(to, position): &_| {
-                self.progress((shard.shard, to), position) != SendStage::Taken
+            let in_stream = |(to, sent): (&ShardId, &Sent)| {
+                let is_in_flight = |position: &&u64| {
+                    self.progress((shard.shard, *to), **position) != SendStage::Taken
+                        && !sent.fired_timers.get(position).is_some_and(|it| self.is_called_off(it))
+                };
+                sent.sends.iter().filter(is_in_flight).count() as u64
             };
-            shard.held().queued + sends.filter(is_untaken).count() as u64
+            let called_off = shard.held().fired_timers.iter().filter(|it| self.is_called_off(it));
+            shard.held().queued - called_off.count() as u64
+                + shard.sent.iter().map(in_stream).sum::<u64>()
         };
-        self.0.iter().map(of_shard).sum()
+        self.surveys.iter().map(of_shard).sum()
     }
 }
 
@@ -170,7 +202,6 @@ mod tests {
     use twinrun_keeper::image::Head;
 
     use super::*;
-    use crate::survey::Sent;
 
     const FROM: ShardId = ShardId(0);
     const TO: ShardId = ShardId(1);
@@ -204,7 +235,7 @@ mod tests {
     fn a_handover_that_the_view_lacks_is_found() {
         let (mut cut, slots) = (cut(false, 256, &[]).unwrap(), SlotMap::unsplit(1));
         let split = Split { parent: FROM, child: TO, offset: 7 };
-        cut.0[0].handover = Some(split);
+        cut.surveys[0].handover = Some(split);
         assert_eq!(cut.check_handovers(&slots, Some(split)), Ok(()));
         for known in [None, Some(Split { offset: 8, ..split })] {
             assert_eq!(cut.check_handovers(&slots, known), Err(Inconsistent::Split(FROM)));

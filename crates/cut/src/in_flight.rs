@@ -8,6 +8,7 @@ use twinrun_proto::commits::Cause;
 use twinrun_proto::request::{Bounce, Purpose};
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Entity, Name, codec};
+use twinrun_shard::rows::{Timer, TimerName};
 
 use crate::cut::{Cut, SendStage};
 use crate::parts::is_listed;
@@ -38,18 +39,23 @@ pub struct SendInFlight {
 impl Cut {
     /// Those that one row holds.
     pub fn sends_in(&self, content: Content) -> anyhow::Result<Vec<SendInFlight>> {
+        let is_called_off =
+            |send: &_| TimerName::of_send(send).is_some_and(|it| self.is_called_off(&it));
         match content {
             Content::Batch(Unacknowledged { batch, parked, .. }) => {
                 let untaken = |send: Result<(SendId, _), _>| {
                     let (SendId { stream, position }, send) = send?;
                     match self.progress((stream.from, stream.to), position) {
                         SendStage::Taken => Ok(None),
+                        _ if is_called_off(&send) => Ok(None),
                         progress => describe(send, progress == SendStage::Declined, parked.clone()),
                     }
                 };
                 batch.sends().filter_map(|send| untaken(send).transpose()).collect()
             }
-            Content::Queued(queued) => describe_queued(*queued).map(Vec::from_iter),
+            Content::Queued(queued) if !is_called_off(&queued.send) => {
+                describe_queued(*queued).map(Vec::from_iter)
+            }
             _ => Ok(Vec::new()),
         }
     }
@@ -57,6 +63,11 @@ impl Cut {
 
 pub(crate) fn describe_queued(queued: Queued) -> anyhow::Result<Option<SendInFlight>> {
     describe(queued.send, false, queued.parked.map(|it| it.reason))
+}
+
+/// For an export that lists no timers. It would otherwise lack what a delayed send carries.
+pub(crate) fn describe_delayed(timer: Timer) -> anyhow::Result<Option<SendInFlight>> {
+    if timer.is_reminder() { Ok(None) } else { describe(timer.into_send(), false, None) }
 }
 
 fn describe(

@@ -13,14 +13,16 @@ use twinrun_proto::effect::{EffectKey, Salt};
 use twinrun_proto::outcome::{Commit, Ending, Outcome, Outgoing};
 use twinrun_proto::request::{Purpose, Record, Subject};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
-use twinrun_proto::{Entity, codec};
+use twinrun_proto::timer::TimerId;
+use twinrun_proto::{Entity, Name, codec};
 use twinrun_shard::call_search::step_with_part;
-use twinrun_shard::rows::{DecidedEffect, DecidedEffectKey, TimerKey};
+use twinrun_shard::rows::{DecidedEffect, DecidedEffectKey, TimerKey, TimerName};
 
 #[derive(Clone)]
 pub struct Decided {
     subject: Subject,
     commit: Commit,
+    cause: Option<Name>,
 }
 
 impl Decided {
@@ -34,41 +36,58 @@ impl Decided {
         let Ending::Commit(commit) = codec::decode::<Outcome>(outcome)?.ending else {
             bail!("a part of an atomic call is not a commit");
         };
-        Ok(Some(Self { subject: subject.clone(), commit }))
+        Ok(Some(Self { subject: subject.clone(), commit, cause: send.cause.clone() }))
     }
 
     pub fn creates_entity(&self) -> bool {
         self.commit.record.version == 1
     }
 
+    /// The timers that it cancels.
+    pub fn cancels(&self) -> impl Iterator<Item = TimerName> {
+        let ids = self.commit.sends.iter().filter_map(Outgoing::cancelled_timer);
+        ids.map(|id| TimerName::new(self.entity(), id))
+    }
+
     /// The sends, timers and effects that it will issue, in a cluster founded with `roots` shards.
+    /// A later part may cancel such a timer.
     pub fn issues(&self, salt: Salt, roots: u16) -> impl Iterator<Item = Content> {
-        let (from, at) = (&self.subject.entity, self.commit.record.at);
+        // Every field is named, so that the compiler asks about a new one. A cut shows no history or
+        // reply, and lists an effect that a handler has settled as it does before that takes effect.
+        let Commit { record, sends, effects: _, handler: _, events: _, result: _, findings: _ } =
+            &self.commit;
+        let (from, at) = (&self.subject.entity, record.at);
         let root = from.shard(roots);
-        let sends = self.commit.sends.iter().filter(|send| send.cancelled_timer().is_none());
-        let sends = sends.cloned().map(move |send| {
-            let (from, cause) = (from.clone(), None);
-            if let Some(delay) = send.delay {
-                let key = TimerKey { due: (at + delay).0, set: (0, 0) };
-                return Content::Timer(Timer { key, from, send, cause, id: None });
-            }
-            let Outgoing { to, handler, body, bounce, delay: _ } = send;
-            let (purpose, bounce) = Outgoing::purpose_of(bounce.as_deref());
-            let (bounce, is_direct) = (bounce.map(Into::into), false);
-            let send = PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct };
-            // It has no position yet, and an export shows none.
-            let id = StreamId { from: root, to: root, epoch: Epoch(0) }.at(0);
-            Content::Queued(Box::new(Queued { id, send, since: at, parked: None }))
-        });
+        let sends = sends.iter().cloned().enumerate();
+        let sends =
+            sends.filter(|(_, it)| it.cancelled_timer().is_none()).map(move |(place, send)| {
+                let (from, cause) = (from.clone(), self.cause.clone());
+                if let Some(delay) = send.delay {
+                    let key = TimerKey { due: (at + delay).0, set: (0, 0) };
+                    let id =
+                        send.is_timer_of(&from).then(|| TimerId::new(self.subject.seal, place));
+                    return Content::Timer(Timer { key, from, send, cause, id });
+                }
+                let Outgoing { to, handler, body, bounce, delay: _ } = send;
+                let (purpose, bounce) = Outgoing::purpose_of(bounce.as_deref());
+                let (bounce, is_direct) = (bounce.map(Into::into), false);
+                let send =
+                    PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct };
+                // It has no position yet, and an export shows none.
+                let id = StreamId { from: root, to: root, epoch: Epoch(0) }.at(0);
+                Content::Queued(Box::new(Queued { id, send, since: at, parked: None }))
+            });
         sends.chain(self.effects(salt, roots).map(|row| Content::Effect(Box::new(row))))
     }
 
     pub fn effects(&self, salt: Salt, roots: u16) -> impl Iterator<Item = EffectRow> {
-        let Self { subject, commit } = self;
+        let Self { subject, commit, cause } = self;
         commit.effects.iter().cloned().map(move |effect| {
             let key = EffectKey::new(subject.entity.shard(roots), subject.id(), effect.ordinal);
             let issuer = (subject.entity.clone(), subject.idempotency_key().cloned());
-            EffectRow::new(key.salted(salt), issuer, effect, Stage::Open, commit.record.at)
+            let row =
+                EffectRow::new(key.salted(salt), issuer, effect, Stage::Open, commit.record.at);
+            EffectRow { cause: cause.clone().or(row.cause), ..row }
         })
     }
 

@@ -22,10 +22,11 @@ use twinrun_proto::listing::END_OF_OPENING;
 use twinrun_proto::request::Record;
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Entity, Name, NodeId, ShardId, Timestamp, codec};
+use twinrun_shard::rows::TimerName;
 use twinrun_shard::split::Home;
 
 use crate::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up, is_current};
-use crate::in_flight::{Json, SendInFlight, describe_queued};
+use crate::in_flight::{Json, SendInFlight, describe_delayed, describe_queued};
 use crate::survey::{Survey, answers_for};
 
 /// A page after the first has one chunk of rows from each of this many shards.
@@ -75,6 +76,8 @@ pub struct ExportCursor {
     unfinished: Vec<Position>,
     /// An atomic call has written these, and the first page gave the states that their rows still lack.
     outdated: BTreeSet<Entity>,
+    /// Such a call has cancelled these timers, which their rows do not show yet.
+    cancelled: BTreeSet<TimerName>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -170,10 +173,14 @@ impl OpenCut {
         }
         let (salt, roots) = (Default::default(), extent.view.slots.roots());
         for issued in cut.decided().flat_map(|part| part.issues(salt, roots)) {
-            sends.extend(cut.sends_in(issued)?);
+            match issued {
+                Content::Timer(timer) => sends.extend(describe_delayed(timer)?),
+                other => sends.extend(cut.sends_in(other)?),
+            }
         }
         sends.retain(|send| self.includes(&send.from) || self.includes(&send.to));
-        Ok(ExportCursor { cut: self, taken, unfinished, outdated }.end_page(entities, sends))
+        Ok(ExportCursor { cut: self, taken, unfinished, outdated, cancelled: cut.cancelled }
+            .end_page(entities, sends))
     }
 
     /// Takes one shard's part of the cut, and reads its opening.
@@ -266,7 +273,14 @@ impl ExportCursor {
                     Content::Entity(entity, record) if !self.outdated.contains(&entity) => {
                         entities.extend(ExportedState::of(entity, record))
                     }
-                    Content::Queued(queued) => sends.extend(describe_queued(*queued)?),
+                    // The keeper has left out the timers that a stored commit has cancelled.
+                    Content::Queued(queued)
+                        if TimerName::of_send(&queued.send)
+                            .is_none_or(|it| !self.cancelled.contains(&it)) =>
+                    {
+                        sends.extend(describe_queued(*queued)?)
+                    }
+                    Content::Timer(timer) => sends.extend(describe_delayed(timer)?),
                     _ => {}
                 }
             }

@@ -12,7 +12,7 @@ use twinrun_proto::slots::{Slot, SlotMap, SlotRange, Split};
 use twinrun_proto::stream::{Batch, Epoch, SendId};
 use twinrun_proto::{Entity, ShardId};
 use twinrun_shard::history::FeedEnd;
-use twinrun_shard::rows::{OutstandingKey, UnendedSend};
+use twinrun_shard::rows::{OutstandingKey, TimerName, UnendedSend};
 use twinrun_shard::split::Home;
 
 use crate::parts::{Decided, is_listed};
@@ -64,6 +64,12 @@ pub struct Holdings {
     pub entities: u64,
     pub ids: u64,
     pub timers: u64,
+    /// Those among them that can be cancelled.
+    pub unfired_timers: Vec<TimerName>,
+    /// The timers whose sends are among `queued`.
+    pub fired_timers: Vec<TimerName>,
+    /// The timers that no stored commit has cancelled.
+    pub live_timers: BTreeSet<TimerName>,
 }
 
 /// Whether a row belongs to the shard that holds these slots.
@@ -90,11 +96,16 @@ impl Holdings {
             Content::Id(_) => self.ids += 1,
             Content::Queued(queued) if is_listed(queued.send.purpose, queued.parked.is_some()) => {
                 self.queued += 1;
+                self.fired_timers.extend(TimerName::of_send(&queued.send));
                 self.unended.extend(UnendedSend::of(queued));
             }
             Content::Queued(step) => self.decided.extend(Decided::in_send(&step.send)?),
             Content::Suspended(entity) => self.suspended.push(entity.clone()),
-            Content::Timer(_) => self.timers += 1,
+            Content::Timer(timer) => {
+                self.timers += 1;
+                self.unfired_timers.extend(timer.name());
+            }
+            Content::LiveTimer(timer) => _ = self.live_timers.insert(*timer),
             Content::Effect(effect) => self.effects.push(effect.key),
             Content::Outstanding(send) => _ = self.outstanding.insert((*send).into()),
             Content::Outbound { .. }
@@ -121,6 +132,8 @@ pub struct Sent {
     pub others: Vec<u64>,
     /// The parts of atomic calls among them.
     pub decided: Vec<(u64, Decided)>,
+    /// The timers among the sends, by position.
+    pub fired_timers: BTreeMap<u64, TimerName>,
 }
 
 /// A receiver's rows about one sender.
@@ -138,6 +151,7 @@ impl Sent {
             let list =
                 if send.purpose.is_step_of_call() { &mut self.others } else { &mut self.sends };
             list.push(position);
+            self.fired_timers.extend(TimerName::of_send(&send).map(|timer| (position, timer)));
             self.decided.extend(Decided::in_send(&send)?.map(|part| (position, part)));
         }
         if batch.sends().next().is_none() {

@@ -2,12 +2,19 @@
 
 use bytes::Bytes;
 use twinrun_keeper::image::{Content, Head};
+use twinrun_proto::atomic::Part;
+use twinrun_proto::atomic::loan::{Decided, LoanId, LoanStep};
+use twinrun_proto::atomic::search::Decision;
 use twinrun_proto::disk::Row;
-use twinrun_proto::request::Purpose;
+use twinrun_proto::outcome::{Commit, Ending, Outcome, Outgoing};
+use twinrun_proto::request::{Purpose, Record};
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
-use twinrun_proto::{Entity, ShardId, codec};
-use twinrun_shard::rows::{Key, Parked, Queued, QueuedKey, Retry};
+use twinrun_proto::timer::TimerId;
+use twinrun_proto::{BuildId, Entity, InvocationId, Seal, ShardId, codec};
+use twinrun_shard::rows::{
+    Key, LiveTimer, LiveTimerKey, Parked, Queued, QueuedKey, Retry, TimerKey,
+};
 
 use crate::cut::Cut;
 use crate::survey::Survey;
@@ -53,4 +60,35 @@ fn a_half_done_call_that_release_0_5_listed_is_a_parked_part() {
     let sends = cut.sends_in(Content::of(&rows[0]).unwrap()).unwrap();
     assert_eq!(Vec::from_iter(sends.iter().map(|it| it.kind)), ["part"]);
     assert_eq!(cut.sends_in_flight(), 1);
+}
+
+/// A part that waits in Ann's queue, and that does only this.
+fn part_with(send: Outgoing) -> Row {
+    let (at, handler, events, result, effects, findings) = Default::default();
+    let record = Record::new(&ann(), 2, 1, at, "{}".into());
+    let commit = Commit { record, handler, events, result, sends: vec![send], effects, findings };
+    let outcome = codec::encode(&Outcome { ending: Ending::Commit(commit), calls: Seal(0) });
+    let subject = Part::request(InvocationId([1; 16]), 1, (ann(), "capture"), "1".into()).subject;
+    let decision = Decision { at, parts: 2, send: None };
+    let decided = Decided { loan: LoanId(Seal(1)), base: Seal(1), decision };
+    let step = LoanStep::Commit(decided, Part { subject, outcome }, BuildId(1));
+    queued(Purpose::Loan, (step.name(), codec::encode(&step)), None)
+}
+
+#[test]
+fn a_fired_timer_is_in_flight_unless_a_stored_commit_or_a_part_has_cancelled_it() {
+    let [id, other] = [0, 1].map(|place| TimerId::new(Seal(7), place));
+    let fired = queued(Purpose::Timer(id), ("expire", "30".into()), None);
+    let key = TimerKey { due: 0, set: (0, 0) };
+    let live = row(&LiveTimerKey(&ann(), id), &LiveTimer { entity: ann(), key });
+    for (others, in_flight) in [
+        (vec![], 0),
+        (vec![live.clone()], 1),
+        (vec![live.clone(), part_with(other.cancellation(ann()))], 1),
+        (vec![live, part_with(id.cancellation(ann()))], 0),
+    ] {
+        let cut = cut_of(&[others, vec![fired.clone()]].concat());
+        let listed = cut.sends_in(Content::of(&fired).unwrap()).unwrap().len() as u64;
+        assert_eq!([listed, cut.sends_in_flight()], [in_flight; 2]);
+    }
 }

@@ -12,7 +12,7 @@ use twinrun_shard::split::{Layout, Splitting};
 
 pub use twinrun_shard::migration::convert;
 pub use twinrun_shard::rows::{AfterCut, EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
-use twinrun_shard::rows::{BookKind, Hold, Outbound, Outstanding};
+use twinrun_shard::rows::{BookKind, Hold, Outbound, Outstanding, TimerName};
 pub use twinrun_shard::sends::first_position;
 pub use twinrun_shard::{Head, Sum};
 
@@ -44,6 +44,8 @@ pub enum Content {
     /// A direct send of this shard's that was taken, and of whose end it has yet to hear.
     Outstanding(SendId),
     Timer(Timer),
+    /// This timer has been set, and has neither run nor been cancelled.
+    LiveTimer(TimerName),
     /// An invocation that has issued an inline effect, and has not ended.
     Suspended(Entity),
     Effect(Box<EffectRow>),
@@ -112,12 +114,13 @@ impl Content {
                 Self::Splitting { child, offset: moving.first, phase }
             }
             PoliciesKey => Self::Policies(codec::decode(value)?),
+            LiveTimerKey => Self::LiveTimer(TimerName::in_key(key)?),
             OutstandingKey => Self::Outstanding(codec::decode::<Outstanding>(value)?.send.id),
             // What a loan or a delegation has decided is in a step, and so in a batch or a queue.
             BorrowedKey | DelegationKey | LoanKey | CallPauseKey => Self::Other,
             // These only order, find or explain the sends, timers and effects that other rows hold.
             EpochKey | PastStreamKey | InLineKey | LossesKey | InterventionKey | StrikesKey
-            | TimerBaseKey | LiveTimerKey | BackoffsKey | UncancelledKey => Self::Other,
+            | TimerBaseKey | BackoffsKey | UncancelledKey => Self::Other,
             // An earlier restore has left these, and they hold for the next too.
             UnbookedKey | LaterEffectsKey | DecidedEffectKey | ClosureKey => Self::Other,
             // A restored split goes on from these as after a restart.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use twinrun_sdk::{App, Context, Result, State, TimerId};
+use twinrun_sdk::{App, Context, Key, Result, State, TimerId};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Calendar {
@@ -37,6 +37,28 @@ async fn remind(cx: Context<Calendar>, name: String) -> Result<()> {
     Ok(())
 }
 
+/// Has another calendar plan something, or with no delay call it off, in an atomic call.
+async fn arrange(
+    cx: Context<Calendar>,
+    (with, name, ms): (Key, String, Option<u64>),
+) -> Result<()> {
+    match ms {
+        Some(ms) => cx.call(&with, plan, (name, ms)).await?,
+        None => cx.call(&with, call_off, name).await?,
+    }
+    Ok(())
+}
+
+/// Reminds another calendar after so many milliseconds.
+async fn invite(cx: Context<Calendar>, (guest, ms): (Key, u64)) -> Result<()> {
+    cx.send(&guest, remind, "invitation".to_owned()).after(Duration::from_millis(ms));
+    Ok(())
+}
+
 pub fn add_to(app: App) -> App {
-    app.public("plan", plan).public("call_off", call_off).internal("remind", remind)
+    app.public("plan", plan)
+        .public("call_off", call_off)
+        .public("arrange", arrange)
+        .public("invite", invite)
+        .internal("remind", remind)
 }

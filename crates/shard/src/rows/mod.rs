@@ -45,7 +45,9 @@ pub use self::loans::{
 };
 pub use self::sends::*;
 pub use self::split::*;
-pub use self::timers::{LiveTimer, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey};
+pub use self::timers::{
+    LiveTimer, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey, TimerName,
+};
 
 /// Each kind of row must say what a split does with it.
 macro_rules! book {

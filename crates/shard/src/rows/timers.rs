@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Deserializer, Serialize};
 use twinrun_proto::outcome::Outgoing;
+use twinrun_proto::request::Purpose;
+use twinrun_proto::stream::PendingSend;
 use twinrun_proto::timer::TimerId;
-use twinrun_proto::{Entity, Name, Timestamp};
+use twinrun_proto::{Entity, Name, Seal, Timestamp, codec};
 
 /// Sorts by due time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -25,6 +27,52 @@ pub struct Timer {
     /// Set if its entity can cancel it. Any other row ends before this, as all did up to release 0.4.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_ended")]
     pub id: Option<TimerId>,
+}
+
+impl Timer {
+    /// `None` if it cannot be cancelled.
+    pub fn name(&self) -> Option<TimerName> {
+        self.id.map(|id| TimerName::new(&self.from, id))
+    }
+
+    /// Whether it is an entity's reminder to itself. Any other is a delayed send, and is in flight.
+    pub fn is_reminder(&self) -> bool {
+        self.send.is_reminder_of(&self.from)
+    }
+
+    /// What it posts when it fires.
+    pub fn into_send(self) -> PendingSend {
+        let Self {
+            from, send: Outgoing { to, handler, body, bounce, delay: _ }, cause, id, ..
+        } = self;
+        let purpose = match id {
+            Some(id) => Purpose::Timer(id),
+            None if bounce.is_some() => Purpose::Bouncing,
+            None => Purpose::Plain,
+        };
+        PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct: false }
+    }
+}
+
+/// Tells a timer that can be cancelled from all others in a cut, in little memory.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TimerName(Seal, TimerId);
+
+impl TimerName {
+    pub fn new(entity: &Entity, id: TimerId) -> Self {
+        Self(Seal::of(entity), id)
+    }
+
+    /// That of the timer which has fired this send, if one has.
+    pub fn of_send(send: &PendingSend) -> Option<Self> {
+        let Purpose::Timer(id) = send.purpose else { return None };
+        Some(Self::new(&send.to, id))
+    }
+
+    /// Reads an encoded [`LiveTimerKey`], without its prefix.
+    pub fn in_key(key: &[u8]) -> Result<Self, codec::Malformed> {
+        codec::decode(key).map(|(entity, id): (Entity, _)| Self::new(&entity, id))
+    }
 }
 
 fn unless_ended<'de, D: Deserializer<'de>>(from: D) -> Result<Option<TimerId>, D::Error> {

@@ -10,6 +10,7 @@
 mod by_shard;
 pub(crate) mod catch_up;
 mod control;
+mod fired;
 mod firing_order;
 pub(crate) mod forwarding;
 mod held;
@@ -23,6 +24,7 @@ mod reopening;
 pub(crate) mod timers;
 
 pub(crate) use self::control::{ArchivedSpans, Control};
+pub(crate) use self::fired::FiredTimers;
 pub use self::firing_order::{FiringOrder, NextTimers};
 pub(crate) use self::inbox::{Cursors, Inbox, list_sends_lost_between_halves};
 pub use self::intake::{Intake, intake, taken_of};

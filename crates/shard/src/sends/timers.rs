@@ -7,7 +7,6 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::limits::{ATTEMPT_TIME, STAMP_LIFE};
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::request::Purpose;
-use twinrun_proto::stream::PendingSend;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
@@ -124,19 +123,9 @@ pub fn fire(
     ensure(timers.iter().all(|timer| timer.due <= now.0), "a timer that is not due")?;
     for key in timers {
         let mut slot = cx.tables.open(key)?;
-        if let Some(Timer { from, send, cause, id, .. }) = slot.row.take() {
+        if let Some(timer) = slot.row.take() {
             cx.tables.delete(&slot);
-            let Outgoing { to, handler, body, bounce, delay: _ } = send;
-            let purpose = match id {
-                Some(id) => Purpose::Timer(id),
-                None if bounce.is_some() => Purpose::Bouncing,
-                None => Purpose::Plain,
-            };
-            let is_direct = false;
-            outbox.post(
-                cx,
-                &PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct },
-            )?;
+            outbox.post(cx, &timer.into_send())?;
         }
         cx.output.note(Note::TimerFired);
     }

@@ -32,7 +32,7 @@ use crate::rows::{
 use crate::sum::{Sum, row_digest};
 
 // Seeded alike in every process, so that a simulation replays exactly.
-type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+pub(crate) type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
 /// How many keys to [`Tables::warm`] at a time: about as many cache misses as a core overlaps.
 pub const WARM_KEYS: usize = 32;

@@ -12,7 +12,7 @@ use twinrun_proto::version::Version;
 use super::sends::{accept, batch_in, credit, prove};
 use crate::entry::Item;
 use crate::rig::{Rig, account, request};
-use crate::rows::{LiveTimerKey, QueuedKey, TimerKey};
+use crate::rows::{BookKey, LiveTimerKey, QueuedKey, TimerKey};
 use crate::sends::{Receiving, Sending};
 
 /// Ann sets two timers under this version, and the cluster is then upgraded.
@@ -100,5 +100,19 @@ fn timers_of_any_release_commit_only_in_the_order_in_which_they_fired() {
         let fired = fire(&mut rig);
         let rung = [1, 0, 1].map(|nth| ring(&mut rig, &fired[nth]));
         assert_eq!((rung, rows(&mut rig)), ([(1, 0), (0, 1), (0, 1)], [0; 3]), "{version}");
+    }
+}
+
+#[test]
+fn an_export_has_the_rows_of_a_fired_timer_only_until_it_is_cancelled() {
+    let (mut rig, timers) = start(Version::CANCELLABLE_TIMERS);
+    // Their sends are then both in the queue and in a batch that has no receipt.
+    fire(&mut rig);
+    for (timer, left) in timers.into_iter().zip([1, 0]) {
+        cancel(&mut rig, "ann", timer);
+        let mut scan = rig.state.tables.scan_types(&["account".into()]);
+        let rows = Vec::from_iter(std::iter::from_fn(|| scan.next(usize::MAX).unwrap()).flatten());
+        let count = |prefix| rows.iter().filter(|row| row.key.first() == Some(&prefix)).count();
+        assert_eq!([LiveTimerKey::PREFIX, QueuedKey::PREFIX].map(count), [left; 2]);
     }
 }

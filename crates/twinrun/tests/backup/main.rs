@@ -24,5 +24,6 @@ mod site;
 mod splits;
 mod strained;
 mod successors;
+mod timers;
 mod warehouse;
 mod whole_history;
