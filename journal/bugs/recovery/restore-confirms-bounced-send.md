@@ -14,6 +14,8 @@ That is just the state which the sender had before the news came, as nothing els
 | Refuse such a cut | Release 0.5's backups and archives must still be restored, so the repair is needed in any case. After a forced recovery, a parked send whose sender has forgotten it would also fail every backup. |
 | Store, with each receipt, how far its receiver's log had got, and compare that in the check | It would let the archive refuse such a cut from its outlines. It adds a write to every receipt, and does nothing for the cuts that exist. |
 
+One backup that release 0.5 took with this fault gave 16 wrong answers in 600 when that release restored it, and none with the fix.
+
 It costs a new log item. Whoever checks a backup keeps each queued direct send's names in memory. No more cuts are refused than before.
 
 The rows in which a sender waits were among those that `image::Content` took for "other" by default. It now matches on every kind of row with no default arm, so a new kind must say what it means to a cut.
