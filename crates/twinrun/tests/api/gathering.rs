@@ -44,3 +44,20 @@ fn followers_of_the_feed_take_no_room_while_they_wait() {
         assert!(followers.into_iter().all(|it| it.join().unwrap() != 429));
     });
 }
+
+/// Such a page is charged 2 MiB, and goes on until it has its `limit` of items.
+#[test]
+#[should_panic(expected = "one page has")]
+fn known_issue_a_page_of_an_operators_list_ends_at_its_room() {
+    let rig = Rig::faulty(3, 6);
+    for nth in 0..50 {
+        let timer = json!(["x".repeat(100_000), 3_600_000]);
+        rig.invoke(&format!("calendar/{nth}/plan"), "k", timer).ok();
+    }
+    // A slow page ends early by itself, so the longest of several counts.
+    for _ in 0..20 {
+        let listed = rig.get("/v1/timers").ok()["timers"].as_array().unwrap().len();
+        assert!(listed <= 22, "one page has {listed} timers of 100 KB");
+    }
+    assert!(rig.get("/v1/timers").ok()["next"].is_string());
+}
