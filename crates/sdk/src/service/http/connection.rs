@@ -20,7 +20,7 @@ use super::endpoint::Endpoint;
 use super::endpoint::KEEPALIVE;
 use super::fenced::{Fence, Fenced};
 use super::message::{self, Outgoing};
-use super::tls::{Tls, is_certificate_alert};
+use super::tls::Tls;
 use crate::service::{Call, Failure};
 
 /// Hyper reserves room for this many headers in each answer. Its default is 100.
@@ -30,7 +30,6 @@ pub struct Connection {
     sender: SendRequest<Full<Bytes>>,
     socket: Socket,
     fence: Fence,
-    has_answered: bool,
     /// Whether its latest answer said that the server also speaks HTTP/2 without TLS.
     pub offers_http2: bool,
     _permit: Option<SocketPermit>,
@@ -79,7 +78,6 @@ impl Connection {
             sender,
             socket: Socket(Some(Box::pin(socket))),
             fence,
-            has_answered: false,
             offers_http2: false,
             _permit: None,
         })
@@ -90,7 +88,7 @@ impl Connection {
     }
 
     pub async fn exchange(&mut self, request: Outgoing, call: &Call) -> Result<Exchange, Failure> {
-        let Self { sender, socket, fence, has_answered, offers_http2, .. } = self;
+        let Self { sender, socket, fence, offers_http2, .. } = self;
         fence.lock().clone_from(&call.claim);
         let exchange = async {
             // The socket is polled before this, and so has seen any close that came while it idled.
@@ -102,10 +100,10 @@ impl Connection {
                 Ok(response) => response.into_parts(),
                 Err(mut error) => {
                     let unwritten = error.take_message().map(|_| Exchange::Closed);
-                    return unwritten.ok_or_else(|| unanswered(error.into_error(), *has_answered));
+                    return unwritten.ok_or_else(|| unanswered(error.into_error()));
                 }
             };
-            (*has_answered, *offers_http2) = (true, message::offers_http2(&head));
+            *offers_http2 = message::offers_http2(&head);
             let body = Limited::new(body, limits::BODY_BYTES).collect().await;
             let body = body.map_err(|error| {
                 message::incomplete(&head, Some(error).filter(|it| !it.is::<LengthLimitError>()))
@@ -129,20 +127,14 @@ impl Socket {
     }
 }
 
-/// A server that has answered on this connection is past its handshake. It may read a request, and only
-/// then find that the certificate has expired or is revoked.
-fn unanswered(error: hyper::Error, has_answered: bool) -> Failure {
-    match () {
-        () if is_certificate_alert(&error) && !has_answered => {
-            Failure::Unsent(format!("{:#}", anyhow::Error::new(error)))
-        }
-        () if error.is_parse() => Failure::unreadable(error),
-        () => message::broken(error.into()),
-    }
+/// Some of the request may be written, so no error proves it unsent. That holds for a TLS alert too: a
+/// server may act on a request, and only then find that the certificate has expired or is revoked.
+fn unanswered(error: hyper::Error) -> Failure {
+    if error.is_parse() { Failure::unreadable(error) } else { message::broken(error.into()) }
 }
 
 #[tokio::test]
-async fn a_certificate_alert_proves_nothing_once_the_server_has_answered() {
+async fn a_certificate_alert_proves_nothing_once_the_request_is_written() {
     use std::pin::Pin;
     use std::task::{Context, Poll, ready};
 
@@ -163,7 +155,7 @@ async fn a_certificate_alert_proves_nothing_once_the_server_has_answered() {
         }
     }
 
-    for (answers, is_unsent) in [(0, true), (1, false)] {
+    for answers in [0, 1] {
         let (client, mut server) = tokio::io::duplex(4096);
         tokio::spawn(async move {
             for nth in 0..=answers {
@@ -182,7 +174,7 @@ async fn a_certificate_alert_proves_nothing_once_the_server_has_answered() {
             assert!(connection.exchange(Outgoing::default(), &call).await.is_ok());
         }
         let failure = connection.exchange(Outgoing::default(), &call).await.err().unwrap();
-        assert_eq!(matches!(failure, Failure::Unsent(_)), is_unsent, "{failure}");
+        assert!(matches!(failure, Failure::Unknown(_)), "{failure:?}");
     }
 }
 

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustls::client::ResolvesClientCert;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::sign::CertifiedKey;
-use rustls::{AlertDescription, ClientConfig, ProtocolVersion, RootCertStore, SignatureScheme};
+use rustls::{ClientConfig, ProtocolVersion, RootCertStore, SignatureScheme};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -165,27 +165,4 @@ impl Tls {
         }
         Ok(stream)
     }
-}
-
-/// Whether the server ended the handshake over the client's certificate, and so has read no request.
-pub fn is_certificate_alert(error: &(dyn std::error::Error + 'static)) -> bool {
-    use AlertDescription as Alert;
-
-    let causes = std::iter::successors(Some(error), |error| error.source());
-    let mut alerts =
-        causes.filter_map(|it| it.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref());
-    alerts.any(|error| {
-        matches!(
-            error,
-            rustls::Error::AlertReceived(
-                Alert::CertificateRequired
-                    | Alert::BadCertificate
-                    | Alert::UnsupportedCertificate
-                    | Alert::CertificateRevoked
-                    | Alert::CertificateExpired
-                    | Alert::CertificateUnknown
-                    | Alert::UnknownCA
-            )
-        )
-    })
 }
