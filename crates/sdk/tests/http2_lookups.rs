@@ -89,7 +89,12 @@ async fn respond(mut request: Request<RecvStream>, mut caller: SendResponse<Byte
     let mut answer = caller.send_response(Response::new(()), false).unwrap();
     answer.send_data(body.into(), false).unwrap();
     let digest = ("content-digest".parse().unwrap(), "late".parse().unwrap());
-    answer.send_trailers(HeaderMap::from_iter([digest])).unwrap();
+    let fields =
+        request.uri().path().strip_prefix("/trailers/").map_or(0, |it| it.parse().unwrap());
+    let padding = (0..fields).map(|nth: usize| {
+        (format!("x{nth}").parse().unwrap(), "a".repeat(66_000 / fields).parse().unwrap())
+    });
+    answer.send_trailers(HeaderMap::from_iter(padding.chain([digest]))).unwrap();
 }
 
 async fn get(http: &Http, path: &str) -> Result<HttpResponse, Failure> {
@@ -154,6 +159,13 @@ async fn a_malformed_answer_ends_the_use_of_http2_and_fails_no_lookup() {
     for _ in 0..15 {
         assert_eq!(get(&http, "/").await.unwrap().body, "old");
         sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn an_answer_whose_trailers_may_have_lost_their_digest_is_not_believed() {
+    for path in ["/trailers/66", "/trailers/1"] {
+        assert_eq!(get(&plain().await, path).await.unwrap().body, "old", "{path}");
     }
 }
 

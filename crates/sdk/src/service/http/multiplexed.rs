@@ -43,7 +43,8 @@ const CONNECTION_WINDOW: u32 = 8 * STREAM_WINDOW;
 #[derive(Default)]
 pub struct Multiplexer {
     threads: ThreadLocal<Arc<Mutex<Local>>>,
-    /// Set for good once the server has broken the protocol, as nginx does by passing on `Upgrade`.
+    /// Set for good once the server has broken the protocol, as nginx does by passing on `Upgrade`,
+    /// or has sent trailers that may have been cut.
     is_given_up: AtomicBool,
 }
 
@@ -112,6 +113,12 @@ impl Multiplexer {
         }
         let answers_before = health.answers.load(Relaxed);
         Some(Stream { multiplexer: self, response, health: health.clone(), answers_before })
+    }
+
+    fn give_up(&self, why: impl std::fmt::Display) {
+        if !self.is_given_up.swap(true, Relaxed) {
+            tracing::warn!(%why, "a service's lookups go over HTTP/1.1 from now on");
+        }
     }
 
     /// Starts to open this thread's connection, unless it has one or has tried lately.
@@ -194,21 +201,24 @@ async fn close_when_idle(local: &Weak<Mutex<Local>>, health: Weak<Health>) {
 
 impl Stream<'_> {
     /// Gives `None` if the server says that it has not processed the request (RFC 9113, section 8.7),
-    /// or if its answer is not valid HTTP/2. Its owner never asked for that protocol, so no lookup may fail by it.
+    /// or if its answer is not valid HTTP/2 or may have lost its digest.
+    /// Its owner never asked for that protocol, so no lookup may fail by it.
     pub async fn answer(mut self) -> Option<Result<HttpResponse, Failure>> {
         let (head, body) = match (&mut self.response).await {
             Ok(response) => response.into_parts(),
             Err(error) if is_unprocessed(&error) => return None,
             Err(error) if error.is_library() => {
-                if !self.multiplexer.is_given_up.swap(true, Relaxed) {
-                    tracing::warn!(%error, "a service's HTTP/2 is not valid, so its lookups go over HTTP/1.1");
-                }
+                self.multiplexer.give_up(format_args!("its HTTP/2 is not valid: {error}"));
                 return None;
             }
             Err(error) => return Some(Err(message::broken(error.into()))),
         };
         self.health.answers.fetch_add(1, Relaxed);
-        Some(read_answer(&head, body).await)
+        let answer = read_answer(&head, body).await.transpose();
+        if answer.is_none() {
+            self.multiplexer.give_up("its trailers have no digest, or are too large to show it");
+        }
+        answer
     }
 }
 
@@ -230,7 +240,12 @@ fn is_unprocessed(error: &h2::Error) -> bool {
         }
 }
 
-async fn read_answer(head: &Parts, mut stream: RecvStream) -> Result<HttpResponse, Failure> {
+/// Gives `None` for an answer that has trailers and no digest. From the first trailer that passes its
+/// limit on size, h2 drops them all, and leaves no sign of that.
+async fn read_answer(
+    head: &Parts,
+    mut stream: RecvStream,
+) -> Result<Option<HttpResponse>, Failure> {
     let cut = |error: h2::Error| message::incomplete(head, Some(error.into()));
     let mut body = Vec::new();
     while let Some(chunk) = stream.data().await.transpose().map_err(cut)? {
@@ -241,5 +256,6 @@ async fn read_answer(head: &Parts, mut stream: RecvStream) -> Result<HttpRespons
         body.extend_from_slice(&chunk);
     }
     let trailers = stream.trailers().await.map_err(cut)?;
-    Ok(message::answer(head, body.into(), trailers.as_ref()))
+    let answer = message::answer(head, body.into(), trailers.as_ref());
+    Ok(Some(answer).filter(|it| trailers.is_none() || it.header("content-digest").is_some()))
 }
