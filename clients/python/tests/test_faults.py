@@ -117,6 +117,22 @@ def test_a_proxy_that_decodes_slashes_makes_nothing_look_absent(proxies: Proxies
         client.get(f"account/{key}")
 
 
+@pytest.mark.parametrize(("sign", "escape"), [("+", "%2B"), ("&", "%26")])
+def test_a_proxy_that_decodes_a_query_gets_no_other_question_answered(
+    client: Client, proxies: Proxies, account: str, sign: str, escape: str
+) -> None:
+    def decode(request: httpx.Request) -> httpx.Response:
+        request.url = httpx.URL(str(request.url).replace(escape, sign))
+        return direct.send(request)
+
+    prefix = f"{account.removeprefix('account/')}= é{sign}"
+    client.invoke(f"account/{prefix}1", "deposit", {"amount": 1}, key="k")
+    assert list(client.list("account", prefix=prefix)) == [f"account/{prefix}1"]
+    failure = pytest.raises((twinrun.Misconfigured, twinrun.Unavailable))
+    with Client(proxies.faulty(*[decode] * 99), TOKEN, timeout=1) as proxied, failure:
+        list(proxied.list("account", prefix=prefix))
+
+
 def test_a_refusal_after_a_lost_answer_leaves_the_outcome_unknown(
     proxies: Proxies, account: str
 ) -> None:

@@ -6,6 +6,7 @@ import type { IncomingHttpHeaders } from 'node:http';
 import type { Operation } from './operations.js';
 
 const digest = (content: string | Buffer) => `sha-256=:${hash('sha256', content, 'base64')}:`;
+const digestOfParts = (escaped: string[]) => digest(escaped.map(decodeURIComponent).join('\n'));
 
 /** Without the nonce, the answer to an earlier read would pass for that to a later one. */
 export function requestHeaders({ method, target, key: padded, body = '' }: Operation, nonce: string = randomUUID()): Record<string, string> {
@@ -17,9 +18,10 @@ export function requestHeaders({ method, target, key: padded, body = '' }: Opera
   if (padded !== undefined) headers['idempotency-key'] = Buffer.from(key).toString('latin1');
   // A header cannot carry the spaces round its value, so they are counted.
   if (before || after) headers['twinrun-key-padding'] = `${before.length} ${after.length}`;
-  const [path = ''] = target.split('?', 1);
-  // A proxy that decodes an escape may move the borders between the path's segments.
-  if (path.includes('%')) headers['twinrun-path-digest'] = digest(path.split('/').slice(1).map(decodeURIComponent).join('\n'));
+  const [path = '', query = ''] = target.split('?', 2);
+  // A proxy that decodes an escape may move the borders between the parts, or make a space of a +.
+  if (path.includes('%')) headers['twinrun-path-digest'] = digestOfParts(path.split('/').slice(1));
+  if (query.includes('%')) headers['twinrun-query-digest'] = digestOfParts(query.split(/[&=]/));
   return headers;
 }
 

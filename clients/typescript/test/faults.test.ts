@@ -88,6 +88,17 @@ test('a proxy that decodes slashes makes nothing look absent', async (t) => {
   for (const key of ['eu/de/7', 'a/invocations/k']) await assert.rejects(proxied.get(`account/${key}`), /Misconfigured|Unavailable/);
 });
 
+test('a proxy that decodes a query gets no other question answered', async (t) => {
+  for (const sign of '+&') {
+    const decode: Fault = (request) => fetch(request.url.replaceAll(encodeURIComponent(sign), sign), request);
+    const prefix = `${newAccount().slice('account/'.length)}= é${sign}`;
+    await client.invoke(`account/${prefix}1`, 'deposit', { amount: 1 }, { key: 'k' });
+    assert.equal((await client.list('account', { prefix }).next()).value, `account/${prefix}1`);
+    const proxied = await faultyClient(t, Array<Fault>(99).fill(decode), 1000);
+    await assert.rejects(proxied.list('account', { prefix }).next(), /Misconfigured|Unavailable/);
+  }
+});
+
 test('a refusal after a lost answer leaves the outcome unknown', async (t) => {
   const unlucky = await faultyClient(t, [loseAnswer, ...Array<Fault>(99).fill(changeHeader('authorization', 'Bearer revoked'))]);
   await assert.rejects(unlucky.invoke(newAccount(), 'deposit', { amount: 7 }, { key: 'k' }), { name: 'Unavailable', message: /unknown.*token/ });

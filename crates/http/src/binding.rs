@@ -8,7 +8,8 @@
 //! one's. A [`NONCE`] that the caller never repeats tells them apart.
 //!
 //! The request's digest is over the decoded target, so it does not notice a proxy that turns a key's
-//! `%2F` into a slash, although the path then names something else. A [`PATH_DIGEST`] does.
+//! `%2F` into a slash, although the path then names something else. A [`PATH_DIGEST`] does. A
+//! [`QUERY_DIGEST`] does the same for `%2B`, `%26` and `%3D` in a parameter.
 
 use std::borrow::Cow;
 
@@ -24,16 +25,15 @@ use crate::route::Route;
 
 pub(crate) const REQUEST_DIGEST: HeaderName = HeaderName::from_static("twinrun-request-digest");
 const PATH_DIGEST: HeaderName = HeaderName::from_static("twinrun-path-digest");
+const QUERY_DIGEST: HeaderName = HeaderName::from_static("twinrun-query-digest");
 const NONCE: HeaderName = HeaderName::from_static("twinrun-nonce");
 
 pub(crate) fn check_request(head: &Parts, trailers: &HeaderMap) -> Result<(), Problem> {
-    if let Some(late) = [REQUEST_DIGEST, PATH_DIGEST].iter().find(|it| trailers.contains_key(*it)) {
+    let digests = [REQUEST_DIGEST, PATH_DIGEST, QUERY_DIGEST];
+    if let Some(late) = digests.iter().find(|it| trailers.contains_key(*it)) {
         return Err(Problem::bad_request(format!("{late} must be a header, and not a trailer")));
     }
-    if is_path_changed(head) {
-        let why = "the path does not match its Twinrun-Path-Digest; a proxy must not decode %2F";
-        return Err(Problem::bad_request(why));
-    }
+    check_target(head).map_err(Problem::bad_request)?;
     match head.headers.get(REQUEST_DIGEST) {
         Some(stated) if stated != request_digest(head).text().as_str() => {
             Err(Problem::bad_request("the request does not match its Twinrun-Request-Digest"))
@@ -51,7 +51,7 @@ pub(crate) fn stated_digest(head: &Parts) -> &[u8] {
 pub(crate) fn bind_answer(head: &Parts, response: &mut Response) {
     let (status, body) = (response.status, response.content_digest());
     let is_bound = response.answer_digest.is_some();
-    if is_bound || !head.headers.contains_key(REQUEST_DIGEST) || is_path_changed(head) {
+    if is_bound || !head.headers.contains_key(REQUEST_DIGEST) || check_target(head).is_err() {
         return;
     }
     // A caller that sent no path digest would take this 404 for "the key has not run".
@@ -63,12 +63,26 @@ pub(crate) fn bind_answer(head: &Parts, response: &mut Response) {
     response.answer_digest = Some(digest_lines(&lines));
 }
 
-fn is_path_changed(head: &Parts) -> bool {
-    head.headers.get(PATH_DIGEST).is_some_and(|stated| {
-        let segments = head.uri.path().split('/').skip(1);
-        let decoded: Vec<Vec<u8>> = segments.map(|it| percent_decode_str(it).collect()).collect();
-        stated
-            != digest_lines(&decoded.iter().map(Vec::as_slice).collect::<Vec<_>>()).text().as_str()
+/// Fails if the target has other parts than those that the caller meant.
+fn check_target(Parts { headers, uri, .. }: &Parts) -> Result<(), &'static str> {
+    let segments = uri.path().split('/').skip(1).map(|it| percent_decode_str(it).collect());
+    if differs(headers.get(PATH_DIGEST), segments) {
+        return Err("the path does not match its Twinrun-Path-Digest; a proxy must not decode %2F");
+    }
+    let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let parts = parameters.flat_map(<[_; 2]>::from).map(|it| it.into_owned().into_bytes());
+    if differs(headers.get(QUERY_DIGEST), parts) {
+        return Err(
+            "the query does not match its Twinrun-Query-Digest; a proxy must not decode it",
+        );
+    }
+    Ok(())
+}
+
+fn differs(stated: Option<&HeaderValue>, parts: impl Iterator<Item = Vec<u8>>) -> bool {
+    stated.is_some_and(|stated| {
+        let parts = Vec::from_iter(parts);
+        stated != digest_lines(&Vec::from_iter(parts.iter().map(Vec::as_slice))).text().as_str()
     })
 }
 

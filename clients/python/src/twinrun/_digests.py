@@ -1,5 +1,6 @@
 """The digests that cover a body, and that bind an answer to its request."""
 
+import re
 from binascii import b2a_base64
 from collections.abc import Mapping
 from dataclasses import replace
@@ -11,6 +12,10 @@ from ._operations import Operation
 
 def digest(content: bytes) -> str:
     return f"sha-256=:{b2a_base64(sha256(content).digest(), newline=False).decode()}:"
+
+
+def _digest_of_parts(escaped: list[str]) -> str:
+    return digest("\n".join(map(unquote, escaped)).encode())
 
 
 def request_headers(operation: Operation[object], nonce: str) -> dict[str, str]:
@@ -26,10 +31,12 @@ def request_headers(operation: Operation[object], nonce: str) -> dict[str, str]:
         if key != operation.key:
             before, _, after = operation.key.partition(key)
             headers["twinrun-key-padding"] = f"{len(before)} {len(after)}"
-    # A proxy that decodes an escape may move the borders between the path's segments.
-    if "%" in (path := operation.target.partition("?")[0]):
-        segments = map(unquote, path.split("/")[1:])
-        headers["twinrun-path-digest"] = digest("\n".join(segments).encode())
+    # A proxy that decodes an escape may move the borders between the parts, or make a space of a +.
+    path, _, query = operation.target.partition("?")
+    if "%" in path:
+        headers["twinrun-path-digest"] = _digest_of_parts(path.split("/")[1:])
+    if "%" in query:
+        headers["twinrun-query-digest"] = _digest_of_parts(re.split("[&=]", query))
     return headers
 
 

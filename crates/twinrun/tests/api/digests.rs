@@ -52,6 +52,25 @@ fn the_answer_for_a_key_whose_slashes_were_decoded_is_not_bound() {
     assert_eq!(read("a/invocations/k", "a/invocations/k", true), (400, false));
 }
 
+#[test]
+fn the_answer_to_a_query_whose_escapes_were_decoded_is_not_bound() {
+    let rig = Rig::start(|_| {});
+    let list = |prefix: &str, arrives_as: &str| {
+        let path = "/v1/entities/account?prefix=";
+        let whole = content_digest(format!("GET\n{path}{prefix}\n\n").as_bytes());
+        let parameters = content_digest(format!("prefix\n{prefix}").as_bytes());
+        let request =
+            rig.request("GET", &format!("{path}{arrives_as}")).header("prefer", "wait=60");
+        let request = request.header("twinrun-query-digest", &parameters);
+        let answer = request.header("twinrun-request-digest", &whole).send("");
+        (answer.status, answer.headers.contains_key("twinrun-answer-digest"))
+    };
+    for (prefix, escaped) in [("+49", "%2b%349"), ("at&", "at%26")] {
+        assert_eq!(list(prefix, escaped), (200, true));
+        assert_eq!(list(prefix, prefix), (400, false));
+    }
+}
+
 /// A known issue, which the manual lists.
 #[test]
 #[should_panic(expected = "another entity's answer is bound")]
