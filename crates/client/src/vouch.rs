@@ -1,10 +1,12 @@
 //! Questions whose answers keep their proofs. A cancellation is always put that way, and has its
 //! entity's type checked.
 
+use futures_util::FutureExt;
 use serde::de::DeserializeOwned;
-use twinrun_proto::Entity;
 use twinrun_proto::names::check_key;
+use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::End;
+use twinrun_proto::{Entity, Name};
 
 use crate::error::unexpected;
 use crate::{Answer, Cancel, Client, Error, Question, Topic, Vouched};
@@ -42,24 +44,54 @@ impl Client {
             other => return Err(Error::bad_request(format!("{other:?} has no proof"))),
         };
         let shard = self.shard_of(entity);
-        let cancelled = matches!(question, Question::Cancel { .. })
-            .then(|| (entity.clone(), self.driver().now()));
-        let answer = self.ask_on(question, Some(topic));
+        let answer = match question {
+            Question::Cancel { entity, key } => {
+                Box::pin(self.cancel_checked(topic, entity, key)).left_future()
+            }
+            _ => self.ask_on(question, Some(topic)).right_future(),
+        };
         Ok(async move {
             let vouched = match answer.await? {
                 Answer::Vouched(vouched) => vouched,
                 other => return Err(unexpected(&other)),
             };
-            let Ok(Answer::Concluded(outcome)) = vouched.answer() else { return Ok(vouched) };
-            self.learn_names(shard, &outcome).await;
-            if let Some((entity, began)) =
-                cancelled.filter(|_| outcome.conclusion.end == End::Cancelled)
-            {
-                // The key may have committed on the entity that the caller meant.
-                let left = self.patience().after(self.driver().now() - began).wait;
-                Box::pin(self.admin().prove_type(&entity, left)).await?;
+            if let Ok(Answer::Concluded(outcome)) = vouched.answer() {
+                self.learn_names(shard, &outcome).await;
             }
             Ok(vouched)
         })
+    }
+
+    /// If the type is misspelt, the key may have committed on the entity that the caller meant. The type
+    /// is checked first, because a refusal says that this call has changed nothing.
+    async fn cancel_checked(
+        &self,
+        topic: Topic,
+        entity: Entity,
+        key: Name,
+    ) -> Result<Answer, Error> {
+        let (patience, began) = (self.patience(), self.driver().now());
+        let with_time_left = || self.with_patience(patience.after(self.driver().now() - began));
+        // With no worker up, the rest of the time must do to stop a request that waits for one.
+        let proof = self.admin().prove_type(&entity, patience.wait / 2).await;
+        if let Err(refusal @ Error::Refused { why: Refusal::UnknownType, .. }) = &proof {
+            // A key may have run, and left no state, before a build dropped its type.
+            let outcome = with_time_left().recall_raw(&entity, &key).await?;
+            if outcome.is_none_or(|it| it.conclusion.end == End::Cancelled) {
+                return Err(refusal.clone());
+            }
+        }
+        let question = Question::Cancel { entity: entity.clone(), key };
+        let answer = with_time_left().ask_on(question, Some(topic)).await?;
+        if let (Err(why), Answer::Vouched(vouched)) = (proof, &answer)
+            && let Ok(Answer::Concluded(outcome)) = vouched.answer()
+            && outcome.conclusion.end == End::Cancelled
+        {
+            return Err(Error::Unavailable(format!(
+                "the key is cancelled on {entity}, but its type is not known to exist ({why}): \
+                 repeat this"
+            )));
+        }
+        Ok(answer)
     }
 }

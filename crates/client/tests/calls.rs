@@ -410,6 +410,16 @@ fn overloaded_is_said_only_if_no_send_may_have_started() {
 }
 
 #[test]
+fn a_cancellation_that_may_be_logged_is_not_called_overloaded() {
+    let mut rig = Rig::new();
+    let call = rig.submit(Question::Cancel { entity: alice(), key: "key".into() });
+    rig.announce(0, led_by(0, 2));
+    rig.reply(0, &call, Reply::Overloaded);
+    let error = rig.outcome().unwrap_err();
+    assert!(matches!(error, Error::Unavailable(_)), "{error:?}");
+}
+
+#[test]
 fn calls_to_a_full_entity_are_held_back_for_a_while_and_no_others_are() {
     let pay = |to: &str, handler, key| {
         Question::from(Invocation::new(to.parse().unwrap(), handler, key, &5).unwrap())

@@ -39,7 +39,7 @@ impl Admin {
     /// Succeeds only if the entity's type is known to exist.
     pub(crate) async fn prove_type(&self, entity: &Entity, wait: Duration) -> Result<(), Error> {
         let search = async {
-            let verdict = self.ask_about_type(entity, ASKING_TIME.min(wait)).await;
+            let verdict = self.ask_about_type(entity, ASKING_TIME.min(wait / 2)).await;
             if verdict == Some(Ok(())) {
                 return Ok(verdict);
             }
@@ -60,10 +60,7 @@ impl Admin {
         };
         let verdict = tokio::time::timeout(wait, search).await.unwrap_or(Ok(None))?;
         verdict.unwrap_or_else(|| {
-            Err(Error::Unavailable(format!(
-                "the key is cancelled on {entity}, which has no state, and no worker answers to say \
-                 whether that type exists: repeat this once one does"
-            )))
+            Err(Error::Unavailable("the entity has no state, and no worker answers".into()))
         })
     }
 

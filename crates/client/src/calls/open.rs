@@ -336,7 +336,7 @@ impl<T> Open<T> {
     }
 
     fn overloaded(&mut self) -> Next {
-        if matches!(&self.call.ask, Ask::Invoke(it) if !it.is_query()) && self.live_sends > 1 {
+        if may_write(&self.call.ask) && self.live_sends > 1 {
             let doubt = "the cluster is overloaded, and an earlier send may have started";
             return self.fail(Error::Unavailable(doubt.into()));
         }

@@ -323,6 +323,15 @@ async fn a_client_that_outlives_a_deployment_knows_its_new_types() {
 }
 
 #[tokio::test]
+async fn a_cancellation_that_is_refused_for_its_type_leaves_the_key_unused() {
+    let lab = Lab::start_with(WORKERS, &[]).await;
+    let client = lab.client.with_patience(Patience::insisting(Duration::from_secs(60)));
+    let refusal = client.cancel::<Value>(&purse("early"), "k").await;
+    assert!(matches!(refusal, Err(Error::Refused { .. })), "{refusal:?}");
+    assert_eq!(client.recall::<Value>(&purse("early"), "k").await, Ok(None));
+}
+
+#[tokio::test]
 async fn a_worker_is_not_safe_to_stop_while_a_trial_needs_it() {
     let lab = Lab::start(WORKERS, &[]).await;
     let (_new_workers, admin) = (NewWorkers::start(&lab), lab.client.admin());
