@@ -125,7 +125,7 @@ pub fn unpad(cx: &mut Context, request: &Request, padded: &Name) -> Result<(), H
 }
 
 /// The time is that of two machines, and the policy is the replica's own. So nothing that is wrong with
-/// the leader can expire a key early.
+/// the leader can expire a key more than [`CLOCK_SKEW`] early.
 pub fn expire(cx: &mut Context, floor: Date, time: WitnessedTime) -> Result<(), Halt> {
     let keep_s = cx.tables.key_window()?.keep_s;
     let is_due = time.get().is_some_and(|now| floor <= Date::of(now).minus(keep_s));

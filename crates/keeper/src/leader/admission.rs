@@ -97,7 +97,7 @@ impl Admission {
                 out.reply(asker, doubt);
                 return Ok(());
             }
-            self.expiry.refuses(env, (date, queues.view.retention), tables, proposal)?;
+            self.expiry.refuses((date, queues.view.retention), tables, proposal)?;
             self.withdraw_expired(env, tables, (queues, budget, proposal), out)?;
         }
         match ask {
@@ -166,7 +166,7 @@ impl Admission {
     ) -> Result<(), Damaged> {
         let retention = queues.view.retention;
         let open_dates = queues.open.requests().filter_map(|request| request.key_id().date);
-        self.expiry.poll(env, (open_dates, retention), tables, proposal)?;
+        self.expiry.poll(env, scheduler, (open_dates, retention), tables, proposal)?;
         for (id, reply) in self.waiting.poll(env, (queues, budget), scheduler) {
             out.counters.overloaded += u64::from(matches!(*reply, Reply::Overloaded));
             turn_away(id, (&reply, String::new()), (queues, budget, proposal), out);
@@ -190,7 +190,7 @@ impl Admission {
                     }
                 } else if proposal.ending.contains(&id)
                     || tables.conclusion(request.entity(), key)?.is_some()
-                    || self.expiry.refuses(env, (key.date, retention), tables, proposal)?
+                    || self.expiry.refuses((key.date, retention), tables, proposal)?
                 {
                     repeat(env, asker, (request.entity().clone(), key), tables, proposal, out)?;
                 } else if let Some(padded) = padded_keys::of_request(env, &request, queues, tables)?

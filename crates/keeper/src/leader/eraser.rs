@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::{Moment, Timestamp};
+use twinrun_scheduler::Scheduler;
 use twinrun_shard::Tables;
 use twinrun_shard::deletion::Search;
 use twinrun_shard::entry::{Erasure, Item};
 use twinrun_shard::rows::{DeletionKey, ErasedKey};
 
+use super::expiry_time::expiry_time;
 use super::proposal::Proposal;
 use crate::env::Env;
 
@@ -31,6 +33,7 @@ impl Eraser {
     pub fn poll(
         &mut self,
         env: &Env,
+        scheduler: &Scheduler,
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<(), Damaged> {
@@ -51,7 +54,7 @@ impl Eraser {
                     let nothing = Erasure::Rows { deletions: Vec::new(), rows: Vec::new() };
                     proposal.push(Item::Erasure(nothing.into()));
                 }
-                self.search = search_if_due(env, tables)?;
+                self.search = search_if_due(env, scheduler, tables)?;
             }
         }
         self.poll_at = env.now.moment + self.search.as_ref().map_or(LOOK_EVERY, |_| SEARCH_PACE);
@@ -64,9 +67,15 @@ impl Eraser {
     }
 }
 
-fn search_if_due(env: &Env, tables: &mut Tables) -> Result<Option<Search>, Damaged> {
+fn search_if_due(
+    env: &Env,
+    scheduler: &Scheduler,
+    tables: &mut Tables,
+) -> Result<Option<Search>, Damaged> {
     let within = Duration::from_secs(env.view.retention.erase_within_s.into());
-    let Some(now) = env.agreed_time() else { return Ok(None) };
+    // An erasure has a deadline too, so it does not wait for workers.
+    let reached = expiry_time(env, scheduler).map(|time| time.at);
+    let Some(now) = reached.or(env.agreed_time()) else { return Ok(None) };
     match tables.list::<DeletionKey>(&[], 1)?.first() {
         Some((_, oldest)) if Timestamp(oldest.at) + within / 2 <= now => {
             Search::start(tables, env.view.retention.erasable_at(now))

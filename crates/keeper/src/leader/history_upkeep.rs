@@ -5,9 +5,11 @@ use std::time::Duration;
 use twinrun_proto::Moment;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::retention::Retention;
+use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::{HistoryStep, Item};
 use twinrun_shard::{Tables, history};
 
+use super::expiry_time::expiry_time;
 use super::proposal::Proposal;
 use crate::env::Env;
 
@@ -24,13 +26,15 @@ impl HistoryUpkeep {
     pub fn poll(
         &mut self,
         env: &Env,
+        scheduler: &Scheduler,
         retention: Retention,
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<(), Damaged> {
-        let Some(time) = env.witnessed.filter(|_| env.now.moment >= self.review_at) else {
+        if env.now.moment < self.review_at {
             return Ok(());
-        };
+        }
+        let Some(time) = expiry_time(env, scheduler) else { return Ok(()) };
         let due = history::due(tables, proposal.shard, retention, time.at)?;
         if due.is_some() {
             proposal.push(Item::History(HistoryStep::Tend { retention, time }));

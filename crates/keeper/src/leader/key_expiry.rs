@@ -13,10 +13,12 @@ use twinrun_proto::outcome::Refusal;
 use twinrun_proto::retention::Retention;
 use twinrun_proto::time::{Date, WitnessedTime};
 use twinrun_proto::timeline::Beginning;
+use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::{Item, KeyStep};
 use twinrun_shard::rows::{BucketKey, KeyWindow};
 use twinrun_shard::{Tables, due_buckets, floor_after_restore};
 
+use super::expiry_time::expiry_time;
 use super::proposal::Proposal;
 use super::timing::EXPIRE_KEYS_EVERY;
 use crate::env::Env;
@@ -29,6 +31,8 @@ pub struct KeyExpiry {
     /// The shard is restored from a backup, and has yet to refuse the keys that came after that.
     may_have_lost_keys: bool,
     sweep_at: Moment,
+    /// What keys expire by, as of the last poll.
+    time: Option<WitnessedTime>,
     /// Of the last policy that this leader has proposed, which may not be applied yet.
     pub proposed_keep_s: u32,
 }
@@ -41,21 +45,33 @@ impl KeyExpiry {
         // A split's child follows its parent's floor until it has its slots, and then has a new leader.
         let sweep_at =
             if tables.layout()?.owned.is_some() { env.now.moment } else { Moment::NEVER };
-        Ok(Self { floor, has_risen: false, may_have_lost_keys, sweep_at, proposed_keep_s: 0 })
+        Ok(Self {
+            floor,
+            has_risen: false,
+            may_have_lost_keys,
+            sweep_at,
+            time: None,
+            proposed_keep_s: 0,
+        })
     }
 
     pub fn poll(
         &mut self,
         env: &Env,
+        scheduler: &Scheduler,
         (open_dates, retention): (impl Iterator<Item = Date>, Retention),
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<(), Damaged> {
-        let Some(time) = env.witnessed.filter(|_| env.now.moment >= self.sweep_at) else {
+        self.time = expiry_time(env, scheduler);
+        let Some(time) = self.time.filter(|_| env.now.moment >= self.sweep_at) else {
             return Ok(());
         };
         self.sweep_at = env.now.moment + EXPIRE_KEYS_EVERY;
-        if std::mem::take(&mut self.may_have_lost_keys) {
+        // Here the later time is the safer one.
+        if let Some(time) = env.witnessed
+            && std::mem::take(&mut self.may_have_lost_keys)
+        {
             proposal.push(Item::Keys(KeyStep::RefuseLost { timeline: env.view.history, time }));
             self.floor = self.floor.max(floor_after_restore(time.at));
         }
@@ -75,13 +91,12 @@ impl KeyExpiry {
     #[inline]
     pub fn refuses(
         &mut self,
-        env: &Env,
         (date, retention): (Option<Date>, Retention),
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<bool, Damaged> {
         let Some(date) = date else { return Ok(false) };
-        if let Some(time) = env.witnessed
+        if let Some(time) = self.time
             && (self.floor..self.oldest_kept(time, retention, tables)?).contains(&date)
         {
             self.raise(date.plus(1), time, proposal);

@@ -29,6 +29,7 @@ mod censuses;
 mod effects;
 mod endings;
 mod eraser;
+mod expiry_time;
 mod feed_watchers;
 mod fences;
 mod history_upkeep;
@@ -393,7 +394,13 @@ impl Leader {
         self.follow_policies(env);
         scheduler.follow(self.proposal.shard, self.policies.overriding.as_ref());
         self.policies.offer_lost(env, out);
-        self.history.poll(env, self.queues.view.retention, tables, &mut self.proposal)?;
+        self.history.poll(
+            env,
+            scheduler,
+            self.queues.view.retention,
+            tables,
+            &mut self.proposal,
+        )?;
         for id in self.queues.set_slow_work_aside(now, scheduler, &mut self.budget) {
             let message = "too many calls wait for entities that are held or slow";
             let reply = Reply::Unavailable { message: message.into() };
@@ -435,7 +442,7 @@ impl Leader {
         self.feed_watchers.poll(now, tables, out)?;
         self.name_scans.drop_abandoned(now);
         self.censuses.drop_abandoned(now);
-        self.eraser.poll(env, tables, &mut self.proposal)?;
+        self.eraser.poll(env, scheduler, tables, &mut self.proposal)?;
         if let Some(time) = env.witnessed {
             self.timers.note_lead(time, || scheduler.lead_of(time.at, env.now));
             self.timers.poll(time, tables, &mut self.proposal)?;

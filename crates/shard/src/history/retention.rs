@@ -82,7 +82,7 @@ pub fn due(
 /// Counts pages, closes spans and expires them, as far as each is due.
 ///
 /// The time is that of two machines, and the replica's own policy must agree with the leader's. So
-/// nothing that is wrong with the leader can expire a commit early.
+/// nothing that is wrong with the leader can expire a commit more than some seconds early.
 pub fn tend(
     cx: &mut Context,
     writer: &mut Writer,

@@ -1,4 +1,6 @@
-//! The policy on idempotency keys, from the command line and over HTTP.
+//! The policy on idempotency keys and history, from the command line and over HTTP.
+
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 
@@ -29,4 +31,21 @@ fn only_new_undated_keys_are_refused_and_an_old_dated_one_has_expired() {
     deposit(&old).problem(410, "key_expired", "may have committed");
     run(&rig, 11, &format!("cancel account/alice {old}"));
     assert_eq!(rig.balance("alice"), 10);
+}
+
+#[test]
+fn a_leaders_clock_that_is_a_little_ahead_expires_no_commit_early() {
+    const KEPT: Duration = Duration::from_secs(3);
+    let rig = Rig::faulty(2, 4);
+    run(&rig, 0, &format!("retention --keep-history {}s", KEPT.as_secs()));
+    let began = Instant::now();
+    rig.fund("alice", 1);
+    for keeper in &rig.keepers {
+        rig.post("/v1/faults", json!({"node": keeper, "kind": "clock_skew", "ms": 3000})).ok();
+    }
+    while began.elapsed() < KEPT {
+        let page = rig.get("/v1/entities/account/alice/history").body;
+        assert!(page["commits"] != json!([]) || began.elapsed() >= KEPT, "{page}");
+        std::thread::sleep(KEPT / 50);
+    }
 }

@@ -125,6 +125,21 @@ fn a_leaders_wrong_clock_expires_no_key() -> Result<(), Failure> {
 }
 
 #[test]
+fn a_leaders_clock_that_is_ahead_by_too_little_to_be_refused_expires_no_key() -> Result<(), Failure>
+{
+    script(|cluster, leader, _| {
+        keep_keys_for_10_seconds(cluster);
+        cluster.skew_clocks(&[leader], 3000);
+        let (key, first) = used_key(cluster, 0);
+        for _ in 0..18 {
+            cluster.run_for(SECOND / 2);
+            assert_eq!(deposit(cluster, &key), first);
+            used_key(cluster, -9500);
+        }
+    })
+}
+
+#[test]
 fn new_keys_work_again_after_every_clock_has_been_a_year_ahead() -> Result<(), Failure> {
     script(|cluster, _, _| {
         let (key, _) = used_key(cluster, 0);
