@@ -271,3 +271,13 @@ def test_deeply_nested_dataclasses_are_sent() -> None:
     for level in range(40):
         body = make_dataclass(f"Level{level}", [("inner", type(body))])(body)
     assert json.dumps(sent(type(body), body)) == '{"inner": ' * 40 + "1" + "}" * 40
+
+
+@pytest.mark.parametrize("number", [Decimal("12345678901234567.89"), 2**53 + 1, 2**60])
+def test_a_number_is_not_rounded_for_a_float_field(number: Decimal | int) -> None:
+    class Quote(BaseModel):
+        rates: list[float]
+
+    with pytest.raises(ValueError, match="would be rounded"):
+        sent(Quote, {"rates": [0.5, number]})
+    assert sent(Quote, {"rates": [Decimal("0.10"), 2**53]}) == {"rates": [0.1, 2**53]}

@@ -34,6 +34,7 @@ class Handler(Generic[Input, Result]):
         plain = self._input.dump_python(body, mode="json", by_alias=True, warnings=False)
         if not given.has_model:
             given.check_keys_are_in(plain, contents.tree)
+        given.check_numbers_are_in(plain)
         text = _json.encode(plain)
         contents.check_reads_back(text, self._input.validate_json)
         return text

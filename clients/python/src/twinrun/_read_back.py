@@ -5,13 +5,15 @@ shows any such loss, whatever caused it.
 """
 
 import dataclasses
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Mapping, Set
 from datetime import datetime, timezone
+from decimal import Decimal
 from typing import Any
 
 _ADVICE = "if its JSON is what you mean to send, pass that JSON as bytes"
 _CLASS = "__class__"
+_Exact = int | Decimal
 
 
 class Contents:
@@ -61,6 +63,17 @@ class Contents:
         """A dict may name a model's fields in either way."""
         if (path := _lost_key(self.tree, by_alias)) and _lost_key(self.tree, by_name):
             raise ValueError(f"input{path} would not be sent, as the handler's type drops it")
+
+    def check_numbers_are_in(self, plain: object) -> None:
+        """Even in its strict mode, pydantic rounds an int or a `Decimal` for a float field.
+
+        Aliases can move a field anywhere, so the numbers are matched by their values.
+        """
+        if made := Counter(it for it in _leaves(plain) if isinstance(it, float)):
+            made.subtract(it for it in _leaves(self.tree) if isinstance(it, float))
+            for exact in (Decimal(it) for it in _leaves(self.tree) if isinstance(it, _Exact)):
+                if made[rounded := float(exact)] > 0 and Decimal(repr(rounded)) != exact:
+                    raise ValueError(f"{exact} would be rounded, as the handler's type has a float")
 
 
 def models_in(value: object) -> list[type]:
@@ -112,6 +125,14 @@ def _first_difference(given: object, read: object) -> str:
             if key not in read or part != read[key]:
                 return f".{key}{_first_difference(part, read.get(key))}"
     return ""
+
+
+def _leaves(tree: object) -> Iterator[object]:
+    if isinstance(tree, dict | list):
+        for part in tree.values() if isinstance(tree, dict) else tree:
+            yield from _leaves(part)
+    else:
+        yield tree
 
 
 def _lost_key(given: object, kept: object) -> str | None:
