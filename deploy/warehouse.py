@@ -64,8 +64,10 @@ def follow_feed(database: sqlite3.Connection, options: list[str]) -> None:
         if "code" in commit:
             print(f"error: {commit['detail']}", file=sys.stderr)
             continue
-        amount = sum(event.get("amount", 0) for event in commit["events"])
-        page.append({**commit, "load": load, "amount": amount})
+        # A line may have only a cursor, which has passed the commits of other types.
+        if "events" in commit:
+            amount = sum(event.get("amount", 0) for event in commit["events"])
+            page.append({**commit, "load": load, "amount": amount})
         if "cursor" in commit:
             with database:
                 database.executemany(
@@ -73,7 +75,8 @@ def follow_feed(database: sqlite3.Connection, options: list[str]) -> None:
                     " (:load, :entity, :version, :at, :origin, :idempotency_key, :amount)",
                     page,
                 )
-                database.execute("UPDATE loads SET cursor = :cursor WHERE load = :load", page[-1])
+                cursor = commit["cursor"]
+                database.execute("UPDATE loads SET cursor = ? WHERE load = ?", (cursor, load))
             page.clear()
 
 

@@ -76,6 +76,21 @@ def test_a_feed_that_starts_now_has_a_cursor_before_it_waits(
     assert account in [it.entity for page in client.changes(start.cursor) for it in page.commits]
 
 
+def test_a_reader_of_a_quiet_type_gets_a_cursor_past_the_commits_of_others(
+    client: Client, account: str
+) -> None:
+    [start] = client.changes(since="now", entity_type="card")
+    client.invoke(account, "deposit", {"amount": 1}, key="k")
+
+    async def read() -> list[twinrun.Changes]:
+        async with twinrun.AsyncClient(URLS, TOKEN) as other:
+            return [page async for page in other.changes(start.cursor)]
+
+    for pages in (list(client.changes(start.cursor)), asyncio.run(read())):
+        assert [page.commits for page in pages] == [[]]
+        assert pages[0].cursor != start.cursor
+
+
 def test_a_feed_that_is_not_followed_ends_although_commits_keep_coming(
     client: Client, account: str
 ) -> None:

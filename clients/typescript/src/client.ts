@@ -146,6 +146,7 @@ export class Client {
   /** Yields pages of all entities' commits. Each entity's are in order. */
   async *changes<Event = unknown>(options: ChangesOptions = {}): AsyncGenerator<Changes<Exact<Event>>, void> {
     const { follow, signal, since } = options;
+    let savesCursors = since !== undefined || Boolean(options.cursor);
     for (let { cursor } = options; ; ) {
       let answer;
       try {
@@ -155,7 +156,9 @@ export class Client {
         throw error;
       }
       const { commits, next, more } = operations.page<Exact<Event>, string>(answer);
-      if (commits.length > 0 || (since !== undefined && !cursor)) yield { commits, cursor: next };
+      savesCursors ||= commits.length > 0;
+      // A saved cursor that stood still while other commits passed could expire.
+      if (commits.length > 0 || (savesCursors && next !== cursor)) yield { commits, cursor: next };
       cursor = next;
       if (!follow && !more) return;
     }

@@ -55,6 +55,14 @@ test('a feed that starts now has a cursor before it waits', async (t) => {
   assert.ok(later.some((page) => page.commits.some((it) => it.entity === account)));
 });
 
+test('a reader of a quiet type gets a cursor past the commits of others', async () => {
+  const [start] = await all(client.changes({ since: 'now', entityType: 'card' }));
+  await client.invoke(newAccount(), 'deposit', { amount: 1 }, { key: 'k' });
+  const pages = await all(client.changes({ cursor: start?.cursor }));
+  assert.deepEqual(pages.map((page) => page.commits), [[]]);
+  assert.notEqual(pages[0]?.cursor, start?.cursor);
+});
+
 test('a feed that is not followed ends although commits keep coming', async () => {
   const [account, [start]] = [newAccount(), await all(client.changes({ since: 'now' }))];
   let deposits = 0;

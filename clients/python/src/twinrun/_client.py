@@ -205,13 +205,17 @@ class Client(_BaseClient):
     ) -> Iterator[Changes]:
         """Yields pages of all commits after `cursor`, or without one from `since`.
 
-        A start from `since` yields its first page even if that is empty, for the sake of its
-        cursor. With `follow` it waits for more, for ever. Otherwise it ends once it has caught up.
+        A page may be empty, for the sake of its cursor: the first of a start from `since`, and one
+        that has moved past the caller's last cursor, which could otherwise expire.
+
+        With `follow` it waits for more, for ever. Otherwise it ends once it has caught up.
         """
         page_at = _operations.changes(since, entity_type, page_size, follow)
+        saves_cursors = since is not None or bool(cursor)
         while True:
             page, has_more = self._run(page_at(cursor), timeout)
-            if page.commits or (since is not None and not cursor):
+            saves_cursors |= bool(page.commits)
+            if page.commits or (saves_cursors and page.cursor != cursor):
                 yield page
             cursor = page.cursor
             if not (follow or has_more):
@@ -403,9 +407,11 @@ class AsyncClient(_BaseClient):
         timeout: float | None = None,
     ) -> AsyncIterator[Changes]:
         page_at = _operations.changes(since, entity_type, page_size, follow)
+        saves_cursors = since is not None or bool(cursor)
         while True:
             page, has_more = await self._run(page_at(cursor), timeout)
-            if page.commits or (since is not None and not cursor):
+            saves_cursors |= bool(page.commits)
+            if page.commits or (saves_cursors and page.cursor != cursor):
                 yield page
             cursor = page.cursor
             if not (follow or has_more):

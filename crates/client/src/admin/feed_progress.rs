@@ -63,6 +63,14 @@ impl FeedPage {
         !self.commits.is_empty() || *filter != Default::default() && filter.since != FeedFilter::NOW
     }
 
+    /// A page that has got no further gives its cursor back unchanged, so its reader has nothing to save.
+    pub(super) fn finished(mut self) -> Self {
+        if self.cursor.positions == self.start.positions {
+            self.cursor.turn = self.start.turn;
+        }
+        self
+    }
+
     /// One question for each shard that is not at its end.
     pub(super) fn ask(&mut self) -> Vec<(ShardId, FeedAsk)> {
         let FeedCursor { positions, filter, turn, .. } = &mut self.cursor;

@@ -47,7 +47,7 @@ pub async fn run(args: Args, target: &Target) -> anyhow::Result<()> {
     // A follower may outlive the authority that it began with.
     let read_authority = || target.access().and_then(|access| access.authority()).ok();
     let mut authority = args.follow.then(read_authority).flatten();
-    let mut lacks_cursor = args.cursor.is_none() && args.since.is_some();
+    let mut known_cursor = args.cursor.as_ref().map(ToString::to_string);
     let mut cursor =
         FeedCursor::chosen(args.cursor, args.since.as_deref(), args.entity_type.as_deref())?;
     // The first page does not wait, so that a failure cannot move a start of `now`.
@@ -70,7 +70,12 @@ pub async fn run(args: Args, target: &Target) -> anyhow::Result<()> {
         let is_last = !page.more && !args.follow;
         let next = page.next.to_string();
         // A consumer that restarted with no cursor would start at a later `now`, and skip commits.
-        let written = match std::mem::take(&mut lacks_cursor) && page.commits.is_empty() {
+        // One whose cursor stood still while other commits passed could find it expired.
+        let has_moved = known_cursor.as_ref().map_or(args.since.is_some(), |known| *known != next);
+        if has_moved || !page.commits.is_empty() {
+            known_cursor = Some(next.clone());
+        }
+        let written = match has_moved && page.commits.is_empty() {
             true => write(format!("{}\n", json!({"cursor": next})).as_bytes())?,
             false => write_lines(&page.commits, Some(&next))?,
         };

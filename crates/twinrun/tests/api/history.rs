@@ -206,6 +206,19 @@ fn the_feed_starts_now_or_at_a_time_and_keeps_to_one_type() {
 }
 
 #[test]
+fn a_reader_of_a_quiet_type_is_shown_a_cursor_past_the_commits_of_others() {
+    let rig = Rig::start(|_| {});
+    let start = json_lines(&twinrun(&rig, &["changes", "--since", "now", "--type", "card"]));
+    let after = |lines: &[Value]| {
+        json_lines(&twinrun(&rig, &["changes", "--cursor", lines[0]["cursor"].as_str().unwrap()]))
+    };
+    rig.fund("ann", 1);
+    let moved = after(&start);
+    assert!(moved.len() == 1 && moved != start, "{moved:?}");
+    assert_eq!(after(&moved), [] as [Value; 0]);
+}
+
+#[test]
 fn a_start_at_now_gets_its_cursor_without_waiting_for_news() {
     let rig = Rig::start(|_| {});
     // The rig gives up long before this wait ends.

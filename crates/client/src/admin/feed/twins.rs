@@ -40,7 +40,7 @@ impl Twins {
 
     /// The page is made of the first copy, and keeps the second to be checked against.
     pub fn into_page(self) -> Result<CommitPage<FeedCursor>, Error> {
-        let [first, second] = self.0;
+        let [first, second] = self.0.map(FeedPage::finished);
         if first != second {
             return Err(damaged());
         }
