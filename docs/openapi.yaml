@@ -826,6 +826,26 @@ paths:
           description: Ready
           content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ready]}, disk: {type: string, description: Present if its volume has no serial number}}}}}
         default: *problem
+  /healthz/voting:
+    get:
+      operationId: healthVoting
+      summary: Whether this keeper has its vote in all its shards, and one of them serves
+      security: []
+      responses:
+        '200':
+          description: Voting
+          content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [voting]}, disk: {type: string, description: Present if its volume has no serial number}}}}}
+        default: *problem
+  /healthz/serving:
+    get:
+      operationId: healthServing
+      summary: Whether this keeper should be sent calls
+      security: []
+      responses:
+        '200':
+          description: Serving
+          content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [serving]}, disk: {type: string, description: Present if its volume has no serial number}}}}}
+        default: *problem
 
 components:
   securitySchemes:

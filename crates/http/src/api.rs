@@ -13,7 +13,7 @@ use crate::budget::Room;
 use crate::metrics::{self, Vitals};
 use crate::request::Request;
 use crate::response::{self, Response};
-use crate::route::Route;
+use crate::route::{HealthCheck, Route};
 use crate::{Code, Problem, commits, entities, listings, openapi, operator, reads};
 
 /// What the API needs to know of the keeper that serves it.
@@ -24,7 +24,7 @@ pub struct Host {
     pub disk_caveat: Option<&'static str>,
     /// Its running time must reveal nothing about the valid tokens.
     pub rights_of: Box<RightsOf>,
-    pub is_ready: Box<dyn Fn() -> bool + Send + Sync>,
+    pub passes: Box<dyn Fn(HealthCheck) -> bool + Send + Sync>,
     pub vitals: Box<dyn Fn() -> Vitals + Send + Sync>,
 }
 
@@ -71,7 +71,7 @@ impl Api {
             Route::Cancel(entity, key) => entities::cancel(client, entity, key, request).await,
             Route::Recall(entity, key) => entities::recall(client, entity, key, request).await,
             Route::Batch => unreachable!("its answer is a stream, which `respond` starts"),
-            Route::Health => self.health(),
+            Route::Health(check) => self.health(*check),
             Route::Dashboard(file) => Ok(file.serve()),
             // Boxed, so that the rare requests do not enlarge the future of every request.
             Route::Delete(entity) => {
@@ -109,12 +109,17 @@ impl Api {
         }
     }
 
-    fn health(&self) -> Result<Response, Problem> {
-        if !(self.host.is_ready)() {
-            let why = "this keeper is recovering, stopping, or has a shard with no leader";
+    fn health(&self, check: HealthCheck) -> Result<Response, Problem> {
+        let (status, lack) = match check {
+            HealthCheck::Ready => ("ready", "has a shard with no leader"),
+            HealthCheck::Voting => ("voting", "lacks a vote or any shard that serves"),
+            HealthCheck::Serving => ("serving", "votes in no shard that serves"),
+        };
+        if !(self.host.passes)(check) {
+            let why = format!("this keeper is recovering, stopping, or {lack}");
             return Err(Problem::new(Code::Unavailable, why));
         }
-        let mut health = json!({"status": "ready"});
+        let mut health = json!({"status": status});
         if let Some(caveat) = self.host.disk_caveat {
             health["disk"] = caveat.into();
         }

@@ -38,3 +38,4 @@ pub use crate::metrics::{Vitals, invocation_answers};
 pub use crate::problem::{Code, Problem};
 pub use crate::reads::{Reading, Readings};
 pub use crate::turns::{busy_time, take_turns};
+pub use route::HealthCheck;

@@ -85,7 +85,8 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     .await;
 
     let mut page = Page::default();
-    page.gauge("ready", "Whether /healthz answers 200", [(None, (host.is_ready)().into())]);
+    let is_ready = (host.passes)(crate::HealthCheck::Ready);
+    page.gauge("ready", "Whether /healthz answers 200", [(None, is_ready.into())]);
     let is_disk_full = lanes.iter().any(|lane| lane.is_disk_full);
     page.gauge("disk_full", "Whether this keeper's disk is full", [(None, is_disk_full.into())]);
     let full_in = lanes.iter().filter_map(|lane| lane.disk_full_in).min();

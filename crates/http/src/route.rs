@@ -37,8 +37,20 @@ pub(crate) enum Route {
     Operator(Command),
     OpenApi,
     Metrics,
-    Health,
+    Health(HealthCheck),
     Dashboard(File),
+}
+
+/// What is asked of a keeper's health. One that passes a check passes those after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HealthCheck {
+    /// It votes in all its shards, and they all serve.
+    Ready,
+    /// It has its vote in all its shards, and one serves. This is for a platform that has only one check
+    /// both for sending it calls and for restarting the next keeper.
+    Voting,
+    /// It votes in a shard that serves. So a load balancer has a keeper while any shard serves.
+    Serving,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -116,7 +128,9 @@ impl Route {
             ("POST", ["v1", "batch"]) => Self::Batch,
             ("GET", ["v1", "openapi.json"]) => Self::OpenApi,
             ("GET", ["metrics"]) => Self::Metrics,
-            ("GET", ["healthz"]) => Self::Health,
+            ("GET", ["healthz"]) => Self::Health(HealthCheck::Ready),
+            ("GET", ["healthz", "voting"]) => Self::Health(HealthCheck::Voting),
+            ("GET", ["healthz", "serving"]) => Self::Health(HealthCheck::Serving),
             ("GET", ["dashboard", ""]) => Self::Dashboard(File::forwarding()),
             ("GET", [name]) => return Ok(File::named(name).map(Self::Dashboard)),
             (_, ["v1", rest @ ..]) => return Ok(Command::find(method, rest)?.map(Self::Operator)),
@@ -127,7 +141,7 @@ impl Route {
     /// `None` if it needs no token.
     pub fn scope(&self) -> Option<Scope> {
         match self {
-            Self::Health | Self::Dashboard(_) => None,
+            Self::Health(_) | Self::Dashboard(_) => None,
             Self::Read(_) | Self::Query(..) | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
             Self::Metrics => Some(Scope::Metrics),
             Self::History(_) | Self::ReadAll | Self::List(_) => Some(Scope::Read),
@@ -152,7 +166,7 @@ impl Route {
                 | Operator(_)
                 | OpenApi
                 | Metrics
-                | Health
+                | Health(_)
                 | Dashboard(_)
         )
     }

@@ -52,9 +52,10 @@ spec:
           args: {{ prepend $group.args "keeper" | toJson }}
           {{- end }}
           # It passes once the keeper votes in all its shards, so updates and evictions wait for that.
+          # It goes on passing while one of them serves, so a stopped shard does not empty the service.
           # There is no liveness probe, which would kill a keeper that waits for its peers.
           readinessProbe:
-            httpGet: {path: /healthz, port: 7480, scheme: HTTPS}
+            httpGet: {path: /healthz/voting, port: 7480, scheme: HTTPS}
             periodSeconds: 1
             timeoutSeconds: 3
           volumeMounts:

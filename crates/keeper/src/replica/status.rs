@@ -59,8 +59,16 @@ impl Replica {
     }
 
     pub fn is_ready(&self, now: Moment, keeper: NodeId) -> bool {
-        self.is_in_transit(now, keeper)
-            || self.is_voting(now) && self.replicator.has_served_lately(now)
+        self.is_in_transit(now, keeper) || self.serves(now)
+    }
+
+    pub fn serves(&self, now: Moment) -> bool {
+        self.is_voting(now) && self.replicator.has_served_lately(now)
+    }
+
+    /// Whether its shard has stopped, although this replica has its vote and its store.
+    pub fn awaits_peers(&self, now: Moment) -> bool {
+        self.replicator.is_voter() && self.can_apply() && !self.replicator.has_served_lately(now)
     }
 
     /// From a leader whose committed voters are the very ones that the directory wants, if the

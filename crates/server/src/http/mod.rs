@@ -147,7 +147,7 @@ fn make_api(keeper: &Keeper) -> Api {
         allows_faults: node.allows_faults(),
         disk_caveat: node.disk_caveat().get().copied(),
         rights_of: Box::new(move |token| tokens.rights_of(token)),
-        is_ready: Box::new(move || lanes.are_ready()),
+        passes: Box::new(move |check| lanes.pass(check)),
         vitals: Box::new(move || keeper.vitals()),
     };
     Api::new(client, host)

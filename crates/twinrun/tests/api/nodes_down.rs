@@ -134,3 +134,22 @@ fn a_dead_keeper_makes_no_worker_look_down() {
     await_state(&rig, &dead, "down");
     (0..WORKERS).for_each(|worker| await_state(&rig, &format!("worker-{worker}"), "up"));
 }
+
+#[test]
+fn a_stopped_shard_leaves_a_load_balancer_the_keepers_of_the_others() {
+    let mut rig = Rig::start(|options| (options.keepers, options.shards) = (4, Some(8)));
+    let all_answer = |rig: &Rig, path: &str, status| {
+        let are_alike = || rig.keepers.iter().all(|_| rig.get(path).status == status);
+        eventually(&format!("{path} is {status}"), || are_alike().then_some(()));
+    };
+    all_answer(&rig, "/healthz", 200);
+    // Each shard lacks one keeper of the four, so two survivors share some and each has lost others.
+    for (survivors, status) in [(2, 200), (1, 503)] {
+        for keeper in rig.keepers.split_off(survivors) {
+            rig.cluster.kill(&keeper).unwrap();
+        }
+        all_answer(&rig, "/healthz", 503);
+        all_answer(&rig, "/healthz/serving", status);
+        all_answer(&rig, "/healthz/voting", status);
+    }
+}
