@@ -78,6 +78,33 @@ fn a_limited_token_runs_its_handlers_and_nothing_else_on_any_path() {
     assert_eq!(tokens_in(&rig, "bob"), [checkout, checkout]);
 }
 
+/// What a token that may only transfer gets for a request about one of ann's keys.
+fn ask_as_checkout(rig: &Rig, method: &str, key_and_rest: &str) -> Value {
+    let token = rig.named_token("checkout", "invoke", Some(&["account/transfer"]));
+    let path = format!("/v1/entities/account/ann/invocations/{key_and_rest}");
+    rig.request(method, &path).token(Some(&token)).header("prefer", "wait=60").send("").body
+}
+
+/// A known issue, which the manual lists.
+#[test]
+#[should_panic(expected = "it reads a deposit's reply")]
+fn a_limited_token_reads_no_reply_of_another_handler() {
+    let rig = Rig::start(|_| {});
+    rig.fund("ann", 987_654);
+    let answer = ask_as_checkout(&rig, "GET", "funds");
+    assert!(answer["result"].is_null(), "it reads a deposit's reply: {answer}");
+}
+
+/// A known issue, which the manual lists.
+#[test]
+#[should_panic(expected = "it stops a deposit")]
+fn a_limited_token_cancels_no_key_of_another_handler() {
+    let rig = Rig::start(|_| {});
+    ask_as_checkout(&rig, "POST", "order-18/cancel");
+    let deposit = rig.invoke("account/ann/deposit", "order-18", json!({"amount": 1}));
+    assert_ne!(deposit.status, 410, "it stops a deposit");
+}
+
 #[test]
 fn only_a_delete_token_deletes_and_the_audit_log_names_it() {
     let rig = Rig::start(|_| {});
