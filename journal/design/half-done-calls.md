@@ -68,4 +68,4 @@ Later tests found parts twice in the feed in two of about 50 recoveries. One of 
 So the outer call had lost all its parts, and the inner one ran whole for each of two sends. That is the first and third case above. The other log has only the two parts' tags, which are adjacent in the same way.
 The six runs without sends had no such part. `a_repeat_of_an_invocation_that_was_lost_whole_makes_its_sends_again` plays it in the simulator, and finds the first sends in a listed range. The manual had not said so, and now does.
 
-A receiver cannot refuse the second send, as a repeat may run on other states and send something else.
+Such a call is now [listed and blocked](../bugs/recovery/lost-call-posts-its-fee-again.md), and that test is replaced. A receiver cannot refuse the second send, as a repeat may run on other states and send something else.

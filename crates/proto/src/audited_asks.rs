@@ -78,6 +78,9 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
             SearchAsk::Step(_, SearchStep::List(calls)) => {
                 ("calls.list", json!({"calls": calls.len()}))
             }
+            SearchAsk::Step(_, SearchStep::ListLost(keys)) => {
+                ("calls.list", json!({"keys": keys.len()}))
+            }
             SearchAsk::Step(_, SearchStep::Resume) => ("calls.resume", json!({})),
             SearchAsk::Status | SearchAsk::Parts { .. } => return None,
         },

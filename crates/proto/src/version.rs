@@ -103,6 +103,8 @@ impl Version {
     pub const FINAL_DISCARDS: Self = Self::RELEASE_0_6;
     /// Work that may have run in lost commits is marked, and its effects are not sent.
     pub const MARKED_RERUNS: Self = Self::RELEASE_0_6;
+    /// A child can tell its recovered parent how many sends between their entities may be torn.
+    pub const COUNTED_TORN_SENDS: Self = Self::RELEASE_0_6;
 }
 
 impl Default for Version {

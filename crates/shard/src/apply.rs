@@ -190,6 +190,7 @@ impl<'e> Parts<'_, 'e> {
             Item::Recovered { shards, has_archiver } => {
                 reruns::note_recovery(cx, outbox, shards, has_archiver)?
             }
+            Item::Disown(staying) => sends::disowned::mark(cx, staying)?,
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
             Item::RestoredLater(later) => match *later {
                 AfterCut::Service(service) => Effects { cx, outbox }.doubt_service(service)?,

@@ -38,7 +38,7 @@ pub fn note_recovery(
 }
 
 /// A child that has no slots does this once it has them.
-pub fn mark_open_work(cx: &mut Context, outbox: &mut Outbox, shards: u16) -> Result<(), Damaged> {
+fn mark_open_work(cx: &mut Context, outbox: &mut Outbox, shards: u16) -> Result<(), Damaged> {
     if cx.layout().owned.is_none() {
         return Ok(());
     }

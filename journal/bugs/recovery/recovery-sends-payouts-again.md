@@ -10,7 +10,7 @@
 **Cause.** A recovery logged nothing about effects, so one whose claim was lost looked as if it had never been sent. Sends, timers, suspended calls and outcome handlers ran again and issued their effects anew, mostly under new keys.
 Only lookups were ended, lazily, by comparing a count in the row with the shard's term. A child's terms begin at 1. So old effects got their lookups back there, and later ones lost theirs.
 
-**Fix.** `crates/shard/src/reruns.rs` has the rule. A recovered shard's first entry makes its open effects unknown, and marks the cause of all its other open work as a rerun. A salvaged child does the same as it adopts its slots.
+**Fix.** `crates/shard/src/reruns.rs` has the rule. A recovered shard's first entry makes its open effects unknown, and marks the cause of all its other open work as a rerun. A recovered child does the same once it has its slots again.
 Sends that other shards still hold are marked as they are taken, until each shard has answered on its stream. Causes already pass through sends, bounces, timers, atomic calls and outcomes, and move in splits and backups, so the mark does too.
 An effect that is issued under it is unknown from the start. The counts that 0.5 wrote are settled before a handover.
 

@@ -11,9 +11,11 @@ use std::time::Duration;
 use rand::Rng;
 use tracing::info;
 use twinrun_check::{Answer as Noted, Call, Operation};
-use twinrun_proto::admin::SendAction;
+use twinrun_proto::admin::{ParkedSend, SendAction};
+use twinrun_proto::commits::Cause;
+use twinrun_proto::stream::PendingSend;
 use twinrun_proto::view::{REPLICAS, View};
-use twinrun_proto::{Name, ShardId};
+use twinrun_proto::{Entity, ShardId};
 
 use crate::audit::unfinished;
 use crate::plan::pick;
@@ -49,14 +51,9 @@ impl Exposure {
     }
 }
 
-/// A transfer that has only one half.
-#[derive(Debug)]
-struct Half {
-    /// Those of the payer and the payee. Shards may split before the loss is listed.
-    families: [ShardId; 2],
-    /// The shard that lost the missing half along with a split, if that split moved either account.
-    undone_by: Option<ShardId>,
-}
+/// A transfer that has only one half, by the families of its payer and its payee. Shards may split
+/// before the loss is listed.
+type Half = [ShardId; 2];
 
 impl Cluster {
     pub fn lose_commits(&mut self) -> Result<(), Failure> {
@@ -86,8 +83,9 @@ impl Cluster {
         // For the sends that were on their way.
         self.run_for(5 * SECOND);
         self.abandon_purses()?;
-        self.resolve_forwarded_sends()?;
+        self.resolve_parked_sends()?;
         let halves = self.strike_out_losses(&exposure)?;
+        self.discard_lost_calls()?;
         self.discard_lost_sends(&exposure, halves)
     }
 
@@ -148,22 +146,42 @@ impl Cluster {
         lost.into_iter().all(holds) && !is_kept
     }
 
-    /// A recovered parent has its child park the sends that it forwards. The history shows which have run.
-    fn resolve_forwarded_sends(&mut self) -> Result<(), Failure> {
+    /// A recovered parent has the sends parked that its child may have run, or may never have made.
+    /// The histories show which of them are still owed.
+    fn resolve_parked_sends(&mut self) -> Result<(), Failure> {
         if crate::marks::count_of("a send is parked") == 0 {
             return Ok(());
         }
         let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
-        for parked in listed.iter().filter(|it| it.reason.starts_with("it may have run already")) {
-            let Some((to, Some(key))) = parked.send.as_ref().map(|it| (&it.to, &it.cause)) else {
+        for ParkedSend { id, send, reason, .. } in listed {
+            let Some(PendingSend { from, to, cause: Some(cause), .. }) = send else { continue };
+            let key = Cause::parse(&cause, "").idempotency_key;
+            let is_owed = if reason.starts_with("it may have run already") {
+                self.credits(to.key(), key)? == 0
+            } else if reason.starts_with("its sender may lack") {
+                self.commits_under(from, key, |handler| handler != "credit")? > 0
+                    && self.credits(to.key(), key)? == 0
+            } else {
                 continue;
             };
-            let has_run = self.credits(to.key(), key)? > 0;
-            self.intervene(
-                parked.id,
-                if has_run { SendAction::Discard } else { SendAction::Retry },
-            );
+            self.intervene(id, if is_owed { SendAction::Retry } else { SendAction::Discard });
             self.run_for(SECOND);
+        }
+        Ok(())
+    }
+
+    /// Lets the lost transfers that are listed by name be repeated. Each must really have lost its debit.
+    fn discard_lost_calls(&mut self) -> Result<(), Failure> {
+        let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
+        for ParkedSend { id, send, reason, .. } in listed {
+            let Some(line) = send.filter(|it| it.handler == "(lost call)") else { continue };
+            let key = Cause::parse(line.cause.as_deref().unwrap_or_default(), "").idempotency_key;
+            let mut lost = self.record.history.lost_debits.iter();
+            if !lost.any(|call| call.key == key && call.account == line.to.key()) {
+                return Err(Failure::new("Losses", format!("there is no such loss as: {reason}")));
+            }
+            info!("a lost call is listed");
+            self.intervene(id, SendAction::Discard);
         }
         Ok(())
     }
@@ -171,10 +189,6 @@ impl Cluster {
     /// The audit finds any other loss, as the record still has it.
     fn strike_out_losses(&mut self, exposure: &Exposure) -> Result<Vec<Half>, Failure> {
         let mut halves = Vec::new();
-        // A child can have its slots before the view says so.
-        let had_slots = |child| self.record.undone_splits.iter().any(|[_, it]| *it == child);
-        let ended = exposure.view.split().filter(|it| had_slots(it.child));
-        let slots = exposure.view.slots.clone().with_split(ended);
         for nth in 0..self.record.history.calls.len() {
             let call = self.record.history.calls[nth].clone();
             let Operation::Transfer { to, .. } = &call.operation else { continue };
@@ -182,11 +196,7 @@ impl Cluster {
             let accounts = [&call.account, to];
             let [may_lose_debit, may_lose_credit] = accounts.map(|it| exposure.may_lose(&call, it));
             let families = accounts.map(|account| self.root_of(self.shard_of(account)));
-            let [payer, payee] = accounts.map(|account| slots.shard_of(&Self::account(account)));
-            // The child keeps its own debits, and the parent's recovered log may have others.
-            let undone = self.record.undone_splits.iter().find(|[_, child]| *child == payer);
-            let payers_parent = undone.map(|[parent, _]| *parent).filter(|_| exposure.spans(&call));
-            if !may_lose_debit && !may_lose_credit && payers_parent.is_none() {
+            if !may_lose_debit && !may_lose_credit {
                 continue;
             }
             let (outcome, credits) = (self.recall(&call)?, self.credits(to, &call.key)?);
@@ -205,20 +215,16 @@ impl Cluster {
                 _ => {}
             }
             let debits = usize::from(matches!(outcome, Noted::Committed { .. }));
-            let parent_in =
-                |split| self.record.undone_splits.get(&split).map(|[parent, _]| *parent);
-            let undone_by = if (may_lose_debit || payers_parent.is_some()) && credits > debits {
+            if may_lose_debit && credits > debits {
                 info!("a recovery has lost a debit, and kept its credit");
                 history.lost_debits.push(call);
-                parent_in([payer, payee]).or(payers_parent)
             } else if may_lose_credit && credits < debits {
                 info!("a recovery has lost a credit, and kept its debit");
                 history.lost_credits.push((call.account, call.key));
-                parent_in([payee, payer])
             } else {
                 continue;
-            };
-            halves.push(Half { families, undone_by });
+            }
+            halves.push(families);
         }
         Ok(halves)
     }
@@ -233,13 +239,22 @@ impl Cluster {
     }
 
     /// How often this account has been credited by the transfer with this key.
-    fn credits(&mut self, account: &str, key: &Name) -> Result<usize, Failure> {
-        // During a split's handover, the view may name a shard that no longer has the account.
-        let commits = self.history_of(Self::account(account)).or_else(|_| {
+    fn credits(&mut self, account: &str, key: &str) -> Result<usize, Failure> {
+        self.commits_under(Self::account(account), key, |handler| handler == "credit")
+    }
+
+    fn commits_under(
+        &mut self,
+        entity: Entity,
+        key: &str,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Result<usize, Failure> {
+        // During a split's handover, the view may name a shard that no longer has the entity.
+        let commits = self.history_of(entity.clone()).or_else(|_| {
             self.run_for(SECOND);
-            self.history_of(Self::account(account))
+            self.history_of(entity)
         })?;
-        let causes = commits.iter().filter(|it| it.handler == "credit").flat_map(|it| &it.cause);
+        let causes = commits.iter().filter(|it| is_wanted(&it.handler)).flat_map(|it| &it.cause);
         Ok(causes.filter(|cause| cause.lines().any(|part| part == key)).count())
     }
 
@@ -250,10 +265,7 @@ impl Cluster {
         mut halves: Vec<Half>,
     ) -> Result<(), Failure> {
         let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
-        let mut ranges: Vec<_> = listed.into_iter().filter(|it| it.send.is_none()).collect();
-        // A range's size must not be spent on the halves that a parent's own line covers.
-        ranges.sort_by_key(|it| !it.reason.contains(UNDONE_SPLIT));
-        for range in ranges {
+        for range in listed.into_iter().filter(|it| it.send.is_none()) {
             let (from, to) = (range.id.stream.from, range.id.stream.to);
             let loser = if range.reason.contains("which then lost") { from } else { to };
             let is_of_split = range.reason.contains(UNDONE_SPLIT);
@@ -263,14 +275,10 @@ impl Cluster {
                     format!("{loser} had no such loss as {range:?}"),
                 ));
             }
-            if is_of_split {
-                halves.retain(|it| it.undone_by != Some(loser));
-            } else {
-                let size = range.reason.split("up to ").nth(1).and_then(|it| it.split(' ').next());
-                let size = size.and_then(|it| it.parse().ok()).expect("a range gives its size");
-                let families = [from, to].map(|shard| self.root_of(shard));
-                halves.extract_if(.., |it| it.families == families).take(size).for_each(drop);
-            }
+            let size = range.reason.split("up to ").nth(1).and_then(|it| it.split(' ').next());
+            let size = size.map_or(0, |it| it.parse().expect("a size is a number"));
+            let families = [from, to].map(|shard| self.root_of(shard));
+            halves.extract_if(.., |it| *it == families).take(size).for_each(drop);
             self.intervene(range.id, SendAction::Discard);
         }
         match halves.is_empty() {

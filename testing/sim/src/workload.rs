@@ -96,6 +96,12 @@ impl Cluster {
         self.submit(Duration::ZERO, invoke(account, key, operation, PATIENT));
     }
 
+    /// Starts an invocation whose client stops repeating it before any election can end.
+    pub fn invoke_and_give_up(&mut self, account: &str, operation: Operation) {
+        let (key, patience) = (self.new_key(), Patience::yielding(Duration::from_millis(10)));
+        self.submit(Duration::ZERO, invoke(account, &key, operation, patience));
+    }
+
     /// Sends the request of the latest call again.
     pub fn repeat_last(&mut self) {
         let job = repeat(self.record.history.calls.last().expect("a call has ended"), PATIENT);

@@ -204,6 +204,8 @@ impl Admission {
                     proposal.push_sized(Item::Unpad { request, padded }, bytes);
                     proposal.ending.insert(id);
                     repeat(env, asker, (entity, key), tables, proposal, out)?;
+                } else if let Some(refusal) = queues.loans.refusal_if_listed(&request) {
+                    out.reply(asker, refusal);
                 } else if let Some(objection) =
                     self.expiry.objection(env, (&request, key.date), retention)
                     && !request.is_query()

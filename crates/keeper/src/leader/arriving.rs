@@ -33,7 +33,9 @@ impl<'a> ArrivingSend<'a> {
 
     #[inline]
     pub fn all_in(batch: &'a Batch) -> impl Iterator<Item = Result<Self, Damaged>> {
-        BatchRef::from(batch).sends().map(|send| {
+        // Replicas park a disowned send as they take it.
+        let sends = BatchRef::from(batch).sends();
+        sends.filter(|send| !send.as_ref().is_ok_and(|(_, it)| it.is_disowned())).map(|send| {
             let (id, send) = send?;
             let sender = Sender::new(send.from, send.is_direct, send.purpose);
             let (to, handler, body) = (Entity::decoded(send.to), send.handler, send.body);

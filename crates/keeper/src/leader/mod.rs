@@ -199,6 +199,11 @@ impl Leader {
             let (view, has_archiver) = (&env.view, env.config.has_archiver);
             let shards = view.shards().filter(|it| !view.is_unstarted_child(*it)).count() as u16;
             self.proposal.push(Item::Recovered { shards, has_archiver });
+            let slots = view.slots.clone().with_split(view.split());
+            if let Some(staying) = slots.range_of(self.proposal.shard) {
+                // It must come before any batch is stated again.
+                self.proposal.push_first(Item::Disown(twinrun_proto::Sealed::new(staying)), 0);
+            }
         }
         Ok(())
     }
@@ -443,7 +448,7 @@ impl Leader {
         self.name_scans.drop_abandoned(now);
         self.censuses.drop_abandoned(now);
         self.eraser.poll(env, scheduler, tables, &mut self.proposal)?;
-        if let Some(time) = env.witnessed {
+        if let Some(time) = env.witnessed.filter(|_| !self.splitter.is_salvage_due()) {
             self.timers.note_lead(time, || scheduler.lead_of(time.at, env.now));
             self.timers.poll(time, tables, &mut self.proposal)?;
         }

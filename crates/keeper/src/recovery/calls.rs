@@ -1,4 +1,5 @@
-//! Finds the atomic calls that a recovery has left half done, lists them, and lets calls go on.
+//! Finds the atomic calls that a recovery has left half done, and the lost invocations whose sends
+//! remain. It lists them, and lets calls go on.
 //!
 //! Every step may be repeated, so a search that was interrupted is simply begun again.
 
@@ -7,9 +8,9 @@ use std::time::Duration;
 
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::atomic::search::{
-    KeptParts, SearchAnswer, SearchAsk, SearchId, SearchStatus, SearchStep,
+    Caller, KeptParts, SearchAnswer, SearchAsk, SearchId, SearchStatus, SearchStep, Sequel,
 };
-use twinrun_proto::{Sealed, ShardId, Timestamp};
+use twinrun_proto::{Entity, Name, Sealed, ShardId, Timestamp};
 
 /// Shards are asked one after the other, so a round can miss a call that moves on meanwhile: from its
 /// caller's stream to its host, from there to the host's stream, and from that to a part's queue.
@@ -19,6 +20,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const MOST_LOOKS: u32 = 1200;
 /// Keeps a list small for one log item, although a call can have 65 parts with long names.
 const CALLS_AT_ONCE: usize = 16;
+const SEQUELS_AT_ONCE: usize = 512;
+
+/// By recovered shard: the last commit that was found of each of its invocations on another entity.
+type Sequels = BTreeMap<ShardId, BTreeMap<(Entity, Name), Sequel>>;
 
 /// How a search reaches the shards' leaders. An error is a text for the operator.
 pub trait Leaders {
@@ -53,13 +58,41 @@ impl<L: Leaders> CallSearch<L> {
         let mut half_done = Vec::new();
         if let Some(since) = shards.iter().filter_map(|shard| shard.lost_since).min() {
             self.await_quiet().await?;
-            half_done = self.find(since).await?;
+            let mut sequels = Sequels::new();
+            let mut note = |sequel: Sequel| {
+                let may_have_lost_it = |shard: &SearchStatus| {
+                    let slots = shard.slots.filter(|_| shard.lost_since.is_some());
+                    slots.is_some_and(|(owned, roots)| owned.holds(&sequel.origin, roots))
+                };
+                if let Some(shard) = shards.iter().rposition(may_have_lost_it) {
+                    let invocation = (sequel.origin.clone(), sequel.key.clone());
+                    sequels.entry(ShardId(shard as u16)).or_default().insert(invocation, sequel);
+                }
+            };
+            half_done = self.find(since, &mut note).await?;
+            self.list_lost(sequels, &half_done).await?;
         }
         for calls in half_done.chunks(CALLS_AT_ONCE) {
             self.ask_all(Some(SearchStep::List(calls.to_vec()))).await?;
         }
         self.ask_all(Some(SearchStep::Resume)).await?;
         Ok(half_done)
+    }
+
+    /// A half-done call has a line of its own.
+    async fn list_lost(&mut self, sequels: Sequels, half_done: &[KeptParts]) -> Result<(), String> {
+        for (shard, mut sequels) in sequels {
+            for caller in half_done.iter().filter_map(|it| it.call.caller()) {
+                if let Caller::Client { key, .. } = caller {
+                    sequels.remove(&(caller.entity(), key.into()));
+                }
+            }
+            for some in Vec::from_iter(sequels.into_values()).chunks(SEQUELS_AT_ONCE) {
+                self.ask(shard, SearchAsk::Step(self.id, SearchStep::ListLost(some.to_vec())))
+                    .await?;
+            }
+        }
+        Ok(())
     }
 
     async fn await_quiet(&mut self) -> Result<(), String> {
@@ -80,15 +113,21 @@ impl<L: Leaders> CallSearch<L> {
     }
 
     /// Always reads on in the history that is furthest behind, so that it holds few whole calls.
-    async fn find(&mut self, since: Timestamp) -> Result<Vec<KeptParts>, String> {
+    async fn find(
+        &mut self,
+        since: Timestamp,
+        note: &mut impl FnMut(Sequel),
+    ) -> Result<Vec<KeptParts>, String> {
         let mut unread: BTreeSet<_> =
             (0..self.shards).map(|it| (since, ShardId(it), None)).collect();
         let mut incomplete = BTreeMap::<_, Vec<_>>::new();
         while let Some((reached, shard, page)) = unread.pop_first() {
             let ask = SearchAsk::Parts { since, page };
-            let Some(SearchAnswer::Parts { found, next }) = self.ask(shard, ask).await? else {
+            let Some(SearchAnswer::Parts { found, sequels, next }) = self.ask(shard, ask).await?
+            else {
                 return Err(damaged(shard));
             };
+            sequels.into_iter().for_each(&mut *note);
             let reached = found.last().map_or(reached, |last| last.call.decision.at);
             unread.extend(next.map(|next| (reached, shard, Some(next))));
             for KeptParts { call, mut parts } in found {

@@ -101,6 +101,15 @@ pub struct KeptParts {
     pub parts: Vec<(Entity, u64)>,
 }
 
+/// A commit that a client's invocation of another entity has led to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequel {
+    pub origin: Entity,
+    pub key: Name,
+    pub entity: Entity,
+    pub version: u64,
+}
+
 /// Chosen at random. A shard follows only the search that has paused it last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchId(pub u64);
@@ -123,12 +132,14 @@ pub enum SearchStep {
     /// Of these half-done calls, the shard lists those whose callers it holds.
     List(Vec<KeptParts>),
     Resume,
+    /// Of these invocations, the shard lists those that are its own and have no outcome.
+    ListLost(Vec<Sequel>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SearchAnswer {
     Status(SearchStatus),
-    Parts { found: Vec<KeptParts>, next: Option<u64> },
+    Parts { found: Vec<KeptParts>, sequels: Vec<Sequel>, next: Option<u64> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +151,8 @@ pub struct SearchStatus {
     pub is_quiet: bool,
     /// How many shards it knows of.
     pub shards: u16,
+    /// Its slots, and how many shards the cluster was founded with.
+    pub slots: Option<(crate::slots::SlotRange, u16)>,
 }
 
 #[test]

@@ -5,15 +5,17 @@
 //!
 //! Such a call is listed as a parked send to its caller. So it moves, is backed up, raises an alert and is
 //! discarded as any other is. Until then its caller makes no atomic call when it is repeated.
+//! An invocation that is lost, while what it sent remains, is listed in the same way, and does not run at all.
 
 use twinrun_proto::admin::{AdminAnswer, SendAction};
 use twinrun_proto::atomic::loan::LoanStep;
-use twinrun_proto::atomic::search::{KeptParts, SearchAsk, SearchStep};
+use twinrun_proto::atomic::search::{Caller, KeptParts, SearchAsk, SearchStep, Sequel};
 use twinrun_proto::commits::Cause;
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
-use twinrun_proto::{Seal, Sealed, ShardId, codec};
+use twinrun_proto::{Name, Seal, Sealed, ShardId, codec};
 
 use super::decision::follows_state;
 use crate::context::Context;
@@ -57,6 +59,9 @@ pub(super) fn take_step(cx: &mut Context, ask: Sealed<SearchAsk>) -> Result<Admi
             cx.tables.replace(&slot, Some(&CallPause { lost_since, search: Some(search) }));
         }
         SearchStep::List(calls) if is_followed => calls.iter().try_for_each(|it| list(cx, it))?,
+        SearchStep::ListLost(sequels) if is_followed => {
+            sequels.iter().try_for_each(|it| list_if_lost(cx, it))?
+        }
         SearchStep::Resume if is_followed => cx.tables.delete(&slot),
         SearchStep::Resume if slot.row.is_none() => {}
         _ => return Ok(AdminAnswer::Refused("another recovery has begun meanwhile".into())),
@@ -66,15 +71,7 @@ pub(super) fn take_step(cx: &mut Context, ask: Sealed<SearchAsk>) -> Result<Admi
 }
 
 fn list(cx: &mut Context, KeptParts { call, parts }: &KeptParts) -> Result<(), Damaged> {
-    let Some((caller, owned)) = call.caller().zip(cx.layout().owned) else { return Ok(()) };
-    let (entity, epoch) = (caller.entity(), Epoch(Seal::of(call).0));
-    // The directory makes no sends, so no send has this ID.
-    let id = StreamId { from: ShardId::DIRECTORY, to: owned.root, epoch }.at(Seal::of(&caller).0);
-    let is_known = cx.tables.size_of(&QueuedKey(id))? > 0
-        || cx.tables.size_of(&InterventionKey::new(id, SendAction::Discard))? > 0;
-    if is_known || !cx.layout().owns(&entity) {
-        return Ok(());
-    }
+    let Some(caller) = call.caller() else { return Ok(()) };
     let kept = parts.iter().map(|(entity, version)| format!("version {version} of {entity}"));
     let reason = format!(
         "{}{} is half done, as a shard has lost commits; of its {} parts, these remain: {}",
@@ -83,14 +80,53 @@ fn list(cx: &mut Context, KeptParts { call, parts }: &KeptParts) -> Result<(), D
         call.decision.parts,
         Vec::from_iter(kept).join(", "),
     );
+    add_line(cx, (caller, Seal::of(call)), ("(half done)", call.cause.clone()), reason)
+}
+
+fn list_if_lost(cx: &mut Context, sequel: &Sequel) -> Result<(), Damaged> {
+    let Sequel { origin, key, entity, version } = sequel;
+    let id = KeyId::of(origin, key);
+    // Neither an expired key nor a call to a deleted entity can run again.
+    if !cx.layout().owns(origin)
+        || cx.tables.conclusion(origin, id)?.is_some()
+        || cx.tables.has_expired(id)?
+        || cx.tables.is_deleted(origin)?
+    {
+        return Ok(());
+    }
+    let reason = format!(
+        "the invocation under the key {key:?} of {origin} is gone, as its shard has lost commits; \
+         what it sent remains, such as version {version} of {entity}, and a repeat would send that again"
+    );
+    let caller = Caller::Client { entity: origin.as_str(), key };
+    let cause = Cause::new(None, key, origin.as_str(), cx.entry.version).text("");
+    add_line(cx, (caller, Seal::of(sequel)), ("(lost call)", Some(cause)), reason)
+}
+
+/// `run` tells this line from one about another run of the same caller.
+fn add_line(
+    cx: &mut Context,
+    (caller, run): (Caller, Seal),
+    (handler, cause): (&str, Option<Name>),
+    reason: String,
+) -> Result<(), Damaged> {
+    let Some(owned) = cx.layout().owned else { return Ok(()) };
+    let (entity, epoch) = (caller.entity(), Epoch(run.0));
+    // The directory makes no sends, so no send has this ID.
+    let id = StreamId { from: ShardId::DIRECTORY, to: owned.root, epoch }.at(Seal::of(&caller).0);
+    let is_known = cx.tables.size_of(&QueuedKey(id))? > 0
+        || cx.tables.size_of(&InterventionKey::new(id, SendAction::Discard))? > 0;
+    if is_known || !cx.layout().owns(&entity) {
+        return Ok(());
+    }
     let send = PendingSend {
         from: entity.clone(),
         to: entity,
-        handler: "(half done)".into(),
+        handler: handler.into(),
         body: Default::default(),
         purpose: Purpose::Loan,
         bounce: None,
-        cause: call.cause.clone(),
+        cause,
         is_direct: false,
     };
     let parked = Some(Parked::new(reason, Retry::Never));

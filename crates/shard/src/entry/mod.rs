@@ -157,6 +157,8 @@ pub enum Item {
         has_archiver: bool,
     },
     List(Box<ListQuestion>),
+    /// A recovered shard's children may have taken over all its slots but these.
+    Disown(twinrun_proto::Sealed<twinrun_proto::slots::SlotRange>),
 }
 
 /// The items by which history leaves a shard.

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::atomic::search::SearchAnswer;
 use twinrun_proto::commits::{FeedPart, FeedPosition, HistoryAsk, HistoryPart, Scan, Span};
 use twinrun_proto::disk::{Damaged, Row};
 use twinrun_proto::{Seal, Sealed, ShardId, codec};
@@ -103,8 +102,8 @@ impl SpanPages {
                 }
             }
             Scan::PartsOfCalls { since } => {
-                let found = parts_in(&mut self, origin, start.page..end, since)?;
-                AdminAnswer::CallSearch(Sealed::new(SearchAnswer::Parts { found, next: Some(end) }))
+                let found = parts_in(&mut self, origin, start.page..end, since, Some(end))?;
+                AdminAnswer::CallSearch(Sealed::new(found))
             }
         })
     }

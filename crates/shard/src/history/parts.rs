@@ -1,9 +1,9 @@
-//! Finds the parts of atomic calls among a shard's own commits.
+//! Finds the parts of atomic calls, and the sequels of invocations, among a shard's own commits.
 
 use std::ops::Range;
 
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::atomic::search::{Call, Decision, KeptParts, SearchAnswer};
+use twinrun_proto::atomic::search::{Call, Decision, KeptParts, SearchAnswer, Sequel};
 use twinrun_proto::commits::{Cause, ColdAsk, FeedPosition, Scan};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::{Entity, Sealed, ShardId, Timestamp};
@@ -40,11 +40,9 @@ pub fn parts_of_calls(
         return Ok(cold(ColdAsk::Scan { span, start, scan }));
     }
     let (next, end) = (first.saturating_add(PAGES_AT_ONCE), tables.last()? + 1);
-    let found = parts_in(tables, shard, first..next.min(end), since)?;
-    Ok(AdminAnswer::CallSearch(Sealed::new(SearchAnswer::Parts {
-        found,
-        next: (next < end).then_some(next),
-    })))
+    let answer =
+        parts_in(tables, shard, first..next.min(end), since, (next < end).then_some(next))?;
+    Ok(AdminAnswer::CallSearch(Sealed::new(answer)))
 }
 
 pub fn parts_in(
@@ -52,7 +50,14 @@ pub fn parts_in(
     shard: ShardId,
     numbers: Range<u64>,
     since: Timestamp,
-) -> Result<Vec<KeptParts>, Damaged> {
+    next: Option<u64>,
+) -> Result<SearchAnswer, Damaged> {
+    let sequel = |commit: &Commit| {
+        let cause = Cause::parse(commit.cause.filter(|_| commit.at >= since)?, commit.entity);
+        let origin = Entity::decoded(cause.origin.filter(|it| *it != commit.entity)?);
+        let (key, entity) = (cause.idempotency_key.into(), Entity::decoded(commit.entity));
+        Some(Sequel { origin, key, entity, version: commit.version })
+    };
     let part = |commit: &Commit| {
         let decision = Decision::split_off(commit.handler).1.filter(|it| it.at >= since)?;
         // A part whose shard has lost its delegation has no token, and belongs to the same call.
@@ -61,11 +66,14 @@ pub fn parts_in(
         let parts = vec![(Entity::decoded(commit.entity), commit.version)];
         Some(KeptParts { call: Call { decision, cause }, parts })
     };
-    let mut found = Vec::new();
+    let (mut found, mut sequels) = (Vec::new(), Vec::new());
     for number in numbers {
-        page(pages, PageId { shard, number }, |all| found.extend(all.iter().filter_map(part)))?;
+        page(pages, PageId { shard, number }, |all| {
+            found.extend(all.iter().filter_map(part));
+            sequels.extend(all.iter().filter_map(sequel));
+        })?;
     }
-    Ok(found)
+    Ok(SearchAnswer::Parts { found, sequels, next })
 }
 
 /// The time of the shard's last commit, or else the beginning of time.

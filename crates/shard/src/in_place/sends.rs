@@ -30,6 +30,15 @@ pub struct SendRef<'a> {
 }
 
 impl<'a> SendRef<'a> {
+    /// Comes before the cause, from a recovered parent's stream until the send is parked.
+    pub(crate) const DISOWNED: char = '\x0c';
+
+    /// Whether its sender may lack the commit that made it, so that it must not run by itself.
+    #[inline]
+    pub fn is_disowned(&self) -> bool {
+        self.cause.is_some_and(|it| it.starts_with(Self::DISOWNED))
+    }
+
     #[inline(always)]
     pub fn read(rest: &mut Cursor<'a>) -> Option<Self> {
         let start = *rest;

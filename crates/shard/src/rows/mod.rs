@@ -122,6 +122,8 @@ book! {
         b'Z' CancellationKey => twinrun_proto::slots::Cancellation,
         b'a' LastCutKey => twinrun_proto::archive::CutMark,
         b'1' CatchUpKey => CatchUp,
+        b'2' ParentsEndKey => u64,
+        b'3' TornSendsKey => std::ops::Range<u64>,
         b'v' ViewKey => View,
         b'x' ExtentKey => twinrun_proto::commits::Extent,
         b'w' SpanKey => twinrun_proto::commits::Span,

@@ -269,8 +269,7 @@ pub enum Side {
     /// The sender has forgotten sends on the strength of receipts whose commits are gone.
     Receiver,
     /// The shard has gone back to before a split, and the child has kept its own rows. Those have their
-    /// side of the sends between the halves. They lack any last entry of the recovered log that had not
-    /// been committed, whose sends now go out. Nobody knows the positions of either.
+    /// side of the sends between the halves. A child of release 0.5 or earlier does not know the positions.
     Parent,
 }
 
@@ -291,6 +290,10 @@ impl Loss {
                 format!("shard {to} took {sends}, which then lost the commits that made them")
             }
             Side::Receiver => format!("shard {to} lost commits, and with them {sends}"),
+            Side::Parent if start < end => format!(
+                "shard {to} lost commits that a child of its split has kept, so {sends} \
+                 to itself may have only one half"
+            ),
             Side::Parent => format!(
                 "shard {to} lost commits that a child of its split has kept, so any send of \
                  that time from or to the child's entities may have only one half"

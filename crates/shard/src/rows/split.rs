@@ -193,6 +193,15 @@ pub struct UnsettledRelease {
     pub is_repeat: bool,
 }
 
+/// Where the stream from this shard's parent to itself ended when it released this shard's slots.
+#[derive(Serialize)]
+pub struct ParentsEndKey;
+
+/// Beside an [`UnsettledRelease`]: the positions in the shard's stream to itself of which a child may have
+/// kept one end, and this shard lost the other.
+#[derive(Serialize)]
+pub struct TornSendsKey;
+
 #[derive(Serialize)]
 pub struct InheritanceKey;
 

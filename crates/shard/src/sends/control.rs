@@ -53,6 +53,10 @@ pub enum Control {
     Recovered(u64),
     /// The answer to that. The lost commits cannot have taken the sends that follow it.
     CaughtUp(u64),
+    /// To the child, ahead of `Adopt`: where the sender's stream to itself ended at the release.
+    OwnStreamEnded(u64),
+    /// To the parent, behind `KeepsRows`: that position.
+    YourStreamEnded(u64),
 }
 
 /// Takes the place of the child's spans of one origin, from the page `first` on.

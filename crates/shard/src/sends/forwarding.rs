@@ -16,16 +16,41 @@ use twinrun_proto::version::Version;
 
 use super::{Control, Outbox};
 use crate::context::Context;
-use crate::rows::{Parked, Queued, Retry};
+use crate::output::SendNote;
+use crate::rows::{Parked, Queued, QueuedKey, Retry};
 
 const MAY_HAVE_RUN: &str = "it may have run already, as the shard that held its entity before a split \
     has lost commits: look at the entity's history, and then retry or discard it";
+const MAY_LACK_COMMIT: &str = "its sender may lack the commit that made it, as a forced recovery has \
+    undone a split: retry it if the sender's history has it and the receiver's does not, and else discard it";
 /// The sender asks again and again, which must not fill the stream to a shard that is down.
 const UNTAKEN_BEFORE_TRACE: u64 = 1 << 14;
 
-/// Whether a send is parked because a forced recovery may have repeated it.
+/// Whether a send is parked because a forced recovery may have repeated it, or lost the commit that made it.
 pub fn may_have_run(parked: &Parked) -> bool {
+    [MAY_HAVE_RUN, MAY_LACK_COMMIT].contains(&&*parked.reason)
+}
+
+/// Whether a send is parked only because the child of a split may have run it.
+pub fn is_parked_for_child(parked: &Parked) -> bool {
     parked.reason == MAY_HAVE_RUN
+}
+
+/// Has the owner of its receiver, which may be this shard, keep a send for an operator.
+pub fn park_disowned(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    id: SendId,
+    send: PendingSend,
+) -> Result<(), Damaged> {
+    let parked = Some(Parked::new(MAY_LACK_COMMIT.into(), Retry::OnRequest));
+    let queued = Box::new(Queued { id, send, since: cx.entry.at, parked });
+    if cx.layout().owned.is_some() && !cx.layout().owns(&queued.send.to) {
+        return pass_on(cx, outbox, queued);
+    }
+    cx.tables.insert(&QueuedKey(id), &*queued);
+    cx.output.note(SendNote::Parked(id));
+    Ok(())
 }
 
 pub fn forward(

@@ -212,6 +212,12 @@ impl<'e> Inbox<'e> {
         let rerun = super::catch_up::rerun_of_sends_from(cx, stream.from)?;
         for send in batch.sends() {
             let (id, mut send) = send?;
+            if send.is_disowned() {
+                let mut send = super::disowned::unmarked(send.to_pending());
+                rerun.inspect(|it| it.mark(&mut send.cause));
+                forwarding::park_disowned(cx, outbox, id, send)?;
+                continue;
+            }
             if let Some(rerun) = rerun {
                 send = send.marked(rerun, self.queue.arena());
             }
@@ -454,10 +460,13 @@ fn list_loss(
 }
 
 /// No comparison of streams can show these, as the shard has lost both ends of its stream to itself.
-pub fn list_sends_lost_between_halves(cx: &mut Context) -> Result<(), Damaged> {
+pub fn list_sends_lost_between_halves(
+    cx: &mut Context,
+    positions: std::ops::Range<u64>,
+) -> Result<(), Damaged> {
     let (shard, epoch) = (cx.entry.shard, twinrun_proto::stream::Epoch(cx.entry.term));
     let found_at = StreamId { from: shard, to: shard, epoch }.at(cx.entry.index);
-    let (positions, side) = (0..0, Side::Parent);
+    let side = Side::Parent;
     keep_loss(cx, Loss { found_at, positions, side, is_listed: true, since: cx.entry.at })
 }
 

@@ -10,6 +10,7 @@
 mod by_shard;
 pub(crate) mod catch_up;
 mod control;
+pub(crate) mod disowned;
 mod fired;
 mod firing_order;
 pub(crate) mod forwarding;

@@ -7,7 +7,7 @@ use twinrun_proto::version::Version;
 use crate::context::Context;
 use crate::output::SendNote;
 use crate::rows::{Queued, QueuedKey};
-use crate::sends::forwarding::{pass_on, send_trace};
+use crate::sends::forwarding::{is_parked_for_child, pass_on, send_trace};
 use crate::sends::{Inbox, Outbox};
 
 pub(super) fn take(
@@ -20,7 +20,7 @@ pub(super) fn take(
         return pass_on(cx, outbox, queued);
     }
     if layout.owned.is_none() && cx.entry.version >= Version::SALVAGED_SENDS {
-        queued.parked = None;
+        queued.parked.take_if(|it| is_parked_for_child(it));
     } else if queued.send.purpose.effect().is_some() {
         // This shard has kept its own row of the effect, and tells the entity from that.
         return Ok(());

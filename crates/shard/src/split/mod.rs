@@ -59,6 +59,7 @@ use crate::context::{Context, Halt};
 pub use crate::entry::split::{ChildReport, Listed, SalvageStep, ShedReport, Step, Surplus};
 use crate::history;
 use crate::output::Note;
+use crate::rows::ParentsEndKey;
 pub use crate::rows::{
     Attempt, CancellationKey, Charter, CharterKey, ChildReplica, ForkId, Home, IdRow, Inheritance,
     InheritanceKey, KeptKey, Layout, LayoutKey, Phase, SalvageKey, Splitting, SplittingKey,
@@ -106,16 +107,23 @@ pub(crate) fn receive(
             if cx.entry.version >= Version::FEED_GAPS {
                 Control::KeepsRows.send(cx, outbox, from)?;
             }
+            if let Some(end) = cx.tables.get(&ParentsEndKey)? {
+                Control::YourStreamEnded(end).send(cx, outbox, from)?;
+            }
             Control::Claimed(attempt).send(cx, outbox, from)
         }
         Control::Clear(attempt) => copy::start_clearing(cx, Some((from, attempt))),
+        Control::OwnStreamEnded(end) => {
+            cx.tables.open(&ParentsEndKey).map(|slot| cx.tables.replace(&slot, Some(&end)))
+        }
+        Control::YourStreamEnded(end) => salvage::note_end_of_lost_stream(cx, end),
         Control::KeepsRows => salvage::note_kept_rows(cx, from),
         Control::Erase(_)
         | Control::DeleteAgain(_)
         | Control::Recovered(_)
         | Control::CaughtUp(_) => unreachable!("it is not about a split"),
         Control::Forget => salvage::forget(cx),
-        Control::AdoptSalvaged(routes) => salvage::adopt(cx, outbox, routes),
+        Control::AdoptSalvaged(routes) => salvage::adopt(cx, routes),
     }
 }
 

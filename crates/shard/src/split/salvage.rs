@@ -16,9 +16,10 @@ use crate::context::{Context, Halt};
 use crate::entry::split::SalvageStep;
 use crate::history;
 use crate::rows::{
-    Home, KeptKey, Layout, SalvageKey, Splitting, UnsettledRelease, UnsettledReleaseKey,
+    Home, KeptKey, Layout, SalvageKey, Splitting, TornSendsKey, UnsettledRelease,
+    UnsettledReleaseKey,
 };
-use crate::sends::{Control, Outbox};
+use crate::sends::{Control, Outbox, first_position};
 
 pub(super) fn step(
     cx: &mut Context,
@@ -48,6 +49,13 @@ pub(super) fn step(
                     let mut release = cx.tables.open(&UnsettledReleaseKey)?;
                     release.row.get_or_insert(UnsettledRelease { owned_before, is_repeat: false });
                     cx.tables.save(&release);
+                }
+                if cx.entry.version >= Version::COUNTED_TORN_SENDS {
+                    let mut torn = cx.tables.open(&TornSendsKey)?;
+                    let first = first_position(shard, cx.entry.shape.shards);
+                    let kept = outbox.unacknowledged(cx, shard)?.start.max(first);
+                    torn.row.get_or_insert(kept..kept);
+                    cx.tables.save(&torn);
                 }
             }
             if splitting.as_ref().is_some_and(|it| it.child < routes.next_shard()) {
@@ -87,9 +95,11 @@ pub(super) fn step(
             let mut release = cx.tables.open(&UnsettledReleaseKey)?;
             if let Some(UnsettledRelease { is_repeat, .. }) = release.row.take() {
                 cx.tables.save(&release);
+                let torn = cx.tables.open(&TornSendsKey)?;
+                cx.tables.delete(&torn);
                 if is_repeat {
                     history.mark_gap(cx)?;
-                    crate::sends::list_sends_lost_between_halves(cx)?;
+                    crate::sends::list_sends_lost_between_halves(cx, torn.row.unwrap_or(0..0))?;
                 }
             }
             salvage.is_under_way = false;
@@ -106,6 +116,14 @@ pub(super) fn note_kept_rows(cx: &mut Context, child: ShardId) -> Result<(), Dam
         release.is_repeat |= release.owned_before.has_offset(given.first);
         cx.tables.save(&slot);
     }
+    Ok(())
+}
+
+/// A release that this shard has not lost ended before the positions that it has acknowledged.
+pub(super) fn note_end_of_lost_stream(cx: &mut Context, end: u64) -> Result<(), Damaged> {
+    let mut slot = cx.tables.open(&TornSendsKey)?;
+    slot.row.iter_mut().for_each(|torn| torn.end = torn.end.max(end));
+    cx.tables.save(&slot);
     Ok(())
 }
 
@@ -142,16 +160,12 @@ pub(super) fn forget(cx: &mut Context) -> Result<(), Damaged> {
 }
 
 /// If this shard has split again in commits that it has lost, its leader goes on to salvage that split.
-pub(super) fn adopt(cx: &mut Context, outbox: &mut Outbox, routes: SlotMap) -> Result<(), Damaged> {
+pub(super) fn adopt(cx: &mut Context, routes: SlotMap) -> Result<(), Damaged> {
     if cx.layout().owned.is_some() {
         return Ok(());
     }
     let owned = routes.origin_of(cx.entry.shard).map(|(_, given)| given);
     reroute(cx, routes)?;
     cx.set_layout(Layout { routes: cx.layout().routes.clone(), owned })?;
-    if cx.entry.version >= Version::MARKED_RERUNS {
-        // Either half may have worked on these rows in the commits that it has lost.
-        crate::reruns::mark_open_work(cx, outbox, 0)?;
-    }
     crate::sends::link_early_sends(cx)
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinrun_client::{Answer, Invocation, Question};
+use twinrun_proto::admin::SendAction;
 use twinrun_proto::{Name, ShardId};
 
 use super::handlers::{Leg, Purse};
@@ -29,8 +30,7 @@ impl Cluster {
 
 /// One order is an atomic call that posts a fee. The other is a plain handler whose send starts an
 /// atomic call. Shard 0 loses both, and shard 1 keeps all that they have sent.
-#[test]
-fn a_repeat_of_an_invocation_that_was_lost_whole_makes_its_sends_again() {
+fn lose_two_orders() -> (Cluster, impl Fn(&mut Cluster) -> ([usize; 4], i64)) {
     let mut plan = Plan::calm(0);
     (plan.keepers, plan.shape.shards) = (3, 2);
     let mut cluster = Cluster::start(plan);
@@ -44,23 +44,21 @@ fn a_repeat_of_an_invocation_that_was_lost_whole_makes_its_sends_again() {
         Leg { to: from.clone(), onward, ..leg.clone() }
     };
     let orders = [
-        (&payer, "pay", Leg { jar: Some(jar.clone()), ..call(&payer, &payee) }),
-        (&sender, "post", call(&caller, &callee)),
+        (payer.clone(), "pay", Leg { jar: Some(jar.clone()), ..call(&payer, &payee) }),
+        (sender, "post", call(&caller, &callee)),
     ];
-    let run_orders = |cluster: &mut Cluster| {
+    let mut keepers = cluster.keepers();
+    keepers.sort_by_key(|it| Some(*it) == cluster.leader(&purse(&payer)));
+    let run_orders = move |cluster: &mut Cluster| {
         let questions = (orders.iter()).map(|(to, handler, leg)| {
             Invocation::new(purse(to), handler, "k", leg).unwrap().into()
         });
-        for answer in cluster.ask(PATIENT, questions) {
-            assert!(matches!(answer, Ok(Answer::Concluded(_))), "{answer:?}");
-        }
+        cluster.ask(PATIENT, questions);
         cluster.run_for(SECOND);
         let parts = [&payer, &payee, &caller, &callee].map(|it| cluster.read_purse(it).lines.len());
         (parts, cluster.read_purse(&jar).fees)
     };
 
-    let mut keepers = cluster.keepers();
-    keepers.sort_by_key(|it| Some(*it) == cluster.leader(&purse(&payer)));
     cluster.withhold_log(ShardId(0), keepers[0]);
     assert_eq!(run_orders(&mut cluster), ([1, 1, 1, 1], 1));
     cluster.cut_power(keepers[0]);
@@ -70,13 +68,30 @@ fn a_repeat_of_an_invocation_that_was_lost_whole_makes_its_sends_again() {
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.recover_all(), Ok(()));
     cluster.run_for(6 * SECOND);
-    cluster.search_for_half_done_calls().unwrap();
+    (cluster, run_orders)
+}
 
-    // No call is half done, so the operator's only sign is the range of the first sends.
-    let listed = cluster.parked_sends().unwrap();
-    let is_range = |it: &twinrun_proto::admin::ParkedSend| {
-        it.send.is_none() && it.reason.contains("from shard 0, which then lost the commits")
-    };
-    assert!(listed.iter().any(is_range) && listed.iter().all(|it| it.send.is_none()), "{listed:?}");
+#[test]
+fn a_lost_invocation_whose_sends_remain_is_listed_and_runs_again_only_once_that_is_discarded() {
+    let (mut cluster, run_orders) = lose_two_orders();
+    cluster.search_for_half_done_calls().unwrap();
+    assert_eq!(run_orders(&mut cluster), ([0, 0, 1, 1], 1));
+
+    let mut listed = cluster.parked_sends().unwrap();
+    listed.retain(|it| it.reason.starts_with("the invocation under the key \"k\" of purse/"));
+    assert_eq!(listed.len(), 2);
+    listed.iter().for_each(|it| _ = cluster.intervene(it.id, SendAction::Discard));
     assert_eq!(run_orders(&mut cluster), ([1, 1, 2, 2], 2));
+}
+
+/// Only atomic calls wait for the search.
+#[test]
+#[should_panic(expected = "its send has run twice")]
+fn known_issue_a_lost_invocation_that_is_repeated_before_the_search_makes_its_sends_once() {
+    let (mut cluster, run_orders) = lose_two_orders();
+    run_orders(&mut cluster);
+    cluster.search_for_half_done_calls().unwrap();
+    cluster.run_for(70 * SECOND);
+    let ([.., caller, _], _) = run_orders(&mut cluster);
+    assert_eq!(caller, 1, "its send has run twice");
 }

@@ -1,5 +1,6 @@
 //! Forced recoveries that lose part of a split.
 
+use twinrun_check::Operation;
 use twinrun_keeper::recovery::Refusal;
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::SendAction;
@@ -181,4 +182,51 @@ fn a_cursor_expires_at_the_commits_that_a_parent_has_lost_and_its_child_has_kept
     cluster.audit().unwrap();
     assert!(cluster.feed_has_gap(ShardId(0)).unwrap());
     assert!(!cluster.feed_has_gap(ShardId(1)).unwrap());
+}
+
+/// The survivor is a leader that was cut off. The recovery commits its last debit, which the child never had.
+#[test]
+fn a_credit_waits_for_an_operator_if_only_the_recovered_parent_has_its_debit() {
+    let mut cluster = funded(|plan| plan.shape.shards = 2);
+    let view = cluster.views().next().unwrap().clone();
+    let (parent, survivor) = (view.shard_of(&Cluster::account("ann")), crate::leader(&cluster));
+    let is_elsewhere = |name: &String| view.shard_of(&Cluster::account(name)) != parent;
+    let payee = (0..).map(|nth| format!("bob{nth}")).find(is_elsewhere).unwrap();
+    let mut holders = cluster.keepers();
+    holders.sort_by_key(|it| *it != survivor);
+
+    cluster.withhold_log(parent, survivor);
+    cluster
+        .invoke_and_give_up("ann", Operation::Transfer { to: payee.as_str().into(), amount: 30 });
+    cluster.run_for(3 * SECOND);
+    undo_split(&mut cluster, parent, &holders);
+
+    cluster.read(&payee);
+    cluster.await_calls();
+    assert_eq!(cluster.history().reads.last().unwrap().state.balance, 0);
+    let listed = cluster.parked_sends().unwrap();
+    assert!(listed.iter().any(|it| it.reason.starts_with("its sender may lack")), "{listed:?}");
+}
+
+#[test]
+fn a_recovered_parent_does_not_fire_the_timers_that_its_child_has_fired() {
+    let mut cluster = funded(|_| {});
+    let mut holders = cluster.keepers();
+    holders.sort_by_key(|it| *it == crate::leader(&cluster));
+    cluster.set_timers(3, 2 * SECOND);
+    cluster.run_for(SECOND);
+    cluster.withhold_log(ShardId(0), holders[0]);
+    undo_split(&mut cluster, ShardId(0), &holders);
+    let listed = cluster.parked_sends().unwrap();
+    assert!(listed.iter().all(|it| it.send.is_none()), "{listed:?}");
+}
+
+/// The first of the holders misses the parent's part of a split, and gets the child's.
+fn undo_split(cluster: &mut Cluster, parent: ShardId, holders: &[Host]) {
+    cluster.split(parent, 1);
+    assert!(cluster.run_until(60 * SECOND, |it| count(it, SHEDS) >= 5));
+    cluster.cut_power(holders[0]);
+    cluster.tamper(|_, _, _| {});
+    lose_all_disks_but_the_first(cluster, holders);
+    assert_recovers_whole(cluster);
 }

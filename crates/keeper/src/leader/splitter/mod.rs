@@ -144,6 +144,11 @@ impl Splitter {
         self.office == Office::Ending
     }
 
+    /// Whether the next entry gives up slots that a child may have been serving.
+    pub fn is_salvage_due(&self) -> bool {
+        matches!(self.office, Office::Salvaging(_))
+    }
+
     /// Comes after everything else that is proposed in a flush.
     pub fn close(&mut self, proposal: &mut Proposal) {
         match &self.office {

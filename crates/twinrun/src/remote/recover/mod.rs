@@ -25,7 +25,8 @@ Each shard will go on from the log of its source.
   - A commit that only the lost or gone disks hold is lost, although it was acknowledged.
   - Its idempotency key is forgotten, so a repeat of it runs again. So does a send or a timer that
     is back in its queue, and its own sends are then made a second time.
-  - A send or an atomic call may keep only some of its commits. `twinrun sends` lists those.
+  - A send or an atomic call may keep only some of its commits. `twinrun sends` lists those,
+    and the lost calls whose sends remain, which do not run again while they are listed.
   - Effects that were open become unknown, and so do those that such sends and timers lead to.
     `twinrun effects` lists them. A client that repeats a lost call has its effects sent again.
 Do this only if the missing keepers, or two of a shard's disks, are gone for good. If one

@@ -25,7 +25,7 @@ use crate::out::Out;
 
 const PAUSED: &str = "atomic calls wait until `twinrun recover` has listed those that are half \
     done; if that command has ended, run it again";
-const HALF_DONE: &str = "a forced recovery has left this atomic call half done; it can run again \
+const HALF_DONE: &str = "a forced recovery has left this call half done; it can run again \
     once an operator has discarded its line in `twinrun sends`";
 
 #[derive(Default)]
@@ -40,8 +40,13 @@ pub struct Search {
 impl Search {
     /// Why this invocation may make no atomic call now.
     pub fn objection(&self, request: &EncodedRequest) -> Option<&'static str> {
-        if self.is_paused || self.half_done.is_empty() {
-            return self.is_paused.then_some(PAUSED);
+        if self.is_paused { Some(PAUSED) } else { self.objection_if_listed(request) }
+    }
+
+    #[inline]
+    fn objection_if_listed(&self, request: &EncodedRequest) -> Option<&'static str> {
+        if self.half_done.is_empty() {
+            return None;
         }
         let entity = request.entity().as_str();
         let of_send = || {
@@ -71,6 +76,14 @@ pub(super) fn paused() -> Reply {
 impl Loans {
     pub fn are_calls_paused(&self) -> bool {
         self.search.is_paused
+    }
+
+    /// For an invocation that has no outcome. It may not run at all while a line names it.
+    #[inline]
+    pub fn refusal_if_listed(&self, request: &EncodedRequest) -> Option<Reply> {
+        self.search
+            .objection_if_listed(request)
+            .map(|why| Reply::Unavailable { message: why.into() })
     }
 
     /// For the first leader after a forced recovery.
@@ -115,8 +128,10 @@ impl Loans {
                 && !self.delegations.has_unlogged()
                 && self.borrower.needs.values().all(|need| need.is_read);
         }
+        let layout = tables.layout()?;
+        let slots = layout.owned.map(|owned| (owned, layout.routes.roots()));
         let lost_since = pause.and_then(|pause| pause.lost_since);
-        Ok(SearchStatus { is_paused: pause.is_some(), lost_since, is_quiet, shards })
+        Ok(SearchStatus { is_paused: pause.is_some(), lost_since, is_quiet, shards, slots })
     }
 
     fn complete_when_idle(&mut self, Queued { id, send, .. }: &Queued) {

@@ -1,0 +1,22 @@
+# The repeat of a call that a recovery had lost posted its fee again
+
+**Found by** tests of real processes, in two of about 50 recoveries. It was only written into the manual, until an independent tester (a model) listed it.
+
+**How it showed.** A shard lost all the commits of a call, and another shard kept its posting. Nothing named the call. Its key was unused again, so a repeat posted the fee a second time.
+
+**Cause.** The search after a recovery counted only the parts of atomic calls. A call with no part left was invisible, although every commit that it had led to names its key.
+
+**Fix.** The search also collects the commits of the lost time whose cause is an invocation on a recovered shard. That shard lists each such key that has no outcome, as it lists a half-done call.
+A listed key now gets 503 as it arrives, whether or not its handler makes an atomic call.
+
+**Cost.** The search carries one more record for each commit that a send made since the loss, and holds the recovered shards' keys of that time in memory. Protocol 8 has one more step of the search.
+
+**What is left.** A plain handler that is repeated between its shard's recovery and the end of the search makes its sends again. So does one whose first sends are still queued, as no history has them.
+
+| Option | Result |
+| --- | --- |
+| Refuse every new key on a recovered shard until the search has ended | Not built. The search needs every shard, so one that cannot be recovered would stop the others for good. |
+| Have the receiver refuse the second send | Not built. A repeat may run on other states, and send something else. |
+
+**Tests.** In `testing/sim/src/purses/tests.rs`, `a_lost_invocation_whose_sends_remain_is_listed_and_runs_again_only_once_that_is_discarded`.
+`known_issue_a_lost_invocation_that_is_repeated_before_the_search_makes_its_sends_once` is expected to fail.
