@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use serde::Serialize;
-use twinrun_proto::admin::{AdminAnswer, EffectInfo, Page, ParkedSend, TimerInfo};
+use twinrun_proto::admin::{AdminAnswer, EffectInfo, EffectState, Page, ParkedSend, TimerInfo};
 use twinrun_proto::audit::AuditKey;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
@@ -70,8 +70,10 @@ impl ListQuestion {
     }
 
     fn describe_effect(&self, row: EffectRow) -> EffectInfo {
+        // The leader's reason is of an earlier moment than the row.
+        let reason = self.waits.get(&row.key).filter(|_| row.state() == EffectState::Pending);
         let mut info = row.describe();
-        if let Some(reason) = self.waits.get(&info.key) {
+        if let Some(reason) = reason {
             let separator = if info.detail.is_empty() { "" } else { "; " };
             info.detail = format!("{}{separator}{}", reason.describe(), info.detail);
         }
@@ -190,13 +192,14 @@ impl Pager<'_> {
 mod tests {
     use std::time::Duration;
 
+    use twinrun_proto::admin::WaitReason;
     use twinrun_proto::disk::{Store, Table};
     use twinrun_proto::outcome::{Ending, Outgoing};
     use twinrun_proto::slots::SlotRange;
 
     use super::*;
-    use crate::rig::{Rig, SHARD, account, request};
-    use crate::rows::Layout;
+    use crate::rig::{Rig, SHARD, account, payout, request};
+    use crate::rows::{Layout, Stage};
 
     /// It has 50 timers, of which the first `stored` are in its store and the rest in its overlay. It then
     /// gives half of its slots away.
@@ -223,6 +226,20 @@ mod tests {
         rig.propose(Vec::new());
         rig.state.tables.set_layout(layout).unwrap();
         rig
+    }
+
+    #[test]
+    fn an_effect_that_has_just_become_unknown_is_not_said_to_wait_for_an_attempt() {
+        let key = EffectKey::new(SHARD, request(&account("ann"), "key").subject.id(), 0);
+        let (nonce, through, late_before, paused_handlers) = Default::default();
+        let (ask, waits) = (ListAsk::Effect(key), [(key, WaitReason::Backoff)].into());
+        let question = ListQuestion { ask, nonce, through, late_before, paused_handlers, waits };
+        let detail = |is_stopped| {
+            let row =
+                EffectRow::new(key, (account("ann"), None), payout(), Stage::Open, late_before);
+            question.describe_effect(EffectRow { is_stopped, ..row }).detail
+        };
+        assert_eq!([false, true].map(detail), [WaitReason::Backoff.describe(), ""]);
     }
 
     #[test]

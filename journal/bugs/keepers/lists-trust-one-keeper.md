@@ -24,7 +24,7 @@ It learns where that part started from its first scrub, or from one pass over th
 | Have a second replica scan at the same entry | It needs new messages, and a follower that holds a cut. |
 | Check pages of the book by a scan too | Each page would read the shard's whole backlog, and would still have no proof. |
 
-None of those was built.
+None of those was built. The first version of the fix could list an effect that had just become unknown as waiting for its next attempt, since the leader's reasons are older than the rows. Only a pending effect shows one.
 
 **Cost.** Protocol 8 gains a log item. A list's texts and page ends are now part of an entry's digest, so changing them needs a version. A page is made twice on the leader and once on each follower. The metrics' counts still ask the leader alone.
 A listing or an export reads the states twice, and an export's first page waits for the first of those passes. After a restart, a move or a split, the first scan before the next scrub reads the whole store.
