@@ -47,6 +47,11 @@ impl Version {
     /// The audit log has a deleted entity's name as it is, even if that looks like a token.
     pub const WHOLE_AUDITED_NAMES: Self = Self::RELEASE_0_6;
 
+    /// A posting that can never run again can be discarded.
+    pub const DISCARDED_POSTINGS: Self = Self::RELEASE_0_6;
+    /// An entity's own timer that was set with no ID gets one as it fires.
+    pub const NAMED_OLD_TIMERS: Self = Self::RELEASE_0_6;
+
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;
     /// Replicas check the order of the sends between two entities.

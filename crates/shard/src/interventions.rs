@@ -124,6 +124,8 @@ fn objection(
     let SendRef { purpose, bounce, .. } = received.send;
     let is_stranded = received.parked().is_some_and(|it| it.retry == Retry::Never);
     let may_discard = action == SendAction::Discard && !is_earlier_release(effects.cx);
+    let is_posting_stranded =
+        is_stranded && effects.cx.entry.version >= Version::DISCARDED_POSTINGS;
     Ok(match (action, purpose) {
         (SendAction::Retry, _) => {
             is_stranded.then_some("this send may have had effects, which another run could repeat")
@@ -137,6 +139,10 @@ fn objection(
         (_, Purpose::Outcome(_) | Purpose::Repair(_)) => {
             Some("an effect waits for this handler; deploy a build that can run it, and retry it")
         }
+        (SendAction::Discard, Purpose::Posting) if is_posting_stranded => None,
+        (SendAction::Bounce, Purpose::Posting) if is_posting_stranded => Some(
+            "a posting has no bounce handler; see that its receiver's state has it, and discard it",
+        ),
         (_, Purpose::Posting) if !received.parked().is_some_and(may_have_run) => Some(
             "a posting is part of a payment that has committed; deploy a build that can run it, and retry it",
         ),

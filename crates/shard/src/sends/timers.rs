@@ -10,7 +10,7 @@ use twinrun_proto::request::Purpose;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Entity, Timestamp};
+use twinrun_proto::{Entity, Seal, Timestamp};
 
 use super::outbox::{Outbox, first_position};
 use crate::context::{Context, Halt, ensure};
@@ -46,13 +46,18 @@ impl Timers {
         let key = TimerKey { due: due.0, set };
         self.set += 1;
         if let Some(id) = id {
-            let slot = cx.tables.open(&LiveTimerKey(&from, id))?;
-            cx.tables.replace(&slot, Some(&LiveTimer { entity: from.clone(), key }));
+            begin(cx, &from, id, key)?;
         }
         cx.tables.insert(&key, &Timer { key, from, send, cause, id });
         cx.output.note(Note::TimerSet(due));
         Ok(())
     }
+}
+
+fn begin(cx: &mut Context, entity: &Entity, id: TimerId, key: TimerKey) -> Result<(), Damaged> {
+    let slot = cx.tables.open(&LiveTimerKey(entity, id))?;
+    cx.tables.replace(&slot, Some(&LiveTimer { entity: entity.clone(), key }));
+    Ok(())
 }
 
 /// Forgets one of the entity's timers, whether or not it has fired.
@@ -125,7 +130,15 @@ pub fn fire(
         let mut slot = cx.tables.open(key)?;
         if let Some(timer) = slot.row.take() {
             cx.tables.delete(&slot);
-            outbox.post(cx, &timer.into_send())?;
+            let mut send = timer.into_send();
+            // As a plain send, an entity's own timer would be turned away once the entity is deleted.
+            let lacks_id = send.purpose == Purpose::Plain && send.to == send.from;
+            if lacks_id && cx.entry.version >= Version::NAMED_OLD_TIMERS {
+                let id = TimerId::new(Seal::of(key), 0);
+                begin(cx, &send.from, id, *key)?;
+                send.purpose = Purpose::Timer(id);
+            }
+            outbox.post(cx, &send)?;
         }
         cx.output.note(Note::TimerFired);
     }

@@ -29,7 +29,11 @@ pub(super) fn prove<S: Statement>(statement: S) -> Proven<S> {
 
 /// Ann pays Bob. Gives the batch, and the credit as Bob's shard will run it.
 fn pay(rig: &mut Rig, key: &str) -> (Batch, Subject) {
-    let (handler, body, bounce) = ("credit".into(), "5".into(), Some("refund".into()));
+    pay_with_bounce(rig, key, "refund")
+}
+
+fn pay_with_bounce(rig: &mut Rig, key: &str, bounce: &str) -> (Batch, Subject) {
+    let (handler, body, bounce) = ("credit".into(), "5".into(), Some(bounce.into()));
     let sends = vec![Outgoing { to: account("bob"), handler, body, delay: None, bounce }];
     let commit = Ending::Commit(Commit { sends, ..rig.commit(&account("ann")) });
     let turn = rig.turn(&request(&account("ann"), key).subject, commit);
@@ -314,6 +318,28 @@ fn a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so(
             (SendAction::Bounce, &checked, !is_bounced),
         ] {
             assert_eq!(bounces(rig.apply(vec![order(id, action, note)])), is_bounced, "{action:?}");
+        }
+    }
+}
+
+#[test]
+fn a_posting_can_be_discarded_only_once_it_can_never_run_again() {
+    for has_paid in [false, true] {
+        let mut rig = Rig::new();
+        rig.version = Version::RELEASE_0_6;
+        rig.apply(vec![Item::Sending(Sending::Epoch(Epoch(1)))]);
+        let (batch, subject) = pay_with_bounce(&mut rig, "one", Outgoing::POSTING);
+        let (id, send) = batch.sends().next().unwrap().unwrap();
+        rig.apply(vec![accept(prove(batch))]);
+        let input = match has_paid {
+            true => pay_inline(&mut rig, send.into_request(id)),
+            false => twinrun_proto::request::Record::seal_of(None),
+        };
+        let turns = vec![turn(&subject, input, Ending::Fail { message: "a panic".into() })];
+        assert_eq!(rig.apply(vec![Item::Turns { attestors: attestors(), turns }]).voided, 0);
+        for (action, ends) in [(SendAction::Bounce, false), (SendAction::Discard, has_paid)] {
+            rig.apply(vec![order(id, action, "")]);
+            assert_eq!(rig.state.tables.size_of(&QueuedKey(id)).unwrap() == 0, ends, "{action:?}");
         }
     }
 }

@@ -116,3 +116,15 @@ fn an_export_has_the_rows_of_a_fired_timer_only_until_it_is_cancelled() {
         assert_eq!([LiveTimerKey::PREFIX, QueuedKey::PREFIX].map(count), [left; 2]);
     }
 }
+
+/// Only such a send runs on a deleted entity.
+#[test]
+fn a_timer_that_was_set_with_no_id_fires_as_its_entitys_own() {
+    let (mut rig, _) = start(Version::RELEASE_0_4);
+    rig.version = Version::RELEASE_0_6;
+    for timer in fire(&mut rig) {
+        assert!(matches!(timer.purpose(), Some(twinrun_proto::request::Purpose::Timer(_))));
+        assert_eq!(ring(&mut rig, &timer), (0, 1));
+    }
+    assert_eq!(rows(&mut rig), [0; 3]);
+}
