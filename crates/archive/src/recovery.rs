@@ -97,7 +97,11 @@ impl Recovery {
                         "cannot tell whether timeline {id} carries on these books; once its cluster \
                          has stopped for good, move its folder out of the archive: {error:#}"
                     );
-                    ensure!(later == Later::Ignore, error.context(CANNOT_LIST));
+                    ensure!(
+                        later == Later::Ignore,
+                        "{CANNOT_LIST}; if you are deleting the replaced timeline {id}, first delete \
+                         the rest of its folder `cuts`: {error:#}"
+                    );
                     tracing::warn!("entities that timeline {id} deleted are back: {error:#}");
                 }
             }
@@ -168,7 +172,7 @@ impl Recovery {
         let with_cause = |entity: Entity| (entity.clone(), findings.deletion_cause(&entity));
         backup.deleted_later.extend(deleted.into_iter().map(with_cause));
         let rows = findings.effects_beyond(&known);
-        Ok((backup.followed_by(rows.clone()), rows))
+        Ok((if later == Later::List { backup.followed_by(rows.clone()) } else { backup }, rows))
     }
 
     /// A deleted entity keeps a row for ever, so the last cuts have them all. It is empty if the target

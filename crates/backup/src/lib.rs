@@ -47,7 +47,8 @@ pub struct Backup {
     manifest: Manifest,
     cut: Cut,
     archived_spans: u64,
-    later: Vec<EffectRow>,
+    /// The effects after the cut that may have been sent, if an archive shows them.
+    later: Option<Vec<EffectRow>>,
     /// The entities that were deleted after the cut, if an archive shows that. Each has its deletion's
     /// cause, if that is known.
     pub deleted_later: BTreeMap<Entity, Option<Name>>,
@@ -103,7 +104,7 @@ impl Backup {
     /// Adds the effects that the old cluster issued after the cut. Its replacement will not send them again.
     #[must_use]
     pub fn followed_by(self, later: Vec<EffectRow>) -> Self {
-        Self { later, ..self }
+        Self { later: Some(later), ..self }
     }
 
     pub fn copies(&self) -> u8 {

@@ -108,12 +108,22 @@ impl Backup {
         let seal =
             self.later_for(kind).iter().map(Seal::of).fold(Seal::of(&self.manifest), Seal::then);
         let seal = self.deleted_later.iter().map(|it| Seal::of(&it)).fold(seal, Seal::then);
+        let seal = if self.has_all_effects(kind) { seal.then(Seal(1)) } else { seal };
         Beginning::of_restore(seal, kind, salt, may_have_padded_keys)
     }
 
     /// A copy's effects are its own, and the archive that it was made from may still be growing.
     fn later_for(&self, kind: RestoreKind) -> &[EffectRow] {
-        if kind == RestoreKind::Replacement { &self.later } else { &[] }
+        self.known_later(kind).unwrap_or_default()
+    }
+
+    fn known_later(&self, kind: RestoreKind) -> Option<&[EffectRow]> {
+        self.later.as_deref().filter(|_| kind == RestoreKind::Replacement)
+    }
+
+    /// Whether an archive shows that the old cluster has sent no effect which the cut lacks.
+    fn has_all_effects(&self, kind: RestoreKind) -> bool {
+        self.known_later(kind).is_some_and(<[_]>::is_empty)
     }
 
     fn later_services(&self, kind: RestoreKind) -> BTreeSet<Name> {
@@ -150,6 +160,11 @@ impl Backup {
         let services = self.later_services(kind).into_iter().map(AfterCut::Service);
         let effects = self.later_for(kind).iter().filter(|it| is_held(&it.entity));
         let mut later: Vec<_> = services.chain(effects.cloned().map(AfterCut::from)).collect();
+        if !self.has_all_effects(kind) {
+            later.extend(
+                BTreeSet::from_iter(&held.effects).into_iter().copied().map(AfterCut::MayBeTold),
+            );
+        }
         // No handler resumes on a deleted entity, so its inline effects would never be put in doubt.
         let is_ended =
             |it: &&Entity| kind == RestoreKind::Copy || self.deleted_later.contains_key(it);

@@ -47,6 +47,10 @@ impl Version {
     /// The audit log has a deleted entity's name as it is, even if that looks like a token.
     pub const WHOLE_AUDITED_NAMES: Self = Self::RELEASE_0_6;
 
+    /// The handlers that hear of an effect which a replaced cluster may have ended are reruns. An effect
+    /// that the restored books lack stays guarded until its request is repeated, stays listed until its
+    /// key is repeated too, and keeps its service's word.
+    pub const GUARDED_REPEATS: Self = Self::RELEASE_0_6;
     /// A posting that can never run again can be discarded.
     pub const DISCARDED_POSTINGS: Self = Self::RELEASE_0_6;
     /// An entity's own timer that was set with no ID gets one as it fires.

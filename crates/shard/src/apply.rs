@@ -204,6 +204,7 @@ impl<'e> Parts<'_, 'e> {
                     deletion::send_to_handler(cx, outbox, entity, cause)?
                 }
                 AfterCut::DecidedEffect(it) => Effects { cx, outbox }.expect_decided(*it)?,
+                AfterCut::MayBeTold(key) => Effects { cx, outbox }.may_be_told(key)?,
                 AfterCut::UnendedSend(it) => sends::reopen(cx, *it)?,
                 AfterCut::Resumed(entity) => Turns { cx, inbox, outbox, arena }.abandon(&entity)?,
             },

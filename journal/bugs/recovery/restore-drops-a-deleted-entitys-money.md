@@ -8,7 +8,7 @@ A standing order that a deletion handler had cancelled paid on after such a rest
 **Cause.** The restore wrote a tombstone and nothing else, so it applied half of a commit, to a state that the commit was not computed on. It found the later deletions by comparing sets of names.
 
 **Fix.** `crates/shard/src/deletion/repeated.rs` closes the entity with its state, and posts a send to its deletion handler. A decline parks that send, and the state stays.
-The send has the old deletion's cause, so its payout takes the place of the listed conflict. The handler's own effects are never sent, in a copy or with `--ignore-later` either.
+The send has the old deletion's cause, so its payout counts as the repeat of the listed conflict. The handler's own effects are never sent, in a copy or with `--ignore-later` either.
 The entity's timers are parked until an operator retries them. Deletions are counted by their IDs in the audit log.
 
 | Option | Why not |

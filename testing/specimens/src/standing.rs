@@ -32,11 +32,24 @@ async fn order(cx: Context<Mandate>, amount: u64) -> Result<()> {
     Ok(())
 }
 
-async fn pay(cx: Context<Mandate>, amount: u64) -> Result<()> {
+fn payout(cx: &Context<Mandate>, amount: u64) -> Result<BankPayout> {
     let (account, reference) = (cx.key().into(), amount.to_string());
     let amount = amount.try_into().map_err(Error::decline)?;
-    cx.effect(BankPayout { account, reference, amount, destination: "wire".into() }, paid);
+    Ok(BankPayout { account, reference, amount, destination: "wire".into() })
+}
+
+async fn pay(cx: Context<Mandate>, amount: u64) -> Result<()> {
+    cx.effect(payout(&cx, amount)?, paid);
     Ok(())
+}
+
+async fn pay_with_fee(cx: Context<Mandate>, amount: u64) -> Result<()> {
+    cx.effect(payout(&cx, amount)?, pay_fee);
+    Ok(())
+}
+
+async fn pay_fee(cx: Context<Mandate>, _: Outcome<BankPayout>) -> Result<()> {
+    pay(cx, 1).await
 }
 
 async fn paid(_: Context<Mandate>, _: Outcome<BankPayout>) -> Result<()> {
@@ -55,7 +68,9 @@ pub fn add_to(app: App) -> App {
     app.public("deposit", deposit)
         .public("refund_later", refund_later)
         .public("order", order)
+        .public("pay_with_fee", pay_with_fee)
         .internal("pay", pay)
+        .outcome("pay_fee", pay_fee)
         .outcome("paid", paid)
         .deletion(delete)
 }

@@ -7,7 +7,7 @@
 use twinrun_proto::Timestamp;
 use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::{BY_RESTORE, EffectKey, Settlement};
+use twinrun_proto::effect::{EffectKey, Settlement};
 use twinrun_proto::request::Purpose;
 use twinrun_proto::time::WitnessedTime;
 
@@ -96,7 +96,8 @@ pub fn check_closing(
 /// Whether the effect could also be closed before it came into conflict, as unheard or to free its
 /// entity. An order that upholds the settlement may then have been given without knowing of the conflict.
 fn may_be_unseen_conflict(row: &EffectRow, is_held: bool) -> bool {
-    matches!(&row.stage, Stage::Conflict(it) if is_held || (is_presumed_unperformed(it) && it.by != BY_RESTORE))
+    let has_evidence = !row.awaits_booking() || row.report_as_performed().is_some();
+    matches!(&row.stage, Stage::Conflict(it) if is_held || (is_presumed_unperformed(it) && has_evidence))
 }
 
 pub(super) fn check_withholding(

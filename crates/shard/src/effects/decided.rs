@@ -32,7 +32,8 @@ impl Effects<'_, '_> {
         Ok(slot.row.as_ref().map(|it| it.key).inspect(|_| self.cx.tables.delete(&slot)))
     }
 
-    pub(super) fn store_decided(&mut self, row: EffectRow) -> Result<(), Damaged> {
+    pub(super) fn store_decided(&mut self, mut row: EffectRow) -> Result<(), Damaged> {
+        self.doubt_outcomes_handlers(&mut row);
         self.vacate(row.key)?;
         let mut slot = self.cx.tables.open(&row.key)?;
         let key = slot.row.get_or_insert(row).key;

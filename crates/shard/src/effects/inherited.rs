@@ -5,13 +5,22 @@
 //! where this one can only say that it is unknown. The invocation's later effects may then differ
 //! from those that had their keys, or be the same. The old key would lose a different effect, and a
 //! new key would perform the same one twice. So they are never sent, and are left to an operator.
+//!
+//! That cluster may also have told an effect's outcome to a handler, which made effects of its own.
+//! Here that handler runs only once an operator settles the effect, and under another ID. So it runs
+//! as a [`Rerun`], and no effect that it leads to is sent.
 
+use twinrun_proto::Name;
+use twinrun_proto::commits::Rerun;
 use twinrun_proto::deletion;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::effect::EffectKey;
+use twinrun_proto::version::Version;
 
-use super::{EffectRow, Effects, Stage};
+use super::{EffectRow, Effects, Row, Stage};
 use crate::admitted::Admitted;
-use crate::rows::Kind;
+use crate::reruns::MISDATED_BY;
+use crate::rows::{EffectExtra, Kind};
 
 const MAY_BE_REPEAT: &str = "it is not sent, as commits that a forced recovery has lost may have sent \
     it under this key or another, so look for its request in the service's records";
@@ -23,6 +32,31 @@ impl Effects<'_, '_> {
         if is_awaited && self.cx.entry.is_restored && !self.replays_earlier_release() {
             row.origin.kind = Kind::Inherited;
         }
+    }
+
+    pub fn may_be_told(&mut self, key: EffectKey) -> Result<(), Damaged> {
+        self.change_effect(key, |this, row| {
+            this.doubt_outcomes_handlers(row);
+            Ok(Row::Keep)
+        })
+    }
+
+    /// A restore's own entries have the time of its cut.
+    pub(super) fn doubt_outcomes_handlers(&self, row: &mut EffectRow) {
+        let entry = self.cx.entry;
+        if entry.is_restored && entry.version >= Version::GUARDED_REPEATS {
+            let since = row.may_be_told_since().unwrap_or(entry.at);
+            row.extras.set(EffectExtra::MayBeToldSince(since));
+        }
+    }
+
+    /// The cause of a handler that hears of this effect.
+    pub(super) fn cause_for_handler(&self, row: &EffectRow) -> Option<Name> {
+        let mut cause = row.cause.clone();
+        if let Some(since) = row.may_be_told_since() {
+            Rerun::within(self.cx.entry.at + MISDATED_BY - since).mark(&mut cause);
+        }
+        cause
     }
 
     pub(super) fn stop_if_key_is_in_doubt(
@@ -43,6 +77,10 @@ impl Effects<'_, '_> {
         };
         row.origin.kind = Kind::KeyInDoubt { is_inline: row.stage == Stage::Inline };
         (row.maybe_performed, row.is_stopped) = (true, true);
+        // A rerun passes its own mark on. If that were renewed, a standing order would never catch up.
+        if !row.is_of_rerun() {
+            self.doubt_outcomes_handlers(row);
+        }
         Ok(())
     }
 

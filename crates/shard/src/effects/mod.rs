@@ -464,7 +464,7 @@ impl Effects<'_, '_> {
         purpose: Purpose,
         body: bytes::Bytes,
     ) -> Result<u64, Damaged> {
-        let cause = row.cause.clone();
+        let cause = self.cause_for_handler(row);
         let (from, to, bounce, is_direct) = (row.entity.clone(), row.entity.clone(), None, false);
         let send = PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct };
         Ok(self.outbox.post(self.cx, &send)?.position)

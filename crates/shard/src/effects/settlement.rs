@@ -62,6 +62,7 @@ impl Effects<'_, '_> {
                         row.detail = "an operator withheld it".into();
                     }
                     this.mark_as_inherited(row);
+                    this.doubt_outcomes_handlers(row);
                     row.leave_to_operator();
                     AdminAnswer::Done
                 }
@@ -194,6 +195,7 @@ impl Effects<'_, '_> {
                 self.list_conflict(row, earlier, &why);
             }
             Stage::Unheard(earlier) => row.stage = Stage::Settled(earlier),
+            _ if row.awaits_booking() => self.keep_word_on_unbooked(row, settlement),
             Stage::Settled(_) | Stage::Conflict(_) => {}
             // The service's report names only the key, and may be about a different request.
             _ if matches!(row.origin.kind, Kind::KeyInDoubt { .. }) => {}

@@ -6,15 +6,17 @@
 //! issued before the service is resumed is ever sent.
 //!
 //! An operator who has booked one by hand has not made its client's key used. So the first effect with
-//! the same entity, service and cause is not sent either, however late it comes.
+//! the same entity, service and cause is not sent either, however late it comes. Nor is the first of those
+//! that has the same request.
 
-use twinrun_proto::Name;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{BY_RESTORE, EffectKey, Salt, Settlement};
+use twinrun_proto::version::Version;
+use twinrun_proto::{Name, Seal};
 
 use super::{EffectRow, Effects, Row, Stage};
 use crate::output::Note;
-use crate::rows::{IssuedEffect, Kind, LaterEffects, LaterEffectsKey, UnbookedKey};
+use crate::rows::{EffectExtra, IssuedEffect, Kind, LaterEffects, LaterEffectsKey, UnbookedKey};
 
 impl Effects<'_, '_> {
     pub fn doubt_service(&mut self, service: Name) -> Result<(), Damaged> {
@@ -25,24 +27,16 @@ impl Effects<'_, '_> {
     }
 
     /// Says why this new effect must not be sent, if it may repeat one of the old cluster's.
-    pub(super) fn doubt_as_repeat(&mut self, new: &EffectRow) -> Result<Option<String>, Damaged> {
+    pub(super) fn doubt_as_repeat(
+        &mut self,
+        new: &mut EffectRow,
+    ) -> Result<Option<String>, Damaged> {
         if !self.cx.entry.is_restored {
             return Ok(None);
         }
         let mut why = None;
         if let Some(key) = self.take_later_effect(new)? {
-            let mut state = "the books now have";
-            self.change_effect(key, |_, old| {
-                match old.stage {
-                    _ if old.origin.kind != Kind::Unbooked => {}
-                    Stage::Conflict(_) if old.effect.request == new.effect.request => {
-                        return Ok(Row::Close);
-                    }
-                    Stage::Conflict(_) => state = "had another request and is listed by itself",
-                    _ => state = "an operator has already closed",
-                }
-                Ok(Row::Keep)
-            })?;
+            let state = self.note_repeat(key, new)?;
             why = Some(format!(
                 "it is not sent, as the same call led the replaced cluster to issue {key}, which {state}"
             ));
@@ -56,6 +50,43 @@ impl Effects<'_, '_> {
             );
         }
         Ok(why)
+    }
+
+    /// Says what becomes of the old effect. Only a repeat under its own key takes its place, as the
+    /// service's records and reports know it by no other.
+    fn note_repeat(
+        &mut self,
+        key: EffectKey,
+        new: &mut EffectRow,
+    ) -> Result<&'static str, Damaged> {
+        let keeps_key = key == new.key || self.cx.entry.version < Version::GUARDED_REPEATS;
+        let mut state = "the books now have";
+        self.change_effect(key, |_, old| {
+            match old.stage {
+                _ if old.origin.kind != Kind::Unbooked => {}
+                Stage::Conflict(_) if old.effect.request != new.effect.request => {
+                    state = "had another request and is listed by itself"
+                }
+                Stage::Conflict(_) if keeps_key => {
+                    new.deferred = old.report_as_performed().cloned();
+                    return Ok(Row::Close);
+                }
+                Stage::Conflict(_) => {
+                    old.detail += &format!("; its repeat, {}, is never sent", new.key);
+                    state = "stays listed under that key"
+                }
+                _ => state = "an operator has already closed",
+            }
+            Ok(Row::Keep)
+        })?;
+        Ok(state)
+    }
+
+    /// Other conflicts begin with their evidence, whereas a restore's has none until the service reports.
+    pub(super) fn keep_word_on_unbooked(&self, row: &mut EffectRow, word: Settlement) {
+        if word.performed && self.cx.entry.version >= Version::GUARDED_REPEATS {
+            row.extras.set(EffectExtra::ReportedPerformed(word));
+        }
     }
 
     /// In effect the restore has settled it as not performed, which the service may contradict.
@@ -72,8 +103,16 @@ impl Effects<'_, '_> {
              and the books lack it"
         );
         let mut slot = self.cx.tables.open(&repeats_of(&row))?;
-        let none = || LaterEffects { entity: row.entity.clone(), keys: Vec::new() };
-        slot.row.get_or_insert_with(none).keys.push(key);
+        let none = || LaterEffects {
+            entity: row.entity.clone(),
+            keys: Vec::new(),
+            extras: Default::default(),
+        };
+        let later = slot.row.get_or_insert_with(none);
+        later.keys.push(key);
+        if self.cx.entry.version >= Version::GUARDED_REPEATS {
+            later.add_unrepeated(key, Seal::of(&row.effect.request));
+        }
         self.cx.tables.save(&slot);
         self.store_unbooked(row)
     }
@@ -97,14 +136,14 @@ impl Effects<'_, '_> {
         Ok(())
     }
 
-    /// Each stops one repeat, so a timer that pays every month goes on once it has caught up.
+    /// Each stops at most two effects, so a timer that pays every month goes on once it has caught up.
     fn take_later_effect(&mut self, row: &EffectRow) -> Result<Option<EffectKey>, Damaged> {
         let mut slot = self.cx.tables.open(&repeats_of(row))?;
-        let Some(LaterEffects { keys, .. }) = &mut slot.row else { return Ok(None) };
-        let key = keys.remove(keys.iter().position(|key| *key == row.key).unwrap_or(0));
-        slot.row.take_if(|it| it.keys.is_empty());
+        let Some(later) = &mut slot.row else { return Ok(None) };
+        let key = later.take(row.key, Seal::of(&row.effect.request));
+        slot.row.take_if(|it| it.is_spent());
         self.cx.tables.save(&slot);
-        Ok(Some(key))
+        Ok(key)
     }
 }
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::{EffectInfo, EffectState};
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::effect::{
-    BY_LOOKUP, ClaimReport, Effect, EffectKey, Fate, LOOK_UP, Settlement, TRANSMIT_TIME, Token,
-    claim_lifetime,
+    BY_LOOKUP, BY_RESTORE, ClaimReport, Effect, EffectKey, Fate, LOOK_UP, Settlement,
+    TRANSMIT_TIME, Token, claim_lifetime,
 };
 use twinrun_proto::limits::CLOCK_SKEW;
 use twinrun_proto::{BuildId, Entity, Extras, Name, NodeId, Timestamp};
@@ -78,6 +78,10 @@ pub enum EffectExtra {
     /// Its outcome handler was discarded after effects of its own, which another run would repeat under
     /// new keys. So its entity is never told, and it is listed until an operator closes it.
     Discarded,
+    /// The cluster that was backed up may have told the entity its outcome, after this time.
+    MayBeToldSince(Timestamp),
+    /// The restored books lack it, and its service has since said that it was performed.
+    ReportedPerformed(Settlement),
 }
 
 /// The questions to an effect's service about what became of it.
@@ -292,6 +296,21 @@ impl EffectRow {
         self.extras.get(|it| (*it == EffectExtra::Discarded).then_some(())).is_some()
     }
 
+    pub fn may_be_told_since(&self) -> Option<Timestamp> {
+        self.extras
+            .get(|it| if let EffectExtra::MayBeToldSince(at) = it { Some(*at) } else { None })
+    }
+
+    pub fn report_as_performed(&self) -> Option<&Settlement> {
+        self.extras
+            .get(|it| if let EffectExtra::ReportedPerformed(it) = it { Some(it) } else { None })
+    }
+
+    /// Whether a restore has listed it, and no operator has closed it yet.
+    pub fn awaits_booking(&self) -> bool {
+        matches!(&self.stage, Stage::Conflict(it) if it.by == BY_RESTORE)
+    }
+
     /// Whether the work that issued it, or its outcome handler, may have run in commits that are lost.
     pub fn is_of_rerun(&self) -> bool {
         self.cause.as_deref().is_some_and(|it| Rerun::split_off(it).0.is_some())
@@ -400,6 +419,7 @@ impl EffectRow {
     pub fn describe(self) -> EffectInfo {
         let (state, is_discarded) = (self.state(), self.is_discarded());
         let is_of_rerun = self.is_of_rerun();
+        let witness = self.report_as_performed().map(reporter_of);
         let reported = self
             .waiting_settlement()
             .map(|it| (reporter_of(it), if it.performed { "performed" } else { "not performed" }));
@@ -416,6 +436,10 @@ impl EffectRow {
             Some((who, way)) => {
                 format!("{who} has settled it as {way}, which has yet to take effect: {detail}")
             }
+            None => detail,
+        };
+        let detail = match witness {
+            Some(who) => format!("{who} has reported it as performed: {detail}"),
             None => detail,
         };
         let detail = match lookups {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::effect::{Effect, EffectKey};
-use twinrun_proto::{Entity, InvocationId, Name, Timestamp};
+use twinrun_proto::{Entity, Extras, InvocationId, Name, Seal, Timestamp};
 
 use super::{EffectRow, UnendedSend};
 
@@ -25,6 +25,8 @@ pub enum AfterCut {
     DeletionHandler { entity: Entity, cause: Option<Name> },
     /// This shard had heard how it ended, and its receiver's copy is from before that.
     UnendedSend(Box<UnendedSend>),
+    /// The old cluster may have told this effect's outcome to a handler, and sent that handler's effects.
+    MayBeTold(EffectKey),
 }
 
 /// An effect's invocation and ordinal. Unlike its key, those are the same in a copy.
@@ -77,6 +79,38 @@ pub struct LaterEffectsKey<'a> {
 #[derive(Serialize, Deserialize)]
 pub struct LaterEffects {
     pub entity: Entity,
-    /// Of those that have not been repeated yet, oldest first.
+    /// Oldest first. Each stops one new effect, whatever its request, as a repeat may word that otherwise.
     pub keys: Vec<EffectKey>,
+    pub extras: Extras<LaterExtra>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum LaterExtra {
+    /// The key and the request's seal of each one whose very request has not been issued again.
+    Unrepeated(Vec<(EffectKey, Seal)>),
+}
+
+impl LaterEffects {
+    pub fn add_unrepeated(&mut self, key: EffectKey, request: Seal) {
+        match self.extras.get_mut(|LaterExtra::Unrepeated(it)| Some(it)) {
+            Some(unrepeated) => unrepeated.push((key, request)),
+            None => self.extras.set(LaterExtra::Unrepeated(vec![(key, request)])),
+        }
+    }
+
+    /// The one that a new effect may repeat. If its request is another, it goes on guarding its own.
+    pub fn take(&mut self, new: EffectKey, request: Seal) -> Option<EffectKey> {
+        let repeated = self.extras.get_mut(|LaterExtra::Unrepeated(all)| {
+            let exact = all.iter().position(|it| *it == (new, request));
+            let at = exact.or_else(|| all.iter().position(|it| it.1 == request))?;
+            Some(all.remove(at).0)
+        });
+        let at = self.keys.iter().position(|key| *key == repeated.unwrap_or(new));
+        let oldest = (repeated.is_none() && !self.keys.is_empty()).then_some(0);
+        at.or(oldest).map(|at| self.keys.remove(at)).or(repeated)
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.keys.is_empty() && self.extras.get(|LaterExtra::Unrepeated(it)| it.first()).is_none()
+    }
 }

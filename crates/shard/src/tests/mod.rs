@@ -5,6 +5,7 @@ mod erasures;
 mod items;
 mod queries;
 mod released_logs;
+mod restores;
 mod selections;
 mod sends;
 mod storing;

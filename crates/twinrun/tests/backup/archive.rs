@@ -167,11 +167,18 @@ fn a_restore_to_an_earlier_time_lists_what_came_later_and_never_sends_it_again()
 
     let new = Site::start(&dir.path().join("new"), archived(&archive, "24h"));
     assert_eq!(pay_all(&new), json!({"balance": 98, "outcome": "unknown"}));
-    eventually("the repeats have booked them", || resume_bank(&new).is_ok());
+    // The timer's repeat has another key, so its payout stays listed under the one that the bank has.
+    eventually("all three are repeated", || new.export().all("effect").len() == 4);
+    resume_bank(&new).unwrap_err();
+    let mut later = report["later_effects"].as_array().unwrap().iter();
+    let timers = later.find(|it| it["entity"] == "specimen/s").unwrap()["key"].as_str().unwrap();
+    new.run(&format!("effects settle {timers} --performed true --close --by test"));
+    resume_bank(&new).expect("the calls' repeats have booked the other two");
     new.invoke("account/a payout", "new", payout(4));
     eventually("the repeats are unknown, and the new one is paid", || {
-        new.export().all("effect").iter().map(|it| &it["state"]).eq(["unknown"; 3])
+        new.export().all("effect").len() == 4 && new.effect_keys("unknown").len() == 3
     });
+    assert_eq!(new.effect_keys("settled"), [timers]);
     assert_eq!(new.payouts(), 1);
     let refused = restore(&archive, &dir.path().join("third"), &["--copy"]).unwrap_err();
     assert!(refused.contains("several timelines"), "{refused}");
@@ -196,11 +203,7 @@ fn a_later_payout_is_not_sent_again_when_another_call_leads_to_it() {
     restore(&archive, &dir.path().join("new"), &["--replaces", "--until", &time]).unwrap();
 
     let new = Site::start(&dir.path().join("new"), |_| {});
-    let keys_in = |state: &str| {
-        let export = new.export();
-        let effects = export.all("effect").into_iter().filter(|it| it["state"] == state);
-        Vec::from_iter(effects.map(|it| it["key"].as_str().unwrap().to_owned()))
-    };
+    let keys_in = |state| new.effect_keys(state);
     new.run("service resume *");
     new.invoke("specimen/s wire_later", "bob's call", json!(3));
     new.invoke("specimen/t wire_later", "on another entity", json!(3));

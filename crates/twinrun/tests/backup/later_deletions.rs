@@ -76,6 +76,7 @@ fn the_payout_of_a_deletion_is_booked_and_not_sent_again() {
     old.run("delete mandate/ann");
     eventually("it is paid", || old.payouts() == 1);
     await_archive(&old);
+    let paid = old.payout_keys();
     drop(old);
 
     for flags in [&["--copy"][..], &["--replaces"], &["--replaces", "--ignore-later"]] {
@@ -83,7 +84,11 @@ fn the_payout_of_a_deletion_is_booked_and_not_sent_again() {
         restore(&archive, &folder, &[flags, &["--until", &before]].concat()).unwrap();
         let new = Site::start(&folder, |_| {});
         eventually("it is deleted", || is_gone(&new, "mandate/ann"));
-        assert_eq!(effects(&new), ["unknown"], "{flags:?}");
+        // The repeat has another key, so a listed payout stays under the one that the bank has.
+        let listed = if flags == ["--replaces"] { &paid[..] } else { &[] };
+        assert_eq!(new.effect_keys("conflict"), listed, "{flags:?}");
+        let counts = (new.effect_keys("unknown").len(), effects(&new).len());
+        assert_eq!(counts, (1, 1 + listed.len()), "{flags:?}");
     }
 }
 

@@ -18,6 +18,7 @@ mod late_senders;
 mod later_deletions;
 mod lost_commits;
 mod lost_site;
+mod outcomes_effects;
 mod refusals;
 mod scrub;
 mod site;

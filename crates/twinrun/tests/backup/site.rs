@@ -98,6 +98,12 @@ impl Site {
         self.client.submit(invocation(target, key, input), drop);
     }
 
+    pub fn effect_keys(&self, state: &str) -> Vec<String> {
+        let export = self.export();
+        let effects = export.all("effect").into_iter().filter(|it| it["state"] == state);
+        Vec::from_iter(effects.map(|it| it["key"].as_str().unwrap().to_owned()))
+    }
+
     pub fn fund(&self, account: &str, amount: u64) {
         self.invoke(&format!("account/{account} deposit"), "funds", json!({"amount": amount}));
     }

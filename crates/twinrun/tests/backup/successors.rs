@@ -49,6 +49,13 @@ impl Family {
         site
     }
 
+    fn delete_cuts_but_the_fence(&self, nth: usize) {
+        let mut cuts =
+            sorted_files(&self.archive.join(&self.timelines[nth]).join("cuts/000000/000"));
+        cuts.retain(|it| !it.to_str().unwrap().contains('#'));
+        cuts.iter().rev().skip(1).for_each(|it| fs::remove_file(it).unwrap());
+    }
+
     fn last_folder(&self) -> PathBuf {
         self.dir.path().join(self.restores.to_string())
     }
@@ -143,8 +150,22 @@ fn no_flag_gets_past_a_successor_that_is_not_fenced() {
 
     // Of a fenced one, the fence is enough.
     family.replace(1, &[]).unwrap();
-    let mut cuts = sorted_files(&family.archive.join(&family.timelines[1]).join("cuts/000000/000"));
-    cuts.retain(|it| !it.to_str().unwrap().contains('#'));
-    cuts.iter().rev().skip(1).for_each(|it| fs::remove_file(it).unwrap());
+    family.delete_cuts_but_the_fence(1);
     family.replace(0, &flags).unwrap();
+}
+
+/// A known issue. A fence does not say when its timeline ended, so it could be a damaged successor's.
+#[test]
+#[should_panic(expected = "the restore waits until the deletion is finished")]
+fn a_half_deleted_predecessor_does_not_stop_a_restore() {
+    let (mut family, first) = Family::found();
+    drop(first);
+    family.replace(0, &[]).unwrap();
+    drop(family.start_last());
+    family.delete_cuts_but_the_fence(0);
+    let Err(refused) = family.replace(1, &[]) else { return };
+    assert!(refused.contains("delete the rest of its folder `cuts`"), "{refused}");
+    fs::remove_dir_all(family.archive.join(&family.timelines[0]).join("cuts")).unwrap();
+    family.replace(1, &[]).unwrap();
+    panic!("the restore waits until the deletion is finished");
 }

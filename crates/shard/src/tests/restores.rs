@@ -1,0 +1,162 @@
+//! A restored shard sends nothing again that the old cluster may have sent.
+
+use std::time::Duration;
+
+use twinrun_proto::admin::EffectState::{self, Conflict, Pending, Settled, Unknown};
+use twinrun_proto::effect::{Effect, EffectKey, Findings, Settlement};
+use twinrun_proto::outcome::{Commit, Ending, Outgoing};
+use twinrun_proto::request::Subject;
+use twinrun_proto::stream::Epoch;
+use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::version::Version;
+
+use super::sends::{accept, batch_in, prove};
+use crate::entry::Item;
+use crate::rig::{Rig, SHARD, account, payout, request};
+use crate::rows::{AfterCut, EffectRow, TimerKey};
+use crate::sends::Sending;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn start(is_restored: bool) -> Rig {
+    let mut rig = Rig::new();
+    (rig.version, rig.state.is_restored) = (Version::RELEASE_0_6, is_restored);
+    rig.apply(vec![Item::Sending(Sending::Epoch(Epoch(1)))]);
+    rig
+}
+
+fn call(key: &str) -> Subject {
+    request(&account("ann"), key).subject
+}
+
+fn commit(rig: &mut Rig, by: &Subject, fill: impl FnOnce(&mut Commit)) {
+    let mut commit = rig.commit(&by.entity);
+    fill(&mut commit);
+    let turn = rig.turn(by, Ending::Commit(commit));
+    assert_eq!(rig.apply(vec![turn]).voided, 0);
+}
+
+fn pay<const N: usize>(rig: &mut Rig, by: &Subject, requests: [&'static str; N]) -> [EffectKey; N] {
+    let effect =
+        |(ordinal, text): (u16, &'static str)| Effect { ordinal, request: text.into(), ..payout() };
+    commit(rig, by, |it| it.effects = (0..).zip(requests).map(effect).collect());
+    std::array::from_fn(|ordinal| EffectKey::new(SHARD, by.id(), ordinal as u16))
+}
+
+fn row(rig: &mut Rig, key: EffectKey) -> EffectRow {
+    rig.state.tables.get(&key).unwrap().expect("the effect is listed")
+}
+
+fn states<const N: usize>(rig: &mut Rig, keys: [EffectKey; N]) -> [EffectState; N] {
+    keys.map(|key| row(rig, key).state())
+}
+
+fn later(item: AfterCut) -> Item {
+    Item::RestoredLater(Box::new(item))
+}
+
+fn settlement(performed: bool) -> Settlement {
+    Settlement { performed, by: "ops".into(), note: String::new(), at: Default::default() }
+}
+
+fn settle(key: EffectKey, performed: bool) -> Item {
+    let settlement = settlement(performed);
+    Item::Settle { key, seal: settlement.seal_for(key), settlement, time: None }
+}
+
+fn close(key: EffectKey, performed: bool) -> Item {
+    let settlement = settlement(performed);
+    Item::Close { key, seal: settlement.closing_seal_for(key), settlement, time: None }
+}
+
+/// Queues the send that this item posts.
+fn deliver(rig: &mut Rig, item: Item) -> Subject {
+    let batch = batch_in(rig.apply(vec![item]).statements);
+    let (id, send) = batch.sends().next().unwrap().unwrap();
+    assert_eq!(rig.apply(vec![accept(prove(batch))]).voided, 0);
+    send.into_request(id).subject
+}
+
+/// The old cluster paid the rent after the cut, as the first effect of the call `order`.
+fn lacking_the_rent() -> (Rig, EffectKey) {
+    let (mut old, mut new) = (start(false), start(true));
+    let [rent] = pay(&mut old, &call("order"), ["rent"]);
+    new.apply(vec![later(row(&mut old, rent).into())]);
+    (new, rent)
+}
+
+#[test]
+fn another_payout_of_the_same_call_does_not_let_the_repeat_through() {
+    let (mut rig, rent) = lacking_the_rent();
+    rig.apply(vec![close(rent, true)]);
+    let keys = pay(&mut rig, &call("order"), ["tax", "rent", "rent"]);
+    assert_eq!(states(&mut rig, keys), [Unknown, Unknown, Pending]);
+}
+
+#[test]
+fn a_payout_that_is_repeated_under_another_key_stays_listed_under_its_own() {
+    let (mut old, mut rig) = (start(false), start(true));
+    let [_, rent] = pay(&mut old, &call("order"), ["tax", "rent"]);
+    rig.apply(vec![later(row(&mut old, rent).into())]);
+    let [repeat] = pay(&mut rig, &call("order"), ["rent"]);
+    assert_eq!(states(&mut rig, [rent, repeat]), [Conflict, Unknown]);
+}
+
+#[test]
+fn no_operator_overrules_a_report_that_an_unbooked_payout_was_made() {
+    for is_repeated in [false, true] {
+        let (mut rig, rent) = lacking_the_rent();
+        let findings = Findings { settled: vec![(rent.id, true)], ..Findings::default() };
+        commit(&mut rig, &call("webhook"), |it| it.findings = findings);
+        if is_repeated {
+            assert_eq!(pay(&mut rig, &call("order"), ["rent"]), [rent]);
+        }
+        let order = if is_repeated { settle } else { close };
+        rig.apply(vec![order(rent, false)]);
+        let listed = row(&mut rig, rent).describe();
+        assert_eq!(listed.state, if is_repeated { Unknown } else { Conflict });
+        assert!(listed.detail.starts_with("a handler has"), "{}", listed.detail);
+        rig.apply(vec![order(rent, true)]);
+        assert_eq!(states(&mut rig, [rent]), [Settled]);
+    }
+}
+
+#[test]
+fn an_outcome_handler_that_the_old_cluster_may_have_run_sends_nothing() {
+    type TakeOver = fn(EffectKey) -> Vec<Item>;
+    let cases: [(Rig, TakeOver, EffectState); 5] = [
+        (start(true), |key| vec![Item::Restored(key), later(AfterCut::MayBeTold(key))], Unknown),
+        (start(true), |key| vec![Item::Withhold(key)], Unknown),
+        (lacking_the_rent().0, |_| Vec::new(), Unknown),
+        // An archive shows that nothing was sent after the cut.
+        (start(true), |key| vec![Item::Restored(key)], Pending),
+        (start(false), |key| vec![Item::Withhold(key)], Pending),
+    ];
+    for (number, (mut rig, take_over, state)) in cases.into_iter().enumerate() {
+        let [rent] = pay(&mut rig, &call("order"), ["rent"]);
+        rig.apply(take_over(rent));
+        let outcome = deliver(&mut rig, settle(rent, true));
+        let fee = pay(&mut rig, &outcome, ["fee"]);
+        assert_eq!(states(&mut rig, fee), [state], "case {number}");
+    }
+}
+
+#[test]
+fn a_standing_order_that_outcome_handlers_renew_pays_again_once_it_has_caught_up() {
+    let mut rig = start(true);
+    let [mut last] = pay(&mut rig, &call("order"), ["rent"]);
+    rig.apply(vec![Item::Restored(last), later(AfterCut::MayBeTold(last))]);
+    rig.now = rig.now + 2 * HOUR;
+    for state in [Unknown, Unknown, Pending] {
+        let outcome = deliver(&mut rig, settle(last, true));
+        let (to, handler, body) = (account("ann"), "pay".into(), "1".into());
+        let timer = Outgoing { to, handler, body, delay: Some(HOUR), bounce: None };
+        commit(&mut rig, &outcome, |it| it.sends = vec![timer]);
+        rig.now = rig.now + HOUR;
+        let timers = rig.state.tables.all::<TimerKey>().unwrap().map(|it| it.key).collect();
+        let time = WitnessedTime::agreed(rig.now);
+        let fired = deliver(&mut rig, Item::Fire { timers, time });
+        [last] = pay(&mut rig, &fired, ["rent"]);
+        assert_eq!(states(&mut rig, [last]), [state]);
+    }
+}
