@@ -26,7 +26,7 @@ use crate::keeper::Keeper;
 use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_name};
 use crate::scrub::Scrub;
 use crate::timeline::{NotIntact, Timeline};
-use crate::{Location, base, expiry, freshness, history, identity, policy};
+use crate::{Location, base, expiry, fencing, freshness, history, identity, policy};
 
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
 /// How late a cut may be before the first of the other keepers tries.
@@ -105,7 +105,10 @@ impl Archiver {
             copied: None,
             scrubbing: None,
         };
-        task.run(&tending).await
+        tokio::select! {
+            fenced = task.run(&tending) => fenced,
+            requested = fencing::await_request(&tending.timeline) => requested,
+        }
     }
 }
 

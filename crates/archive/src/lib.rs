@@ -19,7 +19,8 @@
 //! | `expiry` | Deletes what the retention policy no longer wants. |
 //! | `choosing` | Finds the cut for a time. |
 //! | `replay` | Applies the log to a base. |
-//! | `recovery` | Chooses a cut, fences the timeline, and finds what came later. |
+//! | `fencing` | Stops a timeline for good. |
+//! | `recovery` | Chooses a cut, and finds what came later. |
 //! | `forgotten` | Finds the effects that disks forgot, when they were rolled back or lost. |
 
 mod archiver;
@@ -27,6 +28,7 @@ mod base;
 mod choosing;
 mod cutting;
 mod expiry;
+mod fencing;
 mod forgotten;
 mod freshness;
 mod heartbeat;

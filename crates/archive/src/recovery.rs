@@ -11,7 +11,8 @@ use twinrun_keeper::image::EffectRow;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::{Entity, Name, TimelineId, Timestamp};
 
-use crate::layout::{Cut, Record, record_name};
+use crate::fencing::{fence, is_fenced};
+use crate::layout::{Cut, Record};
 use crate::replay::{Deletions, Findings, Reader, Replay, effects_of_damaged_cut};
 use crate::timeline::Timeline;
 use crate::{Location, choosing, forgotten};
@@ -131,20 +132,11 @@ impl Recovery {
     }
 
     /// Takes the timeline's next number, so that its cluster can archive nothing more, and so send no
-    /// effect that the archive lacks. A second call, as for the next keeper, finds the same last cut.
+    /// effect that the archive lacks.
     fn fence(&mut self) -> anyhow::Result<()> {
         let Self { runtime, timeline, until, target, last, .. } = self;
         runtime.block_on(async {
-            loop {
-                let number = timeline.fence_number(last).await?;
-                let next = record_name(number);
-                match timeline.find(&next).await? {
-                    Some(Record::Fence) => break,
-                    // If a damaged record lies between, this refuses it before the fence is written.
-                    Some(Record::Cut(_)) => *last = timeline.cut(last.number + 1).await?,
-                    None => drop(timeline.create(&next, &Record::Fence).await?),
-                }
-            }
+            *last = fence(timeline, last.clone()).await?;
             choose_cut(timeline, last, *until).await.map(|cut| *target = cut)
         })
     }
@@ -254,11 +246,6 @@ impl Recovery {
     fn reader(&self) -> Reader<'_> {
         Reader { timeline: &self.timeline, runtime: &self.runtime }
     }
-}
-
-async fn is_fenced(timeline: &Timeline, last: &Cut) -> anyhow::Result<bool> {
-    let fence = record_name(timeline.fence_number(last).await?);
-    Ok(matches!(timeline.find(&fence).await?, Some(Record::Fence)))
 }
 
 fn timeline_named(name: &str) -> Option<TimelineId> {
