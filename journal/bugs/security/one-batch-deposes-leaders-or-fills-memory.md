@@ -46,8 +46,9 @@ An empty cell was not measured, and nor were exports.
 **Also tried.** At 2 KiB a name the port let in more reads than a shard takes, and five in six of one batch got 429. At 10 KiB all get 200.
 Charging a read's states while their types are checked gave 594 MB in place of 711, which is within the noise, so it was left out.
 
-**Still open.** A page of an operator's list is limited by its items and by 2 s, and not by its bytes, so it can pass its charge. Ending it at 1 MiB gave 218 MB for timers and 186 MB for effects.
-A survey still goes through its shard's unacknowledged sends, so only the number of surveys is bounded.
+The rows of operators' lists above are from before their pages ended at 1 MiB. With that limit, timers took 218 MB and effects 186 MB.
+
+**Still open.** A survey still goes through its shard's unacknowledged sends, so only the number of surveys is bounded.
 
 **Cost.** A token has at most 32 pages under way at each keeper. Pages that wait for a shard that is down keep their room, so they can delay that token's other pages.
 Half of the 2,000 listings above got 429, where all had been served. Four reads of 1,000 names that wait for a held entity fill their first entity's share. No format changes.

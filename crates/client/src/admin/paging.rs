@@ -16,6 +16,7 @@ use twinrun_proto::slots::{SlotMap, SlotRange};
 use twinrun_proto::{Sealed, ShardId, codec};
 
 use super::Admin;
+use super::parts::PAGE_BYTES;
 use super::shards::SPLITTING;
 use crate::Error;
 use crate::error::unexpected;
@@ -131,17 +132,18 @@ impl Admin {
         open: impl Fn(AdminAnswer) -> Result<Page<T>, Box<AdminAnswer>>,
     ) -> Result<Listing<T>, Error> {
         check_limit(limit)?;
-        let (start, mut items) = (Instant::now(), Vec::new());
+        let (start, mut items, mut bytes) = (Instant::now(), Vec::new(), 0);
         if cursor.shards == 0 {
             cursor.shards = self.client.view().slots.count().max(cursor.shard.saturating_add(1));
         }
         loop {
             let (shard, room) = (ShardId(cursor.shard), limit.saturating_sub(items.len() as u32));
-            if room == 0 || start.elapsed() > PAGE_TIME {
+            if room == 0 || bytes >= PAGE_BYTES || start.elapsed() > PAGE_TIME {
                 return Ok(Listing { items, next: Some(cursor) });
             }
             self.view_that(|view| view.slots.count() > shard.0, SPLITTING).await?;
             let answer = self.ask_shard(shard, ask(cursor.after.clone(), room)).await?;
+            bytes += codec::with_encoded(&answer, <[u8]>::len);
             let page = open(answer).map_err(|other| unexpected(&other))?;
             // A child shows none of its rows until it has its slots.
             let owned = page.owned.ok_or_else(|| Error::Unavailable(SPLITTING.into()))?;

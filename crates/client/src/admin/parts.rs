@@ -6,8 +6,8 @@ use twinrun_proto::commits::PastCommit;
 
 use crate::Error;
 
-/// A page holds no more events than this, and one more answer's.
-const PAGE_BYTES: usize = 1 << 20;
+/// A page holds no more events or items than this, and one more answer's.
+pub(super) const PAGE_BYTES: usize = 1 << 20;
 
 pub(super) fn lost_commits() -> Error {
     Error::NotFound("commits before the cursor were lost in a recovery".into())

@@ -45,10 +45,8 @@ fn followers_of_the_feed_take_no_room_while_they_wait() {
     });
 }
 
-/// Such a page is charged 2 MiB, and goes on until it has its `limit` of items.
 #[test]
-#[should_panic(expected = "one page has")]
-fn known_issue_a_page_of_an_operators_list_ends_at_its_room() {
+fn a_page_of_an_operators_list_ends_at_its_room() {
     let rig = Rig::faulty(3, 6);
     for nth in 0..50 {
         let timer = json!(["x".repeat(100_000), 3_600_000]);
