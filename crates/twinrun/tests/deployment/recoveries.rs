@@ -128,3 +128,35 @@ fn recover_does_not_choose_between_two_processes_of_one_keeper() {
     });
     assert_eq!(http.balance("ann"), 2);
 }
+
+#[test]
+fn a_feed_cursor_from_after_a_lost_split_expires() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options { shards: Some(2), ..Options::new(TWINRUN, dir.path()) };
+    let (mut cluster, run) = (Cluster::start(options).unwrap(), |it: &str| command(dir.path(), it));
+    let http = Http::of(cluster.manifest(), "keeper-0");
+    eventually("the deposit commits", || http.deposit("ann", "first").0 == 200);
+    eventually("keeper-2 can stop", || run("node safe-to-stop keeper-2").is_ok());
+    cluster.kill(REPLACED).unwrap();
+    let (disk, old_disk) = (data_dir(&cluster, REPLACED), dir.path().join("old"));
+    fs::rename(&disk, &old_disk).unwrap();
+    cluster.restart(REPLACED).unwrap();
+    eventually("the shard splits", || run("shard split 0 --at 100 --wait 60").is_ok());
+    // Only the child has a later commit, so no other shard's answer shows the loss.
+    let has_moved = |it: &String| http.get(&format!("/v1/placement/account/{it}")).1["shard"] == 2;
+    eventually("the child commits", || {
+        let account = (0..20).map(|nth| nth.to_string()).find(has_moved);
+        account.is_some_and(|it| http.deposit(&it, "lost").0 == 200)
+    });
+    let feed = run("changes --wait 60").unwrap();
+    let last: serde_json::Value = serde_json::from_str(feed.lines().last().unwrap()).unwrap();
+
+    EMPTIED.iter().chain([&REPLACED]).for_each(|keeper| cluster.kill(keeper).unwrap());
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(old_disk, disk).unwrap();
+    EMPTIED.iter().for_each(|keeper| fs::remove_dir_all(data_dir(&cluster, keeper)).unwrap());
+    EMPTIED.iter().chain([&REPLACED]).for_each(|keeper| cluster.restart(keeper).unwrap());
+    eventually("recover succeeds", || run("recover --accept-data-loss").is_ok());
+    let refusal = run(&format!("changes --wait 60 --cursor {}", last["cursor"].as_str().unwrap()));
+    assert!(refusal.as_ref().is_err_and(|it| it.contains("lost in a recovery")), "{refusal:?}");
+}

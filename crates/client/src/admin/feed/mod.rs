@@ -20,7 +20,7 @@ use super::commits::CommitPage;
 use super::feed_cursor::FeedCursor;
 use super::feed_progress::FeedPage;
 use super::paging::{PAGE_TIME, check_limit};
-use super::parts::opened;
+use super::parts::{lost_commits, opened};
 use crate::Error;
 use crate::error::unexpected;
 
@@ -119,6 +119,9 @@ impl<'a> Reading<'a> {
             opened(admin.ask_feed(ShardId(0), nothing.clone()).await?, |it| it.asked == nothing)
         };
         admin.check_timeline(timeline, serves).await?;
+        if let Some(last) = twins.step(|it| it.cursor.positions.keys().max().copied())? {
+            check_exists(admin, last).await?;
+        }
         Ok(Self { admin, twins })
     }
 
@@ -188,6 +191,28 @@ impl<'a> Reading<'a> {
         }
         twins.step_by(&admin.client.sealed_slots().await?, FeedPage::add_children)
     }
+}
+
+/// A cursor names a child only once its parent has released slots to it. A view that lacks the child may
+/// just be old. But if the view's shards still hold all the slots, a recovery has lost that split.
+async fn check_exists(admin: &Admin, child: ShardId) -> Result<(), Error> {
+    let mut view = admin.client.view();
+    while child >= view.slots.next_shard() {
+        let await_splits = |shard| async move {
+            let filter = FeedFilter { since: FeedFilter::NOW, entity_type: None };
+            let ask = FeedAsk { from: FeedPosition::START, filter, limit: 0 };
+            let part = opened(admin.ask_feed(shard, ask.clone()).await?, |it| it.asked == ask)?;
+            let owned =
+                part.owned.ok_or_else(|| Error::Unavailable("a shard is splitting".into()))?;
+            admin.view_with_splits(shard, Some(owned)).await
+        };
+        try_join_all(view.slots.shards().map(await_splits)).await?;
+        let earlier = std::mem::replace(&mut view, admin.client.view());
+        if view.slots.count() == earlier.slots.count() {
+            return Err(lost_commits());
+        }
+    }
+    Ok(())
 }
 
 /// A cursor of release 0.2 has no marks to show that the commits before it still stand. So it
