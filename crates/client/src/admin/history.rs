@@ -1,6 +1,7 @@
 //! An entity's history.
 
 use std::fmt;
+use std::iter::successors;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::commits::{HistoryAsk, HistoryPart, PastAsk, PastCommit};
-use twinrun_proto::{Entity, Sealed, ShardId, TimelineId, Timestamp, codec};
+use twinrun_proto::{Entity, Sealed, ShardId, TimelineId, Timestamp, codec, deletion};
 
 use super::Admin;
 use super::commits::{CommitPage, Sources};
@@ -304,12 +305,32 @@ impl<'a> Reading<'a> {
         if let Some(newest) = self.newest {
             let found = self.ask_source(newest.version, None, 1).await?;
             if found.missing_through >= Some(newest.version) {
-                return Err(Error::NotFound("the commits at the cursor have expired".into()));
+                self.check_deleted_after(found.missing_through.unwrap_or_default()).await?;
             } else if found.commits.first().map(Anchor::of) != Some(newest) {
                 return Err(lost_commits());
             }
         }
         Ok(part)
+    }
+
+    /// A deletion cuts a history, and a reader may go on beyond the cut. But the anchor can no longer
+    /// show a loss, so no shard that has held the entity may ever have been recovered.
+    async fn check_deleted_after(&mut self, version: u64) -> Result<(), Error> {
+        let next = self.ask_source(version.saturating_add(1), None, 1).await?;
+        if next.commits.first().is_none_or(|it| it.handler != deletion::HANDLER) {
+            return Err(Error::NotFound("the commits at the cursor have expired".into()));
+        }
+        let Source::Shard { admin, .. } = self.source else { return Ok(()) };
+        let view = admin.client.view();
+        let parent = |child: &ShardId| Some(view.slots.origin_of(*child)?.0);
+        for shard in Vec::from_iter(successors(Some(view.shard_of(self.entity)), parent)) {
+            if admin.client.was_recovered(shard).await? {
+                let why =
+                    "the entity is deleted, and a recovery may have lost commits before the cursor";
+                return Err(Error::NotFound(why.into()));
+            }
+        }
+        Ok(())
     }
 
     async fn ask_source(

@@ -443,3 +443,20 @@ impl Drop for Stop<'_> {
         self.0.store(true, Ordering::Relaxed);
     }
 }
+
+#[test]
+fn a_deletion_expires_no_cursor_of_its_history() {
+    let rig = Rig::start(|_| {});
+    for (key, handler) in ["deposit", "withdraw", "deposit", "withdraw"].iter().enumerate() {
+        rig.invoke(&format!("account/ann/{handler}"), &key.to_string(), json!({"amount": 1})).ok();
+    }
+    let get = |query: &str| rig.get(&format!("/v1/entities/account/ann/history?limit=2&{query}"));
+    let pages = ["order=newest", "order=oldest"].map(|order| get(order).ok());
+    twinrun(&rig, &["delete", "account/ann"]);
+    let [backwards, forwards] =
+        pages.map(|page| get(&format!("cursor={}", page["next"].as_str().unwrap())).ok());
+    assert_eq!((&backwards["commits"], &backwards["missing_through"]), (&json!([]), &json!(4)));
+    assert_eq!(versions(forwards["commits"].as_array().unwrap()), [5]);
+    assert_eq!(forwards["commits"][0]["deleted"], true);
+    assert!(backwards["next"].is_null() && forwards["next"].is_null());
+}
