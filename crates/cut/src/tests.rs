@@ -71,7 +71,7 @@ fn part_with(send: Outgoing) -> Row {
     let subject = Part::request(InvocationId([1; 16]), 1, (ann(), "capture"), "1".into()).subject;
     let decision = Decision { at, parts: 2, send: None };
     let decided = Decided { loan: LoanId(Seal(1)), base: Seal(1), decision };
-    let step = LoanStep::Commit(decided, Part { subject, outcome }, BuildId(1));
+    let step = LoanStep::Commit(decided, Part { subject, outcome }, BuildId(1), Default::default());
     queued(Purpose::Loan, (step.name(), codec::encode(&step)), None)
 }
 

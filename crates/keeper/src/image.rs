@@ -117,7 +117,7 @@ impl Content {
             LiveTimerKey => Self::LiveTimer(TimerName::in_key(key)?),
             OutstandingKey => Self::Outstanding(codec::decode::<Outstanding>(value)?.send.id),
             // What a loan or a delegation has decided is in a step, and so in a batch or a queue.
-            BorrowedKey | DelegationKey | LoanKey | CallPauseKey => Self::Other,
+            BorrowedKey | DelegationKey | LoanKey | CallPauseKey | SearchedKey => Self::Other,
             // These only order, find or explain the sends, timers and effects that other rows hold.
             EpochKey | PastStreamKey | InLineKey | LossesKey | InterventionKey | StrikesKey
             | TimerBaseKey | BackoffsKey | UncancelledKey => Self::Other,

@@ -81,8 +81,11 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
             SearchAsk::Step(_, SearchStep::ListLost(keys)) => {
                 ("calls.list", json!({"keys": keys.len()}))
             }
+            SearchAsk::Step(_, SearchStep::ListFound(calls)) => {
+                ("calls.list", json!({"calls": calls.len()}))
+            }
             SearchAsk::Step(_, SearchStep::Resume) => ("calls.resume", json!({})),
-            SearchAsk::Status | SearchAsk::Parts { .. } => return None,
+            SearchAsk::Status | SearchAsk::Parts { .. } | SearchAsk::Lines => return None,
         },
         // These pass on what the directory has recorded.
         LogPolicies(_) | KeepAudit(_) => return None,

@@ -55,6 +55,10 @@ impl Version {
     pub const DISCARDED_POSTINGS: Self = Self::RELEASE_0_6;
     /// An entity's own timer that was set with no ID gets one as it fires.
     pub const NAMED_OLD_TIMERS: Self = Self::RELEASE_0_6;
+    /// Each part of an atomic call is stored with the call's ID.
+    pub const CALL_IDS: Self = Self::RELEASE_0_6;
+    /// A shard with no slots records the recoveries that need no more search for half-done calls.
+    pub const SEARCHED_RECOVERIES: Self = Self::RELEASE_0_6;
 
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;

@@ -1,5 +1,6 @@
 //! A send on its way into its entity's queue.
 
+use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
@@ -18,13 +19,23 @@ pub struct ArrivingSend<'a> {
     pub handler: &'a str,
     pub body: &'a [u8],
     pub purpose: Purpose,
+    pub cause: Option<&'a str>,
 }
 
 impl<'a> ArrivingSend<'a> {
     pub fn new(id: SendId, send: &'a PendingSend) -> Self {
         let PendingSend { from, to, handler, body, purpose, is_direct, .. } = send;
         let sender = Sender::new(from.as_str(), *is_direct, *purpose);
-        Self { id, sender, from: from.as_str(), to: to.clone(), handler, body, purpose: *purpose }
+        Self {
+            id,
+            sender,
+            from: from.as_str(),
+            to: to.clone(),
+            handler,
+            body,
+            purpose: *purpose,
+            cause: send.cause.as_deref(),
+        }
     }
 
     pub fn kind(&self) -> Seal {
@@ -39,7 +50,16 @@ impl<'a> ArrivingSend<'a> {
             let (id, send) = send?;
             let sender = Sender::new(send.from, send.is_direct, send.purpose);
             let (to, handler, body) = (Entity::decoded(send.to), send.handler, send.body);
-            Ok(Self { id, sender, from: send.from, to, handler, body, purpose: send.purpose })
+            Ok(Self {
+                id,
+                sender,
+                from: send.from,
+                to,
+                handler,
+                body,
+                purpose: send.purpose,
+                cause: send.cause,
+            })
         })
     }
 }
@@ -72,6 +92,21 @@ impl Sender {
     #[inline]
     pub fn hash_of(entity: &str) -> u32 {
         Seal::of_bytes(entity.as_bytes()).0 as u32
+    }
+}
+
+/// A hash of the idempotency key to which a send goes back, if that is known.
+#[derive(Clone, Copy, Default)]
+pub struct CauseKey(Option<u32>);
+
+impl CauseKey {
+    #[inline]
+    pub fn of(cause: Option<&str>) -> Self {
+        Self(cause.map(|text| Sender::hash_of(Cause::parse(text, "").idempotency_key)))
+    }
+
+    pub fn may_equal(self, other: Self) -> bool {
+        self.0.zip(other.0).is_none_or(|(one, other)| one == other)
     }
 }
 

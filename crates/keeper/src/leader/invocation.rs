@@ -11,7 +11,7 @@ use twinrun_proto::{Moment, Seal, Timestamp};
 use twinrun_scheduler::{Past, Recording};
 use twinrun_shard::entry::Candidate;
 
-use super::arriving::{ArrivingSend, Sender};
+use super::arriving::{ArrivingSend, CauseKey, Sender};
 use super::budget::{Budget, Permit};
 use crate::asker::Asker;
 
@@ -21,6 +21,7 @@ pub struct Invocation {
     pub askers: SmallVec<[(Asker, Seal); 1]>,
     /// For a send that runs in order.
     pub sender: Option<Sender>,
+    pub cause: CauseKey,
     pub arrived: Moment,
     /// When it joined its entity's queue, which is after any prelude.
     pub queued: Moment,
@@ -84,6 +85,7 @@ impl Invocation {
             request,
             askers: SmallVec::new(),
             sender,
+            cause: CauseKey::default(),
             arrived,
             queued: arrived,
             started: arrived,
@@ -98,8 +100,9 @@ impl Invocation {
 
     #[inline]
     pub fn of_send(send: ArrivingSend, arrived: Moment) -> Self {
-        let ArrivingSend { id, sender, to, handler, body, purpose, .. } = send;
-        Self::new(EncodedRequest::of_send(id, purpose, to, handler, body), Some(sender), arrived)
+        let ArrivingSend { id, sender, to, handler, body, purpose, cause, .. } = send;
+        let request = EncodedRequest::of_send(id, purpose, to, handler, body);
+        Self { cause: CauseKey::of(cause), ..Self::new(request, Some(sender), arrived) }
     }
 
     #[inline]

@@ -71,7 +71,7 @@ use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec, prefetch};
 use twinrun_scheduler::{Ended, Scheduler};
 use twinrun_shard::entry::{EntryWriter, Item};
-use twinrun_shard::rows::SalvageKey;
+use twinrun_shard::rows::{SalvageKey, SearchedKey};
 use twinrun_shard::sends::SendNote;
 use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Lost, Note, Tables};
 
@@ -195,7 +195,9 @@ impl Leader {
         }
         self.queues.loans.follow_search(tables)?;
         if recoveries > tables.get(&SalvageKey)?.unwrap_or_default().recoveries {
-            self.queues.loans.await_search(&mut self.proposal);
+            if recoveries > tables.get(&SearchedKey)?.unwrap_or_default() {
+                self.queues.loans.await_search(&mut self.proposal);
+            }
             let (view, has_archiver) = (&env.view, env.config.has_archiver);
             let shards = view.shards().filter(|it| !view.is_unstarted_child(*it)).count() as u16;
             self.proposal.push(Item::Recovered { shards, has_archiver });

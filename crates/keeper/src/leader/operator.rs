@@ -9,6 +9,7 @@ use twinrun_proto::listing::NamesAnswer;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Seal, Sealed, codec, limits};
+use twinrun_shard::call_search::known_lines;
 use twinrun_shard::entry::{Atomic, HistoryStep, Item};
 use twinrun_shard::history::parts_of_calls;
 use twinrun_shard::rows::QueuedKey;
@@ -116,10 +117,13 @@ pub fn handle(
         ShardAsk::CallSearch(sealed) => {
             match sealed.clone().open() {
                 Some(SearchAsk::Status) => AdminAnswer::CallSearch(Sealed::new(
-                    SearchAnswer::Status(queues.loans.search_status(tables)?),
+                    SearchAnswer::Status(queues.loans.search_status(proposal.shard, tables)?),
                 )),
                 Some(SearchAsk::Parts { since, page }) => {
                     parts_of_calls(tables, proposal.shard, since, page)?
+                }
+                Some(SearchAsk::Lines) => {
+                    AdminAnswer::CallSearch(Sealed::new(known_lines(tables)?))
                 }
                 // The replicas refuse a damaged one.
                 Some(SearchAsk::Step(..)) | None => {

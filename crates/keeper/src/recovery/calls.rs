@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::atomic::search::{
-    Caller, KeptParts, SearchAnswer, SearchAsk, SearchId, SearchStatus, SearchStep, Sequel,
+    Caller, FoundCall, SearchAnswer, SearchAsk, SearchId, SearchStatus, SearchStep, Sequel,
 };
+use twinrun_proto::stream::Epoch;
 use twinrun_proto::{Entity, Name, Sealed, ShardId, Timestamp};
+
+use super::tally::Tally;
 
 /// Shards are asked one after the other, so a round can miss a call that moves on meanwhile: from its
 /// caller's stream to its host, from there to the host's stream, and from that to a part's queue.
@@ -35,6 +38,14 @@ pub trait Leaders {
     fn sleep(&mut self, time: Duration) -> impl Future<Output = ()>;
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Findings {
+    /// Without those whose lines an operator has discarded.
+    pub half_done: usize,
+    /// The calls up to this time may have lost parts, which cannot be told from those that have expired.
+    pub unchecked_through: Option<Timestamp>,
+}
+
 pub struct CallSearch<L> {
     leaders: L,
     id: SearchId,
@@ -52,37 +63,70 @@ impl<L: Leaders> CallSearch<L> {
         Ok(self.ask_all(None).await?.iter().any(|shard| shard.is_paused))
     }
 
-    /// Returns the calls that are half done.
-    pub async fn run(&mut self) -> Result<Vec<KeptParts>, String> {
+    pub async fn run(&mut self) -> Result<Findings, String> {
         let shards = self.ask_all(Some(SearchStep::Pause)).await?;
-        let mut half_done = Vec::new();
+        let mut findings = Findings::default();
         if let Some(since) = shards.iter().filter_map(|shard| shard.lost_since).min() {
             self.await_quiet().await?;
-            let mut sequels = Sequels::new();
-            let mut note = |sequel: Sequel| {
-                let may_have_lost_it = |shard: &SearchStatus| {
-                    let slots = shard.slots.filter(|_| shard.lost_since.is_some());
-                    slots.is_some_and(|(owned, roots)| owned.holds(&sequel.origin, roots))
-                };
-                if let Some(shard) = shards.iter().rposition(may_have_lost_it) {
-                    let invocation = (sequel.origin.clone(), sequel.key.clone());
-                    sequels.entry(ShardId(shard as u16)).or_default().insert(invocation, sequel);
-                }
-            };
-            half_done = self.find(since, &mut note).await?;
-            self.list_lost(sequels, &half_done).await?;
-        }
-        for calls in half_done.chunks(CALLS_AT_ONCE) {
-            self.ask_all(Some(SearchStep::List(calls.to_vec()))).await?;
+            findings = self.list(since, &shards).await?;
         }
         self.ask_all(Some(SearchStep::Resume)).await?;
-        Ok(half_done)
+        Ok(findings)
+    }
+
+    async fn list(
+        &mut self,
+        since: Timestamp,
+        shards: &[SearchStatus],
+    ) -> Result<Findings, String> {
+        let mut sequels = Sequels::new();
+        let mut note = |sequel: Sequel| {
+            let may_have_lost_it = |shard: &SearchStatus| {
+                let slots = shard.slots.filter(|_| shard.lost_since.is_some());
+                slots.is_some_and(|(owned, roots)| owned.holds(&sequel.origin, roots))
+            };
+            if let Some(shard) = shards.iter().rposition(may_have_lost_it) {
+                let invocation = (sequel.origin.clone(), sequel.key.clone());
+                sequels.entry(ShardId(shard as u16)).or_default().insert(invocation, sequel);
+            }
+        };
+        let mut calls = self.find(since, &mut note).await?;
+        // History also expires while it is read, so this is asked afterwards.
+        let expired = self.ask_all(None).await?.iter().filter_map(|it| it.expired_through).max();
+        let [listed, discarded] = self.known_lines().await?;
+        for sequels in sequels.values_mut() {
+            sequels.retain(|_, it| !listed.contains(&it.line()) && !discarded.contains(&it.line()));
+        }
+        self.list_lost(sequels, &calls).await?;
+        calls.retain(|it| {
+            Some(it.kept.call.decision.at) > expired && !discarded.contains(&it.line())
+        });
+        let half_done = calls.len();
+        calls.retain(|it| !listed.contains(&it.line()));
+        for calls in calls.chunks(CALLS_AT_ONCE) {
+            self.ask_all(Some(SearchStep::ListFound(calls.to_vec()))).await?;
+        }
+        Ok(Findings { half_done, unchecked_through: expired.filter(|it| *it >= since) })
+    }
+
+    /// The lines that are listed, and those that were discarded.
+    async fn known_lines(&mut self) -> Result<[BTreeSet<Epoch>; 2], String> {
+        let [mut all_listed, mut all_discarded] = [BTreeSet::new(), BTreeSet::new()];
+        for shard in (0..self.shards).map(ShardId) {
+            let answer = self.ask(shard, SearchAsk::Lines).await?;
+            let Some(SearchAnswer::Lines { listed, discarded }) = answer else {
+                return Err(damaged(shard));
+            };
+            all_listed.extend(listed);
+            all_discarded.extend(discarded);
+        }
+        Ok([all_listed, all_discarded])
     }
 
     /// A half-done call has a line of its own.
-    async fn list_lost(&mut self, sequels: Sequels, half_done: &[KeptParts]) -> Result<(), String> {
+    async fn list_lost(&mut self, sequels: Sequels, half_done: &[FoundCall]) -> Result<(), String> {
         for (shard, mut sequels) in sequels {
-            for caller in half_done.iter().filter_map(|it| it.call.caller()) {
+            for caller in half_done.iter().filter_map(|it| it.kept.call.caller()) {
                 if let Caller::Client { key, .. } = caller {
                     sequels.remove(&(caller.entity(), key.into()));
                 }
@@ -117,10 +161,10 @@ impl<L: Leaders> CallSearch<L> {
         &mut self,
         since: Timestamp,
         note: &mut impl FnMut(Sequel),
-    ) -> Result<Vec<KeptParts>, String> {
+    ) -> Result<Vec<FoundCall>, String> {
         let mut unread: BTreeSet<_> =
             (0..self.shards).map(|it| (since, ShardId(it), None)).collect();
-        let mut incomplete = BTreeMap::<_, Vec<_>>::new();
+        let mut tally = Tally::default();
         while let Some((reached, shard, page)) = unread.pop_first() {
             let ask = SearchAsk::Parts { since, page };
             let Some(SearchAnswer::Parts { found, sequels, next }) = self.ask(shard, ask).await?
@@ -128,17 +172,11 @@ impl<L: Leaders> CallSearch<L> {
                 return Err(damaged(shard));
             };
             sequels.into_iter().for_each(&mut *note);
-            let reached = found.last().map_or(reached, |last| last.call.decision.at);
+            let reached = found.last().map_or(reached, |last| last.kept.call.decision.at);
             unread.extend(next.map(|next| (reached, shard, Some(next))));
-            for KeptParts { call, mut parts } in found {
-                parts.extend(incomplete.remove(&call).unwrap_or_default());
-                if parts.len() < call.decision.parts as usize {
-                    parts.sort();
-                    incomplete.insert(call, parts);
-                }
-            }
+            found.into_iter().for_each(|part| tally.add(part));
         }
-        Ok(incomplete.into_iter().map(|(call, parts)| KeptParts { call, parts }).collect())
+        Ok(tally.into_incomplete())
     }
 
     /// Has every shard take a step, if one is given, and returns the status of each. Rows only move to

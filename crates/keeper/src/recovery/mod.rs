@@ -7,8 +7,9 @@ mod calls;
 mod plan;
 mod refusal;
 mod roll;
+mod tally;
 
-pub use calls::{CallSearch, Leaders};
+pub use calls::{CallSearch, Findings, Leaders};
 pub use plan::{Plan, ShardPlan};
 pub use refusal::Refusal;
 pub use roll::{Presence, ReplicaReport, RollCall};

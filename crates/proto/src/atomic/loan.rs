@@ -9,12 +9,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::Part;
-use super::search::Decision;
+use super::search::{CallId, Decision, Identity};
 use crate::outcome::Crew;
 use crate::proof::End;
 use crate::request::Record;
 use crate::stream::SendId;
-use crate::{BuildId, Entity, InvocationId, Seal, Timestamp, codec};
+use crate::{BuildId, Entity, Extras, InvocationId, Seal, Timestamp, codec};
 
 /// Tells one loan of an entity from its others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,25 @@ pub struct Decided {
     pub decision: Decision,
 }
 
+/// Ends a step that brings a commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartExtra {
+    Call(CallId),
+}
+
+impl Identity {
+    pub fn in_step(decided: Decided, extras: &Extras<PartExtra>) -> Self {
+        Self { decision: decided.decision, id: extras.get(|PartExtra::Call(id)| Some(*id)) }
+    }
+
+    /// What a step carries of it besides the decision.
+    pub fn extras(&self) -> Extras<PartExtra> {
+        let mut extras = Extras::default();
+        self.id.into_iter().for_each(|id| extras.set(PartExtra::Call(id)));
+        extras
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LoanStep {
     /// To the host, which alone may change this state until it returns the loan. It answers a request
@@ -37,7 +56,7 @@ pub enum LoanStep {
     /// To the host, from a lender that has waited long. A host that has no such loan returns it anyway.
     Remind(LoanId),
     /// To the lender: the host has decided on this commit, which this build has computed.
-    Commit(Decided, Part, BuildId),
+    Commit(Decided, Part, BuildId, Extras<PartExtra>),
     /// To the lender. It follows the commits up to this version.
     Return { loan: LoanId, version: u64 },
     /// To the entity of a [hosted](crate::atomic::Hosted) invocation, which has ended.
@@ -59,7 +78,7 @@ pub struct ProbeId {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HostedEnd {
-    Committed(Decided, Part, BuildId, Crew),
+    Committed(Decided, Part, BuildId, Crew, Extras<PartExtra>),
     Rejected(End),
     /// It has no outcome and never will, for this reason. Its ID is not used up.
     Withdrawn(String),
@@ -111,7 +130,7 @@ impl LoanStep {
     /// The commit that it brings to its receiver.
     pub fn commit(&self) -> Option<(&Decided, &Part)> {
         match self {
-            Self::Commit(decided, part, _)
+            Self::Commit(decided, part, ..)
             | Self::Conclude { end: HostedEnd::Committed(decided, part, ..), .. } => {
                 Some((decided, part))
             }

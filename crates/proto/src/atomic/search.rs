@@ -1,6 +1,6 @@
 //! The search for the atomic calls that a forced recovery has left half done.
 //!
-//! Each part of a call is in its shard's history with the call's [`Decision`], which says how many parts
+//! Each part of a call is in its shard's history with the call's [`Identity`], which says how many parts
 //! there are. So while no call is under way, the histories together show which calls lack some.
 
 use std::fmt::Write;
@@ -8,6 +8,7 @@ use std::fmt::Write;
 use serde::{Deserialize, Serialize};
 
 use crate::commits::Cause;
+use crate::stream::Epoch;
 use crate::{Entity, Name, Seal, Timestamp};
 
 /// What all the parts of one call have in common, besides their cause.
@@ -22,18 +23,34 @@ pub struct Decision {
     pub send: Option<(Entity, Seal)>,
 }
 
-impl Decision {
+/// Tells one run of an atomic call from every other, however alike they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CallId(pub Seal);
+
+/// What ties the parts of a call together in the histories. An erasure keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Identity {
+    pub decision: Decision,
+    /// Releases before 0.6 gave a call none.
+    pub id: Option<CallId>,
+}
+
+impl Identity {
     /// In a history, this follows the name of the part's handler, which has no control character.
     pub fn appended_to(&self, handler: &str) -> String {
-        let mut text = String::with_capacity(64);
-        _ = write!(text, "{handler}\n{:x} {}", self.at.0, self.parts);
-        if let Some((to, content)) = &self.send {
+        let (mut text, Decision { at, parts, send }) = (String::with_capacity(64), &self.decision);
+        _ = write!(text, "{handler}\n{:x}", at.0);
+        if let Some(CallId(id)) = self.id {
+            _ = write!(text, "-{:016x}", id.0);
+        }
+        _ = write!(text, " {parts}");
+        if let Some((to, content)) = send {
             _ = write!(text, " {:x} {to}", content.0);
         }
         text
     }
 
-    /// Separates a handler's name from the decision that may follow it.
+    /// Separates a handler's name from the identity that may follow it.
     pub fn split_off(text: &str) -> (&str, Option<Self>) {
         let Some((handler, suffix)) = text.split_once('\n') else { return (text, None) };
         (handler, Self::parse(suffix))
@@ -41,9 +58,12 @@ impl Decision {
 
     fn parse(text: &str) -> Option<Self> {
         let (mut words, hex) = (text.splitn(4, ' '), |word| u64::from_str_radix(word, 16).ok());
-        let (at, parts) = (Timestamp(hex(words.next()?)?), words.next()?.parse().ok()?);
+        let mut first = words.next()?.split('-').map(hex);
+        let (at, parts) = (Timestamp(first.next()??), words.next()?.parse().ok()?);
+        let id = first.next().flatten().map(Seal).map(CallId);
         let content = words.next().and_then(hex).map(Seal);
-        Some(Self { at, parts, send: words.next().map(Entity::decoded).zip(content) })
+        let send = words.next().map(Entity::decoded).zip(content);
+        Some(Self { decision: Decision { at, parts, send }, id })
     }
 }
 
@@ -110,6 +130,26 @@ pub struct Sequel {
     pub version: u64,
 }
 
+impl Sequel {
+    /// Names its invocation in the ID of the line that lists that as lost.
+    pub fn line(&self) -> Epoch {
+        Epoch(Seal::of(self).0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoundCall {
+    pub id: Option<CallId>,
+    pub kept: KeptParts,
+}
+
+impl FoundCall {
+    /// Names the call in the ID of the line that lists it.
+    pub fn line(&self) -> Epoch {
+        Epoch(self.id.map_or_else(|| Seal::of(&self.kept.call), |id| id.0).0)
+    }
+}
+
 /// Chosen at random. A shard follows only the search that has paused it last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchId(pub u64);
@@ -124,22 +164,27 @@ pub enum SearchAsk {
     },
     /// It is logged, and answered as any command is.
     Step(SearchId, SearchStep),
+    /// For the calls that earlier searches have listed.
+    Lines,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SearchStep {
     Pause,
-    /// Of these half-done calls, the shard lists those whose callers it holds.
+    /// Releases before 0.6 logged this in the place of `ListFound`.
     List(Vec<KeptParts>),
     Resume,
     /// Of these invocations, the shard lists those that are its own and have no outcome.
     ListLost(Vec<Sequel>),
+    /// Of these half-done calls, the shard lists those whose callers it holds.
+    ListFound(Vec<FoundCall>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SearchAnswer {
     Status(SearchStatus),
-    Parts { found: Vec<KeptParts>, sequels: Vec<Sequel>, next: Option<u64> },
+    Parts { found: Vec<FoundCall>, sequels: Vec<Sequel>, next: Option<u64> },
+    Lines { listed: Vec<Epoch>, discarded: Vec<Epoch> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +192,8 @@ pub struct SearchStatus {
     pub is_paused: bool,
     /// The shard may have lost parts of the calls that were decided from this time on.
     pub lost_since: Option<Timestamp>,
+    /// Parts of the calls that were decided up to this time may have expired from its history.
+    pub expired_through: Option<Timestamp>,
     /// It has no call that may yet be decided, and no part that may yet commit.
     pub is_quiet: bool,
     /// How many shards it knows of.
@@ -156,12 +203,15 @@ pub struct SearchStatus {
 }
 
 #[test]
-fn a_decision_reads_back_from_behind_its_handler() {
+fn an_identity_reads_back_from_behind_its_handler() {
     let receiver = Entity::new("account", "ann and bob").unwrap();
     for send in [None, Some((receiver, Seal(7)))] {
-        let decision = Decision { at: Timestamp(99), parts: 65, send };
-        let text = decision.appended_to("pay");
-        assert_eq!(Decision::split_off(&text), ("pay", Some(decision)));
+        for id in [None, Some(CallId(Seal(255)))] {
+            let decision = Decision { at: Timestamp(99), parts: 65, send: send.clone() };
+            let identity = Identity { decision, id };
+            let text = identity.appended_to("pay");
+            assert_eq!(Identity::split_off(&text), ("pay", Some(identity)));
+        }
     }
-    assert_eq!(Decision::split_off("pay"), ("pay", None));
+    assert_eq!(Identity::split_off("pay"), ("pay", None));
 }

@@ -1,12 +1,13 @@
 //! The turn that decides an atomic call, and the commit of each of its parts.
 
 use twinrun_proto::atomic::loan::{Decided, HostedEnd, LoanStep};
-use twinrun_proto::atomic::search::{Caller, Decision};
+use twinrun_proto::atomic::search::{CallId, Caller, Decision, Identity};
 use twinrun_proto::atomic::{Joint, Part};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::{Ending, Member, Outcome};
 use twinrun_proto::proof::End;
 use twinrun_proto::request::{Purpose, Record};
+use twinrun_proto::version::Version;
 use twinrun_proto::{BuildId, Entity, Seal, codec};
 
 use crate::admitted::Admitted;
@@ -50,26 +51,38 @@ impl<'e> Turns<'_, 'e> {
         let cause = admitted.cause(self.cx.entry.version);
         let send =
             admitted.send.as_ref().map(|it| it.send).filter(|it| it.purpose != Purpose::Hosted);
-        let decision = &Decision {
+        let decision = Decision {
             at: self.cx.entry.at,
             parts: joint.parts.len() as u32 + 1,
             send: send.map(|it| (host.clone(), Caller::content_of_send(it.handler, it.body))),
         };
+        // No two calls of one entry give their caller the same version.
+        let (entry, own) = (self.cx.entry, &joint.own);
+        let place = (&own.subject.entity, own.record().map(|record| record.version));
+        let id = CallId(Seal::of(&(entry.shard, entry.term, entry.index, entry.at, place)));
+        let call = &Identity { decision, id: (entry.version >= Version::CALL_IDS).then_some(id) };
         for part in &joint.parts {
-            match loans.write(part, decision) {
+            match loans.write(part, &call.decision) {
                 Some(decided) => {
                     let ends = (host.clone(), part.subject.entity.clone());
-                    self.post_step(ends, &LoanStep::Commit(decided, part.clone(), *build), cause)?;
+                    let step = LoanStep::Commit(decided, part.clone(), *build, call.extras());
+                    self.post_step(ends, &step, cause)?;
                 }
-                None => self.commit_to_host(logs, admitted, (part, decision), *build)?,
+                None => self.commit_to_host(logs, admitted, (part, call), *build)?,
             }
         }
-        match loans.write(&joint.own, decision) {
+        match loans.write(&joint.own, &call.decision) {
             Some(decided) => self.end_hosted(
                 admitted,
-                HostedEnd::Committed(decided, joint.own.clone(), *build, crew.clone()),
+                HostedEnd::Committed(
+                    decided,
+                    joint.own.clone(),
+                    *build,
+                    crew.clone(),
+                    call.extras(),
+                ),
             )?,
-            None => self.commit_part(logs, admitted, (&joint.own, decision), (*build, crew))?,
+            None => self.commit_part(logs, admitted, (&joint.own, call), (*build, crew))?,
         }
         loans.0.iter().for_each(|slot| self.cx.tables.save(slot));
         Ok(())
@@ -80,12 +93,12 @@ impl<'e> Turns<'_, 'e> {
         &mut self,
         logs: &mut CommitLogs,
         admitted: &Admitted,
-        (part, decision): (&Part, &Decision),
+        (part, call): (&Part, &Identity),
         computed_by: (BuildId, &[Member]),
     ) -> Result<(), Halt> {
         let state = &mut self.cx.tables.state(admitted.subject.entity)?;
         let commit = &mut CommitRef::of(&part.outcome, self.arena).ok_or(Halt::Void(MALFORMED))?;
-        commit.decision = Some(decision);
+        commit.call = Some(call);
         self.commit(logs, admitted, state, commit, computed_by)
     }
 
@@ -94,14 +107,14 @@ impl<'e> Turns<'_, 'e> {
         &mut self,
         logs: &mut CommitLogs,
         hosted: &Admitted<'e>,
-        (part, decision): (&Part, &Decision),
+        (part, call): (&Part, &Identity),
         build: BuildId,
     ) -> Result<(), Halt> {
         // It has an ID of its own, and the cause of the send that brought the invocation.
         let subject = self.borrow(&part.subject);
         let admitted =
             Admitted { subject, is_call_to_host: true, ..self.admit(hosted.subject, false)? };
-        self.commit_part(logs, &admitted, (part, decision), (build, &[]))
+        self.commit_part(logs, &admitted, (part, call), (build, &[]))
     }
 
     /// The leader put the borrowed states on the tape, so each replica compares them with its own.

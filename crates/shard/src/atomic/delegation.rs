@@ -5,6 +5,7 @@
 
 use twinrun_proto::atomic::Hosted;
 use twinrun_proto::atomic::loan::{HostedEnd, LoanStep};
+use twinrun_proto::atomic::search::Identity;
 use twinrun_proto::commits::{Cause, Rerun};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::{Crew, Refusal};
@@ -116,12 +117,13 @@ impl<'e> Turns<'_, 'e> {
         self.cx.tables.delete(&slot);
         match (end, delegation) {
             // This shard may have lost the delegation with other commits, but its part must still commit.
-            (HostedEnd::Committed(decided, part, build, crew), delegation) => {
+            (HostedEnd::Committed(decided, part, build, crew, extras), delegation) => {
                 let token = delegation.and_then(|it| it.token);
                 let token = token.map(|it| &*self.arena.alloc_str(it.as_str()));
                 let admitted =
                     Admitted { token, hosts_rerun, ..self.readmit(&part.subject, diverged)? };
-                self.commit_part(logs, &admitted, (&part, &decided.decision), (build, &crew))?;
+                let call = Identity::in_step(decided, &extras);
+                self.commit_part(logs, &admitted, (&part, &call), (build, &crew))?;
             }
             (_, None) => {}
             (HostedEnd::Rejected(end), Some(Delegation { request, .. })) => {

@@ -1,6 +1,7 @@
 //! Both sides of a loan, from the lending to the return.
 
 use twinrun_proto::atomic::loan::{Decided, LoanId, LoanStep};
+use twinrun_proto::atomic::search::Identity;
 use twinrun_proto::atomic::{EntityState, Part};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::Readings;
@@ -140,9 +141,10 @@ impl<'e> Turns<'_, 'e> {
                     self.post_step((to, from), &LoanStep::Return { loan, version: 0 }, None)?;
                 }
             }
-            LoanStep::Commit(decided, part, build) => {
+            LoanStep::Commit(decided, part, build, extras) => {
                 let admitted = Admitted::new(self.borrow(&part.subject), false, Some(received));
-                return self.commit_part(logs, &admitted, (&part, &decided.decision), (build, &[]));
+                let call = Identity::in_step(decided, &extras);
+                return self.commit_part(logs, &admitted, (&part, &call), (build, &[]));
             }
             LoanStep::Return { loan, version } => {
                 let slot = self.cx.tables.open(&LoanKey(to.as_str()))?;

@@ -9,13 +9,16 @@
 
 use twinrun_proto::admin::{AdminAnswer, SendAction};
 use twinrun_proto::atomic::loan::LoanStep;
-use twinrun_proto::atomic::search::{Caller, KeptParts, SearchAsk, SearchStep, Sequel};
+use twinrun_proto::atomic::search::{
+    Caller, FoundCall, KeptParts, SearchAnswer, SearchAsk, SearchStep, Sequel,
+};
 use twinrun_proto::commits::Cause;
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::request::Purpose;
-use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
-use twinrun_proto::{Name, Seal, Sealed, ShardId, codec};
+use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
+use twinrun_proto::version::Version;
+use twinrun_proto::{Entity, Name, Seal, Sealed, ShardId, codec};
 
 use super::decision::follows_state;
 use crate::context::Context;
@@ -26,6 +29,7 @@ use crate::rows::{
     BatchKey, BookKey, CallPause, CallPauseKey, InterventionKey, Key, LoanKey, Parked, Queued,
     QueuedKey, Retry,
 };
+use crate::split::note_searched;
 use crate::tables::Tables;
 
 /// The first item of a recovered shard.
@@ -53,12 +57,18 @@ pub(super) fn take_step(cx: &mut Context, ask: Sealed<SearchAsk>) -> Result<Admi
     };
     let slot = cx.tables.open(&CallPauseKey)?;
     let is_followed = slot.row.is_some_and(|pause| pause.search == Some(search));
+    let ends_search = step == SearchStep::Resume;
     match step {
         SearchStep::Pause => {
             let lost_since = slot.row.and_then(|pause| pause.lost_since);
             cx.tables.replace(&slot, Some(&CallPause { lost_since, search: Some(search) }));
         }
-        SearchStep::List(calls) if is_followed => calls.iter().try_for_each(|it| list(cx, it))?,
+        SearchStep::List(calls) if is_followed => {
+            calls.into_iter().try_for_each(|kept| list(cx, &FoundCall { id: None, kept }))?
+        }
+        SearchStep::ListFound(calls) if is_followed => {
+            calls.iter().try_for_each(|it| list(cx, it))?
+        }
         SearchStep::ListLost(sequels) if is_followed => {
             sequels.iter().try_for_each(|it| list_if_lost(cx, it))?
         }
@@ -66,12 +76,24 @@ pub(super) fn take_step(cx: &mut Context, ask: Sealed<SearchAsk>) -> Result<Admi
         SearchStep::Resume if slot.row.is_none() => {}
         _ => return Ok(AdminAnswer::Refused("another recovery has begun meanwhile".into())),
     }
+    if ends_search {
+        note_searched(cx)?;
+    }
     cx.output.note(Note::CallSearch);
     Ok(AdminAnswer::Done)
 }
 
-fn list(cx: &mut Context, KeptParts { call, parts }: &KeptParts) -> Result<(), Damaged> {
-    let Some(caller) = call.caller() else { return Ok(()) };
+fn list(cx: &mut Context, found: &FoundCall) -> Result<(), Damaged> {
+    let KeptParts { call, parts } = &found.kept;
+    let holder = match call.caller() {
+        Some(caller) => Some((caller.entity(), Seal::of(&caller))),
+        // All that remains of the call is erased, and no longer names its caller.
+        None if cx.entry.version >= Version::CALL_IDS => {
+            parts.first().map(|(entity, _)| (entity.clone(), Seal::default()))
+        }
+        None => None,
+    };
+    let Some(holder) = holder else { return Ok(()) };
     let kept = parts.iter().map(|(entity, version)| format!("version {version} of {entity}"));
     let reason = format!(
         "{}{} is half done, as a shard has lost commits; of its {} parts, these remain: {}",
@@ -80,7 +102,7 @@ fn list(cx: &mut Context, KeptParts { call, parts }: &KeptParts) -> Result<(), D
         call.decision.parts,
         Vec::from_iter(kept).join(", "),
     );
-    add_line(cx, (caller, Seal::of(call)), ("(half done)", call.cause.clone()), reason)
+    add_line(cx, (holder, found.line()), ("(half done)", call.cause.clone()), reason)
 }
 
 fn list_if_lost(cx: &mut Context, sequel: &Sequel) -> Result<(), Damaged> {
@@ -100,20 +122,20 @@ fn list_if_lost(cx: &mut Context, sequel: &Sequel) -> Result<(), Damaged> {
     );
     let caller = Caller::Client { entity: origin.as_str(), key };
     let cause = Cause::new(None, key, origin.as_str(), cx.entry.version).text("");
-    add_line(cx, (caller, Seal::of(sequel)), ("(lost call)", Some(cause)), reason)
+    let holder = (origin.clone(), Seal::of(&caller));
+    add_line(cx, (holder, sequel.line()), ("(lost call)", Some(cause)), reason)
 }
 
-/// `run` tells this line from one about another run of the same caller.
+/// `epoch` tells this line from one about another run of the same caller.
 fn add_line(
     cx: &mut Context,
-    (caller, run): (Caller, Seal),
+    ((entity, caller), epoch): ((Entity, Seal), Epoch),
     (handler, cause): (&str, Option<Name>),
     reason: String,
 ) -> Result<(), Damaged> {
     let Some(owned) = cx.layout().owned else { return Ok(()) };
-    let (entity, epoch) = (caller.entity(), Epoch(run.0));
     // The directory makes no sends, so no send has this ID.
-    let id = StreamId { from: ShardId::DIRECTORY, to: owned.root, epoch }.at(Seal::of(&caller).0);
+    let id = StreamId { from: ShardId::DIRECTORY, to: owned.root, epoch }.at(caller.0);
     let is_known = cx.tables.size_of(&QueuedKey(id))? > 0
         || cx.tables.size_of(&InterventionKey::new(id, SendAction::Discard))? > 0;
     if is_known || !cx.layout().owns(&entity) {
@@ -145,11 +167,23 @@ pub(super) fn name_call(cause: Option<Cause>) -> String {
 }
 
 /// The lines that list half-done calls. The position of each is the seal of its caller.
-pub fn half_done_calls(tables: &mut Tables) -> Result<Vec<SendId>, Damaged> {
+pub fn half_done_calls(tables: &mut Tables) -> Result<Vec<Queued>, Damaged> {
     let Some(owned) = tables.layout()?.owned else { return Ok(Vec::new()) };
     let prefix = [&QueuedKey::prefix_of(owned.root)[..], &ShardId::DIRECTORY.0.to_be_bytes()];
     let rows = tables.book_under(&prefix.concat())?;
-    rows.iter().map(|row| Ok(QueuedKey::decode(&row.value)?.id)).collect()
+    rows.iter().map(|row| QueuedKey::decode(&row.value)).collect()
+}
+
+/// A line moves with its caller, and the record of its discard stays. So a search asks every shard.
+pub fn known_lines(tables: &mut Tables) -> Result<SearchAnswer, Damaged> {
+    let listed = half_done_calls(tables)?.iter().map(|line| line.id.stream.epoch).collect();
+    let prefix = [&[InterventionKey::PREFIX][..], &codec::encode(&ShardId::DIRECTORY)].concat();
+    let mut discarded = Vec::new();
+    for row in tables.book_under(&prefix)? {
+        let order = InterventionKey::decode(&row.value)?.order;
+        discarded.extend((order.action == SendAction::Discard).then_some(order.id.stream.epoch));
+    }
+    Ok(SearchAnswer::Lines { listed, discarded })
 }
 
 /// What a shard's rows hold of atomic calls that have not come to rest.

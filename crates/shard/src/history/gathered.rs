@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use twinrun_proto::Entity;
-use twinrun_proto::atomic::search::Decision;
+use twinrun_proto::atomic::search::Identity;
 use twinrun_proto::commits::PastCommit;
 use twinrun_proto::disk::Damaged;
 
@@ -50,7 +50,7 @@ impl Gathered {
             entity: commit.entity.into(),
             version: commit.version,
             at: commit.at,
-            handler: Decision::split_off(commit.handler).0.into(),
+            handler: Identity::split_off(commit.handler).0.into(),
             cause: commit.cause.map(Into::into),
             events: Bytes::copy_from_slice(commit.events),
         });

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::Timestamp;
-use twinrun_proto::atomic::search::Decision;
+use twinrun_proto::atomic::search::Identity;
 
 use crate::rows::Links;
 
@@ -18,7 +18,7 @@ pub struct Commit<'a> {
     pub entity: &'a str,
     pub version: u64,
     pub at: Timestamp,
-    /// For a part of an atomic call, its [`Decision`] follows the name.
+    /// For a part of an atomic call, its [`Identity`] follows the name.
     pub handler: &'a str,
     /// The text of a [`Cause`](twinrun_proto::commits::Cause).
     pub cause: Option<&'a str>,
@@ -45,7 +45,7 @@ impl Commit<'_> {
 
     /// The time by which it is indexed. A search must find every part from its decision's time on.
     pub(super) fn latest_time(&self) -> Timestamp {
-        Decision::split_off(self.handler).1.map_or(self.at, |decision| decision.at.max(self.at))
+        Identity::split_off(self.handler).1.map_or(self.at, |call| call.decision.at.max(self.at))
     }
 
     pub(super) fn is_gap(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::atomic::search::{Call, Decision, KeptParts, SearchAnswer, Sequel};
+use twinrun_proto::atomic::search::{Call, FoundCall, Identity, KeptParts, SearchAnswer, Sequel};
 use twinrun_proto::commits::{Cause, ColdAsk, FeedPosition, Scan};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::{Entity, Sealed, ShardId, Timestamp};
@@ -59,12 +59,13 @@ pub fn parts_in(
         Some(Sequel { origin, key, entity, version: commit.version })
     };
     let part = |commit: &Commit| {
-        let decision = Decision::split_off(commit.handler).1.filter(|it| it.at >= since)?;
+        let call = Identity::split_off(commit.handler).1;
+        let Identity { decision, id } = call.filter(|it| it.decision.at >= since)?;
         // A part whose shard has lost its delegation has no token, and belongs to the same call.
         let cause = commit.cause.map(Cause::without_token);
         let cause = cause.map(|text| Cause::parse(text, commit.entity).text(""));
         let parts = vec![(Entity::decoded(commit.entity), commit.version)];
-        Some(KeptParts { call: Call { decision, cause }, parts })
+        Some(FoundCall { id, kept: KeptParts { call: Call { decision, cause }, parts } })
     };
     let (mut found, mut sequels) = (Vec::new(), Vec::new());
     for number in numbers {

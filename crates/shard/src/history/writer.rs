@@ -33,7 +33,7 @@ impl Writer {
         commit: &CommitRef,
         links: &mut Links,
     ) -> Result<(), Damaged> {
-        let decided_at = commit.decision.map(|decision| decision.at).unwrap_or_default();
+        let decided_at = commit.call.map(|call| call.decision.at).unwrap_or_default();
         self.block.note_commit(commit.record.at.max(decided_at));
         let page = self.open_page(cx)?;
         let (out, RecordRef { version, at, .. }) = (&mut page.commits, commit.record);
@@ -41,9 +41,9 @@ impl Writer {
         out.put_bytes(entity.as_bytes());
         out.put_varint(version);
         out.put_word(at.0);
-        match commit.decision {
+        match commit.call {
             None => out.put_bytes(commit.handler.as_bytes()),
-            Some(decision) => out.put_bytes(decision.appended_to(commit.handler).as_bytes()),
+            Some(call) => out.put_bytes(call.appended_to(commit.handler).as_bytes()),
         }
         Cause::put(cause.and_then(Cause::for_history), entity, out);
         out.put_bytes(commit.events);

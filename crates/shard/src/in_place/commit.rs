@@ -6,7 +6,7 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use bytes::Bytes;
 use smallvec::SmallVec;
-use twinrun_proto::atomic::search::Decision;
+use twinrun_proto::atomic::search::Identity;
 use twinrun_proto::client::Sends;
 use twinrun_proto::codec;
 use twinrun_proto::commits::Cause;
@@ -33,7 +33,7 @@ pub struct CommitRef<'a> {
     /// `None` if both are empty, as they usually are.
     pub effects_and_findings: Option<Box<(Vec<Effect>, Findings)>>,
     /// Set if it is a part of an atomic call.
-    pub decision: Option<&'a Decision>,
+    pub call: Option<&'a Identity>,
 }
 
 /// An [`Outgoing`] that borrows from its encoding.
@@ -74,7 +74,7 @@ impl<'a> CommitRef<'a> {
             result,
             sends,
             effects_and_findings,
-            decision: None,
+            call: None,
         })
     }
 }

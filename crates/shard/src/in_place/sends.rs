@@ -25,7 +25,7 @@ pub struct SendRef<'a> {
     pub(super) handler_and_body: &'a [u8],
     pub purpose: Purpose,
     pub bounce: Option<&'a str>,
-    cause: Option<&'a str>,
+    pub cause: Option<&'a str>,
     pub is_direct: bool,
 }
 

@@ -61,3 +61,8 @@ pub struct CallPause {
     pub lost_since: Option<Timestamp>,
     pub search: Option<SearchId>,
 }
+
+/// So many forced recoveries need no more search. A shard has this row only until it has slots, and
+/// with them [its count](super::Salvage::recoveries).
+#[derive(Serialize)]
+pub struct SearchedKey;

@@ -42,6 +42,7 @@ pub use self::later_effects::{
 };
 pub use self::loans::{
     Borrowed, BorrowedKey, CallPause, CallPauseKey, Delegation, DelegationKey, Loan, LoanKey,
+    SearchedKey,
 };
 pub use self::sends::*;
 pub use self::split::*;
@@ -124,6 +125,7 @@ book! {
         b'1' CatchUpKey => CatchUp,
         b'2' ParentsEndKey => u64,
         b'3' TornSendsKey => std::ops::Range<u64>,
+        b'7' SearchedKey => u64,
         b'v' ViewKey => View,
         b'x' ExtentKey => twinrun_proto::commits::Extent,
         b'w' SpanKey => twinrun_proto::commits::Span,

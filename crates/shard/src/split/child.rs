@@ -2,14 +2,16 @@
 
 use bytes::Bytes;
 use twinrun_proto::ShardId;
+use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::disk::{Damaged, Row, Table};
 use twinrun_proto::slots::SlotMap;
+use twinrun_proto::version::Version;
 
 use crate::context::Context;
 use crate::output::{Lost, Note};
 use crate::rows::{
     BookKey, BucketKey, ExtentKey, Home, Inheritance, InheritanceKey, KeptKey, Layout, LossesKey,
-    Queued, QueuedKey, STAYING_PREFIXES, SpanKey, decode,
+    Queued, QueuedKey, STAYING_PREFIXES, SearchedKey, SpanKey, decode,
 };
 use crate::tables::Tables;
 
@@ -77,4 +79,18 @@ pub(super) fn home_of(
     } else {
         Home::of(table, key, Some(value), cx.entry.shape.shards)
     }
+}
+
+/// Keeps a child from pausing its atomic calls for past recoveries once it has slots, as no search would
+/// come. Either one has just ended, or the child is only now claimed, and so can have lost no part.
+pub(crate) fn note_searched(cx: &mut Context) -> Result<(), Damaged> {
+    let recoveries = cx.entry.term / TERMS_PER_RECOVERY;
+    if cx.entry.version >= Version::SEARCHED_RECOVERIES
+        && recoveries > 0
+        && cx.layout().owned.is_none()
+    {
+        let slot = cx.tables.open(&SearchedKey)?;
+        cx.tables.replace(&slot, Some(&recoveries));
+    }
+    Ok(())
 }

@@ -79,6 +79,7 @@ pub(super) fn note_claim(
     }
     // Every row is sent again, so it no longer matters if some were lost.
     cx.tables.remove(&LossesKey(parent))?;
+    child::note_searched(cx)?;
     start_clearing(cx, Some((parent, attempt)))
 }
 

@@ -50,7 +50,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::version::Version;
 
-pub(crate) use self::child::leave_parent;
+pub(crate) use self::child::{leave_parent, note_searched};
 pub use self::fork::SAVED_FORKS_MIN;
 pub(crate) use self::parent::{Parent, StoreWork};
 pub use self::salvage::heirs;

@@ -16,7 +16,7 @@ use crate::context::{Context, Halt};
 use crate::entry::split::SalvageStep;
 use crate::history;
 use crate::rows::{
-    Home, KeptKey, Layout, SalvageKey, Splitting, TornSendsKey, UnsettledRelease,
+    Home, KeptKey, Layout, SalvageKey, SearchedKey, Splitting, TornSendsKey, UnsettledRelease,
     UnsettledReleaseKey,
 };
 use crate::sends::{Control, Outbox, first_position};
@@ -33,7 +33,10 @@ pub(super) fn step(
     let mut salvage = slot.row.unwrap_or_default();
     let kept = cx.tables.get(&KeptKey)?;
     match step {
-        SalvageStep::Recovered(recoveries) => salvage.recoveries = recoveries,
+        SalvageStep::Recovered(recoveries) => {
+            salvage.recoveries = recoveries;
+            cx.tables.remove(&SearchedKey)?;
+        }
         SalvageStep::Ask(parent) => {
             let parent = parent.open().ok_or(Halt::Void("a damaged name of a parent"))?;
             return Ok(Control::Stranded.send(cx, outbox, parent)?);

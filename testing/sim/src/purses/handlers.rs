@@ -46,7 +46,7 @@ impl Line {
 }
 
 /// Gives a purse an amount, and has it pay others.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Leg {
     pub order: usize,
     /// Its caller gives it its number.
@@ -73,6 +73,8 @@ pub type Written = Vec<(Name, usize)>;
 pub fn register(app: App) -> App {
     app.public("pay", pay)
         .public("post", post)
+        .public("post_through", post_through)
+        .deletion(close)
         .internal("thank", thank)
         .posting("collect", collect)
         .bounce("returned", returned)
@@ -124,6 +126,18 @@ async fn pay(cx: Context<Purse>, mut leg: Leg) -> Result<Written> {
 /// Has a send carry out the order.
 async fn post(cx: Context<Purse>, leg: Leg) -> Result<()> {
     cx.send(&leg.to, pay, leg.clone()).bounce(returned);
+    Ok(())
+}
+
+/// Has each of these purses post the order.
+async fn post_through(cx: Context<Purse>, (purses, leg): (Vec<Name>, Leg)) -> Result<()> {
+    for purse in purses {
+        cx.send(&purse, post, leg.clone());
+    }
+    Ok(())
+}
+
+async fn close(_: Context<Purse>, (): ()) -> Result<()> {
     Ok(())
 }
 

@@ -8,6 +8,8 @@ mod handlers;
 #[cfg(test)]
 mod reader_tests;
 #[cfg(test)]
+mod search_tests;
+#[cfg(test)]
 mod tests;
 mod torn;
 

@@ -21,7 +21,7 @@ impl Cluster {
         std::array::from_fn(|_| keys.next().unwrap())
     }
 
-    fn read_purse(&mut self, key: &str) -> Purse {
+    pub(super) fn read_purse(&mut self, key: &str) -> Purse {
         let answer = self.ask(PATIENT, [Question::Read(purse(key))]).remove(0);
         let Ok(Answer::State(record)) = answer else { panic!("{answer:?}") };
         record.map(|it| serde_json::from_slice(&it.value).unwrap()).unwrap_or_default()

@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 use twinrun_client::Error;
+use twinrun_client::admin::rfc3339;
 use twinrun_http::{Code, Problem};
 use twinrun_keeper::recovery::{ORDER_LASTS, Plan, Refusal, RollCall, ShardPlan};
 use twinrun_net::register;
@@ -99,13 +100,14 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
     let served = await_service(&keepers, &plan, roll);
     let served = tokio::time::timeout(target.wait.unwrap_or(Duration::MAX), served).await;
     served.map_err(|_| Error::Unavailable(why.into()))??;
-    let half_done = while_all_have_leaders(&keepers, &plan, calls::search(target)).await?;
-    output.show(&json!({"recovered": steps, "half_done_calls": half_done}), || {
-        let calls = match half_done {
-            Some(0) => "No atomic call is half done.".into(),
-            Some(count) => format!("Half-done atomic calls: {count}. See `twinrun sends`."),
-            None => "Their atomic calls wait. Recover again once every shard serves.".into(),
-        };
+    let findings = while_all_have_leaders(&keepers, &plan, calls::search(target)).await?;
+    let report = json!({
+        "recovered": steps,
+        "half_done_calls": findings.map(|it| it.half_done),
+        "calls_unchecked_through": findings.and_then(|it| it.unchecked_through).map(rfc3339),
+    });
+    output.show(&report, || {
+        let calls = calls::describe(findings);
         format!("Every shard of the plan serves again.\n{calls}")
     })
 }

@@ -39,7 +39,7 @@ impl Queues {
         slot: Slot,
         wanted: Wanted,
     ) -> Result<(), &'static str> {
-        self.loans.search.objection(&self.open[slot].request).map_or(Ok(()), Err)?;
+        self.loans.search.objection(&self.open[slot]).map_or(Ok(()), Err)?;
         let now = env.now.moment;
         let id = self.add_need(slot, wanted, env.now.wall);
         let (invocation, loans) = (&self.open[slot], &mut self.loans);

@@ -9,7 +9,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::stream::SendId;
-use twinrun_proto::{Entity, InvocationId, Seal, Timestamp};
+use twinrun_proto::{Entity, InvocationId, Seal, ShardId, Timestamp};
 use twinrun_shard::Tables;
 use twinrun_shard::call_search::{half_done_calls, step_with_part, unfinished_calls};
 use twinrun_shard::entry::{Atomic, Item};
@@ -18,7 +18,9 @@ use twinrun_shard::rows::{CallPauseKey, Phase, Queued, QueuedKey, SplittingKey};
 use super::borrower::Need;
 use super::{Loans, Task, Unchecked};
 use crate::Map;
+use crate::leader::arriving::CauseKey;
 use crate::leader::budget::Budget;
+use crate::leader::invocation::Invocation;
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::Queues;
 use crate::out::Out;
@@ -32,19 +34,23 @@ const HALF_DONE: &str = "a forced recovery has left this call half done; it can 
 pub struct Search {
     pub is_paused: bool,
     /// The lines that list half-done calls, by the seal of the caller.
-    half_done: BTreeMap<Seal, Vec<SendId>>,
+    half_done: BTreeMap<Seal, Vec<(SendId, CauseKey)>>,
     /// Parked parts that wait for their entities to have no run, each with the ID of its invocation.
     parked_parts: Map<Entity, Vec<(SendId, InvocationId)>>,
 }
 
 impl Search {
     /// Why this invocation may make no atomic call now.
-    pub fn objection(&self, request: &EncodedRequest) -> Option<&'static str> {
-        if self.is_paused { Some(PAUSED) } else { self.objection_if_listed(request) }
+    pub fn objection(&self, it: &Invocation) -> Option<&'static str> {
+        if self.is_paused { Some(PAUSED) } else { self.objection_if_listed(&it.request, it.cause) }
     }
 
     #[inline]
-    fn objection_if_listed(&self, request: &EncodedRequest) -> Option<&'static str> {
+    fn objection_if_listed(
+        &self,
+        request: &EncodedRequest,
+        cause: CauseKey,
+    ) -> Option<&'static str> {
         if self.half_done.is_empty() {
             return None;
         }
@@ -55,13 +61,15 @@ impl Search {
         };
         let caller =
             request.idempotency_key().map_or_else(of_send, |key| Caller::Client { entity, key });
-        self.half_done.contains_key(&Seal::of(&caller)).then_some(HALF_DONE)
+        let lines = self.half_done.get(&Seal::of(&caller))?;
+        // A send that is made again goes back to the same key. An equal one of another key is no repeat.
+        lines.iter().any(|(_, listed)| listed.may_equal(cause)).then_some(HALF_DONE)
     }
 
     #[inline]
     pub fn note_ended_send(&mut self, id: SendId) {
         if let Some(lines) = self.half_done.get_mut(&Seal(id.position)) {
-            lines.retain(|line| *line != id);
+            lines.retain(|(line, _)| *line != id);
             if lines.is_empty() {
                 self.half_done.remove(&Seal(id.position));
             }
@@ -82,7 +90,7 @@ impl Loans {
     #[inline]
     pub fn refusal_if_listed(&self, request: &EncodedRequest) -> Option<Reply> {
         self.search
-            .objection_if_listed(request)
+            .objection_if_listed(request, CauseKey::default())
             .map(|why| Reply::Unavailable { message: why.into() })
     }
 
@@ -96,8 +104,9 @@ impl Loans {
     pub fn follow_search(&mut self, tables: &mut Tables) -> Result<(), Damaged> {
         (self.search.is_paused, self.is_active) = (tables.get(&CallPauseKey)?.is_some(), true);
         self.search.half_done.clear();
-        for line in half_done_calls(tables)? {
-            self.search.half_done.entry(Seal(line.position)).or_default().push(line);
+        for Queued { id, send, .. } in half_done_calls(tables)? {
+            let line = (id, CauseKey::of(send.cause.as_deref()));
+            self.search.half_done.entry(Seal(id.position)).or_default().push(line);
         }
         Ok(())
     }
@@ -113,7 +122,11 @@ impl Loans {
     }
 
     /// Also begins to complete the parked parts that an earlier leader has left.
-    pub fn search_status(&mut self, tables: &mut Tables) -> Result<SearchStatus, Damaged> {
+    pub fn search_status(
+        &mut self,
+        shard: ShardId,
+        tables: &mut Tables,
+    ) -> Result<SearchStatus, Damaged> {
         // A child that has been recovered pauses itself only once it has its slots, so it is waited for.
         let started =
             tables.get(&SplittingKey)?.filter(|it| !matches!(it.phase, Phase::Forking(_)));
@@ -131,7 +144,16 @@ impl Loans {
         let layout = tables.layout()?;
         let slots = layout.owned.map(|owned| (owned, layout.routes.roots()));
         let lost_since = pause.and_then(|pause| pause.lost_since);
-        Ok(SearchStatus { is_paused: pause.is_some(), lost_since, is_quiet, shards, slots })
+        let extent = tables.extent(shard)?;
+        let expired_through = (extent.kept_from > 0).then_some(extent.newest_expired);
+        Ok(SearchStatus {
+            is_paused: pause.is_some(),
+            lost_since,
+            expired_through,
+            is_quiet,
+            shards,
+            slots,
+        })
     }
 
     fn complete_when_idle(&mut self, Queued { id, send, .. }: &Queued) {

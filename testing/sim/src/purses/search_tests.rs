@@ -1,0 +1,165 @@
+//! What the search for half-done calls lists, and what it must leave alone.
+
+use std::time::Duration;
+
+use twinrun_client::{Answer, Invocation};
+use twinrun_proto::Name;
+use twinrun_proto::admin::{ParkedSend, SendAction};
+use twinrun_proto::retention::RetentionEdit;
+use twinrun_proto::view::Change;
+
+use super::handlers::Leg;
+use super::purse;
+use crate::workload::PATIENT;
+use crate::{Cluster, Image, Plan};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn start(shards: u16, has_spare: bool) -> Cluster {
+    let mut plan = Plan::calm(0);
+    (plan.keepers, plan.shape.shards, plan.has_spare) = (3, shards, has_spare);
+    let mut cluster = Cluster::start(plan);
+    cluster.run_for(SECOND);
+    cluster
+}
+
+fn call(from: &Name, to: &Name) -> Leg {
+    let onward = vec![Leg { to: to.clone(), amount: 1, ..Leg::default() }];
+    Leg { to: from.clone(), onward, ..Leg::default() }
+}
+
+impl Cluster {
+    fn run_to_end(&mut self, invocation: Invocation) {
+        let answer = self.ask(PATIENT, [invocation.into()]).remove(0);
+        assert!(matches!(answer, Ok(Answer::Concluded(_))), "{answer:?}");
+        self.run_for(SECOND / 10);
+    }
+
+    fn pay_by_call(&mut self, key: &str, from: &Name, to: &Name) {
+        self.run_to_end(Invocation::new(purse(from), "pay", key, &call(from, to)).unwrap());
+    }
+
+    /// Every shard is recovered, and that of this purse loses what `work` has committed.
+    fn recover_after(&mut self, loser: &Name, work: impl FnOnce(&mut Self)) {
+        let mut keepers = self.keepers();
+        assert!(self.run_until(60 * SECOND, |it| keepers.iter().all(|host| it.is_ready(*host))));
+        keepers.sort_by_key(|it| Some(*it) == self.leader(&purse(loser)));
+        self.withhold_log(self.newest_view().shard_of(&purse(loser)), keepers[0]);
+        work(self);
+        self.run_for(SECOND / 2);
+        self.cut_power(keepers[0]);
+        self.tamper(|_, _, _| {});
+        keepers[1..].iter().for_each(|keeper| self.swap_disk(*keeper, Image::default()));
+        keepers.iter().for_each(|keeper| self.restart(*keeper));
+        self.run_for(2 * SECOND);
+        assert_eq!(self.recover_all(), Ok(()));
+        self.run_for(6 * SECOND);
+        self.search_for_half_done_calls().unwrap();
+    }
+
+    fn half_done(&mut self) -> Vec<ParkedSend> {
+        let mut lines = self.parked_sends().unwrap();
+        lines.retain(|line| line.send.as_ref().is_some_and(|it| it.handler == "(half done)"));
+        lines
+    }
+
+    fn split_off(&mut self, key: &Name) {
+        let slots = self.newest_view().slots.clone();
+        let slot = slots.slot_of(&purse(key));
+        self.run_for(20 * SECOND);
+        self.split(slots.owner(slot), slot.offset);
+        assert!(self.run_until(60 * SECOND, |it| it.shard_count() > slots.count()));
+        self.run_for(10 * SECOND);
+    }
+
+    fn erase_purse(&mut self, key: &Name) {
+        let edit = RetentionEdit { erase_within_s: Some(4), ..Default::default() };
+        self.order(Change::EditRetention(edit));
+        self.run_to_end(Invocation::of_deletion(purse(key), "delete"));
+        self.run_for(10 * SECOND);
+    }
+}
+
+#[test]
+fn equal_calls_that_one_entry_decides_are_each_listed() {
+    let mut cluster = start(2, false);
+    let ([buyer, seats @ ..], [shop]) = (cluster.purses_on::<3>(0), cluster.purses_on(1));
+    cluster.recover_after(&shop, |it| {
+        let input = (seats, call(&buyer, &shop));
+        it.run_to_end(Invocation::new(purse(&buyer), "post_through", "k", &input).unwrap());
+    });
+    assert_eq!([&buyer, &shop].map(|it| cluster.read_purse(it).lines.len()), [2, 0]);
+    assert_eq!(cluster.half_done().len(), 2);
+}
+
+#[test]
+fn a_call_with_an_erased_part_is_whole() {
+    // The third shard has no commit, so the search goes back to the beginning.
+    let mut cluster = start(3, false);
+    let ([buyer], [shop]) = (cluster.purses_on(0), cluster.purses_on(1));
+    cluster.pay_by_call("k", &buyer, &shop);
+    cluster.erase_purse(&shop);
+    cluster.recover_after(&shop, |_| {});
+    assert_eq!(cluster.half_done().len(), 0);
+}
+
+#[test]
+fn a_call_with_an_expired_part_is_whole() {
+    let mut cluster = start(3, false);
+    let ([buyer], [shop, other]) = (cluster.purses_on(0), cluster.purses_on(1));
+    let edit = RetentionEdit { keep_history_s: Some(160), ..Default::default() };
+    cluster.order(Change::EditRetention(edit));
+    cluster.pay_by_call("first", &buyer, &shop);
+    cluster.run_for(2 * SECOND);
+    cluster.pay_by_call("k", &buyer, &shop);
+    // A span expires with its newest commit, so this keeps the shop's part for longer.
+    cluster.run_for(15 * SECOND);
+    cluster.pay_by_call("later", &shop, &other);
+    cluster.run_for(145 * SECOND);
+    cluster.recover_after(&shop, |it| it.pay_by_call("torn", &buyer, &shop));
+    let lines = cluster.half_done();
+    assert!(lines.len() == 1 && lines[0].reason.contains("torn"), "{lines:?}");
+}
+
+#[test]
+fn a_call_is_listed_once_although_its_caller_moves_or_is_erased() {
+    for (is_discarded, is_erased) in [(true, false), (true, true), (false, true)] {
+        let mut cluster = start(2, false);
+        let ([buyer], [shop]) = (cluster.purses_on(0), cluster.purses_on(1));
+        cluster.recover_after(&shop, |it| it.pay_by_call("k", &buyer, &shop));
+        let [line] = &cluster.half_done()[..] else { panic!("the call is not listed") };
+        if is_discarded {
+            cluster.intervene(line.id, SendAction::Discard);
+        }
+        cluster.split_off(&buyer);
+        if is_erased {
+            cluster.erase_purse(&buyer);
+        }
+        cluster.recover_after(&shop, |_| {});
+        assert_eq!(cluster.half_done().len(), usize::from(!is_discarded));
+    }
+}
+
+#[test]
+fn a_listed_call_holds_up_no_equal_send_of_another_key() {
+    let mut cluster = start(2, false);
+    let ([buyer], [shop, sender]) = (cluster.purses_on(0), cluster.purses_on(1));
+    let post = |key| Invocation::new(purse(&sender), "post", key, &call(&buyer, &shop)).unwrap();
+    cluster.recover_after(&shop, |it| it.run_to_end(post("k")));
+    assert_eq!(cluster.half_done().len(), 1);
+    // The sender has lost its commit too, so the first key makes its send again.
+    for key in ["another", "k"] {
+        cluster.ask(PATIENT, [post(key).into()]);
+        cluster.run_for(SECOND);
+        assert_eq!([&buyer, &shop].map(|it| cluster.read_purse(it).lines.len()), [2, 1], "{key}");
+    }
+}
+
+#[test]
+fn a_spare_that_was_recovered_makes_calls_once_it_has_slots() {
+    let mut cluster = start(2, true);
+    let ([buyer], [shop]) = (cluster.purses_on(0), cluster.purses_on(1));
+    cluster.recover_after(&shop, |_| {});
+    cluster.split_off(&buyer);
+    cluster.pay_by_call("k", &buyer, &shop);
+}
