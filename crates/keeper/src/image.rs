@@ -125,7 +125,7 @@ impl Content {
             UnbookedKey | LaterEffectsKey | DecidedEffectKey | ClosureKey => Self::Other,
             // A restored split goes on from these as after a restart.
             CharterKey | KeptKey | UnsettledReleaseKey | SalvageKey | InheritanceKey
-            | CancellationKey | ParentsEndKey | TornSendsKey => Self::Other,
+            | CancellationKey | ClaimedInKey | ParentsEndKey | TornSendsKey => Self::Other,
             // The answers that it waits for are in the streams.
             CatchUpKey => Self::Other,
             // The shard's own records and upkeep.

@@ -10,13 +10,15 @@ use std::time::Duration;
 use twinrun_proto::Timestamp;
 use twinrun_proto::codec;
 use twinrun_proto::commits::Rerun;
-use twinrun_proto::disk::{Damaged, Row};
+use twinrun_proto::disk::{Damaged, Row, TERMS_PER_RECOVERY};
 use twinrun_proto::limits::CLOCK_SKEW;
 
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::history;
-use crate::rows::{BookKey, HoldExtra, HoldKey, Key, PoliciesKey, QueuedKey, TimerKey};
+use crate::rows::{
+    BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, PoliciesKey, QueuedKey, TimerKey,
+};
 use crate::sends::{Outbox, catch_up};
 
 /// A lost commit follows all that the log has kept, but may be dated before them. Two clocks can each
@@ -31,6 +33,11 @@ pub fn note_recovery(
     shards: u16,
     has_archiver: bool,
 ) -> Result<(), Damaged> {
+    // A parent hands over only once its claim is acknowledged, so the lost commits were those of a spare.
+    let recoveries = cx.entry.term / TERMS_PER_RECOVERY;
+    if cx.tables.get(&ClaimedInKey)?.is_some_and(|term| term / TERMS_PER_RECOVERY == recoveries) {
+        return Ok(());
+    }
     match has_archiver && cx.tables.get(&PoliciesKey)?.is_some_and(|it| it.retention.archive) {
         true => Effects { cx, outbox }.end_all_lookups(),
         false => mark_open_work(cx, outbox, shards),

@@ -27,6 +27,11 @@ At first the shard asked itself for an answer as it asks the others. That marked
 It also doubted effects in a cluster with an archive, which a test of real processes caught. There no effect leaves before the archive has its claim, and none after a loss of archived commits.
 So a shard marks nothing if its keeper archives and its recovered log shows that the archive was on.
 
+Simulator sweeps then found two ways in which new work was marked, so that its effects were withheld. `work_that_begins_after_a_recovery_has_its_effects_sent` replays one seed of each.
+
+- A recovered spare marked all that it adopted in a later split: 12 of 61 seeds of `--spare --lost-commits`. It now marks nothing if it was claimed after the recovery.
+- A parent that went back to its fork deleted its question along with the stream to its child, and marked that child's sends for ever: seed 318 of `--lost-split`. It now asks again.
+
 **Cost.**
 
 - An operator settles effects that were never sent, even if the recovery lost nothing. The lost time counts from the last commit in the recovered log until 15 s after the recovery.

@@ -98,6 +98,14 @@ fn a_recovery_to_before_a_split_lists_all_that_it_loses() {
     }
 }
 
+/// In the first, a spare is recovered and later gets slots. In the second, a parent goes back to its fork.
+#[test]
+fn work_that_begins_after_a_recovery_has_its_effects_sent() {
+    for plan in [Plan::random(2383).with_spare(), Plan::random(318).with_lost_split()] {
+        assert_eq!(run(plan).1, Ok(()));
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_thread() {
     for seed in 0..15 {

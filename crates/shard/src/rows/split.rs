@@ -193,6 +193,10 @@ pub struct UnsettledRelease {
     pub is_repeat: bool,
 }
 
+/// The term in which a parent last claimed this shard. Until then it had never had slots.
+#[derive(Serialize)]
+pub struct ClaimedInKey;
+
 /// Where the stream from this shard's parent to itself ended when it released this shard's slots.
 #[derive(Serialize)]
 pub struct ParentsEndKey;

@@ -44,8 +44,12 @@ pub fn answer(
     term: u64,
 ) -> Result<(), Damaged> {
     Control::CaughtUp(term).send(cx, outbox, to)?;
+    // That shard may have lost this one's question along with its commits.
+    ask_again(cx, outbox, to)
+}
+
+pub fn ask_again(cx: &mut Context, outbox: &mut Outbox, to: ShardId) -> Result<(), Damaged> {
     match awaiting(cx, to)? {
-        // That shard may have lost this one's question along with its commits.
         Some(own) => Control::Recovered(own.term).send(cx, outbox, to),
         None => Ok(()),
     }

@@ -10,14 +10,15 @@
 use bytes::Bytes;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::version::Version;
 
 use super::child::{self, inherits_from};
 use super::handover::start_rerouting;
 use crate::context::{Context, Halt, ensure};
 use crate::entry::split::{Listed, Step};
 use crate::rows::{
-    Attempt, Home, Inheritance, InheritanceKey, LossesKey, Phase, SalvageKey, Splitting,
-    SplittingKey,
+    Attempt, ClaimedInKey, Home, Inheritance, InheritanceKey, LossesKey, Phase, SalvageKey,
+    Splitting, SplittingKey,
 };
 use crate::sends::{Control, Outbox};
 use crate::sum::Sum;
@@ -76,6 +77,10 @@ pub(super) fn note_claim(
     // A parent that has lost commits may begin again what this shard has since finished.
     if cx.layout().owned.is_some() {
         return Ok(());
+    }
+    if cx.entry.version >= Version::MARKED_RERUNS {
+        let slot = cx.tables.open(&ClaimedInKey)?;
+        cx.tables.replace(&slot, Some(&cx.entry.term));
     }
     // Every row is sent again, so it no longer matters if some were lost.
     cx.tables.remove(&LossesKey(parent))?;

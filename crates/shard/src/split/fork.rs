@@ -10,7 +10,7 @@ use crate::entry::Sending;
 use crate::entry::split::ChildReport;
 use crate::output::{AnyStatement, Note};
 use crate::rows::{Charter, CharterKey, ForkId, Phase, Splitting};
-use crate::sends::Outbox;
+use crate::sends::{Outbox, catch_up};
 
 /// As many disks as hold any commit.
 pub const SAVED_FORKS_MIN: usize = 2;
@@ -29,6 +29,7 @@ pub(super) fn begin(
     *splitting = Some(Splitting::of(cx, split, Phase::Forking(fork))?);
     // The changes since an earlier fork are in this one.
     outbox.discard_stream(cx, split.child)?;
+    catch_up::ask_again(cx, outbox, split.child)?;
     Ok(Some(fork))
 }
 
@@ -73,6 +74,7 @@ pub(super) fn abandon(
     if let Some(forking) = splitting.take_if(|it| matches!(it.phase, Phase::Forking(_))) {
         outbox.discard_stream(cx, forking.child)?;
         cx.output.note(Note::SplitCancelled);
+        catch_up::ask_again(cx, outbox, forking.child)?;
     }
     Ok(())
 }

@@ -16,8 +16,8 @@ use crate::context::{Context, Halt};
 use crate::entry::split::SalvageStep;
 use crate::history;
 use crate::rows::{
-    Home, KeptKey, Layout, SalvageKey, SearchedKey, Splitting, TornSendsKey, UnsettledRelease,
-    UnsettledReleaseKey,
+    ClaimedInKey, Home, KeptKey, Layout, SalvageKey, SearchedKey, Splitting, TornSendsKey,
+    UnsettledRelease, UnsettledReleaseKey,
 };
 use crate::sends::{Control, Outbox, first_position};
 
@@ -36,6 +36,8 @@ pub(super) fn step(
         SalvageStep::Recovered(recoveries) => {
             salvage.recoveries = recoveries;
             cx.tables.remove(&SearchedKey)?;
+            // A restore begins the terms again, so this must not outlive the recovery.
+            cx.tables.remove(&ClaimedInKey)?;
         }
         SalvageStep::Ask(parent) => {
             let parent = parent.open().ok_or(Halt::Void("a damaged name of a parent"))?;
