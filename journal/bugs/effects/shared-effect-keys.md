@@ -40,7 +40,10 @@ Only the operator knows that a restore is a copy, or that the older backups will
 suspended invocations, whose replays ask for their effects' IDs again, and keep the lookup of release 0.1's padded keys, which goes by the absence of a salt. It protects nobody who does not ask for it.
 Until then, each such cluster needs credentials of its own at the service, where that keeps keys apart by account.
 
-Tests, in `crates/twinrun/tests/backup/keys.rs`: `two_clusters_that_the_first_release_founded_give_a_payout_different_bank_keys` is expected to fail.
-`only_a_restored_cluster_gives_a_payout_the_bank_key_that_another_gave_it` holds the promise.
+Tests, in `crates/twinrun/tests/backup/keys.rs`: `known_issue_two_clusters_that_the_first_release_founded_give_a_payout_different_bank_keys` is expected to fail.
+`only_a_replacement_gives_a_payout_the_bank_key_that_another_gave_it` holds the promise.
 
 **Ended for copies** by [`restore --copy`](../../design/restore-kinds.md). An unsalted cluster shares keys until its operator makes one such restore.
+
+**Open** for those clusters. An independent tester (a model) found that their test had been deleted with that change. It is back, and still fails: both payouts get the same key.
+The cure to try next is to hold an unsalted cluster's effects until its operator has said once that it shares no account at a service, or has given it a salt. That trades the loss for a stop, and changes no key.

@@ -30,6 +30,14 @@ pub struct MachineSnapshot {
     process: Option<(FrozenKeeper, Duration)>,
 }
 
+impl MachineSnapshot {
+    /// The same machine, after it has stayed up for so long with its keeper stopped.
+    #[must_use]
+    pub fn after_idling(self, span: Duration) -> Self {
+        Self { uptime: self.uptime + span, ..self }
+    }
+}
+
 impl Memory {
     pub fn reboot(&mut self, now: Moment) {
         self.records.lock().clear();

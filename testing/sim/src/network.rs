@@ -194,6 +194,12 @@ impl World {
         }
     }
 
+    /// Delivers a message that no process of this world has sent.
+    pub(crate) fn smuggle(&mut self, from: Host, to: Host, message: PeerMessage) {
+        let (from, to) = (self.end(from.port(0)), self.end(to.port(0)));
+        self.carry(Packet { from, to, message: Message::Peer(message) });
+    }
+
     fn transmit(&mut self, from: Port, to: End, message: Message) {
         let bytes = codec::with_encoded(&message, <[u8]>::len);
         assert!(bytes <= limits::FRAME_BYTES, "a message of {bytes} bytes fits in no frame");

@@ -171,6 +171,11 @@ impl Cluster {
         });
     }
 
+    /// Gives a keeper a message from another simulation, in the name of one of its peers.
+    pub fn smuggle(&mut self, from: Host, to: Host, message: PeerMessage) {
+        self.world.smuggle(from, to, message);
+    }
+
     /// Sets the time that a message takes from one machine to another.
     pub fn set_latency(&mut self, latency: Duration) {
         self.world.network.latency = latency;

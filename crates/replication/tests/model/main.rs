@@ -8,6 +8,7 @@
 
 mod group;
 mod recovery;
+mod rehearsals;
 
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;

@@ -133,3 +133,16 @@ fn a_copy_gives_a_cluster_of_the_first_release_a_salt_and_keeps_its_padded_keys(
     assert_eq!(deposit_by_http(&replacement, " leading")["version"], 2, "it ran again");
     assert_eq!(resumed_key(replacement), key);
 }
+
+#[test]
+#[should_panic(expected = "they share it")]
+fn known_issue_two_clusters_that_the_first_release_founded_give_a_payout_different_bank_keys() {
+    let [one, other] = ["padded-keys", "wide-keys"].map(|fixture| {
+        let dir = TempDir::new().unwrap();
+        let site = restored(fixture, &dir);
+        site.run("service resume *");
+        bank_key(site)
+    });
+    // Its first four digits only name the shard.
+    assert_ne!(one[4..], other[4..], "they share it");
+}

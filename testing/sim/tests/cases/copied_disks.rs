@@ -87,6 +87,36 @@ fn the_originals_of_disks_that_were_moved_in_turn_answer_nobody() -> Result<(), 
     })
 }
 
+/// Every keeper runs on a copy of its disk, and then on the original again.
+fn deposit_on_copies_and_go_back(copy: fn(&Image) -> Image) {
+    let played = script(|cluster, first, [second, third]| {
+        cut_all(cluster);
+        let originals = [first, second, third].map(|keeper| (keeper, cluster.image(keeper)));
+        for (keeper, disk) in &originals {
+            replace_disk(cluster, *keeper, copy(disk));
+            cluster.declare_moved(*keeper);
+        }
+        let confirmed = deposit(cluster, 1);
+        cut_all(cluster);
+        originals.into_iter().for_each(|(keeper, disk)| replace_disk(cluster, keeper, disk));
+        let told = (confirmed, balance(cluster));
+        assert_ne!(told, (Some(101), Some(100)), "a confirmed deposit is lost");
+    });
+    played.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a confirmed deposit is lost")]
+fn known_issue_copies_that_pass_for_their_originals_confirm_nothing() {
+    deposit_on_copies_and_go_back(Image::clone);
+}
+
+#[test]
+#[should_panic(expected = "a confirmed deposit is lost")]
+fn known_issue_the_originals_of_disks_that_an_operator_calls_moved_answer_nobody() {
+    deposit_on_copies_and_go_back(Image::copied);
+}
+
 #[test]
 fn a_move_is_undone_with_no_operator_even_across_a_full_stop() -> Result<(), Failure> {
     script(|cluster, keeper, _| {

@@ -30,7 +30,7 @@ pub fn pay_ann(cluster: &mut Cluster, payer: &str) {
     assert!(matches!(cluster.answer(&key), Some(Answer::Committed { delivered: true, .. })));
 }
 
-fn assert_sends_pass(cluster: &mut Cluster) {
+pub fn assert_sends_pass(cluster: &mut Cluster) {
     for payer in (0..20).map(|nth| format!("other{nth}")) {
         cluster.invoke(&payer, Operation::Deposit { amount: 7 });
         cluster.await_calls();
@@ -38,7 +38,7 @@ fn assert_sends_pass(cluster: &mut Cluster) {
     }
 }
 
-fn is_a(kind: &str, message: &PeerMessage) -> bool {
+pub fn is_a(kind: &str, message: &PeerMessage) -> bool {
     format!("{message:?}").starts_with(&format!("PeerMessage({kind}"))
 }
 
