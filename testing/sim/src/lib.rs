@@ -33,6 +33,8 @@ pub mod fuzz;
 mod garble;
 mod hosts;
 mod inherited;
+#[cfg(test)]
+mod known_issues;
 mod liveness;
 mod lockers;
 mod lost_commits;

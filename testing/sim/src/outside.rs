@@ -83,6 +83,8 @@ pub(crate) struct Outside {
     pub policy: ServicePolicy,
     pub payouts: Vec<BankRequest>,
     pub answers_lookups: bool,
+    /// How many each service has been asked.
+    pub lookups: BTreeMap<Name, usize>,
     /// What the bank tells a lookup about each payout that it has paid, or refused for good.
     decided: BTreeMap<EffectKey, String>,
     /// The requests that the bank is holding.
@@ -120,6 +122,7 @@ impl Outside {
             policy,
             payouts,
             answers_lookups: false,
+            lookups: BTreeMap::new(),
             decided: BTreeMap::new(),
             stalled,
             pushed,

@@ -2,7 +2,7 @@
 
 mod client;
 mod keeper;
-mod worker;
+pub(crate) mod worker;
 
 pub(crate) use client::{Client, Finished, Job, Purpose};
 pub(crate) use keeper::{FrozenKeeper, Keeper};

@@ -1,5 +1,6 @@
 //! A worker process: the real engine and the real record of claims, with virtual services.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -7,13 +8,14 @@ use rand::Rng;
 use twinrun_handler::claims::{Claimed, Claims, LISTEN_TIME, Permit};
 use twinrun_handler::engine::{Identity, LinkId, Output};
 use twinrun_handler::{App, Engine};
-use twinrun_proto::Incarnation;
 use twinrun_proto::effect::{ClaimReport, Fate, Setback, Token};
 use twinrun_proto::fault::Faults;
+use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::outcome::Member;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::view::Node;
 use twinrun_proto::worker::{FromWorker, ToWorker};
+use twinrun_proto::{BuildId, Incarnation};
 
 use super::Chore;
 use crate::network::Message;
@@ -23,12 +25,21 @@ use crate::world::{Host, Mail, World};
 const THREAD_WORK: Duration = Duration::from_micros(300);
 const PUSH_EVERY: Duration = Duration::from_millis(200);
 
+thread_local! {
+    /// Work on a thread sets this in place of hanging its worker, which then does nothing until it is restarted.
+    pub static HANGS: Cell<bool> = const { Cell::new(false) };
+}
+
 pub struct Worker {
     pub host: Host,
     pub node: Node,
     pub faults: Faults,
     /// Whether it was ever made to compute or say anything wrong.
     pub was_corrupt: bool,
+    /// Gives each build's handlers, if a script has replaced the usual ones.
+    pub program: Option<fn(BuildId) -> App>,
+    /// The request that hung its last process.
+    culprit: Option<Suspect>,
     /// Its processes that were ended, each with the claims whose reports a shard had committed.
     ended: BTreeMap<Incarnation, BTreeSet<Token>>,
     running: Option<Running>,
@@ -45,31 +56,45 @@ struct Running {
     links: BTreeSet<u64>,
     /// Set during a stall: what came meanwhile.
     stalled: Option<Vec<Mail>>,
+    hung_by: Option<Suspect>,
 }
 
 impl Worker {
     pub fn new(host: Host, node: Node, faults: Faults) -> Self {
-        Self { host, node, faults, was_corrupt: false, ended: BTreeMap::new(), running: None }
+        let (was_corrupt, program, culprit, ended, running) = Default::default();
+        Self { host, node, faults, was_corrupt, program, culprit, ended, running }
     }
 
     pub fn start(&mut self, world: &mut World, app: App) {
         let member = Member { node: self.node.id(), machine: self.node.machine_id() };
         let incarnation = Incarnation(world.dice.random());
         let build = self.node.build.expect("a worker has a build");
+        let app = self.program.map_or(app, |program| program(build));
+        let mut engine =
+            Engine::new(app, Identity { member, incarnation, build }, self.faults.clone());
+        if let Some(culprit) = self.culprit.take() {
+            engine.report_incident(culprit, Harm::Hung);
+        }
         self.running = Some(Running {
             host: self.host,
             faults: self.faults.clone(),
-            engine: Engine::new(app, Identity { member, incarnation, build }, self.faults.clone()),
+            engine,
             claims: Claims::new(member.node, incarnation, self.faults.clone()),
             incarnation,
             forgotten: BTreeSet::new(),
             will_push: false,
             links: BTreeSet::new(),
             stalled: None,
+            hung_by: None,
         });
     }
 
+    pub fn hung_by(&self) -> Option<Suspect> {
+        self.running.as_ref()?.hung_by
+    }
+
     pub fn stop(&mut self) {
+        self.culprit = self.hung_by();
         self.ended.extend(self.running.take().map(|it| (it.incarnation, it.forgotten)));
     }
 
@@ -206,12 +231,16 @@ impl Running {
                 Some(Output::Send(LinkId(link), message)) => {
                     world.answer(port, link, Message::FromWorker(message));
                 }
-                Some(Output::Lookup { task, request, .. }) => {
+                Some(Output::Lookup { task, service, request, .. }) => {
+                    *outside.lookups.entry(service).or_default() += 1;
                     let (takes, observed) = outside.look_up(world, &request);
                     world.remind(takes, port, Chore::TaskEnded(task, observed));
                 }
-                Some(Output::Thread { task, work, .. }) => {
+                Some(Output::Thread { task, work, suspect }) => {
                     work();
+                    if HANGS.take() {
+                        (self.hung_by, self.stalled) = (Some(suspect), Some(Vec::new()));
+                    }
                     let takes = world.about(THREAD_WORK) + crate::errands::take_labour();
                     world.remind(takes, port, Chore::TaskEnded(task, Observed::Done));
                 }

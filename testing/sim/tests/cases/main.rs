@@ -14,6 +14,7 @@ mod exports;
 mod failed_syncs;
 mod failover;
 mod forced_elections;
+mod forgotten_moves;
 mod foundings;
 mod known_issues;
 mod lineages;

@@ -1,0 +1,124 @@
+//! Trials, rollbacks and deployments that stop sound work.
+
+use twinrun_proto::admin::ShardAsk;
+use twinrun_proto::deployment::Fence;
+use twinrun_proto::view::{Change, Trial};
+use twinrun_proto::{BuildId, Sealed, ShardId};
+
+use super::puppets::Step;
+use super::stage::{SECOND, crowd, one_schema, puppet, stage, two_schemas};
+use crate::workload::PATIENT;
+use crate::{Cluster, Services};
+
+/// Tries build 2. Gives a puppet that the trial has written, and those outside its share.
+fn start_trial(cluster: &mut Cluster) -> (String, Vec<String>) {
+    let trial = Trial { build: BuildId(2), percent: 10 };
+    cluster.enact(Change::TryBuild(trial));
+    let (mut inside, outside): (Vec<_>, Vec<_>) =
+        crowd().into_iter().partition(|key| trial.covers(&puppet(key)));
+    assert_eq!(cluster.play(&inside[0], &[Step::Grow(1)]), Ok(2));
+    (inside.remove(0), outside)
+}
+
+fn call_across_trial(is_inwards: bool) {
+    let mut cluster = stage(two_schemas, &[6, 6]);
+    let (tried, outside) = start_trial(&mut cluster);
+    let (caller, callee) = if is_inwards { (&outside[0], &tried) } else { (&tried, &outside[0]) };
+    let answer = cluster.play(caller, &[Step::Call(callee.into())]);
+    assert_schema_is_known(answer, "the trial stops an atomic call");
+}
+
+fn assert_schema_is_known(answer: Result<u64, String>, otherwise: &str) {
+    assert!(!format!("{answer:?}").contains("has schema 2"), "{otherwise}: {answer:?}");
+    answer.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the trial stops an atomic call")]
+fn known_issue_an_entity_on_trial_with_a_later_schema_can_be_called_from_outside_the_share() {
+    call_across_trial(true);
+}
+
+#[test]
+#[should_panic(expected = "the trial stops an atomic call")]
+fn known_issue_an_entity_on_trial_with_a_later_schema_can_call_one_outside_the_share() {
+    call_across_trial(false);
+}
+
+/// For the next second, puppets outside the share keep one inside it busy, whose key this gives.
+fn busy_on_trial(first_step: Step) -> (Cluster, String) {
+    let mut cluster = stage(one_schema, &[6, 6]);
+    let (tried, outside) = start_trial(&mut cluster);
+    let only_on_trial = Step::OnlyInBuild(2, Box::new(first_step.clone()));
+    let steps = [first_step, only_on_trial, Step::Call(tried.as_str().into())];
+    cluster.keep_playing(&outside, &steps, 1000, 2 * SECOND);
+    cluster.run_for(SECOND);
+    assert!(cluster.has_delegated());
+    (cluster, tried)
+}
+
+#[test]
+#[should_panic(expected = "the trial's code has run outside its share")]
+fn known_issue_a_trial_runs_no_prelude_for_the_outside_callers_of_a_busy_entity() {
+    let (mut cluster, _) = busy_on_trial(Step::Ask);
+    cluster.run_for(2 * SECOND);
+    let divergences = cluster.tally().marks.get("copies diverged").copied();
+    assert_eq!(divergences, None, "the trial's code has run outside its share");
+}
+
+#[test]
+#[should_panic(expected = "the active build answers for an entity on trial")]
+fn known_issue_a_trial_answers_the_queries_of_its_entity_while_outsiders_keep_that_busy() {
+    let (mut cluster, tried) = busy_on_trial(Step::Grow(1));
+    for _ in 0..100 {
+        let build = cluster.query(&tried, &[Step::Read]).unwrap();
+        assert_eq!(build, 2, "the active build answers for an entity on trial");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the withdrawn build has stranded the entity")]
+fn known_issue_a_rolled_back_build_stores_no_later_schema_once_a_third_is_active() {
+    let mut cluster = stage(two_schemas, &[6, 6, 6]);
+    let [active, withdrawn, corrected] = [1, 2, 3].map(BuildId);
+    cluster.enact(Change::ActivateBuild(withdrawn));
+    let slow = cluster.cue("ann", &[Step::Sleep(4 * SECOND), Step::Grow(1)]);
+    cluster.begin_after(SECOND / 10, slow.clone());
+    cluster.run_for(SECOND);
+
+    // This is the fence that `build rollback` puts up before it counts.
+    let view = cluster.newest_view();
+    let (timeline, issued_at) = (view.history, view.added.revisions.latest);
+    let ((id, until), builds) = (Default::default(), [withdrawn].into());
+    let fence = Fence { id, timeline, builds, issued_at, until, active };
+    cluster
+        .ask_shard(PATIENT, ShardId(0), ShardAsk::Fence(Sealed::new((fence, 30 * SECOND))))
+        .unwrap();
+    cluster.enact(Change::RollBack(withdrawn));
+    cluster.enact(Change::ActivateBuild(corrected));
+
+    cluster.run_for(5 * SECOND);
+    cluster.commit::<u64>(slow).unwrap();
+    let answer = cluster.play("ann", &[Step::Grow(1)]);
+    assert_schema_is_known(answer, "the withdrawn build has stranded the entity");
+}
+
+#[test]
+#[should_panic(expected = "the paid call still holds its entity")]
+fn known_issue_a_paid_call_that_a_deployment_takes_off_its_tape_ends_without_a_second_crew() {
+    let mut cluster = stage(one_schema, &[5]);
+    cluster.set_services(Services { bank: 2 * SECOND, ..Services::SOUND });
+    let steps = [Step::Grow(1), Step::OnlyInBuild(2, Box::new(Step::Ask)), Step::PayNow];
+    let paying = cluster.cue("ann", &steps);
+    cluster.begin_after(SECOND / 10, paying);
+    assert!(cluster.run_until(5 * SECOND, |it| !it.outside.payouts.is_empty()));
+    cluster.workers().into_iter().for_each(|worker| cluster.deploy(worker, BuildId(2)));
+    // An invocation that is put off may hold its entity for 300 s.
+    cluster.run_for(400 * SECOND);
+    assert_eq!(cluster.play("bob", &[Step::Grow(1)]), Ok(2));
+    assert_eq!(
+        cluster.play("ann", &[Step::Grow(1)]),
+        Ok(2),
+        "the paid call still holds its entity"
+    );
+}

@@ -1,0 +1,85 @@
+//! What a deletion leaves behind, or lets out.
+
+use serde_json::{Value, json};
+use twinrun_client::{Answer, Invocation, Question};
+use twinrun_ledger::Account;
+use twinrun_proto::retention::RetentionEdit;
+use twinrun_proto::view::Change;
+
+use super::puppets::Step;
+use super::stage::{SECOND, one_schema, puppet, stage};
+use crate::{Cluster, Plan};
+
+fn delete_ann(cluster: &mut Cluster) {
+    cluster.commit::<Value>(Invocation::of_deletion(puppet("ann"), "end")).unwrap();
+}
+
+fn ask_deleted(ask: fn(&mut Cluster, &str, &[Step]) -> Result<u64, String>) {
+    let mut cluster = stage(one_schema, &[6]);
+    cluster.play("ann", &[Step::Grow(1)]).unwrap();
+    // From these the leader learns that the handler has a prelude.
+    for _ in 0..20 {
+        ask(&mut cluster, "bob", &[Step::Ask, Step::Read]).unwrap();
+    }
+    delete_ann(&mut cluster);
+    let before = cluster.lookups_at("risk");
+    let refusal = ask(&mut cluster, "ann", &[Step::Ask, Step::Read]).unwrap_err();
+    assert!(refusal.contains("is deleted"), "{refusal}");
+    assert_eq!(cluster.lookups_at("risk"), before, "a service hears of a deleted entity");
+}
+
+#[test]
+#[should_panic(expected = "a service hears of a deleted entity")]
+fn known_issue_a_call_to_a_deleted_entity_makes_no_lookup() {
+    ask_deleted(Cluster::play);
+}
+
+#[test]
+#[should_panic(expected = "a service hears of a deleted entity")]
+fn known_issue_a_query_of_a_deleted_entity_makes_no_lookup() {
+    ask_deleted(Cluster::query);
+}
+
+#[test]
+#[should_panic(expected = "the status quotes erased input")]
+fn known_issue_an_erasure_takes_an_entitys_input_out_of_the_last_error() {
+    const SECRET: &str = "ann.smith@example.com";
+    let mut cluster = stage(one_schema, &[6]);
+    let soon = RetentionEdit { erase_within_s: Some(4), ..Default::default() };
+    cluster.enact(Change::EditRetention(soon));
+    cluster.play("ann", &[Step::Grow(1)]).unwrap();
+    let misshapen = Invocation::new(puppet("ann"), "play", "misshapen", &SECRET).unwrap();
+    let refusal = cluster.commit::<Value>(misshapen).unwrap_err();
+    assert!(refusal.contains(SECRET), "{refusal}");
+    delete_ann(&mut cluster);
+    cluster.run_for(30 * SECOND);
+    let statuses = format!("{:?}", cluster.lane_statuses());
+    assert!(!statuses.contains(SECRET), "the status quotes erased input");
+}
+
+/// A cure may put the deletion off, decline it, or send the refund on.
+#[test]
+#[should_panic(expected = "the refund is stranded")]
+fn known_issue_a_refund_that_comes_after_a_ledger_accounts_deletion_can_be_got_out() {
+    let (mut cluster, ann) = (Cluster::start(Plan::calm(0)), Cluster::account("ann"));
+    let call = |handler, input| Invocation::new(ann.clone(), handler, handler, &input).unwrap();
+    let deletion = |key| Invocation::of_deletion(ann.clone(), key);
+    cluster.commit::<Value>(call("deposit", json!({"amount": 70}))).unwrap();
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    cluster
+        .commit::<Value>(call("payout", json!({"amount": 70, "destination": "refuse"})))
+        .unwrap();
+    _ = cluster.ask_once(deletion("first"));
+    cluster.set_bank_paused(false);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.payouts().len(), 1);
+
+    _ = cluster.ask_once(call("withdraw", json!({"amount": 70})));
+    _ = cluster.ask_once(deletion("second"));
+    let Ok(Answer::State(record)) = cluster.ask_once(Question::Read(ann)) else {
+        panic!("the account cannot be read")
+    };
+    let account = record.and_then(|it| serde_json::from_slice::<Account>(&it.value).ok());
+    assert_eq!(account.unwrap_or_default().balance, 0, "the refund is stranded");
+}

@@ -1,0 +1,44 @@
+//! Lookups of unknown effects that go where they should not.
+
+use twinrun_proto::BuildId;
+
+use super::puppets::Step;
+use super::stage::{SECOND, one_schema, stage};
+use crate::{Cluster, Services};
+
+/// Ann has so many unknown payouts, which the bank is being asked about.
+fn in_doubt(payouts: u32) -> Cluster {
+    let mut cluster = stage(one_schema, &[6]);
+    cluster.set_services(Services { bank_fails: 1.0, ..Services::SOUND });
+    cluster.keep_playing(&["ann".into()], &[Step::Pay], payouts, SECOND / 10);
+    assert!(cluster.run_until(60 * SECOND, |it| it.lookups_at("bank") > 0));
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "a service that never got the effect is asked")]
+fn known_issue_after_a_deployment_an_effect_is_looked_up_only_at_the_service_that_got_it() {
+    let mut cluster = in_doubt(1);
+    cluster.workers().into_iter().for_each(|worker| cluster.deploy(worker, BuildId(2)));
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.lookups_at("other"), 0, "a service that never got the effect is asked");
+}
+
+#[test]
+#[should_panic(expected = "the paused service is still asked")]
+fn known_issue_a_pause_stops_the_lookups_that_are_queued() {
+    let mut cluster = in_doubt(100);
+    cluster.set_services(Services { bank: 60 * SECOND, ..Services::SOUND });
+    cluster.run_for(2 * SECOND);
+    // The entity's lookups pile up while the bank stalls and outcomes run among them.
+    cluster.keep_playing(&["ann".into()], &[Step::Pay], 10, 30 * SECOND);
+    cluster.run_for(70 * SECOND);
+    cluster.set_bank_paused(true);
+    // Every lookup that was open at the pause has timed out by then.
+    cluster.run_for(12 * SECOND);
+    assert!(cluster.is_confirmed("bank"));
+    let before = cluster.lookups_at("bank");
+    cluster.set_services(Services::SOUND);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.lookups_at("bank"), before, "the paused service is still asked");
+}
