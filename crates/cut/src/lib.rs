@@ -14,6 +14,8 @@ pub mod cut;
 pub mod damage;
 pub mod extent;
 mod in_flight;
+#[cfg(test)]
+mod known_issues;
 mod loose_ends;
 pub mod manifest;
 pub mod parts;

@@ -6,6 +6,8 @@
 
 mod format_1;
 mod home;
+#[cfg(test)]
+mod known_issues;
 mod lock;
 mod unowned;
 mod vote_file;

@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use twinrun_sdk::{App, Context, Key, Result, State};
+use twinrun_sdk::http::{HttpRequest, HttpResponse};
+use twinrun_sdk::{App, Context, Effect, Finding, Key, Outcome, Result, State};
 
 use crate::annotated::{add_with_notes, add_without_notes};
 
@@ -39,6 +40,9 @@ pub fn add_to<const SCHEMA: u32>(app: App) -> App {
     crate::lossy::add_vault(app, SCHEMA)
         .public("add", add::<SCHEMA>)
         .public("add_after", add_after::<SCHEMA>)
+        .public("add_after_notice", add_after_notice::<SCHEMA>)
+        .outcome("noticed", noticed::<SCHEMA>)
+        .repair("notice_orphaned", notice_orphaned::<SCHEMA>)
         .public("give", give::<SCHEMA>)
         .query("count", count::<SCHEMA>)
 }
@@ -54,6 +58,43 @@ async fn add<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, _: ()) -> Result<Cou
 async fn add_after<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, ms: u64) -> Result<Counted> {
     cx.sleep(Duration::from_millis(ms)).await;
     add(cx, ()).await
+}
+
+/// Any answer of the bank will do. It outlasts a test's pause of that service on the slowest host.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Notice {}
+
+impl Effect for Notice {
+    const SERVICE: &'static str = "bank";
+    const TIMEOUT: Duration = Duration::from_secs(240);
+
+    type Request = HttpRequest;
+    type Answer = HttpResponse;
+
+    fn request(&self) -> HttpRequest {
+        HttpRequest::post("/notices")
+    }
+
+    fn judge(_: &HttpResponse) -> Finding {
+        Finding::Performed
+    }
+}
+
+/// Adds one coin after an inline effect.
+async fn add_after_notice<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, _: ()) -> Result<Counted> {
+    cx.effect_now(Notice {}, noticed::<SCHEMA>, notice_orphaned::<SCHEMA>).await;
+    add(cx, ()).await
+}
+
+async fn noticed<const SCHEMA: u32>(_: Context<Purse<SCHEMA>>, _: Outcome<Notice>) -> Result<()> {
+    Ok(())
+}
+
+async fn notice_orphaned<const SCHEMA: u32>(
+    cx: Context<Purse<SCHEMA>>,
+    _: Outcome<Notice>,
+) -> Result<()> {
+    add(cx, ()).await.map(drop)
 }
 
 async fn count<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, _: ()) -> Result<Counted> {

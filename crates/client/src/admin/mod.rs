@@ -19,6 +19,8 @@ mod feed_exported;
 mod feed_progress;
 mod handover;
 mod history;
+#[cfg(test)]
+mod known_issues;
 mod links;
 mod machines;
 mod nodes;

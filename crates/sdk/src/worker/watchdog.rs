@@ -19,6 +19,9 @@ use super::halt::Halting;
 use super::{crashes, last_resort, thread_time};
 use crate::allocator::Allocated;
 
+#[cfg(test)]
+mod known_issues;
+
 const TICK: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]

@@ -31,9 +31,14 @@ impl Lab {
 
     /// It serves the specimens only if `flags` say so.
     pub async fn start_with(workers: usize, flags: &[&str]) -> Self {
+        Self::start_with_copies(None, workers, flags).await
+    }
+
+    pub async fn start_with_copies(copies: Option<u8>, workers: usize, flags: &[&str]) -> Self {
         let (dir, tickets) = (TempDir::new().unwrap(), Arc::default());
         let cluster = Cluster::start(Options {
             workers,
+            copies,
             allow_faults: true,
             services: [("tickets".into(), serve_tickets(Arc::clone(&tickets)))].into(),
             worker_args: flags.iter().map(|it| it.to_string()).collect(),

@@ -5,6 +5,7 @@ mod builds;
 mod calls;
 mod carried;
 mod feed;
+mod known_issues;
 mod lab;
 mod lists;
 mod mistakes;

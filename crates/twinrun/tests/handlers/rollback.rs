@@ -18,7 +18,7 @@ async fn activate_new_schema() -> (Lab, NewWorkers, String) {
     (lab, workers, build)
 }
 
-async fn await_payout(lab: &Lab) {
+pub async fn await_payout(lab: &Lab) {
     let pending = async || operate(lab, "effects list --state pending").await;
     eventually("the payout waits", async || pending().await["effects"][0].is_object()).await;
 }

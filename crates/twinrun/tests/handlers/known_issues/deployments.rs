@@ -1,0 +1,157 @@
+//! Changes of builds that go round the check against stored data, or that do not end.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use twinrun_client::admin::Deployment;
+use twinrun_client::{Error, Invocation, Patience};
+use twinrun_proto::NodeId;
+use twinrun_proto::admin::Health;
+use twinrun_specimens::evolving::Counted;
+
+use crate::builds::{another_build, eventually, invoke, operate, purse};
+use crate::lab::{Lab, committed};
+use crate::rollback::await_payout;
+
+/// Two copies, so that a build needs only four workers.
+async fn start(workers: usize, flags: &[&str]) -> Lab {
+    Lab::start_with_copies(Some(2), workers, &[flags, &["--specimens"]].concat()).await
+}
+
+const NEXT_SCHEMA: &str = "--next-schema";
+
+struct Program {
+    file: PathBuf,
+    has_next_schema: bool,
+    _dir: Option<TempDir>,
+}
+
+impl Program {
+    /// Each label makes another build.
+    fn new(label: &str, has_next_schema: bool) -> Self {
+        let dir = TempDir::new().unwrap();
+        let (file, append) = (another_build(dir.path()), ["-c", r#"echo "$0" >> "$1""#, label]);
+        assert!(Command::new("sh").args(append).arg(&file).status().unwrap().success());
+        Self { file, has_next_schema, _dir: Some(dir) }
+    }
+
+    /// Restarts a worker with this program. Gives the build with which it joins, unless it exits.
+    async fn restart(&self, lab: &mut Lab, worker: usize) -> Option<String> {
+        let (name, before) = (format!("worker-{worker}"), build_of(lab, worker).await);
+        let mut command = lab.cluster.manifest().node(&name).unwrap().argv.clone();
+        command[0] = self.file.to_str().unwrap().into();
+        command.retain(|word| word != NEXT_SCHEMA);
+        command.extend(self.has_next_schema.then(|| NEXT_SCHEMA.into()));
+        lab.cluster.set_command(&name, &command);
+        lab.cluster.restart(&name).unwrap();
+        eventually("the worker joins or exits", async || {
+            !lab.cluster.reap().is_empty() || build_of(lab, worker).await != before
+        })
+        .await;
+        Some(build_of(lab, worker).await).filter(|build| *build != before)
+    }
+
+    async fn deploy(&self, lab: &mut Lab, workers: Range<usize>) -> String {
+        for worker in workers.clone() {
+            self.restart(lab, worker).await.expect("a sound build is refused");
+        }
+        build_of(lab, workers.start).await
+    }
+}
+
+async fn build_of(lab: &Lab, worker: usize) -> String {
+    let view = lab.client.admin().directory_view().await.unwrap();
+    view.nodes[&NodeId::of(&format!("worker-{worker}"))].build.unwrap().to_string()
+}
+
+async fn active_build(lab: &Lab) -> String {
+    lab.client.admin().directory_view().await.unwrap().builds.active.unwrap().to_string()
+}
+
+/// Gives whether the check against stored data allows it. It waits while workers are not known to be up.
+async fn choose(lab: &Lab, build: &str, deployment: Deployment) -> bool {
+    let mut is_allowed = false;
+    eventually("the change is made or refused", async || {
+        let answer = lab.client.admin().deploy(build, deployment).await;
+        is_allowed = answer.is_ok();
+        is_allowed || matches!(answer, Err(Error::Conflict(why)) if why.contains("--force"))
+    })
+    .await;
+    is_allowed
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has joined unchecked")]
+async fn known_issue_a_worker_of_a_rolled_back_build_checks_its_next_build_against_stored_data() {
+    let mut lab = start(8, &[NEXT_SCHEMA]).await;
+    let (second, unfit) = (Program::new("second", true), Program::new("unfit", false));
+    invoke::<Counted>(&lab, purse("ann"), "add", ()).await;
+    let first =
+        Program { file: env!("CARGO_BIN_EXE_twinrun").into(), has_next_schema: true, _dir: None };
+    let withdrawn = second.deploy(&mut lab, 3..8).await;
+    assert_eq!(active_build(&lab).await, withdrawn);
+    first.deploy(&mut lab, 3..4).await;
+    assert!(choose(&lab, &withdrawn, Deployment::RollBack).await);
+
+    assert_eq!(unfit.restart(&mut lab, 0).await, None, "a worker of the active build is checked");
+    assert_eq!(unfit.restart(&mut lab, 7).await, None, "it has joined unchecked");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the rolling upgrade cannot go on")]
+async fn known_issue_the_worker_whose_restart_would_activate_the_new_build_is_safe_to_stop() {
+    let (mut lab, next) = (start(8, &[]).await, Program::new("next", false));
+    next.deploy(&mut lab, 0..4).await;
+    let admin = lab.client.admin();
+    eventually("every node is up", async || {
+        admin.cluster().await.unwrap().nodes.iter().all(|node| node.state <= Health::Slow)
+    })
+    .await;
+    let risks = admin.risks_of_stopping("worker-4").await.unwrap();
+    assert!(risks.is_empty(), "the rolling upgrade cannot go on: {risks:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a build that runs nowhere stays active")]
+async fn known_issue_workers_that_were_stopped_for_good_do_not_keep_their_build_active() {
+    let (mut lab, next) = (start(9, &[]).await, Program::new("next", false));
+    for worker in 5..9 {
+        lab.cluster.terminate(&format!("worker-{worker}")).unwrap();
+    }
+    let build = next.deploy(&mut lab, 0..5).await;
+    assert_eq!(active_build(&lab).await, build, "a build that runs nowhere stays active");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a later schema is stored behind the check")]
+async fn known_issue_a_replaced_build_that_resumes_a_call_stores_no_schema_that_the_active_one_lacks()
+ {
+    let mut lab = start(12, &[]).await;
+    let programs = ["second", "third"].map(|label| Program::new(label, true));
+    let first = active_build(&lab).await;
+    let second = programs[0].deploy(&mut lab, 4..8).await;
+    let third = programs[1].deploy(&mut lab, 8..12).await;
+    // On a busy host the second build can seem to be gone, and the active one then resumes the call.
+    for round in 0..5 {
+        assert!(choose(&lab, &second, Deployment::Activate).await);
+        operate(&lab, "service pause bank").await;
+        let add = Invocation::new(purse(round), "add_after_notice", "k", &()).unwrap();
+        let patience = Patience::insisting(Duration::from_secs(240));
+        let client = lab.client.clone().with_patience(patience);
+        let (added, is_back) = tokio::join!(client.invoke::<Counted>(add), async {
+            await_payout(&lab).await;
+            assert!(choose(&lab, &third, Deployment::Activate).await);
+            let is_back = choose(&lab, &first, Deployment::Activate).await;
+            operate(&lab, "service resume bank").await;
+            is_back
+        });
+        if !is_back {
+            return;
+        }
+        let schema = committed(added.unwrap()).result.schema;
+        assert_eq!(schema, 1, "a later schema is stored behind the check");
+    }
+}

@@ -1,0 +1,5 @@
+//! Open bugs. Each test asserts the right behaviour, and is expected to fail.
+
+mod admins;
+mod chart;
+mod deployments;
