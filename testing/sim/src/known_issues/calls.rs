@@ -69,7 +69,6 @@ fn known_issue_a_request_that_hangs_at_a_busy_callee_is_withheld() {
                 restarts += 1;
             }
         }
-        eprintln!("DBG restarts {restarts}");
         assert!(restarts <= 2 * 3 + 3, "the hung request is not withheld");
     }
     assert!(restarts > 0);
