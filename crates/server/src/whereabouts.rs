@@ -41,6 +41,8 @@ impl Whereabouts {
         let away = match &recorded {
             Some(HomeRecord::At(home)) => home.difference(&data_dir.present_home(machine)?),
             Some(HomeRecord::Copy) => Some("an operator has said so"),
+            None if data_dir.has_home_file()? => Some("its file `home` is damaged"),
+            // A restore leaves none, and neither did release 0.4 or earlier.
             None => None,
         };
         if away.is_some() {

@@ -23,3 +23,6 @@ work that is still open: an ID row has a 128-bit hash of it, and a 64-bit seal o
 
 **Tests.** In `crates/twinrun/tests/backup/keys.rs`, `recall_and_cancel_find_a_key_that_the_first_release_stored_with_spaces`, `a_key_with_many_spaces_does_not_run_again_if_its_request_counts_them`, and the expected failure beside them.
 In both clients, "the spaces round a key reach the keeper".
+
+**Open.** An independent tester (a model) pointed out that the store does hold the key's hash, so this is a bug and no limit. The cure to try is for the operator to name the widths that old callers padded to.
+Each width adds two spellings, with the spaces before the key or after it.

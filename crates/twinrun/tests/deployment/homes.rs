@@ -64,6 +64,36 @@ fn copies_of_every_disk_answer_nobody_until_an_operator_says_that_they_have_move
     deposit_everywhere(&http, "after", 2);
 }
 
+fn damage_home(cluster: &Cluster, keeper: &str) {
+    fs::write(data_dir(cluster, keeper).join("home"), "damaged").unwrap();
+}
+
+#[test]
+fn a_disk_whose_home_is_damaged_is_admitted_like_a_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let http = Http::of(cluster.manifest(), "keeper-0");
+    deposit_everywhere(&http, "before", 1);
+    for keeper in KEEPERS {
+        swap_for_copy(&mut cluster, keeper);
+        damage_home(&cluster, keeper);
+    }
+    restart_keepers(&mut cluster);
+    eventually("it waits", || {
+        let (status, body) = http.get("/healthz");
+        assert_ne!(status, 200, "the copies serve");
+        body.to_string().contains("has not started")
+    });
+    assert_none_starts(&cluster, "`home` is damaged");
+    twinrun(dir.path(), &[&["disk", "moved", "--cluster", "."], &KEEPERS[..2]].concat()).unwrap();
+
+    // The third is admitted by its peers.
+    cluster.wait_until_ready().unwrap();
+    restart_keepers(&mut cluster);
+    cluster.wait_until_ready().unwrap();
+    deposit_everywhere(&http, "after", 2);
+}
+
 #[test]
 fn disks_that_are_moved_one_at_a_time_need_no_operator() {
     let dir = tempfile::tempdir().unwrap();

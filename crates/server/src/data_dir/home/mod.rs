@@ -34,6 +34,11 @@ impl DataDir {
         Ok(self.load(HOME, FORMAT)?)
     }
 
+    /// Tells a record that cannot be read from one that was never made.
+    pub(crate) fn has_home_file(&self) -> anyhow::Result<bool> {
+        Ok(twinrun_files::exists(&self.0.join(HOME))?)
+    }
+
     pub(crate) fn record_home(&self, record: &HomeRecord) -> anyhow::Result<()> {
         self.save(HOME, record)
     }
