@@ -309,12 +309,13 @@ impl Task {
             scrubbing.suspect = Some(ended?);
         }
         let Some(suspect) = &scrubbing.suspect else { return Ok(true) };
-        let is_intact = self.timeline.examine::<()>(suspect).await?.is_ok();
+        let is_intact = matches!(self.timeline.examine::<()>(suspect).await, Ok(Ok(_)));
+        self.timeline.location.check_place().await?;
         match is_intact {
             true => self.scrubbing = None,
             false => tracing::error!(
                 object = self.timeline.show(suspect),
-                "the archive cannot be restored, as an object is damaged or missing"
+                "the archive cannot be restored, as an object is damaged, missing or unreadable"
             ),
         }
         Ok(is_intact)

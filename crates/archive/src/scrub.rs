@@ -15,6 +15,8 @@ use crate::timeline::{Flaw, Timeline};
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// An object that fails so often, while the rest of the storage works, would fail a restore too.
+const FAILED_READS: u32 = 10;
 
 pub struct Scrub {
     pub timeline: Timeline,
@@ -25,7 +27,7 @@ pub struct Scrub {
 }
 
 impl Scrub {
-    /// Returns the name of an object that is missing or is not intact.
+    /// Returns the name of an object that is missing, is not intact or cannot be read.
     pub async fn find_flaw(self) -> String {
         let began = Instant::now();
         loop {
@@ -57,9 +59,10 @@ impl Scrub {
         Ok(())
     }
 
-    /// Storage that does not answer says nothing of the object, so the pass waits for it.
+    /// Storage that is down says nothing of the object, so a failed read counts only if a cut follows it.
     async fn read<T: DeserializeOwned>(&self, name: String) -> Result<T, String> {
-        loop {
+        let mut failures = 0;
+        while failures < FAILED_READS {
             match self.timeline.examine(&name).await {
                 Ok(Ok((content, bytes))) => {
                     sleep(
@@ -70,8 +73,13 @@ impl Scrub {
                     return Ok(content);
                 }
                 Ok(Err(Flaw::Missing | Flaw::Damaged)) => return Err(name),
-                Err(_) => sleep(RETRY_AFTER).await,
+                Err(_) => {
+                    let last = *self.last.borrow();
+                    sleep(RETRY_AFTER).await;
+                    failures += u32::from(*self.last.borrow() != last);
+                }
             }
         }
+        Err(name)
     }
 }

@@ -12,7 +12,7 @@ fn a_damaged_or_missing_object_is_found_and_a_new_base_makes_up_for_it() {
     await_archive(&site);
     let timeline = sorted_files(&archive).remove(0);
     let bases = || sorted_files(&timeline.join("bases"));
-    for (round, damage) in ["log", "base", "cut"].into_iter().enumerate() {
+    for (round, damage) in ["log", "base", "unreadable", "cut"].into_iter().enumerate() {
         (0..16).for_each(|account| site.fund(&format!("{damage}-{account}"), 1));
         let mut cuts = sorted_files(sorted_files(&timeline.join("cuts/000000")).last().unwrap());
         cuts.retain(|it| !it.to_str().unwrap().contains('#'));
@@ -23,6 +23,10 @@ fn a_damaged_or_missing_object_is_found_and_a_new_base_makes_up_for_it() {
                 .iter()
                 .for_each(|it| fs::write(it, "").unwrap()),
             "base" => fs::remove_dir_all(base.join("1")).unwrap(),
+            "unreadable" => {
+                fs::remove_file(base.join("manifest")).unwrap();
+                std::os::unix::fs::symlink("manifest", base.join("manifest")).unwrap();
+            }
             _ => fs::write(cuts.last().unwrap(), "").unwrap(),
         }
         eventually("another base is begun", || bases().last() != Some(&base));
