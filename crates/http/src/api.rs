@@ -90,7 +90,7 @@ impl Api {
         hung_up: impl Future<Output = ()>,
     ) -> Result<Response, Problem> {
         let (client, charge) =
-            (&self.client, room.gathering.admit((route, token), &request).await?);
+            (&self.client, room.gathering.admit(&self.client, (route, token), &request).await?);
         // Boxed, so that a request which waits for room is small.
         match route {
             Route::History(entity) => Box::pin(commits::history(client, entity, request)).await,

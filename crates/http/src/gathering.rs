@@ -2,19 +2,22 @@
 //!
 //! Such a request is a few bytes, and holds a growing answer for as long as its shards take. So it is
 //! charged what it may come to hold before it asks anything. A batch has only a share of the room, and
-//! so has a token, so that neither can shut other callers out.
+//! so has a token, so that neither can shut other callers out. Requests that wait for different things have
+//! different rooms, so that those for a stopped shard do not either.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use twinrun_client::{Client, Patience};
 use twinrun_net::Scope;
+use twinrun_proto::admin::ShardAsk;
 use twinrun_proto::limits::{READ_ENTITIES, READ_OVERHEAD};
 use twinrun_proto::{Name, TokenId};
 
 use crate::request::Request;
-use crate::route::Route;
+use crate::route::{Command, Route};
 use crate::{Code, Problem};
 
 const PORT_BYTES: usize = 128 << 20;
@@ -26,10 +29,20 @@ const PAGE_BYTES: usize = 2 << 20;
 /// so its reads wait here and are not refused there.
 const NAME_BYTES: usize = 10 << 10;
 
-/// The room of one HTTP port.
+/// What a request waits for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    OneShard,
+    FewEntities,
+    MostShards,
+    Nodes,
+}
+
+/// The rooms of one HTTP port.
+#[derive(Default)]
 pub(crate) struct Gathering {
-    all: Arc<Semaphore>,
-    by_token: Mutex<BTreeMap<Name, Arc<Semaphore>>>,
+    all: Mutex<BTreeMap<Kind, Arc<Semaphore>>>,
+    by_token: Mutex<BTreeMap<(Kind, Name), Arc<Semaphore>>>,
 }
 
 /// One connection's way into that room.
@@ -49,7 +62,7 @@ pub(crate) struct Charge {
 
 impl Gathering {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { all: Semaphore::new(PORT_BYTES).into(), by_token: Mutex::default() })
+        Arc::default()
     }
 
     pub fn share(self: &Arc<Self>) -> Share {
@@ -61,19 +74,36 @@ impl Share {
     /// Waits for room, for as long as the request waits for anything.
     pub async fn admit(
         &self,
+        client: &Client,
         (route, token): (&Route, Option<TokenId>),
         request: &Request<'_>,
     ) -> Result<Charge, Problem> {
         let token = token.as_ref().map_or("", TokenId::as_str).into();
-        let new = || Semaphore::new(TOKEN_BYTES).into();
-        let of_token = self.port.by_token.lock().entry(token).or_insert_with(new).clone();
+        let bytes = bytes_of(route, request);
+        let (kind, of) = (kind_of(route, bytes), |bytes| move || Semaphore::new(bytes).into());
+        let of_port = self.port.all.lock().entry(kind).or_insert_with(of(PORT_BYTES)).clone();
+        let of_token =
+            self.port.by_token.lock().entry((kind, token)).or_insert_with(of(TOKEN_BYTES)).clone();
+        let is_crowded = of_token.available_permits() <= TOKEN_BYTES / 2
+            || of_port.available_permits() <= PORT_BYTES / 2;
         let charge = Charge {
-            bytes: bytes_of(route, request) as u32,
-            lines: [self.own.clone(), of_token, self.port.all.clone()],
+            bytes: bytes as u32,
+            lines: [self.own.clone(), of_token, of_port],
             held: Mutex::default(),
         };
+        let take = async {
+            // The other half is kept for shards that have just answered.
+            if let Route::History(entity) = route
+                && is_crowded
+            {
+                let admin = client.with_patience(Patience::insisting(2 * request.wait())).admin();
+                let shard = client.view().slots.shard_of(entity);
+                _ = Box::pin(admin.ask_shard(shard, ShardAsk::Slots)).await;
+            }
+            charge.take().await
+        };
         let why = "this keeper has no room to gather another answer just now";
-        let taken = tokio::time::timeout(request.wait(), charge.take()).await;
+        let taken = tokio::time::timeout(request.wait(), take).await;
         taken.map(|()| charge).map_err(|_| Problem::new(Code::Overloaded, why))
     }
 }
@@ -104,5 +134,16 @@ fn bytes_of(route: &Route, request: &Request) -> usize {
         // An operator's order has a short answer, and may be what ends an overload.
         _ if route.scope() == Some(Scope::Admin) => 0,
         _ => PAGE_BYTES,
+    }
+}
+
+fn kind_of(route: &Route, bytes: usize) -> Kind {
+    use Command::{Audit, Effect, Effects, Sends, Timers};
+    match route {
+        Route::History(_) => Kind::OneShard,
+        Route::ReadAll if bytes < PAGE_BYTES => Kind::FewEntities,
+        Route::Operator(Effects | Effect(_) | Sends | Timers | Audit) => Kind::MostShards,
+        Route::Operator(_) | Route::Metrics | Route::OpenApi => Kind::Nodes,
+        _ => Kind::MostShards,
     }
 }

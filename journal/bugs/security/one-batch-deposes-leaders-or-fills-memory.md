@@ -50,7 +50,11 @@ The rows of operators' lists above are from before their pages ended at 1 MiB. W
 
 **Still open.** A survey still goes through its shard's unacknowledged sends, so only the number of surveys is bounded.
 
-**Cost.** A token has at most 32 pages under way at each keeper. Pages that wait for a shard that is down keep their room, so they can delay that token's other pages.
+**What the first fix got wrong,** as another tester found. With one room, 32 histories that waited for a stopped shard got all of that token's other pages and reports refused.
+There are now four rooms, by what a request waits for, and a history that finds its room half full first sees that its shard answers. The table is from before that. A flood of all four kinds at once can take the sum of theirs.
+`requests_that_wait_for_a_stopped_shard_leave_room_for_the_others` shows it.
+
+**Cost.** A token has at most 32 pages of a kind under way at each keeper.
 Half of the 2,000 listings above got 429, where all had been served. Four reads of 1,000 names that wait for a held entity fill their first entity's share. No format changes.
 
 **Tests.** `crates/twinrun/tests/api/gathering.rs`, and `a_flood_of_reads_of_several_is_refused_while_others_still_have_room` and `questions_about_history_are_limited_by_what_their_answers_may_hold` in `crates/keeper/src/leader/tests.rs`.

@@ -6,7 +6,7 @@ use serde_json::json;
 use twinrun_local::Signal;
 
 use crate::batches::stream;
-use crate::rig::Rig;
+use crate::rig::{Rig, eventually};
 
 #[test]
 fn only_a_part_of_a_batch_is_gathered_at_once() {
@@ -58,4 +58,30 @@ fn a_page_of_an_operators_list_ends_at_its_room() {
         assert!(listed <= 22, "one page has {listed} timers of 100 KB");
     }
     assert!(rig.get("/v1/timers").ok()["next"].is_string());
+}
+
+#[test]
+fn requests_that_wait_for_a_stopped_shard_leave_room_for_the_others() {
+    let mut rig = Rig::start(|options| (options.keepers, options.shards) = (4, Some(8)));
+    let accounts = Vec::from_iter((0..32).map(|nth| nth.to_string()));
+    accounts.iter().for_each(|account| rig.fund(account, 1));
+    for keeper in rig.keepers.split_off(2) {
+        rig.cluster.kill(&keeper).unwrap();
+    }
+    rig.keepers.truncate(1);
+    let history = |account: &str| format!("/v1/entities/account/{account}/history");
+    let status = |path: &str, wait| rig.request("GET", path).header("prefer", wait).send("").status;
+    let find =
+        |wanted, wait| accounts.iter().map(|it| history(it)).find(|it| status(it, wait) == wanted);
+    let served = eventually("some shard serves", || find(200, "wait=0.2"));
+    let stopped = find(503, "wait=3").unwrap();
+
+    let flood = |path: &str| {
+        stream(&rig, &rig.token(), &vec![json!({"method": "GET", "path": path, "wait": 60}); 40])
+    };
+    let _waiting =
+        [stopped.as_str(), "/v1/timers"].repeat(3).into_iter().map(flood).collect::<Vec<_>>();
+    for _ in 0..20 {
+        assert_eq!(status(&served, "wait=20"), 200);
+    }
 }
