@@ -8,7 +8,7 @@ Payees such as `#NV`, `Err:502`, `1.23457e+17` and ` "bob"` were paid as account
 **Cause.** The checks listed the bad forms, and only in English.
 
 **Fix.** A key or an entity must now be a short whole number, or begin like text and have a word that cannot be a part of a value. No text may begin with a quote or `=`,
-and `#` passes only before a digit or a small letter. A second header with other columns, as in joined files, refuses the file. All of it is in `invoke/spreadsheet.rs`.
+and what follows a `#` must begin or end with a digit or a small letter. A second header with other columns, as in joined files, refuses the file. All of it is in `invoke/spreadsheet.rs`.
 
 **What has no rule.** `pay-1` is the most ordinary key, and `mai-1` is a date in German. Only a list of months tells them apart, so one remains. Refusing every such key would have broken most sound files.
 

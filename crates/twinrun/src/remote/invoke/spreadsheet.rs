@@ -27,9 +27,10 @@ pub fn check_not_spoilt(cell: &str) -> anyhow::Result<()> {
     let is_rounded = cell.to_lowercase().contains("e+") && is_float(cell);
     ensure!(!is_rounded, "a spreadsheet may have dropped digits: format its column as text");
     // Each language has its own names for errors, so only a number or a tag may follow this mark.
+    let is_of_tag = |it: char| it.is_ascii_digit() || it.is_lowercase();
     let is_named_error = cell
         .strip_prefix('#')
-        .is_some_and(|rest| !rest.starts_with(|it: char| it.is_ascii_digit() || it.is_lowercase()));
+        .is_some_and(|rest| !rest.starts_with(is_of_tag) && !rest.ends_with(is_of_tag));
     let is_numbered_error = cell.split_once(':').is_some_and(|(word, number)| {
         is_among(ERROR_WORDS, word.trim()) && number.trim().parse::<u16>().is_ok()
     });
@@ -87,8 +88,8 @@ fn only_what_cannot_be_read_as_a_value_is_kept() {
         assert!(!is_kept(cell), "{cell}");
     }
     let kept = "0|17|may|pay-007|2027-05-bob|01234567-0123-7123-8123-012345678901|1234f5|e-1|t1|\
-        1042-a|INV 1001|#1042|2027_05|Zoë|order:17|0123e567-0123-7123-8123-012345678901";
+        1042-a|INV 1001|#1042|#INV-7|2027_05|Zoë|order:17|0123e567-0123-7123-8123-012345678901";
     for cell in kept.split('|') {
-        assert!(is_kept(cell), "{cell}");
+        assert!(is_kept(cell) && check_text(cell).is_ok(), "{cell}");
     }
 }
