@@ -5,13 +5,11 @@
 //! as usual, which brings the books back. The mark passes to its sends, timers, calls and outcome
 //! handlers, on any shard, and an effect that is issued under it is unknown from the start.
 
-use std::time::Duration;
-
 use twinrun_proto::Timestamp;
 use twinrun_proto::codec;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::{Damaged, Row, TERMS_PER_RECOVERY};
-use twinrun_proto::limits::CLOCK_SKEW;
+use twinrun_proto::limits::MISDATED_BY;
 
 use crate::context::Context;
 use crate::effects::Effects;
@@ -20,10 +18,6 @@ use crate::rows::{
     BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, PoliciesKey, QueuedKey, TimerKey,
 };
 use crate::sends::{Outbox, catch_up};
-
-/// A lost commit follows all that the log has kept, but may be dated before them. Two clocks can each
-/// be off by the tolerated skew, and a leader that is cut off goes on logging for less than that.
-pub const MISDATED_BY: Duration = CLOCK_SKEW.saturating_mul(3);
 
 /// An archive that was on before the loss has the claim of every effect that was sent, and lets none go
 /// if the log has lost any of those.

@@ -15,6 +15,7 @@ use twinrun_proto::atomic::search::{
 use twinrun_proto::commits::Cause;
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::version::Version;
@@ -24,7 +25,6 @@ use super::decision::follows_state;
 use crate::context::Context;
 use crate::history;
 use crate::output::Note;
-use crate::reruns::MISDATED_BY;
 use crate::rows::{
     BatchKey, BookKey, CallPause, CallPauseKey, InterventionKey, Key, LoanKey, Parked, Queued,
     QueuedKey, Retry,

@@ -15,11 +15,11 @@ use twinrun_proto::commits::Rerun;
 use twinrun_proto::deletion;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::version::Version;
 
 use super::{EffectRow, Effects, Row, Stage};
 use crate::admitted::Admitted;
-use crate::reruns::MISDATED_BY;
 use crate::rows::{EffectExtra, Kind};
 
 const MAY_BE_REPEAT: &str = "it is not sent, as commits that a forced recovery has lost may have sent \
