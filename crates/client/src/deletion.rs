@@ -2,6 +2,7 @@
 
 use serde::de::IgnoredAny;
 use twinrun_proto::Entity;
+use twinrun_proto::client::STILL_RUNNING;
 use twinrun_proto::deletion::DEFAULT_KEY;
 use twinrun_proto::outcome::Refusal;
 
@@ -55,22 +56,21 @@ impl Client {
         let asker = self.with_patience(Patience::yielding(self.patience().wait));
         let earlier = match asker.recall::<IgnoredAny>(entity, DEFAULT_KEY).await {
             // One that is still running is joined, and one whose sends have not committed says so.
-            Ok(None) | Err(Error::Unavailable(_) | Error::Pending(_) | Error::Bounced(_)) => {
-                return Ok(rest());
+            Ok(None) | Err(Error::Pending(_) | Error::Bounced(_)) => return Ok(rest()),
+            Err(Error::Unavailable(why)) if why == STILL_RUNNING => return Ok(rest()),
+            Ok(Some(Ended::Declined { reason, effects })) if effects.is_empty() => {
+                Error::bad_request(format_args!(
+                    "a deletion of {entity} with no key was declined ({reason}); to try again, give a new idempotency key"
+                ))
             }
-            Ok(Some(Ended::Declined { reason, .. })) => format!("was declined ({reason})"),
-            Ok(Some(Ended::Committed(_))) | Err(Error::ReplyErased { has_committed: true }) => {
-                "has committed, and the entity has got a state since".into()
-            }
-            Ok(Some(_)) | Err(Error::ReplyErased { .. }) => "has ended without a commit".into(),
+            // A refusal would tell a repeat that it has changed nothing.
+            Ok(Some(_)) | Err(Error::ReplyErased { .. }) => Error::KeyReused,
             Err(error) => return Err(error),
         };
         if rest().get_raw(entity).await?.is_some_and(|record| record.is_tombstone()) {
             let message = format!("{entity} is deleted");
             return Err(Error::Refused { why: Refusal::Deleted, message });
         }
-        Err(Error::bad_request(format_args!(
-            "a deletion of {entity} with no key {earlier}; to try again, give a new idempotency key"
-        )))
+        Err(earlier)
     }
 }

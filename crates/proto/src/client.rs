@@ -14,6 +14,9 @@ use crate::stream::Undelivered;
 use crate::view::View;
 use crate::{Entity, Name, NodeId, Seal, ShardId};
 
+/// Why a recall is unavailable while its key has yet to end. A client tells that from silence by this text.
+pub const STILL_RUNNING: &str = "this invocation is still running";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
     /// Chosen by the client and repeated in each reply. A resend keeps its number.

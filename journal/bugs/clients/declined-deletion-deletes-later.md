@@ -21,6 +21,9 @@ A keeper cannot tell a late copy of a request with no key from a new try. These 
 | One fixed key, whose outcome is always given | Safe, but an emptied account is told `balance_not_zero`, and a second deletion gets 200 and does nothing. |
 | One fixed key, and 400 where its outcome may be stale | Chosen. It also makes the clients of release 0.5 safe. |
 
+**What the first fix got wrong,** as another tester found. It took a recall that had timed out for one whose key still ran, and so gave a stale outcome after all. Only the leader's own word for that now counts.
+And it gave 400, which says that nothing ran, to the repeat of a deletion that had committed or paid. That now gets `key_reused`. The last two tests in `api/deletions.rs` show both.
+
 **Cost.** A second try needs a key. A deletion with no key costs a recall, and a read if it is a repeat. If its 409 is lost, the repeat gets a 400 that quotes the reason.
 
 **Tests.** `a_late_copy_of_a_declined_deletion_deletes_nothing` in `crates/twinrun/tests/api/deletions.rs`, and the test of a deleted account in each of the Python and TypeScript clients.

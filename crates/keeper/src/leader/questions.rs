@@ -94,5 +94,5 @@ pub fn disk_is_full(env: &Env) -> Reply {
 }
 
 pub fn still_running() -> Reply {
-    Reply::Unavailable { message: "this invocation is still running".into() }
+    Reply::Unavailable { message: twinrun_proto::client::STILL_RUNNING.into() }
 }

@@ -65,3 +65,28 @@ fn a_deletion_and_its_repeats_tell_how_far_its_send_has_come() {
     });
     have_bounced();
 }
+
+#[test]
+fn a_deletion_with_no_key_gets_no_stale_outcome_however_briefly_it_waits() {
+    let rig = Rig::start(|_| {});
+    rig.fund("ann", 1);
+    delete(&rig, "account/ann", None, "wait=60").problem(409, "declined", "balance_not_zero");
+    rig.invoke("account/ann/withdraw", "out", json!({"amount": 1})).ok();
+    for _ in 0..2000 {
+        assert_ne!(delete(&rig, "account/ann", None, "wait=0").status, 409);
+    }
+}
+
+#[test]
+fn a_deletion_with_no_key_that_has_committed_is_never_said_not_to_have_run() {
+    let rig = Rig::start(|_| {});
+    rig.fund("ann", 1);
+    run(&rig, 0, "service pause bank");
+    rig.invoke("account/ann/payout", "out", json!({"amount": 1, "destination": "refuse"})).ok();
+    delete(&rig, "account/ann", None, "wait=60").ok();
+    run(&rig, 0, "service resume bank");
+    eventually("the refund comes", || {
+        (rig.get("/v1/entities/account/ann").status == 200).then_some(())
+    });
+    delete(&rig, "account/ann", None, "wait=60").problem(422, "key_reused", "may have committed");
+}
