@@ -65,7 +65,7 @@ class Proxies(contextlib.ExitStack):
                 except (httpx.TransportError, OSError):
                     self.close_connection = True
 
-            do_GET = do_POST
+            do_GET = do_DELETE = do_POST
 
         server = self.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Relay))
         if tls is not None:

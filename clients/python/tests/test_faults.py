@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -139,6 +140,30 @@ def test_a_refusal_after_a_lost_answer_leaves_the_outcome_unknown(
     urls = proxies.faulty(lose_answer, *[revoke_token] * 99)
     with Client(urls, TOKEN) as client, pytest.raises(twinrun.Unavailable, match=r"unknown.*token"):
         client.invoke(account, "deposit", {"amount": 7}, key="k")
+
+
+def test_a_refusal_after_a_deletions_lost_answer_leaves_the_outcome_unknown(
+    proxies: Proxies, account: str
+) -> None:
+    urls = proxies.faulty(lose_answer, *[revoke_token] * 99)
+    with Client(urls, TOKEN) as client, pytest.raises(twinrun.Unavailable, match=r"unknown.*token"):
+        client.delete(account)
+
+
+def test_a_proxy_that_dies_with_a_deletion_leaves_the_outcome_unknown(account: str) -> None:
+    listener = socket.create_server(("127.0.0.1", 0))
+    listener.settimeout(30)
+    url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+    def take_request_and_die() -> None:
+        with listener.accept()[0] as connection, listener:
+            assert connection.recv(65536).startswith(b"DELETE")
+
+    with ThreadPoolExecutor() as pool, Client(url, TOKEN, timeout=3) as client:
+        proxy = pool.submit(take_request_and_die)
+        with pytest.raises(twinrun.Unavailable, match="the outcome is unknown"):
+            client.delete(account)
+        proxy.result()
 
 
 def test_attempts_back_off_and_go_round_the_keepers_until_the_timeout(

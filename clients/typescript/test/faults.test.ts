@@ -56,6 +56,11 @@ test('a refusal says nothing of an earlier attempt whose answer was lost', async
   await assert.rejects(faulty.invoke(newAccount(), 'deposit', { amount: 'no number' }, { key: 'k' }), /Unavailable.*the outcome is unknown/);
 });
 
+test('a refusal after the lost answer to a deletion leaves the outcome unknown', async (t) => {
+  const revoked = await faultyClient(t, [loseAnswer, ...Array<Fault>(99).fill(changeHeader('authorization', 'Bearer revoked'))]);
+  await assert.rejects(revoked.delete(newAccount()), /Unavailable.*the outcome is unknown/);
+});
+
 test('a proxy\'s error page after a write has run leads to a resend', async (t) => {
   const errorPage: Fault = (request) => fetch(request).then(() => new Response('<h1>Not Found</h1>', { status: 404 }));
   const [proxied, account] = [new Client((await faulty(t, [fetch, errorPage])).slice(-1), token), newAccount()];

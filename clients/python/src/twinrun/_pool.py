@@ -28,6 +28,20 @@ class Withdrawn(Exception):
     """A call ended while its request was connecting. The connection is kept for the next one."""
 
 
+class Broken(Exception):
+    """Hides its cause from aiohttp, which would send a GET or a DELETE again after some errors."""
+
+
+async def _send_once(
+    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """A call must see every try, or it takes the refusal of a second as proof that none has run."""
+    try:
+        return await send(request)
+    except aiohttp.ClientError as error:
+        raise Broken from error
+
+
 class _Connector(aiohttp.TCPConnector):
     async def connect(self, *args: Any, **options: Any) -> Connection:
         connection = await super().connect(*args, **options)
@@ -60,6 +74,7 @@ class Pool:
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             auto_decompress=False,
+            middlewares=[_send_once],
         )
         self._name, self._requests = secrets.token_hex(12), itertools.count()
         # A forked process shares the sockets and the poller with its parent. The session's

@@ -12,7 +12,7 @@ from . import _batch, _digests
 from ._attempt import NO_ANSWER, Attempt, Failure
 from ._keeper import Keeper
 from ._operations import Answer, Operation
-from ._pool import Pool, Withdrawn, is_still_wanted
+from ._pool import Broken, Pool, Withdrawn, is_still_wanted
 
 # What a web server that is no keeper answers to the API's paths.
 STRANGERS_STATUSES = (301, 302, 303, 307, 308, 404, 405, 501)
@@ -134,7 +134,9 @@ def _outcome(status: int, body: bytes) -> Answer | Failure:
     return answer
 
 
-def _broken(error: Exception) -> Failure:
+def _broken(error: BaseException) -> Failure:
+    if isinstance(error, Broken) and error.__cause__ is not None:
+        error = error.__cause__
     is_unsent = isinstance(error, aiohttp.ClientConnectorError)
     is_wrong_url = isinstance(error, aiohttp.ClientSSLError) or (
         isinstance(error, aiohttp.ClientConnectorDNSError) and error.errno == socket.EAI_NONAME
