@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, make_dataclass
 from datetime import datetime
 from decimal import Decimal
 from enum import Enum
+from fractions import Fraction
 from itertools import count
 from typing import Annotated, Any, Generic, Self, TypeVar
 from zoneinfo import ZoneInfo
@@ -281,3 +282,25 @@ def test_a_number_is_not_rounded_for_a_float_field(number: Decimal | int) -> Non
     with pytest.raises(ValueError, match="would be rounded"):
         sent(Quote, {"rates": [0.5, number]})
     assert sent(Quote, {"rates": [Decimal("0.10"), 2**53]}) == {"rates": [0.1, 2**53]}
+
+
+class Money:
+    def __float__(self) -> float:
+        return float("12345678901234567.89")
+
+
+class Units:
+    def __index__(self) -> int:
+        return 2**53 + 1
+
+
+@pytest.mark.parametrize("number", [Fraction(1, 3), Fraction(2**53 + 1), Money(), Units()])
+def test_no_other_kind_of_number_is_rounded_for_a_float_field(number: object) -> None:
+    class Quote(BaseModel):
+        rate: float
+        units: int
+
+    with pytest.raises(ValueError, match="would be rounded"):
+        sent(Quote, {"rate": number, "units": 1})
+    exact = {"rate": Fraction(1, 10), "units": 10**400}
+    assert sent(Quote, exact) == {"rate": 0.1, "units": 10**400}

@@ -5,15 +5,17 @@ shows any such loss, whatever caused it.
 """
 
 import dataclasses
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Mapping, Set
 from datetime import datetime, timezone
 from decimal import Decimal
+from fractions import Fraction
+from numbers import Rational
 from typing import Any
 
 _ADVICE = "if its JSON is what you mean to send, pass that JSON as bytes"
 _CLASS = "__class__"
-_Exact = int | Decimal
 
 
 class Contents:
@@ -65,15 +67,16 @@ class Contents:
             raise ValueError(f"input{path} would not be sent, as the handler's type drops it")
 
     def check_numbers_are_in(self, plain: object) -> None:
-        """Even in its strict mode, pydantic rounds an int or a `Decimal` for a float field.
+        """Even in its strict mode, pydantic rounds a number of any class for a float field.
 
         Aliases can move a field anywhere, so the numbers are matched by their values.
         """
         if made := Counter(it for it in _leaves(plain) if isinstance(it, float)):
             made.subtract(it for it in _leaves(self.tree) if isinstance(it, float))
-            for exact in (Decimal(it) for it in _leaves(self.tree) if isinstance(it, _Exact)):
-                if made[rounded := float(exact)] > 0 and Decimal(repr(rounded)) != exact:
-                    raise ValueError(f"{exact} would be rounded, as the handler's type has a float")
+            for given in _leaves(self.tree):
+                rounded = _as_float(given)
+                if rounded is not None and made[rounded] > 0 and not _is_kept(given, rounded):
+                    raise ValueError(f"{given} would be rounded, as the handler's type has a float")
 
 
 def models_in(value: object) -> list[type]:
@@ -125,6 +128,22 @@ def _first_difference(given: object, read: object) -> str:
             if key not in read or part != read[key]:
                 return f".{key}{_first_difference(part, read.get(key))}"
     return ""
+
+
+def _as_float(value: Any) -> float | None:
+    if not hasattr(type(value), "__float__") and not hasattr(type(value), "__index__"):
+        return None
+    try:
+        return float(value)
+    except (OverflowError, TypeError, ValueError):
+        return None
+
+
+def _is_kept(number: object, rounded: float) -> bool:
+    """An exact number must equal the digits that are sent. Any other must equal its float."""
+    if isinstance(number, Rational | Decimal):
+        return math.isfinite(rounded) and Fraction(repr(rounded)) == number
+    return number == rounded
 
 
 def _leaves(tree: object) -> Iterator[object]:
