@@ -4,7 +4,8 @@ info:
   version: 0.6.0
   description: >-
     Every keeper serves all of this. Each answer carries `Content-Digest` (RFC 9530), and a request's
-    is checked if it has one. Errors are RFC 9457 problem documents. See http.md.
+    is checked if it has one. A batch's stream has a digest in each line instead.
+    Errors are RFC 9457 problem documents. See http.md.
   license: {name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0}
 servers:
   - url: https://localhost:7480
@@ -849,7 +850,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: 'Every scope includes metrics, invoke and feed each include read, and admin includes all. A token that is limited to handlers gets 403 for anything but those handlers, the keys of their entity types, and this document'}
+    token: {type: http, scheme: bearer, description: 'Every scope includes metrics, invoke, feed and delete each include read, and admin includes all. A token that is limited to handlers gets 403 for anything but those handlers, the keys of their entity types, and this document'}
   parameters:
     type: {name: type, in: path, required: true, schema: {$ref: '#/components/schemas/Identifier'}}
     key: {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/Key'}}
