@@ -13,6 +13,22 @@
 **Cause.** A has heard that the child has started, so it says that it has lost its log. `Forks::judge` takes it for the one faulty keeper, as no membership lists its disk.
 `Witnesses::counts` then trusts C's own disk, and counts B as a standby that is only behind.
 
-**What to try.** A keeper that a charter left out should not count as emptied until some membership has listed it.
+**The product may not reach it.** The model lets a child count as started at its first proof. By reading, a real directory hears that only once all three keepers are committed voters (`Replica::settlement`).
+An empty A is then a second faulty keeper. Nobody has tried the trace in the simulator, or with a view from before a recovery.
+
+**The first report was not repeated.** It spoke of "no rehearsal is adopted", and of a founded shard too. In this trace the rehearsal's election reaches A's log, but none of its commits do.
+Each search below has two elections, one restart, one rehearsal and no change of membership.
+
+| Start | States | Result |
+| --- | --- | --- |
+| `ThreeVoters` | 2.8 million | Every property holds |
+| `TwoVoters` | 10.4 million | Every safety property holds |
+| `New` | 0.15 million | The same, but nothing commits in a later term |
+| `Forking`, going on until a rehearsal is adopted | Stopped after 15 minutes | None so far |
+| The same, with only the first node faulty, and rehearsals that commit with the second node or with both others | 6.7 million | None. Nor on `9027ef75`, which made the report |
+| `Forking` with the third node faulty, where a charter of two voters never counts as started | 11.4 million | Every property holds |
+
+**What to try.** Search with one change of membership too. Then either let the model start a child only as the directory does, or let no keeper that a charter left out count as emptied until some membership has listed it.
+The first changes the checker, so it needs an independent review. The second may add a stop.
 
 **Test.** `known_issue_a_rehearsals_disk_beside_a_keeper_that_a_childs_charter_left_out` in `crates/replication/tests/model/rehearsals.rs` replays the trace, and is expected to fail.

@@ -24,5 +24,9 @@ answer 1,000 and confirm a deposit of 10 as 1,010. The client and the workers ha
 | `recover` has the replaced keepers' certificates revoked, and their successors get new ones | Reads and writes, for each caller and worker that has the list | A step for the operator. It is the only cure here that also holds after restarts, so try it first. |
 | The third vote must come from a disk that has a log | The empty disk only | A full stop with two voters, in which the third keeper has no log, waits for `recover`. `two_keepers_that_restart_together_go_on_with_the_third_or_an_operator` demands that it serves. |
 
+**Tried, and not kept.** The last cure was built: `Campaign::victory` left out each vote with an empty log from a node that is no elector's. The originals then answered neither the read nor the write beside an empty disk,
+and the other six tests still showed their loss. But three of the simulator's other scripts stopped for good: the one in the table, `two_voters_that_both_boot_wait_on_a_disk_that_predates_their_election` and
+`a_refused_keeper_does_not_spread_its_view_after_a_long_silence`. To keep it, those must end in `recover`, and the manual must say so. The model checker was not run on it.
+
 **Tests.** The eight in `testing/sim/tests/cases/replaced_keepers.rs` are expected to fail: a read and a write for each case.
 They kill the recovered keepers. With a power cut in its place, the originals led in the first and last cases too, but the client got no old answer.
