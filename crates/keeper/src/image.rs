@@ -123,6 +123,8 @@ impl Content {
             | TimerBaseKey | BackoffsKey | UncancelledKey => Self::Other,
             // An earlier restore has left these, and they hold for the next too.
             UnbookedKey | LaterEffectsKey | DecidedEffectKey | ClosureKey => Self::Other,
+            // The next restore replaces it.
+            LostTimeKey => Self::Other,
             // A restored split goes on from these as after a restart.
             CharterKey | KeptKey | UnsettledReleaseKey | SalvageKey | InheritanceKey
             | CancellationKey | ClaimedInKey | ParentsEndKey | TornSendsKey => Self::Other,

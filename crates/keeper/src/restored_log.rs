@@ -26,7 +26,8 @@ pub fn restored_log(
     at: Timestamp,
 ) -> Vec<LogWrite> {
     let deletes = later.iter().any(|it| matches!(it, AfterCut::Deletion(_)));
-    let later = later.iter().map(|it| Item::RestoredLater(Box::new(it.clone())));
+    let later = [&AfterCut::Began].into_iter().chain(later);
+    let later = later.map(|it| Item::RestoredLater(Box::new(it.clone())));
     let mut items = restored_items(head, effects, deletes, at).into_iter().chain(later);
     let entries = std::iter::repeat_with(|| next_entry(&mut items));
     log_after(shard, head.last_entry(), entries.take_while(|items| !items.is_empty()), at)

@@ -156,7 +156,8 @@ impl<'e> Parts<'_, 'e> {
             }
             Item::Keys(KeyStep::Expire { floor, time }) => keys::expire(cx, floor, time)?,
             Item::Keys(KeyStep::RefuseLost { timeline, time }) => {
-                keys::refuse_lost(cx, timeline, time)?
+                keys::refuse_lost(cx, timeline, time)?;
+                reruns::end_lost_time(cx, time.at)?
             }
             Item::RecallPadded { entity, padded } => {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
@@ -204,6 +205,7 @@ impl<'e> Parts<'_, 'e> {
                     deletion::send_to_handler(cx, outbox, entity, cause)?
                 }
                 AfterCut::DecidedEffect(it) => Effects { cx, outbox }.expect_decided(*it)?,
+                AfterCut::Began => reruns::begin_lost_time(cx)?,
                 AfterCut::MayBeTold(key) => Effects { cx, outbox }.may_be_told(key)?,
                 AfterCut::UnendedSend(it) => sends::reopen(cx, *it)?,
                 AfterCut::Resumed(entity) => Turns { cx, inbox, outbox, arena }.abandon(&entity)?,

@@ -15,12 +15,14 @@ use crate::context::Context;
 use crate::effects::Effects;
 use crate::history;
 use crate::rows::{
-    BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, PoliciesKey, QueuedKey, TimerKey,
+    BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, LostTime, LostTimeKey, PoliciesKey, QueuedKey,
+    TimerKey,
 };
 use crate::sends::{Outbox, catch_up};
 
 /// An archive that was on before the loss has the claim of every effect that was sent, and lets none go
-/// if the log has lost any of those.
+/// if the log has lost any of those. So the open effects themselves are not in doubt then. But it knows
+/// nothing of an effect that the lost commits led to on another shard, and that has yet to be sent.
 pub fn note_recovery(
     cx: &mut Context,
     outbox: &mut Outbox,
@@ -32,20 +34,24 @@ pub fn note_recovery(
     if cx.tables.get(&ClaimedInKey)?.is_some_and(|term| term / TERMS_PER_RECOVERY == recoveries) {
         return Ok(());
     }
-    match has_archiver && cx.tables.get(&PoliciesKey)?.is_some_and(|it| it.retention.archive) {
-        true => Effects { cx, outbox }.end_all_lookups(),
-        false => mark_open_work(cx, outbox, shards),
-    }
+    let has_all_claims =
+        has_archiver && cx.tables.get(&PoliciesKey)?.is_some_and(|it| it.retention.archive);
+    mark_open_work(cx, outbox, shards, has_all_claims)
 }
 
 /// A child that has no slots does this once it has them.
-fn mark_open_work(cx: &mut Context, outbox: &mut Outbox, shards: u16) -> Result<(), Damaged> {
+fn mark_open_work(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    shards: u16,
+    has_all_claims: bool,
+) -> Result<(), Damaged> {
     if cx.layout().owned.is_none() {
         return Ok(());
     }
     let lost_from = history::last_commit_at(cx.tables, cx.entry.shard)?;
     let lost_until = cx.entry.at + MISDATED_BY;
-    let rerun = |ready: Timestamp| Rerun::within(lost_until - ready.max(lost_from));
+    let rerun = |ready: Timestamp| Rerun::on_one_shard(lost_until - ready.max(lost_from));
 
     let queued = cx.tables.book_under(&[QueuedKey::PREFIX])?;
     change_own::<QueuedKey>(cx, queued, |it| rerun(it.since).mark(&mut it.send.cause))?;
@@ -56,12 +62,31 @@ fn mark_open_work(cx: &mut Context, outbox: &mut Outbox, shards: u16) -> Result<
     change_own::<HoldKey>(cx, holds, |hold| {
         if let Some(suspended) = &hold.suspended {
             let own = rerun(suspended.tape.began);
-            hold.extras.set(HoldExtra::Rerun(hold.rerun().map_or(own, |it| it.max(own))));
+            hold.extras.set(HoldExtra::Rerun(own.and(hold.rerun())));
         }
     })?;
     // This comes first, so that what the effects post is not taken for older than it is.
     catch_up::begin(cx, outbox, shards, rerun(lost_from))?;
-    Effects { cx, outbox }.recovered(rerun)
+    Effects { cx, outbox }.recovered(rerun, has_all_claims)
+}
+
+/// A restore's own entries have the time of its cut. A child that has no slots gets its parent's row.
+pub fn begin_lost_time(cx: &mut Context) -> Result<(), Damaged> {
+    if cx.layout().owned.is_some() {
+        let slot = cx.tables.open(&LostTimeKey)?;
+        cx.tables.replace(&slot, Some(&LostTime { cut: cx.entry.at, until: None }));
+    }
+    Ok(())
+}
+
+/// A replaced cluster has stopped before this one starts.
+pub fn end_lost_time(cx: &mut Context, now: Timestamp) -> Result<(), Damaged> {
+    let mut slot = cx.tables.open(&LostTimeKey)?;
+    if let Some(LostTime { until: until @ None, .. }) = &mut slot.row {
+        *until = Some(now);
+        cx.tables.save(&slot);
+    }
+    Ok(())
 }
 
 /// The rows of a split's other half are only in some replicas' stores.

@@ -24,4 +24,4 @@ A later effect also guards its own request until that very request comes.
 **Cost.** An operator settles, and may have to make by hand, effects of such handlers that the old cluster never sent. That goes for a copy too.
 A handler that answers each refusal with a new effect at once gets only unknown ones. Version 8 has a new log item and two new fields of rows.
 
-**What is left.** A backup knows nothing of the sends and timers that the old cluster ran, as the manual says. The mark of a withheld effect counts from the order and not from the cut, so its handler's longer timers are among those.
+**What is left.** A backup knows nothing of the sends and timers that the old cluster ran, as the manual says.

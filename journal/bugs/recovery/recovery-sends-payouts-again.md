@@ -25,7 +25,7 @@ An effect that is issued under it is unknown from the start. The counts that 0.5
 
 At first the shard asked itself for an answer as it asks the others. That marked its first new sends too, and a standing order withheld one payout too many. It now answers itself at once.
 It also doubted effects in a cluster with an archive, which a test of real processes caught. There no effect leaves before the archive has its claim, and none after a loss of archived commits.
-So a shard marks nothing if its keeper archives and its recovered log shows that the archive was on.
+So a shard doubts no open effect if its keeper archives and its recovered log shows that the archive was on. At first it marked nothing then, which [paid twice](recovery-with-an-archive-pays-twice.md).
 
 Simulator sweeps then found two ways in which new work was marked, so that its effects were withheld. `work_that_begins_after_a_recovery_has_its_effects_sent` replays one seed of each.
 

@@ -33,7 +33,7 @@ impl Effects<'_, '_> {
     }
 
     pub(super) fn store_decided(&mut self, mut row: EffectRow) -> Result<(), Damaged> {
-        self.doubt_outcomes_handlers(&mut row);
+        self.doubt_outcomes_handlers(&mut row)?;
         self.vacate(row.key)?;
         let mut slot = self.cx.tables.open(&row.key)?;
         let key = slot.row.get_or_insert(row).key;

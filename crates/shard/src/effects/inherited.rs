@@ -10,20 +10,20 @@
 //! Here that handler runs only once an operator settles the effect, and under another ID. So it runs
 //! as a [`Rerun`], and no effect that it leads to is sent.
 
-use twinrun_proto::Name;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::deletion;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::version::Version;
+use twinrun_proto::{Name, Timestamp};
 
 use super::{EffectRow, Effects, Row, Stage};
 use crate::admitted::Admitted;
-use crate::rows::{EffectExtra, Kind};
+use crate::rows::{EffectExtra, Kind, LostTimeKey};
 
-const MAY_BE_REPEAT: &str = "it is not sent, as commits that a forced recovery has lost may have sent \
-    it under this key or another, so look for its request in the service's records";
+const MAY_BE_REPEAT: &str = "it is not sent, as commits that a forced recovery or a restore has lost \
+    may have sent it under this key or another, so look for its request in the service's records";
 
 impl Effects<'_, '_> {
     /// A restore or an operator is taking over this effect, which its invocation may still await.
@@ -36,18 +36,22 @@ impl Effects<'_, '_> {
 
     pub fn may_be_told(&mut self, key: EffectKey) -> Result<(), Damaged> {
         self.change_effect(key, |this, row| {
-            this.doubt_outcomes_handlers(row);
+            this.doubt_outcomes_handlers(row)?;
             Ok(Row::Keep)
         })
     }
 
-    /// A restore's own entries have the time of its cut.
-    pub(super) fn doubt_outcomes_handlers(&self, row: &mut EffectRow) {
+    /// The old cluster is ahead of this one by at most the time that the restore has lost.
+    pub(super) fn doubt_outcomes_handlers(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
         let entry = self.cx.entry;
         if entry.is_restored && entry.version >= Version::GUARDED_REPEATS {
-            let since = row.may_be_told_since().unwrap_or(entry.at);
+            let lost = self.cx.tables.get(&LostTimeKey)?;
+            let lead = lost.map(|it| it.until.unwrap_or(entry.at) - it.cut).unwrap_or_default();
+            let earliest = Timestamp(entry.at.0.saturating_sub(lead.as_micros() as u64));
+            let since = row.may_be_told_since().unwrap_or(earliest);
             row.extras.set(EffectExtra::MayBeToldSince(since));
         }
+        Ok(())
     }
 
     /// The cause of a handler that hears of this effect.
@@ -79,7 +83,7 @@ impl Effects<'_, '_> {
         (row.maybe_performed, row.is_stopped) = (true, true);
         // A rerun passes its own mark on. If that were renewed, a standing order would never catch up.
         if !row.is_of_rerun() {
-            self.doubt_outcomes_handlers(row);
+            self.doubt_outcomes_handlers(row)?;
         }
         Ok(())
     }

@@ -27,10 +27,6 @@ impl Effects<'_, '_> {
         }
     }
 
-    pub fn end_all_lookups(&mut self) -> Result<(), Damaged> {
-        self.change_each(|row| row.lookups().is_some(), EffectRow::end_lookups)
-    }
-
     /// Under release 0.5 a forced recovery logged nothing for each effect, so each finds out when it
     /// next changes.
     pub(super) fn end_lookups_if_recovered(&self, row: &mut EffectRow) {

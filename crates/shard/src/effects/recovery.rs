@@ -9,12 +9,18 @@ use super::{EffectRow, Effects, Row};
 
 impl Effects<'_, '_> {
     /// The claims stay, as their workers may yet report. `rerun` is given the time of an effect's issue.
-    pub fn recovered(&mut self, rerun: impl Fn(Timestamp) -> Rerun) -> Result<(), Damaged> {
+    pub fn recovered(
+        &mut self,
+        rerun: impl Fn(Timestamp) -> Rerun,
+        has_all_claims: bool,
+    ) -> Result<(), Damaged> {
         // An orphan that is settled may have yet to be told to its outcome handler.
         let is_open = |row: &EffectRow| row.stage.settlement().is_none() || row.repair.is_some();
         self.change_each(is_open, |row| {
             rerun(row.issued).mark(&mut row.cause);
-            if row.stage.settlement().is_none() {
+            if has_all_claims {
+                row.end_lookups();
+            } else if row.stage.settlement().is_none() {
                 if !row.is_stopped {
                     row.detail =
                         "its shard has lost commits, in which it may have been sent".into();

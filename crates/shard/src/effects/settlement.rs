@@ -62,7 +62,7 @@ impl Effects<'_, '_> {
                         row.detail = "an operator withheld it".into();
                     }
                     this.mark_as_inherited(row);
-                    this.doubt_outcomes_handlers(row);
+                    this.doubt_outcomes_handlers(row)?;
                     row.leave_to_operator();
                     AdminAnswer::Done
                 }

@@ -66,6 +66,13 @@ impl<'a> SendRef<'a> {
         Some(Cause::carried(self.cause?, self.from, self.is_direct, version))
     }
 
+    /// The mark that it gains by coming from another shard. An entity's send to itself does that only
+    /// as a split moves the entity, along with its timers.
+    #[inline]
+    pub fn rerun_elsewhere(&self) -> Option<Rerun> {
+        Rerun::split_off(self.cause?).0?.elsewhere().filter(|_| self.from != self.to)
+    }
+
     #[cold]
     pub fn marked(self, rerun: Rerun, arena: &'a Bump) -> Self {
         let mut send = self.to_pending();

@@ -27,6 +27,19 @@ pub enum AfterCut {
     UnendedSend(Box<UnendedSend>),
     /// The old cluster may have told this effect's outcome to a handler, and sent that handler's effects.
     MayBeTold(EffectKey),
+    /// That life began at the time of this entry.
+    Began,
+}
+
+#[derive(Serialize)]
+pub struct LostTimeKey;
+
+/// The time for which the old cluster may have gone on after the cut of the latest restore.
+#[derive(Serialize, Deserialize)]
+pub struct LostTime {
+    pub cut: Timestamp,
+    /// When this cluster took its place.
+    pub until: Option<Timestamp>,
 }
 
 /// An effect's invocation and ordinal. Unlike its key, those are the same in a copy.

@@ -38,7 +38,7 @@ pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::later_effects::{
     AfterCut, DecidedEffect, DecidedEffectKey, IssuedEffect, LaterEffects, LaterEffectsKey,
-    UnbookedKey,
+    LostTime, LostTimeKey, UnbookedKey,
 };
 pub use self::loans::{
     Borrowed, BorrowedKey, CallPause, CallPauseKey, Delegation, DelegationKey, Loan, LoanKey,
@@ -138,6 +138,7 @@ book! {
         b'k' KeyWindowKey => KeyWindow,
         b'p' PoliciesKey => twinrun_proto::order::Policies,
         b'u' UnbookedKey => Vec<twinrun_proto::Name>,
+        b'9' LostTimeKey => LostTime,
         b'y' DeletionKey<'_> => Deletion,
         b'z' ErasedKey => twinrun_proto::Timestamp,
     }

@@ -25,7 +25,7 @@ pub fn begin(
         let message = if is_own { Control::CaughtUp(term) } else { Control::Recovered(term) };
         message.send(cx, outbox, to)?;
     }
-    let rerun = slot.row.as_ref().map_or(rerun, |earlier| earlier.rerun.max(rerun));
+    let rerun = rerun.and(slot.row.as_ref().map(|earlier| earlier.rerun));
     cx.tables.replace(&slot, Some(&CatchUp { term, awaited, rerun }));
     Ok(())
 }

@@ -218,6 +218,9 @@ impl<'e> Inbox<'e> {
                 forwarding::park_disowned(cx, outbox, id, send)?;
                 continue;
             }
+            if let Some(lasting) = send.rerun_elsewhere().filter(|_| stream.from != stream.to) {
+                send = send.marked(lasting, self.queue.arena());
+            }
             if let Some(rerun) = rerun {
                 send = send.marked(rerun, self.queue.arena());
             }

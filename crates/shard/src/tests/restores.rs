@@ -11,7 +11,7 @@ use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
 
 use super::sends::{accept, batch_in, prove};
-use crate::entry::Item;
+use crate::entry::{Item, KeyStep};
 use crate::rig::{Rig, SHARD, account, payout, request};
 use crate::rows::{AfterCut, EffectRow, TimerKey};
 use crate::sends::Sending;
@@ -148,15 +148,37 @@ fn a_standing_order_that_outcome_handlers_renew_pays_again_once_it_has_caught_up
     rig.apply(vec![Item::Restored(last), later(AfterCut::MayBeTold(last))]);
     rig.now = rig.now + 2 * HOUR;
     for state in [Unknown, Unknown, Pending] {
-        let outcome = deliver(&mut rig, settle(last, true));
-        let (to, handler, body) = (account("ann"), "pay".into(), "1".into());
-        let timer = Outgoing { to, handler, body, delay: Some(HOUR), bounce: None };
-        commit(&mut rig, &outcome, |it| it.sends = vec![timer]);
-        rig.now = rig.now + HOUR;
-        let timers = rig.state.tables.all::<TimerKey>().unwrap().map(|it| it.key).collect();
-        let time = WitnessedTime::agreed(rig.now);
-        let fired = deliver(&mut rig, Item::Fire { timers, time });
-        [last] = pay(&mut rig, &fired, ["rent"]);
+        last = settle_and_pay_an_hour_later(&mut rig, last);
         assert_eq!(states(&mut rig, [last]), [state]);
+    }
+}
+
+fn settle_and_pay_an_hour_later(rig: &mut Rig, last: EffectKey) -> EffectKey {
+    let outcome = deliver(rig, settle(last, true));
+    let (to, handler, body) = (account("ann"), "pay".into(), "1".into());
+    let timer = Outgoing { to, handler, body, delay: Some(HOUR), bounce: None };
+    commit(rig, &outcome, |it| it.sends = vec![timer]);
+    rig.now = rig.now + HOUR;
+    let timers = rig.state.tables.all::<TimerKey>().unwrap().map(|it| it.key).collect();
+    let time = WitnessedTime::agreed(rig.now);
+    let fired = deliver(rig, Item::Fire { timers, time });
+    pay(rig, &fired, ["rent"])[0]
+}
+
+#[test]
+fn a_withheld_effects_timers_are_in_doubt_for_as_long_as_the_old_cluster_may_have_gone_on() {
+    for withheld_after in [Duration::ZERO, 1000 * HOUR] {
+        let mut rig = start(true);
+        rig.apply(vec![later(AfterCut::Began)]);
+        rig.now = rig.now + 2 * HOUR;
+        let (timeline, time) = (Default::default(), WitnessedTime::agreed(rig.now));
+        rig.apply(vec![Item::Keys(KeyStep::RefuseLost { timeline, time })]);
+        rig.now = rig.now + withheld_after;
+        let [mut last] = pay(&mut rig, &call("order"), ["rent"]);
+        rig.apply(vec![Item::Withhold(last)]);
+        for state in [Unknown, Unknown, Pending] {
+            last = settle_and_pay_an_hour_later(&mut rig, last);
+            assert_eq!(states(&mut rig, [last]), [state]);
+        }
     }
 }

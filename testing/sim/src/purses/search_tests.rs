@@ -163,3 +163,39 @@ fn a_spare_that_was_recovered_makes_calls_once_it_has_slots() {
     cluster.split_off(&buyer);
     cluster.pay_by_call("k", &buyer, &shop);
 }
+
+/// The search reads commits, and a send that is still queued has made none.
+#[test]
+#[should_panic(expected = "its send has run twice")]
+fn known_issue_a_lost_call_whose_send_is_still_queued_makes_it_once() {
+    let mut cluster = start(2, false);
+    let ([sender], [buyer, shop]) = (cluster.purses_on(0), cluster.purses_on(1));
+    let post = || Invocation::new(purse(&sender), "post", "k", &call(&buyer, &shop)).unwrap();
+    cluster.set_handler_paused("purse/pay", true);
+    cluster.run_for(SECOND);
+    cluster.recover_after(&sender, |it| _ = it.ask(PATIENT, [post().into()]));
+    cluster.ask(PATIENT, [post().into()]);
+    cluster.set_handler_paused("purse/pay", false);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.read_purse(&buyer).lines.len() < 2, "its send has run twice");
+}
+
+#[test]
+#[should_panic(expected = "it is half done, and not listed")]
+fn known_issue_a_call_that_an_undone_split_leaves_half_done_is_listed() {
+    let mut cluster = start(1, false);
+    let mut purses = cluster.purses_on::<2>(0);
+    let slots = cluster.newest_view().slots.clone();
+    purses.sort_by_key(|it| slots.slot_of(&purse(it)).offset);
+    let [stays, moves] = &purses;
+    cluster.run_for(20 * SECOND);
+    cluster.recover_after(stays, |it| {
+        it.pay_by_call("k", stays, moves);
+        let slot = slots.slot_of(&purse(moves));
+        it.split(slots.owner(slot), slot.offset);
+        assert!(it.run_until(9 * SECOND, |it| it.shard_count() == 2));
+        it.run_for(5 * SECOND);
+    });
+    assert_eq!([stays, moves].map(|it| cluster.read_purse(it).lines.len()), [0, 1]);
+    assert!(!cluster.half_done().is_empty(), "it is half done, and not listed");
+}

@@ -2,9 +2,11 @@
 
 use twinrun_proto::admin::EffectState::{self, Pending, Unknown};
 use twinrun_proto::effect::EffectKey;
+use twinrun_proto::order::Policies;
 use twinrun_proto::outcome::Commit;
 use twinrun_proto::request::Subject;
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::view::{Node, Role, View};
 
 use super::*;
 use crate::entry::EffectStep;
@@ -22,6 +24,13 @@ impl Shards {
     fn recover(&mut self, shard: ShardId) {
         self.rig(shard).term += TERMS_PER_RECOVERY;
         assert!(self.apply(shard, Item::Recovered { shards: 0, has_archiver: false }));
+    }
+
+    fn fire_all(&mut self, shard: ShardId) {
+        let rig = self.rig(shard);
+        let timers = rig.state.tables.all::<TimerKey>().unwrap().map(|it| it.key).collect();
+        let time = WitnessedTime::agreed(rig.now);
+        assert!(self.apply(shard, Item::Fire { timers, time }));
     }
 
     fn pay(&mut self, shard: ShardId, subject: &Subject, sends: Vec<Outgoing>) -> EffectRow {
@@ -48,12 +57,9 @@ fn a_standing_order_pays_again_only_once_it_is_past_the_lost_time() {
     shards.rig(PARENT).now = shards.rig(PARENT).now + MINUTE * 5 / 2;
     shards.recover(PARENT);
     for state in [Unknown, Unknown, Pending, Pending] {
-        let rig = shards.rig(PARENT);
-        let timers = rig.state.tables.all::<TimerKey>().unwrap().map(|it| it.key).collect();
-        let time = WitnessedTime::agreed(rig.now);
-        assert!(shards.apply(PARENT, Item::Fire { timers, time }));
+        shards.fire_all(PARENT);
         assert_eq!(shards.pay_for_send(PARENT, next()), state);
-        shards.rig(PARENT).now = time.at + MINUTE;
+        shards.rig(PARENT).now = shards.rig(PARENT).now + MINUTE;
     }
 }
 
@@ -91,4 +97,67 @@ fn a_split_neither_brings_back_the_lookups_that_a_recovery_has_ended_nor_ends_la
         });
         assert_eq!(have_lookups, [false, true], "version {version}");
     }
+}
+
+#[test]
+fn no_delay_ends_the_doubt_on_a_shard_that_may_have_the_first_runs_timer() {
+    for (shard, state) in [(OTHER, Unknown), (PARENT, Pending)] {
+        let mut shards = Shards::new().at(Version::MARKED_RERUNS);
+        let payer = entity_of(if shard == OTHER { OTHER } else { CHILD });
+        let ann = entity_of(PARENT);
+        assert!(shards.commit(PARENT, &ann, "order", vec![send(&ann, 1, None)]));
+        shards.recover(PARENT);
+        shards.pay_for_send(PARENT, vec![send(&payer, 2, None)]);
+        shards.pay_for_send(shard, vec![send(&payer, 3, Some(60 * MINUTE))]);
+        shards.rig(shard).now = shards.rig(shard).now + 61 * MINUTE;
+        shards.fire_all(shard);
+        assert_eq!(shards.pay_for_send(shard, vec![]), state);
+    }
+}
+
+#[test]
+fn an_archive_spares_the_open_effects_but_not_the_work_that_runs_again() {
+    let mut shards = Shards::new().at(Version::MARKED_RERUNS);
+    let (ann, bob) = (entity_of(PARENT), entity_of(OTHER));
+    let mut view = View::founding(SHAPE, vec![Node::named("keeper", Role::Keeper)]);
+    view.inherit_retention(Default::default());
+    let mut policies = Policies::of(&view);
+    policies.retention.archive = true;
+    assert!(shards.apply(PARENT, Item::Policies(Box::new(Sealed::new(policies)))));
+    let open = shards.pay(PARENT, &request(&ann, "order").subject, vec![send(&ann, 1, None)]).key;
+    shards.rig(PARENT).term += TERMS_PER_RECOVERY;
+    assert!(shards.apply(PARENT, Item::Recovered { shards: 0, has_archiver: true }));
+
+    shards.pay_for_send(PARENT, vec![send(&bob, 2, None)]);
+    assert_eq!(shards.pay_for_send(OTHER, vec![]), Unknown);
+    let open = shards.rig(PARENT).state.tables.get(&open).unwrap().unwrap();
+    assert_eq!(open.state(), Pending);
+    assert!(open.is_of_rerun(), "its outcome handler may have run");
+}
+
+/// Without an archive, nothing tells the repeat from a new call.
+#[test]
+#[should_panic(expected = "the repeat is sent")]
+fn known_issue_a_clients_repeat_of_a_lost_call_sends_no_effect_again() {
+    let [mut lost, mut kept] = [(); 2].map(|()| Shards::new().at(Version::MARKED_RERUNS));
+    let call = request(&entity_of(PARENT), "order").subject;
+    assert_eq!(lost.pay(PARENT, &call, vec![]).state(), Pending);
+    kept.recover(PARENT);
+    assert_eq!(kept.pay(PARENT, &call, vec![]).state(), Unknown, "the repeat is sent");
+}
+
+/// The lost time counts from the last commit, although the log has later entries.
+#[test]
+#[should_panic(expected = "it is still withheld")]
+fn known_issue_the_time_for_which_a_shard_was_idle_does_not_count_as_lost() {
+    let mut shards = Shards::new().at(Version::MARKED_RERUNS);
+    let (ann, bob) = (entity_of(PARENT), entity_of(OTHER));
+    shards.rigs.iter_mut().for_each(|rig| rig.now = rig.now + 1000 * MINUTE);
+    assert!(shards.apply(PARENT, Item::Barrier));
+    assert!(shards.commit(OTHER, &bob, "order", vec![send(&ann, 1, None)]));
+    shards.recover(PARENT);
+    shards.pay_for_send(PARENT, vec![send(&ann, 2, Some(MINUTE))]);
+    shards.rig(PARENT).now = shards.rig(PARENT).now + 2 * MINUTE;
+    shards.fire_all(PARENT);
+    assert_eq!(shards.pay_for_send(PARENT, vec![]), Pending, "it is still withheld");
 }
