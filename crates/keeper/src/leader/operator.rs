@@ -39,7 +39,11 @@ pub fn handle(
         ShardAsk::List(ask) => {
             let (question, draft) = draft(env, (ask, nonce), (effects, &queues.view), tables)?;
             let asker = (asker, codec::with_encoded(&draft, <[u8]>::len));
-            match (question.ask.shows_commits(), Item::List(question.into())) {
+            let needs_parts = match &draft {
+                AdminAnswer::Effect(effect) => queues.loans.is_lent(&effect.entity),
+                _ => question.ask.shows_commits(),
+            };
+            match (needs_parts, Item::List(question.into())) {
                 (true, item) => queues.loans.ask_after_parts(env, (asker, item), proposal, out),
                 (false, item) => proposal.ask(env, asker, item, out),
             }

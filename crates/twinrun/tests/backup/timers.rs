@@ -68,3 +68,12 @@ fn an_export_has_just_the_timers_of_its_states_while_atomic_calls_cancel_them() 
         assert_eq!(BTreeSet::from_iter(listed), BTreeSet::from_iter(planned));
     }
 }
+
+#[test]
+#[should_panic(expected = "the export lacks the send")]
+fn known_issue_an_export_of_types_has_a_delayed_send_whose_receiver_is_its_sender() {
+    let dir = TempDir::new().unwrap();
+    let site = Site::start(dir.path(), |_| {});
+    site.invoke("calendar/ann invite", "own", json!(["ann", WEEK_MS]));
+    assert_eq!(sends_of_type(&site), ["invitation"], "the export lacks the send");
+}

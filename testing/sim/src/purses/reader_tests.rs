@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use twinrun_check::Operation;
 use twinrun_client::{Answer, Invocation, Patience};
-use twinrun_proto::admin::{AdminAnswer, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, EffectState, ShardAsk};
 use twinrun_proto::commits::{FeedAsk, FeedPosition, PastAsk};
 use twinrun_proto::fault::{Fault, FaultKind};
+use twinrun_proto::lists::ListAsk;
 use twinrun_proto::{Name, ShardId};
 
 use super::handlers::Leg;
@@ -75,4 +77,28 @@ fn the_feed_does_not_wait_for_a_call_whose_handlers_stall() {
         cluster.tally().marks.get("a loan is probed for a reader").copied()
     });
     assert!(probes.flatten().max() > Some(1), "no loan outlasted a reading");
+}
+
+/// The borrower may be a shard that has stopped, and an effect must be looked at before it is settled.
+#[test]
+fn a_question_about_one_effect_waits_for_no_other_entitys_loan() {
+    for hops in 1..10 {
+        let (mut cluster, purses) = two_shards(0);
+        cluster.set_bank_paused(true);
+        for account in ["a", "b", "c", "d", "e", "f"] {
+            cluster.invoke(account, Operation::Deposit { amount: 1 });
+            cluster.invoke(account, Operation::Payout { destination: "iban".into(), amount: 1 });
+        }
+        let effects = cluster.effects(EffectState::Pending).unwrap();
+        let key = effects.iter().map(|it| it.key).find(|key| key.shard == ShardId(1)).unwrap();
+        cluster.call_within(cluster.plan.latency * hops, &purses, 1);
+        let entity = Some(purse(&purses[0]));
+        let stall = Fault { entity, ms: 5000, ..Fault::always(FaultKind::Stall) };
+        cluster.workers().into_iter().for_each(|it| cluster.inject(it, stall.clone()));
+        cluster.run_for(SECOND / 10);
+        let ask = ShardAsk::List(ListAsk::Effect(key));
+        let answer = cluster.ask_shard(Patience::insisting(SECOND), key.shard, ask);
+        assert!(matches!(answer, Some(AdminAnswer::Effect(_))), "{answer:?}");
+        assert_eq!(cluster.tally().marks.get("a loan is probed for a reader"), None);
+    }
 }
