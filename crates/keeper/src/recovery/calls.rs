@@ -10,6 +10,7 @@ use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::atomic::search::{
     Caller, FoundCall, SearchAnswer, SearchAsk, SearchId, SearchStatus, SearchStep, Sequel,
 };
+use twinrun_proto::slots::SlotRange;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::{Entity, Name, Sealed, ShardId, Timestamp};
 
@@ -25,8 +26,8 @@ const MOST_LOOKS: u32 = 1200;
 const CALLS_AT_ONCE: usize = 16;
 const SEQUELS_AT_ONCE: usize = 512;
 
-/// By recovered shard: the last commit that was found of each of its invocations on another entity.
-type Sequels = BTreeMap<ShardId, BTreeMap<(Entity, Name), Sequel>>;
+/// For each invocation that may be lost, the last commit that was found of it on another entity.
+type Sequels = BTreeMap<(Entity, Name), Sequel>;
 
 /// How a search reaches the shards' leaders. An error is a text for the operator.
 pub trait Leaders {
@@ -81,22 +82,17 @@ impl<L: Leaders> CallSearch<L> {
     ) -> Result<Findings, String> {
         let mut sequels = Sequels::new();
         let mut note = |sequel: Sequel| {
-            let may_have_lost_it = |shard: &SearchStatus| {
-                let slots = shard.slots.filter(|_| shard.lost_since.is_some());
-                slots.is_some_and(|(owned, roots)| owned.holds(&sequel.origin, roots))
-            };
-            if let Some(shard) = shards.iter().rposition(may_have_lost_it) {
-                let invocation = (sequel.origin.clone(), sequel.key.clone());
-                sequels.entry(ShardId(shard as u16)).or_default().insert(invocation, sequel);
+            // An entity that a split is handing over has no owner that could vouch for it.
+            let owners = Vec::from_iter(owners(shards, &sequel.origin));
+            if owners.is_empty() || owners.iter().any(|it| shards[*it].lost_since.is_some()) {
+                sequels.insert((sequel.origin.clone(), sequel.key.clone()), sequel);
             }
         };
         let mut calls = self.find(since, &mut note).await?;
         // History also expires while it is read, so this is asked afterwards.
         let expired = self.ask_all(None).await?.iter().filter_map(|it| it.expired_through).max();
         let [listed, discarded] = self.known_lines().await?;
-        for sequels in sequels.values_mut() {
-            sequels.retain(|_, it| !listed.contains(&it.line()) && !discarded.contains(&it.line()));
-        }
+        sequels.retain(|_, it| !listed.contains(&it.line()) && !discarded.contains(&it.line()));
         self.list_lost(sequels, &calls).await?;
         calls.retain(|it| {
             Some(it.kept.call.decision.at) > expired && !discarded.contains(&it.line())
@@ -124,19 +120,43 @@ impl<L: Leaders> CallSearch<L> {
     }
 
     /// A half-done call has a line of its own.
-    async fn list_lost(&mut self, sequels: Sequels, half_done: &[FoundCall]) -> Result<(), String> {
-        for (shard, mut sequels) in sequels {
-            for caller in half_done.iter().filter_map(|it| it.kept.call.caller()) {
-                if let Caller::Client { key, .. } = caller {
-                    sequels.remove(&(caller.entity(), key.into()));
-                }
-            }
-            for some in Vec::from_iter(sequels.into_values()).chunks(SEQUELS_AT_ONCE) {
-                self.ask(shard, SearchAsk::Step(self.id, SearchStep::ListLost(some.to_vec())))
-                    .await?;
+    async fn list_lost(
+        &mut self,
+        mut sequels: Sequels,
+        half_done: &[FoundCall],
+    ) -> Result<(), String> {
+        for caller in half_done.iter().filter_map(|it| it.kept.call.caller()) {
+            if let Caller::Client { key, .. } = caller {
+                sequels.remove(&(caller.entity(), key.into()));
             }
         }
-        Ok(())
+        // A shard lists only its own entities' invocations, and a split may take those away at any time.
+        let mut before = self.ask_all(None).await?;
+        for _ in 0..MOST_LOOKS {
+            let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+            for sequel in sequels.values() {
+                if let Some(owner) = owners(&before, &sequel.origin).last() {
+                    by_owner.entry(ShardId(owner as u16)).or_default().push(sequel.clone());
+                }
+            }
+            for (owner, own) in by_owner {
+                for some in own.chunks(SEQUELS_AT_ONCE) {
+                    let step = SearchStep::ListLost(some.to_vec());
+                    self.ask(owner, SearchAsk::Step(self.id, step)).await?;
+                }
+            }
+            let after = self.ask_all(None).await?;
+            sequels.retain(|(origin, _), _| {
+                let asked = owners(&before, origin).last();
+                asked.is_none() || asked != owners(&after, origin).last()
+            });
+            if sequels.is_empty() {
+                return Ok(());
+            }
+            before = after;
+            self.leaders.sleep(LOOK_EVERY).await;
+        }
+        Err("a split is still handing over its entities".into())
     }
 
     async fn await_quiet(&mut self) -> Result<(), String> {
@@ -214,6 +234,77 @@ impl<L: Leaders> CallSearch<L> {
     }
 }
 
+/// The shards that have this entity. A recovered parent may still claim those of its child, which comes last.
+fn owners(shards: &[SearchStatus], entity: &Entity) -> impl Iterator<Item = usize> {
+    let holds = |(owned, roots): (SlotRange, u16)| owned.holds(entity, roots);
+    (0..shards.len()).filter(move |it| shards[*it].slots.is_some_and(holds))
+}
+
 fn damaged(shard: ShardId) -> String {
     format!("an answer of shard {shard} was damaged")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::pin::pin;
+    use std::task::{Context, Poll, Waker};
+
+    use super::*;
+
+    /// Shard 0 has lost an invocation, and hands all its slots over to shard 1.
+    struct Splitting {
+        /// The questions during which neither has them.
+        handover: Range<u32>,
+        questions: u32,
+        is_listed: bool,
+    }
+
+    impl Leaders for &mut Splitting {
+        async fn ask(&mut self, shard: ShardId, ask: ShardAsk) -> Result<AdminAnswer, String> {
+            let ShardAsk::CallSearch(ask) = ask else { unreachable!() };
+            self.questions += 1;
+            let is_owner = match shard {
+                ShardId(0) => self.questions < self.handover.start,
+                _ => self.questions >= self.handover.end,
+            };
+            let answer = match ask.open().unwrap() {
+                SearchAsk::Status => SearchAnswer::Status(SearchStatus {
+                    is_paused: true,
+                    lost_since: Some(Timestamp(1)),
+                    expired_through: None,
+                    is_quiet: true,
+                    shards: 2,
+                    slots: is_owner.then_some((SlotRange::whole(ShardId(0)), 1)),
+                }),
+                SearchAsk::Parts { .. } => {
+                    let [origin, entity] =
+                        ["account/ann", "account/bob"].map(|it| it.parse().unwrap());
+                    let sequels = vec![Sequel { origin, key: "k".into(), entity, version: 1 }];
+                    SearchAnswer::Parts { found: Vec::new(), sequels, next: None }
+                }
+                SearchAsk::Lines => {
+                    SearchAnswer::Lines { listed: Vec::new(), discarded: Vec::new() }
+                }
+                SearchAsk::Step(_, step) => {
+                    self.is_listed |= is_owner && matches!(step, SearchStep::ListLost(_));
+                    return Ok(AdminAnswer::Done);
+                }
+            };
+            Ok(AdminAnswer::CallSearch(Sealed::new(answer)))
+        }
+
+        async fn sleep(&mut self, _: Duration) {}
+    }
+
+    #[test]
+    fn a_lost_invocation_is_listed_whenever_a_split_moves_its_entity() {
+        for handover in (0..40).flat_map(|start| [start..start, start..start + 9]) {
+            let mut shards = Splitting { handover, questions: 0, is_listed: false };
+            let mut search = CallSearch::new(&mut shards, SearchId(1));
+            let ended = pin!(search.run()).poll(&mut Context::from_waker(Waker::noop()));
+            assert!(matches!(ended, Poll::Ready(Ok(_))));
+            assert!(shards.is_listed, "a handover at {:?} hides it", shards.handover);
+        }
+    }
 }
