@@ -31,6 +31,7 @@ use crate::{Location, base, expiry, fencing, freshness, history, identity, polic
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
 /// How late a cut may be before the first of the other keepers tries.
 const TAKE_OVER_AFTER: Duration = Duration::from_millis(1500);
+const BEAT_EVERY: Duration = TAKE_OVER_AFTER.checked_div(2).unwrap();
 /// How much later each further keeper tries.
 const STAGGER: Duration = Duration::from_millis(250);
 /// The pause after a cut that failed. Most fail for a change of leader, which is soon over.
@@ -309,7 +310,12 @@ impl Task {
             scrubbing.suspect = Some(ended?);
         }
         let Some(suspect) = &scrubbing.suspect else { return Ok(true) };
-        let is_intact = matches!(self.timeline.examine::<()>(suspect).await, Ok(Ok(_)));
+        // A failing read takes seconds, and a keeper that took over meanwhile would know of no suspect.
+        let next = *scrubbing.last_cut.borrow() + 1;
+        let is_intact = tokio::select! {
+            read = self.timeline.examine::<()>(suspect) => matches!(read, Ok(Ok(_))),
+            error = self.own_heartbeat.keep_up(&self.timeline, next, BEAT_EVERY) => return Err(error),
+        };
         self.timeline.location.check_place().await?;
         match is_intact {
             true => self.scrubbing = None,
@@ -352,7 +358,7 @@ impl Task {
         let continued = match previous.filter(|it| is_intact && it.archive_id == self.archive_id) {
             Some(previous) => tokio::select! {
                 parts = draft.upload_log(client, &self.timeline, previous) => parts?.zip(Some(previous.chain)),
-                error = self.own_heartbeat.keep_up(&self.timeline, number, TAKE_OVER_AFTER / 2) => return Err(error),
+                error = self.own_heartbeat.keep_up(&self.timeline, number, BEAT_EVERY) => return Err(error),
             },
             None => None,
         };

@@ -16,6 +16,7 @@ use twinrun_proto::admin::ShardAsk;
 use twinrun_proto::limits::{READ_ENTITIES, READ_OVERHEAD};
 use twinrun_proto::{Name, TokenId};
 
+use crate::listings::export_cursor;
 use crate::request::Request;
 use crate::route::{Command, Route};
 use crate::{Code, Problem};
@@ -36,6 +37,8 @@ enum Kind {
     FewEntities,
     MostShards,
     Nodes,
+    /// The end of other exports, whose pages must get past it.
+    ExportsPlace,
 }
 
 /// The rooms of one HTTP port.
@@ -80,7 +83,8 @@ impl Share {
     ) -> Result<Charge, Problem> {
         let token = token.as_ref().map_or("", TokenId::as_str).into();
         let bytes = bytes_of(route, request);
-        let (kind, of) = (kind_of(route, bytes), |bytes| move || Semaphore::new(bytes).into());
+        let (kind, of) =
+            (kind_of(route, request, bytes), |bytes| move || Semaphore::new(bytes).into());
         let of_port = self.port.all.lock().entry(kind).or_insert_with(of(PORT_BYTES)).clone();
         let of_token =
             self.port.by_token.lock().entry((kind, token)).or_insert_with(of(TOKEN_BYTES)).clone();
@@ -137,9 +141,10 @@ fn bytes_of(route: &Route, request: &Request) -> usize {
     }
 }
 
-fn kind_of(route: &Route, bytes: usize) -> Kind {
+fn kind_of(route: &Route, request: &Request, bytes: usize) -> Kind {
     use Command::{Audit, Effect, Effects, Sends, Timers};
     match route {
+        Route::Export if export_cursor(request).is_ok_and(|it| it.is_none()) => Kind::ExportsPlace,
         Route::History(_) => Kind::OneShard,
         Route::ReadAll if bytes < PAGE_BYTES => Kind::FewEntities,
         Route::Operator(Effects | Effect(_) | Sends | Timers | Audit) => Kind::MostShards,

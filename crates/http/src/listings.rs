@@ -25,11 +25,14 @@ pub(crate) async fn list(
 pub(crate) async fn export(client: &Client, request: Request<'_>) -> Result<Response, Problem> {
     let types = request.query::<String>("types")?;
     let types = types.ok_or_else(|| Problem::bad_request("name the `types` to export"))?;
-    let cursor = request.json::<PostedCursor>()?.cursor.filter(|it| !it.is_empty());
-    let cursor = cursor.as_deref().map(str::parse).transpose()?;
+    let cursor = export_cursor(&request)?.as_deref().map(str::parse).transpose()?;
     let client = client.with_patience(Patience::insisting(request.wait()));
     let page = twinrun_cut::export(&client, &Vec::from_iter(types.split(',')), cursor).await;
     respond(page.map_err(Problem::of_cursor)?).await
+}
+
+pub(crate) fn export_cursor(request: &Request) -> Result<Option<String>, Problem> {
+    Ok(request.json::<PostedCursor>()?.cursor.filter(|it| !it.is_empty()))
 }
 
 /// A page takes milliseconds to write and to hash, and this thread serves payments too.

@@ -11,6 +11,7 @@ that the present could be restored, payouts went out, and every restore failed.
 It takes damage for a gap, so the existing rules hold effects and begin a base. A replica's news of the archive can now take back what was restorable.
 
 Another tester found that the first scrub waited for ever at an object that gave a read error, as one in cold storage does. Ten such failures, each followed by a cut, now count as damage.
+That alone was not enough with S3: the archiver's own read of the suspect took so long that another keeper took over, and began the scrub again. It now gives heartbeats meanwhile. Only a mock of S3 outside the project shows that part.
 
 **Options.** Uploading the damaged piece again works only while the keepers still have that log. Beginning a base with no gap would let payouts go out that no restore could list.
 The scrub only names a suspect, which the archiver reads again after its check for an outdated copy. Otherwise a volume that was swapped for a moment would cost a base.

@@ -51,8 +51,9 @@ The rows of operators' lists above are from before their pages ended at 1 MiB. W
 **Still open.** A survey still goes through its shard's unacknowledged sends, so only the number of surveys is bounded.
 
 **What the first fix got wrong,** as another tester found. With one room, 32 histories that waited for a stopped shard got all of that token's other pages and reports refused.
-There are now four rooms, by what a request waits for, and a history that finds its room half full first sees that its shard answers. The table is from before that. A flood of all four kinds at once can take the sum of theirs.
-`requests_that_wait_for_a_stopped_shard_leave_room_for_the_others` shows it.
+Exports that waited for a place likewise kept out the pages of those that had one, which then expired.
+There are now five rooms, by what a request waits for, and a history that finds its room half full first sees that its shard answers. The table is from before that. A flood of all five kinds at once can take the sum of theirs.
+`requests_that_wait_for_a_stopped_shard_leave_room_for_the_others` and `exports_that_wait_to_begin_leave_room_for_the_pages_of_open_ones` show both.
 
 **Cost.** A token has at most 32 pages of a kind under way at each keeper.
 Half of the 2,000 listings above got 429, where all had been served. Four reads of 1,000 names that wait for a held entity fill their first entity's share. No format changes.

@@ -85,3 +85,21 @@ fn requests_that_wait_for_a_stopped_shard_leave_room_for_the_others() {
         assert_eq!(status(&served, "wait=20"), 200);
     }
 }
+
+#[test]
+fn exports_that_wait_to_begin_leave_room_for_the_pages_of_open_ones() {
+    let mut rig = Rig::start(|_| {});
+    rig.fund("ann", 1);
+    for keeper in rig.keepers.split_off(1) {
+        rig.cluster.signal(&keeper, Signal::STOP).unwrap();
+    }
+    let page = |body: &str, wait| {
+        rig.request("POST", "/v1/exports?types=account").header("prefer", wait).send(body).status
+    };
+    thread::scope(|scope| {
+        let first_pages = Vec::from_iter((0..40).map(|_| scope.spawn(|| page("{}", "wait=3"))));
+        while !first_pages.iter().all(|it| it.is_finished()) {
+            assert_eq!(page(r#"{"cursor": "none"}"#, "wait=0.5"), 400);
+        }
+    });
+}
