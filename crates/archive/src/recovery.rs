@@ -8,6 +8,8 @@ use tokio::runtime::Runtime;
 use twinrun_backup::Backup;
 use twinrun_client::admin::rfc3339;
 use twinrun_keeper::image::EffectRow;
+use twinrun_proto::commits::Rerun;
+use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::{Entity, Name, TimelineId, Timestamp};
 
@@ -72,7 +74,7 @@ impl Recovery {
     ) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
         self.successors = self.runtime.block_on(self.find_successors(later))?;
         // A fence cannot be undone, so an archive that cannot be restored must be refused before it.
-        let (replayed, known) = (self.replay(dir, later)?, self.last.number);
+        let (replayed, known) = (self.replay_to_replace(dir, later)?, self.last.number);
         if !self.runtime.block_on(is_fenced(&self.timeline, &self.last))? {
             replayed.0.rehearse_start(RestoreKind::Replacement)?;
         }
@@ -82,7 +84,27 @@ impl Recovery {
         }
         drop(replayed);
         std::fs::read_dir(dir)?.try_for_each(|file| std::fs::remove_file(file?.path()))?;
-        self.replay(dir, later)
+        self.replay_to_replace(dir, later)
+    }
+
+    /// A deletion's handler has run in the old cluster, so it is a [`Rerun`] in the new one. Its cause
+    /// alone would not stop the repeats, as only the log has that, and the log may have gaps.
+    fn replay_to_replace(
+        &self,
+        dir: &Path,
+        later: Later,
+    ) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
+        let (mut backup, effects) = self.replay(dir, later)?;
+        let last_cuts = self.successors.iter().map(|(_, last)| last).chain([&self.last]);
+        let last_effect = match later {
+            Later::List => effects.iter().map(|it| it.issued).max(),
+            Later::Ignore => last_cuts.map(Cut::time).max(),
+        };
+        if let Some(issued) = last_effect {
+            let rerun = Rerun::within(issued + MISDATED_BY - self.target.time());
+            backup.deleted_later.values_mut().for_each(|cause| rerun.mark(cause));
+        }
+        Ok((backup, effects))
     }
 
     /// A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.

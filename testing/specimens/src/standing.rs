@@ -10,6 +10,7 @@ use twinrun_sdk::{App, Context, Error, Outcome, Result, State, TimerId};
 struct Mandate {
     balance: u64,
     next: Option<TimerId>,
+    bequest: Option<u64>,
 }
 
 impl State for Mandate {
@@ -29,6 +30,12 @@ async fn refund_later(cx: Context<Mandate>, amount: u64) -> Result<()> {
 /// The deletion cancels only the latest order.
 async fn order(cx: Context<Mandate>, amount: u64) -> Result<()> {
     cx.state().await.next = Some(cx.send_after(Duration::from_millis(1), pay, amount));
+    Ok(())
+}
+
+/// The deletion sets a timer that pays this.
+async fn bequeath(cx: Context<Mandate>, amount: u64) -> Result<()> {
+    cx.state().await.bequest = Some(amount);
     Ok(())
 }
 
@@ -57,9 +64,12 @@ async fn paid(_: Context<Mandate>, _: Outcome<BankPayout>) -> Result<()> {
 }
 
 async fn delete(cx: Context<Mandate>, (): ()) -> Result<()> {
-    let Mandate { balance, next } = std::mem::take(&mut *cx.state().await);
+    let Mandate { balance, next, bequest } = std::mem::take(&mut *cx.state().await);
     if let Some(timer) = next {
         cx.cancel(timer);
+    }
+    if let Some(amount) = bequest {
+        cx.send_after(Duration::from_millis(1), pay, amount);
     }
     if balance > 0 { pay(cx, balance).await } else { Ok(()) }
 }
@@ -68,6 +78,7 @@ pub fn add_to(app: App) -> App {
     app.public("deposit", deposit)
         .public("refund_later", refund_later)
         .public("order", order)
+        .public("bequeath", bequeath)
         .public("pay_with_fee", pay_with_fee)
         .internal("pay", pay)
         .outcome("pay_fee", pay_fee)

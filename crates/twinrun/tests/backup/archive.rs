@@ -296,7 +296,7 @@ fn a_damaged_heartbeat_and_a_refused_restore_do_not_stop_the_cluster() {
 
 /// Loses two disks. One keeper returns only afterwards, as shards that had demoted it would otherwise
 /// elect the survivor with no recovery.
-fn force_a_recovery(site: &mut Site, disks: &Path) {
+pub fn force_a_recovery(site: &mut Site, disks: &Path) {
     let keepers = ["keeper-0", "keeper-1", "keeper-2"];
     keepers.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
     keepers[..2].iter().for_each(|keeper| fs::remove_dir_all(disks.join(keeper)).unwrap());

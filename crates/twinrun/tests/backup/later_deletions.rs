@@ -1,8 +1,10 @@
 //! A restore to before a deletion drops no money and revives no payment.
 
+use std::fs;
+
 use serde_json::{Value, json};
 
-use crate::archive::{await_archive, restore, start};
+use crate::archive::{await_archive, force_a_recovery, restore, sorted_files, start};
 use crate::site::{Site, eventually};
 
 fn parked(site: &Site) -> Vec<Value> {
@@ -12,6 +14,12 @@ fn parked(site: &Site) -> Vec<Value> {
 
 fn effects(site: &Site) -> Vec<Value> {
     site.export().all("effect").into_iter().map(|it| it["state"].clone()).collect()
+}
+
+fn close_the_conflict_and_resume(site: &Site) {
+    let [key] = &site.effect_keys("conflict")[..] else { panic!("one payout must be listed") };
+    site.run(&format!("effects settle {key} --performed true --close --by test --note booked"));
+    site.run("service resume bank");
 }
 
 fn is_gone(site: &Site, entity: &str) -> bool {
@@ -113,4 +121,31 @@ fn a_second_deletion_is_applied_again_and_an_earlier_one_is_not() {
     let new = Site::start(&folder, |_| {});
     eventually("it is deleted", || is_gone(&new, "mandate/ann"));
     assert!(new.run("get mandate/bob").contains("70"));
+}
+
+#[test]
+fn the_timer_of_a_deletion_that_fell_in_a_gap_does_not_pay_again() {
+    let (dir, archive, mut old) = start("24h");
+    // Every commit now needs the keeper that will survive, so the recovery forgets none.
+    old.cluster.kill("keeper-0").unwrap();
+    old.invoke("mandate/ann bequeath", "will", json!(70));
+    let before = await_archive(&old);
+    let (identity, away) = (sorted_files(&archive)[0].join("identity"), dir.path().join("away"));
+    fs::rename(&identity, &away).unwrap();
+    force_a_recovery(&mut old, &dir.path().join("old"));
+    old.run("delete mandate/ann");
+    fs::rename(&away, &identity).unwrap();
+    eventually("it is paid", || old.payouts() == 1);
+    await_archive(&old);
+    drop(old);
+
+    restore(&archive, &dir.path().join("new"), &["--replaces", "--until", &before]).unwrap();
+    let new = Site::start(&dir.path().join("new"), |_| {});
+    close_the_conflict_and_resume(&new);
+    eventually("the timer is parked", || parked(&new).len() == 1);
+    new.run(&format!("sends retry {} --by test", parked(&new)[0]["id"].as_str().unwrap()));
+    eventually("the repeat is unknown", || {
+        assert_eq!(new.payouts(), 0, "it is paid twice");
+        new.effect_keys("unknown").len() == 1
+    });
 }
