@@ -93,9 +93,9 @@ impl Decided {
 
     /// The same effects, as a restore names them to their shard.
     pub fn effects_to_doubt(&self, salt: Salt, roots: u16) -> impl Iterator<Item = DecidedEffect> {
-        self.effects(salt, roots).map(|EffectRow { key, entity, effect, .. }| {
+        self.effects(salt, roots).map(|EffectRow { key, entity, effect, issued, .. }| {
             let issued_as = DecidedEffectKey(self.subject.id(), effect.ordinal);
-            DecidedEffect { entity, issued_as, key }
+            DecidedEffect { entity, issued_as, key, issued }
         })
     }
 

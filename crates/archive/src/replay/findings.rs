@@ -6,13 +6,22 @@ use twinrun_keeper::image::EffectRow;
 use twinrun_proto::audit::Operation;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::{Entity, Name, Seal, Timestamp};
-use twinrun_shard::rows::Kind;
+use twinrun_shard::rows::{Kind, Stage};
 
 /// A key alone names no payment, as after a loss or a restore it may be given another request.
 type Identity = (EffectKey, Seal);
 
 fn identity(row: &EffectRow) -> Identity {
     (row.key, Seal::of(&(&row.effect.service, &row.effect.request)))
+}
+
+/// Whether the books take it as not performed, or are about to, with no operator asked again.
+fn is_refunded(row: &EffectRow) -> bool {
+    match &row.stage {
+        Stage::Settled(settlement) => !settlement.performed,
+        Stage::Open => row.deferred.as_ref().is_some_and(|it| !it.performed),
+        _ => false,
+    }
 }
 
 /// It only grows: nothing that one log shows takes the place of what another has shown.
@@ -83,11 +92,15 @@ impl Findings {
         let making =
             |row: &EffectRow| Seal::of(&(&row.entity, row.issued, &row.cause, &row.effect));
         let Self { claimed, open: mut found, mut noted, .. } = self;
+        // A refund says that one timeline's attempts failed, and nothing of another's under that key.
+        let (refunded, standing): (Vec<_>, Vec<_>) = known.iter().partition(|row| is_refunded(row));
+        let refunded = BTreeSet::from_iter(refunded.into_iter().map(making));
+        found.retain(|_, row| !refunded.contains(&making(row)));
         found.extend(claimed);
         let originals = BTreeSet::from_iter(found.values().chain(known).map(making));
         noted.retain(|_, note| !originals.contains(&making(note)));
         noted.extend(found);
-        known.iter().for_each(|row| drop(noted.remove(&identity(row))));
+        standing.into_iter().for_each(|row| drop(noted.remove(&identity(row))));
         let mut rows = Vec::from_iter(noted.into_values());
         rows.sort_by_key(|row| (row.issued, row.key));
         rows

@@ -4,7 +4,6 @@
 //! rows only when their parts are stored, and are then put in doubt as the others were.
 
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::EffectKey;
 
 use super::{EffectRow, Effects};
 use crate::admitted::Admitted;
@@ -19,17 +18,17 @@ impl Effects<'_, '_> {
         Ok(())
     }
 
-    /// The key that this new effect has in the restored cut, if it is there.
+    /// This new effect as the restored cut has it, if it is there.
     pub(super) fn take_decided(
         &mut self,
         by: &Admitted,
         new: &EffectRow,
-    ) -> Result<Option<EffectKey>, Damaged> {
+    ) -> Result<Option<DecidedEffect>, Damaged> {
         if !self.cx.entry.is_restored {
             return Ok(None);
         }
         let slot = self.cx.tables.open(&DecidedEffectKey(by.subject.id.id, new.effect.ordinal))?;
-        Ok(slot.row.as_ref().map(|it| it.key).inspect(|_| self.cx.tables.delete(&slot)))
+        Ok(slot.row.clone().inspect(|_| self.cx.tables.delete(&slot)))
     }
 
     pub(super) fn store_decided(&mut self, mut row: EffectRow) -> Result<(), Damaged> {

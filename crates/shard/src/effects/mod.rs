@@ -51,7 +51,7 @@ use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
 use crate::entry::{Deduplication, EffectStep};
 use crate::output::{AnyStatement, AttemptResult, Note};
-use crate::rows::{EffectRow, EffectStage, OpenClaim, Received, Stage};
+use crate::rows::{DecidedEffect, EffectRow, EffectStage, OpenClaim, Received, Stage};
 use crate::sends::Outbox;
 
 /// Changes effects and holds. Handlers hear of an effect by sends to their own entity.
@@ -83,8 +83,8 @@ impl Effects<'_, '_> {
         let mut row = EffectRow::new(key, issuer, effect, stage, self.cx.entry.at);
         row.origin.build = Some(build).filter(|_| !self.replays_earlier_release());
         row.cause = by.cause(self.cx.entry.version).map(|it| it.text(by.subject.entity.name));
-        if let Some(key) = self.take_decided(by, &row)? {
-            return self.store_decided(EffectRow { key, ..row }).map(|()| (key, true));
+        if let Some(DecidedEffect { key, issued, .. }) = self.take_decided(by, &row)? {
+            return self.store_decided(EffectRow { key, issued, ..row }).map(|()| (key, true));
         }
         self.stop_if_key_is_in_doubt(by, &mut row)?;
         let is_in_doubt = row.is_stopped;

@@ -54,6 +54,8 @@ pub struct DecidedEffect {
     pub issued_as: DecidedEffectKey,
     /// The one that it had in the old cluster, and that its handler was given.
     pub key: EffectKey,
+    /// The time of its call. By this a later restore knows that it was not issued in this cluster.
+    pub issued: Timestamp,
 }
 
 /// What an effect's row says of its making. A whole row cannot be logged, as it must end its encoding.

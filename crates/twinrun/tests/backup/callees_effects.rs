@@ -14,7 +14,7 @@ use crate::calls::keep_giving_with;
 use crate::site::{Export, Site, eventually};
 
 #[track_caller]
-fn assert_all_unknown(backup: &Path, restored: &Site) {
+pub fn assert_all_unknown(backup: &Path, restored: &Site) {
     // A read waits for the parts that are on their way to its entity.
     for effect in Backup::open(backup).unwrap().decided_effects() {
         restored.runtime.block_on(restored.client.get_raw(&effect.entity)).unwrap();
@@ -47,21 +47,27 @@ fn a_callees_effect_that_a_backup_has_is_unknown_after_either_kind_of_restore() 
     }
 }
 
+/// Gives the time of that cut, and saves the cut in `backup`.
+pub fn pay_across_a_cut_with_parts(site: &Site, archive: &Path, backup: &Path) -> String {
+    let (callers, mut until) = (keep_giving_with(site, 16, "everything"), String::new());
+    eventually("a cut has an effect in a part", || {
+        until = await_archive(site);
+        let cut = Recovery::plan(archive.to_str().unwrap(), None, parse_rfc3339(&until).ok());
+        _ = fs::remove_dir_all(backup);
+        fs::create_dir(backup).unwrap();
+        cut.unwrap().replay(backup, Later::Ignore).unwrap().0.decided_effects().next().is_some()
+    });
+    drop(callers);
+    eventually("the bank has paid them all", || site.export().all("effect").is_empty());
+    until
+}
+
 #[test]
 fn a_callees_effect_that_an_archives_cut_has_is_unknown_and_is_not_listed_as_later() {
     let (dir, archive, site) = start("24h");
     let (backup, new) = (dir.path().join("backup"), dir.path().join("new"));
     await_archive(&site);
-    let (callers, mut until) = (keep_giving_with(&site, 16, "everything"), String::new());
-    eventually("a cut has an effect in a part", || {
-        until = await_archive(&site);
-        let cut = Recovery::plan(archive.to_str().unwrap(), None, parse_rfc3339(&until).ok());
-        _ = fs::remove_dir_all(&backup);
-        fs::create_dir(&backup).unwrap();
-        cut.unwrap().replay(&backup, Later::Ignore).unwrap().0.decided_effects().next().is_some()
-    });
-    drop(callers);
-    eventually("the bank has paid them all", || site.export().all("effect").is_empty());
+    let until = pay_across_a_cut_with_parts(&site, &archive, &backup);
     drop(site);
 
     let report = restore(&archive, &new, &["--replaces", "--until", &until]).unwrap().to_string();

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::archive::{archived, await_archive, payout, restore, sorted_files, start};
+use crate::callees_effects::{assert_all_unknown, pay_across_a_cut_with_parts};
 use crate::site::{Site, eventually};
 
 /// The timelines of one set of books, which share an archive.
@@ -121,6 +122,55 @@ fn what_a_successor_never_claimed_is_not_listed() {
     second.run("handler resume specimen/wire");
     second.invoke("account/a payout", "in doubt", payout(3));
     eventually("the timer has run", || second.export().all("send").is_empty());
+    await_archive(&second);
+    drop(second);
+    family.replace(1, &[]).unwrap();
+    assert_eq!(family.replace(0, &[]).unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_payout_that_the_cut_has_refunded_is_listed_if_a_successor_sent_it() {
+    let (mut family, first) = Family::found();
+    let backup = family.dir.path().join("backup");
+    first.backup(&backup);
+    first.run("service pause bank");
+    first.invoke("account/a payout", "rent", payout(1));
+    let key = first.effect_keys("pending").remove(0);
+    first.run(&format!("effects withhold {key}"));
+    let settle = format!("effects settle {key} --performed false --by test");
+    first.run(&settle);
+    eventually("it is refunded", || first.balance("a") == 100);
+    first.run(&format!("{settle} --close --note unpaid"));
+    await_archive(&first);
+    drop(first);
+    assert_eq!(family.replace(0, &[]).unwrap(), [""; 0]);
+
+    let folder = family.dir.path().join("second");
+    let second = Site::restore(&backup, &folder, archived(&family.archive, "24h"));
+    family.note_timeline_of(&second);
+    second.run("service resume *");
+    pay(&second, "rent", 1);
+    drop(second);
+    family.replace(1, &[]).unwrap();
+    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"]);
+    assert_eq!(family.start_last().effect_keys("conflict").len(), 1);
+
+    // The third timeline's note of it has another key, and is no second payout.
+    family.replace(2, &[]).unwrap();
+    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"]);
+}
+
+#[test]
+fn a_callees_payout_that_a_successor_was_handed_in_a_part_is_not_listed() {
+    let (mut family, first) = Family::found();
+    let cut = family.dir.path().join("cut");
+    let until = pay_across_a_cut_with_parts(&first, &family.archive, &cut);
+    await_archive(&first);
+    drop(first);
+
+    family.replace(0, &["--until", &until]).unwrap();
+    let second = family.start_last();
+    assert_all_unknown(&cut, &second);
     await_archive(&second);
     drop(second);
     family.replace(1, &[]).unwrap();
