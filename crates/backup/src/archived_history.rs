@@ -3,13 +3,13 @@
 //! The keepers fetch it, so the command needs no access to the archive.
 
 use std::cell::Cell;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep_until;
 use twinrun_client::{Client, Patience};
 use twinrun_cut::manifest::Manifest;
@@ -55,6 +55,7 @@ pub async fn add(
     pace: &Pace,
     dir: &Path,
     manifest: &mut Manifest,
+    may_be_lost: bool,
 ) -> anyhow::Result<()> {
     let mut deleted = HashSet::new();
     let read = |shard| anyhow::Ok((shard, Holdings::read(dir, shard, &mut deleted)?));
@@ -68,15 +69,23 @@ pub async fn add(
             deleted.contains(&entity)
                 && (commit.at <= erasable || !holdings.awaiting_erasure.contains(&entity))
         };
-        let leaves = keepers.leaves(&holdings.places).await?;
+        let lost = match may_be_lost {
+            true => keepers.last_unreadable(&holdings.places).await?,
+            false => BTreeMap::new(),
+        };
+        let proven = Reader::open(dir, shard)?.head();
+        let (mut rejoining, mut leaves) = (Rejoining::new(proven, lost), Vec::new());
+        for row in &holdings.places {
+            if let Some(span) = rejoining.wanted_span(row)? {
+                leaves.extend(keepers.leaves(span).await?);
+            }
+        }
         if leaves.is_empty() {
             continue;
         }
         // A file begins with its head, which is known only once all of these have come.
         let fetched = tempfile::tempdir_in(dir)?;
-        let proven = Reader::open(dir, shard)?.head();
-        let (mut writer, mut rejoining) =
-            (Writer::create(fetched.path(), shard, &proven)?, Rejoining::new(proven));
+        let mut writer = Writer::create(fetched.path(), shard, &proven)?;
         let fetch = async |leaf| (leaf, keepers.fetch(leaf).await);
         let mut arriving = stream::iter(leaves).map(fetch).buffered(SPANS_IN_FLIGHT);
         while let Some((leaf, content)) = arriving.next().await {
@@ -141,20 +150,33 @@ impl<'a> Keepers<'a> {
         Self { client: client.with_patience(PATIENCE), pace, all, preferred: Cell::new(0) }
     }
 
-    /// The spans of level 0 that make up the archived ones among these rows.
-    async fn leaves(&self, rows: &[Row]) -> anyhow::Result<Vec<Span>> {
-        let mut leaves = Vec::new();
-        for row in rows {
-            let Some(span) = archived_span(row)? else { continue };
-            if span.level > 0
-                && let SpanContent::Index(index) = self.fetch(span).await?
-            {
-                leaves.extend(index.leaves);
-            } else {
-                leaves.push(span);
+    /// The spans of level 0 that make up this one.
+    async fn leaves(&self, span: Span) -> anyhow::Result<Vec<Span>> {
+        if span.level > 0
+            && let SpanContent::Index(index) = self.fetch(span).await?
+        {
+            return Ok(index.leaves);
+        }
+        Ok(vec![span])
+    }
+
+    /// For each origin, the last archived span among these rows that no keeper gives whole. The pages on
+    /// a shard's disks have no holes, so only the spans after it can come back.
+    async fn last_unreadable(&self, rows: &[Row]) -> anyhow::Result<BTreeMap<ShardId, Span>> {
+        let spans = rows.iter().filter_map(|row| archived_span(row).transpose());
+        let (mut spans, mut lost) = (spans.collect::<Result<Vec<_>, _>>()?, BTreeMap::new());
+        spans.sort_by_key(|span| span.first);
+        for span in spans.into_iter().rev() {
+            if !lost.contains_key(&span.origin) && self.read_through(span).await.is_err() {
+                lost.insert(span.origin, span);
             }
         }
-        Ok(leaves)
+        Ok(lost)
+    }
+
+    async fn read_through(&self, span: Span) -> anyhow::Result<()> {
+        let fetches = stream::iter(self.leaves(span).await?).map(|leaf| self.fetch(leaf));
+        fetches.buffered(SPANS_IN_FLIGHT).map_ok(drop).try_collect().await
     }
 
     async fn fetch(&self, span: Span) -> anyhow::Result<SpanContent> {
@@ -170,7 +192,8 @@ impl<'a> Keepers<'a> {
         }
         bail!(
             "cannot copy the history that has moved to the archive, which \
-             `--without-archived-history` leaves out: {}",
+             `--without-archived-history` leaves out, while `--without-lost-history` copies all that \
+             is newer than what cannot be read: {}",
             refusals.join("; ")
         )
     }

@@ -47,6 +47,8 @@ pub struct Source {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ArchivedHistory {
     Copy,
+    /// Leaves out each span that cannot be read, and those before it.
+    CopyAfterLosses,
     LeaveOut,
 }
 
@@ -103,9 +105,10 @@ async fn attempt(source: &Source, dir: &Path, history: ArchivedHistory) -> anyho
     };
     let (mut manifest, cut) = copy(source, create).await?;
     let backup = match count.load(Ordering::Relaxed) {
-        1.. if history == ArchivedHistory::Copy => {
+        1.. if history != ArchivedHistory::LeaveOut => {
             let pace = Pace::new(source.bytes_per_second);
-            archived_history::add(&source.client, &pace, dir, &mut manifest).await?;
+            let may_be_lost = history == ArchivedHistory::CopyAfterLosses;
+            archived_history::add(&source.client, &pace, dir, &mut manifest, may_be_lost).await?;
             Backup::verify(dir, manifest)?
         }
         archived_spans => Backup::new(dir, manifest, cut, archived_spans),

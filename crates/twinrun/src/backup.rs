@@ -17,9 +17,12 @@ pub struct BackupArgs {
     /// Take nothing, and check the backup that is in this folder
     #[arg(long)]
     verify: bool,
-    /// Leave out the history that has moved to the archive, as when that is down or lost
+    /// Leave out the history that has moved to the archive, as when that is down
     #[arg(long, conflicts_with = "verify")]
     without_archived_history: bool,
+    /// Leave out only the archived history that cannot be read, and what is older
+    #[arg(long, conflicts_with_all = ["verify", "without_archived_history"])]
+    without_lost_history: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -48,9 +51,13 @@ pub struct Live {
 }
 
 pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
-    let BackupArgs { backup, verify, without_archived_history, output, live } = args;
-    let history =
-        if without_archived_history { ArchivedHistory::LeaveOut } else { ArchivedHistory::Copy };
+    let BackupArgs { backup, verify, without_archived_history, without_lost_history, output, live } =
+        args;
+    let history = match (without_archived_history, without_lost_history) {
+        (true, _) => ArchivedHistory::LeaveOut,
+        (_, true) => ArchivedHistory::CopyAfterLosses,
+        _ => ArchivedHistory::Copy,
+    };
     let backup = if verify { Backup::open(&backup)? } else { live.take(&backup, history)? };
     show(output, &backup.summary())
 }

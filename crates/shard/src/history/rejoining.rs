@@ -25,11 +25,20 @@ pub struct Rejoining {
     sum: Sum,
     /// The first span of each origin that has come back.
     firsts: BTreeMap<ShardId, Span>,
+    /// The last span of each origin that stays in the archive, with all before it.
+    left_through: BTreeMap<ShardId, Span>,
 }
 
 impl Rejoining {
-    pub fn new(proven: Head) -> Self {
-        Self { proven, sum: proven.sum, firsts: BTreeMap::new() }
+    pub fn new(proven: Head, left_through: BTreeMap<ShardId, Span>) -> Self {
+        Self { proven, sum: proven.sum, firsts: BTreeMap::new(), left_through }
+    }
+
+    /// The span that this row names, if that is to come back from the archive.
+    pub fn wanted_span(&self, row: &Row) -> Result<Option<Span>, Damaged> {
+        let is_wanted =
+            |span: &Span| self.left_through.get(&span.origin).is_none_or(|it| it.end <= span.first);
+        Ok(archived_span(row)?.filter(is_wanted))
     }
 
     /// Gives the rows to add for a span of level 0, whose rows have been checked.
@@ -61,7 +70,7 @@ impl Rejoining {
         Ok(archived_span(row)?.is_some() || ExtentKey::read(row)?.is_some())
     }
 
-    /// What becomes of the shard's own rows, once all its archived spans have been added.
+    /// What becomes of the shard's own rows, once all the wanted spans have been added.
     pub fn revise(&self, rows: &[Row]) -> Result<Vec<Row>, Damaged> {
         let mut revised = Vec::with_capacity(rows.len());
         for row in rows {
@@ -69,10 +78,11 @@ impl Rejoining {
                 && let Some(first) = self.firsts.get(&extent.origin)
             {
                 let (local_from, last_dropped) = (first.first, first.page_before);
-                let newest_dropped = extent.newest_expired;
+                let left = self.left_through.get(&extent.origin);
+                let newest_dropped = left.map_or(extent.newest_expired, |span| span.newest);
                 let extent = Extent { local_from, last_dropped, newest_dropped, ..extent };
                 revised.push(Row { value: codec::encode(&extent), ..row.clone() });
-            } else if archived_span(row)?.is_none() {
+            } else if self.wanted_span(row)?.is_none() {
                 revised.push(row.clone());
             }
         }

@@ -6,7 +6,7 @@ use std::fs;
 use serde_json::{Value, json};
 use twinrun_proto::commits::SpansAsk;
 
-use crate::archive::{archived, start};
+use crate::archive::{archived, await_archive, sorted_files, start};
 use crate::cold_history::await_all;
 use crate::deletion::{ANN, BOB, by_entity, files_with, lines};
 use crate::site::{Site, eventually, twinrun};
@@ -72,4 +72,43 @@ fn while_the_archive_is_lost_a_backup_is_made_only_if_it_is_told_to_do_without()
     let taken = site.try_run(&[&"backup", &backup, &flag]).unwrap();
     assert!(taken.contains("only in the archive"), "{taken}");
     assert_eq!(twinrun(&[&"backup", &"--verify", &backup]).unwrap(), taken);
+}
+
+#[test]
+fn after_a_lost_archive_a_backup_can_hold_the_history_of_the_next() {
+    let (dir, archive, site) = start("24h");
+    site.run("retention --keep-history-on-disk 1s");
+    let register_and_move = |entity: &str| {
+        site.invoke(&format!("{entity} register"), "a", json!(BOB));
+        let commits = lines(&site.run(&format!("history {entity}")));
+        await_all(&site, &[(entity.to_owned(), commits)].into(), |extent| extent.newest_dropped);
+    };
+    let shard_of = |entity: &str| site.client.view().shard_of(&entity.parse().unwrap());
+    let mut people = (0..100).map(|nth| format!("person/{nth}"));
+    let neighbour = people.find(|it| shard_of(it) == shard_of("person/bob")).unwrap();
+    register_and_move(&neighbour);
+    fs::rename(&sorted_files(&archive)[0], dir.path().join("lost")).unwrap();
+    site.run("retention --no-archive");
+    await_archive(&site);
+    register_and_move("person/bob");
+
+    let (backup, flag) = (dir.path().join("backup"), "--without-lost-history");
+    let refused = site.try_run(&[&"backup", &backup]).unwrap_err();
+    assert!(refused.contains(flag), "{refused}");
+    let taken = site.try_run(&[&"backup", &backup, &flag]).unwrap();
+    assert!(taken.contains("only in the archive"), "{taken}");
+    let expected = site.run("history person/bob");
+    drop(site);
+    fs::remove_dir_all(&archive).unwrap();
+
+    let new = Site::restore(&backup, &dir.path().join("new"), |_| {});
+    assert_eq!(new.run("history person/bob"), expected);
+    let lost = new.try_run(&[&"history", &neighbour, &"--wait", &"1"]);
+    assert!(lost.is_err(), "{lost:?}");
+    drop(new);
+
+    fs::create_dir(&archive).unwrap();
+    let new = Site::start(&dir.path().join("new"), archived(&archive, "24h"));
+    await_all(&new, &[("person/bob".into(), lines(&expected))].into(), |it| it.newest_dropped);
+    assert_eq!(new.run("history person/bob"), expected, "it has moved to a third archive");
 }
