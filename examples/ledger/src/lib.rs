@@ -5,6 +5,7 @@ mod authorize;
 mod cost;
 mod pay;
 mod payout;
+mod sweep;
 mod transfer;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ pub use account::{Account, Amount, Balance, Change, Close, Posting, Refusal};
 pub use authorize::{Authorization, Authorize, Currency, Score};
 pub use pay::{FeeAccount, Purchase};
 pub use payout::{BankPayout, PaidOut, Payout, PayoutStatus};
+pub use sweep::Sweep;
 pub use transfer::{Split, Transfer};
 use twinrun_sdk::App;
 
@@ -36,9 +38,12 @@ pub fn app_with_cost(time: Duration, one_in: u64) -> App {
         .public_with_schema("authorize", move |cx, body| authorize::authorize(cx, body, cost))
         .public_with_schema("payout", move |cx, body| payout::payout(cx, body, cost))
         .public_with_schema("payout_now", payout::payout_now)
+        .public_with_schema("sweep", sweep::sweep)
         .deletion(account::delete)
         .query_with_schema("covers", account::covers)
         .internal("credit", transfer::credit)
+        .internal("probe", sweep::probe)
+        .posting("surrender", sweep::surrender)
         .posting("collect", pay::collect)
         .bounce("refund", transfer::refund)
         .outcome("payout_settled", payout::payout_settled)

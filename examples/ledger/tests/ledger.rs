@@ -389,3 +389,13 @@ fn a_deleted_account_takes_no_call_and_no_credit() {
     assert_eq!((kit.is_deleted::<Account>("bob"), kit.state::<Account>("bob").balance), (true, 0));
     assert_eq!(kit.list::<Account>(""), ["ann"]);
 }
+
+#[test]
+fn a_sweep_takes_nothing_from_an_account_that_is_not_deleted() {
+    let mut kit = funded(3);
+    for sweeper in [ALICE, "account/bob"] {
+        let answer = kit.invoke(sweeper, "sweep", json!({"from": "alice"}));
+        assert_eq!(answer, Err(Rejection::Declined("not_deleted".into())));
+    }
+    assert_eq!(balances(&kit, ["alice", "bob"]), [100, 0]);
+}

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::archive::{await_archive, force_a_recovery, restore, sorted_files, start};
+use crate::archive::{await_archive, force_a_recovery, payout, restore, sorted_files, start};
 use crate::site::{Site, eventually};
 
 fn parked(site: &Site) -> Vec<Value> {
@@ -148,4 +148,26 @@ fn the_timer_of_a_deletion_that_fell_in_a_gap_does_not_pay_again() {
         assert_eq!(new.payouts(), 0, "it is paid twice");
         new.effect_keys("unknown").len() == 1
     });
+}
+
+#[test]
+fn the_later_payout_of_a_deleted_account_can_be_booked() {
+    let (dir, archive, old) = start("24h");
+    old.fund("ann", 1000);
+    let before = await_archive(&old);
+    old.invoke("account/ann payout", "last", payout(1000));
+    eventually("it is paid", || old.payouts() == 1);
+    old.run("delete account/ann");
+    await_archive(&old);
+    drop(old);
+
+    restore(&archive, &dir.path().join("new"), &["--replaces", "--until", &before]).unwrap();
+    let new = Site::start(&dir.path().join("new"), |_| {});
+    eventually("the deletion is declined", || parked(&new).len() == 1);
+    new.invoke("account/suspense sweep", "ann", json!({"from": "ann"}));
+    eventually("the money has come", || new.balance("suspense") == 1000);
+    new.invoke("account/suspense withdraw", "ann's payout", json!({"amount": 1000}));
+    close_the_conflict_and_resume(&new);
+    eventually("the deletion is over", || is_gone(&new, "account/ann") && parked(&new).is_empty());
+    assert_eq!((new.export().money(), new.payouts()), (0, 0));
 }

@@ -57,10 +57,8 @@ fn known_issue_an_erasure_takes_an_entitys_input_out_of_the_last_error() {
     assert!(!statuses.contains(SECRET), "the status quotes erased input");
 }
 
-/// A cure may put the deletion off, decline it, or send the refund on.
 #[test]
-#[should_panic(expected = "the refund is stranded")]
-fn known_issue_a_refund_that_comes_after_a_ledger_accounts_deletion_can_be_got_out() {
+fn a_refund_that_comes_after_a_ledger_accounts_deletion_can_be_got_out() {
     let (mut cluster, ann) = (Cluster::start(Plan::calm(0)), Cluster::account("ann"));
     let call = |handler, input| Invocation::new(ann.clone(), handler, handler, &input).unwrap();
     let deletion = |key| Invocation::of_deletion(ann.clone(), key);
@@ -77,6 +75,12 @@ fn known_issue_a_refund_that_comes_after_a_ledger_accounts_deletion_can_be_got_o
 
     _ = cluster.ask_once(call("withdraw", json!({"amount": 70})));
     _ = cluster.ask_once(deletion("second"));
+    let of_heir = |handler, input| {
+        Invocation::new(Cluster::account("heir"), handler, handler, &input).unwrap()
+    };
+    cluster.commit::<Value>(of_heir("sweep", json!({"from": "ann"}))).unwrap();
+    cluster.run_for(SECOND);
+    cluster.commit::<Value>(of_heir("withdraw", json!({"amount": 70}))).unwrap();
     let Ok(Answer::State(record)) = cluster.ask_once(Question::Read(ann)) else {
         panic!("the account cannot be read")
     };
