@@ -57,7 +57,8 @@ fn collapse_one<'a>(calls: &[&'a Call], report: &mut Report) -> Invocation<'a> {
 }
 
 /// An invocation that is under way is cancelled only if it is withdrawn: a payment by the busy entity
-/// that ran it, and an inline payout once it could not be sent for its whole timeout.
+/// that ran it, and an inline payout once it could not be sent for its whole timeout. The check of
+/// payouts holds that the bank has no request for it.
 fn is_cancelled_without_cause(call: &Call, first: &Call, calls: &[&Call]) -> bool {
     let may_be_withdrawn = |it: &&Call| match it.operation {
         Operation::Pay { .. } => true,

@@ -133,6 +133,27 @@ fn a_cancelled_key_never_runs_and_one_that_ran_is_never_cancelled() {
 }
 
 #[test]
+fn an_invocation_under_way_is_cancelled_only_if_it_may_have_been_withdrawn() {
+    let cancelled_after = |seconds: Micros, operation: Operation| {
+        move |h: &mut History| {
+            h.calls.push(call(90, "g", operation.clone(), Answer::Underway));
+            h.calls.push(call(90 + seconds * 1_000_000, "g", operation, Answer::Cancelled));
+        }
+    };
+    let payout = || Operation::PayoutNow { destination: "iban".into(), amount: 1 };
+    fails(Check::Repeats, cancelled_after(24, payout()));
+    passes(cancelled_after(25, payout()));
+    for outcome in [PayoutOutcome::Paid, PayoutOutcome::Refused, PayoutOutcome::Unknown] {
+        fails(Check::Payouts, |h| {
+            cancelled_after(25, payout())(h);
+            h.bank.push(at_bank("g", 1, outcome));
+        });
+    }
+    passes(cancelled_after(1, Operation::Pay { legs: vec![("bob".into(), 1)] }));
+    fails(Check::Repeats, cancelled_after(25, Operation::Deposit { amount: 1 }));
+}
+
+#[test]
 fn versions_are_unique_and_follow_real_time() {
     fails(Check::Order, |h| commit_of(h, PAYOUT).state.version = 2);
     fails(Check::Order, |h| h.reads.push(read(26, "ann", 1, 100)));

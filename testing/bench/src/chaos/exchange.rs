@@ -53,6 +53,7 @@ struct Success<'a> {
 #[serde(default)]
 struct Problem {
     code: String,
+    detail: String,
     reason: Name,
     attempts: u8,
     crews: Vec<Vec<Name>>,
@@ -245,7 +246,7 @@ fn answer_of(status: u16, body: &[u8], verb: Verb) -> anyhow::Result<Answer> {
         let commit = Committed::new(result.get().as_bytes(), version, ids(&copies), attempts)?;
         return Ok(Answer::Committed { commit, delivered: status == 200 });
     }
-    let Problem { code, reason, attempts, crews } = serde_json::from_slice(body)?;
+    let Problem { code, detail, reason, attempts, crews } = serde_json::from_slice(body)?;
     Ok(match (status, code.as_str()) {
         (409, "declined") => Answer::Declined { reason },
         (500, "diverged") => {
@@ -257,6 +258,9 @@ fn answer_of(status: u16, body: &[u8], verb: Verb) -> anyhow::Result<Answer> {
         (422, "key_reused") => Answer::KeyReused,
         (404, "not_found") if verb == Verb::Recall => Answer::Unused,
         (429, "overloaded") => Answer::NotRun,
+        (503, "unavailable") if verb == Verb::Cancel && detail.contains("may yet commit") => {
+            Answer::Underway
+        }
         (503, "unavailable") => Answer::Unknown,
         _ => bail!("{status} {}", body.escape_ascii()),
     })

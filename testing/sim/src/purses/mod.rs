@@ -203,12 +203,23 @@ impl Cluster {
 
     /// Starts a payment that only posts a fee: to either jar, or else to its own payer.
     pub fn post_fee(&mut self, is_to_payer: bool) {
+        self.pay_with_no_call(|dice, payer, jars| {
+            let jar = Some(if is_to_payer { payer.to.clone() } else { pick(dice, &jars) });
+            Leg { jar, ..payer }
+        });
+    }
+
+    /// Starts a payment that posts a fee to the first jar, whatever the dice say.
+    pub fn post_fee_to_first_jar(&mut self) {
+        self.pay_with_no_call(|_, payer, [jar, _]| Leg { jar: Some(jar), refuses: false, ..payer });
+    }
+
+    fn pay_with_no_call(&mut self, add_fee: impl FnOnce(&mut Dice, Leg, [Name; 2]) -> Leg) {
         let Purses { generation, ref orders, .. } = self.record.purses;
         let (order, keys) = (orders.len(), self.purse_keys(generation));
         let dice = &mut self.world.dice;
         let payer = random_leg(dice, order, &keys, &[]);
-        let jar = Some(if is_to_payer { payer.to.clone() } else { pick(dice, &jars(generation)) });
-        let leg = Leg { amount: 0, onward: Vec::new(), jar, ..payer };
+        let leg = add_fee(dice, Leg { amount: 0, onward: Vec::new(), ..payer }, jars(generation));
         let job = self.record.purses.orders.push_mut(Order::new(leg)).job(PATIENT);
         self.submit(Duration::ZERO, job);
     }

@@ -78,6 +78,10 @@ fn a_lost_invocation_whose_sends_remain_is_listed_and_runs_again_only_once_that_
     assert_eq!(run_orders(&mut cluster), ([0, 0, 1, 1], 1));
 
     let mut listed = cluster.parked_sends().unwrap();
+    let lost = "from shard 0, which then lost the commits";
+    assert!(listed.iter().any(|it| it.send.is_none() && it.reason.contains(lost)), "{listed:?}");
+    let mut sends = listed.iter().filter_map(|it| it.send.as_ref());
+    assert!(sends.all(|it| it.handler == "(lost call)"), "{listed:?}");
     listed.retain(|it| it.reason.starts_with("the invocation under the key \"k\" of purse/"));
     assert_eq!(listed.len(), 2);
     listed.iter().for_each(|it| _ = cluster.intervene(it.id, SendAction::Discard));

@@ -221,6 +221,8 @@ fn no_read_leaves_out_a_fee_that_is_parked_or_paused() -> Result<(), Failure> {
         }
         cluster.run_for(SECOND);
         cluster.pay_in_cycles(12, SECOND / 100);
+        // It may be that none of those random payments posts to the faulty jar.
+        cluster.post_fee_to_first_jar();
         for _ in 0..10 {
             cluster.run_for(SECOND / 5);
             cluster.read_purses();

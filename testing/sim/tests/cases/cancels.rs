@@ -61,7 +61,10 @@ fn a_payout_that_is_cancelled_late_and_never_sent_ends_as_cancelled() -> Result<
 
         // Its effect cannot be sent, which would otherwise leave its key unused.
         cluster.run_for(120 * SECOND);
-        cluster.cancel("ann", &key, payout);
+        // A repeat would now pay if the key were unused. Another cancellation would hide that.
+        cluster.set_bank_paused(false);
+        cluster.run_for(SECOND);
+        cluster.invoke_with_key("ann", &key, payout);
         assert_eq!(answers(cluster, &key).last(), Some(&Answer::Cancelled));
         assert_eq!((balance(cluster), cluster.bank_requests()), (Some(100), 0));
     })

@@ -16,9 +16,9 @@ fn each_handler_takes_the_documented_number_of_round_trips() -> Result<(), Failu
     let trial = Trial { round_trip_us: ROUND_TRIP_US, rough: false, calls: 200 };
     let timing = twinrun_sim::time(0, Load::Idle, trial)?;
     for handler in ["deposit", "transfer", "authorize"] {
-        // Syncs and the lookup together take less than one way.
-        let ways = timing.percentile(handler, 50).as_micros() as u32 / (ROUND_TRIP_US / 2);
-        assert_eq!(f64::from(ways) / 2.0, documented(handler), "{handler}\n{timing}");
+        // Jitter can shorten a call too. With syncs and the lookup, it makes less than half a way.
+        let ways = timing.percentile(handler, 50).as_micros() as f64 / f64::from(ROUND_TRIP_US / 2);
+        assert_eq!(ways.round() / 2.0, documented(handler), "{handler}\n{timing}");
     }
     Ok(())
 }
