@@ -125,6 +125,8 @@ impl Content {
             UnbookedKey | LaterEffectsKey | DecidedEffectKey | ClosureKey => Self::Other,
             // The next restore replaces it.
             LostTimeKey => Self::Other,
+            // The restored shard's leaders replace it.
+            ReachedKey => Self::Other,
             // A restored split goes on from these as after a restart.
             CharterKey | KeptKey | UnsettledReleaseKey | SalvageKey | InheritanceKey
             | CancellationKey | ClaimedInKey | ParentsEndKey | TornSendsKey => Self::Other,

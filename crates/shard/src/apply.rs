@@ -191,6 +191,7 @@ impl<'e> Parts<'_, 'e> {
             Item::Recovered { shards, has_archiver } => {
                 reruns::note_recovery(cx, outbox, shards, has_archiver)?
             }
+            Item::Reached(time) => reruns::note_time_reached(cx, time)?,
             Item::Disown(staying) => sends::disowned::mark(cx, staying)?,
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
             Item::RestoredLater(later) => match *later {

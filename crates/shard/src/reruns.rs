@@ -5,18 +5,18 @@
 //! as usual, which brings the books back. The mark passes to its sends, timers, calls and outcome
 //! handlers, on any shard, and an effect that is issued under it is unknown from the start.
 
-use twinrun_proto::Timestamp;
-use twinrun_proto::codec;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::{Damaged, Row, TERMS_PER_RECOVERY};
 use twinrun_proto::limits::MISDATED_BY;
+use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::{Timestamp, codec};
 
-use crate::context::Context;
+use crate::context::{Context, Halt};
 use crate::effects::Effects;
 use crate::history;
 use crate::rows::{
     BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, LostTime, LostTimeKey, PoliciesKey, QueuedKey,
-    TimerKey,
+    ReachedKey, SalvageKey, TimerKey,
 };
 use crate::sends::{Outbox, catch_up};
 
@@ -49,7 +49,8 @@ fn mark_open_work(
     if cx.layout().owned.is_none() {
         return Ok(());
     }
-    let lost_from = history::last_commit_at(cx.tables, cx.entry.shard)?;
+    let reached = cx.tables.get(&ReachedKey)?.unwrap_or_default();
+    let lost_from = history::last_commit_at(cx.tables, cx.entry.shard)?.max(reached);
     let lost_until = cx.entry.at + MISDATED_BY;
     let rerun = |ready: Timestamp| Rerun::on_one_shard(lost_until - ready.max(lost_from));
 
@@ -68,6 +69,18 @@ fn mark_open_work(
     // This comes first, so that what the effects post is not taken for older than it is.
     catch_up::begin(cx, outbox, shards, rerun(lost_from))?;
     Effects { cx, outbox }.recovered(rerun, has_all_claims)
+}
+
+/// An entry's own time may be that of one wrong clock, and too short a lost time would pay twice.
+pub fn note_time_reached(cx: &mut Context, time: WitnessedTime) -> Result<(), Halt> {
+    let now = time.get().ok_or(Halt::Void("an unwitnessed time"))?;
+    // An entry that follows a loss says nothing of when that began, so the marks must be made first.
+    let marked = cx.tables.get(&SalvageKey)?.unwrap_or_default().recoveries;
+    if cx.layout().owned.is_some() && cx.entry.term / TERMS_PER_RECOVERY <= marked {
+        let slot = cx.tables.open(&ReachedKey)?;
+        cx.tables.replace(&slot, Some(&now));
+    }
+    Ok(())
 }
 
 /// A restore's own entries have the time of its cut. A child that has no slots gets its parent's row.

@@ -50,6 +50,7 @@ mod sends;
 mod splitter;
 #[cfg(test)]
 mod tests;
+mod time_marks;
 mod timers;
 mod timing;
 mod until_proven;
@@ -93,6 +94,7 @@ pub use self::queues::Suspensions;
 use self::queues::{Queues, RunId, turn_away};
 use self::sends::{Inbox, Owed, Sends};
 use self::splitter::{Splitter, Surroundings};
+use self::time_marks::TimeMarks;
 use self::timers::Timers;
 use crate::asker::Asker;
 use crate::env::Env;
@@ -121,6 +123,7 @@ pub struct Leader {
     policies: ShardPolicies,
     fences: Fences,
     timers: Timers,
+    time_marks: TimeMarks,
     eraser: Eraser,
     splitter: Splitter,
     feed_watchers: FeedWatchers,
@@ -167,6 +170,7 @@ impl Leader {
             policies: ShardPolicies::load(tables)?,
             fences: Fences::load(tables)?,
             timers: Timers::new(),
+            time_marks: TimeMarks::load(now, tables)?,
             eraser: Eraser::default(),
             splitter: Splitter::load(now, shard, tables)?,
             feed_watchers: FeedWatchers::default(),
@@ -450,6 +454,7 @@ impl Leader {
         self.name_scans.drop_abandoned(now);
         self.censuses.drop_abandoned(now);
         self.eraser.poll(env, scheduler, tables, &mut self.proposal)?;
+        self.time_marks.poll(env, &mut self.proposal);
         if let Some(time) = env.witnessed.filter(|_| !self.splitter.is_salvage_due()) {
             self.timers.note_lead(time, || scheduler.lead_of(time.at, env.now));
             self.timers.poll(time, tables, &mut self.proposal)?;

@@ -159,6 +159,8 @@ pub enum Item {
     List(Box<ListQuestion>),
     /// A recovered shard's children may have taken over all its slots but these.
     Disown(twinrun_proto::Sealed<twinrun_proto::slots::SlotRange>),
+    /// Whatever a later recovery loses comes after this time.
+    Reached(WitnessedTime),
 }
 
 /// The items by which history leaves a shard.

@@ -31,6 +31,10 @@ pub enum AfterCut {
     Began,
 }
 
+/// The last time that a leader has logged, from which a forced recovery counts the lost time.
+#[derive(Serialize)]
+pub struct ReachedKey;
+
 #[derive(Serialize)]
 pub struct LostTimeKey;
 

@@ -38,7 +38,7 @@ pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::later_effects::{
     AfterCut, DecidedEffect, DecidedEffectKey, IssuedEffect, LaterEffects, LaterEffectsKey,
-    LostTime, LostTimeKey, UnbookedKey,
+    LostTime, LostTimeKey, ReachedKey, UnbookedKey,
 };
 pub use self::loans::{
     Borrowed, BorrowedKey, CallPause, CallPauseKey, Delegation, DelegationKey, Loan, LoanKey,
@@ -126,6 +126,7 @@ book! {
         b'4' ClaimedInKey => u64,
         b'2' ParentsEndKey => u64,
         b'3' TornSendsKey => std::ops::Range<u64>,
+        b'8' ReachedKey => twinrun_proto::Timestamp,
         b'7' SearchedKey => u64,
         b'v' ViewKey => View,
         b'x' ExtentKey => twinrun_proto::commits::Extent,

@@ -26,6 +26,11 @@ impl Shards {
         assert!(self.apply(shard, Item::Recovered { shards: 0, has_archiver: false }));
     }
 
+    fn log_time(&mut self) {
+        let time = WitnessedTime::agreed(self.rig(PARENT).now);
+        assert!(self.apply(PARENT, Item::Reached(time)));
+    }
+
     fn fire_all(&mut self, shard: ShardId) {
         let rig = self.rig(shard);
         let timers = rig.state.tables.all::<TimerKey>().unwrap().map(|it| it.key).collect();
@@ -146,18 +151,39 @@ fn known_issue_a_clients_repeat_of_a_lost_call_sends_no_effect_again() {
     assert_eq!(kept.pay(PARENT, &call, vec![]).state(), Unknown, "the repeat is sent");
 }
 
-/// The lost time counts from the last commit, although the log has later entries.
-#[test]
-#[should_panic(expected = "it is still withheld")]
-fn known_issue_the_time_for_which_a_shard_was_idle_does_not_count_as_lost() {
+/// The second payout of a standing order, which a send starts on a shard that was recovered after a long
+/// time with no commit.
+fn second_payout_after_idling(before_the_marks: impl FnOnce(&mut Shards)) -> EffectState {
     let mut shards = Shards::new().at(Version::MARKED_RERUNS);
     let (ann, bob) = (entity_of(PARENT), entity_of(OTHER));
     shards.rigs.iter_mut().for_each(|rig| rig.now = rig.now + 1000 * MINUTE);
-    assert!(shards.apply(PARENT, Item::Barrier));
+    before_the_marks(&mut shards);
     assert!(shards.commit(OTHER, &bob, "order", vec![send(&ann, 1, None)]));
     shards.recover(PARENT);
-    shards.pay_for_send(PARENT, vec![send(&ann, 2, Some(MINUTE))]);
+    assert_eq!(shards.pay_for_send(PARENT, vec![send(&ann, 2, Some(MINUTE))]), Unknown);
     shards.rig(PARENT).now = shards.rig(PARENT).now + 2 * MINUTE;
     shards.fire_all(PARENT);
-    assert_eq!(shards.pay_for_send(PARENT, vec![]), Pending, "it is still withheld");
+    shards.pay_for_send(PARENT, vec![])
+}
+
+#[test]
+fn the_time_for_which_a_shard_was_idle_does_not_count_as_lost() {
+    assert_eq!(second_payout_after_idling(Shards::log_time), Pending, "it is still withheld");
+}
+
+#[test]
+fn a_time_that_one_clock_gives_or_that_follows_the_loss_does_not_shorten_the_lost_time() {
+    let unwitnessed = second_payout_after_idling(|it| assert!(it.apply(PARENT, Item::Barrier)));
+    let late = second_payout_after_idling(|it| {
+        it.rig(PARENT).term += TERMS_PER_RECOVERY;
+        it.log_time();
+    });
+    assert_eq!([unwitnessed, late], [Unknown; 2]);
+}
+
+/// Nothing in such a log says when the shard began, so the lost time counts from 1970.
+#[test]
+#[should_panic(expected = "it is still withheld")]
+fn known_issue_the_time_before_a_shard_with_no_logged_time_began_does_not_count_as_lost() {
+    assert_eq!(second_payout_after_idling(|_| {}), Pending, "it is still withheld");
 }
