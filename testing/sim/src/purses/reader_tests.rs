@@ -85,6 +85,8 @@ fn a_question_about_one_effect_waits_for_no_other_entitys_loan() {
     for hops in 1..10 {
         let (mut cluster, purses) = two_shards(0);
         cluster.set_bank_paused(true);
+        // The pause is only ordered so far, and the payouts could overtake it.
+        cluster.run_for(SECOND);
         for account in ["a", "b", "c", "d", "e", "f"] {
             cluster.invoke(account, Operation::Deposit { amount: 1 });
             cluster.invoke(account, Operation::Payout { destination: "iban".into(), amount: 1 });
