@@ -319,9 +319,7 @@ impl Replicator {
             return;
         }
         self.heard.insert(from, now);
-        if !self.linked.contains(&from) {
-            self.linked.push(from);
-        }
+        self.note_link(from);
         let (term, sender, is_heartbeat) =
             (message.term, message.body.sender(), message.entries.is_empty());
         match message.body {
@@ -367,6 +365,13 @@ impl Replicator {
                 leading.note_ack(now, &self.consensus, sender, piggyback);
             }
             _ => {}
+        }
+    }
+
+    /// Something has come from this node, although perhaps not from its replica.
+    pub fn note_link(&mut self, node: NodeId) {
+        if !self.linked.contains(&node) {
+            self.linked.push(node);
         }
     }
 
