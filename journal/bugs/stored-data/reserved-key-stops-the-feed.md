@@ -13,6 +13,6 @@ the entity is held until an operator closes the effect.
 
 ## What is left
 
-A commit that an earlier release made with this key is still unreadable in those places. Reading it would need a type of our own for raw text in the client, the HTTP API and the export, and none was built. No test has such a commit.
+A commit that an earlier release made with this key is still unreadable in those places. Reading it would need a type of our own for raw text in the client, the HTTP API and the export, and none was built. Two tests that are expected to fail show it.
 
 **Test.** `the_key_that_serde_json_reserves_is_refused_wherever_it_stands` in `crates/proto/tests/json.rs`.

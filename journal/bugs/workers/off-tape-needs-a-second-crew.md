@@ -7,4 +7,4 @@ With six workers it was repaired at once. Nothing is lost.
 
 **Cause.** A resumed invocation that leaves its tape counts as a divergence, even if every copy does. It ends only after its retries, and each needs a crew that shares no machine with the last.
 
-**Why it is open.** No cure was built. The limit of 300 s takes only endings that all copies attest, and this one is never attested, so a cure changes what replicas accept. Add a worker. It has no test.
+**Why it is open.** No cure was built. The limit of 300 s takes only endings that all copies attest, and this one is never attested, so a cure changes what replicas accept. Add a worker. A test that is expected to fail shows it.
