@@ -117,12 +117,9 @@ impl Router {
 }
 
 impl PeerMessage {
-    /// Whether it only times a link, or compares clocks.
+    /// Whether it only times a link.
     pub fn is_probe(&self) -> bool {
-        matches!(
-            self.0,
-            Peer::Probe(..) | Peer::ProbeAnswer(..) | Peer::AskClock(_) | Peer::Clock(..)
-        )
+        matches!(self.0, Peer::Probe(..) | Peer::ProbeAnswer(..))
     }
 
     /// The shard whose lane gets this, or `None` if every lane does.
