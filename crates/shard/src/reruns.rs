@@ -87,7 +87,11 @@ pub fn note_time_reached(cx: &mut Context, time: WitnessedTime) -> Result<(), Ha
 pub fn begin_lost_time(cx: &mut Context) -> Result<(), Damaged> {
     if cx.layout().owned.is_some() {
         let slot = cx.tables.open(&LostTimeKey)?;
-        cx.tables.replace(&slot, Some(&LostTime { cut: cx.entry.at, until: None }));
+        // The cluster that an earlier restore replaced may have done this cut's open work too.
+        let earlier = slot.row.as_ref().map(|it| it.until.unwrap_or(cx.entry.at) - it.cut);
+        let cut =
+            Timestamp(cx.entry.at.0.saturating_sub(earlier.unwrap_or_default().as_micros() as u64));
+        cx.tables.replace(&slot, Some(&LostTime { cut, until: None }));
     }
     Ok(())
 }

@@ -12,3 +12,6 @@ Counting from the cut until now was not built: a withholding a year after the re
 **Test.** `a_withheld_effects_timers_are_in_doubt_for_as_long_as_the_old_cluster_may_have_gone_on`.
 
 **Cost.** Version 8 has one more log item and one more row. Any later withholding in a restored cluster doubts its handler's timers for that much longer.
+
+**What the first fix got wrong,** as another tester found. A second restore replaced the first one's lost time, and the timer paid again. The two are now added up, so each restore lengthens the doubt for good.
+`a_second_restore_keeps_the_time_that_the_first_one_lost` shows it.

@@ -182,3 +182,19 @@ fn a_withheld_effects_timers_are_in_doubt_for_as_long_as_the_old_cluster_may_hav
         }
     }
 }
+
+#[test]
+fn a_second_restore_keeps_the_time_that_the_first_one_lost() {
+    let mut rig = start(true);
+    for lost in [2 * HOUR, Duration::ZERO] {
+        rig.apply(vec![later(AfterCut::Began)]);
+        rig.now = rig.now + lost;
+        let (timeline, time) =
+            (twinrun_proto::TimelineId(lost.as_secs()), WitnessedTime::agreed(rig.now));
+        rig.apply(vec![Item::Keys(KeyStep::RefuseLost { timeline, time })]);
+    }
+    let [first] = pay(&mut rig, &call("order"), ["rent"]);
+    rig.apply(vec![Item::Withhold(first)]);
+    let second = settle_and_pay_an_hour_later(&mut rig, first);
+    assert_eq!(states(&mut rig, [second]), [Unknown]);
+}
