@@ -10,3 +10,5 @@ The commit that would show a loss is gone, so the cursor still expires if a shar
 Such a page costs two or more further questions. No format changes.
 
 Test: `a_deletion_expires_no_cursor_of_its_history` in `crates/twinrun/tests/api/history.rs`.
+
+**What the first fix got wrong,** as another tester found. A reader that went oldest first skipped to the deletion with no `missing_through`. That page now has it, and the same test checks that.

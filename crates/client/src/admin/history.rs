@@ -194,13 +194,17 @@ impl<'a> Reading<'a> {
             Some(Order::OldestFirst) => self.forwards(self.from).await?,
             _ => self.backwards(self.from.unwrap_or(u64::MAX)).await?,
         };
-        let Self { entity, selection, commits, parts, missing_through, newest, .. } = self;
+        let Self { entity, selection, from, commits, parts, missing_through, newest, .. } = self;
         let (entity, history) = (entity.clone(), Some(history));
         let cursor =
             next.map(|version| HistoryCursor { entity, history, selection, version, newest });
         let page = CommitPage::new(commits, Sources::History(parts), cursor, next.is_some())?;
-        // A history begins anew with a deletion, and is whole from there.
-        let is_cut = |version: &u64| *version > 0 && !page.commits.iter().any(|it| it.deleted);
+        // A history begins anew with a deletion, and is whole from there, unless a cursor has skipped to it.
+        let next_wanted = from.filter(|_| matches!(selection.order, Some(Order::OldestFirst)));
+        let is_cut = |version: &u64| {
+            let has_skipped = next_wanted.is_some_and(|it| it <= *version);
+            *version > 0 && (has_skipped || !page.commits.iter().any(|it| it.deleted))
+        };
         Ok(CommitPage { missing_through: missing_through.filter(is_cut), ..page })
     }
 

@@ -458,5 +458,6 @@ fn a_deletion_expires_no_cursor_of_its_history() {
     assert_eq!((&backwards["commits"], &backwards["missing_through"]), (&json!([]), &json!(4)));
     assert_eq!(versions(forwards["commits"].as_array().unwrap()), [5]);
     assert_eq!(forwards["commits"][0]["deleted"], true);
+    assert_eq!(forwards["missing_through"], 4);
     assert!(backwards["next"].is_null() && forwards["next"].is_null());
 }
