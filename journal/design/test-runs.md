@@ -273,3 +273,38 @@ Seed 414 of `--lost-split` showed that the audit took a log with no store for a 
 | --- | --- |
 | 930011537 of `--lockers` | A deleted entity's events stayed, as [an erasure trusted a damaged leader](../bugs/history/erasure-trusts-its-leader.md). Fixed. |
 | 930018842 of `--lost-commits` | `recover` refuses [by design](splits-by-fork.md#what-is-left). Both disks that had the child's slots were lost, just after the parent had shed those rows on a fourth keeper. |
+
+## The first fixes of release 0.6
+
+All testers were models that had not written the code. The first three had release 0.5.
+
+| Part | Load | Finds | What became of them |
+| --- | --- | --- | --- |
+| A record of the core, with lost writes, full disks and recoveries | 2,731,436 requests, 1,579 faults and orders | 4 | All fixed |
+| Clients and connectors | 468,923 calls, 202 faults | 6 | All fixed |
+| The operator's tools | 189,456 calls, 78 restores | 8 | Six fixed. A withdrawn build's late commit and a half-deleted timeline are open |
+| The fixes of restores and the archive | 27 restores, 35 rounds of faults | 6 | Five fixed, and one in the ledger example only |
+| The fixes of deletion, budgets and clients | 208,848 answers | 5 | All fixed |
+| The fixes of `recover` | 102 runs | 6 | Four fixed, one in part, and one only by the operator's steps |
+| The fixes of lists and exports | 268,504 requests, 520 faults and orders | 3 | Two fixed. A delayed send to its own sender is open |
+| The fixes of those finds | 42 runs | 4 | Two fixed, one only by the operator's steps, and one open |
+
+A reviewer judged 37 groups of changed tests, checkers and scripts. Eight were less strict, and were mended. The six planted bugs whose patches had changed were all caught.
+12,000 fresh seeds from 770000000 passed at `5ec9fadc`.
+
+### What the fixes cost
+
+`5ec9fadc` took turns with release 0.5 on a virtual machine with 32 cores, each with its own profile. All six audits were clean. Rates are in thousands a second, and times in milliseconds.
+
+    twinrun bench --mix halvard --workers 12 --accounts 1000000 --seconds 3 --rate 90000,120000,150000,180000,210000,240000
+
+| Measure | With the fixes | Release 0.5 |
+| --- | --- | --- |
+| The highest rate with a p99 within 20 | 90, 90, 120 | 120, 90, 90 |
+| The p99 at 120 | 21, 287, 19 | 19, 20, 21 |
+| Committed of 180 | 175, 139, 159 | 178, 176, 172 |
+| Committed of 210 | 138, 127, 146 | 186, 197, 194 |
+| Committed of 240 | 193, 190, 170 | 182, 198, 195 |
+
+The main figure shows no cost. Offered 210, the fixed build committed less in all three runs, by 29% at the median, and it had one stall at 120. Neither was traced, and no fix was timed by itself.
+This machine was slower for both than the one in [Performance](../../docs/performance.md).

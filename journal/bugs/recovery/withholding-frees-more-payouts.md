@@ -10,3 +10,7 @@
 Marking the waiting work as a rerun was not built. An operator would then make by hand every payout in the queue that the old cluster had not reached.
 
 **Test.** None in the project, as only the manual changed.
+
+Another tester found that a refused payout hides its outcome handler's fallback in the same way. The steps now withhold whatever the service has received.
+
+**Open.** Only the steps guard against both. A fix in the program would mark a backup's queued sends and timers as reruns. It was not tried, and has no test.
