@@ -13,6 +13,7 @@
 //! | [`lossy`] | store what would not read back, and must be refused |
 //! | [`personal`] | belong to the type `person`, which can be deleted |
 //! | [`reminding`] | belong to the type `calendar`, and cancel its timers |
+//! | [`routed`] | belong to the type `pouch`, and pass coins on in every way |
 //! | [`sending`] | make many sends |
 //! | [`standing`] | belong to the type `mandate`, whose deletion cancels a timer and pays out |
 //! | [`trespassing`] | use files, sockets, processes and threads of their own, and must be stopped |
@@ -27,6 +28,7 @@ pub mod harmful;
 pub mod lossy;
 pub mod personal;
 pub mod reminding;
+pub mod routed;
 pub mod sending;
 pub mod sound;
 pub mod standing;
@@ -57,6 +59,7 @@ impl Specimen {
 pub fn add_to(app: App) -> App {
     let app = standing::add_to(app);
     let app = closing::add_to(app);
+    let app = routed::add_to(app);
     calling::add_to(sending::add_to(lossy::add_to(personal::add_to(reminding::add_to(app)))))
         .public("trespass", trespassing::trespass)
         .public("medley", sound::medley)

@@ -17,6 +17,8 @@ pub fn a_cluster_that_was_killed_under_load_opens_whole(fixture: &Fixture) {
     let site = fixture.start();
     assert_the_view_is_whole(&site);
     fixture.assert_whole(&site);
+    site.backup(&fixture.path("later-backup"));
+    twinrun(&[&"backup", &"--verify", &fixture.path("later-backup")]).unwrap();
     for keeper in site.cluster.manifest().keepers() {
         let log = fs::read_to_string(&keeper.log).unwrap();
         assert!(!log.contains("damage"), "{log}");

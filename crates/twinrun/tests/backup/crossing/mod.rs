@@ -1,0 +1,124 @@
+//! Each operation on a cluster meets each kind of work in flight.
+//!
+//! Hundreds of coins each take another route through sends, timers, postings, atomic calls, bounces,
+//! deletions and payouts. After the operation, each must end in exactly one place, every key must
+//! get a true answer, and a backup and an export must work.
+
+mod books;
+mod flight;
+mod journeys;
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::json;
+
+use self::flight::Flight;
+use crate::archive::{archived, await_archive, restore};
+use crate::calls::keep_giving;
+use crate::deletion::{ANN, files_with};
+use crate::lost_commits::{accept_the_loss, lose_two_disks};
+use crate::site::{Site, eventually, twinrun};
+
+fn in_flight() -> (Flight, Site) {
+    let mut flight = Flight::new();
+    let site = flight.start("old", |_| {});
+    flight.take_off(&site);
+    (flight, site)
+}
+
+fn in_flight_with_an_archive() -> (Flight, Site) {
+    let mut flight = Flight::new();
+    fs::create_dir(flight.path("archive")).unwrap();
+    let site = flight.start("old", archived(&flight.path("archive"), "24h"));
+    flight.take_off(&site);
+    (flight, site)
+}
+
+#[test]
+fn a_split() {
+    let (flight, site) = in_flight();
+    let calls = keep_giving(&site, 2);
+    (0..4).for_each(|shard| site.halve(shard));
+    drop(calls);
+    flight.land(&site);
+}
+
+#[test]
+#[should_panic(expected = r#"is in Some(["bank", "bank"])"#)]
+fn known_issue_a_restore_from_a_backup_whose_work_the_old_cluster_has_done() {
+    let (flight, old) = in_flight();
+    let (calls, backup) = (keep_giving(&old, 2), flight.path("backup"));
+    old.backup(&backup);
+    drop(calls);
+    flight.land(&old);
+    drop(old);
+    twinrun(&[&"restore", &"--replaces", &backup, &"--dir", &flight.path("new")]).unwrap();
+    flight.land(&flight.start("new", |_| {}));
+}
+
+#[test]
+fn a_restore_to_a_time_before_the_old_cluster_did_the_work() {
+    let (flight, old) = in_flight_with_an_archive();
+    let calls = keep_giving(&old, 2);
+    let time = await_archive(&old);
+    drop(calls);
+    flight.land(&old);
+    drop(old);
+    restore(&flight.path("archive"), &flight.path("new"), &["--replaces", "--until", &time])
+        .unwrap();
+    flight.land(&flight.start("new", |_| {}));
+}
+
+#[test]
+fn a_forced_recovery_from_a_disk_that_has_missed_the_work() {
+    let (flight, mut site) = in_flight();
+    // An export then takes the third keeper's word, so that one has all that is in flight.
+    site.cluster.kill("keeper-1").unwrap();
+    flight.assert_whole(&site);
+    site.cluster.restart("keeper-1").unwrap();
+    site.cluster.wait_until_ready().unwrap();
+    site.cluster.kill("keeper-2").unwrap();
+    flight.land(&site);
+    lose_two_disks(&mut site, &flight.path("old"));
+    accept_the_loss(&mut site);
+    flight.land(&site);
+}
+
+#[test]
+fn an_erasure() {
+    let (flight, site) = in_flight();
+    for nth in 0..32 {
+        site.invoke(&format!("person/{nth} register"), "k", json!(ANN));
+        site.run(&format!("delete person/{nth}"));
+    }
+    site.run("retention --erase-within 4s");
+    eventually("no file has the text", || files_with(&flight.path("old"), ANN).is_empty());
+    flight.land(&site);
+}
+
+#[test]
+fn a_change_of_builds() {
+    let (flight, mut site) = in_flight();
+    let (calls, program) = (keep_giving(&site, 2), flight.path("next"));
+    let copy = ["-c", r#"cp "$0" "$1" && echo >> "$1""#, env!("CARGO_BIN_EXE_twinrun")];
+    assert!(Command::new("sh").args(copy).arg(&program).status().unwrap().success());
+    for mut worker in Vec::from_iter(site.cluster.manifest().workers().cloned()) {
+        worker.argv[0] = program.display().to_string();
+        site.cluster.set_command(&worker.name, &worker.argv);
+        site.cluster.restart(&worker.name).unwrap();
+    }
+    site.cluster.wait_until_ready().unwrap();
+    drop(calls);
+    flight.land(&site);
+}
+
+/// The tests of migrations do the same with the work that each release left in flight.
+#[test]
+fn the_full_stop_of_an_upgrade() {
+    let (flight, site) = in_flight();
+    let calls = keep_giving(&site, 2);
+    flight.assert_whole(&site);
+    drop((site, calls));
+    flight.land(&flight.start("old", |_| {}));
+}
