@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use futures_util::future::LocalBoxFuture;
-use twinrun_proto::effect::{EffectKey, LookupResult};
+use twinrun_proto::effect::{EffectKey, LookupBody, LookupResult};
 use twinrun_proto::outcome::Ending;
 
 use crate::context::Context;
@@ -44,7 +44,18 @@ async fn ask<S: State, E: Effect>(
     invocation: Rc<Invocation>,
     key: EffectKey,
 ) -> Option<LookupResult> {
-    let memo = &invocation.step.request.body;
+    let LookupBody { service, memo } = LookupBody::read(&invocation.step.request.body);
+    // Another service would deny an effect that it never got. The right one cannot be asked either, as
+    // this build's question, and its way of judging the answer, are meant for the other.
+    if service != Some(E::SERVICE) {
+        let evidence = match service {
+            Some(service) => {
+                format!("it went to {service}, and this build would ask {}", E::SERVICE)
+            }
+            None => "an earlier release began this lookup, so it is made again".into(),
+        };
+        return Some(LookupResult { performed: None, evidence: line(evidence) });
+    }
     let (finding, evidence) =
         match invocation.registry().upgrades().read::<E, E>(memo, lossless::read) {
             Err(loss) => (Finding::Unknown, format!("this build cannot read the effect: {loss}")),

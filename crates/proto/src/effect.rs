@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::cursor::{Cursor, Put};
 use crate::{
     Backoff, BuildId, Entity, Incarnation, InvocationId, Name, NodeId, Seal, ShardId, Timestamp,
 };
@@ -356,6 +357,32 @@ impl Ruling {
     /// Whether it decides the whole effect. `is_sole` says that no other attempt can have performed it.
     pub fn is_decisive(self, is_sole: bool) -> bool {
         self == Self::Performed || (self == Self::Refused && is_sole)
+    }
+}
+
+/// The body of the send that has an unknown effect looked up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LookupBody<'a> {
+    /// The service that got the effect. Release 0.5 sent the memo alone.
+    pub service: Option<&'a str>,
+    pub memo: &'a [u8],
+}
+
+impl<'a> LookupBody<'a> {
+    /// It comes before a service. A memo is JSON, and so never begins with it.
+    const MARK: [u8; 1] = [0];
+
+    pub fn encode(effect: &Effect) -> Bytes {
+        let mut body = Vec::from(Self::MARK);
+        body.put_bytes(effect.service.as_bytes());
+        body.extend_from_slice(&effect.memo);
+        body.into()
+    }
+
+    pub fn read(body: &'a [u8]) -> Self {
+        let mut rest = Cursor(body);
+        let service = rest.skip(Self::MARK).then(|| rest.text()).flatten();
+        Self { service, memo: rest.0 }
     }
 }
 

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use crate::cursor::{Cursor, Put};
 use crate::dated::{KeyId, date_of};
+use crate::effect::LookupBody;
 use crate::request::{Origin, Purpose, Request};
 use crate::stream::{SendId, StreamId};
 use crate::{Entity, InvocationId, Seal, TokenId, codec};
@@ -52,6 +53,7 @@ enum Sort {
     Repair,
     Timer,
     Query,
+    Lookup,
 }
 
 impl Source {
@@ -69,7 +71,8 @@ impl Source {
         let sort = match purpose {
             Purpose::Repair(_) => Sort::Repair,
             Purpose::Timer(_) => Sort::Timer,
-            Purpose::Posting | Purpose::Hosted | Purpose::Loan | Purpose::Lookup(_) => Sort::Usual,
+            Purpose::Lookup(_) => Sort::Lookup,
+            Purpose::Posting | Purpose::Hosted | Purpose::Loan => Sort::Usual,
             Purpose::Plain | Purpose::Bouncing | Purpose::Bounce | Purpose::Outcome(_) => {
                 Sort::Usual
             }
@@ -317,6 +320,16 @@ impl EncodedRequest {
         let mut rest = self.after_subject();
         let (_handler, _body) = (rest.bytes()?, rest.bytes()?);
         rest.optional_text()?
+    }
+
+    /// The service that it asks, if it is the lookup of an unknown effect.
+    pub fn looks_up_at(&self) -> Option<&str> {
+        (self.0.sort == Sort::Lookup).then(|| LookupBody::read(self.body()).service)?
+    }
+
+    fn body(&self) -> &[u8] {
+        let mut rest = self.after_subject();
+        rest.bytes().and_then(|_handler| rest.bytes()).expect("it was checked on arrival")
     }
 
     fn after_subject(&self) -> Cursor<'_> {

@@ -63,7 +63,7 @@ pub enum Purpose {
     /// An encoded [`LoanStep`](crate::atomic::loan::LoanStep), which the shard takes by itself. No handler runs.
     Loan,
     /// Has an outcome handler's copies ask the service what became of an unknown effect. The body is
-    /// the effect's memo. The user's handler never runs.
+    /// a [`LookupBody`](crate::effect::LookupBody). The user's handler never runs.
     Lookup(EffectKey),
 }
 

@@ -60,6 +60,9 @@ impl Version {
     /// A shard with no slots records the recoveries that need no more search for half-done calls.
     pub const SEARCHED_RECOVERIES: Self = Self::RELEASE_0_6;
 
+    /// The send of a lookup names the service that got the effect.
+    pub const ADDRESSED_LOOKUPS: Self = Self::RELEASE_0_6;
+
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;
     /// Replicas check the order of the sends between two entities.

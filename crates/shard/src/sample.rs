@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::Page;
 use twinrun_proto::deletion::{DELETED, TOMBSTONE};
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::{EffectKey, Notice};
+use twinrun_proto::effect::{EffectKey, LookupBody, Notice};
 use twinrun_proto::request::{Bounce, Purpose};
 use twinrun_proto::sample::{StoredAs, StoredValue};
 use twinrun_proto::{Entity, Name, codec};
@@ -151,7 +151,7 @@ impl Sampler {
             Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) | Purpose::Posting => {
                 Ok(send.body)
             }
-            Purpose::Lookup(_) => Ok(send.body),
+            Purpose::Lookup(_) => Ok(send.body.slice_ref(LookupBody::read(&send.body).memo)),
             Purpose::Hosted | Purpose::Loan => return,
             Purpose::Bounce => codec::decode(&send.body).map(|it: Bounce| it.body),
             Purpose::Outcome(_) | Purpose::Repair(_) => {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinrun_proto::effect::{Effect, EffectKey, LOOK_UP, LookupResult, News, Notice, Ruling};
+use twinrun_proto::effect::{
+    Effect, EffectKey, LOOK_UP, LookupBody, LookupResult, News, Notice, Ruling,
+};
 use twinrun_proto::request::{Purpose, Subject};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::{Entity, Name, Timestamp, codec};
@@ -210,9 +212,9 @@ impl TestKit {
             self.effects.get_mut(&key)
             && lookup_due.take_if(|it| *it == due).is_some()
         {
-            let (to, handler, memo) =
-                (entity.clone(), effect.on_outcome.clone(), effect.memo.clone());
-            let request = self.send(to, handler, memo, Purpose::Lookup(key));
+            let (to, handler, body) =
+                (entity.clone(), effect.on_outcome.clone(), LookupBody::encode(effect));
+            let request = self.send(to, handler, body, Purpose::Lookup(key));
             self.deliver(request);
         }
     }

@@ -78,8 +78,11 @@ pub struct Sender {
 impl Sender {
     #[inline]
     pub fn new(entity: &str, is_direct: bool, purpose: Purpose) -> Self {
-        // A lookup at a slow service must not hold up its entity's outcomes and timers.
-        let entity = Self::hash_of(entity) ^ u32::from(matches!(purpose, Purpose::Lookup(_)));
+        let entity = match purpose {
+            // A lookup at a slow or paused service must hold up nothing else of its entity's.
+            Purpose::Lookup(effect) => Seal::of(&effect).0 as u32,
+            _ => Self::hash_of(entity),
+        };
         let class = if is_direct { Class::DirectSend } else { Class::BackgroundSend };
         Self {
             entity,

@@ -494,7 +494,8 @@ impl Leader {
 
     pub fn next_wake(&self, env: &Env) -> Moment {
         let now = env.now.moment;
-        if self.queues.has_ready(&self.budget)
+        let by_queues = self.queues.next_wake(now, &self.budget);
+        if by_queues <= now
             || self.admission.has_ready(env, &self.queues, &self.budget)
             || self.sends.replies.can_recall(env, &self.proposal)
         {
@@ -503,6 +504,7 @@ impl Leader {
         let timers = env.witnessed.and_then(|time| self.timers.wait(time));
         let by_view = self.effects.next_wake(env).min(self.splitter.next_wake());
         let wakes = [
+            by_queues,
             self.waits.next_wake(now, &self.budget),
             self.proposal.next_wake(now),
             self.queues.loans.next_wake(now),

@@ -8,7 +8,7 @@ use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::{Origin, Purpose, Request};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::tape::Tape;
-use twinrun_proto::{BuildId, Entity, Seal, Sealed, ShardId, Timestamp};
+use twinrun_proto::{BuildId, Entity, Moment, Seal, Sealed, ShardId, Timestamp};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
@@ -101,7 +101,7 @@ fn holds_are_read_in_portions_and_none_is_missed() {
 fn holds_that_wait_for_their_effects_give_the_first_dispatch_nothing_to_do() {
     let (env, mut state) = keeper_with(holds_of((0..3).map(payout_by_send)));
     let (queues, (budget, _)) = load(&env, &mut state.tables);
-    assert!(!queues.has_ready(&budget));
+    assert_eq!(queues.next_wake(Moment(0), &budget), Moment::NEVER);
 }
 
 #[test]

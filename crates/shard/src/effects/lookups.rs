@@ -5,7 +5,7 @@
 //! refund still waits until no claim can be used, and a late answer is still compared with it.
 
 use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
-use twinrun_proto::effect::{BY_LOOKUP, EffectKey, LookupResult, Settlement};
+use twinrun_proto::effect::{BY_LOOKUP, EffectKey, LookupBody, LookupResult, Settlement};
 use twinrun_proto::request::Purpose;
 use twinrun_proto::version::Version;
 
@@ -50,8 +50,12 @@ impl Effects<'_, '_> {
     pub(super) fn look_up(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
         let Some(lookups) = row.lookup_due().and(row.lookups_mut()) else { return Ok(()) };
         lookups.is_open = true;
-        let (handler, memo) = (row.effect.on_outcome.clone(), row.effect.memo.clone());
-        self.post_to_entity(row, handler, Purpose::Lookup(row.key), memo).map(drop)
+        let body = match self.cx.entry.version >= Version::ADDRESSED_LOOKUPS {
+            true => LookupBody::encode(&row.effect),
+            false => row.effect.memo.clone(),
+        };
+        let handler = row.effect.on_outcome.clone();
+        self.post_to_entity(row, handler, Purpose::Lookup(row.key), body).map(drop)
     }
 
     /// With no result, the effect names no lookup, or an operator has discarded it.

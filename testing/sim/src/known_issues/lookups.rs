@@ -1,4 +1,4 @@
-//! Lookups of unknown effects that go where they should not.
+//! Where and when unknown effects are looked up.
 
 use twinrun_proto::BuildId;
 
@@ -16,17 +16,39 @@ fn in_doubt(payouts: u32) -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "a service that never got the effect is asked")]
-fn known_issue_after_a_deployment_an_effect_is_looked_up_only_at_the_service_that_got_it() {
+fn after_a_deployment_an_effect_is_looked_up_only_at_the_service_that_got_it() {
     let mut cluster = in_doubt(1);
     cluster.workers().into_iter().for_each(|worker| cluster.deploy(worker, BuildId(2)));
     cluster.run_for(60 * SECOND);
     assert_eq!(cluster.lookups_at("other"), 0, "a service that never got the effect is asked");
+
+    let before = cluster.lookups_at("bank");
+    cluster.workers().into_iter().for_each(|worker| cluster.deploy(worker, BuildId(1)));
+    assert!(cluster.run_until(120 * SECOND, |it| it.lookups_at("bank") > before));
 }
 
 #[test]
-#[should_panic(expected = "the paused service is still asked")]
-fn known_issue_a_pause_stops_the_lookups_that_are_queued() {
+fn lookups_that_have_gathered_behind_a_paused_handler_keep_to_their_services_pause_and_pace() {
+    let mut cluster = in_doubt(100);
+    cluster.run_for(2 * SECOND);
+    cluster.set_handler_paused("puppet/paid", true);
+    cluster.run_for(20 * SECOND);
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    let before = cluster.lookups_at("bank");
+    cluster.set_handler_paused("puppet/paid", false);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.lookups_at("bank"), before, "the paused service is asked");
+
+    cluster.set_bank_paused(false);
+    assert!(cluster.run_until(SECOND, |it| it.lookups_at("bank") > before));
+    cluster.run_for(SECOND / 10);
+    let asked = cluster.lookups_at("bank") - before;
+    assert!((4..=6).contains(&asked), "{asked} lookups in 100 ms, at a pace of 50 a second");
+}
+
+#[test]
+fn a_pause_stops_the_lookups_that_are_queued() {
     let mut cluster = in_doubt(100);
     cluster.set_services(Services { bank: 60 * SECOND, ..Services::SOUND });
     cluster.run_for(2 * SECOND);

@@ -45,7 +45,7 @@ impl Line {
 }
 
 /// The time between two of a shard's lookups. A service that stalls holds each for its whole timeout.
-fn interval(policy: ServicePolicy, shards: u16) -> Duration {
+pub fn lookup_interval(policy: ServicePolicy, shards: u16) -> Duration {
     let shards = f64::from(shards.max(1));
     let in_flight = policy.max_in_flight.map(|it| f64::from(it) / LOOKUP_TIME.as_secs_f64());
     let limits = in_flight.into_iter().chain(policy.max_per_s.map(f64::from));
@@ -74,7 +74,7 @@ impl LookupSchedule {
         self.0.iter_mut().filter_map(move |(service, line)| {
             let policy = view.policy(service);
             let (_, key) = line.first(policy).filter(|(at, _)| *at <= now)?;
-            line.next = now + interval(policy, view.slots.count());
+            line.next = now + lookup_interval(policy, view.slots.count());
             line.remove(key);
             Some(key)
         })
@@ -91,7 +91,10 @@ fn a_limited_service_gets_lookups_slowly_and_none_beside_an_open_request() {
     let free = ServicePolicy::default();
     let in_flight = ServicePolicy { max_in_flight: Some(5), ..free };
     let per_s = ServicePolicy { max_per_s: Some(10), ..free };
-    assert_eq!([free, in_flight, per_s].map(|it| interval(it, 5).as_millis()), [100, 5000, 500]);
+    assert_eq!(
+        [free, in_flight, per_s].map(|it| lookup_interval(it, 5).as_millis()),
+        [100, 5000, 500]
+    );
 
     let key = EffectKey::new(twinrun_proto::ShardId(0), twinrun_proto::InvocationId([1; 16]), 0);
     let line = Line { overdue: [(Moment(1), key)].into(), ..Line::default() };

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Moment, Seal, ShardId};
+use twinrun_proto::{BuildId, Moment, Name, Seal, ShardId};
 use twinrun_scheduler::{Prelude, Recording, Scheduler, Ticket};
 
 use super::open::Open;
 use super::{Queues, Slot};
 use crate::leader::budget::{Account, Amount, Budget, Class, Lines, Permit};
+use crate::leader::effects::lookup_interval;
 use crate::leader::invocation::Stage;
 use crate::{Map, Set};
 
@@ -18,8 +19,11 @@ pub struct Preludes {
     office: (ShardId, u64),
     /// By the number of their tickets. A call has its own permit already.
     pub(super) running: Map<u64, (Slot, Option<Box<Permit>>)>,
-    /// Sends that wait for the budget, or for their handler to be resumed. Some may have been closed.
+    /// Sends that wait for the budget, or for their handler or service. Some may have been closed.
     waiting: Lines<Slot>,
+    /// When each service may next be asked about an unknown effect. Lookups are posted at that pace too,
+    /// but may then gather behind a held entity or a paused handler.
+    next_lookups: Map<Name, Moment>,
     started: u64,
     /// Handlers whose last invocation had a prelude. Their next one starts with it, and so saves the
     /// round trip in which a crew would find that out.
@@ -28,8 +32,8 @@ pub struct Preludes {
 
 impl Preludes {
     pub fn new(office: (ShardId, u64)) -> Self {
-        let (running, waiting, started, kinds) = Default::default();
-        Self { office, running, waiting, started, kinds }
+        let (running, waiting, next_lookups, started, kinds) = Default::default();
+        Self { office, running, waiting, next_lookups, started, kinds }
     }
 
     /// Whether invocations of this [kind](twinrun_proto::encoded_request::EncodedRequest::kind)
@@ -51,22 +55,43 @@ impl Preludes {
         invocation.stage = Stage::Away;
         // A batch must not hold up the sends to the same handler that a client waits for.
         let owner = invocation.request.kind().then(Seal(sender.class as u64));
+        let service = invocation.request.looks_up_at();
+        let owner = service.map_or(owner, |it| owner.then(Seal::of_bytes(it.as_bytes())));
         self.waiting.push(Class::Prelude.of(owner), slot);
     }
 
-    pub(super) fn has_ready(&self, open: &Open, view: &View, budget: &Budget) -> bool {
-        self.waiting.next(may_start(open, view, budget)).is_some()
+    pub(super) fn next_wake(
+        &self,
+        now: Moment,
+        open: &Open,
+        view: &View,
+        budget: &Budget,
+    ) -> Moment {
+        if self.waiting.is_empty() {
+            return Moment::NEVER;
+        }
+        if self.waiting.next(may_start((now, &self.next_lookups), open, view, budget)).is_some() {
+            return now;
+        }
+        self.next_lookups.values().copied().filter(|at| *at > now).fold(Moment::NEVER, Moment::min)
     }
 
     pub(super) fn start_waiting(
         &mut self,
+        now: Moment,
         open: &Open,
         view: &View,
         budget: &mut Budget,
         scheduler: &mut Scheduler,
     ) {
-        while let Some((account, slot)) = { self.waiting.pop(may_start(open, view, budget)) } {
-            if open.get(slot).is_some() {
+        while let Some((account, slot)) =
+            { self.waiting.pop(may_start((now, &self.next_lookups), open, view, budget)) }
+        {
+            if let Some(send) = open.get(slot) {
+                if let Some(service) = send.request.looks_up_at() {
+                    let interval = lookup_interval(view.policy(service), view.slots.count());
+                    self.next_lookups.insert(service.into(), now + interval);
+                }
                 let permit = budget.issue(account, None, Amount::ONE);
                 self.run(slot, Some(Box::new(permit)), open, scheduler);
             }
@@ -89,10 +114,20 @@ impl Preludes {
     }
 }
 
-fn may_start(open: &Open, view: &View, budget: &Budget) -> impl Fn(Account, &Slot) -> bool {
-    |account, slot| {
+fn may_start(
+    (now, next_lookups): (Moment, &Map<Name, Moment>),
+    open: &Open,
+    view: &View,
+    budget: &Budget,
+) -> impl Fn(Account, &Slot) -> bool {
+    let must_rest = move |service: &str| {
+        view.policy(service).paused || next_lookups.get(service).is_some_and(|at| *at > now)
+    };
+    move |account, slot| {
         budget.has_room(account, Amount::NONE)
-            && !open.get(*slot).is_some_and(|send| send.is_paused(view))
+            && !open.get(*slot).is_some_and(|send| {
+                send.is_paused(view) || send.request.looks_up_at().is_some_and(must_rest)
+            })
     }
 }
 

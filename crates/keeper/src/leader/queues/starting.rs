@@ -30,10 +30,10 @@ const SERVED_AT_A_TIME: usize = 4096;
 const RESUMED: Seal = Seal(1);
 
 impl Queues {
-    pub fn has_ready(&self, budget: &Budget) -> bool {
-        !self.entities.ready.is_empty()
-            || self.lines.next(|account, _| budget.has_room(account, Amount::NONE)).is_some()
-            || self.preludes.has_ready(&self.open, &self.view, budget)
+    pub fn next_wake(&self, now: Moment, budget: &Budget) -> Moment {
+        let has_ready = !self.entities.ready.is_empty()
+            || self.lines.next(|account, _| budget.has_room(account, Amount::NONE)).is_some();
+        if has_ready { now } else { self.preludes.next_wake(now, &self.open, &self.view, budget) }
     }
 
     pub fn dispatch(
@@ -69,7 +69,7 @@ impl Queues {
             }
         }
         self.entities.ready.drain(..count);
-        self.preludes.start_waiting(&self.open, &self.view, budget, scheduler);
+        self.preludes.start_waiting(now, &self.open, &self.view, budget, scheduler);
         self.entities.tighten();
         self.open.tighten();
         crate::tighten(&mut self.preludes.running);
