@@ -60,23 +60,22 @@ pub struct Fence {
     pub issued_at: Revision,
     /// If no change has come by then, its command has failed. Each leader sets it by its own clock.
     pub until: Timestamp,
-    /// The build that is active after the change.
+    /// The build that is active after the change. Only release 0.5 went by it.
     pub active: BuildId,
 }
 
 impl Fence {
-    /// Whether it keeps this build from writing to this entity.
-    pub fn stops(&self, build: BuildId, entity: &Entity, view: &View, now: Timestamp) -> bool {
+    /// Whether it keeps this build from writing.
+    pub fn stops(&self, build: BuildId, view: &View, now: Timestamp) -> bool {
         if self.timeline != view.history || !self.builds.contains(&build) {
             return false;
         }
         if self.is_before_change(view) {
             return now < self.until;
         }
-        // A build that has lost the entity may still have a run at its crew, or have recorded a prelude.
-        let is_on_trial =
-            view.builds.trial.is_some_and(|it| it.build == build && it.covers(entity));
-        view.builds.active == Some(self.active) && build != self.active && !is_on_trial
+        // A build that is no longer chosen may still have a run at its crew, or have recorded a prelude,
+        // however many builds have followed it. One on trial goes on serving whatever it has written.
+        view.builds.active != Some(build) && view.builds.trial.is_none_or(|it| it.build != build)
     }
 
     /// Whether its change has yet to come, and still may. Until then no other build takes the work that it stops.
@@ -93,20 +92,22 @@ impl Fence {
 fn a_fence_lapses_unless_its_change_comes_and_then_stops_only_a_build_that_is_not_chosen() {
     use crate::view::{Node, Role, Shape};
 
-    let (old, new, entity) = (BuildId(1), BuildId(2), "account/ann".parse().unwrap());
+    let (old, new) = (BuildId(1), BuildId(2));
     let mut view =
         View::founding(Shape { copies: 3, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
     view.builds.active = Some(new);
     let (id, timeline, until) = (Seal(0), view.history, Timestamp(10));
     let fence = Fence { id, timeline, builds: [new].into(), issued_at: 5, until, active: old };
-    let stops = |view: &View| [9, 10].map(|now| fence.stops(new, &entity, view, Timestamp(now)));
+    let stops = |view: &View| [9, 10].map(|now| fence.stops(new, view, Timestamp(now)));
     assert_eq!(stops(&view), [true, false]);
-    assert!(!fence.stops(old, &entity, &view, Timestamp(9)));
+    assert!(!fence.stops(old, &view, Timestamp(9)));
 
     view.added.revisions.recent.insert(Subject::Builds, 6);
     assert_eq!(stops(&view), [false, false], "another command has overtaken it");
     view.builds.active = Some(old);
     assert_eq!(stops(&view), [true, true]);
+    view.builds.active = Some(BuildId(3));
+    assert_eq!(stops(&view), [true, true], "a third build has followed");
     let restored = View { history: TimelineId(7), ..view.clone() };
     assert_eq!(stops(&restored), [false, false]);
     view.builds.trial = Some(Trial { build: new, percent: 100 });

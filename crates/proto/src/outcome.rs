@@ -45,7 +45,7 @@ pub enum Ending {
     },
     /// An answer to an effect was decoded, and gave the outcome handler nothing to do.
     Rule(Ruling),
-    /// Not final: the handler asked to be tried again, or this build is too old for the state.
+    /// Not final: the handler asked to be tried again.
     Retry {
         message: String,
     },
@@ -75,6 +75,10 @@ pub enum Ending {
     Joint(Box<Joint>),
     /// What an unknown effect's lookup found, or `None` if the effect names no lookup.
     LookedUp(Option<LookupResult>),
+    /// Not final: this build is too old for the state of the entity, or of one that it calls.
+    LaterSchema {
+        message: String,
+    },
 }
 
 /// Starts the message of an [`Ending::Fail`] that a forbidden system call caused. The runtime writes

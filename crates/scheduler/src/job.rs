@@ -27,7 +27,8 @@ pub struct Job<'a> {
     pub input: Input<'a>,
     /// The scheduler empties this.
     pub steps: &'a mut Vec<JobStep>,
-    /// Of the first step. Steps share a run only if they have no past, or one casualty each.
+    /// Of the first step. Steps share a run only if they are on one side of a trial, and have no other
+    /// past than one casualty each.
     pub past: &'a Past,
 }
 
@@ -142,9 +143,21 @@ pub struct Past {
     pub recorder: Option<MachineId>,
     /// How many times it ended in [`Stop::Casualty`] or [`PreludeEnd::Casualty`].
     pub casualties: u8,
-    /// The build that suspended it on an inline effect, which should resume it if it still runs. Or the
-    /// active one, if it calls an entity that is outside a trial.
+    /// The build that suspended it on an inline effect, which should resume it if it still runs.
     pub build: Option<BuildId>,
+    pub side: TrialSide,
+}
+
+/// Whether a build that is on trial runs an invocation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum TrialSide {
+    /// It does if the entity of the run is in the trial's share.
+    #[default]
+    ByShare,
+    /// It does not, as one of the invocation's entities is outside the share.
+    Outside,
+    /// It does whatever the share, as the active build is too old for one of the invocation's states.
+    Inside,
 }
 
 pub enum Ended {

@@ -84,7 +84,10 @@ impl<'e> Turns<'_, 'e> {
         let ending = codec::decode::<Outcome>(&turn.outcome).map(|outcome| outcome.ending);
         let is_unfinished = matches!(
             ending,
-            Ok(Ending::Retry { .. } | Ending::Refuse { .. } | Ending::NeedsPrelude)
+            Ok(Ending::Retry { .. }
+                | Ending::LaterSchema { .. }
+                | Ending::Refuse { .. }
+                | Ending::NeedsPrelude)
         );
         ensure(is_unfinished, "an invocation that can end by itself")?;
         let resumable_since = admitted.suspended().map(|it| it.tape.latest_reading());

@@ -655,7 +655,9 @@ fn describe(ending: &Ending) -> String {
         Ending::Suspend { call, .. } => format!("suspend on #{call}"),
         Ending::Rule(ruling) => format!("rule: {ruling:?}"),
         Ending::LookedUp(result) => format!("looked up: {result:?}"),
-        Ending::Retry { message } => format!("try again: {message}"),
+        Ending::Retry { message } | Ending::LaterSchema { message } => {
+            format!("try again: {message}")
+        }
         Ending::Refuse { message, .. } => format!("refuse: {message}"),
         Ending::NeedsPrelude => "wait for a prelude".into(),
         Ending::OffTape { call, made } => format!("off the tape, whose #{call} is not {made}"),

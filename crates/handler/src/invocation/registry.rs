@@ -91,6 +91,8 @@ impl Registry {
         let Some(entry) =
             entity_type.handlers.get(name).filter(|entry| entry.accepts(&request.subject))
         else {
+            // The build that has written the state may have the handler too.
+            record.map_or(Ok(()), |record| entity_type.admit_schema(record))?;
             if name == deletion::HANDLER {
                 return Err(no_deletion_handler(kind));
             }
@@ -111,10 +113,7 @@ impl Registry {
         }
         if let Some(record) = record.filter(|it| it.schema > entity_type.schema) {
             admit_after_deletion(request, record)?;
-            if !record.is_tombstone() {
-                let known = entity_type.check_schema(record.state_schema());
-                known.map_err(|message| Ending::Retry { message })?;
-            }
+            entity_type.admit_schema(record)?;
         }
         let look_up =
             entry.look_up.as_ref().filter(|_| matches!(purpose, Some(Purpose::Lookup(_))));
@@ -158,6 +157,14 @@ impl Registry {
 }
 
 impl EntityType {
+    fn admit_schema(&self, record: &Record) -> Result<(), Box<Ending>> {
+        if record.is_tombstone() {
+            return Ok(());
+        }
+        let known = self.check_schema(record.state_schema());
+        known.map_err(|message| Ending::LaterSchema { message }.into())
+    }
+
     #[inline]
     pub fn check_schema(&self, stored: u32) -> Result<(), String> {
         if stored <= self.schema {

@@ -111,7 +111,9 @@ impl TestKit {
             Ok(Ending::Decline { reason }) => Rejection::Declined(reason),
             Ok(Ending::Refuse { why: Refusal::Deleted, .. }) => Rejection::Deleted,
             Ok(Ending::Refuse { message, .. }) => Rejection::Refused(message),
-            Ok(Ending::Retry { message }) => Rejection::Unavailable(message),
+            Ok(Ending::Retry { message } | Ending::LaterSchema { message }) => {
+                Rejection::Unavailable(message)
+            }
             Ok(Ending::Fail { message }) => Rejection::Failed(message),
             Ok(other) => unreachable!("{other:?} ends only an attempt"),
             Err(rejection) => rejection,
@@ -152,9 +154,9 @@ impl TestKit {
                     tape.events.push(Event::new(call, asked, self.now(), observed));
                     logged = Some(*tape);
                 }
-                Attempted::Agreed(Ending::Retry { .. } | Ending::Refuse { .. })
-                    if logged.is_some() =>
-                {
+                Attempted::Agreed(
+                    Ending::Retry { .. } | Ending::LaterSchema { .. } | Ending::Refuse { .. },
+                ) if logged.is_some() => {
                     if logged
                         .as_ref()
                         .is_some_and(|it| self.now() - it.latest_reading() > RESUME_TIME)

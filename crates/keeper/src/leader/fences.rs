@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use twinrun_proto::atomic::Joint;
 use twinrun_proto::client::Reply;
 use twinrun_proto::deployment::Fence;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Entity, Sealed, Timestamp};
+use twinrun_proto::{BuildId, Sealed, Timestamp};
 use twinrun_scheduler::Agreed;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::FencesKey;
@@ -65,11 +64,8 @@ impl Fences {
     ) -> bool {
         let ending = step.uncommitted.as_deref();
         let may_write = matches!(ending, None | Some(Ending::Joint(_) | Ending::Suspend { .. }));
-        let stops = |entity: &Entity| self.0.iter().any(|it| it.stops(build, entity, view, now));
-        let stops_part = |joint: Joint| joint.parts.iter().any(|it| stops(&it.subject.entity));
         may_write
             && !invocation.is_suspended()
-            && (stops(invocation.request.entity())
-                || Joint::of(&step.outcome).is_some_and(stops_part))
+            && self.0.iter().any(|it| it.stops(build, view, now))
     }
 }

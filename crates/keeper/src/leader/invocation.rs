@@ -6,9 +6,9 @@ use smallvec::SmallVec;
 use twinrun_proto::activity::Meter;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::tape::Event;
-use twinrun_proto::view::View;
-use twinrun_proto::{Moment, Seal, Timestamp};
-use twinrun_scheduler::{Past, Recording};
+use twinrun_proto::view::{Trial, View};
+use twinrun_proto::{Entity, Moment, Seal, Timestamp};
+use twinrun_scheduler::{Past, Recording, TrialSide};
 use twinrun_shard::entry::Candidate;
 
 use super::arriving::{ArrivingSend, CauseKey, Sender};
@@ -107,8 +107,13 @@ impl Invocation {
 
     #[inline]
     pub fn past(&self) -> &Past {
-        static NONE: Past =
-            Past { diverged: Vec::new(), recorder: None, casualties: 0, build: None };
+        static NONE: Past = Past {
+            diverged: Vec::new(),
+            recorder: None,
+            casualties: 0,
+            build: None,
+            side: TrialSide::ByShare,
+        };
         self.rare.as_ref().map_or(&NONE, |rare| &rare.past)
     }
 
@@ -137,6 +142,26 @@ impl Invocation {
         !view.paused_handlers.is_empty()
             && !self.is_suspended()
             && view.is_paused(self.request.entity(), self.request.handler())
+    }
+
+    /// Leaves it to the active build if it has an entity outside the trial's share. `others` are those
+    /// that it has besides the entity of its run.
+    pub fn keep_out_of(&mut self, trial: Option<Trial>, others: &[Entity]) {
+        let Some(trial) = trial.filter(|_| self.past().side == TrialSide::ByShare) else { return };
+        let recorder = self.prelude.as_deref().and_then(Recording::recorder);
+        let is_taped_by_trial = recorder.is_some_and(|(_, build)| build == trial.build);
+        let would_stray = match trial.covers(self.request.entity()) {
+            true => others.iter().any(|it| !trial.covers(it)),
+            false => is_taped_by_trial,
+        };
+        if would_stray {
+            self.change_side(TrialSide::Outside);
+        }
+    }
+
+    /// The other build records a prelude of its own, as it might not follow this one's tape.
+    pub fn change_side(&mut self, side: TrialSide) {
+        (self.prelude, self.rare().past.side) = (None, side);
     }
 
     /// Notes where its time went, once its end is proven.

@@ -7,7 +7,7 @@ use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId};
 use super::order::Order;
 use super::{LEAST_REACH, Listed, Pool, Worker};
 use crate::timing::SENDER_HEARD;
-use crate::{Crew, Issuer, Past};
+use crate::{Crew, Issuer, Past, TrialSide};
 
 /// What a piece of work asks of its workers. Work with equal demands can share a dispatch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,9 +68,14 @@ impl Pool {
         taped_by: Option<BuildId>,
     ) -> Option<BuildId> {
         let builds = &self.view.builds;
-        let on_trial =
-            || builds.trial.filter(|trial| trial.covers(entity)).map(|trial| trial.build);
-        past.build.or(taped_by).or_else(on_trial).filter(|build| Some(*build) != builds.active)
+        let chosen = || match (builds.trial, past.side) {
+            (Some(trial), TrialSide::Inside) => Some(trial.build),
+            (Some(trial), TrialSide::ByShare) if trial.covers(entity) => {
+                taped_by.or(Some(trial.build))
+            }
+            _ => taped_by,
+        };
+        past.build.or_else(chosen).filter(|build| Some(*build) != builds.active)
     }
 
     /// `taped_by` is the build that ran the invocation's prelude, if it had one.
@@ -207,8 +212,10 @@ impl Pool {
     ) -> Result<(NodeId, Incarnation), Shortage> {
         let now = self.now();
         let builds = &self.view.builds;
-        // A trial's own code and settings send the effect, so it must not reach past its share.
-        let trial = builds.trial.filter(|trial| trial.covers(entity));
+        // A trial's own code and settings send the effect, so outside its share it gets only those
+        // that it has issued.
+        let is_issuer = |build| issuer.is_some_and(|it| it.build == build);
+        let trial = builds.trial.filter(|trial| trial.covers(entity) || is_issuer(trial.build));
         // The first try goes to the build that made the request and is likeliest to read the answer.
         let issuer = issuer.filter(|_| avoid.is_none());
         // A build that was rolled back is never the previous one.

@@ -1,4 +1,4 @@
-//! Trials, rollbacks and deployments that stop sound work.
+//! Which build runs an invocation through trials, rollbacks and deployments.
 
 use twinrun_proto::admin::ShardAsk;
 use twinrun_proto::deployment::Fence;
@@ -26,6 +26,18 @@ fn call_across_trial(is_inwards: bool) {
     let (caller, callee) = if is_inwards { (&outside[0], &tried) } else { (&tried, &outside[0]) };
     let answer = cluster.play(caller, &[Step::Call(callee.into())]);
     assert_schema_is_known(answer, "the trial stops an atomic call");
+
+    // The trial now has the entity that this call has written, and still no other.
+    let [written, untouched] = [&outside[0], &outside[1]];
+    assert_eq!(cluster.play(written, &[Step::Ask, Step::Grow(1)]), Ok(2));
+    assert_eq!(cluster.query(written, &[Step::Read]), Ok(2));
+    assert_eq!(cluster.play(written, &[Step::Grow(1), Step::Post(untouched.into())]), Ok(2));
+    let sends = vec![Step::Send(written.into()); 20];
+    assert_eq!(cluster.play(untouched, &sends), Ok(1));
+    cluster.run_for(SECOND);
+    for mark in ["a send is parked", "copies diverged"] {
+        assert_eq!(cluster.tally().marks.get(mark), None, "{mark}");
+    }
 }
 
 fn assert_schema_is_known(answer: Result<u64, String>, otherwise: &str) {
@@ -34,15 +46,46 @@ fn assert_schema_is_known(answer: Result<u64, String>, otherwise: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the trial stops an atomic call")]
-fn known_issue_an_entity_on_trial_with_a_later_schema_can_be_called_from_outside_the_share() {
+fn an_entity_on_trial_with_a_later_schema_can_be_called_from_outside_the_share() {
     call_across_trial(true);
 }
 
 #[test]
-#[should_panic(expected = "the trial stops an atomic call")]
-fn known_issue_an_entity_on_trial_with_a_later_schema_can_call_one_outside_the_share() {
+fn an_entity_on_trial_with_a_later_schema_can_call_one_outside_the_share() {
     call_across_trial(false);
+}
+
+#[test]
+fn a_busy_entity_on_trial_with_a_later_schema_serves_its_outside_callers() {
+    let mut cluster = stage(two_schemas, &[6, 6]);
+    let (tried, outside) = start_trial(&mut cluster);
+    let steps = [Step::Grow(1), Step::Call(tried.into())];
+    cluster.keep_playing(&outside[5..], &steps, 1000, 2 * SECOND);
+    cluster.run_for(SECOND);
+    assert!(cluster.has_delegated());
+    for caller in &outside[..10] {
+        assert_eq!(cluster.play(caller, &steps), Ok(2));
+    }
+}
+
+#[test]
+fn a_call_that_only_the_trial_can_run_is_put_off_while_its_workers_are_down() {
+    let mut cluster = stage(two_schemas, &[6, 6]);
+    let (tried, outside) = start_trial(&mut cluster);
+    cluster.workers().into_iter().skip(6).for_each(|worker| cluster.kill(worker));
+    let answer = cluster.play(&outside[0], &[Step::Call(tried.into())]);
+    assert!(answer.unwrap_err().contains("has schema 2"));
+    assert_eq!(cluster.play(&outside[0], &[Step::Grow(1)]), Ok(1));
+}
+
+#[test]
+fn a_call_that_leaves_a_trial_after_its_prelude_uses_up_no_retry() {
+    let mut cluster = stage(one_schema, &[6, 6]);
+    let (tried, outside) = start_trial(&mut cluster);
+    let steps =
+        [Step::Ask, Step::OnlyInBuild(2, Box::new(Step::Ask)), Step::Call((&outside[0]).into())];
+    assert_eq!(cluster.play(&tried, &steps), Ok(1));
+    assert_eq!(cluster.tally().marks.get("copies diverged"), None);
 }
 
 /// For the next second, puppets outside the share keep one inside it busy, whose key this gives.
@@ -58,8 +101,7 @@ fn busy_on_trial(first_step: Step) -> (Cluster, String) {
 }
 
 #[test]
-#[should_panic(expected = "the trial's code has run outside its share")]
-fn known_issue_a_trial_runs_no_prelude_for_the_outside_callers_of_a_busy_entity() {
+fn a_trial_runs_no_prelude_for_the_outside_callers_of_a_busy_entity() {
     let (mut cluster, _) = busy_on_trial(Step::Ask);
     cluster.run_for(2 * SECOND);
     let divergences = cluster.tally().marks.get("copies diverged").copied();
@@ -67,8 +109,7 @@ fn known_issue_a_trial_runs_no_prelude_for_the_outside_callers_of_a_busy_entity(
 }
 
 #[test]
-#[should_panic(expected = "the active build answers for an entity on trial")]
-fn known_issue_a_trial_answers_the_queries_of_its_entity_while_outsiders_keep_that_busy() {
+fn a_trial_answers_the_queries_of_its_entity_while_outsiders_keep_that_busy() {
     let (mut cluster, tried) = busy_on_trial(Step::Grow(1));
     for _ in 0..100 {
         let build = cluster.query(&tried, &[Step::Read]).unwrap();
@@ -77,8 +118,7 @@ fn known_issue_a_trial_answers_the_queries_of_its_entity_while_outsiders_keep_th
 }
 
 #[test]
-#[should_panic(expected = "the withdrawn build has stranded the entity")]
-fn known_issue_a_rolled_back_build_stores_no_later_schema_once_a_third_is_active() {
+fn a_rolled_back_build_stores_no_later_schema_once_a_third_is_active() {
     let mut cluster = stage(two_schemas, &[6, 6, 6]);
     let [active, withdrawn, corrected] = [1, 2, 3].map(BuildId);
     cluster.enact(Change::ActivateBuild(withdrawn));

@@ -16,7 +16,7 @@ use twinrun_proto::outcome::{Ending, Outcome};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{codec, limits};
 use twinrun_scheduler::{
-    Agreed, Attestors, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket,
+    Agreed, Attestors, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket, TrialSide,
 };
 use twinrun_shard::entry::{EncodedTurn, Item, Turn};
 
@@ -199,6 +199,10 @@ impl<G: Guessed> Endings<'_, G> {
         {
             (agreed, stop) = (&agreed[..at], Stop::Together);
         }
+        let first_for_trial = self.leave_to_trial(slots, agreed, attestors);
+        if let Some(at) = first_for_trial {
+            (agreed, stop) = (&agreed[..at], Stop::Together);
+        }
         // The steps after a send that turns out to need a prelude or a loan may have passed it, so they run again.
         let is_passed = |(slot, step): (&Slot, &Agreed)| {
             matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude | Ending::Borrow(_)))
@@ -215,9 +219,10 @@ impl<G: Guessed> Endings<'_, G> {
         for (slot, agreed) in done.iter().zip(agreed) {
             self.step_agreed(*slot, attestors, agreed)?;
         }
-        let mut stopped_after =
-            (stop == Stop::Together && !untried.is_empty() && void_from.is_none())
-                .then_some(logged + done.len());
+        let mut stopped_after = (stop == Stop::Together
+            && !untried.is_empty()
+            && void_from.or(first_for_trial).is_none())
+        .then_some(logged + done.len());
         match (stop, untried.split_first()) {
             (Stop::Diverged { evidence, recorder }, Some((slot, rest))) => {
                 // The prelude's recorder may be the machine at fault.
@@ -271,6 +276,32 @@ impl<G: Guessed> Endings<'_, G> {
         Ok(self.queues.end_run(queue, Remainder { untried, stopped_after, is_whole }, self.budget))
     }
 
+    /// An atomic call runs on one build, so a trial of a later schema must take those that cross the
+    /// edge of its share, and then the entities that they have written. Only a crew knows which schemas
+    /// its build reads. This moves the steps for which it was too old, and gives the first of them.
+    #[inline]
+    fn leave_to_trial(
+        &mut self,
+        slots: &[Slot],
+        agreed: &[Agreed],
+        by: &Attestors,
+    ) -> Option<usize> {
+        self.queues.view.builds.trial.filter(|trial| trial.build != by.build)?;
+        let mut first = None;
+        for (at, (slot, step)) in slots.iter().zip(agreed).enumerate() {
+            let invocation = &mut self.queues.open[*slot];
+            // One that was meant for the trial has come here because the trial's workers are down.
+            if matches!(step.uncommitted.as_deref(), Some(Ending::LaterSchema { .. }))
+                && invocation.past().side != TrialSide::Inside
+                && !invocation.is_suspended()
+            {
+                invocation.change_side(TrialSide::Inside);
+                first.get_or_insert(at);
+            }
+        }
+        first
+    }
+
     #[inline]
     fn first_fenced(&self, slots: &[Slot], agreed: &[Agreed], by: &Attestors) -> Option<usize> {
         if !self.fences.name(by.build) {
@@ -288,8 +319,8 @@ impl<G: Guessed> Endings<'_, G> {
         if invocation.sender.is_none() {
             return self.put_off(slot, FENCED.into());
         }
-        // Either would take it back to the fenced build.
-        (invocation.prelude, invocation.rare().past.build) = (None, None);
+        // That would take it back to the fenced build.
+        invocation.prelude = None;
         let send = Retry { ticket, id: invocation.request.id(), arrived: invocation.arrived };
         let review_at = self.env.now.moment + REVIEW_FENCES_EVERY;
         self.waits.for_fences.get_or_insert((review_at, Vec::new())).1.push(send);
@@ -411,7 +442,9 @@ impl<G: Guessed> Endings<'_, G> {
                 self.queues.keep_place(slot);
                 return self.queues.start_prelude(self.scheduler, slot);
             }
-            Ending::Refuse { message, .. } | Ending::Retry { message } => message,
+            Ending::Refuse { message, .. }
+            | Ending::Retry { message }
+            | Ending::LaterSchema { message } => message,
             _ => CANNOT_RESUME.into(),
         };
         self.put_off(slot, reason);

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, Moment, Seal, limits};
+use twinrun_scheduler::TrialSide;
 
 use super::Slot;
 use crate::Set;
@@ -111,6 +112,7 @@ pub struct Steps {
     pub needs_search: bool,
     bytes: usize,
     casualties: u8,
+    side: TrialSide,
     /// Nothing may be added, as its last step runs alone or it is as large as a run may be.
     pub is_closed: bool,
 }
@@ -209,17 +211,24 @@ impl Queue {
         Ok(steps)
     }
 
+    /// Calls for the other side of a trial are passed over, and so begin the next run. To stop at the
+    /// first would leave a busy entity with runs of a few calls each.
     fn take_calls(&mut self, steps: &mut Steps, most: usize, open: &impl Opener) {
+        let mut passed = Vec::new();
         while steps.slots.len() < most
+            && passed.len() < LONGEST_RUN
             && let Some(&call) = self.calls.front()
         {
             if open.is_call_paused(call) {
                 steps.paused_calls.push(call);
+            } else if steps.is_across_trial_from(open.get(call)) {
+                passed.push(call);
             } else if !steps.add(call, open.get(call)) {
                 break;
             }
             self.calls.pop_front();
         }
+        passed.into_iter().rev().for_each(|call| self.calls.push_front(call));
     }
 
     /// Takes sends from the front, but none that is behind an absent one of the same sender.
@@ -319,16 +328,23 @@ impl Steps {
         Self { slots: slot.into_iter().collect(), is_closed: true, ..Self::default() }
     }
 
+    fn is_across_trial_from(&self, invocation: &Invocation) -> bool {
+        invocation.past().side != self.side && !self.slots.is_empty()
+    }
+
     /// Returns false if the invocation cannot share this run.
     fn add(&mut self, slot: Slot, invocation: &Invocation) -> bool {
         let is_alone = invocation.runs_alone();
         let differs = is_alone || invocation.past().casualties != self.casualties;
-        if self.is_closed || differs && !self.slots.is_empty() {
+        if self.is_closed
+            || differs && !self.slots.is_empty()
+            || self.is_across_trial_from(invocation)
+        {
             return false;
         }
         self.slots.push(slot);
         self.bytes += invocation.bytes();
-        self.casualties = invocation.past().casualties;
+        (self.casualties, self.side) = (invocation.past().casualties, invocation.past().side);
         self.is_closed = is_alone || self.bytes >= limits::BATCH_BYTES;
         true
     }

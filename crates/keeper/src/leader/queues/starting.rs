@@ -83,6 +83,9 @@ impl Queues {
             self.void_paused_steps();
             self.resume_all();
         }
+        if before.builds.trial != self.view.builds.trial {
+            self.keep_callers_out_of_trial();
+        }
     }
 
     /// Every paused send is looked at again. Their entities get in line, as there may be millions.
@@ -203,10 +206,9 @@ impl Queues {
             self.job_steps.push(JobStep { request: invocation.request.clone(), recording });
         }
         self.runs[id].has_loans = has_loans;
-        let mut build = if has_loans { self.keep_out_of_trial(id) } else { None };
+        let build = resumed.as_ref().map(|suspended| suspended.build);
         let (run, steps) = (&self.runs[id], &mut self.job_steps);
         if let Some(suspended) = resumed {
-            build = Some(suspended.build);
             steps[0].recording = Some(Arc::new(Recording::Resumed(suspended.tape)));
         }
         let past = self.open[run.steps[0]].past();

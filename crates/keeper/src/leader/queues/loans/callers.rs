@@ -11,7 +11,7 @@ use twinrun_proto::limits::{BORROWED_BYTES, PARTS};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, InvocationId, Timestamp, codec};
+use twinrun_proto::{InvocationId, Timestamp, codec};
 use twinrun_scheduler::{Recording, Scheduler};
 use twinrun_shard::Tables;
 use twinrun_shard::rows::BorrowedKey;
@@ -23,7 +23,7 @@ use crate::leader::budget::Budget;
 use crate::leader::invocation::{Invocation, Rare};
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::entities::QueueId;
-use crate::leader::queues::{Queues, RunId, Slot, turn_away};
+use crate::leader::queues::{Queues, Slot, turn_away};
 use crate::out::Out;
 
 /// An invocation keeps all that any of its runs has wanted. One that gets this far names other
@@ -73,16 +73,20 @@ impl Queues {
 
         match hosted {
             _ if self.loans.search.is_paused => self.refuse(slot, super::search::paused()),
-            Ok(Hosted { request, mut wanted, since, brings_loan }) if !has_prelude => {
+            Ok(Hosted { request, mut wanted, since, brings_loan }) => {
                 wanted.entities.push(request.subject.entity.clone());
+                self.open[slot].keep_out_of(self.view.builds.trial, &wanted.entities);
+                if has_prelude {
+                    // Nothing is borrowed while it waits for a lookup.
+                    return self.go_on(scheduler, slot);
+                }
                 let id = self.add_need(slot, wanted, since);
                 self.loans.borrower.gather(env.now.moment, id);
                 if brings_loan {
                     self.loans.borrower.expect(env.now.moment, id, request.subject.entity);
                 }
             }
-            // Nothing is borrowed while it waits for a lookup.
-            _ => self.go_on(scheduler, slot),
+            Err(_) => self.go_on(scheduler, slot),
         }
     }
 
@@ -126,7 +130,7 @@ impl Queues {
         }
         lender.note_own_work(&borrower.needs[id].host, borrower.needs[id].priority);
         self.open[slot].rare().borrowed_bytes = bytes;
-
+        self.open[slot].keep_out_of(self.view.builds.trial, &borrower.needs[id].entities);
         self.come_back(slot);
     }
 
@@ -179,20 +183,13 @@ impl Queues {
         }
     }
 
-    /// The active build, if a run borrows an entity that is outside a trial's share.
-    pub(in crate::leader::queues) fn keep_out_of_trial(&mut self, run: RunId) -> Option<BuildId> {
-        let (builds, steps) = (&self.view.builds, &self.runs[run].steps);
-        let needs = steps.iter().filter_map(|slot| self.open[*slot].need());
-        let mut entities = needs.flat_map(|id| &self.loans.borrower.needs[id].entities);
-        let is_outside = builds.trial.is_some_and(|trial| entities.any(|it| !trial.covers(it)));
-        let build = builds.active.filter(|_| is_outside);
-        // If this build cannot follow the tape of the trial's prelude, it must record the next one.
-        for slot in steps {
-            if self.open[*slot].need().is_some() {
-                self.open[*slot].rare().past.build = build;
+    /// A trial has begun or changed, and invocations that have their loans may be in line already.
+    pub(in crate::leader::queues) fn keep_callers_out_of_trial(&mut self) {
+        for need in self.loans.borrower.needs.values() {
+            if let Task::Invocation { slot, .. } = need.purpose {
+                self.open[slot].keep_out_of(self.view.builds.trial, &need.entities);
             }
         }
-        build
     }
 
     /// An invocation keeps its need, and so its age, from one run to the next.
