@@ -54,6 +54,7 @@ enum Sort {
     Timer,
     Query,
     Lookup,
+    Hosted,
 }
 
 impl Source {
@@ -72,7 +73,8 @@ impl Source {
             Purpose::Repair(_) => Sort::Repair,
             Purpose::Timer(_) => Sort::Timer,
             Purpose::Lookup(_) => Sort::Lookup,
-            Purpose::Posting | Purpose::Hosted | Purpose::Loan => Sort::Usual,
+            Purpose::Hosted => Sort::Hosted,
+            Purpose::Posting | Purpose::Loan => Sort::Usual,
             Purpose::Plain | Purpose::Bouncing | Purpose::Bounce | Purpose::Outcome(_) => {
                 Sort::Usual
             }
@@ -325,6 +327,15 @@ impl EncodedRequest {
     /// The service that it asks, if it is the lookup of an unknown effect.
     pub fn looks_up_at(&self) -> Option<&str> {
         (self.0.sort == Sort::Lookup).then(|| LookupBody::read(self.body()).service)?
+    }
+
+    /// The entity and the seal of the client's request that this send brings to a host. A
+    /// [`Hosted`](crate::atomic::Hosted) begins with that request's subject.
+    #[inline]
+    pub fn guest(&self) -> Option<(&str, Seal)> {
+        let mut rest = (self.0.sort == Sort::Hosted).then(|| Cursor(self.body()))?;
+        let (entity, _key) = (rest.text()?, rest.skip(CLIENT).then(|| rest.bytes())??);
+        Some((entity, Seal(rest.word()?)))
     }
 
     fn body(&self) -> &[u8] {

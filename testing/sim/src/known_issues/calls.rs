@@ -6,8 +6,7 @@ use super::puppets::Step;
 use super::stage::{SECOND, crowd, one_schema, puppet, stage};
 
 #[test]
-#[should_panic(expected = "a sound posting is called paused")]
-fn known_issue_a_paused_send_from_a_stranger_stops_no_read_of_several_entities() {
+fn a_paused_send_from_a_stranger_stops_no_read_of_several_entities() {
     let (mut cluster, payers) = (stage(one_schema, &[6]), &crowd()[..5]);
     cluster.set_handler_paused("puppet/grow", true);
     let send = cluster.cue("stranger", &[Step::Send("fees".into())]);
@@ -27,8 +26,7 @@ fn known_issue_a_paused_send_from_a_stranger_stops_no_read_of_several_entities()
 }
 
 #[test]
-#[should_panic(expected = "the caller's own state counts as called")]
-fn known_issue_a_call_within_the_limits_commits_although_a_callee_is_busy() {
+fn a_call_within_the_limits_commits_although_a_callee_is_busy() {
     let mut cluster = stage(one_schema, &[6]);
     for (key, bytes) in [("ann", 900_000), ("bob", 650_000), ("cy", 650_000)] {
         cluster.play(key, &[Step::Grow(bytes)]).unwrap();
@@ -46,6 +44,19 @@ fn known_issue_a_call_within_the_limits_commits_although_a_callee_is_busy() {
         );
         answer.unwrap();
     }
+}
+
+#[test]
+fn a_call_over_the_limits_is_refused_although_a_callee_is_busy() {
+    let mut cluster = stage(one_schema, &[6]);
+    for (key, bytes) in [("desk", 20_000), ("bob", 1_040_000), ("cy", 1_040_000)] {
+        cluster.play(key, &[Step::Grow(bytes)]).unwrap();
+    }
+    cluster.keep_playing(&crowd(), &[Step::Call("desk".into())], 1000, 2 * SECOND);
+    cluster.run_for(SECOND);
+    assert!(cluster.has_delegated());
+    let answer = cluster.play("ann", &["desk", "bob", "cy"].map(|key| Step::Call(key.into())));
+    assert!(format!("{answer:?}").contains("pass the limit"), "{answer:?}");
 }
 
 /// It may cost two crews. It is then withheld for 5 s, and four times as long after each further try,

@@ -58,7 +58,7 @@ pub struct Queue {
 #[derive(Default)]
 pub struct Paused {
     pub sends: VecDeque<(Sender, WaitingSend)>,
-    senders: Set<u32>,
+    pub senders: Set<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -9,6 +9,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::limits::{BORROWED_BYTES, PARTS};
 use twinrun_proto::outcome::Refusal;
+use twinrun_proto::request::Record;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
 use twinrun_proto::{InvocationId, Timestamp, codec};
@@ -120,18 +121,50 @@ impl Queues {
     }
 
     /// All the entities of this invocation have come.
-    pub(super) fn queue_caller(&mut self, id: NeedId, slot: Slot) {
-        let Loans { borrower, lender, .. } = &mut self.loans;
-        let bytes = borrower.borrowed(id).map(|(_, bytes)| bytes).sum();
-        if bytes > BORROWED_BYTES {
+    pub(super) fn queue_caller(
+        &mut self,
+        id: NeedId,
+        slot: Slot,
+        tables: &mut Tables,
+    ) -> Result<(), Damaged> {
+        let bytes = self.loans.borrower.borrowed(id).map(|(_, bytes)| bytes).sum();
+        if self.calls_too_much((id, slot), bytes, tables)? {
             let message =
                 format!("the called entities' states pass the limit of {BORROWED_BYTES} bytes");
-            return self.refuse(slot, Reply::refused(Refusal::TooLarge, message));
+            self.refuse(slot, Reply::refused(Refusal::TooLarge, message));
+            return Ok(());
         }
+        let Loans { borrower, lender, .. } = &mut self.loans;
         lender.note_own_work(&borrower.needs[id].host, borrower.needs[id].priority);
         self.open[slot].rare().borrowed_bytes = bytes;
         self.open[slot].keep_out_of(self.view.builds.trial, &borrower.needs[id].entities);
         self.come_back(slot);
+        Ok(())
+    }
+
+    /// The limit is on the states of the entities that an invocation calls. At a host, those include
+    /// the host's, and leave out the invocation's own, although that is borrowed.
+    fn calls_too_much(
+        &self,
+        (id, slot): (NeedId, Slot),
+        borrowed_rows: usize,
+        tables: &mut Tables,
+    ) -> Result<bool, Damaged> {
+        let request = &self.open[slot].request;
+        let (host, guest) = (request.entity(), request.guest().map(|(entity, _)| entity));
+        // A row is larger than its state, so most calls pass with no state read.
+        if borrowed_rows + guest.map_or(Ok(0), |_| tables.state_size(host))? <= BORROWED_BYTES {
+            return Ok(false);
+        }
+        let size = |record: Option<Record>| record.map_or(0, |it| it.value.len());
+        let mut bytes = guest.map_or(Ok(0), |_| tables.record(host).map(size))?;
+        for (entity, _) in self.loans.borrower.borrowed(id) {
+            if Some(entity.as_str()) != guest {
+                let row = tables.get(&BorrowedKey { host, entity: &entity })?;
+                bytes += size(row.and_then(|it| it.state.record));
+            }
+        }
+        Ok(bytes > BORROWED_BYTES)
     }
 
     /// Has the next poll end an invocation that is not in line, with no outcome.

@@ -328,7 +328,7 @@ impl Queues {
         }
         for id in take(&mut self.loans.borrower.met) {
             match self.loans.borrower.needs.get(id).map(|need| &need.purpose) {
-                Some(&Task::Invocation { slot, .. }) => self.queue_caller(id, slot),
+                Some(&Task::Invocation { slot, .. }) => self.queue_caller(id, slot, tables)?,
                 Some(Task::Read) => self.loans.reads.note_borrowed(now, id),
                 None => {}
             }

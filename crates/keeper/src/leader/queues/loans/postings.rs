@@ -7,7 +7,7 @@ use super::Loans;
 use crate::Set;
 use crate::leader::arriving::Sender;
 use crate::leader::invocation::Invocation;
-use crate::leader::queues::queue::{Queue, WaitingSend};
+use crate::leader::queues::queue::{Paused, Queue, WaitingSend};
 use crate::leader::queues::{Queues, Slot};
 use crate::peer::postings::Delay;
 
@@ -50,16 +50,20 @@ impl Queues {
             let steps = runs
                 .flat_map(|run| &run.steps[run.logged..])
                 .filter_map(|slot| Some((self.open.get(*slot)?.sender?, WaitingSend::Open(*slot))));
-            let waiting = sends.iter().chain(paused.iter().flat_map(|it| &it.sends)).copied();
-            for (sender, send) in steps.chain(waiting).filter(|(sender, _)| counts(sender)) {
+            let (mut is_paused, aside) =
+                (self.pause_finder(paused.as_deref()), paused.iter().flat_map(|it| &it.sends));
+            let all = (steps.map(|it| (it, false)))
+                .chain(sends.iter().map(|it| (*it, is_paused(it))))
+                .chain(aside.map(|it| (*it, true)));
+            for ((sender, send), is_paused) in all.filter(|((sender, _), _)| counts(sender)) {
                 let id = match send {
                     WaitingSend::Stored(id, _) => Some(id),
                     _ => self.invocation_of(send).and_then(|it| it.request.send_id()),
                 };
-                let delay = match paused {
-                    Some(_) => Delay::ParkedOrPaused,
-                    None if callers.contains(&sender.entity) => Delay::BehindCalls,
-                    None => Delay::OnItsWay,
+                let delay = match is_paused {
+                    true => Delay::ParkedOrPaused,
+                    false if callers.contains(&sender.entity) => Delay::BehindCalls,
+                    false => Delay::OnItsWay,
                 };
                 postings.extend(id.map(|id| (receiver.clone(), id, delay)));
             }
@@ -70,6 +74,21 @@ impl Queues {
             }
         }
         postings
+    }
+
+    /// Given the sends of a line in their order, it tells which wait for a pause: that of their own
+    /// handler, or of an earlier send from their sender.
+    fn pause_finder(&self, paused: Option<&Paused>) -> impl FnMut(&(Sender, WaitingSend)) -> bool {
+        let mut stopped = Set::default();
+        move |(sender, send)| {
+            if self.invocation_of(*send).is_some_and(|it| it.is_paused(&self.view)) {
+                stopped.insert(sender.entity);
+            }
+            // An open send is older than any that is set aside.
+            let is_behind_aside = !matches!(send, WaitingSend::Open(_))
+                && paused.is_some_and(|it| it.senders.contains(&sender.entity));
+            is_behind_aside || stopped.contains(&sender.entity)
+        }
     }
 
     fn invocation_of(&self, send: WaitingSend) -> Option<&Invocation> {
