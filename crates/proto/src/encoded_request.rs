@@ -285,6 +285,13 @@ impl EncodedRequest {
         self.0.seal
     }
 
+    /// The seal by which workers name it if it stops them. A client's request keeps its own at a host,
+    /// as each repeat comes there in another send.
+    #[inline]
+    pub fn suspect_seal(&self) -> Seal {
+        self.guest().map_or(self.seal(), |(_, seal)| seal)
+    }
+
     /// The seal of its subject, which its copies attest.
     #[inline]
     pub fn subject_seal(&self) -> Seal {

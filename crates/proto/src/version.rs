@@ -62,6 +62,8 @@ impl Version {
 
     /// The send of a lookup names the service that got the effect.
     pub const ADDRESSED_LOOKUPS: Self = Self::RELEASE_0_6;
+    /// Workers name a hosted invocation by its client's request, and not by the send that brought it.
+    pub const SUSPECTED_GUESTS: Self = Self::RELEASE_0_6;
 
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;

@@ -49,7 +49,7 @@ impl Input<'_> {
             Self::Record(record) => Some(encoded_record::seal_of(record)),
             Self::After(_) => None,
         };
-        Suspect { request: first.request.seal(), state }
+        Suspect { request: first.request.suspect_seal(), state }
     }
 }
 

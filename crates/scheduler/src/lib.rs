@@ -210,8 +210,8 @@ impl Scheduler {
             None => {}
         }
         let cleared =
-            steps.iter().take_while(|it| hazards.take_clearance(it.request.seal())).count();
-        let is_hazard = |step: &JobStep| hazards.is_known(step.request.seal());
+            steps.iter().take_while(|it| hazards.take_clearance(it.request.suspect_seal())).count();
+        let is_hazard = |step: &JobStep| hazards.is_known(step.request.suspect_seal());
         let is_probe =
             cleared == 0 && (past.casualties > 0 || steps.first().is_some_and(is_hazard));
         let unscored = steps.iter().take_while(|step| !is_hazard(step)).count();
@@ -245,13 +245,13 @@ impl Scheduler {
 
     pub fn run_prelude(&mut self, Prelude { ticket, request, past }: Prelude) {
         let Context { pool, hazards, ended, .. } = &mut self.cx;
-        let suspect = request.seal().into();
+        let suspect = request.suspect_seal().into();
         if let Some(setback) = hazards.ban(pool, suspect) {
             return ended.push(Ended::Prelude(ticket, setback.into()));
         }
         let away_from_keeper = !hazards.may_try_at_home(pool, suspect);
         let demand = Demand { away_from_keeper, ..pool.demand(request.entity(), past, None) };
-        if past.casualties > 0 || hazards.is_known(request.seal()) {
+        if past.casualties > 0 || hazards.is_known(request.suspect_seal()) {
             let mut probe = PreludeBatch::default();
             probe.add(ticket, request);
             self.preludes.push_probe(pool, hazards, demand, (suspect, probe));

@@ -3,12 +3,13 @@
 //! A rejection is final and uses up the caller's ID, so the leader's word is not enough. Each one
 //! carries the workers' own statements against the request, and every replica checks them.
 
+use twinrun_proto::atomic::Hosted;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::{Incident, Suspect};
 use twinrun_proto::outcome::{Crew, Ending, Outcome};
 use twinrun_proto::proof::End;
-use twinrun_proto::request::Subject;
+use twinrun_proto::request::{Purpose, Subject};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
 use twinrun_proto::{codec, limits};
@@ -19,7 +20,7 @@ use crate::effects::Withdrawn;
 use crate::entry::{Attestors, Candidate, Turn};
 use crate::in_place::SubjectRef;
 use crate::output::Note;
-use crate::rows::{Strikes, StrikesKey, UncancelledKey};
+use crate::rows::{Strikes, StrikesKey, UncancelledKey, decode};
 use crate::turns::{Turns, check_attestations, check_crew};
 
 impl<'e> Turns<'_, 'e> {
@@ -56,7 +57,16 @@ impl<'e> Turns<'_, 'e> {
     pub fn fatal(&mut self, candidate: Candidate, incidents: &[Incident]) -> Result<(), Halt> {
         let admitted = self.admit(self.borrow(&candidate.subject), candidate.retried)?;
         let state = Some(self.cx.tables.state(admitted.subject.entity)?.seal);
-        let suspect = Suspect { request: admitted.subject.seal, state };
+        let request = match &admitted.send {
+            Some(received)
+                if received.send.purpose == Purpose::Hosted
+                    && self.cx.entry.version >= Version::SUSPECTED_GUESTS =>
+            {
+                decode::<Hosted>(received.send.body)?.request.subject.seal
+            }
+            _ => admitted.subject.seal,
+        };
+        let suspect = Suspect { request, state };
         if self.cx.entry.version >= Version::WITHHELD_HANGS {
             ensure(incidents.iter().all(|it| it.harm.is_proof()), "a hang proves nothing")?;
         }

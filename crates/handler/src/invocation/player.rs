@@ -83,9 +83,8 @@ pub(crate) struct Player {
     second_try: Option<Box<SecondTry>>,
 }
 
-/// What the copies of a [hosted](Purpose::Hosted) invocation attest in place of its own request and state.
+/// What the copies of a [hosted](Purpose::Hosted) invocation attest in place of its own state.
 struct HostedOn {
-    request: Seal,
     record: Option<Record>,
 }
 
@@ -129,7 +128,7 @@ impl Player {
         (mut step, mut seals): (Step, Seals),
         record: Option<Record>,
     ) -> Self {
-        let hosted = Box::new(HostedOn { request: step.request.subject.seal, record });
+        let hosted = Box::new(HostedOn { record });
         let (tree, record) = unwrap_hosted(&mut step, hosted.record.clone()).unzip();
         seals.is_intact = tree.is_some();
         let invocation = stage.start(role, salt, step, record.flatten());
@@ -199,9 +198,7 @@ impl Player {
 
     pub fn suspect(&self) -> Suspect {
         let state = (self.role != Role::Prelude).then(|| Record::seal_of(self.record()));
-        let request =
-            self.hosted.as_ref().map_or(self.step().request.subject.seal, |it| it.request);
-        Suspect { request, state }
+        Suspect { request: self.step().request.subject.seal, state }
     }
 
     /// Says that this handler is the one whose code runs next.

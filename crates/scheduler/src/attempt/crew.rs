@@ -133,7 +133,7 @@ impl CrewAttempt {
 
     /// The requests that a probe tries. It has only one run.
     pub(super) fn suspects(&self) -> Vec<Seal> {
-        self.steps.iter().map(|step| step.request.seal()).collect()
+        self.steps.iter().map(|step| step.request.suspect_seal()).collect()
     }
 
     /// The clock, the seeds and the events are all a copy needs, so one may join at any time.

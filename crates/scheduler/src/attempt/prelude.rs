@@ -63,7 +63,7 @@ impl PreludeAttempt {
     pub fn start(cx: &mut Context, id: AttemptId, batch: Batch<PreludeBatch>) -> Self {
         let Batch { demand, build, crew, cost, work: batch } = batch;
         let (by, probe) = (crew[0], demand.probe_since.is_some());
-        let (open, request) = (batch.steps(), batch.preludes[0].1.seal());
+        let (open, request) = (batch.steps(), batch.preludes[0].1.suspect_seal());
         let stamp = cx.stamp();
         let (tickets, steps) = (0..)
             .zip(batch.preludes)

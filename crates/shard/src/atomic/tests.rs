@@ -2,15 +2,17 @@
 
 use twinrun_proto::atomic::{Hosted, Joint, Part, Wanted};
 use twinrun_proto::dated::KeyId;
+use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::incident::{Harm, Incident};
 use twinrun_proto::outcome::{Commit, Ending, Outcome, Refusal};
 use twinrun_proto::proof::{End, Place, Proof, Proven, Statement};
 use twinrun_proto::request::{Cancellation, Record, Subject};
 use twinrun_proto::stream::{Batch, Epoch, PendingSend, Predecessor, SendId, StreamId};
 use twinrun_proto::version::Version;
-use twinrun_proto::{Entity, NodeId, Seal, codec, deletion};
+use twinrun_proto::{Entity, MachineId, NodeId, Seal, codec, deletion};
 
 use crate::entry::{Atomic, Item, Receiving, Sending};
-use crate::rig::{Rig, SHARD, account, commit, request};
+use crate::rig::{Rig, SHARD, account, candidate, commit, request};
 use crate::rows::{AfterCut, QueuedKey};
 use crate::{Answer, AnyStatement, Applied};
 
@@ -221,14 +223,38 @@ fn a_part_whose_loan_is_lost_is_completed_only_on_the_state_that_it_follows() {
     }
 }
 
-/// Ann hands her payment to Bob. Gives the item with which he would put it off.
-fn delegate(rig: &mut Rig) -> Item {
+/// Ann hands her payment to Bob.
+fn post_delegation(rig: &mut Rig) -> (SendId, PendingSend) {
     let (request, wanted) =
         (request(&account("ann"), "pay"), Wanted { entities: Vec::new(), seed: [0; 16] });
     let hosted = Box::new(Hosted { request, wanted, since: rig.now, brings_loan: false });
     let delegate = Item::Atomic(Atomic::Delegate { host: account("bob"), hosted, token: None });
-    let (send, _) = post(rig, delegate).remove(0);
-    Item::Receiving(Receiving::Park { send, reason: "busy".into() })
+    post(rig, delegate).remove(0)
+}
+
+/// The same, but gives the item with which he would put it off.
+fn delegate(rig: &mut Rig) -> Item {
+    Item::Receiving(Receiving::Park { send: post_delegation(rig).0, reason: "busy".into() })
+}
+
+#[test]
+fn a_hosted_invocation_fails_for_the_crashes_that_name_its_clients_request() {
+    for (version, names_guest, fails) in [
+        (Version::RELEASE_0_6, true, true),
+        (Version::RELEASE_0_6, false, false),
+        (Version::RELEASE_0_5, true, false),
+        (Version::RELEASE_0_5, false, true),
+    ] {
+        let mut rig = Rig::new();
+        rig.version = version;
+        let (id, PendingSend { purpose, to, handler, body, .. }) = post_delegation(&mut rig);
+        let send = EncodedRequest::of_send(id, purpose, to, &handler, &body);
+        let seal = if names_guest { send.suspect_seal() } else { send.seal() };
+        let incidents =
+            [1, 2, 3].map(|it| Incident::new(seal, Harm::Crashed, MachineId(it))).into();
+        let fatal = Item::Fatal { candidate: candidate(&send.decode().subject), incidents };
+        assert_eq!(is_void(&mut rig, fatal), !fails, "{version} {names_guest}");
+    }
 }
 
 #[test]

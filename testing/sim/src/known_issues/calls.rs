@@ -62,8 +62,7 @@ fn a_call_over_the_limits_is_refused_although_a_callee_is_busy() {
 /// It may cost two crews. It is then withheld for 5 s, and four times as long after each further try,
 /// which may cost one worker.
 #[test]
-#[should_panic(expected = "the hung request is not withheld")]
-fn known_issue_a_request_that_hangs_at_a_busy_callee_is_withheld() {
+fn a_request_that_hangs_at_a_busy_callee_is_withheld() {
     const SECONDS: u32 = 60;
     let (mut cluster, call) = (stage(one_schema, &[12]), Step::Call("desk".into()));
     cluster.keep_playing(&crowd(), std::slice::from_ref(&call), 200 * SECONDS, SECONDS * SECOND);

@@ -258,8 +258,9 @@ impl<G: Guessed> Endings<'_, G> {
                     self.count_abandoned(untried, stop == Stop::Casualty);
                 }
                 // The machines that condemn a request must all have run it on one state.
-                let is_named =
-                    |it: &&Slot| self.scheduler.is_named(self.queues.open[**it].request.seal());
+                let is_named = |it: &&Slot| {
+                    self.scheduler.is_named(self.queues.open[**it].request.suspect_seal())
+                };
                 if let Some(suspect) = untried.first().filter(is_named) {
                     self.queues.let_go_first(queue, *suspect);
                 }
