@@ -64,6 +64,8 @@ impl Version {
     pub const ADDRESSED_LOOKUPS: Self = Self::RELEASE_0_6;
     /// Workers name a hosted invocation by its client's request, and not by the send that brought it.
     pub const SUSPECTED_GUESTS: Self = Self::RELEASE_0_6;
+    /// A suspended invocation fails once a crew of another build agrees that it cannot follow the tape.
+    pub const AGREED_OFF_TAPE: Self = Self::RELEASE_0_6;
 
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;

@@ -67,15 +67,15 @@ pub enum Recording {
         /// Its worker may have restarted with another since.
         build: BuildId,
     },
-    /// The logged one of a suspended invocation.
-    Resumed(Tape),
+    /// The logged one of an invocation that this build has suspended.
+    Resumed(Tape, BuildId),
     /// Borrowed states, after the events of any prelude, which this worker of this build has run.
     Lent { tape: Tape, prelude: Option<(Member, BuildId)> },
 }
 
 impl Recording {
     pub fn tape(&self) -> &Tape {
-        let (Self::Prelude { tape, .. } | Self::Resumed(tape) | Self::Lent { tape, .. }) = self;
+        let (Self::Prelude { tape, .. } | Self::Resumed(tape, _) | Self::Lent { tape, .. }) = self;
         tape
     }
 
@@ -84,7 +84,7 @@ impl Recording {
         match *self {
             Self::Prelude { by, build, .. } => Some((by, build)),
             Self::Lent { prelude, .. } => prelude,
-            Self::Resumed(_) => None,
+            Self::Resumed(..) => None,
         }
     }
 }
@@ -108,8 +108,12 @@ impl JobStep {
 
     /// The tape that is part of its input seal.
     pub(crate) fn resumed_on(&self) -> Option<&Tape> {
-        let Recording::Resumed(tape) = self.recording.as_deref()? else { return None };
+        let Recording::Resumed(tape, _) = self.recording.as_deref()? else { return None };
         Some(tape)
+    }
+
+    pub(crate) fn was_suspended_by_other_than(&self, build: BuildId) -> bool {
+        matches!(self.recording.as_deref(), Some(Recording::Resumed(_, by)) if *by != build)
     }
 
     pub(crate) fn recorder(&self) -> Option<Member> {
@@ -222,7 +226,8 @@ impl Agreed {
     }
 }
 
-/// A step whose outcomes are equal and whose attestations are valid. Never [`Ending::OffTape`].
+/// A step whose outcomes are equal and whose attestations are valid. It ends in [`Ending::OffTape`] only
+/// if another build has suspended it.
 pub struct Agreed {
     /// The encoded outcome, as attested. It shares the bytes of the message that brought it.
     pub outcome: Bytes,

@@ -92,6 +92,13 @@ impl<'e> Turns<'_, 'e> {
         let input = admitted.input(&state, self.cx.entry.version);
         check_attestations(attestors, &admitted, input, &turn.outcome, turn.attestations)?;
         let ending = codec::decode::<Outcome>(&turn.outcome).map(|outcome| outcome.ending);
+        if matches!(ending, Ok(Ending::OffTape { .. }))
+            && admitted.suspended().is_some_and(|it| it.build != attestors.build)
+            && self.cx.entry.version >= Version::AGREED_OFF_TAPE
+        {
+            let message = "a new build could not go on after the handler's inline effect".into();
+            return Ok(self.reject(&admitted, End::Failed { message })?);
+        }
         let is_unfinished = matches!(
             ending,
             Ok(Ending::Retry { .. }

@@ -31,7 +31,11 @@ impl CrewAttempt {
             let written = encoded_record::written_by(outcome);
             let uncommitted = match written.is_none().then(|| decode(outcome)) {
                 None => None,
-                Some(None | Some(Ending::OffTape { .. })) => {
+                Some(None) => return Comparison { agreed, diverged: true },
+                // A logged tape cannot be recorded anew, so no other crew of this build would follow it.
+                Some(Some(Ending::OffTape { .. }))
+                    if !step.was_suspended_by_other_than(self.build) =>
+                {
                     return Comparison { agreed, diverged: true };
                 }
                 Some(Some(ending)) => Some(Box::new(ending)),

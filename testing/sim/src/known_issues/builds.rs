@@ -144,17 +144,17 @@ fn a_rolled_back_build_stores_no_later_schema_once_a_third_is_active() {
 }
 
 #[test]
-#[should_panic(expected = "the paid call still holds its entity")]
-fn known_issue_a_paid_call_that_a_deployment_takes_off_its_tape_ends_without_a_second_crew() {
+fn a_paid_call_that_a_deployment_takes_off_its_tape_ends_without_a_second_crew() {
     let mut cluster = stage(one_schema, &[5]);
     cluster.set_services(Services { bank: 2 * SECOND, ..Services::SOUND });
     let steps = [Step::Grow(1), Step::OnlyInBuild(2, Box::new(Step::Ask)), Step::PayNow];
     let paying = cluster.cue("ann", &steps);
-    cluster.begin_after(SECOND / 10, paying);
+    cluster.begin_after(SECOND / 10, paying.clone());
     assert!(cluster.run_until(5 * SECOND, |it| !it.outside.payouts.is_empty()));
     cluster.workers().into_iter().for_each(|worker| cluster.deploy(worker, BuildId(2)));
-    // An invocation that is put off may hold its entity for 300 s.
-    cluster.run_for(400 * SECOND);
+    let answer = cluster.commit::<u64>(paying);
+    assert!(format!("{answer:?}").contains("a new build could not go on"), "{answer:?}");
+    assert_eq!(cluster.outside.payouts.len(), 1);
     assert_eq!(cluster.play("bob", &[Step::Grow(1)]), Ok(2));
     assert_eq!(
         cluster.play("ann", &[Step::Grow(1)]),

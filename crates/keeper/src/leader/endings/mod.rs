@@ -393,7 +393,7 @@ impl<G: Guessed> Endings<'_, G> {
                 return Err(Damaged(format!("every copy was given a bad {what}")));
             }
             Some(unlogged) => {
-                match self.expiry(slot) {
+                match self.expiry(slot, unlogged) {
                     Some(time) => self.expire(slot, attestors, agreed, time),
                     None => self.end_without_outcome(slot, unlogged.clone()),
                 }
@@ -475,11 +475,12 @@ impl<G: Guessed> Endings<'_, G> {
         }
     }
 
-    /// The time, if a suspended invocation has now been unable to go on for too long.
-    fn expiry(&mut self, slot: Slot) -> Option<WitnessedTime> {
+    /// The time, if a suspended invocation has now been unable to go on for too long, or never will.
+    fn expiry(&mut self, slot: Slot, ending: &Ending) -> Option<WitnessedTime> {
         let Invocation { ref rare, arrived, .. } = self.queues.open[slot];
         let (since, time) = (rare.as_ref()?.resumable_since?, self.env.witnessed?);
-        ((time.at - since).min(self.env.now.moment - arrived) > limits::RESUME_TIME).then_some(time)
+        let waited = (time.at - since).min(self.env.now.moment - arrived);
+        (waited > limits::RESUME_TIME || matches!(ending, Ending::OffTape { .. })).then_some(time)
     }
 
     /// Returns whether it has a retry left.

@@ -209,7 +209,8 @@ impl Queues {
         let build = resumed.as_ref().map(|suspended| suspended.build);
         let (run, steps) = (&self.runs[id], &mut self.job_steps);
         if let Some(suspended) = resumed {
-            steps[0].recording = Some(Arc::new(Recording::Resumed(suspended.tape)));
+            steps[0].recording =
+                Some(Arc::new(Recording::Resumed(suspended.tape, suspended.build)));
         }
         let past = self.open[run.steps[0]].past();
         let with_build = build.map(|_| Past { build, ..past.clone() });
