@@ -100,8 +100,9 @@ impl Client {
 /// a [`Client`] would open one to every keeper, which counts when hundreds of workers start at once.
 ///
 /// A node that has no history takes that of the keepers that it finds. `check` is given their
-/// view, and nothing is announced until it has returned.
-pub async fn announce<F: Future<Output = ()>>(
+/// view, and nothing is announced until it has returned. It says whether the node joins
+/// [as an heir](Change::JoinAsHeir).
+pub async fn announce<F: Future<Output = bool>>(
     own: &twinrun_net::Node,
     node: Node,
     check: impl FnOnce(Arc<View>) -> F,
@@ -110,7 +111,8 @@ pub async fn announce<F: Future<Output = ()>>(
     seeds.shuffle(&mut rand::rng());
     let (view, seed) = find_view(dialer, &seeds, STAGGER).await?;
     own.bind(view.history);
-    check(view.clone()).await;
+    let join =
+        if check(view.clone()).await { Change::JoinAsHeir(node) } else { Change::Join(node) };
     let mut replicas: Vec<_> = view.replicas(ShardId::DIRECTORY).collect();
     let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| usize::from(it.preferred));
     replicas.rotate_left(preferred.map_or(0, |nth| nth % REPLICAS));
@@ -121,7 +123,7 @@ pub async fn announce<F: Future<Output = ()>>(
     };
     let addresses: Vec<_> = replicas.iter().filter_map(address).collect();
     let ask = |address| {
-        let join = Ask::admin(AdminAsk::Directory(Change::Join(node.clone())));
+        let join = Ask::admin(AdminAsk::Directory(join.clone()));
         async move {
             match ask_once(dialer, address, join).await? {
                 Reply::Admin(answer) => Ok(*answer),

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::order::{Revision, Subject};
-use crate::view::{Change, Trial, View};
-use crate::{BuildId, Entity, Name, Seal, TimelineId, Timestamp};
+use crate::view::{Change, Node, Trial, View};
+use crate::{BuildId, Entity, Name, NodeId, Seal, TimelineId, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Deployment {
@@ -25,6 +25,52 @@ impl Deployment {
             Self::Try(percent) => Change::TryBuild(Trial { build, percent }),
             Self::RollBack => Change::RollBack(build),
         }
+    }
+}
+
+impl View {
+    /// Whether it counts towards activating another program if this worker joins with that.
+    pub fn deploys_by_restart(&self, worker: NodeId) -> bool {
+        let is_known = self.nodes.get(&worker).is_some_and(|known| known.build.is_some());
+        !self.builds.pinned && (is_known || self.has_no_active_workers())
+    }
+
+    pub fn has_no_active_workers(&self) -> bool {
+        self.builds.active.is_some_and(|active| self.joined_machines(active) == 0)
+    }
+
+    /// Counts quarantined machines too, so that a fault cannot bring about a takeover.
+    pub fn joined_machines(&self, build: BuildId) -> usize {
+        let workers = self.nodes.values().filter(|node| node.build == Some(build));
+        workers.map(Node::machine_id).collect::<BTreeSet<_>>().len()
+    }
+
+    /// The machines that a build needs to retry a divergence.
+    pub fn two_crews(&self) -> usize {
+        2 * usize::from(self.shape.copies)
+    }
+
+    /// Whether a build may become active with no operator's choice. One that was rolled back may not,
+    /// as its workers may still be many.
+    pub fn may_take_over(&self, build: BuildId) -> bool {
+        self.builds.active.is_none_or(|active| active != build && !self.builds.pinned)
+            && !self.added.rolled_back_builds.contains(&build)
+    }
+
+    /// Whether it does so, as the active one is left on fewer machines than it, and than `enough`.
+    pub fn takes_over(&self, build: BuildId, enough: usize) -> bool {
+        let is_outnumbered =
+            |active| self.joined_machines(active) < enough.min(self.joined_machines(build));
+        self.may_take_over(build) && self.builds.active.is_none_or(is_outnumbered)
+    }
+
+    /// If the active build can no longer field a crew, as after the removal of a worker, the build with
+    /// the most machines takes over.
+    pub fn heir_of_deserted_build(&self) -> Option<BuildId> {
+        let builds = self.builds.registered.keys().copied();
+        let builds = builds.filter(|it| !self.added.rolled_back_builds.contains(it));
+        let largest = builds.max_by_key(|build| self.joined_machines(*build));
+        largest.filter(|it| self.takes_over(*it, self.shape.copies.into()))
     }
 }
 

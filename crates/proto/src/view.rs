@@ -349,6 +349,8 @@ pub enum Change {
     EditRetention(RetentionEdit),
     /// A choice of builds that was not checked against stored data. Only the audit log tells it apart.
     Force(BuildId, Deployment),
+    /// As `Join`, from a restarted worker that has found fewer than two crews of the active build up.
+    JoinAsHeir(Node),
 }
 
 impl ServicePolicy {
@@ -518,12 +520,6 @@ impl View {
     pub fn has_earlier_build_of(&self, worker: &Node) -> bool {
         let known = self.nodes.get(&worker.id());
         known.is_some_and(|known| known.address == worker.address && known.build != worker.build)
-    }
-
-    /// Whether restarting this worker with another program counts towards activating that program.
-    pub fn deploys_by_restart(&self, worker: NodeId) -> bool {
-        let build = self.nodes.get(&worker).and_then(|known| known.build);
-        !self.builds.pinned && build.is_some() && build == self.builds.active
     }
 
     pub fn shard_of(&self, entity: &Entity) -> ShardId {

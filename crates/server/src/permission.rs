@@ -10,7 +10,7 @@ use twinrun_proto::view::{Change, Role, View};
 /// An error tells the caller why not.
 pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
     if let Ask::Admin(admin, ..) = ask
-        && let AdminAsk::Directory(Change::Join(node)) = &**admin
+        && let AdminAsk::Directory(Change::Join(node) | Change::JoinAsHeir(node)) = &**admin
     {
         let is_itself =
             matches!(caller, Peer::Node(it) if it.name == node.name && it.role == node.role);
@@ -79,10 +79,10 @@ fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {
     }
 }
 
-/// Whether this is a worker that checks its new program against stored data before it joins. Only a
-/// worker of the active build may, as any entity's state can be dispatched to that one anyway.
+/// Whether this is a worker that checks its new program against stored data before it joins. Only
+/// one whose program may take over does, and any entity's state can then be dispatched to it anyway.
 pub(crate) fn is_check_before_joining(caller: &Peer, ask: &Ask, view: &View) -> bool {
-    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Sample { .. } | ShardAsk::Census { .. })))
+    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Sample { .. } | ShardAsk::Census { .. }) | AdminAsk::Node(_, NodeAsk::Catalog)))
         && matches!(caller, Peer::Node(worker) if view.deploys_by_restart(worker.id()))
 }
 
@@ -220,24 +220,27 @@ mod tests {
     }
 
     #[test]
-    fn only_a_worker_of_the_active_build_samples_and_only_while_restarts_deploy() {
+    fn only_a_worker_whose_program_may_take_over_samples_and_only_while_restarts_deploy() {
         let (cluster, serial) = Default::default();
         let (role, name) = (Role::Worker, "w".into());
         let worker = Peer::Node(Identity { cluster, role, name, serial, expires: 0 });
         let sample = Ask::admin(AdminAsk::Shard(ShardId(0), ShardAsk::Sample { after: "".into() }));
-        let may_sample = |build: Option<u64>, pinned| {
+        let may_sample = |build: Option<u64>, others_build, pinned| {
             let keepers = ["k0", "k1", "k2"].map(|name| Node::named(name, Role::Keeper));
             let mut view = View::founding(Shape { copies: 3, shards: 1 }, keepers.into());
             (view.builds.active, view.builds.pinned) = (Some(BuildId(1)), pinned);
             let listed =
                 build.map(|it| Node { build: Some(BuildId(it)), ..Node::named("w", role) });
-            view.nodes.extend(listed.map(|node| (node.id(), node)));
+            let other = Node { build: Some(BuildId(others_build)), ..Node::named("other", role) };
+            view.nodes.extend(listed.into_iter().chain([other]).map(|node| (node.id(), node)));
             is_check_before_joining(&worker, &sample, &view)
         };
-        assert!(may_sample(Some(1), false));
-        assert!(
-            !may_sample(Some(1), true) && !may_sample(Some(2), false) && !may_sample(None, false)
-        );
+        assert!(may_sample(Some(1), 1, false) && may_sample(Some(2), 1, false));
+        // A new name takes over only from a build that has no worker left.
+        assert!(!may_sample(None, 1, false) && may_sample(None, 2, false));
+        for build in [Some(1), Some(2), None] {
+            assert!(!may_sample(build, 1, true) && !may_sample(build, 2, true));
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use twinrun_proto::deployment::{Census, Deployment, Fence, StateSchemas};
 use twinrun_proto::order::Revision;
+use twinrun_proto::sample::{StoredAs, StoredValue};
 use twinrun_proto::view::{Builds, Trial, View};
 use twinrun_proto::{BuildId, NodeId, Seal};
 
@@ -38,6 +39,7 @@ pub(super) struct Plan {
 /// What a handover is checked by.
 struct Check {
     to: BuildId,
+    schemas: StateSchemas,
     census: Census,
     /// Entities outlive their code, so a type that is retired must not hold builds up. A rollback
     /// retires none, and these are the types that it withdraws. `None` if that may be any.
@@ -73,6 +75,13 @@ impl Plan {
 }
 
 impl Check {
+    /// Once the census has passed, any state of a later schema is a trial's.
+    fn takes(&self, value: &StoredValue) -> bool {
+        let latest = self.schemas.get(value.entity.kind());
+        let is_later = matches!(value.stored_as, StoredAs::State { schema } if latest.is_some_and(|it| schema > *it));
+        !self.census.except.is_some_and(|trial| is_later || trial.covers(&value.entity))
+    }
+
     fn minds(&self, kind: &str) -> bool {
         self.census.readable.contains_key(kind)
             || self.withdrawn_types.as_ref().is_none_or(|it| it.contains_key(kind))
@@ -89,13 +98,14 @@ impl Admin {
     ) -> Result<(), Error> {
         let (mut checks, mut census_time) = (Vec::new(), Duration::ZERO);
         for (handover, workers) in plan.handovers.iter().zip(workers) {
-            let check =
-                self.prepare(&view.builds, handover, plan.deployment).await.map_err(advise)?;
+            let check = self.prepare(view, handover, plan.deployment).await.map_err(advise)?;
             // Most refusals come here, and so hold no build up.
             let began = Instant::now();
             self.check_strands_none(&check).await.map_err(advise)?;
             census_time += began.elapsed();
-            self.check_reads_sample(handover.to, workers, handover.except).await.map_err(advise)?;
+            self.check_reads_sample(handover.to, workers, |it| check.takes(it))
+                .await
+                .map_err(advise)?;
             checks.extend(Some(check).filter(|it| !it.ahead.is_empty()));
         }
         let change = self.change(plan.deployment.of(plan.build));
@@ -123,16 +133,37 @@ impl Admin {
         outcome
     }
 
+    /// Checks the build that is to succeed a deserted one. That has no crew, and so needs no fence.
+    pub(super) async fn check_heir(&self, view: &View, heir: BuildId) -> Result<(), Error> {
+        let handover = Handover { to: heir, from: BTreeSet::new(), except: None };
+        self.check_strands_none(&self.prepare(view, &handover, Deployment::Activate).await?)
+            .await?;
+        let workers = view.nodes.iter().filter(|(_, node)| node.build == Some(heir));
+        self.check_reads_sample(heir, workers.map(|(id, _)| *id).collect(), |_| true).await
+    }
+
     async fn prepare(
         &self,
-        Builds { registered, .. }: &Builds,
+        view: &View,
         handover: &Handover,
         deployment: Deployment,
     ) -> Result<Check, Error> {
-        let readable = self.catalog_of(handover.to).await?.state_schemas;
-        let is_rollback = deployment == Deployment::RollBack;
+        let schemas = self.catalog_of(handover.to).await?.state_schemas;
+        let mut readable = schemas.clone();
+        // A trial that replaces another takes what that has migrated, in its share or not.
+        if let Some(trial) = handover.except.filter(|it| !handover.from.contains(&it.build)) {
+            for (kind, schema) in self.catalog_of(trial.build).await?.state_schemas {
+                readable.entry(kind).and_modify(|latest| *latest = schema.max(*latest));
+            }
+        }
+        let registered = &view.builds.registered;
         let (mut ahead, mut withdrawn_types) = (BTreeSet::new(), Some(StateSchemas::new()));
-        for build in &handover.from {
+        // A build that was replaced earlier still ends the invocations that it has begun.
+        let mut writers = handover.from.clone();
+        writers
+            .extend(view.nodes.values().filter_map(|it| it.build).filter(|it| *it != handover.to));
+        for build in &writers {
+            let is_rollback = deployment == Deployment::RollBack && handover.from.contains(build);
             let written = self.catalog_of(*build).await.ok().map(|it| it.state_schemas);
             let is_unreadable = |(kind, schema): (_, &u32)| {
                 readable.get(kind).map_or(is_rollback, |latest| schema > latest)
@@ -150,7 +181,7 @@ impl Admin {
             }
         }
         let census = Census { readable, except: handover.except };
-        Ok(Check { to: handover.to, census, withdrawn_types, ahead })
+        Ok(Check { to: handover.to, schemas, census, withdrawn_types, ahead })
     }
 
     async fn check_strands_none(&self, check: &Check) -> Result<(), Error> {

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::select_ok;
-use twinrun_proto::NodeId;
 use twinrun_proto::admin::{AdminAsk, Health, NodeAsk};
 use twinrun_proto::order::Subject;
 use twinrun_proto::view::{Change, REPLICAS, Role, View};
+use twinrun_proto::{BuildId, NodeId};
 
 use super::{Admin, NodeReport, ask};
 use crate::calls::Destination;
@@ -49,9 +49,28 @@ impl Admin {
             Some(node) if node.role == Role::Worker && self.is_running(&view, id).await => {
                 return Err(Error::Conflict(format!("{name} is still running: stop it first")));
             }
+            Some(node) if node.role == Role::Worker => self.check_removal(&view, name).await?,
             _ => {}
         }
         self.change(Change::Remove(name.into())).await
+    }
+
+    /// A removal that makes another build active is a change of builds, and is checked as one.
+    async fn check_removal(&self, view: &View, worker: &str) -> Result<(), Error> {
+        let mut after = view.clone();
+        after.nodes.remove(&NodeId::of(worker));
+        let Some(heir) = after.heir_of_deserted_build() else { return Ok(()) };
+        let explain = |why| {
+            format!(
+                "without {worker}, build {heir} would take over: {why}. Remove that build's workers \
+                 first, or choose it with `build activate {heir} --force`"
+            )
+        };
+        self.check_heir(&after, heir).await.map_err(|error| match error {
+            Error::Conflict(why) => Error::Conflict(explain(why)),
+            Error::Unavailable(why) => Error::Unavailable(explain(why)),
+            other => other,
+        })
     }
 
     /// Whether any keeper reaches this node's process.
@@ -77,17 +96,14 @@ impl Admin {
         let others =
             cluster.nodes.iter().filter(|other| other.name != name && other.role == node.role);
         if node.role == Role::Worker {
-            let usable =
-                others.filter(|other| other.state <= Health::Slow && other.build == node.build);
-            let left = usable.map(|other| &other.machine).collect::<BTreeSet<_>>().len();
-            let needed = 2 * usize::from(cluster.copies);
-            // The active build cannot stand in for a trial's once that has migrated a state.
-            let in_use = [view.builds.active, view.builds.trial.map(|trial| trial.build)];
-            let is_used = in_use.iter().flatten().any(|it| Some(it.to_string()) == node.build);
-            let risk = format!(
-                "{left} worker machines of its build would be left, and two crews need {needed}"
-            );
-            return Ok(Vec::from_iter((is_used && left < needed).then_some(risk)));
+            let usable: Vec<_> = others.filter(|other| other.state <= Health::Slow).collect();
+            let machines_left = |build: BuildId| {
+                let id = Some(build.to_string());
+                let workers = usable.iter().filter(|it| it.build == id);
+                workers.map(|it| &it.machine).collect::<BTreeSet<_>>().len()
+            };
+            let build = view.nodes.get(&NodeId::of(name)).and_then(|it| it.build);
+            return Ok(Vec::from_iter(build.and_then(|it| shortage(&view, it, machines_left))));
         }
         let shares_shard = |other: &&NodeReport| {
             let both = [NodeId::of(name), NodeId::of(&other.name)];
@@ -118,6 +134,24 @@ impl Admin {
         let links = self.broken_links_beside(&view, NodeId::of(name)).await;
         Ok(links.into_iter().map(broken).collect())
     }
+}
+
+/// What a build would lack, if each build were left on so many machines.
+fn shortage(
+    view: &View,
+    build: BuildId,
+    machines_left: impl Fn(BuildId) -> usize,
+) -> Option<String> {
+    let (left, needed) = (machines_left(build), view.two_crews());
+    // The active build cannot stand in for a trial's once that has migrated a state.
+    let is_used = [view.builds.active, view.builds.trial.map(|it| it.build)].contains(&Some(build));
+    // A deployment by restarts must take the active build below two crews before the new one takes over.
+    let heirs = view.builds.registered.keys().filter(|it| view.may_take_over(**it));
+    let with_heir = left + heirs.map(|it| machines_left(*it)).max().unwrap_or(0);
+    let is_enough = left >= view.shape.copies.into() && with_heir >= needed;
+    (is_used && !is_enough).then(|| {
+        format!("{left} worker machines of its build would be left, and two crews need {needed}")
+    })
 }
 
 /// Every keeper can look well between one holder's leaving and the next one's arrival, and while a
@@ -151,6 +185,28 @@ mod tests {
     use twinrun_proto::view::{Node, Shape};
 
     use super::*;
+
+    #[test]
+    fn the_active_build_may_fall_to_one_crew_only_beside_a_build_that_can_take_over() {
+        let (old, new) = (BuildId(1), BuildId(2));
+        let keepers = vec![Node::named("k", Role::Keeper)];
+        let mut view = View::founding(Shape { copies: 3, shards: 1 }, keepers);
+        view.builds.active = Some(old);
+        view.builds.registered = [old, new].map(|build| (build, Default::default())).into();
+        for (left, pinned, is_safe) in [
+            ([6, 0], false, true),
+            ([5, 0], false, false),
+            ([5, 1], false, true),
+            ([3, 3], false, true),
+            ([3, 2], false, false),
+            ([2, 9], false, false),
+            ([5, 9], true, false),
+        ] {
+            view.builds.pinned = pinned;
+            let risk = shortage(&view, old, |build| left[usize::from(build == new)]);
+            assert_eq!(risk.is_none(), is_safe, "{left:?}");
+        }
+    }
 
     #[test]
     fn a_healthy_keeper_must_stay_while_a_splits_child_is_founded() {

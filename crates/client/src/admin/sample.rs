@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk, ShardAsk};
 use twinrun_proto::sample::StoredValue;
-use twinrun_proto::view::Trial;
 use twinrun_proto::{BuildId, NodeId};
 
 use super::faults::RELAY_TIME;
@@ -25,18 +24,18 @@ impl Admin {
             .await
     }
 
-    /// Gives `Conflict` if the build cannot read the whole sample, `except` for a trial's entities.
+    /// Gives `Conflict` if the build cannot read every value of the sample that `is_its_own`.
     /// The first of its `workers` reads, and the others stand in for it.
     pub(super) async fn check_reads_sample(
         &self,
         build: BuildId,
         mut workers: VecDeque<NodeId>,
-        except: Option<Trial>,
+        is_its_own: impl Fn(&StoredValue) -> bool,
     ) -> Result<(), Error> {
         let mut next = Some(Cursor::default());
         while let Some(cursor) = next {
             let mut page = self.sample(cursor).await?;
-            page.items.retain(|it| !except.is_some_and(|trial| trial.covers(&it.entity)));
+            page.items.retain(&is_its_own);
             if let Some(why) = self.have_read(build, &mut workers, &page.items).await? {
                 return Err(Error::Conflict(format!("build {build} cannot use {why}")));
             }

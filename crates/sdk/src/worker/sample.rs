@@ -52,11 +52,16 @@ impl TakeoverCheck {
     }
 
     /// Never returns if the check fails, as the worker then exits with the [refusal](Self::refusal).
-    pub async fn run(&self, mut view: Arc<View>) {
+    /// Otherwise it gives whether the check found fewer than two crews of the active build up.
+    pub async fn run(&self, mut view: Arc<View>) -> bool {
         let mut retries = Retries::up_to(LONGEST_PAUSE);
-        while self.is_needed(&view) {
+        while self.may_take_over(&view) {
+            if self.is_forced {
+                return self.is_heir().await;
+            }
             match self.shared_verdict().await {
-                Some(Verdict::Passed) => return,
+                Some(Verdict::Passed) => return false,
+                Some(Verdict::PassedAsHeir) => return true,
                 Some(Verdict::Refused(why)) => {
                     _ = self.refusal.set(why);
                     std::future::pending().await
@@ -65,10 +70,8 @@ impl TakeoverCheck {
                     // A shard that is down must not keep workers from the shards that serve. Each
                     // worker sees that for itself, as the fault may lie with the one that checked.
                     if self.is_a_shard_down().await {
-                        return tracing::warn!(
-                            error,
-                            "cannot check this build against all stored data"
-                        );
+                        tracing::warn!(error, "cannot check this build against all stored data");
+                        return self.is_heir().await;
                     }
                     tracing::warn!(error, "this build's check was cut short; trying again");
                 }
@@ -80,6 +83,7 @@ impl TakeoverCheck {
                 view = newer;
             }
         }
+        false
     }
 
     /// Waits until the check has failed, and gives the error with which the worker exits.
@@ -88,9 +92,17 @@ impl TakeoverCheck {
         anyhow::anyhow!("build {build} cannot use {why}. To join anyway, pass --force-build")
     }
 
-    fn is_needed(&self, view: &View) -> bool {
-        let is_new = view.builds.active != Some(self.build);
-        !self.is_forced && is_new && view.deploys_by_restart(self.node.id())
+    fn may_take_over(&self, view: &View) -> bool {
+        let (worker, build) = (self.node.id(), Some(self.build));
+        let is_counted = view.nodes.get(&worker).is_some_and(|known| known.build == build);
+        view.builds.active != build
+            && view.deploys_by_restart(worker)
+            && (!is_counted || view.has_no_active_workers())
+    }
+
+    async fn is_heir(&self) -> bool {
+        let Ok(client) = self.client().await else { return false };
+        client.admin().is_active_build_short().await
     }
 
     /// Contacts are sorted, so workers meet at the same keeper.
@@ -107,10 +119,13 @@ impl TakeoverCheck {
 
     async fn check(&self) -> Verdict {
         tracing::info!("checking this build against stored data");
-        let found = self.first_unreadable().await;
+        // The data is read last, so that as little as possible is written between that and the join.
+        let (is_heir, found) = (self.is_heir().await, self.first_unreadable().await);
         tracing::info!("this build's check has ended");
         match found {
-            Ok(unreadable) => unreadable.map_or(Verdict::Passed, Verdict::Refused),
+            Ok(Some(unreadable)) => Verdict::Refused(unreadable),
+            Ok(None) if is_heir => Verdict::PassedAsHeir,
+            Ok(None) => Verdict::Passed,
             Err(error) => Verdict::Incomplete(error.to_string()),
         }
     }

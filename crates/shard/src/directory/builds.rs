@@ -1,9 +1,7 @@
 //! Which builds run handlers.
 
-use std::collections::BTreeSet;
-
 use twinrun_proto::version::Version;
-use twinrun_proto::view::{Builds, Node, Trial, View};
+use twinrun_proto::view::{Builds, Trial, View};
 use twinrun_proto::{BuildId, Timestamp};
 
 /// How many builds stay registered once no worker runs them.
@@ -13,43 +11,36 @@ const RETIRED_BUILDS: usize = 16;
 ///
 /// Where nobody manages builds, restarting the workers with a new program is the deployment. Only
 /// such a restart can start a takeover: new names and silent workers show no intent.
-pub fn register(view: &mut View, build: BuildId, before: Option<BuildId>, at: Timestamp) {
+///
+/// Workers that are gone stay listed until they are removed. So if the restarted worker `is_heir`,
+/// having found too few of the active build up, two crews of its own build are enough.
+pub fn register(
+    view: &mut View,
+    (build, before): (BuildId, Option<BuildId>),
+    is_heir: bool,
+    at: Timestamp,
+) {
     view.builds.registered.entry(build).or_insert(at);
     let has_left_active = before.is_some() && before == view.builds.active;
-    succeed_active(view, build, if has_left_active { two_crews(view) } else { 1 });
+    let inherits = is_heir
+        && has_left_active
+        && view.may_take_over(build)
+        && view.joined_machines(build) >= view.two_crews();
+    if inherits || view.takes_over(build, if has_left_active { view.two_crews() } else { 1 }) {
+        succeed_active(view, build);
+    }
     forget_retired(view);
 }
 
-/// If the active build can no longer field a crew, as after the removal of a worker, the build with
-/// the most machines takes over.
 pub fn replace_if_deserted(view: &mut View) {
-    let builds = view.builds.registered.keys().copied().filter(|it| !is_withdrawn(view, *it));
-    if let Some(largest) = builds.max_by_key(|build| joined_machines(view, *build)) {
-        succeed_active(view, largest, view.shape.copies.into());
+    if let Some(heir) = view.heir_of_deserted_build() {
+        succeed_active(view, heir);
     }
 }
 
-/// Activates `build` if the active one is left on fewer machines than it, and than `enough`.
-fn succeed_active(view: &mut View, build: BuildId, enough: usize) {
-    let takes_over = view.builds.active.is_none_or(|active| {
-        let left = joined_machines(view, active);
-        !view.builds.pinned && left < enough.min(joined_machines(view, build))
-    });
-    if takes_over && !is_withdrawn(view, build) {
-        view.builds.previous = view.builds.active.replace(build);
-        view.added.withdrawn_build = None;
-    }
-}
-
-/// Only an operator's choice brings such a build back, as its workers may still be many.
-fn is_withdrawn(view: &View, build: BuildId) -> bool {
-    view.added.rolled_back_builds.contains(&build)
-}
-
-/// Counts quarantined machines too, so that a fault cannot bring about a takeover.
-fn joined_machines(view: &View, build: BuildId) -> usize {
-    let workers = view.nodes.values().filter(|node| node.build == Some(build));
-    workers.map(Node::machine_id).collect::<BTreeSet<_>>().len()
+fn succeed_active(view: &mut View, build: BuildId) {
+    view.builds.previous = view.builds.active.replace(build);
+    view.added.withdrawn_build = None;
 }
 
 pub fn activate(view: &mut View, build: BuildId) -> Result<(), String> {
@@ -115,7 +106,7 @@ fn check_registered(view: &View, build: BuildId) -> Result<(), String> {
 
 fn check_staffed(view: &View, build: BuildId) -> Result<(), String> {
     check_registered(view, build)?;
-    let (has, needs) = (machines(view, build), two_crews(view));
+    let (has, needs) = (machines(view, build), view.two_crews());
     (has >= needs).then_some(()).ok_or_else(|| {
         format!("build {build} runs on {has} machines, and needs {needs} to retry a divergence")
     })
@@ -123,10 +114,6 @@ fn check_staffed(view: &View, build: BuildId) -> Result<(), String> {
 
 fn machines(view: &View, build: BuildId) -> usize {
     view.machines_in_service(|node| node.build == Some(build)).len()
-}
-
-fn two_crews(view: &View) -> usize {
-    2 * usize::from(view.shape.copies)
 }
 
 fn forget_retired(view: &mut View) {

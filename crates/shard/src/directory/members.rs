@@ -6,7 +6,7 @@ use twinrun_proto::{NodeId, Timestamp};
 
 use super::builds;
 
-pub fn join(view: &mut View, node: &Node, at: Timestamp) -> Result<(), String> {
+pub fn join(view: &mut View, node: &Node, is_heir: bool, at: Timestamp) -> Result<(), String> {
     check_identifier("node name", &node.name)
         .and(check_key("machine name", &node.machine))
         .and(check_key("address", &node.address))
@@ -20,7 +20,7 @@ pub fn join(view: &mut View, node: &Node, at: Timestamp) -> Result<(), String> {
     view.protocol = view.protocol.max(node.versions.oldest);
     let before = view.nodes.insert(node.id(), node.clone()).and_then(|known| known.build);
     if let (Role::Worker, Some(build)) = (node.role, node.build) {
-        builds::register(view, build, before, at);
+        builds::register(view, (build, before), is_heir, at);
     }
     Ok(())
 }

@@ -99,6 +99,21 @@ impl Directory {
 }
 
 #[test]
+fn an_heir_takes_over_from_listed_workers_only_by_a_restart_and_with_two_crews() {
+    let heir =
+        |worker: usize| Change::JoinAsHeir(node(&format!("w{worker}"), Role::Worker, Some(2)));
+    for is_pinned in [false, true] {
+        let mut directory = Directory::new(20);
+        directory.view.builds.pinned = is_pinned;
+        // The sixth has a new name.
+        [0, 1, 2, 3, 4, 99].into_iter().for_each(|worker| directory.accept(heir(worker)));
+        assert_eq!(directory.view.builds.active, Some(BuildId(1)));
+        directory.accept(heir(5));
+        assert_eq!(directory.view.builds.active, Some(BuildId(if is_pinned { 1 } else { 2 })));
+    }
+}
+
+#[test]
 fn a_join_that_cannot_be_is_refused() {
     let mut directory = Directory::new(1);
     directory.refuse(Change::Join(node("a b", Role::Worker, None)), "node name");

@@ -4,6 +4,7 @@ mod admin;
 mod builds;
 mod calls;
 mod carried;
+mod deployments;
 mod feed;
 mod known_issues;
 mod lab;

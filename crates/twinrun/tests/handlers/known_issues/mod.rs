@@ -2,4 +2,3 @@
 
 mod admins;
 mod chart;
-mod deployments;

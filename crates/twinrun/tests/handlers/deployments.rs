@@ -1,4 +1,4 @@
-//! Changes of builds that go round the check against stored data, or that do not end.
+//! Every way to change builds goes through the check against stored data, and comes to an end.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -84,8 +84,7 @@ async fn choose(lab: &Lab, build: &str, deployment: Deployment) -> bool {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has joined unchecked")]
-async fn known_issue_a_worker_of_a_rolled_back_build_checks_its_next_build_against_stored_data() {
+async fn a_worker_of_a_rolled_back_build_checks_its_next_build_against_stored_data() {
     let mut lab = start(8, &[NEXT_SCHEMA]).await;
     let (second, unfit) = (Program::new("second", true), Program::new("unfit", false));
     invoke::<Counted>(&lab, purse("ann"), "add", ()).await;
@@ -101,8 +100,7 @@ async fn known_issue_a_worker_of_a_rolled_back_build_checks_its_next_build_again
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rolling upgrade cannot go on")]
-async fn known_issue_the_worker_whose_restart_would_activate_the_new_build_is_safe_to_stop() {
+async fn the_worker_whose_restart_would_activate_the_new_build_is_safe_to_stop() {
     let (mut lab, next) = (start(8, &[]).await, Program::new("next", false));
     next.deploy(&mut lab, 0..4).await;
     let admin = lab.client.admin();
@@ -115,9 +113,10 @@ async fn known_issue_the_worker_whose_restart_would_activate_the_new_build_is_sa
 }
 
 #[tokio::test]
-#[should_panic(expected = "a build that runs nowhere stays active")]
-async fn known_issue_workers_that_were_stopped_for_good_do_not_keep_their_build_active() {
+async fn workers_that_were_stopped_for_good_do_not_keep_their_build_active() {
     let (mut lab, next) = (start(9, &[]).await, Program::new("next", false));
+    let admin = lab.client.admin();
+    eventually("two crews answer", async || !admin.is_active_build_short().await).await;
     for worker in 5..9 {
         lab.cluster.terminate(&format!("worker-{worker}")).unwrap();
     }
@@ -126,9 +125,45 @@ async fn known_issue_workers_that_were_stopped_for_good_do_not_keep_their_build_
 }
 
 #[tokio::test]
-#[should_panic(expected = "a later schema is stored behind the check")]
-async fn known_issue_a_replaced_build_that_resumes_a_call_stores_no_schema_that_the_active_one_lacks()
- {
+async fn no_removal_hands_the_entities_to_a_build_that_cannot_read_them() {
+    let (mut lab, unfit) = (start(6, &[NEXT_SCHEMA]).await, Program::new("unfit", false));
+    // It joins while nothing is stored.
+    let build = unfit.deploy(&mut lab, 4..6).await;
+    invoke::<Counted>(&lab, purse("ann"), "add", ()).await;
+    for worker in 0..3 {
+        let name = format!("worker-{worker}");
+        lab.cluster.terminate(&name).unwrap();
+        match (worker, lab.client.admin().remove(&name).await) {
+            (0 | 1, Ok(())) => {}
+            (2, Err(Error::Conflict(why))) if why.contains("purse/ann") => {}
+            other => panic!("{other:?}"),
+        }
+    }
+    assert_ne!(active_build(&lab).await, build);
+}
+
+#[tokio::test]
+async fn a_corrected_build_can_be_tried_in_place_of_one_that_has_migrated_entities() {
+    let mut lab = start(12, &[]).await;
+    assert!(choose(&lab, &active_build(&lab).await, Deployment::Activate).await);
+    let faulty = Program::new("faulty", true).deploy(&mut lab, 4..8).await;
+    assert!(choose(&lab, &faulty, Deployment::Try(100)).await);
+    let corrected = Program::new("corrected", true).deploy(&mut lab, 8..12).await;
+    let add_to_all = async |coins: u64| {
+        for key in 0..10 {
+            let add = Invocation::new(purse(key), "add", &coins.to_string(), &()).unwrap();
+            let added = committed(lab.client.invoke::<Counted>(add).await.unwrap());
+            assert_eq!(added.result.coins, coins);
+        }
+    };
+    add_to_all(1).await;
+    assert!(choose(&lab, &corrected, Deployment::Try(1)).await);
+    add_to_all(2).await;
+    assert!(!choose(&lab, &corrected, Deployment::RollBack).await);
+}
+
+#[tokio::test]
+async fn a_replaced_build_that_resumes_a_call_stores_no_schema_that_the_active_one_lacks() {
     let mut lab = start(12, &[]).await;
     let programs = ["second", "third"].map(|label| Program::new(label, true));
     let first = active_build(&lab).await;
@@ -154,4 +189,26 @@ async fn known_issue_a_replaced_build_that_resumes_a_call_stores_no_schema_that_
         let schema = committed(added.unwrap()).result.schema;
         assert_eq!(schema, 1, "a later schema is stored behind the check");
     }
+}
+
+/// A restarted worker counts the entities, but may put up no fence.
+#[tokio::test]
+#[should_panic(expected = "restarts have replaced a build that may yet store a later schema")]
+async fn known_issue_restarts_activate_no_earlier_schema_while_a_call_may_store_the_later_one() {
+    let (mut lab, earlier) = (start(5, &[NEXT_SCHEMA]).await, Program::new("earlier", false));
+    let later = active_build(&lab).await;
+    operate(&lab, "service pause bank").await;
+    let (client, add) =
+        (lab.client.clone(), Invocation::new(purse(0), "add_after_notice", "k", &()));
+    let _adding = tokio::spawn(async move { client.invoke::<Counted>(add.unwrap()).await });
+    await_payout(&lab).await;
+    // The last two workers are a crew, and so would resume the call.
+    for worker in 0..3 {
+        earlier.restart(&mut lab, worker).await;
+    }
+    assert_eq!(
+        active_build(&lab).await,
+        later,
+        "restarts have replaced a build that may yet store a later schema"
+    );
 }
