@@ -44,7 +44,7 @@ After a killed command, their growing pauses also kept sends waiting for 39 s wh
 ## What is left
 
 - A field that is added with no new `SCHEMA` is found only by the sample. So are pending inputs and effects, and the sample is not fenced.
-- A worker that restarts with another build counts, but may put up no fence. A takeover through `node remove` is not checked.
+- A worker that restarts with another build counts, but may put up no fence.
 - If the command exits 75 because a shard missed the change, its repeat checks nothing. That shard can run the withdrawn build if it returns after the fence has lapsed and before it hears of the change.
 
 [Fields that an old build carries along](carried-fields.md) came later.

@@ -55,6 +55,8 @@ mod restores;
 mod runbook;
 mod scale;
 mod splits;
+#[cfg(test)]
+mod staged;
 mod tickets;
 mod timing;
 mod trouble;

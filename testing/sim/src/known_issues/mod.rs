@@ -2,9 +2,6 @@
 //!
 //! The audit does not know these handlers, so no test ends with it.
 
-mod builds;
-mod calls;
 mod deletions;
-mod lookups;
-mod puppets;
-mod stage;
+
+use crate::staged::{puppets, stage};

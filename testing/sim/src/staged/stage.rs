@@ -49,17 +49,17 @@ pub fn puppet(key: &str) -> Entity {
 
 impl Cluster {
     /// Under a new idempotency key.
-    pub(super) fn cue(&mut self, key: &str, steps: &[Step]) -> Question {
+    pub(crate) fn cue(&mut self, key: &str, steps: &[Step]) -> Question {
         self.record.keys += 1;
         Invocation::new(puppet(key), "play", &self.record.keys.to_string(), &steps).unwrap().into()
     }
 
-    pub(super) fn ask_once(&mut self, question: impl Into<Question>) -> Result<Answer, Error> {
+    pub(crate) fn ask_once(&mut self, question: impl Into<Question>) -> Result<Answer, Error> {
         self.ask(PATIENCE, [question.into()]).remove(0)
     }
 
     /// The result of a commit, or else the whole answer as text.
-    pub(super) fn commit<R: serde::de::DeserializeOwned>(
+    pub(crate) fn commit<R: serde::de::DeserializeOwned>(
         &mut self,
         question: impl Into<Question>,
     ) -> Result<R, String> {
@@ -73,22 +73,22 @@ impl Cluster {
     }
 
     /// Gives the build that committed the steps.
-    pub(super) fn play(&mut self, key: &str, steps: &[Step]) -> Result<u64, String> {
+    pub(crate) fn play(&mut self, key: &str, steps: &[Step]) -> Result<u64, String> {
         let question = self.cue(key, steps);
         self.commit(question)
     }
 
     /// The same as a query.
-    pub(super) fn query(&mut self, key: &str, steps: &[Step]) -> Result<u64, String> {
+    pub(crate) fn query(&mut self, key: &str, steps: &[Step]) -> Result<u64, String> {
         self.commit(Query::new(puppet(key), "rehearse", &steps).unwrap())
     }
 
-    pub(super) fn begin_after(&mut self, after: Duration, question: Question) {
+    pub(crate) fn begin_after(&mut self, after: Duration, question: Question) {
         self.submit(after, Job { question, patience: PATIENCE, purpose: Purpose::Unheeded });
     }
 
     /// Has these puppets take the steps in turn, evenly over the span that begins now.
-    pub(super) fn keep_playing(
+    pub(crate) fn keep_playing(
         &mut self,
         keys: &[String],
         steps: &[Step],
@@ -101,18 +101,18 @@ impl Cluster {
         }
     }
 
-    pub(super) fn enact(&mut self, change: Change) {
+    pub(crate) fn enact(&mut self, change: Change) {
         let before = self.newest_view().version;
         self.order(change);
         self.run_for(SECOND / 2);
         assert!(self.newest_view().version > before, "an order has changed nothing");
     }
 
-    pub(super) fn lookups_at(&self, service: &str) -> usize {
+    pub(crate) fn lookups_at(&self, service: &str) -> usize {
         self.outside.lookups.get(service).copied().unwrap_or(0)
     }
 
-    pub(super) fn has_delegated(&self) -> bool {
+    pub(crate) fn has_delegated(&self) -> bool {
         self.tally().marks.contains_key("an invocation is delegated")
     }
 }

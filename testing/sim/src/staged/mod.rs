@@ -1,0 +1,9 @@
+//! Cases that need handlers of their own.
+//!
+//! The audit does not know these handlers, so no test ends with it.
+
+mod builds;
+mod calls;
+mod lookups;
+pub mod puppets;
+pub mod stage;
