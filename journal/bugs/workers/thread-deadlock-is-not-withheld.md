@@ -1,19 +1,27 @@
-# A deadlock on a thread is not withheld
+# A deadlock on a thread was not withheld
 
-## What happens
+**Found by** an independent tester (a model).
 
-A send's handler locks a static mutex twice inside `cx.thread`. Sound handlers take the same mutex on their own threads. On three workers, with three callers,
-that cost 30 restarts in 212 s. No sound call failed, but only 35 committed.
+**How it showed.** A send's handler locks a static mutex twice inside `cx.thread`. Sound handlers take the same mutex on their own threads. On three workers, with three callers,
+that cost 30 restarts in 212 s, and only 35 sound calls committed.
 
-A handler's thread counts as hung after 5 s, and a closure of `cx.thread` after 60 s. So each worker restarts for a sound call, and never names the send,
-which starts again on the next process. If the sound handlers take the mutex in `cx.thread` too, the send is withheld.
+**Cause.** A handler's thread counts as hung after 5 s, and a closure of `cx.thread` after 60 s. So each worker restarted for a sound call, and never named the send, which started again on the next process.
 
-## What is mended
-
-The send was always in a run, so `twinrun sends bounce --wait 120` gave up with "this send is running". An order that is sure to end a send now takes it out of its run,
+**An earlier fix.** The send was always in a run, so `twinrun sends bounce --wait 120` gave up with "this send is running". An order that is sure to end a send now takes it out of its run,
 as a cancellation does with a call. In a race of such orders against 400 sends with lookups and inline effects, 98 bounced and 302 committed. None did both, and none that had paid bounced.
 
-## What is left
+**Fix.** If the hung thread is blocked, and not computing, the worker names the code that has been blocked for longest. A closure does no I/O, so it is blocked only on a lock or in a sleep.
 
-Nothing withholds the request by itself, and its victims are withheld instead. In one run, a sound call still got 503 for 75 s after the send had bounced.
-A worker could name its oldest work in place of the handler that hung, but a sound long closure would then hide a real hang.
+**What failed.** The first attempt made no guess: it put the restart off until each older closure had ended or hung too. That named the right request, but the lock stayed held for a minute each time.
+Each run below lasted 330 s on a busy host, with three workers, three sound callers, and one caller that repeats the deadlocking call.
+
+| The worker names | Restarts | Sound calls committed | Failed | The call is first withheld after |
+| --- | --- | --- | --- | --- |
+| The handler that hung (two runs) | 18 and 19 | 2,406 and 2,543 | 29 and 36 | 125 and 137 s |
+| The oldest code, once it has hung too | 5 | 585 | 77 | 213 s |
+| The code that has been blocked for longest | 5 | 4,113 | 12 | 26 s |
+
+**Cost.** A sound closure that has slept for over 5 s is named for another handler's deadlock. That never fails it, but can withhold it for a while.
+The handler at fault is then withheld only after its lost probes, as a closure that spins while it holds a lock still is.
+
+**Test.** `an_older_closure_is_named_for_a_hang_only_if_both_are_blocked` in `crates/sdk/src/worker/watchdog.rs`.

@@ -19,9 +19,6 @@ use super::halt::Halting;
 use super::{crashes, last_resort, thread_time};
 use crate::allocator::Allocated;
 
-#[cfg(test)]
-mod known_issues;
-
 const TICK: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -51,6 +48,8 @@ struct Watched {
     used: Option<Duration>,
     /// What its thread had touched at the first tick that saw the latest sign of life.
     touched_before: Option<usize>,
+    /// For how many ticks in a row the user's code has been still and has wanted no core.
+    ticks_blocked: u64,
     /// The last tick was the one that found it hung.
     has_just_stopped: bool,
 }
@@ -173,13 +172,21 @@ impl Watchdog {
         *latest = culprit.or(*latest);
     }
 
-    /// A crash comes before a hang, which it may have caused.
+    /// A crash comes before a hang, which it may have caused. Likewise, code that is blocked may wait
+    /// for a lock of code that was blocked first, such as a closure of `cx.thread`, which has more time.
     fn stopped_request(&self) -> Option<(Suspect, Harm)> {
         let watched = self.0.watched.lock();
+        let longest_blocked = watched.iter().max_by_key(|it| it.ticks_blocked);
         let blamed = watched.iter().filter(|it| it.has_just_stopped).filter_map(|it| {
             let pulse = it.pulse.upgrade()?;
             let harm = if pulse.crashed.load(SeqCst) { Harm::Crashed } else { Harm::Hung };
-            pulse.request().map(|request| (request, harm))
+            let cause = match longest_blocked {
+                Some(other) if harm == Harm::Hung && it.ticks_blocked > 0 => {
+                    other.pulse.upgrade()?
+                }
+                _ => pulse,
+            };
+            cause.request().map(|request| (request, harm))
         });
         blamed.min_by_key(|(_, harm)| *harm != Harm::Crashed)
     }
@@ -254,6 +261,7 @@ impl Watched {
             self.touched_before = pulse.is_running().then(|| pulse.touched()).flatten();
         }
         let used = still.then(|| used_if_runnable(pulse.thread.load(Relaxed))).flatten();
+        self.ticks_blocked = if still && used.is_none() { self.ticks_blocked + 1 } else { 0 };
         let charge = match (std::mem::replace(&mut self.used, used), used) {
             (_, None) => TICK,
             (before, Some(now)) => now.saturating_sub(before.unwrap_or(now)),
@@ -442,6 +450,34 @@ mod tests {
                 }
             });
             assert_eq!(watchdog.culprit(), Some((Seal(2).into(), Harm::Crashed)));
+        }
+    }
+
+    /// Leaders withhold only what is named, so an unnamed closure would start again on each new process.
+    #[test]
+    fn an_older_closure_is_named_for_a_hang_only_if_both_are_blocked() {
+        // Threads with this number compute all the time.
+        const BUSY: i32 = -1;
+        fn used_if_runnable(thread: i32) -> Option<Duration> {
+            static TICKS: AtomicU64 = AtomicU64::new(0);
+            (thread == BUSY).then(|| TICKS.fetch_add(1, SeqCst) as u32 * TICK)
+        }
+        for (closures_thread, handlers_thread, named) in [(1, 2, 1), (BUSY, 2, 2), (1, BUSY, 2)] {
+            let watchdog = Watchdog::new(usize::MAX / 2);
+            let (closure, handler) = (watchdog.watch(600 * TICK), watchdog.watch(50 * TICK));
+            closure.work_for(Seal(1).into());
+            handler.work_for(Seal(2).into());
+            let alarm_within = |ticks| (0..ticks).find_map(|_| watchdog.inspect(used_if_runnable));
+            closure.during(|| {
+                closure.thread.store(closures_thread, Relaxed);
+                assert_eq!(alarm_within(10), None);
+                handler.during(|| {
+                    handler.thread.store(handlers_thread, Relaxed);
+                    assert_eq!(alarm_within(60), Some(Alarm::Hung));
+                    watchdog.name_culprit(Alarm::Hung);
+                });
+            });
+            assert_eq!(watchdog.culprit(), Some((Seal(named).into(), Harm::Hung)));
         }
     }
 
