@@ -160,6 +160,9 @@ impl Backup {
         let services = self.later_services(kind).into_iter().map(AfterCut::Service);
         let effects = self.later_for(kind).iter().filter(|it| is_held(&it.entity));
         let mut later: Vec<_> = services.chain(effects.cloned().map(AfterCut::from)).collect();
+        if kind == RestoreKind::Replacement && self.later.is_none() {
+            later.push(AfterCut::UnlistedEffects);
+        }
         if !self.has_all_effects(kind) {
             later.extend(
                 BTreeSet::from_iter(&held.effects).into_iter().copied().map(AfterCut::MayBeTold),

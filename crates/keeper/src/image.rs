@@ -123,8 +123,8 @@ impl Content {
             | TimerBaseKey | BackoffsKey | UncancelledKey => Self::Other,
             // An earlier restore has left these, and they hold for the next too.
             UnbookedKey | LaterEffectsKey | DecidedEffectKey | ClosureKey => Self::Other,
-            // The next restore replaces it.
-            LostTimeKey => Self::Other,
+            // The next restore adds to these.
+            LostSinceKey | LostTimeKey => Self::Other,
             // The restored shard's leaders replace it.
             ReachedKey => Self::Other,
             // A restored split goes on from these as after a restart.

@@ -487,6 +487,11 @@ impl View {
             && self.placement.get(&shard).is_none_or(|placement| !placement.has_started)
     }
 
+    /// How many shards there are without such a child.
+    pub fn started_shards(&self) -> u16 {
+        self.shards().filter(|it| !self.is_unstarted_child(*it)).count() as u16
+    }
+
     /// Whether this is such a child, and only its parent may start it.
     pub fn is_forking(&self, shard: ShardId) -> bool {
         matches!(self.splitting, SplitOrder::Fork(_) | SplitOrder::CancelFork(_))

@@ -19,7 +19,7 @@ use crate::output::{Answer, AnyStatement};
 use crate::rows::AfterCut;
 use crate::sends::{self, Control, Cursors, Inbox, Outbox, Timers};
 use crate::turns::{CommitLogs, Turns, check_crew};
-use crate::{audit, deletion, fences, history, keys, last_cut, policies, reruns, split};
+use crate::{audit, deletion, fences, history, keys, last_cut, lost_time, policies, reruns, split};
 
 /// Decoded copies of the rows that nearly every entry changes. Each entry writes its changes to them
 /// through, so they can be dropped between any two entries, and must be when one is undone.
@@ -156,8 +156,7 @@ impl<'e> Parts<'_, 'e> {
             }
             Item::Keys(KeyStep::Expire { floor, time }) => keys::expire(cx, floor, time)?,
             Item::Keys(KeyStep::RefuseLost { timeline, time }) => {
-                keys::refuse_lost(cx, timeline, time)?;
-                reruns::end_lost_time(cx, time.at)?
+                keys::refuse_lost(cx, timeline, time)?
             }
             Item::RecallPadded { entity, padded } => {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
@@ -193,6 +192,7 @@ impl<'e> Parts<'_, 'e> {
             }
             Item::Reached(time) => reruns::note_time_reached(cx, time)?,
             Item::Disown(staying) => sends::disowned::mark(cx, staying)?,
+            Item::TookOver { shards, time } => lost_time::end(cx, outbox, shards, time)?,
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
             Item::RestoredLater(later) => match *later {
                 AfterCut::Service(service) => Effects { cx, outbox }.doubt_service(service)?,
@@ -206,7 +206,8 @@ impl<'e> Parts<'_, 'e> {
                     deletion::send_to_handler(cx, outbox, entity, cause)?
                 }
                 AfterCut::DecidedEffect(it) => Effects { cx, outbox }.expect_decided(*it)?,
-                AfterCut::Began => reruns::begin_lost_time(cx)?,
+                AfterCut::Began => lost_time::begin(cx, false)?,
+                AfterCut::UnlistedEffects => lost_time::begin(cx, true)?,
                 AfterCut::MayBeTold(key) => Effects { cx, outbox }.may_be_told(key)?,
                 AfterCut::UnendedSend(it) => sends::reopen(cx, *it)?,
                 AfterCut::Resumed(entity) => Turns { cx, inbox, outbox, arena }.abandon(&entity)?,

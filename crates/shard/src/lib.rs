@@ -26,6 +26,7 @@ mod keys;
 mod last_cut;
 mod lists;
 mod lookahead;
+mod lost_time;
 pub mod migration;
 mod output;
 mod policies;

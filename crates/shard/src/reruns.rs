@@ -15,8 +15,8 @@ use crate::context::{Context, Halt};
 use crate::effects::Effects;
 use crate::history;
 use crate::rows::{
-    BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, LostTime, LostTimeKey, PoliciesKey, QueuedKey,
-    ReachedKey, SalvageKey, TimerKey,
+    BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, PoliciesKey, QueuedKey, ReachedKey, SalvageKey,
+    TimerKey,
 };
 use crate::sends::{Outbox, catch_up};
 
@@ -54,20 +54,8 @@ fn mark_open_work(
     let lost_until = cx.entry.at + MISDATED_BY;
     let rerun = |ready: Timestamp| Rerun::on_one_shard(lost_until - ready.max(lost_from));
 
-    let queued = cx.tables.book_under(&[QueuedKey::PREFIX])?;
-    change_own::<QueuedKey>(cx, queued, |it| rerun(it.since).mark(&mut it.send.cause))?;
-    let not_due = TimerKey { due: lost_until.0, set: (0, 0) }.raw();
-    let due = cx.tables.book_between(&[TimerKey::PREFIX][..]..&not_due[..], usize::MAX)?;
-    change_own::<TimerKey>(cx, due, |it| rerun(Timestamp(it.key.due)).mark(&mut it.cause))?;
-    let holds = cx.tables.book_under(&[HoldKey::PREFIX])?;
-    change_own::<HoldKey>(cx, holds, |hold| {
-        if let Some(suspended) = &hold.suspended {
-            let own = rerun(suspended.tape.began);
-            hold.extras.set(HoldExtra::Rerun(own.and(hold.rerun())));
-        }
-    })?;
     // This comes first, so that what the effects post is not taken for older than it is.
-    catch_up::begin(cx, outbox, shards, rerun(lost_from))?;
+    mark_waiting_work(cx, outbox, shards, lost_until, rerun)?;
     Effects { cx, outbox }.recovered(rerun, has_all_claims)
 }
 
@@ -83,27 +71,28 @@ pub fn note_time_reached(cx: &mut Context, time: WitnessedTime) -> Result<(), Ha
     Ok(())
 }
 
-/// A restore's own entries have the time of its cut. A child that has no slots gets its parent's row.
-pub fn begin_lost_time(cx: &mut Context) -> Result<(), Damaged> {
-    if cx.layout().owned.is_some() {
-        let slot = cx.tables.open(&LostTimeKey)?;
-        // The cluster that an earlier restore replaced may have done this cut's open work too.
-        let earlier = slot.row.as_ref().map(|it| it.until.unwrap_or(cx.entry.at) - it.cut);
-        let cut =
-            Timestamp(cx.entry.at.0.saturating_sub(earlier.unwrap_or_default().as_micros() as u64));
-        cx.tables.replace(&slot, Some(&LostTime { cut, until: None }));
-    }
-    Ok(())
-}
-
-/// A replaced cluster has stopped before this one starts.
-pub fn end_lost_time(cx: &mut Context, now: Timestamp) -> Result<(), Damaged> {
-    let mut slot = cx.tables.open(&LostTimeKey)?;
-    if let Some(LostTime { until: until @ None, .. }) = &mut slot.row {
-        *until = Some(now);
-        cx.tables.save(&slot);
-    }
-    Ok(())
+/// Marks the sends, the timers that are due before `lost_until` and the suspended invocations.
+/// `rerun` is given a time before which the work cannot have run.
+pub fn mark_waiting_work(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    shards: u16,
+    lost_until: Timestamp,
+    rerun: impl Fn(Timestamp) -> Rerun,
+) -> Result<(), Damaged> {
+    let queued = cx.tables.book_under(&[QueuedKey::PREFIX])?;
+    change_own::<QueuedKey>(cx, queued, |it| rerun(it.since).mark(&mut it.send.cause))?;
+    let not_due = TimerKey { due: lost_until.0, set: (0, 0) }.raw();
+    let due = cx.tables.book_between(&[TimerKey::PREFIX][..]..&not_due[..], usize::MAX)?;
+    change_own::<TimerKey>(cx, due, |it| rerun(Timestamp(it.key.due)).mark(&mut it.cause))?;
+    let holds = cx.tables.book_under(&[HoldKey::PREFIX])?;
+    change_own::<HoldKey>(cx, holds, |hold| {
+        if let Some(suspended) = &hold.suspended {
+            let own = rerun(suspended.tape.began);
+            hold.extras.set(HoldExtra::Rerun(own.and(hold.rerun())));
+        }
+    })?;
+    catch_up::begin(cx, outbox, shards, rerun(Timestamp::default()))
 }
 
 /// The rows of a split's other half are only in some replicas' stores.

@@ -4,13 +4,17 @@
 
 **How it showed.** Two timers of one entity each paid inline. After a restore, the first held the entity, so the operator saw and withheld only that. The second became pending afterwards, and was paid again.
 
-**Cause.** The manual had the operator compare the pending effects only once.
+Another tester found that a refused payout hides its outcome handler's fallback in the same way.
 
-**Fix.** The steps now repeat until neither list has anything new, and say what to do about inline effects that still hide work. The program is unchanged: it sends nothing before the services are resumed.
-Marking the waiting work as a rerun was not built. An operator would then make by hand every payout in the queue that the old cluster had not reached.
+**Cause.** A restore put only the backup's open effects in doubt. Its sends, timers and suspended invocations made pending ones, and only the manual's steps kept those from being sent.
 
-**Test.** None in the project, as only the manual changed.
+**Fix.** A replacement with no archive's list marks that work as a rerun, with the code that a forced recovery uses. The first leader of each shard does so once two workers bear out the time, as only then is the lost time known.
+Until then it runs no handler and takes no step of a split. That also ends the lost time of a shard that would have split before workers joined.
 
-Another tester found that a refused payout hides its outcome handler's fallback in the same way. The steps now withhold whatever the service has received.
+**Tried first.** The manual's steps were made to repeat until no list had anything new. That protected only those who followed them.
 
-**Open.** Only the steps guard against both. A fix in the program would mark a backup's queued sends and timers as reruns. It was not tried, and has no test.
+**Cost.** Payouts of that work which the old cluster had not reached are `unknown` too, and an operator must make them by hand. A restored shard runs nothing while its workers' clocks disagree.
+
+**What no restore can know.** A client's retry with an undated key looks like a new call. Its effects are pending until their service is resumed, and the manual keeps one step for them.
+
+**Tests.** `a_backups_sends_and_timers_do_not_pay_again_although_nothing_is_withheld` and `a_restored_standing_order_pays_again_once_it_is_past_the_lost_time`.

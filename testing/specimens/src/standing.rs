@@ -33,6 +33,18 @@ async fn order(cx: Context<Mandate>, amount: u64) -> Result<()> {
     Ok(())
 }
 
+/// Pays 1, 2 and so on, each after the next of these delays in milliseconds.
+async fn schedule(cx: Context<Mandate>, delays: Vec<u64>) -> Result<()> {
+    instalment(cx, (0, delays)).await
+}
+
+async fn instalment(cx: Context<Mandate>, (nth, delays): (u64, Vec<u64>)) -> Result<()> {
+    if let Some(&ms) = delays.get(nth as usize) {
+        cx.send_after(Duration::from_millis(ms), instalment, (nth + 1, delays));
+    }
+    if nth > 0 { pay(cx, nth).await } else { Ok(()) }
+}
+
 /// The deletion sets a timer that pays this.
 async fn bequeath(cx: Context<Mandate>, amount: u64) -> Result<()> {
     cx.state().await.bequest = Some(amount);
@@ -80,6 +92,8 @@ pub fn add_to(app: App) -> App {
         .public("order", order)
         .public("bequeath", bequeath)
         .public("pay_with_fee", pay_with_fee)
+        .public("schedule", schedule)
+        .internal("instalment", instalment)
         .internal("pay", pay)
         .outcome("pay_fee", pay_fee)
         .outcome("paid", paid)

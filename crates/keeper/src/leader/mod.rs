@@ -48,6 +48,7 @@ mod queues;
 mod rig;
 mod sends;
 mod splitter;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod time_marks;
@@ -94,6 +95,7 @@ pub use self::queues::Suspensions;
 use self::queues::{Queues, RunId, turn_away};
 use self::sends::{Inbox, Owed, Sends};
 use self::splitter::{Splitter, Surroundings};
+use self::takeover::Takeover;
 use self::time_marks::TimeMarks;
 use self::timers::Timers;
 use crate::asker::Asker;
@@ -125,6 +127,7 @@ pub struct Leader {
     timers: Timers,
     time_marks: TimeMarks,
     eraser: Eraser,
+    takeover: Takeover,
     splitter: Splitter,
     feed_watchers: FeedWatchers,
     name_scans: NameScans,
@@ -172,6 +175,7 @@ impl Leader {
             timers: Timers::new(),
             time_marks: TimeMarks::load(now, tables)?,
             eraser: Eraser::default(),
+            takeover: Takeover::load(tables)?,
             splitter: Splitter::load(now, shard, tables)?,
             feed_watchers: FeedWatchers::default(),
             name_scans: NameScans::default(),
@@ -405,6 +409,7 @@ impl Leader {
         self.follow_policies(env);
         scheduler.follow(self.proposal.shard, self.policies.overriding.as_ref());
         self.policies.offer_lost(env, out);
+        self.takeover.poll(env, tables, &mut self.proposal)?;
         self.history.poll(
             env,
             scheduler,
@@ -446,7 +451,13 @@ impl Leader {
         let it = Surroundings { now, view, tuning, threads: env.config.router.lanes().len() };
         // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.
         if env.view_trust.is_trusted() {
-            self.splitter.poll(&it, tables, (&mut self.sends.outbox, &mut self.proposal, out))?;
+            if !self.takeover.is_awaited {
+                self.splitter.poll(
+                    &it,
+                    tables,
+                    (&mut self.sends.outbox, &mut self.proposal, out),
+                )?;
+            }
             self.effects.follow_rows(env, tables)?;
             self.effects.poll(env, scheduler, &mut self.proposal, out);
         }
@@ -455,7 +466,8 @@ impl Leader {
         self.censuses.drop_abandoned(now);
         self.eraser.poll(env, scheduler, tables, &mut self.proposal)?;
         self.time_marks.poll(env, &mut self.proposal);
-        if let Some(time) = env.witnessed.filter(|_| !self.splitter.is_salvage_due()) {
+        let may_fire = !self.splitter.is_salvage_due() && !self.takeover.is_awaited;
+        if let Some(time) = env.witnessed.filter(|_| may_fire) {
             self.timers.note_lead(time, || scheduler.lead_of(time.at, env.now));
             self.timers.poll(time, tables, &mut self.proposal)?;
         }
@@ -484,7 +496,9 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         self.sends.announce(unproven, out);
-        self.queues.dispatch(env, &mut self.budget, scheduler, tables)?;
+        if !self.takeover.is_awaited {
+            self.queues.dispatch(env, &mut self.budget, scheduler, tables)?;
+        }
         for call in std::mem::take(&mut self.queues.paused_calls) {
             let reply = (&waiting_calls::handler_is_paused(), String::new());
             turn_away(call, reply, self.parts(), out);
@@ -494,7 +508,10 @@ impl Leader {
 
     pub fn next_wake(&self, env: &Env) -> Moment {
         let now = env.now.moment;
-        let by_queues = self.queues.next_wake(now, &self.budget);
+        let by_queues = match self.takeover.is_awaited {
+            true => Moment::NEVER,
+            false => self.queues.next_wake(now, &self.budget),
+        };
         if by_queues <= now
             || self.admission.has_ready(env, &self.queues, &self.budget)
             || self.sends.replies.can_recall(env, &self.proposal)
@@ -502,7 +519,9 @@ impl Leader {
             return now;
         }
         let timers = env.witnessed.and_then(|time| self.timers.wait(time));
-        let by_view = self.effects.next_wake(env).min(self.splitter.next_wake());
+        let split =
+            if self.takeover.is_awaited { Moment::NEVER } else { self.splitter.next_wake() };
+        let by_view = self.effects.next_wake(env).min(split);
         let wakes = [
             by_queues,
             self.waits.next_wake(now, &self.budget),

@@ -20,7 +20,7 @@ use twinrun_proto::{Name, Timestamp};
 
 use super::{EffectRow, Effects, Row, Stage};
 use crate::admitted::Admitted;
-use crate::rows::{EffectExtra, Kind, LostTimeKey};
+use crate::rows::{EffectExtra, Kind, LostSinceKey, LostTimeKey};
 
 const MAY_BE_REPEAT: &str = "it is not sent, as commits that a forced recovery or a restore has lost \
     may have sent it under this key or another, so look for its request in the service's records";
@@ -45,9 +45,9 @@ impl Effects<'_, '_> {
     pub(super) fn doubt_outcomes_handlers(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
         let entry = self.cx.entry;
         if entry.is_restored && entry.version >= Version::GUARDED_REPEATS {
-            let lost = self.cx.tables.get(&LostTimeKey)?;
-            let lead = lost.map(|it| it.until.unwrap_or(entry.at) - it.cut).unwrap_or_default();
-            let earliest = Timestamp(entry.at.0.saturating_sub(lead.as_micros() as u64));
+            let cut = self.cx.tables.get(&LostSinceKey)?.map_or(entry.at, |it| it.cut);
+            let lead = self.cx.tables.get(&LostTimeKey)?.unwrap_or_default();
+            let earliest = Timestamp(cut.0.saturating_sub(lead.as_micros() as u64));
             let since = row.may_be_told_since().unwrap_or(earliest);
             row.extras.set(EffectExtra::MayBeToldSince(since));
         }

@@ -161,6 +161,11 @@ pub enum Item {
     Disown(twinrun_proto::Sealed<twinrun_proto::slots::SlotRange>),
     /// Whatever a later recovery loses comes after this time.
     Reached(WitnessedTime),
+    /// A restored shard has taken the old one's place by this time, in a cluster of at least so many shards.
+    TookOver {
+        shards: u16,
+        time: WitnessedTime,
+    },
 }
 
 /// The items by which history leaves a shard.

@@ -29,21 +29,26 @@ pub enum AfterCut {
     MayBeTold(EffectKey),
     /// That life began at the time of this entry.
     Began,
+    /// No archive lists the effects that were sent in it.
+    UnlistedEffects,
 }
 
 /// The last time that a leader has logged, from which a forced recovery counts the lost time.
 #[derive(Serialize)]
 pub struct ReachedKey;
 
+/// Its row has the sum of the times that restores have lost, once those have ended.
 #[derive(Serialize)]
 pub struct LostTimeKey;
 
-/// The time for which the old cluster may have gone on after the cut of the latest restore.
+#[derive(Serialize)]
+pub struct LostSinceKey;
+
+/// A restore's lost time that has yet to be ended. The shard runs no handler while it has this row.
 #[derive(Serialize, Deserialize)]
-pub struct LostTime {
+pub struct LostSince {
     pub cut: Timestamp,
-    /// When this cluster took its place.
-    pub until: Option<Timestamp>,
+    pub has_unlisted_effects: bool,
 }
 
 /// An effect's invocation and ordinal. Unlike its key, those are the same in a copy.

@@ -38,7 +38,7 @@ pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::later_effects::{
     AfterCut, DecidedEffect, DecidedEffectKey, IssuedEffect, LaterEffects, LaterEffectsKey,
-    LostTime, LostTimeKey, ReachedKey, UnbookedKey,
+    LostSince, LostSinceKey, LostTimeKey, ReachedKey, UnbookedKey,
 };
 pub use self::loans::{
     Borrowed, BorrowedKey, CallPause, CallPauseKey, Delegation, DelegationKey, Loan, LoanKey,
@@ -128,6 +128,7 @@ book! {
         b'3' TornSendsKey => std::ops::Range<u64>,
         b'8' ReachedKey => twinrun_proto::Timestamp,
         b'7' SearchedKey => u64,
+        b'0' LostSinceKey => LostSince,
         b'v' ViewKey => View,
         b'x' ExtentKey => twinrun_proto::commits::Extent,
         b'w' SpanKey => twinrun_proto::commits::Span,
@@ -139,7 +140,7 @@ book! {
         b'k' KeyWindowKey => KeyWindow,
         b'p' PoliciesKey => twinrun_proto::order::Policies,
         b'u' UnbookedKey => Vec<twinrun_proto::Name>,
-        b'9' LostTimeKey => LostTime,
+        b'9' LostTimeKey => std::time::Duration,
         b'y' DeletionKey<'_> => Deletion,
         b'z' ErasedKey => twinrun_proto::Timestamp,
     }

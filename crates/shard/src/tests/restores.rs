@@ -11,7 +11,7 @@ use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
 
 use super::sends::{accept, batch_in, prove};
-use crate::entry::{Item, KeyStep};
+use crate::entry::Item;
 use crate::rig::{Rig, SHARD, account, payout, request};
 use crate::rows::{AfterCut, EffectRow, TimerKey};
 use crate::sends::Sending;
@@ -53,6 +53,11 @@ fn states<const N: usize>(rig: &mut Rig, keys: [EffectKey; N]) -> [EffectState; 
 
 fn later(item: AfterCut) -> Item {
     Item::RestoredLater(Box::new(item))
+}
+
+fn take_over(rig: &mut Rig) {
+    let item = Item::TookOver { shards: 1, time: WitnessedTime::agreed(rig.now) };
+    assert_eq!(rig.apply(vec![item]).voided, 0);
 }
 
 fn settlement(performed: bool) -> Settlement {
@@ -171,8 +176,7 @@ fn a_withheld_effects_timers_are_in_doubt_for_as_long_as_the_old_cluster_may_hav
         let mut rig = start(true);
         rig.apply(vec![later(AfterCut::Began)]);
         rig.now = rig.now + 2 * HOUR;
-        let (timeline, time) = (Default::default(), WitnessedTime::agreed(rig.now));
-        rig.apply(vec![Item::Keys(KeyStep::RefuseLost { timeline, time })]);
+        take_over(&mut rig);
         rig.now = rig.now + withheld_after;
         let [mut last] = pay(&mut rig, &call("order"), ["rent"]);
         rig.apply(vec![Item::Withhold(last)]);
@@ -189,9 +193,7 @@ fn a_second_restore_keeps_the_time_that_the_first_one_lost() {
     for lost in [2 * HOUR, Duration::ZERO] {
         rig.apply(vec![later(AfterCut::Began)]);
         rig.now = rig.now + lost;
-        let (timeline, time) =
-            (twinrun_proto::TimelineId(lost.as_secs()), WitnessedTime::agreed(rig.now));
-        rig.apply(vec![Item::Keys(KeyStep::RefuseLost { timeline, time })]);
+        take_over(&mut rig);
     }
     let [first] = pay(&mut rig, &call("order"), ["rent"]);
     rig.apply(vec![Item::Withhold(first)]);

@@ -21,6 +21,7 @@ mod lost_commits;
 mod lost_site;
 mod outcomes_effects;
 mod refusals;
+mod reruns;
 mod scrub;
 mod site;
 mod splits;

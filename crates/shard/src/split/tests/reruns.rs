@@ -68,6 +68,33 @@ fn a_standing_order_pays_again_only_once_it_is_past_the_lost_time() {
     }
 }
 
+impl Shards {
+    /// Both shards are restored from a plain backup of this moment, and start so much later.
+    fn restore(&mut self, lost: Duration) {
+        for shard in [PARENT, OTHER] {
+            let unlisted = Box::new(crate::rows::AfterCut::UnlistedEffects);
+            self.rig(shard).state.is_restored = true;
+            assert!(self.apply(shard, Item::RestoredLater(unlisted)));
+            self.rig(shard).now = self.rig(shard).now + lost;
+            let time = WitnessedTime::agreed(self.rig(shard).now);
+            assert!(self.apply(shard, Item::TookOver { shards: 0, time }));
+        }
+    }
+}
+
+#[test]
+fn a_restored_standing_order_pays_again_once_it_is_past_the_lost_time() {
+    let (mut shards, ann) = (Shards::new().at(Version::MARKED_RERUNS), entity_of(PARENT));
+    // The order is still on its way at the cut.
+    assert!(shards.commit(OTHER, &entity_of(OTHER), "order", vec![send(&ann, 1, None)]));
+    shards.restore(MINUTE * 5 / 2);
+    for state in [Unknown, Unknown, Unknown, Pending, Pending] {
+        assert_eq!(shards.pay_for_send(PARENT, vec![send(&ann, 1, Some(MINUTE))]), state);
+        shards.rig(PARENT).now = shards.rig(PARENT).now + MINUTE;
+        shards.fire_all(PARENT);
+    }
+}
+
 #[test]
 fn the_doubt_follows_a_send_from_before_the_recovery_to_any_shard_and_no_later_send() {
     let mut shards = Shards::new().at(Version::MARKED_RERUNS);

@@ -1,0 +1,51 @@
+//! The time for which a replaced cluster may have gone on after the cut that this one was restored to.
+//!
+//! A restore knows when that time began. The shard's first leader ends it, before it runs any handler.
+
+use std::time::Duration;
+
+use twinrun_proto::commits::Rerun;
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::limits::MISDATED_BY;
+use twinrun_proto::time::WitnessedTime;
+
+use crate::context::{Context, Halt};
+use crate::reruns::mark_waiting_work;
+use crate::rows::{LostSince, LostSinceKey, LostTimeKey};
+use crate::sends::Outbox;
+
+/// A restore's own entries have the time of its cut. An earlier restore's time may not have ended yet.
+pub fn begin(cx: &mut Context, has_unlisted_effects: bool) -> Result<(), Damaged> {
+    let mut slot = cx.tables.open(&LostSinceKey)?;
+    let row = slot.row.get_or_insert(LostSince { cut: cx.entry.at, has_unlisted_effects });
+    row.has_unlisted_effects |= has_unlisted_effects;
+    cx.tables.save(&slot);
+    Ok(())
+}
+
+/// A replaced cluster has stopped before this one starts. Until then it may have done any of the cut's
+/// open work, so that is a rerun here, unless an archive has listed the effects that it led to.
+pub fn end(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    shards: u16,
+    time: WitnessedTime,
+) -> Result<(), Halt> {
+    let now = time.get().ok_or(Halt::Void("an unwitnessed time"))?;
+    let since = cx.tables.get(&LostSinceKey)?.filter(|_| cx.layout().owned.is_some());
+    let Some(LostSince { cut, has_unlisted_effects }) = since else { return Ok(()) };
+    cx.tables.remove(&LostSinceKey)?;
+
+    // The cluster that an earlier restore replaced may have done this cut's open work too.
+    let mut total = cx.tables.open(&LostTimeKey)?;
+    *total.row.get_or_insert(Duration::ZERO) += now - cut;
+    cx.tables.save(&total);
+
+    if has_unlisted_effects {
+        let until = now + MISDATED_BY;
+        mark_waiting_work(cx, outbox, shards, until, |ready| {
+            Rerun::within(until - ready.max(cut))
+        })?;
+    }
+    Ok(())
+}
