@@ -66,8 +66,9 @@ pub(crate) fn describe_queued(queued: Queued) -> anyhow::Result<Option<SendInFli
 }
 
 /// For an export that lists no timers. It would otherwise lack what a delayed send carries.
+/// An entity's timer to itself can carry money like any other.
 pub(crate) fn describe_delayed(timer: Timer) -> anyhow::Result<Option<SendInFlight>> {
-    if timer.is_reminder() { Ok(None) } else { describe(timer.into_send(), false, None) }
+    describe(timer.into_send(), false, None)
 }
 
 fn describe(

@@ -39,12 +39,7 @@ impl Outgoing {
 
     /// Whether this delayed send is a timer that its sender can cancel.
     pub fn is_timer_of(&self, sender: &Entity) -> bool {
-        self.delay.is_some() && self.is_reminder_of(sender)
-    }
-
-    /// The same, for one whose delay has become a due time.
-    pub fn is_reminder_of(&self, sender: &Entity) -> bool {
-        self.to == *sender && self.bounce.is_none()
+        self.delay.is_some() && self.to == *sender && self.bounce.is_none()
     }
 }
 

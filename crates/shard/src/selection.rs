@@ -60,8 +60,9 @@ impl Tables {
             match (table, key.first()) {
                 (Table::State, _) => is_wanted(key),
                 (_, Some(&QueuedKey::PREFIX)) => queued_send(row).is_some_and(is_send_wanted),
-                (_, Some(&TimerKey::PREFIX)) => codec::decode(row)
-                    .is_ok_and(|it: Timer| !it.is_reminder() && is_send_wanted(it.into_send())),
+                (_, Some(&TimerKey::PREFIX)) => {
+                    codec::decode(row).is_ok_and(|it: Timer| is_send_wanted(it.into_send()))
+                }
                 _ => false,
             }
         };

@@ -35,11 +35,6 @@ impl Timer {
         self.id.map(|id| TimerName::new(&self.from, id))
     }
 
-    /// Whether it is an entity's reminder to itself. Any other is a delayed send, and is in flight.
-    pub fn is_reminder(&self) -> bool {
-        self.send.is_reminder_of(&self.from)
-    }
-
     /// What it posts when it fires.
     pub fn into_send(self) -> PendingSend {
         let Self {

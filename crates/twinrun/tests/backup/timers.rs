@@ -25,7 +25,7 @@ fn a_timer_that_is_cancelled_after_it_has_fired_is_in_no_export() {
     for name in ["kept", "cancelled"] {
         site.invoke("calendar/ann plan", name, json!([name, 1]));
     }
-    eventually("both have fired", || sends_of_type(&site).len() == 2);
+    eventually("both have fired", || site.export().all("send").len() == 2);
     site.invoke("calendar/ann call_off", "off", json!("cancelled"));
     let whole = Vec::from_iter(site.export().all("send").iter().map(|it| it["input"].clone()));
     assert_eq!([whole, sends_of_type(&site)], [["kept"]; 2]);
@@ -37,7 +37,11 @@ fn an_export_of_a_type_has_its_delayed_sends() {
     let site = Site::start(dir.path(), |_| {});
     site.invoke("calendar/ann plan", "own", json!(["own", WEEK_MS]));
     site.invoke("calendar/ann invite", "other", json!(["bob", WEEK_MS]));
-    assert_eq!(sends_of_type(&site), ["invitation"]);
+    site.invoke("calendar/ann plan", "cancelled", json!(["cancelled", WEEK_MS]));
+    site.invoke("calendar/ann call_off", "off", json!("cancelled"));
+    let mut sends = sends_of_type(&site);
+    sends.sort_by_key(Value::to_string);
+    assert_eq!(sends, ["invitation", "own"]);
     assert_eq!(site.export().all("timer").len(), 2);
 }
 
@@ -70,8 +74,7 @@ fn an_export_has_just_the_timers_of_its_states_while_atomic_calls_cancel_them() 
 }
 
 #[test]
-#[should_panic(expected = "the export lacks the send")]
-fn known_issue_an_export_of_types_has_a_delayed_send_whose_receiver_is_its_sender() {
+fn an_export_of_types_has_a_delayed_send_whose_receiver_is_its_sender() {
     let dir = TempDir::new().unwrap();
     let site = Site::start(dir.path(), |_| {});
     site.invoke("calendar/ann invite", "own", json!(["ann", WEEK_MS]));
