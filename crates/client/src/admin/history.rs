@@ -199,10 +199,11 @@ impl<'a> Reading<'a> {
         let cursor =
             next.map(|version| HistoryCursor { entity, history, selection, version, newest });
         let page = CommitPage::new(commits, Sources::History(parts), cursor, next.is_some())?;
-        // A history begins anew with a deletion, and is whole from there, unless a cursor has skipped to it.
+        // A history begins anew with a deletion, and is whole from there, unless the reader has skipped to it.
         let next_wanted = from.filter(|_| matches!(selection.order, Some(Order::OldestFirst)));
+        let oldest_wanted = page.commits.iter().map(|it| it.version).chain(next_wanted).min();
         let is_cut = |version: &u64| {
-            let has_skipped = next_wanted.is_some_and(|it| it <= *version);
+            let has_skipped = oldest_wanted.is_some_and(|it| it <= *version);
             *version > 0 && (has_skipped || !page.commits.iter().any(|it| it.deleted))
         };
         Ok(CommitPage { missing_through: missing_through.filter(is_cut), ..page })
@@ -458,6 +459,31 @@ mod tests {
         ] {
             assert!(!is_answer(&page(&ann), entity, selection), "{entity} {selection:?}");
         }
+    }
+
+    #[test]
+    fn a_first_page_that_races_a_deletion_says_what_it_has_skipped() {
+        let ann: Entity = "account/ann".parse().unwrap();
+        let deposit = crate::admin::commits::tests::part().open().unwrap().commits.remove(0);
+        let commit = |version| PastCommit { version, ..deposit.clone() };
+        let deleted = || vec![PastCommit { handler: deletion::HANDLER.into(), ..commit(151) }];
+        let part = |(through, before, limit), commits, missing_through| {
+            let asked = HistoryAsk { entity: ann.clone(), through, before, limit };
+            Sealed::new(HistoryPart { asked, commits, missing_through })
+        };
+        let mut parts = vec![
+            part((u64::MAX, Some(Timestamp(0)), 1), Vec::new(), Some(0)),
+            part((100, None, 100), (1..=100).rev().map(commit).collect(), Some(0)),
+        ];
+        for through in [200, 250] {
+            parts.push(part((through, None, 100), deleted(), Some(150)));
+            parts.push(part((100, None, 1), Vec::new(), Some(150)));
+            parts.push(part((151, None, 1), deleted(), Some(150)));
+        }
+        let start = (None, Selection { order: Some(Order::OldestFirst), ..Selection::default() });
+        let reading = Reading::new(Source::Record(&parts), &ann, start, 500).unwrap();
+        let page = reading.into_page(TIMELINE).now_or_never().unwrap().unwrap();
+        assert_eq!((page.commits.len(), page.missing_through), (101, Some(150)));
     }
 
     #[test]
