@@ -174,11 +174,14 @@ impl Effects<'_, '_> {
             note: String::new(),
             at: self.cx.entry.at,
         };
-        self.change_effect(key, |this, row| {
-            if row.entity == *entity {
-                this.take_services_word(row, settlement);
-            }
-            Ok(Row::Keep)
+        let displaced = self.displaced_from(key)?;
+        [key].into_iter().chain(displaced).try_for_each(|key| {
+            self.change_effect(key, |this, row| {
+                if row.entity == *entity {
+                    this.take_services_word(row, settlement.clone());
+                }
+                Ok(Row::Keep)
+            })
         })
     }
 

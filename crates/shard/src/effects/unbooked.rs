@@ -125,10 +125,30 @@ impl Effects<'_, '_> {
         self.change_effect(key, |_, _| Ok(Row::Close)).map(|()| true)
     }
 
+    /// The keys of the unbooked effects that have left this one to an effect that is never sent. The
+    /// service knows only them by it, so its reports are about them.
+    pub(super) fn displaced_from(&mut self, key: EffectKey) -> Result<Vec<EffectKey>, Damaged> {
+        let (mut displaced, mut place) = (Vec::new(), next_place(key));
+        if self.cx.entry.is_restored
+            && self.cx.entry.version >= Version::GUARDED_REPEATS
+            && self
+                .cx
+                .tables
+                .get(&key)?
+                .is_none_or(|it| matches!(it.origin.kind, Kind::KeyInDoubt { .. }))
+        {
+            while self.cx.tables.size_of(&place)? > 0 {
+                displaced.push(place);
+                place = next_place(place);
+            }
+        }
+        Ok(displaced)
+    }
+
     /// If its own key is taken, it gets one that is derived from that. It is never sent under either.
     fn store_unbooked(&mut self, mut row: EffectRow) -> Result<(), Damaged> {
         while self.cx.tables.size_of(&row.key)? > 0 {
-            row.key = row.key.salted(Salt::new(1));
+            row.key = next_place(row.key);
         }
         let slot = self.cx.tables.open(&row.key)?;
         self.cx.tables.replace(&slot, Some(&row));
@@ -145,6 +165,10 @@ impl Effects<'_, '_> {
         self.cx.tables.save(&slot);
         Ok(key)
     }
+}
+
+fn next_place(key: EffectKey) -> EffectKey {
+    key.salted(Salt::new(1))
 }
 
 fn repeats_of(row: &EffectRow) -> LaterEffectsKey<'_> {

@@ -127,6 +127,19 @@ fn no_operator_overrules_a_report_that_an_unbooked_payout_was_made() {
 }
 
 #[test]
+fn a_report_reaches_an_unbooked_payout_whose_key_a_repeat_has_given_to_another_request() {
+    let (mut rig, rent) = lacking_the_rent();
+    assert_eq!(pay(&mut rig, &call("order"), ["tax"]), [rent]);
+    let findings = Findings { settled: vec![(rent.id, true)], ..Findings::default() };
+    commit(&mut rig, &call("webhook"), |it| it.findings = findings);
+    let moved = rig.state.tables.all::<EffectKey>().unwrap().find(|it| it.key != rent).unwrap().key;
+    rig.apply(vec![close(moved, false)]);
+    assert_eq!(states(&mut rig, [rent, moved]), [Unknown, Conflict]);
+    rig.apply(vec![close(moved, true)]);
+    assert_eq!(states(&mut rig, [rent, moved]), [Unknown, Settled]);
+}
+
+#[test]
 fn an_outcome_handler_that_the_old_cluster_may_have_run_sends_nothing() {
     type TakeOver = fn(EffectKey) -> Vec<Item>;
     let cases: [(Rig, TakeOver, EffectState); 5] = [
