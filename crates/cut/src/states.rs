@@ -174,7 +174,9 @@ impl OpenCut {
         let (salt, roots) = (Default::default(), extent.view.slots.roots());
         for issued in cut.decided().flat_map(|part| part.issues(salt, roots)) {
             match issued {
-                Content::Timer(timer) => sends.extend(describe_delayed(timer)?),
+                Content::Timer(timer) if cut.has_timer(&timer) => {
+                    sends.extend(describe_delayed(timer)?)
+                }
                 other => sends.extend(cut.sends_in(other)?),
             }
         }
@@ -280,7 +282,11 @@ impl ExportCursor {
                     {
                         sends.extend(describe_queued(*queued)?)
                     }
-                    Content::Timer(timer) => sends.extend(describe_delayed(timer)?),
+                    Content::Timer(timer)
+                        if timer.name().is_none_or(|it| !self.cancelled.contains(&it)) =>
+                    {
+                        sends.extend(describe_delayed(timer)?)
+                    }
                     _ => {}
                 }
             }
