@@ -66,6 +66,12 @@ impl Recovery {
         &self.target.manifest.cluster
     }
 
+    /// As [`Self::replay`], with the archived history, which the old cluster will go on to expire.
+    pub fn copy(&self, dir: &Path, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
+        let (backup, effects) = self.replay(dir, later)?;
+        Ok((self.runtime.block_on(backup.with_history_from(&self.timeline.location))?, effects))
+    }
+
     /// As [`Self::replay`], and stops the old cluster for good.
     pub fn replace(
         &mut self,

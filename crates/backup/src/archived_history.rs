@@ -1,6 +1,6 @@
-//! Adds the history that has moved to the archive to the files of a backup that is being taken.
+//! Adds the history that has moved to the archive to the files of a backup.
 //!
-//! The keepers fetch it, so the command needs no access to the archive.
+//! For one that is being taken, the keepers fetch it, so the command needs no access to the archive.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashSet};
@@ -31,6 +31,11 @@ const SPANS_IN_FLIGHT: usize = 4;
 /// A keeper whose archive is silent says so within this time.
 const PATIENCE: Patience = Patience::yielding(Duration::from_secs(10));
 
+/// Gives the content of archived spans, checked against their seals.
+pub trait SpanSource {
+    fn fetch(&self, span: Span) -> impl Future<Output = anyhow::Result<SpanContent>>;
+}
+
 /// What one shard's file says about its history.
 #[derive(Default)]
 struct Holdings {
@@ -49,19 +54,18 @@ pub fn count_spans(rows: &[Row], count: &AtomicU64) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Writes the files in `dir` again, and gives the manifest their new heads.
+/// Writes the files in `dir` again, and gives the manifest their new heads. `deleted` has the entities
+/// that were deleted after the cut.
 pub async fn add(
-    client: &Client,
-    pace: &Pace,
+    source: &impl SpanSource,
+    mut deleted: HashSet<Entity>,
     dir: &Path,
     manifest: &mut Manifest,
     may_be_lost: bool,
 ) -> anyhow::Result<()> {
-    let mut deleted = HashSet::new();
     let read = |shard| anyhow::Ok((shard, Holdings::read(dir, shard, &mut deleted)?));
     let all = manifest.shards().map(read).collect::<Result<Vec<_>, _>>()?;
     let erasable = manifest.retention.erasable_at(manifest.taken);
-    let keepers = Keepers::of(client, pace);
     for (shard, holdings) in all {
         // The archive is never rewritten, and no new backup may have a deleted entity's past.
         let is_erased = |commit: &Commit| {
@@ -70,14 +74,14 @@ pub async fn add(
                 && (commit.at <= erasable || !holdings.awaiting_erasure.contains(&entity))
         };
         let lost = match may_be_lost {
-            true => keepers.last_unreadable(&holdings.places).await?,
+            true => last_unreadable(source, &holdings.places).await?,
             false => BTreeMap::new(),
         };
         let proven = Reader::open(dir, shard)?.head();
         let (mut rejoining, mut leaves) = (Rejoining::new(proven, lost), Vec::new());
         for row in &holdings.places {
             if let Some(span) = rejoining.wanted_span(row)? {
-                leaves.extend(keepers.leaves(span).await?);
+                leaves.extend(leaves_of(source, span).await?);
             }
         }
         if leaves.is_empty() {
@@ -86,7 +90,7 @@ pub async fn add(
         // A file begins with its head, which is known only once all of these have come.
         let fetched = tempfile::tempdir_in(dir)?;
         let mut writer = Writer::create(fetched.path(), shard, &proven)?;
-        let fetch = async |leaf| (leaf, keepers.fetch(leaf).await);
+        let fetch = async |leaf| (leaf, source.fetch(leaf).await);
         let mut arriving = stream::iter(leaves).map(fetch).buffered(SPANS_IN_FLIGHT);
         while let Some((leaf, content)) = arriving.next().await {
             let SpanContent::Rows(rows) = content? else { bail!("an index names another index") };
@@ -135,8 +139,40 @@ fn join_files(
     writer.finish()
 }
 
+/// The spans of level 0 that make up this one.
+async fn leaves_of(source: &impl SpanSource, span: Span) -> anyhow::Result<Vec<Span>> {
+    if span.level > 0
+        && let SpanContent::Index(index) = source.fetch(span).await?
+    {
+        return Ok(index.leaves);
+    }
+    Ok(vec![span])
+}
+
+/// For each origin, the last archived span among these rows that no keeper gives whole. The pages on
+/// a shard's disks have no holes, so only the spans after it can come back.
+async fn last_unreadable(
+    source: &impl SpanSource,
+    rows: &[Row],
+) -> anyhow::Result<BTreeMap<ShardId, Span>> {
+    let spans = rows.iter().filter_map(|row| archived_span(row).transpose());
+    let (mut spans, mut lost) = (spans.collect::<Result<Vec<_>, _>>()?, BTreeMap::new());
+    spans.sort_by_key(|span| span.first);
+    for span in spans.into_iter().rev() {
+        if !lost.contains_key(&span.origin) && read_through(source, span).await.is_err() {
+            lost.insert(span.origin, span);
+        }
+    }
+    Ok(lost)
+}
+
+async fn read_through(source: &impl SpanSource, span: Span) -> anyhow::Result<()> {
+    let fetches = stream::iter(leaves_of(source, span).await?).map(|leaf| source.fetch(leaf));
+    fetches.buffered(SPANS_IN_FLIGHT).map_ok(drop).try_collect().await
+}
+
 /// One keeper's word is enough, as all that it gives is checked against a seal that a shard has.
-struct Keepers<'a> {
+pub struct Keepers<'a> {
     client: Client,
     pace: &'a Pace,
     all: Vec<NodeId>,
@@ -145,57 +181,9 @@ struct Keepers<'a> {
 }
 
 impl<'a> Keepers<'a> {
-    fn of(client: &Client, pace: &'a Pace) -> Self {
+    pub fn of(client: &Client, pace: &'a Pace) -> Self {
         let all = client.view().with_role(Role::Keeper).map(|(id, _)| id).collect();
         Self { client: client.with_patience(PATIENCE), pace, all, preferred: Cell::new(0) }
-    }
-
-    /// The spans of level 0 that make up this one.
-    async fn leaves(&self, span: Span) -> anyhow::Result<Vec<Span>> {
-        if span.level > 0
-            && let SpanContent::Index(index) = self.fetch(span).await?
-        {
-            return Ok(index.leaves);
-        }
-        Ok(vec![span])
-    }
-
-    /// For each origin, the last archived span among these rows that no keeper gives whole. The pages on
-    /// a shard's disks have no holes, so only the spans after it can come back.
-    async fn last_unreadable(&self, rows: &[Row]) -> anyhow::Result<BTreeMap<ShardId, Span>> {
-        let spans = rows.iter().filter_map(|row| archived_span(row).transpose());
-        let (mut spans, mut lost) = (spans.collect::<Result<Vec<_>, _>>()?, BTreeMap::new());
-        spans.sort_by_key(|span| span.first);
-        for span in spans.into_iter().rev() {
-            if !lost.contains_key(&span.origin) && self.read_through(span).await.is_err() {
-                lost.insert(span.origin, span);
-            }
-        }
-        Ok(lost)
-    }
-
-    async fn read_through(&self, span: Span) -> anyhow::Result<()> {
-        let fetches = stream::iter(self.leaves(span).await?).map(|leaf| self.fetch(leaf));
-        fetches.buffered(SPANS_IN_FLIGHT).map_ok(drop).try_collect().await
-    }
-
-    async fn fetch(&self, span: Span) -> anyhow::Result<SpanContent> {
-        let mut refusals = Vec::new();
-        for place in (0..self.all.len()).cycle().skip(self.preferred.get()).take(self.all.len()) {
-            match self.fetch_from(self.all[place], span).await {
-                Ok(content) => {
-                    self.preferred.set(place);
-                    return Ok(content);
-                }
-                Err(refusal) => refusals.push(format!("{refusal:#}")),
-            }
-        }
-        bail!(
-            "cannot copy the history that has moved to the archive, which \
-             `--without-archived-history` leaves out, while `--without-lost-history` copies all that \
-             is newer than what cannot be read: {}",
-            refusals.join("; ")
-        )
     }
 
     async fn fetch_from(&self, keeper: NodeId, span: Span) -> anyhow::Result<SpanContent> {
@@ -214,5 +202,26 @@ impl<'a> Keepers<'a> {
                 return checked.context("a keeper gave what fails the seal that its shard has");
             }
         }
+    }
+}
+
+impl SpanSource for Keepers<'_> {
+    async fn fetch(&self, span: Span) -> anyhow::Result<SpanContent> {
+        let mut refusals = Vec::new();
+        for place in (0..self.all.len()).cycle().skip(self.preferred.get()).take(self.all.len()) {
+            match self.fetch_from(self.all[place], span).await {
+                Ok(content) => {
+                    self.preferred.set(place);
+                    return Ok(content);
+                }
+                Err(refusal) => refusals.push(format!("{refusal:#}")),
+            }
+        }
+        bail!(
+            "cannot copy the history that has moved to the archive, which \
+             `--without-archived-history` leaves out, while `--without-lost-history` copies all that \
+             is newer than what cannot be read: {}",
+            refusals.join("; ")
+        )
     }
 }

@@ -31,6 +31,7 @@ use twinrun_cut::damage;
 use twinrun_keeper::image::{Content, EffectRow};
 use twinrun_proto::{Entity, Name, ShardId};
 
+pub use self::archived_history::SpanSource;
 pub use self::export::export_types;
 pub use self::restore::{Keeper, wait_while};
 use self::shard_file::Reader;
@@ -105,6 +106,17 @@ impl Backup {
     #[must_use]
     pub fn followed_by(self, later: Vec<EffectRow>) -> Self {
         Self { later: Some(later), ..self }
+    }
+
+    /// Adds the archived history that it only names, from after the last span that cannot be read.
+    pub async fn with_history_from(mut self, source: &impl SpanSource) -> anyhow::Result<Self> {
+        if self.archived_spans == 0 {
+            return Ok(self);
+        }
+        let deleted = self.deleted_later.keys().cloned().collect();
+        archived_history::add(source, deleted, &self.dir, &mut self.manifest, true).await?;
+        let Self { manifest, cut, archived_spans, .. } = Self::verify(&self.dir, self.manifest)?;
+        Ok(Self { manifest, cut, archived_spans, ..self })
     }
 
     pub fn copies(&self) -> u8 {

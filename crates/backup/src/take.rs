@@ -108,7 +108,9 @@ async fn attempt(source: &Source, dir: &Path, history: ArchivedHistory) -> anyho
         1.. if history != ArchivedHistory::LeaveOut => {
             let pace = Pace::new(source.bytes_per_second);
             let may_be_lost = history == ArchivedHistory::CopyAfterLosses;
-            archived_history::add(&source.client, &pace, dir, &mut manifest, may_be_lost).await?;
+            let keepers = archived_history::Keepers::of(&source.client, &pace);
+            archived_history::add(&keepers, Default::default(), dir, &mut manifest, may_be_lost)
+                .await?;
             Backup::verify(dir, manifest)?
         }
         archived_spans => Backup::new(dir, manifest, cut, archived_spans),

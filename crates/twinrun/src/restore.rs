@@ -154,7 +154,7 @@ impl Point {
         let later = if self.ignore_later { Later::Ignore } else { Later::List };
         let (backup, rows) = match kind {
             RestoreKind::Replacement => recovery.replace(scratch, later)?,
-            RestoreKind::Copy => recovery.replay(scratch, later)?,
+            RestoreKind::Copy => recovery.copy(scratch, later)?,
         };
         let reports = rows.into_iter().map(LaterEffect::from);
         Ok((backup, (later == Later::List).then(|| reports.collect())))

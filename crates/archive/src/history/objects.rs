@@ -100,10 +100,15 @@ impl Objects {
 
     /// The [`SpanContent`], encoded.
     pub async fn content(&self) -> anyhow::Result<Bytes> {
+        Ok(self.checked_content().await?.0)
+    }
+
+    async fn checked_content(&self) -> anyhow::Result<(Bytes, SpanContent)> {
         let name = self.own_name();
         let content = self.unpack(&name, self.timeline.read(&name).await?).await?;
-        ensure!(SpanContent::checked(self.span, &content).is_some(), self.foreign(&name));
-        Ok(content)
+        let decoded =
+            SpanContent::checked(self.span, &content).with_context(|| self.foreign(&name))?;
+        Ok((content, decoded))
     }
 
     /// Whether the object that the span's seal stands for is intact.
@@ -142,6 +147,12 @@ impl Objects {
     fn name(&self, Seal(id): Seal, extension: impl std::fmt::Display) -> String {
         let Span { origin, end, .. } = self.span;
         format!("{}/{}/{end:014}-{id:016x}.{extension}", folder(origin), end >> GROUP_BITS)
+    }
+}
+
+impl twinrun_backup::SpanSource for Location {
+    async fn fetch(&self, span: Span) -> anyhow::Result<SpanContent> {
+        Ok(Objects::of(self, span)?.checked_content().await?.1)
     }
 }
 

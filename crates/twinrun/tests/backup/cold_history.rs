@@ -216,6 +216,21 @@ fn a_restore_to_before_an_expiry_has_its_history() {
 }
 
 #[test]
+fn a_copy_keeps_its_history_when_the_original_expires_it() {
+    let (dir, archive, site) = start("300ms");
+    deposit(&site, 0, 3);
+    let (all, copy) = (feed(&site, FeedCursor::default()).unwrap().0, dir.path().join("copy"));
+    site.run("retention --keep-history-on-disk 1s");
+    await_all(&site, &all, |extent| extent.newest_dropped);
+    restore(&archive, &copy, &["--copy", "--until", &await_archive(&site)]).unwrap();
+    site.run("retention --keep-history 1s --keep-archive 1s");
+    eventually("the history is deleted", || objects(&archive, "pages").is_empty());
+    drop(site);
+    let copy = Site::start(&copy, archived(&archive, "24h"));
+    assert_eq!(feed(&copy, FeedCursor::default()).unwrap().0, all);
+}
+
+#[test]
 fn expired_history_and_cuts_leave_the_archive_and_the_rest_can_be_restored() {
     let (dir, archive, site) = start("300ms");
     let unread = feed(&site, FeedCursor::default()).unwrap().1;
