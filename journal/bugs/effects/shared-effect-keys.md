@@ -46,4 +46,14 @@ Tests, in `crates/twinrun/tests/backup/keys.rs`: `known_issue_two_clusters_that_
 **Ended for copies** by [`restore --copy`](../../design/restore-kinds.md). An unsalted cluster shares keys until its operator makes one such restore.
 
 **Open** for those clusters. An independent tester (a model) found that their test had been deleted with that change. It is back, and still fails: both payouts get the same key.
-The cure to try next is to hold an unsalted cluster's effects until its operator has said once that it shares no account at a service, or has given it a salt. That trades the loss for a stop, and changes no key.
+
+## Why no rule can part their keys
+
+Take two such clusters, A and B, and a backup of each. Both are replaced from those backups, and both replacements get the call `rent` of `account/a`. Its unsalted key is K.
+
+1. A may have paid it under K after its cut, at a bank of its own. So A's replacement must use K or send nothing, or that bank pays twice.
+2. The same holds for B's replacement.
+3. Neither replacement's inputs differ if instead nobody has paid, and they share a bank. So both use K there too, or send nothing.
+
+The test asks for two different keys in just this case, so it can pass only if replacements pay twice. To send nothing until the operator has decided is the one choice left.
+A restore already does that, as it pauses every service, and the test resumes them. A like pause at an upgrade was not built: it stops every old cluster's payouts, and the keys are the same once they are resumed.
