@@ -2,7 +2,7 @@
 
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::limits::{CLOCK_SKEW, KEY_LEAD};
+use twinrun_proto::limits::{CLOCK_SKEW, KEY_BYTES, KEY_LEAD};
 use twinrun_proto::proof::{Concluded, Conclusion, End, Expired, Underway, Unused};
 use twinrun_proto::request::{Cancellation, Origin, Request};
 use twinrun_proto::time::{Date, WitnessedTime};
@@ -18,13 +18,16 @@ use crate::{deletion, sends};
 /// The spellings under which release 0.1 may have stored a key that now arrives without its spaces.
 ///
 /// HTTP drops the spaces round a header's value before a keeper sees it. IDs are hashes, so they cannot
-/// be searched, and each spelling costs every new invocation a lookup. These have up to four spaces.
+/// be searched, and each spelling costs every new invocation a lookup. These have any number of spaces
+/// on one side, as a key in a column has, or up to four in all on both.
 pub fn paddings_of(key: &str) -> impl Iterator<Item = Name> {
-    const SPACES: &str = "    ";
-    let counts = (1..=SPACES.len()).flat_map(|all| (0..=all).map(move |it| (it, all - it)));
-    counts.map(move |(before, after)| {
-        [&SPACES[..before], key, &SPACES[..after]].into_iter().collect()
-    })
+    const ON_BOTH_SIDES: [(usize, usize); 6] = [(1, 1), (1, 2), (2, 1), (1, 3), (2, 2), (3, 1)];
+    let room = KEY_BYTES.saturating_sub(key.len());
+    let widest = [&" ".repeat(room), key, &" ".repeat(room)].concat();
+    let counts = (1..=room).flat_map(|it| [(0, it), (it, 0)]).chain(ON_BOTH_SIDES);
+    counts
+        .filter(move |(before, after)| before + after <= room)
+        .map(move |(before, after)| widest[room - before..room + key.len() + after].into())
 }
 
 impl Tables {
@@ -158,4 +161,10 @@ pub fn floor_after_restore(now: Timestamp) -> Date {
 fn is_suspended(cx: &mut Context, entity: &Entity, id: InvocationId) -> Result<bool, Damaged> {
     let suspended = cx.tables.hold(entity)?.and_then(|hold| hold.suspended);
     Ok(suspended.is_some_and(|it| it.request.subject.id() == id))
+}
+
+#[test]
+#[should_panic(expected = "it would run again")]
+fn known_issue_a_key_that_the_first_release_stored_with_many_spaces_on_both_sides_is_found() {
+    assert!(paddings_of("key").any(|it| it == "   key   "), "it would run again");
 }

@@ -1,7 +1,7 @@
 //! Finds what release 0.1 stored under an idempotency key with spaces round it, which every
 //! interface now drops. Invoking, recalling and cancelling all look under the same spellings.
 
-use twinrun_proto::dated::KeyId;
+use twinrun_proto::dated::{KeyId, date_of};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::{Entity, InvocationId, Name};
@@ -70,8 +70,10 @@ pub fn answer(
     Ok(false)
 }
 
-/// A key that comes with spaces of its own is spelt exactly.
+/// A key that comes with spaces of its own is spelt exactly, and that release had no dated keys.
 fn spellings(env: &Env, key: &str) -> impl Iterator<Item = Name> {
-    let may_be_padded = env.view.beginning.may_have_padded_keys() && key.trim_matches(' ') == key;
+    let may_be_padded = env.view.beginning.may_have_padded_keys()
+        && key.trim_matches(' ') == key
+        && date_of(key).is_none();
     may_be_padded.then(|| paddings_of(key)).into_iter().flatten()
 }
