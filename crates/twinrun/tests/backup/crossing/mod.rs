@@ -45,8 +45,7 @@ fn a_split() {
 }
 
 #[test]
-#[should_panic(expected = r#"is in Some(["bank", "bank"])"#)]
-fn known_issue_a_restore_from_a_backup_whose_work_the_old_cluster_has_done() {
+fn a_restore_from_a_backup_whose_work_the_old_cluster_has_done() {
     let (flight, old) = in_flight();
     let (calls, backup) = (keep_giving(&old, 2), flight.path("backup"));
     old.backup(&backup);
