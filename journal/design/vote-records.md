@@ -1,11 +1,13 @@
 # A restart that keeps its vote
 
+**Removed in release 0.6,** as [they could lose commits](../bugs/keepers/vote-records-lose-commits.md).
+
 **The problem.** Two sound keepers of three served nothing in four ordinary cases: one was paused, stopped or restarted around the third's death, or all were killed and one stayed dead.
 A restart cost the vote, as [the disk might be old](../bugs/keepers/stops-that-remain.md). A silent voter was demoted after 1.5 s so that a survivor could restart, and so a pause cost the vote too.
 
 ## What a record must hold
 
-The machine's memory outlasts a process, and no copy of a disk takes it along. [The manual](../../docs/internals/replication.md#restarts) lists the checks. Each was taken out in turn:
+The machine's memory outlasts a process, and no copy of a disk takes it along. Release 0.5's manual lists the checks. Each was taken out in turn:
 
 | Without | Caught by |
 | --- | --- |

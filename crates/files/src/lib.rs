@@ -4,8 +4,6 @@
 //! there. So a path is absent only if the system says that no such name exists. Any other failure is
 //! an error, and so is a symbolic link that leads nowhere, as its volume may not be mounted.
 
-pub mod vote_files;
-
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};

@@ -1,6 +1,5 @@
 //! What a lane is told when it starts.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::fault::Faults;
@@ -25,8 +24,6 @@ pub struct Config {
     /// Whether this keeper runs an archiver. Its effects then wait for the archive before the view says
     /// so, as the disks may have been rolled back to a time before the archive began.
     pub has_archiver: bool,
-    /// Without it, each restart costs the keeper its votes until it has caught up.
-    pub memory: Option<Arc<dyn crate::MachineMemory>>,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.
     pub seed: [u8; 32],
     pub faults: Faults,

@@ -1,7 +1,6 @@
 //! What every part of a lane may read, and only the lane changes.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use twinrun_proto::proof::Statement;
 use twinrun_proto::time::WitnessedTime;
@@ -23,8 +22,6 @@ pub struct Env {
     /// A peer's newer view, which this lane does not believe and the directory has yet to judge.
     pub rumoured_view: Option<(Arc<View>, Seal)>,
     pub now: Now,
-    /// See [`MachineMemory::uptime_at_start`](crate::MachineMemory::uptime_at_start).
-    uptime_at_start: Duration,
     /// When the lane last woke much later than it meant to. Nobody is blamed for silence before it.
     pub resumed_at: Moment,
     /// The time that two workers' clocks bear out, if there is one.
@@ -46,10 +43,6 @@ impl Env {
     pub fn new(config: Config, view: Arc<View>, now: Now) -> Self {
         let (witnessed, clock_is_wrong, reaches_no_crew, synced, is_disk_full) = Default::default();
         Self {
-            uptime_at_start: config
-                .memory
-                .as_ref()
-                .map_or(Duration::ZERO, |it| it.uptime_at_start()),
             config,
             view_seal: view.seal(),
             view_trust: ViewTrust::Unproven,
@@ -66,11 +59,6 @@ impl Env {
             is_disk_full,
             is_disk_stuck: false,
         }
-    }
-
-    /// What the machine's monotonic clock reads.
-    pub fn uptime(&self) -> Duration {
-        self.uptime_at_start + (self.now.moment - Moment(0))
     }
 
     pub fn view_summary(&self) -> Sealed<ViewSummary> {

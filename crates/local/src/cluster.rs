@@ -10,11 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
-use twinrun_files::vote_files;
 use twinrun_net::provision::{Folder, private_folder};
 
 use crate::cores::Dealer;
-use crate::plan::{Plan, VOTE_RECORDS, config_folder, log_file};
+use crate::plan::{Plan, config_folder, log_file};
 use crate::ports::Ports;
 use crate::process::Kind;
 use crate::{Manifest, Member, Options, founding, process, readiness};
@@ -156,13 +155,6 @@ impl Cluster {
         Ok(())
     }
 
-    /// Kills the node, and removes what it has left in the machine's memory.
-    pub fn cut_power(&mut self, name: &str) -> anyhow::Result<()> {
-        self.kill(name)?;
-        self.manifest.node(name)?.data_dir.iter().for_each(|dir| remove_vote_files(dir));
-        Ok(())
-    }
-
     /// Sends SIGTERM, and waits until the node has drained and exited.
     pub fn terminate(&mut self, name: &str) -> anyhow::Result<ExitStatus> {
         self.signal(name, Signal::TERM)?;
@@ -253,16 +245,9 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.running.values_mut().for_each(|child| drop(child.kill()));
         self.running.values_mut().for_each(|child| drop(child.wait()));
-        remove_vote_files(&self.dir);
         // Closing is not enough while another thread's child, not yet executed, shares the file.
         let _ = self.lock.unlock();
     }
-}
-
-/// Those of the keepers whose data is in this folder.
-fn remove_vote_files(dir: &Path) {
-    let dir = fs::canonicalize(dir).unwrap_or_else(|_| dir.into());
-    vote_files::remove(VOTE_RECORDS.as_ref(), |it| it.starts_with(&dir));
 }
 
 fn last_lines(log: &Path) -> String {

@@ -12,7 +12,6 @@ use twinrun_proto::view::{REPLICAS, Role};
 use crate::ports::Ports;
 use crate::{Manifest, Member};
 
-pub(crate) const VOTE_RECORDS: &str = "/dev/shm";
 const MOCKS: [&str; 2] = ["risk", "bank"];
 const MAX_NODES: usize = 2000;
 
@@ -73,11 +72,6 @@ impl Options {
             worker_args: Vec::new(),
             mock_args: Vec::new(),
         }
-    }
-
-    /// Lets keepers keep their votes through a restart.
-    pub fn record_votes(&mut self) {
-        self.keeper_args.extend(["--vote-records".into(), VOTE_RECORDS.into()]);
     }
 
     /// Has every node send its spans to this OTLP/HTTP collector.

@@ -14,8 +14,6 @@
 //! | [`forks`] | Keeps such a copy from harming the group. It is model-checked too. |
 //! | [`message`] | What replicas say to each other. |
 //! | [`consensus`] | Every rule that safety rests on. It has no timers, and is model-checked. |
-//! | [`promises`] | When a restarted process may go on as the same replica. It is model-checked too. |
-//! | [`vote_record`] | How those promises are kept in the machine's memory. |
 //! | [`replicator`] | Drives the consensus: timers, verdicts, pacing, and which change to make next. |
 //! | [`timing`] | Every timeout, with its reason. |
 
@@ -26,10 +24,8 @@ pub mod lineage;
 pub mod log;
 pub mod membership;
 pub mod message;
-pub mod promises;
 pub mod replicator;
 pub mod timing;
-pub mod vote_record;
 
 pub use forks::Fork;
 pub use lineage::Lineage;

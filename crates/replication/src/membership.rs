@@ -12,7 +12,7 @@ pub const QUORUM: usize = 2;
 pub struct DiskId(#[serde(with = "twinrun_proto::word")] pub u64);
 
 /// One process at a time, on one disk. It never forgets anything: a replica that drops damaged entries,
-/// or that restarts and cannot show its [promises](crate::promises) kept, takes another incarnation.
+/// or that restarts, takes another incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {
     pub node: NodeId,

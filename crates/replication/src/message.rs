@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::disk::{LogEntry, LogId};
-use twinrun_proto::{Incarnation, NodeId, Seal, ShardId, Timestamp};
+use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
 
 use crate::entry::{Election, Vote};
 use crate::forks::Landmarks;
@@ -19,8 +19,6 @@ pub struct Packet {
     message: Message,
     piggyback: Piggyback,
     descent: Descent,
-    /// See [`VoteRecord::restarts`](crate::vote_record::VoteRecord::restarts).
-    restarts: u64,
     /// Over all but the entries, which have their own.
     seal: Seal,
 }
@@ -33,12 +31,12 @@ impl Packet {
 
     pub fn new(
         shard: ShardId,
-        (from, restarts): (NodeId, u64),
+        from: NodeId,
         message: Message,
         piggyback: Piggyback,
         descent: Descent,
     ) -> Self {
-        let mut packet = Self { message, piggyback, descent, restarts, seal: Seal::default() };
+        let mut packet = Self { message, piggyback, descent, seal: Seal::default() };
         packet.seal = packet.seal_from(shard, from);
         packet
     }
@@ -62,13 +60,8 @@ impl Packet {
         let body = Body::Vote { candidacy, voter, vote };
         let message = Message { term: 0, body, entries: Vec::new() };
         (self.seal == self.seal_from(shard, from) && !candidacy.is_forced).then(|| {
-            Self::new(shard, (voter.node, 0), message, Piggyback::Abstention, Descent::default())
+            Self::new(shard, voter.node, message, Piggyback::Abstention, Descent::default())
         })
-    }
-
-    /// It is not checked until the packet is opened.
-    pub fn restarts(&self) -> u64 {
-        self.restarts
     }
 
     /// `None` if it was damaged on its way.
@@ -78,8 +71,8 @@ impl Packet {
     }
 
     fn seal_from(&self, shard: ShardId, from: NodeId) -> Seal {
-        let Self { message, piggyback, descent, restarts, .. } = self;
-        Seal::of(&(shard, from, message.term, &message.body, piggyback, descent, restarts))
+        let Self { message, piggyback, descent, .. } = self;
+        Seal::of(&(shard, from, message.term, &message.body, piggyback, descent))
     }
 }
 
@@ -149,22 +142,6 @@ pub enum Body {
     /// lineage in that, it asks for the receiver's.
     Lineage,
 
-    /// The sender has restarted, and means to go on as the same replica. `clock` is the time of its
-    /// machine's boot plus that machine's uptime.
-    Resumed {
-        replica: ReplicaId,
-        clock: Timestamp,
-        nonce: u64,
-    },
-    ClockChecked {
-        nonce: u64,
-        is_on_time: bool,
-    },
-    /// The sender has heard from this replica after so many restarts.
-    Superseded {
-        replica: ReplicaId,
-        restarts: u64,
-    },
     /// A heartbeat that says nothing of the log, and so may pass the appends that are on their way.
     Pulse,
 }
@@ -175,7 +152,6 @@ impl Body {
         match self {
             Self::Ack(sender, _)
             | Self::AskMembership(sender, _)
-            | Self::Resumed { replica: sender, .. }
             | Self::Vote { voter: sender, .. }
             | Self::RequestVote(Candidacy { candidate: sender, .. }) => Some(*sender),
             _ => None,
@@ -255,9 +231,6 @@ pub struct Health {
     pub is_copying: bool,
     /// It answers, but its disk takes no writes or its copy gets no further.
     pub is_stuck: bool,
-    /// Its next start may well cost it its vote: it has no vote record, or it is being stopped, which may
-    /// be for a reboot.
-    pub may_lose_vote: bool,
     /// What its machine adds to a commit's latency: a sync, a round trip to its quickest peer, and the
     /// stalls of its process. Each counts only once it has lasted.
     pub delay_ms: u16,

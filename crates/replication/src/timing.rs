@@ -1,5 +1,4 @@
-//! Every timeout of the replication layer. Safety rests on none of them, except that
-//! [`CLOCKS_AGREE_WITHIN`] bounds how far a machine can be reverted with its memory unnoticed.
+//! Every timeout of the replication layer. Safety rests on none of them.
 
 use std::time::Duration;
 
@@ -52,21 +51,11 @@ pub const SUCCESSOR_SILENCE: Duration = ms(40);
 /// How long the preferred replica must have been well before it is given the lead back.
 pub const PREFERRED_WELL_FOR: Duration = ms(3000);
 
-/// A replica that is silent for this long is absent. The others hold their logs for it, and it is not
-/// ready again until it has caught up.
+/// A replica that is silent for this long is absent. It is logged out of the quorum, so that one of the
+/// other two can restart or lose its disk. They hold their logs for it until it has caught up.
 pub const ABSENT_AFTER: Duration = ms(1500);
 /// A move is hopeless if its leader has not heard from the new keeper for this long.
 pub const OUT_OF_REACH_AFTER: Duration = ms(5000);
-/// An absent voter is logged out of the quorum after this long. Until then it can come back to stand in
-/// for one that dies. From then on, one of the other two can reboot or lose its disk.
-pub const DEMOTE_AFTER: Duration = ms(30_000);
-/// A keeper that has been down for longer may have been replaced. Two such keepers that were started by
-/// mistake would otherwise serve by themselves.
-pub const RECORD_LASTS: Duration = ms(300_000);
-/// A replica that goes on from its vote record tells each peer so this often, until that answers.
-pub const ANNOUNCE_EVERY: Duration = ms(50);
-/// It keeps its vote if its machine's monotonic clock has kept up with a peer's wall clock this closely.
-pub const CLOCKS_AGREE_WITHIN: Duration = ms(1000);
 /// A change of membership is taken back if a voter that it relies on falls silent for this long.
 pub const CHANGE_PATIENCE: Duration = ms(300);
 /// A follower is level with its leader only if it syncs each entry within this long.

@@ -1,5 +1,6 @@
 //! A keeper's flags.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
@@ -16,13 +17,9 @@ pub struct Args {
     /// data directory from its copies where the volume has no serial number of its own
     #[arg(long, value_name = "FILE", env = "TWINRUN_MACHINE_ID_FILE")]
     pub machine_id_file: Option<PathBuf>,
-    // With it, any two keepers of three serve after pauses and restarts. It is off because a record cannot
-    // show that its machine was not reverted with its memory, or that its keeper was not replaced, and either
-    // can then lose commits. Turn it on where neither can happen. See journal/design/vote-records.md.
-    /// A folder on a tmpfs, such as /dev/shm, by which the keeper keeps its votes when it restarts
-    /// without a reboot. Unsafe on a machine that may be reverted to a snapshot of its memory
-    #[arg(long, value_name = "DIR", env = "TWINRUN_VOTE_RECORDS")]
-    pub vote_records: Option<PathBuf>,
+    /// Release 0.5 had this option. An operator who still sets it must learn that it does nothing.
+    #[arg(long, hide = true, env = "TWINRUN_VOTE_RECORDS", value_parser = refuse_vote_records)]
+    pub vote_records: Option<Infallible>,
     #[command(flatten)]
     pub node: NodeArgs,
     /// Where to serve the HTTP API. Any address but a loopback one serves HTTPS only.
@@ -42,4 +39,9 @@ impl Args {
     pub(crate) fn serves_https(&self) -> bool {
         !self.http.ip().is_loopback() || self.https_certificate.is_some()
     }
+}
+
+fn refuse_vote_records(_: &str) -> Result<Infallible, &'static str> {
+    Err("vote records were removed in release 0.6, as they could lose commits. \
+         Remove --vote-records and TWINRUN_VOTE_RECORDS. The data directory needs no change")
 }

@@ -10,7 +10,6 @@ mod home;
 mod known_issues;
 mod lock;
 mod unowned;
-mod vote_file;
 
 use std::collections::BTreeSet;
 use std::fs;

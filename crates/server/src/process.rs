@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use twinrun_keeper::MachineMemory;
 use twinrun_net::{Listener, Node, Purpose, shutdown_signal};
 use twinrun_proto::timeline::Arriving;
 use twinrun_proto::view::{Role, View};
@@ -104,22 +103,6 @@ fn open_storage(args: &Args, node: &Node) -> anyhow::Result<Storage> {
     Ok(Storage::open(&args.data_dir, options)?)
 }
 
-/// A keeper is as safe without it, and so starts all the same.
-fn open_memory(args: &Args, node: &Node, data_dir: &DataDir) -> Option<Arc<dyn MachineMemory>> {
-    let folder = args.vote_records.as_ref()?;
-    match data_dir.open_vote_file(folder, node.id(), || node.clock().now().moment) {
-        Ok(file) => Some(Arc::new(file)),
-        Err(error) => {
-            tracing::warn!(
-                ?folder,
-                error = format!("{error:#}"),
-                "cannot use --vote-records, so a restart counts as a reboot"
-            );
-            None
-        }
-    }
-}
-
 async fn serve(
     (args, sidecar): (&Args, Option<Sidecar>),
     node: Node,
@@ -133,11 +116,10 @@ async fn serve(
         _ = node.disk_caveat().set(caveat);
     }
     let http_listener = twinrun_net::bind(args.http)?;
-    let (memory, probation) = (open_memory(args, &node, &data_dir), whereabouts.probation.clone());
+    let probation = whereabouts.probation.clone();
     // A copy of a disk has the timeline of its original, and must not write to that one's archive.
     let sidecar = sidecar.filter(|_| matches!(passage, Passage::Member));
-    let lanes =
-        Lanes::start(&node, storage, &data_dir, view, probation, memory, sidecar.is_some())?;
+    let lanes = Lanes::start(&node, storage, &data_dir, view, probation, sidecar.is_some())?;
     let as_copy = match passage {
         Passage::Copy(answer) => Some(answer),
         Passage::Member => {

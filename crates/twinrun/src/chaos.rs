@@ -35,9 +35,6 @@ pub struct Args {
     /// Also make atomic payments, and check that the whole record is strictly serializable
     #[arg(long)]
     atomic: bool,
-    /// Start the keepers with --vote-records
-    #[arg(long)]
-    vote_records: bool,
     /// End with one line of JSON
     #[arg(long)]
     json: bool,
@@ -46,18 +43,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args {
-        rate,
-        seconds,
-        accounts,
-        seed,
-        mut faults,
-        dated_keys,
-        atomic,
-        vote_records,
-        json,
-        cluster,
-    } = args;
+    let Args { rate, seconds, accounts, seed, mut faults, dated_keys, atomic, json, cluster } =
+        args;
     ensure!(
         cluster.workers.is_none_or(|workers| workers >= FEWEST_WORKERS),
         "--workers must be at least {FEWEST_WORKERS}"
@@ -85,9 +72,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let prepare = |options: &mut twinrun_local::Options| {
             twinrun_bench::serve_specimens(options);
             options.sharing_workers = if options.workers > FEWEST_WORKERS { 2 } else { 1 };
-            if vote_records {
-                options.record_votes();
-            }
         };
         let site = cluster.start(prepare).await?;
         let report = chaos::run(&site, &std::env::current_exe()?, options).await?;

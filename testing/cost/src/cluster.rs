@@ -138,7 +138,6 @@ impl Cluster {
                     store_forks: Default::default(),
                     is_on_probation: false,
                     has_archiver: false,
-                    memory: None,
                     tuning: Tuning::default(),
                 };
                 let log = Arc::new(Log::default());

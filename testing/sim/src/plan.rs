@@ -55,8 +55,6 @@ pub struct Plan {
     pub moves_history: bool,
     /// Clients also make atomic calls, and read several entities at once.
     pub has_purses: bool,
-    /// Keepers have a place for vote records. Otherwise each restart is as a reboot.
-    pub records_votes: bool,
     pub tuning: Tuning,
     /// A message's way from one machine to another.
     pub latency: Duration,
@@ -108,7 +106,6 @@ impl Plan {
             has_archive: false,
             moves_history: false,
             has_purses: false,
-            records_votes: false,
             // Scripts get a replica to copy a snapshot by keeping it away.
             tuning: Tuning { log_hold_time: Duration::ZERO, ..Tuning::default() },
             latency: Duration::from_micros(500),
@@ -159,7 +156,6 @@ impl Plan {
             troubles,
             kinds: [some_of(dice, Kind::LEDGER, 0.6), some_of(dice, Kind::ERRANDS, 0.3)].concat(),
             loses_commits: seed % 16 == 15,
-            records_votes: seed % 5 < 2,
             ..Self::calm(seed)
         }
     }

@@ -61,8 +61,8 @@ troubles! {
     FailedSyncs,
     OldDisk,
     EmptyDisk,
-    /// A keeper commits while another is away. It then returns to an earlier disk, with or without the
-    /// memory of that time, and only those two can reach each other.
+    /// A keeper commits while another is away. It then returns to an earlier disk, and only those two
+    /// can reach each other.
     RevertedMachine,
     /// A second process runs under a keeper's name, on a copy of its disk.
     Clone,

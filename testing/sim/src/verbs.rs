@@ -49,11 +49,8 @@ impl Cluster {
         }
     }
 
-    /// Ends the process and empties its machine's memory. Nobody is told.
+    /// Ends the process, and nobody is told.
     pub fn cut_power(&mut self, host: Host) {
-        if let Some(keeper) = self.keepers.get_mut(host.index()) {
-            keeper.memory.reboot(self.world.now);
-        }
         if self.stop(host, Status::PoweredOff) {
             info!(host = %self.name(host), "fault: power cut");
             self.expect_silence(&[host], &self.keepers());

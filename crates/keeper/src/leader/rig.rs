@@ -41,7 +41,6 @@ pub fn keeper_with(book: Book) -> (Env, ShardState) {
         store_forks: Default::default(),
         is_on_probation: false,
         has_archiver: false,
-        memory: None,
         versions: Versions::OF_THIS_BUILD,
         incarnation,
         seed,

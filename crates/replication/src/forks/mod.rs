@@ -298,7 +298,6 @@ fn withhold_term(consensus: &Consensus, message: &mut Message) -> bool {
         Body::Append { .. } | Body::TakeSnapshot { .. } => return true,
         Body::RequestVote(candidacy) if !candidacy.is_pre_vote => return true,
         Body::RequestVote(_) | Body::AskMembership(..) | Body::Fenced { .. } => {}
-        Body::Resumed { .. } | Body::ClockChecked { .. } | Body::Superseded { .. } => {}
         _ => return false,
     }
     message.term = consensus.term();

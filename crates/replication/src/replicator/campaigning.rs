@@ -19,9 +19,6 @@ impl Replicator {
 
     /// An operator's override: this replica stands for election, and needs only the order's voters.
     pub fn force_election(&mut self, now: Moment, order: RecoveryOrder) {
-        if self.resumption.is_unconfirmed() {
-            self.give_up_vote("a recovery does not wait for a peer to check the clock");
-        }
         // An order that is repeated must not keep putting off this replica's turn.
         if self.order.replace((order, now + ORDER_LASTS)).is_none() {
             self.timer.restart(now);
@@ -57,9 +54,6 @@ impl Replicator {
     /// No two holders share a turn. One that has no vote, or that has been a slow leader, lets a whole round
     /// of turns pass.
     pub(super) fn campaign_at(&self, health: Health) -> Moment {
-        if self.resumption.is_unconfirmed() {
-            return Moment::NEVER;
-        }
         let round = STAGGER * self.contenders().count() as u32;
         let turn = STAGGER * self.rivals_ahead() + round * u32::from(!self.is_voter());
         let delay = match health.fitness {

@@ -180,7 +180,7 @@ pub(super) mod tests {
     }
 
     /// `"b1"` is well, `"b1-"` is behind, `"b1?"` has just fallen silent and `"b1!"` long ago.
-    /// `"b1~"` has been absent for seconds. `"b1#"` answers, and is stuck. `"b1."` is being stopped.
+    /// `"b1#"` answers, and is stuck.
     pub fn replica_states(names: &str) -> Vec<ReplicaState> {
         let sight = |name: &str| {
             let (id, state) = (replica(&name[..2]), &name[2..]);
@@ -189,18 +189,13 @@ pub(super) mod tests {
                 replica: Some(id),
                 silence: Duration::from_millis(match state {
                     "?" => 400,
-                    "~" => 5000,
-                    "!" => 50_000,
+                    "!" => 5000,
                     _ => 0,
                 }),
-                is_responsive: matches!(state, "" | "-" | "#" | "."),
+                is_responsive: matches!(state, "" | "-" | "#"),
                 is_level: state.is_empty(),
                 has_whole_log: state.is_empty(),
-                health: Health {
-                    is_stuck: state == "#",
-                    may_lose_vote: state == ".",
-                    ..Health::default()
-                },
+                health: Health { is_stuck: state == "#", ..Health::default() },
                 fit_for: Duration::from_secs(60),
             }
         };

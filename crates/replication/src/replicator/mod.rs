@@ -9,7 +9,6 @@ mod leading;
 mod lineage_checks;
 mod reconcile;
 mod results;
-mod resumption;
 mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,20 +21,17 @@ use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::{Damaged, LogId, LogWrite};
 use twinrun_proto::proof::{Agreement, Proof};
 use twinrun_proto::view::Placement;
-use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, TimelineId, Timestamp};
+use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, TimelineId};
 
 use self::election_timer::ElectionTimer;
 use self::leading::{Exit, Leading};
 use self::results::Results;
-use self::resumption::{Resumption, Screening};
 use crate::consensus::{Consensus, Output, Peers};
 use crate::forks::Forks;
 use crate::log::Reader;
 use crate::membership::{DiskId, ReplicaId};
 use crate::message::{Body, Health, Message, Packet, Piggyback, Verdicts};
-use crate::promises::Promises;
 use crate::timing::*;
-use crate::vote_record::VoteRecord;
 use crate::{Checkpoint, Lineage, Log, Membership};
 
 /// Where the view says that each keeper runs.
@@ -45,9 +41,6 @@ pub type Machines = BTreeMap<NodeId, MachineId>;
 #[derive(Clone, Copy, Debug)]
 pub struct Host {
     pub now: Moment,
-    pub wall: Timestamp,
-    /// The machine's monotonic clock, which goes on from one process to the next.
-    pub uptime: Duration,
     /// When this thread last woke much later than it meant to. Nobody is blamed for silence before.
     pub resumed_at: Moment,
     pub health: Health,
@@ -92,8 +85,7 @@ pub struct Replicator {
     results: Results,
     forks: Forks,
     abstains: bool,
-    resumption: Resumption,
-    /// It has restarted or been absent, and no leader has found it level since.
+    /// It has been absent, and no leader has found it level since.
     is_catching_up: bool,
     /// As its leader last said in [`Piggyback::Leader`].
     misses_elector: bool,
@@ -161,7 +153,6 @@ impl Replicator {
             results,
             forks,
             abstains: false,
-            resumption: Resumption::default(),
             is_catching_up: false,
             misses_elector: false,
             timer,
@@ -182,27 +173,6 @@ impl Replicator {
             rng,
             actions: VecDeque::new(),
         }
-    }
-
-    /// Before anything else: goes on as the replica that left this record, if the disk bears it out.
-    pub fn resume(&mut self, record: VoteRecord, uptime: Duration) {
-        if uptime > Duration::from_secs(record.stored_at_s) + RECORD_LASTS {
-            return;
-        }
-        if record.promises.are_kept_by(self.log(), self.forks.tip()) {
-            self.consensus.reincarnate(record.promises.incarnation, None);
-            self.resumption = Resumption::from_record(record, self.rng.random());
-            self.is_catching_up = true;
-        } else if record.promises.disk == self.me().disk {
-            let shard = self.log().shard();
-            tracing::warn!(%shard, "a replica's disk is not as its last process left it");
-        }
-    }
-
-    /// What the machine's memory must hold before any action is carried out, or any entry is proven.
-    #[inline]
-    pub fn vote_record(&mut self, host: &Host) -> &VoteRecord {
-        self.resumption.record(host, Promises::of(&self.consensus, self.forks.tip()))
     }
 
     /// Whether the shard's leader has yet to log out an elector that is absent.
@@ -307,7 +277,7 @@ impl Replicator {
     }
 
     pub fn handle(&mut self, host: &Host, from: NodeId, packet: Packet) {
-        let (now, shard, restarts) = (host.now, self.log().shard(), packet.restarts());
+        let (now, shard) = (host.now, self.log().shard());
         let Some((mut message, piggyback, descent)) = packet.open(shard, from) else {
             return tracing::warn!(%shard, "a replica's message fails its seal");
         };
@@ -315,7 +285,7 @@ impl Replicator {
             Piggyback::Abstention => self.forks.takes_abstention(&self.consensus, from),
             _ => self.compare_lineages(now, (from, descent), &mut message),
         };
-        if !is_of_this_log || self.abstains || !self.admits(host, (from, restarts), &message) {
+        if !is_of_this_log || self.abstains || !self.admits(host, from, &message) {
             return;
         }
         self.heard.insert(from, now);
@@ -394,7 +364,6 @@ impl Replicator {
     /// Acts on timers, and on the writes up to the ticket `synced` being durable.
     pub fn poll(&mut self, host: &Host, synced: u64, read: Reader) {
         self.consensus.note_synced(synced);
-        self.resumption.announce(host, &mut self.consensus);
         self.follow_consensus(host);
         if let Some(through) = self.doubted.take() {
             self.check_elections(host, through, read);
@@ -492,7 +461,7 @@ impl Replicator {
     pub fn next_wake(&self, health: Health) -> Moment {
         match &self.leading {
             Some(leading) => leading.next_wake(),
-            None => self.campaign_at(health).min(self.ack_at).min(self.resumption.next_wake()),
+            None => self.campaign_at(health).min(self.ack_at),
         }
     }
 
@@ -564,7 +533,7 @@ impl Replicator {
     }
 
     /// Whether the consensus should see a message. Dropping one is always safe.
-    fn admits(&mut self, host: &Host, (from, restarts): (NodeId, u64), message: &Message) -> bool {
+    fn admits(&mut self, host: &Host, from: NodeId, message: &Message) -> bool {
         let (now, has_leader) = (host.now, self.has_leader(host.now));
         if let Some(sender) = message.body.sender()
             && self.log().membership().is_some_and(|members| members.is_fenced(sender.disk))
@@ -584,15 +553,6 @@ impl Replicator {
             self.handle_fenced(now, disk, is_vacant);
             return false;
         }
-        match self.resumption.screen(host, &mut self.consensus, (from, restarts), &message.body) {
-            Screening::Admit => {}
-            Screening::Drop => return false,
-            Screening::Reincarnate(cause) => {
-                self.give_up_vote(cause);
-                self.follow_consensus(host);
-                return false;
-            }
-        }
         match (&message.body, &mut self.leading) {
             (Body::RequestVote(candidacy), _) => !(candidacy.is_pre_vote && has_leader),
             (Body::Ack(sender, _), Some(leading)) if message.term == self.term => {
@@ -600,12 +560,6 @@ impl Replicator {
             }
             _ => true,
         }
-    }
-
-    fn give_up_vote(&mut self, cause: &str) {
-        tracing::warn!(shard = %self.log().shard(), cause, "a replica gives up its vote");
-        self.consensus.reincarnate(Incarnation(self.rng.random()), None);
-        self.resumption = Resumption::default();
     }
 
     /// Goes on as a disk that has replaced this one, and keeps its log.
@@ -722,13 +676,7 @@ impl Replicator {
         let me = self.consensus.me().node;
         let has_had_log = self.placement.counts_on_log_of(me);
         let descent = self.forks.descent_for(self.log(), to, &message.body, has_had_log);
-        let packet = Packet::new(
-            self.log().shard(),
-            (me, self.resumption.restarts()),
-            message,
-            piggyback,
-            descent,
-        );
+        let packet = Packet::new(self.log().shard(), me, message, piggyback, descent);
         self.actions.push_back(Action::Send(to, packet));
     }
 }

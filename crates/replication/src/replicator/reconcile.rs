@@ -9,7 +9,7 @@ use super::followers::ReplicaState;
 use crate::Membership;
 use crate::consensus::Change;
 use crate::membership::{QUORUM, ReplicaId, Role};
-use crate::timing::{ABSENT_AFTER, CHANGE_PATIENCE, DEMOTE_AFTER, ISOLATION};
+use crate::timing::{ABSENT_AFTER, CHANGE_PATIENCE, ISOLATION};
 
 pub struct Survey<'a> {
     pub me: ReplicaId,
@@ -54,7 +54,6 @@ impl Survey<'_> {
     pub fn awaits_demotion(&self) -> bool {
         let is_fading = |it: &ReplicaState| (CHANGE_PATIENCE..ABSENT_AFTER).contains(&it.silence);
         self.current.voters().count() == REPLICAS
-            && !self.can_wait_for_absent()
             && self.current.voters().any(|voter| self.is(voter, is_fading))
     }
 
@@ -109,17 +108,10 @@ impl Survey<'_> {
         (nominee.is_some() || self.standbys().next().is_some()).then_some(Change::Nominate(nominee))
     }
 
-    /// An absent voter holds up a move, and would stop the shard if another lost its vote.
-    fn can_wait_for_absent(&self) -> bool {
-        let is_at_risk = |it: &ReplicaState| it.health.may_lose_vote && it.silence < ABSENT_AFTER;
-        !self.placement.is_moving() && !self.replica_states.iter().any(is_at_risk)
-    }
-
     fn demotion(&self) -> Option<Change> {
-        let patience = if self.can_wait_for_absent() { DEMOTE_AFTER } else { ABSENT_AFTER };
         // One that cannot store a term would stop the shard at the next restart of another.
         let works = |it: &ReplicaState| {
-            it.silence < patience && (!it.health.is_stuck || it.node == self.me.node)
+            it.silence < ABSENT_AFTER && (!it.health.is_stuck || it.node == self.me.node)
         };
         let is_gone = |voter| !self.is(voter, works);
         let is_leaving = |voter| {
@@ -220,9 +212,6 @@ mod tests {
             ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1?", None),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1!", demote("c1", None)),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1? c1!", None),
-            ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1~", None),
-            ("a1 b1 c1", "a1 b1 c1", "a1 b1. c1~", demote("c1", None)),
-            ("a1 b1 c1", "a1 b1 c1", "a1. b1 c1~", demote("c1", None)),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1 c1#", demote("c1", None)),
             ("a1 b1 c1", "a1 b1 c1", "a1 b1# c1#", None),
             ("a1 b1 c1", "a1 b1 c1", "a1# b1 c1", None),

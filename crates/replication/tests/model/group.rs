@@ -18,7 +18,6 @@ use twinrun_replication::entry::Header;
 use twinrun_replication::forks::{Forks, Ruling};
 use twinrun_replication::membership::{DiskId, QUORUM, ReplicaId};
 use twinrun_replication::message::{Body, Descent, Message};
-use twinrun_replication::promises::Promises;
 use twinrun_replication::{Checkpoint, Lineage, Log, Membership, entry};
 
 /// What a rehearsal commits.
@@ -37,11 +36,6 @@ impl Disk {
     /// The first entry in this range.
     fn read(&self, range: Range<u64>) -> Vec<LogEntry> {
         vec![self.entries[range.start as usize - 1].clone()]
-    }
-
-    /// Whether it has stored a term of which it has no entry, as a vote does.
-    pub fn has_voted_since_last_entry(&self) -> bool {
-        self.entries.last().is_some_and(|last| last.term < self.ballot.term)
     }
 
     /// As it was when it had only so many entries.
@@ -69,26 +63,6 @@ impl Process {
     /// What is left of its disk once it has deleted its replica.
     pub fn deleted(&self) -> Disk {
         Disk { tombstone: self.consensus.log().tombstone(), ..Disk::default() }
-    }
-
-    /// What its machine's memory holds.
-    pub fn promises(&self) -> Promises {
-        Promises::of(&self.consensus, self.lineage())
-    }
-
-    fn lineage(&self) -> Seal {
-        let Some(mut forks) = self.forks.clone() else { return Seal::default() };
-        forks.follow(self.consensus.log());
-        forks.tip()
-    }
-
-    /// As a process that has just started, goes on as the replica that made these promises, if it may.
-    pub fn resume(&mut self, promises: Promises) -> bool {
-        let may_resume = promises.are_kept_by(self.consensus.log(), self.lineage());
-        if may_resume {
-            self.consensus.reincarnate(promises.incarnation, None);
-        }
-        may_resume
     }
 
     pub fn sync(&mut self) {

@@ -1,6 +1,6 @@
 //! Checks the rules for elections, restarts and changes of membership, on the real consensus code.
 //!
-//! Any process may restart at any time, with or without its machine's memory, or delete its replica
+//! Any process may restart at any time, or delete its replica
 //! and start a new one. One node is faulty: it may also come back with an old or empty disk or one from
 //! a rehearsal, run twice at once, or misjudge logs.
 //! `cargo test` searches every order of a few such events.
@@ -17,7 +17,6 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use twinrun_proto::NodeId;
 use twinrun_replication::consensus::Change;
 use twinrun_replication::membership::{ReplicaId, Role};
-use twinrun_replication::promises::Promises;
 
 use self::group::{Disk, Group, Process};
 
@@ -29,8 +28,6 @@ struct Budget {
     elections: u8,
     changes: u8,
     restarts: u8,
-    /// Restarts in which the process goes on as the same replica.
-    resumptions: u8,
     deletions: u8,
     rehearsals: u8,
 }
@@ -122,9 +119,6 @@ struct State {
     budget: Budget,
     /// The faulty node's disk as a rehearsal has left it, until the node boots on it.
     rehearsed: Option<Disk>,
-    /// What the last process to restart had promised. The one after it may only have been unable to
-    /// reach the machine's memory, so that a third finds those promises there.
-    stale: Option<(usize, Promises)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -148,13 +142,6 @@ enum Step {
         is_twin: bool,
         kept: Option<usize>,
     },
-    /// A restart that finds promises in the machine's memory, and a disk that seems to keep them.
-    /// With any other disk it is a [`Step::Start`].
-    Resume {
-        at: usize,
-        disk: Found,
-        has_stale_memory: bool,
-    },
     /// The shard leaves this process's node and returns. Safety must not rest on when it does.
     Delete(usize),
     /// Copies of the disks run by themselves. See [`Group::rehearse`].
@@ -166,18 +153,6 @@ enum Step {
     Charter(Vec<ReplicaId>),
     /// See [`Group::begin`].
     Begin(usize),
-}
-
-/// The disk that a process finds.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Found {
-    Own,
-    /// With so many entries, and no later vote.
-    Old(usize),
-    Empty,
-    Rehearsed,
-    /// That of its twin.
-    Of(usize),
 }
 
 impl Model for Rules {
@@ -244,7 +219,7 @@ impl Model for Rules {
                 let original = group.processes[faulty].clone();
                 group.start(group.processes.len(), original.node(), original.disk);
             }
-            State { group, faulty, budget: self.budget, rehearsed: None, stale: None }
+            State { group, faulty, budget: self.budget, rehearsed: None }
         };
         let suspects = match self.start {
             // With three voters, the two followers are alike.
@@ -297,9 +272,6 @@ impl Model for Rules {
                 }
             }
             steps.extend((budget.deletions > 0).then_some(Step::Delete(at)));
-            if budget.resumptions > 0 {
-                steps.extend(self.resumptions(state, at));
-            }
             let whole = process.disk.entries.len();
             if budget.restarts > 0 && process.node() == processes[*faulty].node() && !self.misjudges
             {
@@ -319,7 +291,7 @@ impl Model for Rules {
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
-        let State { group, faulty, budget, rehearsed, stale } = &mut next;
+        let State { group, faulty, budget, rehearsed } = &mut next;
         match step {
             Step::Elect { candidate, voters } => {
                 group.elect(candidate, &voters).then(|| budget.elections -= 1)?;
@@ -340,25 +312,8 @@ impl Model for Rules {
                     Some(count) => process.disk.rolled_back(count),
                     None => Disk::default(),
                 };
-                if budget.resumptions > 0 && !is_twin {
-                    *stale = Some((like, process.promises()));
-                }
                 group.start_like(like, if is_twin { group.processes.len() } else { like }, disk);
                 budget.restarts -= 1;
-            }
-            Step::Resume { at, disk, has_stale_memory } => {
-                let (process, earlier) = (&group.processes[at], stale.take_if(|it| it.0 == at));
-                let promises = if has_stale_memory { earlier?.1 } else { process.promises() };
-                let disk = match disk {
-                    Found::Own => process.disk.clone(),
-                    Found::Old(count) => process.disk.rolled_back(count),
-                    Found::Empty => Disk::default(),
-                    Found::Rehearsed => rehearsed.take()?,
-                    Found::Of(twin) => group.processes[twin].disk.clone(),
-                };
-                group.start_like(at, at, disk);
-                group.processes[at].resume(promises).then(|| budget.resumptions -= 1)?;
-                stale.take_if(|_| budget.resumptions == 0);
             }
             Step::Delete(at) => {
                 group.start_like(at, at, group.processes[at].deleted());
@@ -457,31 +412,11 @@ fn changes(group: &Group, leader: usize) -> Vec<Change> {
 }
 
 fn rules(start: Start, [elections, changes, restarts]: [u8; 3]) -> Rules {
-    let budget =
-        Budget { elections, changes, restarts, resumptions: 0, deletions: 0, rehearsals: 0 };
+    let budget = Budget { elections, changes, restarts, deletions: 0, rehearsals: 0 };
     Rules { start, budget, misjudges: false, has_slow_leaders: false }
 }
 
 impl Rules {
-    /// Every way in which this process could restart with its machine's memory.
-    fn resumptions(&self, state: &State, at: usize) -> impl Iterator<Item = Step> {
-        let (all, mut disks) = (&state.group.processes, vec![Found::Own]);
-        let (node, disk) = (all[at].node(), &all[at].disk);
-        if node == all[state.faulty].node() && !self.misjudges {
-            let ages = disk.entries.len() + usize::from(disk.has_voted_since_last_entry());
-            let twins = (0..all.len()).filter(|it| *it != at && all[*it].node() == node);
-            disks.extend((0..ages).map(Found::Old).chain(twins.map(Found::Of)));
-            disks.extend([Found::Empty, Found::Rehearsed]);
-        }
-        disks.into_iter().flat_map(move |disk| {
-            [false, true].map(|has_stale_memory| Step::Resume { at, disk, has_stale_memory })
-        })
-    }
-
-    fn with_resumptions(self, resumptions: u8) -> Self {
-        Self { budget: Budget { resumptions, ..self.budget }, ..self }
-    }
-
     fn with_deletions(self, deletions: u8) -> Self {
         Self { budget: Budget { deletions, ..self.budget }, ..self }
     }
@@ -519,7 +454,7 @@ fn wander(rules: Rules, starts: Vec<State>, runs: u64) {
                 | Step::Delete(_)
                 | Step::Rehearse { .. }
                 | Step::BootFromRehearsal => 1,
-                Step::Elect { .. } | Step::Resume { .. } => 4,
+                Step::Elect { .. } => 4,
                 Step::Change { .. } | Step::Charter(_) | Step::Begin(_) => 12,
                 Step::Replicate { .. } | Step::Sync(_) => 60,
             };
@@ -537,7 +472,6 @@ fn wander(rules: Rules, starts: Vec<State>, runs: u64) {
 fn wander_from_each_start(runs: u64) {
     for start in Start::WANDERED {
         let rules = Rules { has_slow_leaders: true, ..rules(start, [6, 14, 4]) };
-        let rules = rules.with_resumptions(3);
         // A node that misjudges logs has none of the other faults.
         let misjudging = (!start.has_twin()).then_some(Rules { misjudges: true, ..rules });
         for rules in misjudging.into_iter().chain([rules]) {
@@ -572,27 +506,6 @@ fn a_clone() {
     search(rules(Start::Cloned { has_restart: true }, [2, 1, 0]));
     search(rules(Start::Cloned { has_restart: false }, [2, 0, 1]));
     search(rules(Start::Dropped, [2, 0, 0]));
-}
-
-#[test]
-fn a_restart_with_the_machines_memory() {
-    search(rules(Start::ThreeVoters, [2, 0, 0]).with_resumptions(1));
-    search(rules(Start::TwoVoters, [1, 1, 0]).with_resumptions(1));
-    search(rules(Start::ThreeVoters, [1, 0, 0]).with_resumptions(1).with_rehearsal());
-    let slow = Rules { has_slow_leaders: true, ..rules(Start::ThreeVoters, [1, 1, 0]) };
-    search(slow.with_resumptions(1));
-}
-
-#[test]
-fn two_that_restart_with_their_machines_memory_elect_without_the_third() {
-    let mut group = Group::founded(3, true);
-    let promises = [0, 1].map(|at| group.processes[at].promises());
-    (0..2).for_each(|at| group.start_like(at, at, group.processes[at].disk.clone()));
-    assert!(!group.clone().elect(0, &[1]));
-    assert!((0..2).all(|at| group.processes[at].resume(promises[at])));
-    assert!(group.elect(0, &[1]));
-    group.settle(&[1]);
-    assert_eq!(group.proven_term(), 2);
 }
 
 #[test]
@@ -794,16 +707,6 @@ fn deeper() {
     search(rules(Start::ThreeVoters, [2, 0, 1]).with_rehearsal());
     search(rules(Start::New, [2, 1, 1]).with_rehearsal());
     wander_from_each_start(100_000);
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn a_restart_with_the_machines_memory_in_depth() {
-    search(rules(Start::ThreeVoters, [2, 1, 0]).with_resumptions(2));
-    search(rules(Start::TwoVoters, [1, 2, 0]).with_resumptions(1));
-    search(rules(Start::Cloned { has_restart: false }, [2, 0, 1]).with_resumptions(1));
-    search(rules(Start::ThreeVoters, [2, 0, 0]).with_resumptions(1).with_rehearsal());
-    search(rules(Start::Demoted { has_twin: false }, [1, 1, 0]).with_resumptions(1));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{scope, sleep};
 use std::time::Duration;
@@ -49,25 +50,15 @@ fn deposit_everywhere(http: &Http, round: usize) {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
-fn two_keepers_with_vote_records_serve_after_a_pause_and_after_a_kill_of_all_three() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut options = Options { workers: 7, shards: Some(4), ..Options::new(TWINRUN, dir.path()) };
-    options.record_votes();
-    let mut cluster = Cluster::start(options).unwrap();
-    let http = Http::of(cluster.manifest(), "keeper-2");
-    cluster.signal("keeper-1", Signal::STOP).unwrap();
-    deposit_everywhere(&http, 1);
-    sleep(Duration::from_secs(2));
-    cluster.kill("keeper-0").unwrap();
-    cluster.signal("keeper-1", Signal::CONT).unwrap();
-    deposit_everywhere(&http, 2);
-
-    cluster.kill("keeper-2").unwrap();
-    cluster.restart("keeper-1").unwrap();
-    cluster.restart("keeper-2").unwrap();
-    cluster.wait_until_ready().unwrap();
-    deposit_everywhere(&Http::of(cluster.manifest(), "keeper-2"), 3);
+fn a_keeper_that_is_still_given_vote_records_says_that_they_are_gone() {
+    let (mut by_flag, mut by_setting) = (Command::new(TWINRUN), Command::new(TWINRUN));
+    by_flag.args(["keeper", "--vote-records", "records"]);
+    by_setting.arg("keeper").env("TWINRUN_VOTE_RECORDS", "records");
+    for mut keeper in [by_flag, by_setting] {
+        let output = keeper.output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && error.contains("vote records were removed"), "{error}");
+    }
 }
 
 fn each_survivor_restarts(keepers: usize, dir: &Path) {

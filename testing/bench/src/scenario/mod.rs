@@ -3,7 +3,6 @@
 mod corruption;
 mod growth;
 mod handlers;
-mod keeper_pairs;
 mod overload;
 mod payouts;
 mod rebuild;
@@ -37,8 +36,6 @@ pub enum Scenario {
     KeeperKilled,
     /// One keeper is cut off from the other nodes for 10 s
     KeeperCut,
-    /// Two keepers with vote records are paused, killed or restarted at overlapping times, in each pair of ways
-    KeeperPairs,
     /// One keeper is rebuilt from an empty disk
     KeeperRebuilt,
     /// The first shard is halved
@@ -93,9 +90,6 @@ impl Scenario {
     pub fn configure(self, options: &mut twinrun_local::Options) {
         use Scenario::*;
         options.allow_faults = true;
-        if self == KeeperPairs {
-            options.record_votes();
-        }
         if self == SteadyState {
             steady_state::configure(options);
         }
@@ -116,7 +110,6 @@ impl Scenario {
             Self::KeeperPaused => stalls::keeper(bench, load, KeeperFault::Pause).await,
             Self::KeeperKilled => stalls::keeper(bench, load, KeeperFault::Kill).await,
             Self::KeeperCut => stalls::keeper(bench, load, KeeperFault::Cut).await,
-            Self::KeeperPairs => keeper_pairs::play(bench, load).await,
             Self::KeeperRebuilt => rebuild::play(bench, load).await,
             Self::Split => split::play(bench, load).await,
             Self::Growth => growth::play(bench, load).await,

@@ -16,8 +16,7 @@ use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Incarnation, Moment, Now};
 
 use super::Chore;
-use crate::disk::{LaneDisk, SharedDrive};
-use crate::memory::Memory;
+use crate::disk::{Image, LaneDisk, SharedDrive};
 use crate::network::{Message, Packet};
 use crate::plan::Plan;
 use crate::world::{Host, Mail, Port, World};
@@ -25,7 +24,6 @@ use crate::world::{Host, Mail, Port, World};
 pub struct Keeper {
     pub host: Host,
     pub drive: SharedDrive,
-    pub memory: Memory,
     pub faults: Faults,
     /// Of the build that it starts with.
     pub versions: Versions,
@@ -58,13 +56,18 @@ pub struct FrozenKeeper {
     drive: SharedDrive,
 }
 
+impl FrozenKeeper {
+    pub fn image(&self) -> Image {
+        self.drive.lock().image.clone()
+    }
+}
+
 impl Keeper {
     pub fn new(host: Host, faults: Faults) -> Self {
         let (drive, was_corrupt, threads, clients, is_saving) = Default::default();
         Self {
             host,
             drive,
-            memory: Memory::default(),
             faults,
             versions: Versions::OF_THIS_BUILD,
             was_corrupt,
@@ -106,7 +109,6 @@ impl Keeper {
                 incarnation,
                 is_on_probation,
                 has_archiver: plan.has_archive,
-                memory: plan.records_votes.then(|| Arc::new(self.memory.at(world.now)) as _),
                 seed,
                 faults,
                 tuning,

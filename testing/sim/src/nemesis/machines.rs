@@ -50,27 +50,15 @@ impl Nemesis<'_> {
         self.later(Cluster::stop_twin);
     }
 
-    /// With a reboot, or without.
-    pub(super) fn change_disk(&mut self, keeper: Host, disk: Image) {
-        self.pick(&[Cluster::swap_disk, Cluster::remount])(self.cluster, keeper, disk);
-    }
-
     pub(super) fn revert(&mut self, keeper: Host) {
         let (keeper, laggard) = (self.lasting_suspect(keeper), self.pick(&self.cluster.keepers()));
-        let (disk, machine) = (self.cluster.image(keeper), self.cluster.snapshot_machine(keeper));
+        let disk = self.cluster.image(keeper);
         self.cluster.isolate(&[laggard]);
-        // No promise covers a machine that loses less than a second, or whose peer's clock is wrong too.
         let span = SECOND + self.span();
         self.cluster.load(8, Duration::ZERO, span);
         self.pass(span);
         self.cluster.record.on_wrong_disk = Some(keeper);
-        let troubles = &self.cluster.plan.troubles;
-        let has_wrong_clock =
-            [Trouble::ClockSkew, Trouble::MachineClock].iter().any(|it| troubles.contains(it));
-        match !has_wrong_clock && self.cluster.world.happens(0.5) {
-            true => self.cluster.revert_machine(keeper, machine),
-            false => self.cluster.remount(keeper, disk),
-        }
+        self.cluster.swap_disk(keeper, disk);
         self.cluster.heal();
         let mut others = self.cluster.keepers();
         others.retain(|it| ![keeper, laggard].contains(it));
@@ -94,14 +82,14 @@ impl Nemesis<'_> {
             self.disturb_keepers();
         }
         let own = self.cluster.image(keeper);
-        self.change_disk(keeper, copy);
+        self.cluster.swap_disk(keeper, copy);
         for _ in 0..self.pick(&[1, 1, 3]) {
             self.cluster.restart(keeper);
             self.disturb_keepers();
         }
         let disk = self.pick(&[own, Image::default()]);
         self.cluster.record.on_wrong_disk = Some(keeper);
-        self.change_disk(keeper, disk);
+        self.cluster.swap_disk(keeper, disk);
         self.later(move |it| it.restart(keeper));
     }
 

@@ -233,7 +233,7 @@ impl Nemesis<'_> {
                 let backup = (trouble == Trouble::OldDisk).then(|| &self.backups[keeper.index()]);
                 self.cluster.record.on_wrong_disk = Some(keeper);
                 let disk = backup.cloned().unwrap_or_default();
-                self.change_disk(keeper, disk);
+                self.cluster.swap_disk(keeper, disk);
                 self.later(move |it| it.restart(keeper));
             }
             Trouble::RevertedMachine => self.revert(keeper),

@@ -32,7 +32,7 @@ pub fn fund(cluster: &mut Cluster, count: usize) -> Vec<String> {
 
 #[test]
 #[should_panic(expected = "the shard has stopped")]
-fn a_keeper_with_no_vote_records_may_restart_just_after_another_has_died() {
+fn a_keeper_may_restart_just_after_another_has_died() {
     let mut cluster = funded(|_| {});
     let keepers = cluster.keepers();
     cluster.kill(keepers[1]);
@@ -87,7 +87,7 @@ fn sends_that_come_back_both_at_once_and_later_are_slowed() {
 
 #[test]
 #[should_panic(expected = "the shard has stopped")]
-fn two_keepers_with_no_vote_records_may_restart_in_quick_succession_beside_a_rehearsals_disk() {
+fn two_keepers_may_restart_in_quick_succession_beside_a_rehearsals_disk() {
     for gap_ms in (0..2000).step_by(100) {
         let (mut cluster, mut disks) = rehearsed(0, 3, REHEARSALS[1]);
         go_on(&mut cluster, 0);

@@ -7,11 +7,11 @@ use crate::rehearsals::replace_disk;
 use crate::{SECOND, balance, deposit};
 
 /// Ann holds 1,000. The first keeper is cut off, and the other two have demoted it.
-fn with_a_demoted_keeper(records_votes: bool) -> (Cluster, Host, [Host; 2]) {
-    let mut cluster = funded(|plan| plan.records_votes = records_votes);
+fn with_a_demoted_keeper() -> (Cluster, Host, [Host; 2]) {
+    let mut cluster = funded(|_| {});
     let [survivor, replaced @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
     replaced.into_iter().for_each(|keeper| cluster.sever([survivor, keeper]));
-    cluster.run_for(if records_votes { 35 * SECOND } else { 5 * SECOND });
+    cluster.run_for(5 * SECOND);
     (cluster, survivor, replaced)
 }
 
@@ -28,7 +28,7 @@ fn go_on_without(cluster: &mut Cluster, replaced: [Host; 2]) {
 }
 
 fn one_was_only_frozen() -> Cluster {
-    let (mut cluster, _, replaced @ [frozen, rebooted]) = with_a_demoted_keeper(false);
+    let (mut cluster, _, replaced @ [frozen, rebooted]) = with_a_demoted_keeper();
     let (machine, disk) = (cluster.snapshot_and_kill(frozen), cluster.image(rebooted));
     go_on_without(&mut cluster, replaced);
     cluster.revert_machine(frozen, machine);
@@ -42,7 +42,7 @@ enum ThirdDisk {
 }
 
 fn both_start_beside(third: ThirdDisk) -> Cluster {
-    let (mut cluster, survivor, replaced) = with_a_demoted_keeper(false);
+    let (mut cluster, survivor, replaced) = with_a_demoted_keeper();
     let originals = replaced.map(|keeper| (keeper, cluster.image(keeper)));
     let third = match third {
         ThirdDisk::Empty => cluster.rejoined_disk(),
@@ -55,16 +55,11 @@ fn both_start_beside(third: ThirdDisk) -> Cluster {
     cluster
 }
 
-fn both_restart_with_vote_records() -> Cluster {
-    let (mut cluster, _, replaced) = with_a_demoted_keeper(true);
-    let machines = replaced.map(|keeper| (keeper, cluster.snapshot_machine(keeper)));
-    let stopped_at = cluster.tally().elapsed;
+fn both_restart_by_themselves() -> Cluster {
+    let (mut cluster, _, replaced) = with_a_demoted_keeper();
+    let originals = replaced.map(|keeper| (keeper, cluster.image(keeper)));
     go_on_without(&mut cluster, replaced);
-    let idle = cluster.tally().elapsed - stopped_at;
-    for (keeper, machine) in machines {
-        cluster.revert_machine(keeper, machine.after_idling(idle));
-        cluster.restart(keeper);
-    }
+    originals.into_iter().for_each(|(keeper, disk)| replace_disk(&mut cluster, keeper, disk));
     cluster
 }
 
@@ -116,13 +111,7 @@ fn known_issue_replaced_keepers_confirm_no_write_beside_an_old_disk() {
 }
 
 #[test]
-#[should_panic(expected = "they serve an old balance")]
-fn known_issue_replaced_keepers_answer_no_read_by_their_vote_records() {
-    assert_no_old_read(both_restart_with_vote_records());
-}
-
-#[test]
-#[should_panic(expected = "they confirm a deposit on old data")]
-fn known_issue_replaced_keepers_confirm_no_write_by_their_vote_records() {
-    assert_no_write(both_restart_with_vote_records());
+fn replaced_keepers_that_restart_by_themselves_serve_nothing() {
+    assert_no_old_read(both_restart_by_themselves());
+    assert_no_write(both_restart_by_themselves());
 }

@@ -6,8 +6,8 @@ use crate::known_issues::funded;
 use crate::{SECOND, balance, deposit};
 
 /// Ann holds 1,000. Returns the keeper that is to be reverted too.
-fn start(records_votes: bool) -> (Cluster, Host) {
-    let cluster = funded(|plan| plan.records_votes = records_votes);
+fn start() -> (Cluster, Host) {
+    let cluster = funded(|_| {});
     let reverted = cluster.keepers()[0];
     (cluster, reverted)
 }
@@ -32,28 +32,16 @@ fn assert_deposit_outlasts(mut cluster: Cluster, revert: impl FnOnce(&mut Cluste
 #[should_panic(expected = "a confirmed deposit is lost")]
 fn known_issue_a_running_keeper_that_is_reverted_has_no_vote() {
     // A snapshot ends the process that it takes, so it comes from a second run of the same seed.
-    let [(mut cluster, reverted), (mut same, _)] = [false; 2].map(start);
+    let [(mut cluster, reverted), (mut same, _)] = [start(), start()];
     let snapshot = same.snapshot_and_kill(reverted);
     cut_off_the_third(&mut cluster);
     assert_deposit_outlasts(cluster, |it| it.revert_machine(reverted, snapshot));
 }
 
 #[test]
-#[should_panic(expected = "a confirmed deposit is lost")]
-fn known_issue_a_reverted_vote_record_gives_no_vote_if_its_machine_has_lost_no_time() {
-    let (mut cluster, reverted) = start(true);
-    let snapshot = cluster.snapshot_machine(reverted);
+fn a_stopped_keeper_that_is_reverted_has_no_vote() {
+    let (mut cluster, reverted) = start();
+    let disk = cluster.image(reverted);
     cut_off_the_third(&mut cluster);
-    assert_deposit_outlasts(cluster, |it| it.revert_machine_but_not_its_clock(reverted, snapshot));
-}
-
-#[test]
-#[should_panic(expected = "a confirmed deposit is lost")]
-fn known_issue_a_reverted_vote_record_gives_no_vote_if_its_peer_has_missed_a_later_process() {
-    let (mut cluster, reverted) = start(true);
-    cluster.kill(reverted);
-    let snapshot = cluster.snapshot_machine(reverted);
-    cut_off_the_third(&mut cluster);
-    cluster.restart(reverted);
-    assert_deposit_outlasts(cluster, |it| it.revert_machine_but_not_its_clock(reverted, snapshot));
+    assert_deposit_outlasts(cluster, |it| it.swap_disk(reverted, disk));
 }

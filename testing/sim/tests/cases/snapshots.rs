@@ -83,13 +83,12 @@ fn a_replica_copies_a_snapshot_only_if_it_was_away_for_longer_than_the_log_is_he
     })
 }
 
-/// It is still a voter for the first 30 s, and the hold must outlast its demotion.
+/// The hold must outlast its demotion.
 #[test]
 fn a_keeper_that_was_away_for_five_minutes_installs_no_snapshot() -> Result<(), Failure> {
     let mut plan = Plan::calm(0);
     (plan.tuning.checkpoint_bytes, plan.tuning.retained_log_bytes) = (1, 10_000);
     plan.tuning.log_hold_time = twinrun_keeper::Tuning::default().log_hold_time;
-    plan.records_votes = true;
     let mut cluster = Cluster::start(plan);
     assert_eq!(deposit(&mut cluster, 100), Some(100));
     let away = leader(&cluster);

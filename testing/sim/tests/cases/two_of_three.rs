@@ -1,21 +1,16 @@
 //! Two sound keepers of three serve, and a keeper that may have forgotten something is not one of them.
 
-use std::time::Duration;
-
 use twinrun_check::Operation;
-use twinrun_sim::{Cluster, Failure, Host, Plan, Rehearsal};
+use twinrun_sim::{Cluster, Failure, Host, Plan};
 
-use crate::known_issues::funded;
-use crate::{SECOND, balance, count, deposit, leader};
+use crate::{SECOND, balance, deposit, leader};
 
 type Verb = fn(&mut Cluster, Host);
 
-/// Ann holds 100, and the keepers record their votes. The script gets them with her leader in each place.
+/// Ann holds 100. The script gets the keepers with her leader in each place.
 fn script(play: impl Fn(&mut Cluster, [Host; 3])) -> Result<(), Failure> {
     (0..3).try_for_each(|place| {
-        let mut plan = Plan::calm(place as u64);
-        plan.records_votes = true;
-        let mut cluster = Cluster::start(plan);
+        let mut cluster = Cluster::start(Plan::calm(place as u64));
         assert_eq!(deposit(&mut cluster, 100), Some(100));
         cluster.run_for(SECOND);
         let mut keepers: [Host; 3] = cluster.keepers().try_into().unwrap();
@@ -44,68 +39,26 @@ fn reboot(cluster: &mut Cluster, keeper: Host) {
 }
 
 #[test]
-fn each_overlapping_pair_of_faults_ends_when_either_keeper_is_back() -> Result<(), Failure> {
-    let faults: [(Verb, Verb); 2] =
-        [(Cluster::pause, Cluster::resume), (Cluster::kill, Cluster::restart)];
-    for pair in faults.into_iter().flat_map(|first| faults.map(|second| [first, second])) {
-        for (gap, back) in
-            [Duration::ZERO, 4 * SECOND].into_iter().flat_map(|it| [(it, 0), (it, 1)])
-        {
-            script(|cluster, keepers| {
-                for ((fail, _), keeper) in pair.into_iter().zip(keepers) {
-                    cluster.invoke("ann", Operation::Deposit { amount: 1 });
-                    cluster.run_for(SECOND / 500);
-                    fail(cluster, keeper);
-                    cluster.run_for(gap);
-                }
-                pair[back].1(cluster, keepers[back]);
-                assert_serves_soon(cluster);
-            })?;
-        }
-    }
-    Ok(())
-}
-
-#[test]
-fn a_keeper_may_restart_just_after_another_has_died() {
-    let mut cluster = funded(|plan| plan.records_votes = true);
-    let keepers = cluster.keepers();
-    cluster.kill(keepers[1]);
-    cluster.run_for(SECOND / 5);
-    cluster.kill(keepers[2]);
-    cluster.restart(keepers[2]);
-    cluster.run_for(15 * SECOND);
-    assert_eq!(balance(&mut cluster), Some(1000), "the shard has stopped");
-}
-
-#[test]
-fn two_serve_after_all_three_were_killed() -> Result<(), Failure> {
-    script(|cluster, keepers| {
-        keepers.into_iter().for_each(|keeper| cluster.kill(keeper));
-        keepers[1..].iter().for_each(|keeper| cluster.restart(*keeper));
-        assert_serves_soon(cluster);
+fn two_pauses_that_begin_together_end_when_either_keeper_is_back() -> Result<(), Failure> {
+    (0..2).try_for_each(|back| {
+        script(|cluster, keepers| {
+            for keeper in &keepers[..2] {
+                cluster.invoke("ann", Operation::Deposit { amount: 1 });
+                cluster.run_for(SECOND / 500);
+                cluster.pause(*keeper);
+            }
+            cluster.resume(keepers[back]);
+            assert_serves_soon(cluster);
+        })
     })
 }
 
 #[test]
-fn two_that_have_been_down_for_long_wait_for_the_third() -> Result<(), Failure> {
+fn two_that_have_restarted_wait_for_the_third() -> Result<(), Failure> {
     script(|cluster, keepers| {
         keepers.into_iter().for_each(|keeper| cluster.kill(keeper));
-        cluster.run_for(301 * SECOND);
         keepers[1..].iter().for_each(|keeper| cluster.restart(*keeper));
         assert!(!cluster.run_until(5 * SECOND, |it| it.is_ready(keepers[1])));
-    })
-}
-
-#[test]
-fn a_restart_is_confirmed_by_a_peer_that_was_paused_meanwhile() -> Result<(), Failure> {
-    script(|cluster, [dead, paused, restarted]| {
-        cluster.kill(dead);
-        cluster.pause(paused);
-        restart(cluster, restarted);
-        cluster.run_for(3 * SECOND);
-        cluster.resume(paused);
-        assert_serves_soon(cluster);
     })
 }
 
@@ -161,36 +114,12 @@ fn assert_waits_for_the_witness(
 }
 
 #[test]
-fn an_old_empty_or_copied_disk_does_not_get_the_vote_in_its_machines_memory() -> Result<(), Failure>
-{
+fn an_old_empty_or_copied_disk_has_no_vote() -> Result<(), Failure> {
     (0..3).try_for_each(|nth| {
         script(|cluster, keepers @ [forgetful, ..]| {
             let old = cluster.image(forgetful);
             let disk = [old.copied(), cluster.rejoined_disk(), old][nth].clone();
-            assert_waits_for_the_witness(cluster, keepers, |it| it.remount(forgetful, disk));
-        })
-    })
-}
-
-#[test]
-fn nor_does_a_rehearsals_disk_beside_which_the_others_restart() -> Result<(), Failure> {
-    (0..2000).step_by(100).try_for_each(|gap_ms| {
-        script(|cluster, [keeper, sound @ ..]| {
-            let at = cluster.keepers().iter().position(|it| *it == keeper).unwrap();
-            cluster.kill(keeper);
-            let own = cluster.image(keeper);
-            let rehearsal = Rehearsal { starts: 1, deposits: 1, recovers: false, loses: None };
-            let copy = cluster.rehearse(rehearsal).swap_remove(at);
-            cluster.remount(keeper, copy);
-            cluster.restart(keeper);
-            cluster.run_for(SECOND);
-            assert_eq!(count(cluster, "a replica's disk is not as its last process left it"), 2);
-            for other in sound {
-                cluster.run_for(SECOND / 1000 * gap_ms);
-                restart(cluster, other);
-            }
-            assert_eq!(deposit(cluster, 1), Some(101));
-            cluster.swap_disk(keeper, own);
+            assert_waits_for_the_witness(cluster, keepers, |it| it.swap_disk(forgetful, disk));
         })
     })
 }
@@ -203,33 +132,7 @@ fn a_rebooted_keeper_has_no_vote() -> Result<(), Failure> {
 }
 
 #[test]
-fn a_machine_that_is_reverted_with_its_memory_has_no_vote() -> Result<(), Failure> {
-    // Its wall clock has been put right, or is as far behind as its monotonic one.
-    [0, -1000].into_iter().try_for_each(|skew_ms| {
-        script(|cluster, keepers @ [forgetful, ..]| {
-            let snapshot = cluster.snapshot_machine(forgetful);
-            assert_waits_for_the_witness(cluster, keepers, |cluster| {
-                cluster.revert_machine(forgetful, snapshot);
-                cluster.skew_clocks(&[forgetful], skew_ms);
-            });
-        })
-    })
-}
-
-#[test]
-fn nor_has_one_that_loses_no_time_if_its_peer_has_heard_a_later_process() -> Result<(), Failure> {
-    script(|cluster, keepers @ [forgetful, ..]| {
-        let snapshot = cluster.snapshot_machine(forgetful);
-        restart(cluster, forgetful);
-        cluster.run_for(SECOND);
-        assert_waits_for_the_witness(cluster, keepers, |cluster| {
-            cluster.revert_machine_but_not_its_clock(forgetful, snapshot);
-        });
-    })
-}
-
-#[test]
-fn nor_has_a_running_keeper_that_is_reverted_to_before_its_restart() -> Result<(), Failure> {
+fn a_running_keeper_that_is_reverted_to_before_its_restart_has_no_vote() -> Result<(), Failure> {
     script(|cluster, keepers @ [forgetful, _, behind]| {
         let snapshot = cluster.snapshot_and_kill(forgetful);
         // The one that remembers this restart then restarts too, as in a rolling upgrade.

@@ -5,7 +5,6 @@ use std::fs::File;
 use std::io::Write;
 use std::ops::Deref;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail};
@@ -18,7 +17,7 @@ use twinrun_client::proto::fault::{Fault, FiredFault};
 use twinrun_client::proto::view::Role;
 use twinrun_client::proto::{NodeId, Timestamp};
 use twinrun_client::{Answer, Client, Patience, Question};
-use twinrun_local::{Cluster, Manifest, Signal};
+use twinrun_local::{Manifest, Signal};
 
 use super::Dice;
 use crate::Site;
@@ -33,7 +32,6 @@ pub struct Hands<'a> {
     taken: Mutex<BTreeSet<String>>,
     /// Each kill of a node, and when it was.
     pub killed: Mutex<Vec<(String, Timestamp)>>,
-    cuts_power: AtomicBool,
     diary: File,
 }
 
@@ -63,7 +61,7 @@ impl<'a> Hands<'a> {
         let diary = File::create(manifest.nodes[0].log.with_file_name("nemesis.log"))?;
         let (admin, taken, killed) = (client.admin(), Mutex::default(), Mutex::default());
         let client = client.with_patience(Patience::yielding(Duration::from_secs(2)));
-        Ok(Self { site, admin, client, manifest, taken, killed, cuts_power: false.into(), diary })
+        Ok(Self { site, admin, client, manifest, taken, killed, diary })
     }
 
     pub fn names(&self, role: Role) -> Vec<String> {
@@ -111,10 +109,7 @@ impl<'a> Hands<'a> {
     pub fn kill(&self, nodes: &[&str]) -> anyhow::Result<()> {
         self.killed.lock().extend(nodes.iter().map(|node| (node.to_string(), wall_clock())));
         nodes.iter().try_for_each(|node| self.signal(node, Signal::KILL))?;
-        // Every other kill is as by a power cut, so that keepers come back with and without their votes.
-        let cuts_power = self.cuts_power.fetch_not(Ordering::Relaxed);
-        let end = if cuts_power { Cluster::cut_power } else { Cluster::kill };
-        nodes.iter().try_for_each(|node| end(&mut *self.site.processes()?, node))
+        nodes.iter().try_for_each(|node| self.site.processes()?.kill(node))
     }
 
     pub fn start(&self, node: &str) -> anyhow::Result<()> {
