@@ -172,9 +172,14 @@ impl Replica {
                 let names: Vec<_> = silent.into_iter().map(|node| view.name_of(node)).collect();
                 format!("waiting for {} to answer", names.join(" and "))
             }
-            (VotingStatus::Leaderless(_), _) => {
-                "waiting for an election, which cannot be won if two disks are lost".into()
-            }
+            (VotingStatus::Leaderless(_), _) => match self.replicator.third_with_no_log() {
+                Some(third) => format!(
+                    "both voters have restarted, and {} has no log to show that they were not \
+                     replaced: start it on its own disk, or if that is lost, run `twinrun recover`",
+                    view.name_of(third)
+                ),
+                None => "waiting for an election, which cannot be won if two disks are lost".into(),
+            },
             (_, Some(source)) => format!("copying a snapshot from {}", view.name_of(source)),
             _ if self.is_copying() => "waiting to copy a snapshot".into(),
             (VotingStatus::Learner, _) => "catching up with the leader".into(),

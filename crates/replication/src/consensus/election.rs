@@ -15,7 +15,8 @@ pub enum Victory {
     /// All but one of four or more electors, each the very process that the membership lists.
     AllButOne,
     /// Some process of every elector's node. Any one of them may have an old disk, or be a clone.
-    /// If none is the listed process, three nodes vote, even if only two are electors.
+    /// If none is the listed process, three nodes vote, even if only two are electors. The third
+    /// must have a log.
     Unanimous,
 }
 
@@ -68,15 +69,26 @@ impl Campaign {
     }
 
     /// `founders` stand in for the electors of a group that has none yet. A forced campaign needs both.
+    /// `has_started` if the group has been seen with three voters.
     pub fn victory(
         &self,
         me: ReplicaId,
         membership: &Membership,
         founders: &[NodeId],
+        has_started: bool,
     ) -> Option<Victory> {
         let supporters = self.supporters(me);
         if !self.candidacy.is_forced {
-            return victory(membership, founders, &supporters);
+            // A node that is no elector's is asked only whether it knows of a recovery, and an empty disk
+            // cannot. Until a group has started, a sound keeper may have no log of it yet.
+            let is_informed = |(voter, vote): &&(ReplicaId, Vote)| {
+                vote.last.index > 0
+                    || !has_started
+                    || !membership.is_founded()
+                    || membership.electors().any(|it| it.node == voter.node)
+            };
+            let informed = self.votes.iter().filter(is_informed).map(|(voter, _)| *voter);
+            return victory(membership, founders, &informed.chain([me]).collect::<Vec<_>>());
         }
         let is_heard = |node| supporters.iter().any(|it| it.node == node);
         let mut nodes = founders.iter().copied().chain(membership.electors().map(|it| it.node));

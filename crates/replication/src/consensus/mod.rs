@@ -61,6 +61,8 @@ pub struct Consensus {
     log: Log,
     /// The nodes that the directory has placed the shard on.
     holders: Vec<NodeId>,
+    /// See [`Placement::has_started`].
+    has_started: bool,
     /// See [`Placement::joined_at`].
     joining_since: Option<u64>,
     /// In the present term. Only the term is stored, so a restart counts its vote as spent.
@@ -84,6 +86,7 @@ impl Consensus {
             me,
             log,
             holders: Vec::new(),
+            has_started: false,
             joining_since: None,
             voted_for: Some(me),
             unsent_vote: None,
@@ -155,6 +158,7 @@ impl Consensus {
 
     pub fn set_placement(&mut self, placement: &Placement) {
         self.holders = placement.holders().collect();
+        self.has_started = placement.has_started;
         self.joining_since = placement.joined_at(self.me.node).filter(|_| placement.has_started);
         self.track_peers(self.log.last().index);
     }
@@ -493,7 +497,10 @@ impl Consensus {
         };
         let Candidacy { is_pre_vote, is_forced, .. } = campaign.candidacy;
         let founders = self.founders(is_forced);
-        let Some(victory) = campaign.victory(self.me, membership, founders) else { return };
+        let Some(victory) = campaign.victory(self.me, membership, founders, self.has_started)
+        else {
+            return;
+        };
         if is_pre_vote {
             return self.stand(false, is_forced.then(|| campaign.excused.clone()));
         }

@@ -228,6 +228,12 @@ impl Forks {
         })
     }
 
+    /// Whether this peer has last shown an empty log, or has voted as an empty disk does.
+    pub fn has_no_log(&self, peer: NodeId) -> bool {
+        let lineage = self.peers.get(&peer).and_then(|it| it.lineage.as_ref());
+        lineage.is_some_and(|it| it.is_empty()) || self.witnesses.is_emptied(peer)
+    }
+
     pub fn tip(&self) -> Seal {
         self.ours.tip()
     }

@@ -8,6 +8,7 @@ use super::{Host, Replicator};
 use crate::Lineage;
 use crate::forks::{Fork, Forks};
 use crate::log::Reader;
+use crate::membership::QUORUM;
 use crate::message::{Body, Descent, Message, Piggyback};
 use crate::timing::LEADERLESS_GRACE;
 
@@ -45,6 +46,13 @@ impl Replicator {
             !matches!(it, Fork::Unwitnessed(_)) || now - self.opened_at > LEADERLESS_GRACE
         };
         self.forks.fork(now, &self.consensus, self.timer.backoff(now)).filter(is_due)
+    }
+
+    /// If the shard has only two electors: a third keeper whose vote does not count, as it has no log.
+    pub fn third_with_no_log(&self) -> Option<NodeId> {
+        let members = self.log().membership().filter(|it| it.electors().count() == QUORUM)?;
+        let is_third = |peer: &NodeId| members.electors().all(|it| it.node != *peer);
+        self.peers().into_iter().filter(is_third).find(|peer| self.forks.has_no_log(*peer))
     }
 
     /// See [`Forks::is_in_doubt`].

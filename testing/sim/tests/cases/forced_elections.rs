@@ -272,7 +272,8 @@ fn two_keepers_that_a_recovery_has_replaced_do_not_serve_when_they_start_again()
     }
 }
 
-/// The two cannot tell this from the story above. Any process of the third ends the wait, as does `recover`.
+/// The two cannot tell this from the story above. The third ends the wait on its own disk, and not
+/// on an empty one. `recover` ends it too, and loses nothing.
 #[test]
 fn two_keepers_that_restart_together_go_on_with_the_third_or_an_operator() -> Result<(), Failure> {
     (0..3).try_for_each(|seed| {
@@ -292,6 +293,9 @@ fn two_keepers_that_restart_together_go_on_with_the_third_or_an_operator() -> Re
             _ => {
                 cluster.swap_disk(dead, cluster.rejoined_disk());
                 cluster.restart(dead);
+                assert_eq!(balance(&mut cluster), None);
+                assert!(format!("{:?}", cluster.lane_statuses()).contains("run `twinrun recover`"));
+                cluster.recover_all().unwrap();
             }
         }
         assert_eq!(balance(&mut cluster), Some(101), "seed {seed}");

@@ -469,7 +469,7 @@ fn a_rehearsals_bare_election_does_not_undo_a_commit_after_failed_elections() ->
 }
 
 /// To the keeper on the old disk, the other looks like a rehearsal's that still runs. An empty
-/// disk ends the stop, once the third keeper runs on any disk, and so does `recover`. Nothing is lost.
+/// disk ends the stop, once the third keeper runs on its own disk, and so does `recover`. Nothing is lost.
 #[test]
 fn two_voters_that_both_boot_wait_on_a_disk_that_predates_their_election() -> Result<(), Failure> {
     (0..18).try_for_each(|seed| {
@@ -484,6 +484,9 @@ fn two_voters_that_both_boot_wait_on_a_disk_that_predates_their_election() -> Re
             0 => {
                 replace_disk(&mut cluster, dead, Image::default());
                 replace_disk(&mut cluster, voter, Image::default());
+                cluster.run_for(15 * SECOND);
+                assert_eq!(balance(&mut cluster), None);
+                cluster.recover_all().unwrap();
             }
             1 => {
                 cluster.restart(dead);

@@ -87,14 +87,12 @@ fn known_issue_replaced_keepers_confirm_no_write_if_one_was_only_frozen() {
 }
 
 #[test]
-#[should_panic(expected = "they serve an old balance")]
-fn known_issue_replaced_keepers_answer_no_read_beside_an_empty_disk() {
+fn replaced_keepers_answer_no_read_beside_an_empty_disk() {
     assert_no_old_read(both_start_beside(ThirdDisk::Empty));
 }
 
 #[test]
-#[should_panic(expected = "they confirm a deposit on old data")]
-fn known_issue_replaced_keepers_confirm_no_write_beside_an_empty_disk() {
+fn replaced_keepers_confirm_no_write_beside_an_empty_disk() {
     assert_no_write(both_start_beside(ThirdDisk::Empty));
 }
 
