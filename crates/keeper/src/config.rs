@@ -21,6 +21,9 @@ pub struct Config {
     /// which fences the original. Otherwise the originals of disks that were moved one by one could
     /// start together, and serve without the commits that followed.
     pub is_on_probation: bool,
+    /// An operator has let this process start, by `twinrun disk moved`. The disk then keeps its IDs, so
+    /// the workers are told to [fence](twinrun_proto::fence) its original.
+    pub was_called_moved: bool,
     /// Whether this keeper runs an archiver. Its effects then wait for the archive before the view says
     /// so, as the disks may have been rolled back to a time before the archive began.
     pub has_archiver: bool,

@@ -11,6 +11,7 @@
 //! | [`stream`] | how sends travel between shards |
 //! | [`client`], [`admin`], [`activity`], [`commits`], [`worker`] | messages to and from keepers |
 //! | [`history`], [`slots`] | which cluster this is, and which shard holds an entity |
+//! | [`fence`] | what keeps replaced disks from serving |
 //! | [`version`] | which builds can work together |
 //! | [`view`] | the directory's picture of the cluster |
 //! | [`divergence`], [`difference`], [`evidence`] | what is said of copies that disagreed |
@@ -44,6 +45,7 @@ pub mod encoded_request;
 pub mod evidence;
 mod extras;
 pub mod fault;
+pub mod fence;
 pub mod incident;
 pub mod json;
 pub mod limits;

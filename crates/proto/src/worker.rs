@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 pub use self::reports::{ReportHead, ReportPlace, RunReports};
 pub use self::runs::Runs;
 use crate::effect::{Claim, ClaimReport, EffectKey, Salt, Token};
+use crate::fence::Fence;
 use crate::incident::Incident;
 use crate::limits::CLOCK_SKEW;
 use crate::outcome::{AttemptId, Member};
@@ -55,6 +56,8 @@ pub enum ToWorker {
     /// Answered with [`FromWorker::Holding`], after any reports that are ready. It tells a long
     /// wait from a lost message.
     RollCall(AttemptId),
+    /// Remember these, and show them to every keeper.
+    Fences(Vec<Sealed<Fence>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +96,9 @@ pub enum FromWorker {
         attempt: AttemptId,
         runs: Vec<u32>,
     },
+    /// Sent before each pong, which a keeper awaits before it uses a link, and before any answer to a
+    /// dispatch that one of them shuts out.
+    Fences(Vec<Sealed<Fence>>),
 }
 
 /// Who a worker is. It also sends one unasked, with number 0, when it starts to drain.

@@ -8,6 +8,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, LogId};
+use twinrun_proto::fence::Fence;
 use twinrun_proto::{NodeId, Seal, codec};
 
 use crate::consensus::TERMS_PER_RECOVERY;
@@ -218,6 +219,27 @@ impl Lineage {
     /// run of the cluster has had.
     pub fn recoveries(&self) -> u64 {
         self.forced.last().map_or(0, |last| last.term / TERMS_PER_RECOVERY)
+    }
+
+    /// The entry and the membership of the last election that shuts out former disks. That is the first
+    /// to have lasted since a forced recovery, or on a disk that `was_moved`, the latest of all.
+    pub(crate) fn fencing_election(&self, was_moved: bool) -> Option<(LogId, Seal)> {
+        let mut established = self.generations.iter().filter(|it| it.is_established);
+        let election = match was_moved {
+            true => established.next_back(),
+            false => self
+                .forced
+                .last()
+                .and_then(|forced| established.find(|it| it.begins.term >= forced.term)),
+        };
+        election.map(|it| (it.begins, it.seal))
+    }
+
+    /// Whether this log lacks the fence's election, and no operator has chosen it since.
+    pub(crate) fn is_shut_out_by(&self, fence: &Fence) -> bool {
+        let (begins, seal) = (fence.election, fence.membership);
+        self.lacks(&Generation { begins, seal, supporters: Vec::new(), is_established: true })
+            && self.forced.last().is_none_or(|forced| forced.term <= begins.term)
     }
 
     /// Whether a forced recovery of this log did without a better one, which ends at `last`. Any entry

@@ -312,7 +312,7 @@ impl Scheduler {
             FromWorker::Replayed(replayed) => {
                 return cx.analyses.handle(&mut cx.pool, from, *replayed);
             }
-            FromWorker::ClaimReport(_) => return,
+            FromWorker::ClaimReport(_) | FromWorker::Fences(_) => return,
             FromWorker::Events(ref events) => events.attempt,
             FromWorker::Reports { attempt, .. }
             | FromWorker::Waiting { attempt, .. }

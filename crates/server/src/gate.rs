@@ -27,6 +27,8 @@ const ASK_AT_LEAST_EVERY: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub(crate) enum Passage {
     Member,
+    /// As a member, on the word of an operator that its original will never run again.
+    Moved,
     /// Only to be backed up, under another cluster's credentials. This is its answer when the
     /// operator's command is repeated.
     Copy(Arriving),
@@ -184,7 +186,7 @@ impl Gate {
         }
         self.whereabouts.settle()?;
         tracing::warn!("an operator says that this keeper's disk has moved here");
-        self.operators_word.send_replace(Some(Passage::Member));
+        self.operators_word.send_replace(Some(Passage::Moved));
         Ok(())
     }
 

@@ -116,13 +116,13 @@ async fn serve(
         _ = node.disk_caveat().set(caveat);
     }
     let http_listener = twinrun_net::bind(args.http)?;
-    let probation = whereabouts.probation.clone();
+    let arrival = (whereabouts.probation.clone(), matches!(passage, Passage::Moved));
     // A copy of a disk has the timeline of its original, and must not write to that one's archive.
-    let sidecar = sidecar.filter(|_| matches!(passage, Passage::Member));
-    let lanes = Lanes::start(&node, storage, &data_dir, view, probation, sidecar.is_some())?;
+    let sidecar = sidecar.filter(|_| !matches!(passage, Passage::Copy(_)));
+    let lanes = Lanes::start(&node, storage, &data_dir, view, arrival, sidecar.is_some())?;
     let as_copy = match passage {
         Passage::Copy(answer) => Some(answer),
-        Passage::Member => {
+        Passage::Member | Passage::Moved => {
             let lanes = lanes.clone();
             tokio::spawn(whereabouts.keep_recorded(move || lanes.are_all_ready()));
             None

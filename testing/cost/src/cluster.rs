@@ -137,6 +137,7 @@ impl Cluster {
                     round_trips: Default::default(),
                     store_forks: Default::default(),
                     is_on_probation: false,
+                    was_called_moved: false,
                     has_archiver: false,
                     tuning: Tuning::default(),
                 };

@@ -48,6 +48,7 @@ impl Cluster {
             && keeper.arrival.take().is_some()
         {
             keeper.drive.lock().image.settle();
+            keeper.was_called_moved = true;
             self.start_process(host);
         }
     }

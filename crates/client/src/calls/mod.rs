@@ -356,6 +356,8 @@ impl<T> Calls<T> {
         let (shard, is_valid) = (bundle.proof.place.shard, bundle.is_valid());
         if !is_valid {
             self.unawaited.push((link, Ask::Distrust(shard)));
+        } else if !self.routes.is_current(bundle.proof.place) {
+            return;
         }
         for (nth, (numbers, encoded)) in bundle.items().enumerate() {
             let source = Source { bundle, nth };

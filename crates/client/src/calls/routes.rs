@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use twinrun_proto::client::Leadership;
-use twinrun_proto::proof::Statement;
+use twinrun_proto::disk::TERMS_PER_RECOVERY;
+use twinrun_proto::proof::{Place, Statement};
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{NodeId, Seal, Sealed, ShardId};
@@ -19,14 +20,16 @@ pub(super) struct Routes {
     leaders: BTreeMap<ShardId, Leadership>,
     /// The last leadership of each shard that its own keeper denied.
     denied: BTreeMap<ShardId, Leadership>,
+    /// How many forced recoveries each shard has proven, if it has had any.
+    recoveries: BTreeMap<ShardId, u64>,
     /// Whether each link is up. One that is missing is on its first dial.
     links: BTreeMap<NodeId, bool>,
 }
 
 impl Routes {
     pub fn new(view: Arc<View>) -> Self {
-        let (leaders, denied, links) = Default::default();
-        Self { slots: None, view, leaders, denied, links }
+        let (leaders, denied, recoveries, links) = Default::default();
+        Self { slots: None, view, leaders, denied, recoveries, links }
     }
 
     pub fn view(&self) -> &Arc<View> {
@@ -83,6 +86,16 @@ impl Routes {
 
     pub fn term(&self, shard: ShardId) -> Option<u64> {
         self.leaders.get(&shard).map(|leadership| leadership.term)
+    }
+
+    /// Takes the place of a valid proof. False if a later forced recovery has replaced its keepers.
+    pub fn is_current(&mut self, Place { shard, term, .. }: Place) -> bool {
+        let (shown, known) =
+            (term / TERMS_PER_RECOVERY, *self.recoveries.get(&shard).unwrap_or(&0));
+        if shown > known {
+            self.recoveries.insert(shard, shown);
+        }
+        shown >= known
     }
 
     /// Returns whether this is news.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::fault::{FaultKind, Faults};
+use twinrun_proto::fence::Fences;
 use twinrun_proto::incident::{Harm, Incident, Suspect};
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::AttemptId;
@@ -35,6 +36,7 @@ pub struct Frontend {
     identity: Identity,
     cores: u16,
     faults: Faults,
+    fences: Fences,
     draining: bool,
     incident: Option<Incident>,
     attempts: BTreeMap<Key, Box<Attempt>>,
@@ -68,6 +70,7 @@ impl Frontend {
             identity,
             cores,
             faults,
+            fences: Fences::default(),
             draining,
             incident,
             attempts,
@@ -84,7 +87,10 @@ impl Frontend {
     /// Messages about claims are not the frontend's, and are ignored.
     pub fn handle(&mut self, now: Now, link: LinkId, message: ToWorker) {
         match message {
-            ToWorker::Ping(number) => self.send(link, FromWorker::Pong(self.pong(now, number))),
+            ToWorker::Ping(number) => self.answer_ping(now, link, number),
+            ToWorker::Fences(fences) => {
+                fences.into_iter().for_each(|it| _ = self.fences.insert(it))
+            }
             ToWorker::Dispatch(it) => self.handle_dispatch(now, link, &it),
             ToWorker::Events(it) => _ = it.open().map(|it| self.handle_events(now, link, it)),
             ToWorker::Preludes(Preludes { attempt, salt, steps }) => {
@@ -209,9 +215,22 @@ impl Frontend {
         Pong { number, member, incarnation, build, clock, cores, draining, incident, seal }.sealed()
     }
 
+    fn answer_ping(&mut self, now: Now, link: LinkId, number: u64) {
+        self.show_fences(link);
+        self.send(link, FromWorker::Pong(self.pong(now, number)));
+    }
+
+    fn show_fences(&mut self, link: LinkId) {
+        if let Some(fences) = self.fences.to_send() {
+            self.send(link, FromWorker::Fences(fences));
+        }
+    }
+
     fn handle_dispatch(&mut self, now: Now, link: LinkId, dispatch: &Arc<Dispatch>) {
         if let Some(number) = dispatch.ping {
-            self.send(link, FromWorker::Pong(self.pong(now, number)));
+            self.answer_ping(now, link, number);
+        } else if self.fences.shut_out(dispatch.attempt.shard, dispatch.attempt.term) {
+            self.show_fences(link);
         }
         let is_intact = dispatch.is_intact_for(self.identity.build);
         let Dispatch { attempt, stamp, lead, ref brief, ref runs, ref predecessors, .. } =

@@ -40,6 +40,7 @@ pub fn keeper_with(book: Book) -> (Env, ShardState) {
         round_trips: Default::default(),
         store_forks: Default::default(),
         is_on_probation: false,
+        was_called_moved: false,
         has_archiver: false,
         versions: Versions::OF_THIS_BUILD,
         incarnation,

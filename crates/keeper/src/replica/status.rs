@@ -1,6 +1,7 @@
 //! What a replica tells operators and the directory about itself.
 
 use twinrun_proto::admin::{ReplicaRole, ShardStatus};
+use twinrun_proto::fence::Fence;
 use twinrun_proto::view::{REPLICAS, ShardEpoch, View};
 use twinrun_proto::{Moment, NodeId};
 use twinrun_replication::{Fork, VotingStatus};
@@ -80,6 +81,11 @@ impl Replica {
         let wanted = membership.voters().filter(|voter| placement.replicas.contains(&voter.node));
         (wanted.count() == REPLICAS && membership.epoch == placement.epoch)
             .then_some(ShardEpoch { shard: self.shard, epoch: placement.epoch })
+    }
+
+    /// See [`Replicator::fence`](twinrun_replication::Replicator::fence).
+    pub fn fence(&self, env: &Env) -> Option<Fence> {
+        self.replicator.fence(env.now.moment, env.config.was_called_moved)
     }
 
     pub fn fork(&self, now: Moment) -> Option<Fork> {
@@ -165,6 +171,11 @@ impl Replica {
             }
             (VotingStatus::Fenced, _) => {
                 "another disk has replaced this one: stop this process".into()
+            }
+            (VotingStatus::Leaderless(_), _) if self.replicator.is_shut_out() => {
+                "the shard went on without this disk, by `recover` or `disk moved`: start the \
+                 keepers on the disks that took over, or if those are lost, run `twinrun recover`"
+                    .into()
             }
             // It lacks nothing, and may only be cut off.
             (VotingStatus::Leaderless(_), None) if self.replicator.is_voter() => return None,

@@ -174,9 +174,7 @@ impl Consensus {
 
     /// Returns whether the message shows its sender to be the leader.
     pub fn handle(&mut self, from: NodeId, Message { term, body, entries }: Message) -> bool {
-        if term > self.term() {
-            self.enter_term(term);
-        }
+        self.raise_term(term);
         let is_current = term == self.term();
         match body {
             Body::Append { after, round, elections } if is_current && !self.is_leader() => {
@@ -210,6 +208,12 @@ impl Consensus {
             _ => {}
         }
         false
+    }
+
+    pub fn raise_term(&mut self, term: u64) {
+        if term > self.term() {
+            self.enter_term(term);
+        }
     }
 
     /// Every write up to this ticket is durable.
@@ -317,9 +321,7 @@ impl Consensus {
 
     /// The store has been replaced by a proven snapshot.
     pub fn install(&mut self, snapshot: Checkpoint) {
-        if snapshot.id.term > self.term() {
-            self.enter_term(snapshot.id.term);
-        }
+        self.raise_term(snapshot.id.term);
         if !self.log.holds(snapshot.id) {
             self.stand_aside();
         }

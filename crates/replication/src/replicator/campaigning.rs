@@ -40,8 +40,10 @@ impl Replicator {
         let was_founded = self.was_founded || self.placement.has_started;
         let would_found_again = was_founded && self.log().last().index == 0;
         if let Some((order, _)) = &self.order {
+            // The operator's latest choice must outrank the one that has shut this log out.
+            self.known_fence.inspect(|fence| self.consensus.raise_term(fence.election.term));
             self.consensus.campaign(Some(order));
-        } else if would_found_again {
+        } else if would_found_again || self.is_shut_out() {
             // This only shows the peers that it is there.
             let ask = Body::AskMembership(self.consensus.me(), LogId::default());
             self.consensus.peers().into_iter().for_each(|it| self.consensus.send(it, ask.clone()));

@@ -3,6 +3,7 @@
 mod allowance;
 mod campaigning;
 mod election_timer;
+mod fencing;
 mod followers;
 mod handover;
 mod leading;
@@ -19,6 +20,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::{Damaged, LogId, LogWrite};
+use twinrun_proto::fence::Fence;
 use twinrun_proto::proof::{Agreement, Proof};
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, TimelineId};
@@ -85,6 +87,8 @@ pub struct Replicator {
     results: Results,
     forks: Forks,
     abstains: bool,
+    /// The latest that a worker has shown.
+    known_fence: Option<Fence>,
     /// It has been absent, and no leader has found it level since.
     is_catching_up: bool,
     /// As its leader last said in [`Piggyback::Leader`].
@@ -153,6 +157,7 @@ impl Replicator {
             results,
             forks,
             abstains: false,
+            known_fence: None,
             is_catching_up: false,
             misses_elector: false,
             timer,
@@ -281,6 +286,13 @@ impl Replicator {
         let Some((mut message, piggyback, descent)) = packet.open(shard, from) else {
             return tracing::warn!(%shard, "a replica's message fails its seal");
         };
+        // Two logs that are both shut out must commit nothing, even if only this one knows it.
+        if self.is_shut_out()
+            && descent.tip == self.forks.tip()
+            && matches!(message.body, Body::Append { .. } | Body::Ack(..) | Body::Pulse)
+        {
+            return;
+        }
         let is_of_this_log = match piggyback {
             Piggyback::Abstention => self.forks.takes_abstention(&self.consensus, from),
             _ => self.compare_lineages(now, (from, descent), &mut message),

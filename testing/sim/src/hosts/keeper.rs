@@ -31,6 +31,8 @@ pub struct Keeper {
     pub was_corrupt: bool,
     /// Set while it waits to be admitted, on a disk that is away from home.
     pub arrival: Option<Arrival>,
+    /// For its next start.
+    pub was_called_moved: bool,
     /// Empty while the process is down.
     threads: Vec<Thread>,
     router: Router,
@@ -72,6 +74,7 @@ impl Keeper {
             versions: Versions::OF_THIS_BUILD,
             was_corrupt,
             arrival: None,
+            was_called_moved: false,
             threads,
             router: Router::new(1),
             clients,
@@ -92,6 +95,7 @@ impl Keeper {
         let store_forks = twinrun_keeper::StoreForks::default();
         self.drive.lock().fetches_ids = plan.has_tickets && world.dice.random();
         let is_on_probation = self.drive.lock().image.is_away();
+        let was_called_moved = std::mem::take(&mut self.was_called_moved);
         for lane in self.router.lanes() {
             let (bookings, forked) = (bookings.clone(), forked.clone());
             let (seed, faults, tuning) =
@@ -108,6 +112,7 @@ impl Keeper {
                 versions: self.versions,
                 incarnation,
                 is_on_probation,
+                was_called_moved,
                 has_archiver: plan.has_archive,
                 seed,
                 faults,

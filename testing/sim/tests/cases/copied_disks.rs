@@ -98,9 +98,12 @@ fn deposit_on_copies_and_go_back(copy: fn(&Image) -> Image) {
         }
         let confirmed = deposit(cluster, 1);
         cut_all(cluster);
+        let copies = [first, second, third].map(|keeper| (keeper, cluster.image(keeper)));
         originals.into_iter().for_each(|(keeper, disk)| replace_disk(cluster, keeper, disk));
         let told = (confirmed, balance(cluster));
         assert_ne!(told, (Some(101), Some(100)), "a confirmed deposit is lost");
+        cut_all(cluster);
+        copies.into_iter().for_each(|(keeper, disk)| replace_disk(cluster, keeper, disk));
     });
     played.unwrap();
 }
@@ -112,8 +115,7 @@ fn known_issue_copies_that_pass_for_their_originals_confirm_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "a confirmed deposit is lost")]
-fn known_issue_the_originals_of_disks_that_an_operator_calls_moved_answer_nobody() {
+fn the_originals_of_disks_that_an_operator_calls_moved_answer_nobody() {
     deposit_on_copies_and_go_back(Image::copied);
 }
 

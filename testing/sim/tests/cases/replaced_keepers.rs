@@ -1,10 +1,10 @@
-//! Two keepers that a forced recovery has replaced come back, and nobody tells them of it.
+//! Two keepers that a forced recovery has replaced come back, and no keeper tells them of it.
 
 use twinrun_sim::{Cluster, Host};
 
 use crate::known_issues::funded;
 use crate::rehearsals::replace_disk;
-use crate::{SECOND, balance, deposit};
+use crate::{SECOND, balance, count, deposit};
 
 /// Ann holds 1,000. The first keeper is cut off, and the other two have demoted it.
 fn with_a_demoted_keeper() -> (Cluster, Host, [Host; 2]) {
@@ -63,53 +63,82 @@ fn both_restart_by_themselves() -> Cluster {
     cluster
 }
 
-fn assert_no_old_read(mut cluster: Cluster) {
+const STORIES: [fn() -> Cluster; 2] =
+    [one_was_only_frozen, || both_start_beside(ThirdDisk::FromBeforeTheRecovery)];
+
+/// The workers forget the recovery before any keeper has heard of it from them.
+fn with_new_workers(mut cluster: Cluster) -> Cluster {
+    for worker in cluster.workers() {
+        cluster.kill(worker);
+        cluster.restart(worker);
+    }
+    cluster
+}
+
+/// The client would refuse their answers, so this also asks whether they have any for a new one.
+fn assert_they_do_not_serve(cluster: &mut Cluster) {
+    let elections = |it: &Cluster| count(it, "a leader takes office");
+    let before = elections(cluster);
+    assert!(
+        !cluster.run_until(10 * SECOND, |it| elections(it) > before),
+        "they serve their old data"
+    );
+    assert_the_client_gets_nothing(cluster);
+}
+
+fn assert_the_client_gets_nothing(cluster: &mut Cluster) {
     cluster.run_for(5 * SECOND);
-    assert_ne!(balance(&mut cluster), Some(1000), "they serve an old balance");
-}
-
-/// A write needs workers and a read does not, so one may be cured without the other.
-fn assert_no_write(mut cluster: Cluster) {
-    cluster.run_for(5 * SECOND);
-    assert_ne!(deposit(&mut cluster, 10), Some(1010), "they confirm a deposit on old data");
-}
-
-#[test]
-#[should_panic(expected = "they serve an old balance")]
-fn known_issue_replaced_keepers_answer_no_read_if_one_was_only_frozen() {
-    assert_no_old_read(one_was_only_frozen());
-}
-
-#[test]
-#[should_panic(expected = "they confirm a deposit on old data")]
-fn known_issue_replaced_keepers_confirm_no_write_if_one_was_only_frozen() {
-    assert_no_write(one_was_only_frozen());
-}
-
-#[test]
-fn replaced_keepers_answer_no_read_beside_an_empty_disk() {
-    assert_no_old_read(both_start_beside(ThirdDisk::Empty));
-}
-
-#[test]
-fn replaced_keepers_confirm_no_write_beside_an_empty_disk() {
-    assert_no_write(both_start_beside(ThirdDisk::Empty));
-}
-
-#[test]
-#[should_panic(expected = "they serve an old balance")]
-fn known_issue_replaced_keepers_answer_no_read_beside_an_old_disk() {
-    assert_no_old_read(both_start_beside(ThirdDisk::FromBeforeTheRecovery));
-}
-
-#[test]
-#[should_panic(expected = "they confirm a deposit on old data")]
-fn known_issue_replaced_keepers_confirm_no_write_beside_an_old_disk() {
-    assert_no_write(both_start_beside(ThirdDisk::FromBeforeTheRecovery));
+    assert_eq!(balance(cluster), None, "they serve an old balance");
+    assert_eq!(deposit(cluster, 10), None, "they confirm a deposit on old data");
 }
 
 #[test]
 fn replaced_keepers_that_restart_by_themselves_serve_nothing() {
-    assert_no_old_read(both_restart_by_themselves());
-    assert_no_write(both_restart_by_themselves());
+    assert_they_do_not_serve(&mut with_new_workers(both_restart_by_themselves()));
+}
+
+#[test]
+fn replaced_keepers_serve_nothing_beside_an_empty_disk() {
+    assert_they_do_not_serve(&mut with_new_workers(both_start_beside(ThirdDisk::Empty)));
+}
+
+#[test]
+fn replaced_keepers_serve_nothing_once_a_worker_has_seen_the_recovery() {
+    for story in STORIES {
+        let mut cluster = story();
+        assert_they_do_not_serve(&mut cluster);
+        assert!(format!("{:?}", cluster.lane_statuses()).contains("went on without this disk"));
+        assert_they_do_not_serve(&mut with_new_workers(cluster));
+    }
+}
+
+#[test]
+fn a_client_that_has_seen_the_recovery_takes_no_answer_from_replaced_keepers() {
+    for story in STORIES {
+        assert_the_client_gets_nothing(&mut with_new_workers(story()));
+    }
+}
+
+#[test]
+fn a_second_recovery_goes_back_to_the_replaced_keepers() {
+    for story in STORIES {
+        let mut cluster = story();
+        cluster.run_for(5 * SECOND);
+        cluster.recover_all().unwrap();
+        assert_eq!(deposit(&mut cluster, 10), Some(1010));
+    }
+}
+
+/// No process that runs, and no disk that is mounted, has seen the recovery.
+#[test]
+#[should_panic(expected = "they serve their old data")]
+fn known_issue_replaced_keepers_serve_nothing_with_new_workers_if_one_was_only_frozen() {
+    assert_they_do_not_serve(&mut with_new_workers(one_was_only_frozen()));
+}
+
+#[test]
+#[should_panic(expected = "they serve their old data")]
+fn known_issue_replaced_keepers_serve_nothing_with_new_workers_beside_an_old_disk() {
+    let cluster = both_start_beside(ThirdDisk::FromBeforeTheRecovery);
+    assert_they_do_not_serve(&mut with_new_workers(cluster));
 }

@@ -1,0 +1,37 @@
+//! Keeps a log from leading once another has taken its place. See [`twinrun_proto::fence`].
+
+use twinrun_proto::Moment;
+use twinrun_proto::fence::Fence;
+
+use super::{Host, Replicator};
+
+impl Replicator {
+    /// What the workers should remember of this shard. Only a voter of a shard that serves says so, as
+    /// one stray disk from a rehearsal would otherwise stop production.
+    pub fn fence(&self, now: Moment, was_moved: bool) -> Option<Fence> {
+        let (election, membership) = self.lineage().fencing_election(was_moved)?;
+        let fence =
+            Fence { timeline: self.history, shard: self.log().shard(), election, membership };
+        (self.is_voter() && self.has_served_lately(now)).then_some(fence)
+    }
+
+    /// A worker has shown this.
+    pub fn note_fence(&mut self, host: &Host, fence: Fence) {
+        if fence.timeline != self.history {
+            return;
+        }
+        if self.known_fence.is_none_or(|known| known.election.term < fence.election.term) {
+            self.known_fence = Some(fence);
+        }
+        if self.is_leader() && self.is_shut_out() {
+            tracing::error!(shard = %fence.shard, "a leader steps down, as its disk was replaced");
+            self.consensus.step_down();
+            self.follow_consensus(host);
+        }
+    }
+
+    /// Whether the shard has gone on without this log. It may still catch up from one that has.
+    pub fn is_shut_out(&self) -> bool {
+        self.known_fence.is_some_and(|fence| self.lineage().is_shut_out_by(&fence))
+    }
+}
