@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::disk::{LogEntry, LogId};
-use twinrun_proto::{Incarnation, NodeId, Seal, ShardId};
+use twinrun_proto::{Incarnation, Moment, NodeId, Seal, ShardId};
 
 use crate::entry::{Election, Vote};
 use crate::forks::Landmarks;
@@ -19,6 +19,8 @@ pub struct Packet {
     message: Message,
     piggyback: Piggyback,
     descent: Descent,
+    /// An abstention has none, as it is no replica's.
+    ages: Option<Ages>,
     /// Over all but the entries, which have their own.
     seal: Seal,
 }
@@ -31,12 +33,12 @@ impl Packet {
 
     pub fn new(
         shard: ShardId,
-        from: NodeId,
+        (from, ages): (NodeId, Option<Ages>),
         message: Message,
         piggyback: Piggyback,
         descent: Descent,
     ) -> Self {
-        let mut packet = Self { message, piggyback, descent, seal: Seal::default() };
+        let mut packet = Self { message, piggyback, descent, ages, seal: Seal::default() };
         packet.seal = packet.seal_from(shard, from);
         packet
     }
@@ -60,20 +62,40 @@ impl Packet {
         let body = Body::Vote { candidacy, voter, vote };
         let message = Message { term: 0, body, entries: Vec::new() };
         (self.seal == self.seal_from(shard, from) && !candidacy.is_forced).then(|| {
-            Self::new(shard, voter.node, message, Piggyback::Abstention, Descent::default())
+            Self::new(shard, (voter.node, None), message, Piggyback::Abstention, Descent::default())
         })
     }
 
     /// `None` if it was damaged on its way.
-    pub fn open(self, shard: ShardId, from: NodeId) -> Option<(Message, Piggyback, Descent)> {
+    pub fn open(
+        self,
+        shard: ShardId,
+        from: NodeId,
+    ) -> Option<(Message, Piggyback, Descent, Option<Ages>)> {
         let is_sound = self.seal == self.seal_from(shard, from) && self.message.term <= LAST_TERM;
-        is_sound.then_some((self.message, self.piggyback, self.descent))
+        is_sound.then_some((self.message, self.piggyback, self.descent, self.ages))
     }
 
     fn seal_from(&self, shard: ShardId, from: NodeId) -> Seal {
-        let Self { message, piggyback, descent, .. } = self;
-        Seal::of(&(shard, from, message.term, &message.body, piggyback, descent))
+        let Self { message, piggyback, descent, ages, .. } = self;
+        Seal::of(&(shard, from, message.term, &message.body, piggyback, descent, ages))
     }
+}
+
+/// Two readings of a replica that never go back, unless its machine is reverted with its memory.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Age {
+    pub incarnation: Incarnation,
+    pub clock: Moment,
+    /// How many it has sent.
+    pub packets: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ages {
+    pub sender: Age,
+    /// The least that the receiver's can be, and its clock in the last packet that the sender has seen.
+    pub receiver: Option<(Age, Moment)>,
 }
 
 /// Where the sender's log comes from. The default is an empty log's.
@@ -144,6 +166,8 @@ pub enum Body {
 
     /// A heartbeat that says nothing of the log, and so may pass the appends that are on their way.
     Pulse,
+    /// Only carries the packet's [`Ages`].
+    Ages,
 }
 
 impl Body {

@@ -1,4 +1,5 @@
-//! Every timeout of the replication layer. Safety rests on none of them.
+//! Every timeout of the replication layer. Safety rests on none of them, except that
+//! [`LOST_TIME_ALLOWED`] bounds how far a machine can be reverted with its memory unnoticed.
 
 use std::time::Duration;
 
@@ -56,6 +57,12 @@ pub const PREFERRED_WELL_FOR: Duration = ms(3000);
 pub const ABSENT_AFTER: Duration = ms(1500);
 /// A move is hopeless if its leader has not heard from the new keeper for this long.
 pub const OUT_OF_REACH_AFTER: Duration = ms(5000);
+/// A replica gives up its vote if its monotonic clock loses more than this against a peer's,
+pub const LOST_TIME_ALLOWED: Duration = ms(500);
+/// besides this share of the time since that last heard it. NTP changes each clock's rate by half as much.
+pub const CLOCK_DRIFT_ONE_IN: u32 = 1000;
+/// A replica that has sent a peer nothing for this long shows it its clock.
+pub const SHOW_AGE_EVERY: Duration = ms(2000);
 /// A change of membership is taken back if a voter that it relies on falls silent for this long.
 pub const CHANGE_PATIENCE: Duration = ms(300);
 /// A follower is level with its leader only if it syncs each entry within this long.

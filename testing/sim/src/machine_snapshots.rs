@@ -14,6 +14,14 @@ pub struct MachineSnapshot {
     age: Duration,
 }
 
+impl MachineSnapshot {
+    /// Under a hypervisor that moves the monotonic clock forward by so much when it resumes the machine.
+    #[must_use]
+    pub fn with_clock_ahead(self, span: Duration) -> Self {
+        Self { age: self.age + span, ..self }
+    }
+}
+
 impl Cluster {
     /// Lanes cannot be cloned, so the machine goes on without its keeper.
     pub fn snapshot_and_kill(&mut self, keeper: Host) -> MachineSnapshot {

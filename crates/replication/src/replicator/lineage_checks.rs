@@ -94,7 +94,7 @@ impl Replicator {
         }
         if ruling.needs_answer {
             let answer = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
-            self.send(from, answer, Piggyback::None);
+            self.send(now, from, answer, Piggyback::None);
         }
         // A forced candidate needs no witness. A replica that has a leader would have refused its
         // pre-vote, so no rightful candidate counts on this one.

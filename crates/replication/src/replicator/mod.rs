@@ -10,6 +10,7 @@ mod leading;
 mod lineage_checks;
 mod reconcile;
 mod results;
+mod reverts;
 mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -28,11 +29,12 @@ use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, TimelineId};
 use self::election_timer::ElectionTimer;
 use self::leading::{Exit, Leading};
 use self::results::Results;
+use self::reverts::{RevertWatch, Screening};
 use crate::consensus::{Consensus, Output, Peers};
 use crate::forks::Forks;
 use crate::log::Reader;
 use crate::membership::{DiskId, ReplicaId};
-use crate::message::{Body, Health, Message, Packet, Piggyback, Verdicts};
+use crate::message::{Ack, Ages, Body, Health, Message, Packet, Piggyback, Verdicts};
 use crate::timing::*;
 use crate::{Checkpoint, Lineage, Log, Membership};
 
@@ -89,6 +91,10 @@ pub struct Replicator {
     abstains: bool,
     /// The latest that a worker has shown.
     known_fence: Option<Fence>,
+    revert_watch: RevertWatch,
+    show_age_at: Moment,
+    /// The last term that this process has led, and how far any follower has said that it has the log.
+    shared: Option<LogId>,
     /// It has been absent, and no leader has found it level since.
     is_catching_up: bool,
     /// As its leader last said in [`Piggyback::Leader`].
@@ -158,6 +164,9 @@ impl Replicator {
             forks,
             abstains: false,
             known_fence: None,
+            revert_watch: RevertWatch::default(),
+            show_age_at: now,
+            shared: None,
             is_catching_up: false,
             misses_elector: false,
             timer,
@@ -283,9 +292,12 @@ impl Replicator {
 
     pub fn handle(&mut self, host: &Host, from: NodeId, packet: Packet) {
         let (now, shard) = (host.now, self.log().shard());
-        let Some((mut message, piggyback, descent)) = packet.open(shard, from) else {
+        let Some((mut message, piggyback, descent, ages)) = packet.open(shard, from) else {
             return tracing::warn!(%shard, "a replica's message fails its seal");
         };
+        if !ages.is_none_or(|it| self.admits_ages(host, from, it)) || message.body == Body::Ages {
+            return;
+        }
         // Two logs that are both shut out must commit nothing, even if only this one knows it.
         if self.is_shut_out()
             && descent.tip == self.forks.tip()
@@ -306,6 +318,10 @@ impl Replicator {
             (message.term, message.body.sender(), message.entries.is_empty());
         match message.body {
             Body::Abdicate if term == self.term => self.handle_link_lost(now, from),
+            Body::Ack(_, Ack::Accepted { received, .. }) => {
+                let shared = self.shared.iter_mut().filter(|it| it.term == term);
+                shared.for_each(|it| it.index = it.index.max(received));
+            }
             Body::Unelected(first) => self.doubt_elections(first.index),
             Body::RequestVote(candidacy) if candidacy.last < self.log().last() => {
                 self.timer.note_stale_candidate(now);
@@ -359,6 +375,7 @@ impl Replicator {
 
     /// The link to this node has broken.
     pub fn handle_link_lost(&mut self, now: Moment, node: NodeId) {
+        self.revert_watch.note_link_lost(node);
         self.linked.retain(|peer| *peer != node);
         if self.consensus.leader() == Some(node) {
             self.timer.note_leader_lost(now);
@@ -463,6 +480,7 @@ impl Replicator {
             Some(leading) => leading.repeat_after = None,
             None => self.acknowledge(host),
         }
+        self.show_age(host.now);
     }
 
     #[inline]
@@ -574,6 +592,46 @@ impl Replicator {
         }
     }
 
+    fn admits_ages(&mut self, host: &Host, from: NodeId, ages: Ages) -> bool {
+        let (own, members) = ((host.now, self.me().incarnation), self.consensus.log().membership());
+        let is_elector =
+            |process| members.is_some_and(|all| all.electors().any(|it| it.incarnation == process));
+        let screening = self.revert_watch.screen(own, (from, ages), is_elector);
+        if screening == Screening::Reincarnate {
+            self.give_up_vote(host);
+        }
+        screening == Screening::Admit
+    }
+
+    /// A reverted leader may have given new entries the IDs of ones that it has forgotten. So it also
+    /// drops those of its own that no follower has acknowledged, none of which it can have proven.
+    fn give_up_vote(&mut self, host: &Host) {
+        let (incarnation, log) = (Incarnation(self.rng.random()), self.consensus.log());
+        let cause = "its machine was reverted or suspended, or a peer's clock has leapt";
+        tracing::warn!(shard = %log.shard(), cause, "a replica has lost time, and gives up its vote");
+        let shared = self.shared.filter(|it| it.term == log.last().term);
+        match shared.map(|it| it.index.max(log.committed().index)) {
+            Some(kept) if kept < log.last().index => {
+                self.consensus.drop_from(kept + 1, incarnation)
+            }
+            _ => self.consensus.reincarnate(incarnation, None),
+        }
+        self.follow_consensus(host);
+    }
+
+    fn show_age(&mut self, now: Moment) {
+        if now < self.show_age_at {
+            return;
+        }
+        self.show_age_at = now + BUSY_BEAT;
+        for peer in self.consensus.peers() {
+            if self.revert_watch.is_due_to_tell(now, peer) {
+                let message = Message { term: 0, body: Body::Ages, entries: Vec::new() };
+                self.send(now, peer, message, Piggyback::None);
+            }
+        }
+    }
+
     /// Goes on as a disk that has replaced this one, and keeps its log.
     pub fn renew_disk_id(&mut self) {
         let (incarnation, disk) = (Incarnation(self.rng.random()), DiskId(self.rng.random()));
@@ -635,7 +693,7 @@ impl Replicator {
         (self.ack_at, self.acked) = (Moment::NEVER, durable);
         if let Some((leader, message)) = self.consensus.acknowledgement() {
             let (applied, health) = (self.results.applied, host.health);
-            self.send(leader, message, Piggyback::Follower { verdicts, applied, health });
+            self.send(host.now, leader, message, Piggyback::Follower { verdicts, applied, health });
         }
     }
 
@@ -656,7 +714,7 @@ impl Replicator {
         }
         if leads && self.leading.is_none() {
             self.leading = Some(Leading::new(now, self.log().last().index));
-            self.order = None;
+            (self.order, self.shared) = (None, Some(self.log().last()));
         }
         while let Some(output) = self.consensus.poll_output() {
             match output {
@@ -671,7 +729,7 @@ impl Replicator {
                         }
                         _ => Piggyback::None,
                     };
-                    self.send(to, message, piggyback);
+                    self.send(now, to, message, piggyback);
                 }
                 Output::Cut(index) => {
                     self.results.roll_back(index - 1);
@@ -684,11 +742,12 @@ impl Replicator {
         }
     }
 
-    fn send(&mut self, to: NodeId, message: Message, piggyback: Piggyback) {
+    fn send(&mut self, now: Moment, to: NodeId, message: Message, piggyback: Piggyback) {
         let me = self.consensus.me().node;
         let has_had_log = self.placement.counts_on_log_of(me);
         let descent = self.forks.descent_for(self.log(), to, &message.body, has_had_log);
-        let packet = Packet::new(self.log().shard(), me, message, piggyback, descent);
+        let ages = self.revert_watch.ages_for(now, self.consensus.me().incarnation, to);
+        let packet = Packet::new(self.log().shard(), (me, Some(ages)), message, piggyback, descent);
         self.actions.push_back(Action::Send(to, packet));
     }
 }

@@ -1,24 +1,29 @@
 //! A machine is put back to a snapshot that has its memory, and no peer knows of a later process on it.
 
-use twinrun_sim::{Cluster, Host};
+use std::time::Duration;
+
+use twinrun_check::Operation;
+use twinrun_sim::{Cluster, Host, MachineSnapshot};
 
 use crate::known_issues::funded;
 use crate::{SECOND, balance, deposit};
 
-/// Ann holds 1,000. Returns the keeper that is to be reverted too.
-fn start() -> (Cluster, Host) {
-    let cluster = funded(|_| {});
-    let reverted = cluster.keepers()[0];
-    (cluster, reverted)
-}
-
-fn cut_off_the_third(cluster: &mut Cluster) {
-    cluster.isolate(&[cluster.keepers()[2]]);
+/// Ann holds 1,000. Each keeper is the reverted one for some `turn`, so that is her leader in one.
+fn start(turn: usize) -> (Cluster, [Host; 3], MachineSnapshot) {
+    // A snapshot ends the process that it takes, so it comes from a second run of the same seed.
+    let [mut same, cluster] = [(); 2].map(|()| funded(|_| {}));
+    let mut keepers: [Host; 3] = cluster.keepers().try_into().unwrap();
+    keepers.rotate_left(turn);
+    (cluster, keepers, same.snapshot_and_kill(keepers[0]))
 }
 
 /// The first two keepers confirm a deposit. The second then freezes, and the first forgets it.
-fn assert_deposit_outlasts(mut cluster: Cluster, revert: impl FnOnce(&mut Cluster)) {
-    let [reverted, witness, _] = cluster.keepers().try_into().unwrap();
+fn assert_deposit_outlasts(
+    mut cluster: Cluster,
+    [reverted, witness, third]: [Host; 3],
+    revert: impl FnOnce(&mut Cluster),
+) {
+    cluster.isolate(&[third]);
     assert_eq!(deposit(&mut cluster, 10), Some(1010));
     cluster.run_for(SECOND);
     cluster.pause(witness);
@@ -26,22 +31,57 @@ fn assert_deposit_outlasts(mut cluster: Cluster, revert: impl FnOnce(&mut Cluste
     cluster.heal();
     cluster.restart(reverted);
     assert_ne!(balance(&mut cluster), Some(1000), "a confirmed deposit is lost");
+    cluster.resume(witness);
+    assert_eq!(balance(&mut cluster), Some(1010));
+    cluster.audit().unwrap();
 }
 
 #[test]
-#[should_panic(expected = "a confirmed deposit is lost")]
-fn known_issue_a_running_keeper_that_is_reverted_has_no_vote() {
-    // A snapshot ends the process that it takes, so it comes from a second run of the same seed.
-    let [(mut cluster, reverted), (mut same, _)] = [start(), start()];
-    let snapshot = same.snapshot_and_kill(reverted);
-    cut_off_the_third(&mut cluster);
-    assert_deposit_outlasts(cluster, |it| it.revert_machine(reverted, snapshot));
+fn a_running_keeper_that_is_reverted_has_no_vote() {
+    for (cluster, keepers, snapshot) in (0..3).map(start) {
+        assert_deposit_outlasts(cluster, keepers, |it| it.revert_machine(keepers[0], snapshot));
+    }
+}
+
+#[test]
+fn what_a_reverted_leader_logs_before_it_hears_a_peer_replaces_no_commit() {
+    for (cluster, keepers, snapshot) in (0..3).map(start) {
+        assert_deposit_outlasts(cluster, keepers, |cluster| {
+            cluster.revert_machine(keepers[0], snapshot);
+            for nth in 0..40 {
+                cluster.invoke(&format!("payer{nth}"), Operation::Deposit { amount: 1 });
+                cluster.run_for(SECOND / 100);
+            }
+        });
+    }
 }
 
 #[test]
 fn a_stopped_keeper_that_is_reverted_has_no_vote() {
-    let (mut cluster, reverted) = start();
-    let disk = cluster.image(reverted);
-    cut_off_the_third(&mut cluster);
-    assert_deposit_outlasts(cluster, |it| it.swap_disk(reverted, disk));
+    let (cluster, keepers, _) = start(0);
+    let disk = cluster.image(keepers[0]);
+    assert_deposit_outlasts(cluster, keepers, |it| it.swap_disk(keepers[0], disk));
+}
+
+/// The third keeper hears the first for so long after the snapshot.
+fn revert_and_hide_the_lost_time(heard_for: Duration) {
+    let (mut cluster, keepers, snapshot) = start(0);
+    let taken_at = cluster.tally().elapsed;
+    cluster.run_for(heard_for);
+    assert_deposit_outlasts(cluster, keepers, |cluster| {
+        let lost = cluster.tally().elapsed - taken_at;
+        cluster.revert_machine(keepers[0], snapshot.with_clock_ahead(lost));
+    });
+}
+
+#[test]
+fn a_reverted_keeper_that_loses_no_time_has_no_vote_if_its_peer_has_heard_it_since() {
+    revert_and_hide_the_lost_time(60 * SECOND);
+}
+
+/// The two see just what they would if the first had been paused since the snapshot.
+#[test]
+#[should_panic(expected = "a confirmed deposit is lost")]
+fn known_issue_a_reverted_keeper_that_loses_no_time_has_no_vote_if_its_peer_was_away_all_along() {
+    revert_and_hide_the_lost_time(Duration::ZERO);
 }
