@@ -151,7 +151,8 @@ impl Forks {
         if let Some((sender, members)) = message.body.sender().zip(consensus.log().membership()) {
             // An empty disk that is listed may be sound, and never have been sent an entry.
             let is_listed = members.electors().any(|it| it.disk == sender.disk);
-            let is_replaced = !is_listed || replaces_an_elector(consensus.log(), sender);
+            let is_replaced = !is_listed && !was_never_listed(&self.ours, consensus.log(), from)
+                || replaces_an_elector(consensus.log(), sender);
             self.witnesses.note_emptied(from, has_lost_log && is_replaced || is_cut_short);
             self.witnesses.note_logless(from, has_lost_log);
         }
@@ -316,6 +317,13 @@ fn replaces_an_elector(log: &Log, replica: ReplicaId) -> bool {
     log.last_membership_with_voters().is_some_and(|members| {
         members.electors().any(|it| it.node == replica.node && it.disk != replica.disk)
     })
+}
+
+/// Whether a split's child began without this node and has not listed it since, so that it may be sound
+/// and have no log.
+fn was_never_listed(ours: &Lineage, log: &Log, node: NodeId) -> bool {
+    log.live_memberships().any(|it| ours.begins_with(it))
+        && log.live_memberships().all(|members| members.electors().all(|it| it.node != node))
 }
 
 /// It changes whenever the log's generations may have.

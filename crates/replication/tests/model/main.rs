@@ -65,6 +65,8 @@ enum Start {
     CalledOff,
     /// A split's child, before its parent has named its voters.
     Forking,
+    /// Its parent has named the second node and a twin of the third. The first has no log.
+    CharteredWithTwo,
 }
 
 impl Start {
@@ -86,7 +88,7 @@ impl Start {
     fn nodes(self) -> u32 {
         match self {
             Self::ThreeVoters | Self::Cloned { .. } | Self::TwoVoters | Self::Dropped => 3,
-            Self::New | Self::CalledOff | Self::Forking => 3,
+            Self::New | Self::CalledOff | Self::Forking | Self::CharteredWithTwo => 3,
             _ => 4,
         }
     }
@@ -176,6 +178,12 @@ impl Model for Rules {
                 group.place(|it| it.replace(third, fourth));
             }
             Start::Forking => group = Group::forking(checks_lineages),
+            Start::CharteredWithTwo => {
+                group = Group::forking(checks_lineages);
+                group.start_like(2, 3, Disk::default());
+                group.grant_charter([1, 3].map(|it| group.processes[it].consensus.me()).into());
+                assert!((1..4).all(|at| group.begin(at)));
+            }
             Start::CalledOff => drop(call_off_a_return(&mut group)),
             Start::ThreeVoters | Start::Cloned { has_restart: false } => {}
             Start::Cloned { has_restart: true } => {
@@ -230,6 +238,7 @@ impl Model for Rules {
             Start::CalledOff => 0..1,
             // Only this voter is in both elections. `deeper` tries each node, from `Demoted`.
             Start::Abandoned | Start::Dropped => 1..2,
+            Start::CharteredWithTwo => 2..3,
             _ => 0..group.processes.len(),
         };
         suspects.map(with_faulty).collect()
@@ -714,6 +723,11 @@ fn the_child_of_a_split() {
     search(rules(Start::Forking, [1, 0, 1]));
     search(rules(Start::Forking, [1, 1, 0]));
     search(rules(Start::Forking, [1, 0, 0]).with_rehearsal());
+}
+
+#[test]
+fn a_rehearsals_disk_in_a_child_that_began_with_two_voters() {
+    search(rules(Start::CharteredWithTwo, [2, 0, 0]).with_rehearsal());
 }
 
 #[test]

@@ -29,8 +29,7 @@ impl Trace {
 
 /// The charter lists the second node and a twin of the third. The first is sound, and has no log yet.
 #[test]
-#[should_panic(expected = "the leader lacks a proven entry")]
-fn known_issue_a_rehearsals_disk_beside_a_keeper_that_a_childs_charter_left_out() {
+fn a_rehearsals_disk_beside_a_keeper_that_a_childs_charter_left_out() {
     let mut trace = Trace::new(Start::Forking, 2);
     let group = trace.take([Step::Start { like: 2, is_twin: true, kept: None }]);
     let voters = [1, 3].map(|it| group.processes[it].consensus.me());
