@@ -15,6 +15,7 @@
 
 mod cluster;
 mod cores;
+mod disguise;
 mod founding;
 mod manifest;
 mod plan;
@@ -24,6 +25,7 @@ mod readiness;
 mod twin;
 
 pub use cluster::Cluster;
+pub use disguise::disguise_as_original;
 pub use manifest::{Manifest, Member};
 pub use plan::Options;
 pub use ports::Ports;

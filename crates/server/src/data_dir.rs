@@ -31,7 +31,7 @@ use twinrun_proto::timeline::Beginning;
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, Seal, TimelineId, codec};
 
-pub(crate) use self::home::{HomeRecord, machine_seal};
+pub(crate) use self::home::{HomeRecord, boot_seal, machine_seal};
 pub(crate) use self::lock::Folder;
 
 const FORMAT: u32 = 2;

@@ -1,5 +1,6 @@
 //! Whether a keeper's data directory is at home, and the recording of a new home.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -10,19 +11,20 @@ use twinrun_net::{Identity, Node};
 use twinrun_proto::Seal;
 
 use crate::Args;
-use crate::data_dir::{DataDir, HomeRecord, machine_seal};
+use crate::data_dir::{DataDir, HomeRecord, boot_seal, machine_seal};
 
 const AWAIT_VOTES_EVERY: Duration = Duration::from_millis(20);
 /// The devices under a mounted volume can be replaced, one by one or all at once.
 const LOOK_EVERY: Duration = Duration::from_secs(10);
-const NO_SERIAL: &str = "its volume has no serial number, so a copy of the whole volume would \
-    start as if it were the original; give the keeper --machine-id-file";
+const NO_SERIAL: &str = "its volume has no serial number, so a reboot cannot be told from a copy of \
+    the whole volume, and may need `twinrun disk moved`; give the keeper --machine-id-file";
 
 /// What a keeper found at its start. Clones share everything.
 #[derive(Clone)]
 pub(crate) struct Whereabouts {
     data_dir: DataDir,
     machine: Option<Seal>,
+    boot: Option<Seal>,
     /// Why the directory is taken for a copy, if it is.
     pub away: Option<&'static str>,
     /// Whether the directory belonged to a timeline before this start.
@@ -38,10 +40,13 @@ impl Whereabouts {
     pub fn find(args: &Args, data_dir: &DataDir, node: &Node) -> anyhow::Result<Self> {
         let machine = args.machine_id_file.as_deref().map(machine_seal).transpose()?;
         let (recorded, mut owner) = (data_dir.recorded_home()?, node.identity());
+        // A copy on another machine cannot take the place of a keeper at a loopback address.
+        let is_local = node.address().parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback());
+        let boot = if is_local { None } else { boot_seal()? };
         let away = match &recorded {
-            Some(HomeRecord::At(home)) => home.difference(&data_dir.present_home(machine)?),
-            Some(HomeRecord::Copy) => Some("an operator has said so"),
+            Some(record) => record.difference(&data_dir.present_home(machine)?, boot),
             None if data_dir.has_home_file()? => Some("its file `home` is damaged"),
+            None if data_dir.has_had_home()? => Some("its file `home` is missing"),
             // A restore leaves none, and neither did release 0.4 or earlier.
             None => None,
         };
@@ -55,7 +60,15 @@ impl Whereabouts {
             args.data_dir.display()
         );
         let probation = Arc::new(away.is_some().into());
-        Ok(Self { data_dir: data_dir.clone(), machine, away, has_timeline: true, owner, probation })
+        Ok(Self {
+            data_dir: data_dir.clone(),
+            machine,
+            boot,
+            away,
+            has_timeline: true,
+            owner,
+            probation,
+        })
     }
 
     /// For a directory that belongs to no timeline, and so has nothing that a copy could fork.
@@ -65,7 +78,7 @@ impl Whereabouts {
 
     /// Makes the present place the directory's home. It writes only if that is news.
     pub fn settle(&self) -> anyhow::Result<()> {
-        let home = HomeRecord::At(self.data_dir.present_home(self.machine)?);
+        let home = HomeRecord::new(self.data_dir.present_home(self.machine)?, self.boot);
         if self.data_dir.recorded_home()?.as_ref() != Some(&home) {
             self.data_dir.record_home(&home)?;
         }

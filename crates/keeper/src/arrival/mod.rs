@@ -6,8 +6,8 @@
 //! only on evidence that it is the only such disk: all its peers answer, and each is at home.
 //! Silence admits nothing, as the silent peer may be another copy.
 //!
-//! Some copies pass for being at home: those of an earlier release, and those of a volume that has no
-//! serial number of its own. But a second cluster within reach of the first needs other addresses. So
+//! Some copies pass for being at home: those of an earlier release, and those of a volume whose clones
+//! keep its serial number. But a second cluster within reach of the first needs other addresses. So
 //! a keeper at a new address starts only beside one that already runs, and never beside its original.
 
 mod home;

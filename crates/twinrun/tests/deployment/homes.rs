@@ -206,7 +206,18 @@ fn no_keeper_starts_if_each_machine_id_file_has_changed() {
     assert_none_starts(&cluster, "--machine-id-file has changed");
 }
 
-/// These copies have no home, like those of release 0.4.
+#[test]
+fn no_keeper_starts_if_each_has_lost_the_record_of_its_home() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    for keeper in KEEPERS {
+        cluster.kill(keeper).unwrap();
+        fs::remove_file(data_dir(&cluster, keeper).join("home")).unwrap();
+    }
+    restart_keepers(&mut cluster);
+    assert_none_starts(&cluster, "`home` is missing");
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn copies_that_pass_for_the_originals_start_no_cluster_at_other_addresses() {

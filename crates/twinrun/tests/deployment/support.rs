@@ -24,10 +24,10 @@ pub fn copy_folder(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
-/// Copies a data directory so that its keeper cannot tell, as on a volume with no serial number.
+/// Copies a data directory so that its keeper cannot tell.
 pub fn copy_unnoticed(from: &Path, to: &Path) {
     copy_folder(from, to);
-    std::fs::remove_file(to.join("home")).unwrap();
+    twinrun_local::disguise_as_original(to).unwrap();
 }
 
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {

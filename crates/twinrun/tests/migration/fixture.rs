@@ -34,10 +34,12 @@ impl Fixture {
             format!("{}/tests/migration/release-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         let dir = TempDir::new().unwrap();
         tar::Archive::new(GzDecoder::new(File::open(file).unwrap())).unpack(&dir).unwrap();
-        // From release 0.5 on, this file tells a copy from its original, for which the fixture stands.
+        // From release 0.5 on, a keeper tells a copy from its original, for which the fixture stands.
         for keeper in 0..KEEPERS {
-            let home = dir.path().join(format!("cluster/keeper-{keeper}/home"));
-            twinrun_files::if_present(&home, fs::remove_file).unwrap();
+            let data_dir = dir.path().join(format!("cluster/keeper-{keeper}"));
+            if release >= "0.5" && twinrun_files::exists(&data_dir).unwrap() {
+                twinrun_local::disguise_as_original(&data_dir).unwrap();
+            }
         }
         Self { release, dir }
     }

@@ -12,9 +12,11 @@ use rustix::fs::{FsWord, statfs};
 use serde::{Deserialize, Serialize};
 use twinrun_keeper::arrival::Home;
 use twinrun_net::files;
-use twinrun_proto::{Name, Seal};
+use twinrun_proto::version::Version;
+use twinrun_proto::view::View;
+use twinrun_proto::{Name, Seal, TimelineId};
 
-use super::{DataDir, FORMAT, OWNER, Owner};
+use super::{DataDir, FORMAT, OWNER, Owner, VIEW};
 
 const HOME: &str = "home";
 /// Overlays and FUSE may number their inodes afresh at each mount. These are from `linux/magic.h`.
@@ -27,6 +29,37 @@ pub(crate) enum HomeRecord {
     /// An operator has said that the directory is a copy. It may since have logged elections of
     /// its own, so it never joins its cluster.
     Copy,
+    /// A home that would fit a copy of the whole volume too. It holds only until the machine reboots.
+    During {
+        home: Home,
+        boot: Seal,
+    },
+}
+
+impl HomeRecord {
+    /// `boot` names the present run of the machine, if copies elsewhere could reach the keeper's callers.
+    pub(crate) fn new(home: Home, boot: Option<Seal>) -> Self {
+        match boot.filter(|_| !home.tells_volumes_apart()) {
+            Some(boot) => Self::During { home, boot },
+            None => Self::At(home),
+        }
+    }
+
+    /// Why a directory that is `found` in this place and boot may be a copy, if it may.
+    pub(crate) fn difference(
+        &self,
+        found: &Home,
+        present_boot: Option<Seal>,
+    ) -> Option<&'static str> {
+        match self {
+            Self::Copy => Some("an operator has said so"),
+            Self::During { boot, .. } if present_boot != Some(*boot) => Some(
+                "its machine has rebooted or is another, and it had neither a volume with a serial \
+                 number nor --machine-id-file",
+            ),
+            Self::At(home) | Self::During { home, .. } => home.difference(found),
+        }
+    }
 }
 
 impl DataDir {
@@ -37,6 +70,14 @@ impl DataDir {
     /// Tells a record that cannot be read from one that was never made.
     pub(crate) fn has_home_file(&self) -> anyhow::Result<bool> {
         Ok(twinrun_files::exists(&self.0.join(HOME))?)
+    }
+
+    /// Whether a release that records homes has run here. A restore has no timeline yet.
+    pub(crate) fn has_had_home(&self) -> anyhow::Result<bool> {
+        let first = self.load::<Owner>(OWNER, FORMAT)?.map(|owner| owner.view);
+        let mut views = first.into_iter().chain(self.load::<View>(VIEW, FORMAT)?);
+        Ok(views
+            .any(|it| it.protocol >= Version::RELEASE_0_5 && it.history != TimelineId::default()))
     }
 
     pub(crate) fn record_home(&self, record: &HomeRecord) -> anyhow::Result<()> {
@@ -65,6 +106,24 @@ pub(crate) fn machine_seal(file: &Path) -> anyhow::Result<Seal> {
     Ok(Seal::of(&text.trim()))
 }
 
+/// Linux draws a new ID at each boot. `None` on other systems.
+pub(crate) fn boot_seal() -> anyhow::Result<Option<Seal>> {
+    let id = twinrun_files::read(Path::new("/proc/sys/kernel/random/boot_id"))?;
+    Ok(id.map(|it| Seal::of_bytes(&it)))
+}
+
 fn birth_time(file: &Metadata) -> Option<Duration> {
     file.created().ok()?.duration_since(UNIX_EPOCH).ok()
+}
+
+#[test]
+fn a_volume_that_nothing_tells_from_its_copy_is_at_home_only_until_a_reboot() {
+    let (nameless, [boot, next]) = (Home::default(), [1, 2].map(|it| Some(Seal(it))));
+    let numbered = Home { serials: ["s1".into()].into(), ..Home::default() };
+    let on_known_machine = Home { machine: Some(Seal(3)), ..Home::default() };
+    for (home, outlasts_reboot) in [(nameless, false), (numbered, true), (on_known_machine, true)] {
+        let record = HomeRecord::new(home.clone(), boot);
+        assert_eq!(record.difference(&home, boot), None);
+        assert_eq!(record.difference(&home, next).is_none(), outlasts_reboot);
+    }
 }

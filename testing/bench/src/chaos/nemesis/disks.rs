@@ -108,10 +108,9 @@ fn backup_of(dir: &Path) -> PathBuf {
     dir.with_extension("older")
 }
 
-/// The copy has no record of its home, so a keeper starts on it unchecked, as on a volume that has
-/// been rolled back or that has no serial number.
+/// A keeper starts on the copy unchecked, as on a volume that has been rolled back.
 pub(super) fn copy_tree(from: &Path, to: &Path) -> anyhow::Result<()> {
-    for entry in WalkDir::new(from).into_iter().filter_entry(|it| it.path() != from.join("home")) {
+    for entry in WalkDir::new(from) {
         let entry = entry?;
         let copy = to.join(entry.path().strip_prefix(from)?);
         if entry.file_type().is_dir() {
@@ -120,7 +119,7 @@ pub(super) fn copy_tree(from: &Path, to: &Path) -> anyhow::Result<()> {
             fs::copy(entry.path(), copy)?;
         }
     }
-    Ok(())
+    Ok(twinrun_local::disguise_as_original(to)?)
 }
 
 /// Harms a few files. Each top-level entry is as likely as another, so the log is often among them.
