@@ -67,7 +67,7 @@ impl Env {
 
     pub fn view_message(&self) -> Peer {
         let about = Sealed::new((self.summarise_view(), Vec::new()));
-        Peer::View { view: self.view.clone(), about }
+        Peer::View { view: self.view.clone(), about, past: None }
     }
 
     fn summarise_view(&self) -> ViewSummary {

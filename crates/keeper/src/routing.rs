@@ -135,7 +135,9 @@ impl PeerMessage {
             Peer::AskClock(shard) | Peer::Clock(shard, _) => Some(*shard),
             Peer::Split(shard, _) => Some(*shard),
             Peer::AskDischarge(shard) | Peer::Discharge(shard, _) => Some(*shard),
-            Peer::AvoidSender(_) | Peer::Withheld(_) | Peer::Dialled { .. } => None,
+            Peer::Lineages(_) | Peer::AvoidSender(_) | Peer::Withheld(_) | Peer::Dialled { .. } => {
+                None
+            }
             Peer::Change { .. } | Peer::Census(_) | Peer::ViewSummary(_) | Peer::AskView(_) => {
                 Some(ShardId::DIRECTORY)
             }

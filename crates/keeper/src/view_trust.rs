@@ -26,6 +26,18 @@ impl ViewTrust {
     pub fn is_proven(self) -> bool {
         matches!(self, Self::Proven { .. })
     }
+
+    pub fn lineage(self) -> Option<Seal> {
+        let Self::Proven { lineage } = self else { return None };
+        Some(lineage)
+    }
+
+    /// Tells this run of the cluster from a rehearsal, whose proofs are valid too. A rehearsal begins
+    /// with an election of its own in the directory. Until a directory has spoken, keepers that have
+    /// the very same view count as one run, so that sends go on while it is down.
+    pub fn run(self, view_seal: Seal) -> Seal {
+        self.lineage().unwrap_or(view_seal)
+    }
 }
 
 /// Of the views of one keeper's lanes, that of the highest rank is the keeper's.

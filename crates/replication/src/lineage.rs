@@ -176,6 +176,13 @@ impl Lineage {
         self.generations.last().map_or(Seal::default(), Generation::name)
     }
 
+    /// Every tip that a replica of this run can have had at a commit so far. `None` if there may be more,
+    /// because the beginning is not known or a forced recovery may have given up a generation.
+    pub fn tips_so_far(&self) -> Option<Vec<Seal>> {
+        let tips = self.generations.iter().map(Generation::name).chain([Seal::default()]);
+        (!self.is_partial() && self.last_term < TERMS_PER_RECOVERY).then(|| tips.collect())
+    }
+
     /// Of the last generation, established or not.
     pub fn election_term(&self) -> u64 {
         self.generations.last().map_or(0, |it| it.begins.term)

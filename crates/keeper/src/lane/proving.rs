@@ -46,7 +46,8 @@ impl Lane {
         let summary = ViewSummary { version: view.version, seal, trust };
         for (keeper, questions) in answers {
             let about = Sealed::new((summary, questions));
-            self.out.send(keeper, Peer::View { view: view.clone(), about });
+            let past = lineage.tips_so_far().map(Sealed::new);
+            self.out.send(keeper, Peer::View { view: view.clone(), about, past });
         }
         self.spread_view(view, seal, trust);
     }

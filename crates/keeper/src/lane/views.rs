@@ -37,7 +37,7 @@ pub struct Views {
     /// so an answer is never older than the view that it replaces.
     question: Option<u64>,
     questions_sent: u32,
-    /// Since the directory last answered, a peer has shown a proof of another lineage.
+    /// Since the directory last answered, a peer has seemed to be of another run.
     doubts_lineage: bool,
     /// When `Env::rumoured_view` was first and last heard of.
     rumoured: Option<(Moment, Moment)>,
@@ -68,19 +68,15 @@ impl Lane {
         self.out.send(to, Peer::ViewSummary(self.env.view_summary()));
     }
 
-    /// The directory can elect anew with no change to the view, and then only it can say which
-    /// lineage is the later. It is asked soon, and until it answers.
-    fn compare_lineages(&mut self, theirs: ViewTrust) {
-        let own = self.env.view_trust;
-        if own.is_proven() && theirs.is_proven() && own != theirs {
-            let soon = self.env.now.moment.next_multiple_of(COMPARE_IN_DOUBT_EVERY);
-            self.views.compare_at = self.views.compare_at.min(soon);
-            self.views.doubts_lineage = true;
-        }
+    /// The directory is asked soon, and until it answers. Returns whether the doubt is new.
+    pub(super) fn doubt_view(&mut self) -> bool {
+        let soon = self.env.now.moment.next_multiple_of(COMPARE_IN_DOUBT_EVERY);
+        self.views.compare_at = self.views.compare_at.min(soon);
+        !std::mem::replace(&mut self.views.doubts_lineage, true)
     }
 
     pub(super) fn compare_views(&mut self, with: NodeId, theirs: ViewSummary) {
-        self.compare_lineages(theirs.trust);
+        self.compare_runs(with, theirs.trust);
         let Self { env, .. } = self;
         if theirs.version > env.view.version {
             return self.send_view_summary(with);
@@ -110,34 +106,38 @@ impl Lane {
         (theirs, answers): (ViewSummary, Vec<u64>),
     ) {
         let ViewSummary { seal, trust, .. } = theirs;
-        self.compare_lineages(trust);
+        self.compare_runs(from, trust);
         let (own, own_trust) = (&self.env.view, self.env.view_trust);
-        if self.views.question.is_some_and(|it| answers.contains(&it)) {
+        let is_of_this_run = self.is_of_this_run(from, trust);
+        // An answer that cannot be believed yet may still corroborate the view.
+        if is_of_this_run && self.views.question.is_some_and(|it| answers.contains(&it)) {
+            let is_witness = self.is_other_lineage(trust) && self.has_logged(trust);
             if self.adopt_view(view, seal, trust) {
                 self.forget_rumour();
                 self.views.doubts_lineage = false;
+                self.views.has_unspread |= is_witness;
             }
         } else if seal == self.env.view_seal {
             let is_witness = trust.is_trusted() || own.share_a_shard(from, self.env.config.node);
-            if trust.is_proven() && !own_trust.is_proven() {
+            if trust.is_proven() && !own_trust.is_proven() && is_of_this_run {
                 self.adopt_view(view, seal, trust);
             } else if is_witness && !own_trust.is_trusted() {
                 self.adopt_view(view, seal, ViewTrust::Corroborated);
             }
         } else if view.version > own.version {
             let is_believed = match own_trust {
-                // A forced recovery may have given up the lineage that proved the other view.
+                // A process of a rehearsal may still be running, with a proof of another lineage.
                 ViewTrust::Proven { .. } => {
                     trust == own_trust || trust.is_proven() && from == self.env.config.node
                 }
-                _ => trust.is_trusted(),
+                _ => trust.is_trusted() && is_of_this_run,
             };
             match is_believed {
                 true => _ = self.adopt_view(view, seal, trust),
                 false => self.hear_rumour(view, seal, trust),
             }
         }
-        // The other lanes leave the asking to this one.
+        // The other lanes have no replica of the directory to go by, and leave the asking to this one.
         let is_first_proof = !own_trust.is_proven() && self.env.view_trust.is_proven();
         if is_first_proof && self.out.speaks_for(ShardId::DIRECTORY) {
             self.out.send(self.env.config.node, self.env.view_message());
@@ -160,6 +160,7 @@ impl Lane {
         if !self.may_use(&view, seal) {
             return false;
         }
+        self.runs.note_adopted(trust);
         let Self { env, scheduler, out, views, .. } = self;
         if seal != env.view_seal {
             if view.version <= env.view.version {
@@ -218,7 +219,7 @@ impl Lane {
     }
 
     pub(super) fn poll_views(&mut self) {
-        let Self { env, local, out, views, replicas, .. } = self;
+        let Self { env, local, out, views, replicas, runs, .. } = self;
         let now = env.now.moment;
         if views.has_unspread && now >= views.spread_at {
             out.broadcast(&env.view_message());
@@ -245,6 +246,9 @@ impl Lane {
         let peers =
             keepers.filter(|node| *node != env.config.node).choose_multiple(&mut local.rng, count);
         peers.iter().for_each(|peer| out.send(*peer, Peer::ViewSummary(env.view_summary())));
+        if let Some(lineages) = runs.message() {
+            peers.iter().for_each(|peer| out.send(*peer, lineages.clone()));
+        }
         if needs_proof {
             let question = *views.question.get_or_insert_with(|| local.rng.random());
             let ask = Peer::AskView(Sealed::new(question));

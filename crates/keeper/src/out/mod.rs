@@ -107,6 +107,11 @@ impl Out {
         }
     }
 
+    /// See [`ViewTrust::run`].
+    pub fn run(&self) -> Seal {
+        self.view_trust.run(self.view_seal)
+    }
+
     fn show_view_to_subscribers(&mut self) {
         self.subscribers.clone().into_iter().for_each(|client| self.show_view(client, 0));
     }
@@ -224,7 +229,8 @@ impl Out {
     }
 
     pub fn offer_change(&mut self, number: u64, change: Change, silences: u32) {
-        let message = Peer::Change { number, change: Box::new(change) };
+        let (change, lineage) = (Box::new(change), self.view_trust.lineage());
+        let message = Peer::Change { number, change, lineage };
         self.send_to_leader(ShardId::DIRECTORY, silences, message);
     }
 

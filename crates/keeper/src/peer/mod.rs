@@ -48,6 +48,8 @@ pub enum Peer {
     Change {
         number: u64,
         change: Box<Change>,
+        /// That of the sender's view. A keeper may have to join before any directory has proven one.
+        lineage: Option<Seal>,
     },
     Changed {
         number: u64,
@@ -60,7 +62,11 @@ pub enum Peer {
     View {
         view: Arc<View>,
         about: Sealed<(ViewSummary, Vec<u64>)>,
+        /// With answers: every lineage that the directory has had since its founding, if it knows them all.
+        past: Option<Sealed<Vec<Seal>>>,
     },
+    /// The lineages that the directory has had while the sender's run of the cluster has lasted.
+    Lineages(Sealed<Vec<Seal>>),
     /// Asks the directory's leader to prove its view anew. The number is random.
     AskView(Sealed<u64>),
     /// From a keeper whose replica of the shard the view has placed elsewhere.

@@ -18,6 +18,8 @@ pub type Waiters = SmallVec<[(u64, Caller); 2]>;
 pub struct Envelope {
     pub from: ShardId,
     pub to: ShardId,
+    /// See [`ViewTrust::run`](crate::view_trust::ViewTrust::run).
+    pub run: Seal,
     pub message: StreamMessage,
 }
 

@@ -37,8 +37,7 @@ fn overhear(kind: &'static str, work: impl FnOnce(&mut Cluster, &str)) -> Vec<Pe
 }
 
 #[test]
-#[should_panic(expected = "production has committed the rehearsal's credit")]
-fn known_issue_a_rehearsals_sends_credit_nobody_in_production() {
+fn a_rehearsals_sends_credit_nobody_in_production() {
     // They take the place of messages that compare views, which are repeated anyway.
     let (mut cluster, _) = with_payer(3);
     let (leader, mut strays) = (crate::leader(&cluster), overhear("Stream", pay_ann).into_iter());
@@ -138,8 +137,7 @@ fn a_rehearsals_keeper_that_reaches_only_the_directorys_leader_credits_nobody() 
 }
 
 #[test]
-#[should_panic(expected = "production has committed the rehearsal's credit")]
-fn known_issue_a_rehearsals_keeper_that_reaches_two_keepers_credits_nobody() {
+fn a_rehearsals_keeper_that_reaches_two_keepers_credits_nobody() {
     assert_not_credited(balance_beside_a_stray(2, false));
 }
 
@@ -150,14 +148,12 @@ fn known_issue_a_rehearsals_keeper_that_starts_within_reach_of_production_credit
 }
 
 #[test]
-#[should_panic(expected = "it has the rehearsal's view")]
-fn known_issue_a_keeper_that_has_just_started_does_not_take_a_rehearsals_view() {
+fn a_keeper_that_has_just_started_does_not_take_a_rehearsals_view() {
     start_beside_a_rehearsal(SECOND / 2);
 }
 
 #[test]
-#[should_panic(expected = "it has the rehearsal's view")]
-fn known_issue_a_keeper_that_hears_only_a_rehearsal_does_not_take_its_view() {
+fn a_keeper_that_hears_only_a_rehearsal_does_not_take_its_view() {
     start_beside_a_rehearsal(5 * SECOND);
 }
 

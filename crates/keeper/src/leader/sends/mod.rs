@@ -309,7 +309,7 @@ impl Sends {
                 Outgoing::Ask { to, silences, message } => (to, None, silences, message),
                 Outgoing::Answer { to, message } => (to, self.speakers.get(&to), 0, message),
             };
-            let envelope = Envelope { from: self.shard, to, message };
+            let envelope = Envelope { from: self.shard, to, run: out.run(), message };
             out.send_stream(keeper.copied(), silences, envelope);
         }
     }

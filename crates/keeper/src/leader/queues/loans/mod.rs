@@ -438,7 +438,11 @@ impl Loans {
         }
         for ((to, silences), signals) in by_shard {
             let message = StreamMessage::Loans(Sealed::new(signals));
-            out.send_stream(None, silences, Envelope { from: proposal.shard, to, message });
+            out.send_stream(
+                None,
+                silences,
+                Envelope { from: proposal.shard, to, run: out.run(), message },
+            );
         }
     }
 }

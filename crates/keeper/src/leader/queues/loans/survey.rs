@@ -57,7 +57,7 @@ impl Survey {
         let shards: BTreeSet<_> = self.unanswered.iter().map(|it| env.view.shard_of(it)).collect();
         for to in shards {
             let message = StreamMessage::PostingsQuery(Sealed::new(self.query.clone()));
-            out.send_stream(None, self.silences, Envelope { from, to, message });
+            out.send_stream(None, self.silences, Envelope { from, to, run: out.run(), message });
         }
         self.ask_at = env.now.moment + SIGNAL_AGAIN.pause(self.silences);
         self.silences += 1;
