@@ -1,6 +1,6 @@
 # A keeper that is reverted with its memory keeps its vote
 
-**Open.**
+**Fixed, unless the revert leaves no trace in either keeper.**
 
 **Found by** an independent tester (a model), by reading. [The design](../../design/vote-records.md#machines-that-are-reverted-with-their-memory) had named the cases, and only those that are caught had tests.
 
@@ -14,10 +14,17 @@
 
 **Cause.** A vote belongs to an incarnation, which lives in memory. The snapshot brings it back together with a disk that matches it.
 
-**What to try.** In the first case A's monotonic clock has lost time against C's. Peers could note each other's monotonic readings, and a keeper that has lost time would draw a new incarnation.
-That reads no wall clock. But a machine that was only suspended loses time too, so a suspension and one death would stop a shard.
+**Fix.** [Vote records are gone](vote-records-lose-commits.md). For a running keeper, each packet states the least that its receiver's monotonic clock and count of packets can be.
+A replica that is behind [draws a new incarnation](../../../docs/internals/replication.md#reverted-machines). A peer whose packets are late after a silence is not heard until it has passed that check.
 
-If the hypervisor hides the lost time, A and C see exactly what they would if A had been paused since the snapshot and B had confirmed nothing. No rule between those two can serve in one run and wait in the other.
-It takes a fact from outside the machine's memory, such as a hypervisor's generation ID. Removing `--vote-records` would end the other two cases, and one of [the replaced keepers'](../recovery/replaced-keepers-confirm-writes.md).
+A new incarnation alone still lost the deposit in the simulator. A reverted leader had logged new entries under the IDs of the forgotten ones, and then won a unanimous election with them.
+So it also drops the entries of its own that no follower has acknowledged.
 
-**Tests.** The three in `testing/sim/tests/cases/reverted_machines.rs` are expected to fail.
+**Cost.** About 35 bytes in each packet between replicas, and one packet every 2 s between a shard's followers. A suspended machine loses its votes, as at a restart. So do both peers of a machine whose monotonic clock leaps, which costs an election.
+After a pause of over 0.5 s, the packets that waited are dropped and sent again.
+
+**What remains, and why.** The hypervisor may put the clock forward again, and C may have heard nothing since the snapshot. A and C then see exactly what they would if A had been paused and B had confirmed nothing.
+No rule between those two can serve in one run and wait in the other. A revert by under 0.5 s passes too.
+By reading, so do the entries of a reverted leader that is restarted before it has heard any peer. No test shows that.
+
+**Tests.** `testing/sim/tests/cases/reverted_machines.rs`, of which the last shows what remains and is expected to fail. The rule's own tests are in `crates/replication/src/replicator/reverts.rs`.

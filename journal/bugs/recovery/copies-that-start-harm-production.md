@@ -1,13 +1,13 @@
 # Copies of disks that do start confirm writes, and credit production
 
-**Open.**
+**Partly fixed.**
 
 **Found by** an independent tester (a model), by reading. [A home for each disk](../../design/home-of-a-disk.md) had replaced release 0.4's checks, and their tests were deleted with them.
 
 **Cause.** The gate at a keeper's start is the only guard. A copy passes it if its volume has no serial number, if it has no `home` file, or if an operator calls it moved.
 It then has production's timeline, credentials and disk IDs, so its proofs hold there.
 
-**How it shows.** The deleted scripts are back, and these are expected to fail:
+**How it shows.** The deleted scripts were brought back, and these failed:
 
 | What happens | Tests | In release 0.4 |
 | --- | --- | --- |
@@ -20,10 +20,24 @@ It then has production's timeline, credentials and disk IDs, so its proofs hold 
 `a_rehearsals_keeper_that_reaches_only_the_directorys_leader_credits_nobody` is back too, and still passes.
 The test of a rehearsal's change to the view and the client's three are not back, as the fields that they used are gone. Nor are the two on real processes.
 
-**What to try.** Nothing can stop a perfect copy from answering a caller that reaches it. The rest can be narrowed:
+**Fix.**
 
-1. Refuse to found a cluster on a volume that cannot be told from its copy, unless `--machine-id-file` is given. `Home::tells_volumes_apart` already knows, and only causes a warning.
-2. Take a missing `home` for away in a directory that release 0.5 or later has run on. A keeper must then fail to start if it cannot record its home, which a full disk now only delays.
-   The tests and the chaos runs that delete the file to stand for an unnoticed copy would need another way.
-3. After `disk moved`, draw new disk IDs for one keeper at a time, once its shards have three voters again. The moved logs would then fence an original. All three originals together would still serve.
-4. Bring back [the check of a sender's lineage](running-rehearsal-credits-production.md) on sends and views. It ended three of the first five tests, and caused stops in clusters that never rehearsed.
+| Rule | Cost | Test |
+| --- | --- | --- |
+| A missing `home` is away, if release 0.5 or later has run on the directory | A keeper that was killed before it could record its first home waits for its peers | `no_keeper_starts_if_each_has_lost_the_record_of_its_home` |
+| With no serial number and no `--machine-id-file`, a home lasts only until the machine reboots. Loopback addresses are exempt | Such keepers need `disk moved` after a power cut, or after a reboot while a peer is down | `a_volume_that_nothing_tells_from_its_copy_is_at_home_only_until_a_reboot`. No test reboots a machine |
+| After `disk moved`, the workers [fence](replaced-keepers-confirm-writes.md) the originals | To go back to the originals takes `recover` | `the_originals_of_disks_that_an_operator_calls_moved_answer_nobody` |
+| Keepers again [check the run](running-rehearsal-credits-production.md) of sends, views and changes to the view. One that holds the directory no longer makes do with one peer's word | 8 bytes in each message of a stream. After the directory's keepers have restarted together, sends wait until both ends have heard from it | Four in `running_rehearsals.rs` |
+
+**Tried, and not kept.**
+
+- A rehearsal's keeper that hears production first takes production's run, and its sends then pass. We had it hold back each batch that a keeper of another run had vouched for. That cured the case.
+  But a lane's word of its peers can be stale, and sends then stopped in `a_keeper_that_slept_through_a_restart_exchanges_sends_round_a_broken_link`. The run would have to travel with each verdict.
+- We let no keeper make do with one peer's word. One on an empty disk then never got a view, and `both_voters_restart_while_one_copies_the_shard_to_an_empty_disk` stopped for good.
+
+**What remains.** These have tests that are expected to fail:
+
+- Perfect copies confirm writes, and the originals later serve without them. They are now only those of release 0.4, clones that keep their serial number, and those that share a `--machine-id-file`. To the originals that is a plain restart.
+  Workers could fence every election, which is not tried. Each rollback of all disks would then need `recover`.
+- The rehearsal's keeper above.
+- The six cases of the model. The check that ended five of them in release 0.4 is not back. Nor is the one by which a keeper's HTTP port shunned a rehearsal's keeper, which has no test.

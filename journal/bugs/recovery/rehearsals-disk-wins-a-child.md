@@ -1,10 +1,8 @@
 # In the model, one rehearsal's disk wins a split's child
 
-**Open.**
-
 **Found by** the model checker, when [splits were built](../../design/splits-by-fork.md). An independent tester (a model) noticed that no trace was kept, and that no test reached the failure.
 
-**How it shows.** `search(rules(Start::Forking, [2, 0, 1]).with_rehearsal())` fails within 20 s, at "later leaders hold what is proven":
+**How it shows.** `search(rules(Start::Forking, [2, 0, 1]).with_rehearsal())` failed within 20 s, at "later leaders hold what is proven":
 
 1. The charter lists B and C. A is sound, and has no log of the child yet.
 2. A rehearsal on copies of the disks elects C. Meanwhile, B and C prove an entry in production.
@@ -28,7 +26,9 @@ Each search below has two elections, one restart, one rehearsal and no change of
 | The same, with only the first node faulty, and rehearsals that commit with the second node or with both others | 6.7 million | None. Nor on `9027ef75`, which made the report |
 | `Forking` with the third node faulty, where a charter of two voters never counts as started | 11.4 million | Every property holds |
 
-**What to try.** Search with one change of membership too. Then either let the model start a child only as the directory does, or let no keeper that a charter left out count as emptied until some membership has listed it.
-The first changes the checker, so it needs an independent review. The second may add a stop.
+**Fix.** A keeper that a charter left out does not count as emptied until some membership in the candidate's log has listed it. The model is unchanged, and still lets a child start earlier than the directory does.
 
-**Test.** `known_issue_a_rehearsals_disk_beside_a_keeper_that_a_childs_charter_left_out` in `crates/replication/tests/model/rehearsals.rs` replays the trace, and is expected to fail.
+**Cost.** None is known. The directory says that a child has started only once all three keepers are listed, so the rule binds only a candidate whose log is outdated.
+
+**Tests.** `a_rehearsals_disk_beside_a_keeper_that_a_childs_charter_left_out` replays the trace. `a_rehearsals_disk_in_a_child_that_began_with_two_voters` starts from that charter, and searches every order of two elections and a rehearsal.
+The whole search from `Forking` at that depth is too large for the tests, and was not run to its end.

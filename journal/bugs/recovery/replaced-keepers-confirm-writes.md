@@ -1,6 +1,6 @@
 # Two keepers that `recover` replaced serve their old data, and confirm writes
 
-**Open.**
+**Fixed wherever some running process or mounted disk has seen the recovery.**
 
 **Found by** an independent tester (a model), by reading. [The design](../../design/replaced-keepers.md#what-remains) had named the cases, and none had a test.
 
@@ -16,17 +16,28 @@ answer 1,000 and confirm a deposit of 10 as 1,010. The client and the workers ha
 
 **Cause.** Only the keepers that took part in a recovery know of it. In each case, `victory` in `crates/replication/src/consensus/election.rs` hears none of those disks.
 
-**What to try.**
+**Fix.**
 
-| Cure | Ends | Costs |
-| --- | --- | --- |
-| Workers remember each shard's newest recovery, and refuse a dispatch from before it | The writes of all four cases, while a crew that has seen it runs | Workers store nothing, so a restart forgets it. A second `recover` from the given-up disks must outrank the first. A rehearsal that has run `recover` could stop production. |
-| `recover` has the replaced keepers' certificates revoked, and their successors get new ones | Reads and writes, for each caller and worker that has the list | A step for the operator. It is the only cure here that also holds after restarts, so try it first. |
-| The third vote must come from a disk that has a log | The empty disk only | A full stop with two voters, in which the third keeper has no log, waits for `recover`. `two_keepers_that_restart_together_go_on_with_the_third_or_an_operator` demands that it serves. |
+| Rule | Ends |
+| --- | --- |
+| [Vote records are gone](../keepers/vote-records-lose-commits.md) | The last case |
+| The third vote must come from a disk that has a log, once the shard has had three voters | The empty disk, also after every other process has restarted |
+| Workers remember the recovery's election as a [fence](../../../docs/internals/replication.md#fences), and show it to each keeper before that can use them. A log that lacks it does not lead | Reads and writes in all cases, for every caller. That includes HTTP callers, whose client runs inside the replaced keeper |
+| A client drops proofs from before a recovery that it has seen | That client's reads and writes, even with new workers |
 
-**Tried, and not kept.** The last cure was built: `Campaign::victory` left out each vote with an empty log from a node that is no elector's. The originals then answered neither the read nor the write beside an empty disk,
-and the other six tests still showed their loss. But three of the simulator's other scripts stopped for good: the one in the table, `two_voters_that_both_boot_wait_on_a_disk_that_predates_their_election` and
-`a_refused_keeper_does_not_spread_its_view_after_a_long_silence`. To keep it, those must end in `recover`, and the manual must say so. The model checker was not run on it.
+A second `recover` from the replaced disks takes a term above the fence, and so outranks the first.
 
-**Tests.** The eight in `testing/sim/tests/cases/replaced_keepers.rs` are expected to fail: a read and a write for each case.
-They kill the recovered keepers. With a power cut in its place, the originals led in the first and last cases too, but the client got no old answer.
+**Cost.** Two voters that restart together beside an empty or outvoted third now wait for `recover`, which loses nothing. `status` says so. Three of the simulator's scripts demanded service there, and now assert the stop and its end.
+A rehearsal that runs `recover` within reach of production's workers stops production, until `recover` is run there too. After a recovery, each ping and pong carries about 30 bytes for each recovered shard.
+If an operator goes back past two recoveries after all workers have restarted, Rust clients that saw the later one must restart too.
+
+**What remains, and why.** Suppose that the recovered keepers are down and all workers have restarted since. Then no process and no mounted disk has seen the recovery. The originals still serve a new client if:
+
+- One was only frozen. They see exactly what they would if C had died and the other had rebooted.
+- C starts on a disk from before the recovery. That is, bit for bit, a restart of all three.
+- They had never demoted C, and C starts on an empty disk. That is a power cut that took one disk.
+
+Each twin run is promised to serve. Revoked certificates would not help: the originals, and the HTTP callers that trust them, need not have the list.
+Replaced keepers that never stopped at all can also answer a new client's reads until their next ping of a worker, which takes up to 4 s.
+
+**Tests.** `testing/sim/tests/cases/replaced_keepers.rs`. Two of them show what remains, and are expected to fail.

@@ -37,4 +37,4 @@ keeper bears that peer out. A keeper that starts with one peer in reach and no r
 **Tests.** `a_keeper_that_dials_a_running_rehearsal_does_not_pass_on_its_answers` on real processes. In the simulator: `a_keeper_that_has_just_started_does_not_take_a_rehearsals_view`, `a_rehearsals_keeper_does_not_change_productions_view`,
 `a_rehearsals_sends_credit_nobody_in_production`, `sends_go_on_after_the_directorys_keepers_have_all_restarted` and `sends_go_round_a_broken_link_after_a_restart`.
 
-Ended in 0.5 by [a home for each disk](../../design/home-of-a-disk.md): copies no longer start. The checks above and their tests were deleted.
+Ended in 0.5 by [a home for each disk](../../design/home-of-a-disk.md): copies no longer start. The checks above and their tests were deleted. The keepers' checks [came back in 0.6](copies-that-start-harm-production.md).
