@@ -27,14 +27,14 @@ answer 1,000 and confirm a deposit of 10 as 1,010. The client and the workers ha
 
 A second `recover` from the replaced disks takes a term above the fence, and so outranks the first.
 
-**Cost.** Two voters that restart together beside an empty or outvoted third now wait for `recover`, which loses nothing. `status` says so. Three of the simulator's scripts demanded service there, and now assert the stop and its end.
+**Cost.** Two voters that restart together beside an empty third now wait for `recover`, as `status` says. That holds a plain election there, and so loses nothing. One replaced disk and a power cut before it has caught up are enough, and three of the simulator's regular seeds met that. Its operator now follows the advice. Two of the simulator's scripts demanded service there, and now assert the stop and its end.
 A rehearsal that runs `recover` within reach of production's workers stops production, until `recover` is run there too. After a recovery, each ping and pong carries about 30 bytes for each recovered shard.
 If an operator goes back past two recoveries after all workers have restarted, Rust clients that saw the later one must restart too.
 
 **What remains, and why.** Suppose that the recovered keepers are down and all workers have restarted since. Then no process and no mounted disk has seen the recovery. The originals still serve a new client if:
 
 - One was only frozen. They see exactly what they would if C had died and the other had rebooted.
-- C starts on a disk from before the recovery. That is, bit for bit, a restart of all three.
+- C starts on a disk from before the recovery. That is, bit for bit, a restart of all three. A rehearsal's disk for C counts like an old one.
 - They had never demoted C, and C starts on an empty disk. That is a power cut that took one disk.
 
 Each twin run is promised to serve. Revoked certificates would not help: the originals, and the HTTP callers that trust them, need not have the list.

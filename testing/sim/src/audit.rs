@@ -19,6 +19,8 @@ use crate::{Cluster, marks};
 pub(crate) const TIME_TO_FINISH: Duration = Duration::from_secs(300);
 /// How long the books must stay right, so that a late second delivery shows.
 const AFTERGLOW: Duration = Duration::from_millis(600);
+/// Between two tries of a step that keeps failing.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 /// The first check that a simulation failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -104,10 +106,13 @@ impl Cluster {
                 return result;
             }
             self.follow_runbook_for_forks();
+            if pause == LONGEST_PAUSE {
+                self.follow_runbook_for_empty_thirds();
+            }
             self.follow_runbook_for_stranded_handlers();
             self.follow_runbook_for_quarantines();
             self.run_for(pause);
-            pause = (pause * 3 / 2).min(Duration::from_secs(5));
+            pause = (pause * 3 / 2).min(LONGEST_PAUSE);
         }
     }
 

@@ -109,6 +109,26 @@ impl Cluster {
         }
     }
 
+    /// Recovers each shard whose two voters name a third keeper that really has no log of it.
+    pub(crate) fn follow_runbook_for_empty_thirds(&mut self) {
+        let mut stopped = Vec::new();
+        for ShardStatus { shard, role, .. } in
+            self.lane_statuses().into_iter().flat_map(|it| it.shards)
+        {
+            let ReplicaRole::Recovering(why) = role else { continue };
+            let is_cause = |keeper: Host| {
+                why.contains(&format!("{} has no log to show", self.name(keeper)))
+                    && self.image(keeper).end(shard).1.is_none()
+            };
+            stopped.extend(self.keepers().into_iter().any(is_cause).then_some(shard));
+        }
+        if !stopped.is_empty() {
+            tracing::info!("an operator vouches for two voters beside an empty disk");
+            // If that is refused, the audit reports the stop.
+            _ = self.recover_shards(&stopped);
+        }
+    }
+
     /// Whether one keeper has an election that no other disk has, and a fault has made `witness`
     /// forget that very election. An empty disk explains a stop only if the holder has restarted since.
     fn has_lost_witness(&self, shard: ShardId, witness: Host) -> bool {

@@ -69,21 +69,21 @@ impl Campaign {
     }
 
     /// `founders` stand in for the electors of a group that has none yet. A forced campaign needs both.
-    /// `has_started` if the group has been seen with three voters.
+    /// `needs_third_log` if a third keeper with no log may have lost one.
     pub fn victory(
         &self,
         me: ReplicaId,
         membership: &Membership,
         founders: &[NodeId],
-        has_started: bool,
+        needs_third_log: bool,
     ) -> Option<Victory> {
         let supporters = self.supporters(me);
         if !self.candidacy.is_forced {
             // A node that is no elector's is asked only whether it knows of a recovery, and an empty disk
-            // cannot. Until a group has started, a sound keeper may have no log of it yet.
+            // cannot.
             let is_informed = |(voter, vote): &&(ReplicaId, Vote)| {
                 vote.last.index > 0
-                    || !has_started
+                    || !needs_third_log
                     || !membership.is_founded()
                     || membership.electors().any(|it| it.node == voter.node)
             };

@@ -72,6 +72,9 @@ pub struct Consensus {
     follower: Follower,
     campaign: Option<Campaign>,
     leader: Option<Leader>,
+    /// In this campaign, a third keeper counts although it shows no log. Either an operator has chosen
+    /// this log, or that keeper has one which was outvoted, and so knows of no recovery either.
+    pub counts_empty_third: bool,
     /// An injected fault: in elections, this replica takes any candidate's log for the better one.
     pub misjudges_logs: bool,
     outputs: VecDeque<Output>,
@@ -93,6 +96,7 @@ impl Consensus {
             follower: Follower::default(),
             campaign: None,
             leader: None,
+            counts_empty_third: false,
             misjudges_logs: false,
             outputs: VecDeque::new(),
         };
@@ -499,8 +503,9 @@ impl Consensus {
         };
         let Candidacy { is_pre_vote, is_forced, .. } = campaign.candidacy;
         let founders = self.founders(is_forced);
-        let Some(victory) = campaign.victory(self.me, membership, founders, self.has_started)
-        else {
+        // Until a group has started, a sound keeper may have no log of it yet.
+        let needs_third_log = self.has_started && !self.counts_empty_third;
+        let Some(victory) = campaign.victory(self.me, membership, founders, needs_third_log) else {
             return;
         };
         if is_pre_vote {

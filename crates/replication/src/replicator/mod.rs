@@ -126,6 +126,8 @@ pub struct Replicator {
     acked: u64,
     /// An operator's order that is in force, and when it lapses.
     order: Option<(RecoveryOrder, Moment)>,
+    /// When that order was first given.
+    ordered_at: Moment,
     /// A term that begins at or before this index may have been logged without an election.
     doubted: Option<u64>,
     rng: ChaCha8Rng,
@@ -183,6 +185,7 @@ impl Replicator {
             ack_at: Moment::NEVER,
             acked: 0,
             order: None,
+            ordered_at: now,
             doubted: Some(u64::MAX),
             rng,
             actions: VecDeque::new(),
@@ -312,6 +315,7 @@ impl Replicator {
         if !is_of_this_log || self.abstains || !self.admits(host, from, &message) {
             return;
         }
+        self.consensus.counts_empty_third |= matches!(piggyback, Piggyback::Abstention);
         self.heard.insert(from, now);
         self.note_link(from);
         let (term, sender, is_heartbeat) =

@@ -56,11 +56,6 @@ fn a_refused_keeper_does_not_spread_its_view_after_a_long_silence() -> Result<()
         cluster.cut_power(stray);
         assert_bank_is_paused(&cluster);
         replace_disk(&mut cluster, stray, Image::default());
-        // Both voters have restarted, and neither disk of the third can show that they were not replaced.
-        assert_eq!(crate::balance(&mut cluster), None);
-        cluster.recover_all().unwrap();
-        assert_eq!(crate::balance(&mut cluster), Some(109));
-        assert_bank_is_paused(&cluster);
         cluster.audit()
     })
 }
