@@ -91,11 +91,13 @@ pub struct Age {
     pub packets: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ages {
     pub sender: Age,
     /// The least that the receiver's can be, and its clock in the last packet that the sender has seen.
     pub receiver: Option<(Age, Moment)>,
+    /// Now and then, those of the sender's other peers, as two followers do not hear each other.
+    pub others: Vec<(NodeId, Age)>,
 }
 
 /// Where the sender's log comes from. The default is an empty log's.

@@ -61,8 +61,8 @@ pub const OUT_OF_REACH_AFTER: Duration = ms(5000);
 pub const LOST_TIME_ALLOWED: Duration = ms(500);
 /// besides this share of the time since that last heard it. NTP changes each clock's rate by half as much.
 pub const CLOCK_DRIFT_ONE_IN: u32 = 1000;
-/// A replica that has sent a peer nothing for this long shows it its clock.
-pub const SHOW_AGE_EVERY: Duration = ms(2000);
+/// A replica passes on to each peer what it has heard of the others' clocks this often.
+pub const PASS_ON_AGES_EVERY: Duration = ms(200);
 /// A change of membership is taken back if a voter that it relies on falls silent for this long.
 pub const CHANGE_PATIENCE: Duration = ms(300);
 /// A follower is level with its leader only if it syncs each entry within this long.

@@ -20,7 +20,7 @@ A replica that is behind [draws a new incarnation](../../../docs/internals/repli
 A new incarnation alone still lost the deposit in the simulator. A reverted leader had logged new entries under the IDs of the forgotten ones, and then won a unanimous election with them.
 So it also drops the entries of its own that no follower has acknowledged.
 
-**Cost.** About 35 bytes in each packet between replicas, and one packet every 2 s between a shard's followers. A suspended machine loses its votes, as at a restart. So do both peers of a machine whose monotonic clock leaps, which costs an election.
+**Cost.** About 35 bytes in each packet between replicas. A suspended machine loses its votes, as at a restart. So do both peers of a machine whose monotonic clock leaps, which costs an election.
 After a pause of over 0.5 s, the packets that waited are dropped and sent again.
 
 **What remains, and why.** The hypervisor may put the clock forward again, and C may have heard nothing since the snapshot. A and C then see exactly what they would if A had been paused and B had confirmed nothing.

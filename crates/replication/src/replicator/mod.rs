@@ -92,7 +92,6 @@ pub struct Replicator {
     /// The latest that a worker has shown.
     known_fence: Option<Fence>,
     revert_watch: RevertWatch,
-    show_age_at: Moment,
     /// The last term that this process has led, and how far any follower has said that it has the log.
     shared: Option<LogId>,
     /// It has been absent, and no leader has found it level since.
@@ -167,7 +166,6 @@ impl Replicator {
             abstains: false,
             known_fence: None,
             revert_watch: RevertWatch::default(),
-            show_age_at: now,
             shared: None,
             is_catching_up: false,
             misses_elector: false,
@@ -484,7 +482,10 @@ impl Replicator {
             Some(leading) => leading.repeat_after = None,
             None => self.acknowledge(host),
         }
-        self.show_age(host.now);
+        while let Some(peer) = self.revert_watch.next_unanswered() {
+            let message = Message { term: 0, body: Body::Ages, entries: Vec::new() };
+            self.send(host.now, peer, message, Piggyback::None);
+        }
     }
 
     #[inline]
@@ -621,19 +622,6 @@ impl Replicator {
             _ => self.consensus.reincarnate(incarnation, None),
         }
         self.follow_consensus(host);
-    }
-
-    fn show_age(&mut self, now: Moment) {
-        if now < self.show_age_at {
-            return;
-        }
-        self.show_age_at = now + BUSY_BEAT;
-        for peer in self.consensus.peers() {
-            if self.revert_watch.is_due_to_tell(now, peer) {
-                let message = Message { term: 0, body: Body::Ages, entries: Vec::new() };
-                self.send(now, peer, message, Piggyback::None);
-            }
-        }
     }
 
     /// Goes on as a disk that has replaced this one, and keeps its log.

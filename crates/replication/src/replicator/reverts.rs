@@ -10,11 +10,12 @@
 //!
 //! A hypervisor that puts the clock forward hides the revert from a peer that has heard no later packet.
 
-use smallvec::SmallVec;
+use std::collections::{BTreeMap, BTreeSet};
+
 use twinrun_proto::{Incarnation, Moment, NodeId};
 
 use crate::message::{Age, Ages};
-use crate::timing::{BUSY_BEAT, CLOCK_DRIFT_ONE_IN, LOST_TIME_ALLOWED, SHOW_AGE_EVERY};
+use crate::timing::{CLOCK_DRIFT_ONE_IN, LOST_TIME_ALLOWED, PASS_ON_AGES_EVERY};
 
 /// What to do about a packet.
 #[derive(Debug, PartialEq, Eq)]
@@ -30,7 +31,9 @@ pub struct RevertWatch {
     packets_sent: u64,
     /// Each peer's processes, with the one that was heard last at the end.
     heard: Vec<Heard>,
-    told_at: SmallVec<[(NodeId, Moment); 4]>,
+    pass_on_at: BTreeMap<NodeId, Moment>,
+    /// The peers whose packets were dropped, and that have been sent nothing since.
+    unanswered: BTreeSet<NodeId>,
 }
 
 struct Heard {
@@ -40,11 +43,20 @@ struct Heard {
     at: Moment,
     /// Its clock in the last packet, admitted or not.
     latest_clock: Moment,
-    has_lost_link: bool,
+    /// `age` came by a link that has not broken since.
+    is_linked: bool,
     doubted_since: Option<Moment>,
 }
 
 impl Heard {
+    fn new(node: NodeId, age: Age, at: Moment) -> Self {
+        Self { node, age, at, latest_clock: age.clock, is_linked: true, doubted_since: None }
+    }
+
+    fn was_away(&self, now: Moment) -> bool {
+        !self.is_linked || now - self.at > LOST_TIME_ALLOWED
+    }
+
     fn least_age(&self, now: Moment) -> Age {
         let passed = now - self.at;
         let allowance = LOST_TIME_ALLOWED + passed / CLOCK_DRIFT_ONE_IN;
@@ -57,67 +69,75 @@ impl RevertWatch {
     /// What goes with a packet that is about to be sent.
     pub fn ages_for(&mut self, now: Moment, me: Incarnation, to: NodeId) -> Ages {
         self.packets_sent += 1;
-        match self.told_at.iter_mut().find(|(node, _)| *node == to) {
-            Some((_, at)) => *at = now,
-            None => self.told_at.push((to, now)),
+        self.unanswered.remove(&to);
+        let (due, mut others) = (self.pass_on_at.entry(to).or_default(), Vec::new());
+        if now >= *due {
+            *due = now + PASS_ON_AGES_EVERY;
+            let recent = self.heard.iter().filter(|it| it.node != to && !it.was_away(now));
+            others.extend(
+                recent.map(|it| (it.node, Age { clock: it.age.clock + (now - it.at), ..it.age })),
+            );
         }
         Ages {
             sender: Age { incarnation: me, clock: now, packets: self.packets_sent },
             receiver: self.last_heard(to).map(|it| (it.least_age(now), it.latest_clock)),
+            others,
         }
     }
 
-    /// Two followers have nothing else to say to each other, and must still be able to check each other.
-    pub fn is_due_to_tell(&self, now: Moment, peer: NodeId) -> bool {
-        let is_doubted = self.last_heard(peer).is_some_and(|it| it.doubted_since.is_some());
-        let pause = if is_doubted { BUSY_BEAT } else { SHOW_AGE_EVERY };
-        !self.told_at.iter().any(|(node, at)| *node == peer && now - *at < pause)
+    /// A peer that needs a packet, by which to pass the check.
+    pub fn next_unanswered(&self) -> Option<NodeId> {
+        self.unanswered.first().copied()
     }
 
     pub fn note_link_lost(&mut self, peer: NodeId) {
-        self.heard.iter_mut().filter(|it| it.node == peer).for_each(|it| it.has_lost_link = true);
+        self.heard.iter_mut().filter(|it| it.node == peer).for_each(|it| it.is_linked = false);
     }
 
     /// An earlier process of the sender's node is remembered for as long as it `is_elector`.
     pub fn screen(
         &mut self,
         (now, me): (Moment, Incarnation),
-        (node, Ages { sender, receiver }): (NodeId, Ages),
+        (node, Ages { sender, receiver, others }): (NodeId, Ages),
         is_elector: impl Fn(Incarnation) -> bool,
     ) -> Screening {
         let own = receiver.filter(|(least, _)| least.incarnation == me);
         if own.is_some_and(|(least, _)| now < least.clock || self.packets_sent < least.packets) {
             return Screening::Reincarnate;
         }
-        let fresh = Heard {
-            node,
-            age: sender,
-            at: now,
-            latest_clock: sender.clock,
-            has_lost_link: false,
-            doubted_since: None,
-        };
-        let is_sender = |it: &Heard| it.node == node && it.age.incarnation == sender.incarnation;
-        let Some(known) = self.heard.iter().rposition(is_sender).map(|at| self.heard.remove(at))
-        else {
-            self.heard.retain(|it| it.node != node || is_elector(it.age.incarnation));
-            self.heard.push(fresh);
-            self.told_at.retain(|(told, _)| *told != node);
-            return Screening::Admit;
-        };
-        let was_away = known.has_lost_link || now - known.at > LOST_TIME_ALLOWED;
-        let least = known.least_age(now);
-        let is_late = was_away && (sender.clock < least.clock || sender.packets <= least.packets);
-        let has_passed =
-            known.doubted_since.zip(own).is_some_and(|(since, (_, echo))| echo >= since);
-        if !is_late || has_passed {
-            let age = Age { packets: sender.packets.max(least.packets), ..sender };
-            self.heard.push(Heard { age, ..fresh });
-            return Screening::Admit;
+        let mut fresh = Heard::new(node, sender, now);
+        if let Some(known) = self.position(node, sender).map(|at| self.heard.remove(at)) {
+            let least = known.least_age(now);
+            let is_late = sender.clock < least.clock || sender.packets <= least.packets;
+            let has_passed =
+                known.doubted_since.zip(own).is_some_and(|(since, (_, echo))| echo >= since);
+            if known.was_away(now) && is_late && !has_passed {
+                let doubted_since = known.doubted_since.or(Some(now));
+                self.heard.push(Heard { latest_clock: sender.clock, doubted_since, ..known });
+                self.unanswered.insert(node);
+                return Screening::Drop;
+            }
+            fresh.age.packets = sender.packets.max(least.packets);
         }
-        let doubted_since = known.doubted_since.or(Some(now));
-        self.heard.push(Heard { latest_clock: sender.clock, doubted_since, ..known });
-        Screening::Drop
+        self.heard.retain(|it| it.node != node || is_elector(it.age.incarnation));
+        self.heard.push(fresh);
+        for (other, age) in others.into_iter().filter(|(_, age)| is_elector(age.incarnation)) {
+            // No packet of that peer's was seen, so there is no clock to echo.
+            let hearsay =
+                Heard { is_linked: false, latest_clock: Moment(0), ..Heard::new(other, age, now) };
+            match self.position(other, age).map(|at| &mut self.heard[at]) {
+                None => self.heard.push(hearsay),
+                Some(known) if known.was_away(now) && known.age.packets < age.packets => {
+                    (known.age, known.at, known.is_linked) = (age, now, false);
+                }
+                Some(_) => {}
+            }
+        }
+        Screening::Admit
+    }
+
+    fn position(&self, node: NodeId, age: Age) -> Option<usize> {
+        self.heard.iter().rposition(|it| it.node == node && it.age.incarnation == age.incarnation)
     }
 
     fn last_heard(&self, node: NodeId) -> Option<&Heard> {
