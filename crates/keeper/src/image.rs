@@ -126,7 +126,7 @@ impl Content {
             // The next restore adds to these.
             LostSinceKey | LostTimeKey => Self::Other,
             // The restored shard's leaders replace it.
-            ReachedKey => Self::Other,
+            LostKeysKey | ReachedKey => Self::Other,
             // A restored split goes on from these as after a restart.
             CharterKey | KeptKey | UnsettledReleaseKey | SalvageKey | InheritanceKey
             | CancellationKey | ClaimedInKey | ParentsEndKey | TornSendsKey => Self::Other,

@@ -85,7 +85,9 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
                 ("calls.list", json!({"calls": calls.len()}))
             }
             SearchAsk::Step(_, SearchStep::Resume) => ("calls.resume", json!({})),
-            SearchAsk::Status | SearchAsk::Parts { .. } | SearchAsk::Lines => return None,
+            SearchAsk::Step(_, SearchStep::ConfirmSlots) => return None,
+            SearchAsk::Status | SearchAsk::Lines => return None,
+            SearchAsk::Parts { .. } | SearchAsk::Sends { .. } => return None,
         },
         // These pass on what the directory has recorded.
         LogPolicies(_) | KeepAudit(_) => return None,

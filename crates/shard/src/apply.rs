@@ -158,6 +158,9 @@ impl<'e> Parts<'_, 'e> {
             Item::Keys(KeyStep::RefuseLost { timeline, time }) => {
                 keys::refuse_lost(cx, timeline, time)?
             }
+            Item::Keys(KeyStep::RefuseLostInRecovery(time)) => {
+                keys::refuse_lost_in_recovery(cx, time)?
+            }
             Item::RecallPadded { entity, padded } => {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
                 keys::recall_padded(cx, entity, &padded)?
@@ -191,7 +194,7 @@ impl<'e> Parts<'_, 'e> {
                 reruns::note_recovery(cx, outbox, shards, has_archiver)?
             }
             Item::Reached(time) => reruns::note_time_reached(cx, time)?,
-            Item::Disown(staying) => sends::disowned::mark(cx, staying)?,
+            Item::Disown(staying) => reruns::mark_held_sends(cx, staying)?,
             Item::TookOver { shards, time } => lost_time::end(cx, outbox, shards, time)?,
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
             Item::RestoredLater(later) => match *later {

@@ -11,7 +11,7 @@ use twinrun_proto::{Entity, InvocationId, Name, Seal, TimelineId, Timestamp};
 
 use crate::context::{Context, Halt, ensure};
 use crate::output::Answer;
-use crate::rows::{DelegationKey, KeyWindow, Uncancelled, UncancelledKey};
+use crate::rows::{DelegationKey, KeyWindow, LostKeysKey, Uncancelled, UncancelledKey};
 use crate::tables::Tables;
 use crate::{deletion, sends};
 
@@ -150,6 +150,17 @@ pub fn refuse_lost(
         cx.tables.set_key_window(KeyWindow { floor, restored_as: Some(timeline), ..window })?;
     }
     Ok(())
+}
+
+/// A call that is lost whole leaves nothing behind, so only its key's date can keep it from paying again.
+pub fn refuse_lost_in_recovery(cx: &mut Context, time: WitnessedTime) -> Result<(), Halt> {
+    let slot = cx.tables.open(&LostKeysKey)?;
+    let now = slot.row.and(time.get());
+    let now = now.ok_or(Halt::Void("a refusal of keys that no recovery has lost"))?;
+    cx.tables.delete(&slot);
+    let window = cx.tables.key_window()?;
+    let floor = window.floor.max(floor_after_restore(now));
+    Ok(cx.tables.set_key_window(KeyWindow { floor, ..window })?)
 }
 
 /// A date after that of every key which a cluster can have taken before `now`. That cluster's time may

@@ -138,6 +138,8 @@ pub enum Note {
     },
     /// A search may have paused, listed or resumed atomic calls.
     CallSearch,
+    /// A search has found that no other shard has any of this one's slots.
+    SlotsConfirmed,
     /// With the cause of the deletion, for a restore that reads the log after its cut.
     Deleted(Entity, Name),
 }

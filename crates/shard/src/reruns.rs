@@ -8,8 +8,9 @@
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::{Damaged, Row, TERMS_PER_RECOVERY};
 use twinrun_proto::limits::MISDATED_BY;
+use twinrun_proto::slots::SlotRange;
 use twinrun_proto::time::WitnessedTime;
-use twinrun_proto::{Timestamp, codec};
+use twinrun_proto::{Sealed, Timestamp, codec};
 
 use crate::context::{Context, Halt};
 use crate::effects::Effects;
@@ -18,7 +19,7 @@ use crate::rows::{
     BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, PoliciesKey, QueuedKey, ReachedKey, SalvageKey,
     TimerKey,
 };
-use crate::sends::{Outbox, catch_up};
+use crate::sends::{Outbox, catch_up, disowned};
 
 /// An archive that was on before the loss has the claim of every effect that was sent, and lets none go
 /// if the log has lost any of those. So the open effects themselves are not in doubt then. But it knows
@@ -49,14 +50,25 @@ fn mark_open_work(
     if cx.layout().owned.is_none() {
         return Ok(());
     }
-    let reached = cx.tables.get(&ReachedKey)?.unwrap_or_default();
-    let lost_from = history::last_commit_at(cx.tables, cx.entry.shard)?.max(reached);
+    let lost_from = lost_from(cx)?;
     let lost_until = cx.entry.at + MISDATED_BY;
     let rerun = |ready: Timestamp| Rerun::on_one_shard(lost_until - ready.max(lost_from));
 
     // This comes first, so that what the effects post is not taken for older than it is.
     mark_waiting_work(cx, outbox, shards, lost_until, rerun)?;
     Effects { cx, outbox }.recovered(rerun, has_all_claims)
+}
+
+/// This comes before all else, as the sends must have their marks when they are stated again.
+pub fn mark_held_sends(cx: &mut Context, staying: Sealed<SlotRange>) -> Result<(), Halt> {
+    let rerun = Rerun::on_one_shard(cx.entry.at + MISDATED_BY - lost_from(cx)?);
+    disowned::mark(cx, staying, rerun)
+}
+
+/// The time up to which a recovered log is known to reach.
+pub fn lost_from(cx: &mut Context) -> Result<Timestamp, Damaged> {
+    let reached = cx.tables.get(&ReachedKey)?.unwrap_or_default();
+    Ok(history::last_commit_at(cx.tables, cx.entry.shard)?.max(reached))
 }
 
 /// An entry's own time may be that of one wrong clock, and too short a lost time would pay twice.

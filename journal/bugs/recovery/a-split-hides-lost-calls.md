@@ -6,11 +6,11 @@
 
 **Cause.** The search chose each lost call's shard when it began. That shard ignores an entity that it has handed over since.
 
-**Fix.** The search asks for the slots before and after it lists, and lists again each call whose entity had no owner or has changed it.
-Sending the list to every shard once was not built, as no shard owns an entity during a handover.
+**Fix.** The search waits until each slot has one owner, and begins again if any shard's slots have changed by the time that it has read or listed.
+At first it only listed the lost calls again, so by reading, a handover could still hide a half-done call. Sending the list to every shard once does not do, as no shard owns an entity during a handover.
 
-**Test.** `a_lost_invocation_is_listed_whenever_a_split_moves_its_entity`.
+By reading, the search also took one leader's word for a shard's status, history and lines. Those questions are now logged, so the replicas compute the answers. Only whether calls are under way is still the leader's word.
 
-**Cost.** Two more questions to each shard. If a handover takes over a minute, `recover` fails and must be run again.
+**Test.** `lost_and_half_done_calls_are_listed_whenever_a_split_moves_their_entities`. No test corrupts a leader during a search.
 
-**What is left.** Half-done atomic calls are sent to every shard once, so by reading, a handover at that moment can still hide one.
+**Cost.** Each replica reads the history of the lost time, and does so again after a split. If a handover takes over a minute, `recover` fails and must be run again.

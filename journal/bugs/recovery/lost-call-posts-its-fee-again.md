@@ -11,12 +11,16 @@ A listed key now gets 503 as it arrives, whether or not its handler makes an ato
 
 **Cost.** The search carries one more record for each commit that a send made since the loss, and holds the recovered shards' keys of that time in memory. Protocol 8 has one more step of the search.
 
-**What is left.** A plain handler that is repeated between its shard's recovery and the end of the search makes its sends again. So does one whose first sends are still queued, as no history has them.
+**Three more ways.** A plain handler that was repeated before the search had ended made its sends again. So did one whose send was still queued, or had only bounced back to its sender.
+A recovered shard now refuses each key that has no outcome, and its cancellation, until the search has ended. The search also reads every queue and stream, and counts a recovered shard's own commits since the loss.
+
+That costs availability. The search needs every shard, so while one has no leader, the recovered ones serve only reads, queries, sends and repeats. If that shard cannot be recovered, the remedy is a restore.
+To keep the search short, it now begins at the time that an idle shard's leader last logged, and not at its last commit.
 
 | Option | Result |
 | --- | --- |
-| Refuse every new key on a recovered shard until the search has ended | Not built. The search needs every shard, so one that cannot be recovered would stop the others for good. |
+| Refuse every new key on a recovered shard until the search has ended | Turned down at first for that cost, and then chosen. |
 | Have the receiver refuse the second send | Not built. A repeat may run on other states, and send something else. |
 
-**Tests.** In `testing/sim/src/purses/tests.rs`, `a_lost_invocation_whose_sends_remain_is_listed_and_runs_again_only_once_that_is_discarded`.
-`known_issue_a_lost_invocation_that_is_repeated_before_the_search_makes_its_sends_once` is expected to fail.
+**Tests.** In `testing/sim/src/purses`: `a_lost_invocation_whose_sends_remain_is_listed_and_runs_again_only_once_that_is_discarded`, `a_lost_invocation_that_is_repeated_before_the_search_makes_its_sends_once`,
+`a_lost_call_whose_send_is_still_queued_makes_it_once` and `a_lost_call_whose_send_has_bounced_is_not_refunded_twice`.

@@ -20,6 +20,7 @@ The simulator's two excuses are gone: a credit with no debit must come from a sh
 **Cost.** If the child turns out to take the parent's rows, the sends that were on their way are parked for nothing, and wait for a retry. Protocol 8 has one more log item, two messages between shards and two rows.
 For a split that release 0.5 made, the line still has no size.
 
-**What is left.** The feed still gives the undone debits just before its gap. The parts of atomic calls that such entries decided are not marked, and the simulator still does not check the orders of those runs.
+**What is left.** The feed still gives the undone debits just before its gap, at which the reader's cursor expires: `known_issue_the_feed_gives_no_commit_that_only_the_recovered_parent_has`.
+No row says where the two logs parted, and pages cannot be changed once they are in a span. [Atomic calls](recoveries-beside-splits-pay-twice.md) that such entries decided are now listed.
 
 **Tests.** `a_credit_waits_for_an_operator_if_only_the_recovered_parent_has_its_debit` and `a_recovered_parent_does_not_fire_the_timers_that_its_child_has_fired` in `testing/sim/tests/cases/salvages.rs`, and `--lost-split`.

@@ -39,6 +39,6 @@ Simulator sweeps then found two ways in which new work was marked, so that its e
 - The recovery's entry reads the shard's queue, effects and due timers in one step. Each batch of sends costs one more read of a row, which was not measured.
 - Protocol 8 has a new log item, two messages between shards, a row, a field of holds, and the mark.
 
-**What is left.** A client that repeats a call whose commit is lost has its effects sent again. Without an archive, nothing in the cluster tells that from a new call, unless its sends reached another shard.
+**What is left.** [A client's repeat of a call that is lost whole](repeat-of-a-lost-call-pays-again.md).
 
 **Tests.** `testing/sim/src/errands/recoveries.rs` and `crates/shard/src/split/tests/reruns.rs`.

@@ -20,3 +20,4 @@
 That takes a disk from before the shard's first leader with slots had witnesses. The parent's time cannot stand in for the child's, as the parent's log may reach past the child's lost commits.
 
 **Tests.** `the_time_for_which_a_shard_was_idle_does_not_count_as_lost` and the two after it, in `crates/shard/src/split/tests/reruns.rs`.
+`the_leader_of_an_idle_shard_logs_the_time_from_which_a_recovery_counts` shows that leaders log the time.

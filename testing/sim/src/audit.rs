@@ -59,8 +59,8 @@ impl Cluster {
         self.end_pauses();
         let steps: [Step; _] = [
             Self::recover,
-            Self::finish_splits,
             Self::search_for_half_done_calls,
+            Self::finish_splits,
             Self::conclude_invocations,
             Self::conclude_errands,
             Self::check_diaries,

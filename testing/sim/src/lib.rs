@@ -58,6 +58,8 @@ mod splits;
 #[cfg(test)]
 mod staged;
 mod tickets;
+#[cfg(test)]
+mod tills;
 mod timing;
 mod trouble;
 mod twins;

@@ -55,6 +55,12 @@ impl Exposure {
 /// before the loss is listed.
 type Half = [ShardId; 2];
 
+/// How many lost sends a line stands for.
+pub(crate) fn size_of_range(range: &ParkedSend) -> usize {
+    let size = range.reason.split("up to ").nth(1).and_then(|it| it.split(' ').next());
+    size.map_or(0, |it| it.parse().expect("a size is a number"))
+}
+
 impl Cluster {
     pub fn lose_commits(&mut self) -> Result<(), Failure> {
         // Some work of every kind, none of which may be lost.
@@ -275,8 +281,7 @@ impl Cluster {
                     format!("{loser} had no such loss as {range:?}"),
                 ));
             }
-            let size = range.reason.split("up to ").nth(1).and_then(|it| it.split(' ').next());
-            let size = size.map_or(0, |it| it.parse().expect("a size is a number"));
+            let size = size_of_range(&range);
             let families = [from, to].map(|shard| self.root_of(shard));
             halves.extract_if(.., |it| *it == families).take(size).for_each(drop);
             self.intervene(range.id, SendAction::Discard);

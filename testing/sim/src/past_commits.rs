@@ -97,6 +97,10 @@ impl Cluster {
         Ok(self.read_feed(shard)?.gap.is_some())
     }
 
+    pub fn fed_commits(&mut self, shard: ShardId) -> Result<Vec<PastCommit>, Failure> {
+        Ok(self.read_feed(shard)?.commits)
+    }
+
     /// Steps over a gap, as no client can. A run loses commits once, so a feed has at most one.
     fn read_feed(&mut self, shard: ShardId) -> Result<Feed, Failure> {
         let (mut consumer, mut gap) = (Consumer::of(shard), None);

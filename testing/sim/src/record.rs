@@ -46,8 +46,8 @@ pub(crate) struct Record {
     pub exposed_keys: BTreeSet<Name>,
     /// Each shard that a recovery took back to before a split, with a child that already had its slots.
     pub undone_splits: BTreeSet<[twinrun_proto::ShardId; 2]>,
-    /// A recovery has been ordered, and no search for half-done calls has followed it.
-    pub is_call_search_due: bool,
+    /// How many shards the last recovery knew of, until a search for half-done calls has followed it.
+    pub shards_to_search: Option<u16>,
     /// The first thing that was wrong on its face.
     pub failure: Option<Failure>,
 }

@@ -75,22 +75,23 @@ impl Cluster {
     }
 
     /// Ends a recovery, once every shard serves.
-    pub(crate) fn search_for_half_done_calls(&mut self) -> Result<(), Failure> {
-        if self.record.is_call_search_due {
+    pub fn search_for_half_done_calls(&mut self) -> Result<(), Failure> {
+        if let Some(shards) = self.record.shards_to_search {
             let id = SearchId(self.world.now.0);
-            let search = async { CallSearch::new(&mut *self, id).run().await };
+            let search = async { CallSearch::new(&mut *self, id, shards).run().await };
             let Poll::Ready(found) = pin!(search).poll(&mut Context::from_waker(Waker::noop()))
             else {
                 unreachable!("the simulator's questions return with their answers");
             };
             found.map_err(|why| unfinished(why, "the search for half-done calls does not end"))?;
-            self.record.is_call_search_due = false;
+            self.record.shards_to_search = None;
         }
         Ok(())
     }
 
     pub fn order_recovery(&mut self, plan: &recovery::Plan) {
-        self.record.is_call_search_due |= !plan.shards.is_empty();
+        let shards = (!plan.shards.is_empty()).then_some(plan.begun_shards);
+        self.record.shards_to_search = shards.or(self.record.shards_to_search);
         plan.asks().for_each(|ask| _ = self.ask(ANSWER_WITHIN, [question(ask)]));
     }
 }

@@ -159,9 +159,14 @@ impl Cluster {
 
     /// Keeps one shard's log from this keeper, until the next `tamper`.
     pub fn withhold_log(&mut self, shard: ShardId, keeper: Host) {
+        self.withhold_logs(vec![shard], keeper);
+    }
+
+    pub(crate) fn withhold_logs(&mut self, shards: Vec<ShardId>, keeper: Host) {
         self.tamper(move |from, to, message| {
-            let is_its_log = message.pointer("/Replica/0") == Some(&shard.0.into())
-                && message.pointer("/Replica/1/Log").is_some();
+            let is_its_log =
+                shards.iter().any(|it| message.pointer("/Replica/0") == Some(&it.0.into()))
+                    && message.pointer("/Replica/1/Log").is_some();
             if is_its_log && [from, to].contains(&keeper) {
                 *message = "Pong".into();
             }

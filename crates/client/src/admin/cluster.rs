@@ -331,7 +331,8 @@ fn paused_calls<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Option<Strin
     (count > 0).then(|| {
         format!(
             "atomic calls wait in {count} of the shards until `twinrun recover` has listed those \
-             that are half done; if that command has ended, run it again"
+             that are half done, and a recovered shard takes no new key; if that command has ended, run \
+             it again"
         )
     })
 }

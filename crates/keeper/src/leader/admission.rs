@@ -140,7 +140,8 @@ impl Admission {
             }
             EntityAsk::Cancel(cancellation) => {
                 let key = cancellation.key_id();
-                if let Some(reply) = too_early(env, key.date)
+                if let Some(reply) =
+                    too_early(env, key.date).or_else(|| queues.loans.refusal_of_new_key())
                     && !queues.open.contains(key.id)
                     && tables.conclusion(&cancellation.entity, key)?.is_none()
                 {
@@ -204,7 +205,7 @@ impl Admission {
                     proposal.push_sized(Item::Unpad { request, padded }, bytes);
                     proposal.ending.insert(id);
                     repeat(env, asker, (entity, key), tables, proposal, out)?;
-                } else if let Some(refusal) = queues.loans.refusal_if_listed(&request) {
+                } else if let Some(refusal) = queues.loans.refusal_if_lost(&request) {
                     out.reply(asker, refusal);
                 } else if let Some(objection) =
                     self.expiry.objection(env, (&request, key.date), retention)

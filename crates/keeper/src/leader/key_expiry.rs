@@ -15,7 +15,7 @@ use twinrun_proto::time::{Date, WitnessedTime};
 use twinrun_proto::timeline::Beginning;
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::{Item, KeyStep};
-use twinrun_shard::rows::{BucketKey, KeyWindow};
+use twinrun_shard::rows::{BucketKey, KeyWindow, LostKeysKey};
 use twinrun_shard::{Tables, due_buckets, floor_after_restore};
 
 use super::expiry_time::expiry_time;
@@ -30,6 +30,8 @@ pub struct KeyExpiry {
     has_risen: bool,
     /// The shard is restored from a backup, and has yet to refuse the keys that came after that.
     may_have_lost_keys: bool,
+    /// The same, for the keys that a forced recovery has lost.
+    is_recovered: bool,
     sweep_at: Moment,
     /// What keys expire by, as of the last poll.
     time: Option<WitnessedTime>,
@@ -49,10 +51,16 @@ impl KeyExpiry {
             floor,
             has_risen: false,
             may_have_lost_keys,
+            is_recovered: tables.get(&LostKeysKey)?.is_some(),
             sweep_at,
             time: None,
             proposed_keep_s: 0,
         })
+    }
+
+    /// For the leader that logs a forced recovery.
+    pub fn note_recovery(&mut self) {
+        self.is_recovered = true;
     }
 
     pub fn poll(
@@ -73,6 +81,12 @@ impl KeyExpiry {
             && std::mem::take(&mut self.may_have_lost_keys)
         {
             proposal.push(Item::Keys(KeyStep::RefuseLost { timeline: env.view.history, time }));
+            self.floor = self.floor.max(floor_after_restore(time.at));
+        }
+        if let Some(time) = env.witnessed
+            && std::mem::take(&mut self.is_recovered)
+        {
+            proposal.push(Item::Keys(KeyStep::RefuseLostInRecovery(time)));
             self.floor = self.floor.max(floor_after_restore(time.at));
         }
         let buckets = Vec::from_iter(tables.all::<BucketKey>()?);
@@ -111,8 +125,9 @@ impl KeyExpiry {
 
     /// Why nothing can be said yet of an unknown key with this date, if that is so.
     pub fn doubt(&self, date: Option<Date>) -> Option<Reply> {
-        let message = "a restored shard takes dated keys once two workers have told it the time";
-        (self.may_have_lost_keys && date.is_some())
+        let message =
+            "a restored or recovered shard takes dated keys once two workers have told it the time";
+        ((self.may_have_lost_keys || self.is_recovered) && date.is_some())
             .then(|| Reply::Unavailable { message: message.into() })
     }
 

@@ -205,12 +205,11 @@ impl Leader {
         if recoveries > tables.get(&SalvageKey)?.unwrap_or_default().recoveries {
             if recoveries > tables.get(&SearchedKey)?.unwrap_or_default() {
                 self.queues.loans.await_search(&mut self.proposal);
+                self.admission.expiry.note_recovery();
             }
             let (view, has_archiver) = (&env.view, env.config.has_archiver);
-            let shards = view.shards().filter(|it| !view.is_unstarted_child(*it)).count() as u16;
-            self.proposal.push(Item::Recovered { shards, has_archiver });
-            let slots = view.slots.clone().with_split(view.split());
-            if let Some(staying) = slots.range_of(self.proposal.shard) {
+            self.proposal.push(Item::Recovered { shards: view.started_shards(), has_archiver });
+            if let Some(staying) = self.splitter.staying_slots(view) {
                 // It must come before any batch is stated again.
                 self.proposal.push_first(Item::Disown(twinrun_proto::Sealed::new(staying)), 0);
             }
@@ -448,7 +447,9 @@ impl Leader {
         )?;
         self.queues.loans.stepped.drain(..).for_each(|to| self.splitter.note_step_of_loan(&to));
         let (view, tuning) = (&env.view, &env.config.tuning);
-        let it = Surroundings { now, view, tuning, threads: env.config.router.lanes().len() };
+        let threads = env.config.router.lanes().len();
+        let may_have_lost_handover = self.queues.loans.may_have_lost_handover();
+        let it = Surroundings { now, view, tuning, threads, may_have_lost_handover };
         // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.
         if env.view_trust.is_trusted() {
             if !self.takeover.is_awaited {
@@ -466,12 +467,20 @@ impl Leader {
         self.censuses.drop_abandoned(now);
         self.eraser.poll(env, scheduler, tables, &mut self.proposal)?;
         self.time_marks.poll(env, &mut self.proposal);
-        let may_fire = !self.splitter.is_salvage_due() && !self.takeover.is_awaited;
-        if let Some(time) = env.witnessed.filter(|_| may_fire) {
+        if let Some(time) = env.witnessed.filter(|_| !self.is_work_held(env)) {
             self.timers.note_lead(time, || scheduler.lead_of(time.at, env.now));
             self.timers.poll(time, tables, &mut self.proposal)?;
         }
         Ok(())
+    }
+
+    /// Whether a restore has yet to mark the open work, or a recovery may have taken this shard back to
+    /// before a handover. The child has then run the sends and timers of its entities, and what they sent
+    /// from here would be credits with no debit.
+    fn is_work_held(&self, env: &Env) -> bool {
+        self.takeover.is_awaited
+            || self.splitter.is_salvage_due()
+            || self.queues.loans.may_have_lost_handover() && !self.splitter.is_sure_of_slots(env)
     }
 
     /// What is to be logged, each entry with roughly its size.
@@ -496,7 +505,7 @@ impl Leader {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         self.sends.announce(unproven, out);
-        if !self.takeover.is_awaited {
+        if !self.is_work_held(env) {
             self.queues.dispatch(env, &mut self.budget, scheduler, tables)?;
         }
         for call in std::mem::take(&mut self.queues.paused_calls) {
@@ -507,18 +516,16 @@ impl Leader {
     }
 
     pub fn next_wake(&self, env: &Env) -> Moment {
-        let now = env.now.moment;
-        let by_queues = match self.takeover.is_awaited {
-            true => Moment::NEVER,
-            false => self.queues.next_wake(now, &self.budget),
-        };
+        let (now, may_work) = (env.now.moment, !self.is_work_held(env));
+        let by_queues =
+            if may_work { self.queues.next_wake(now, &self.budget) } else { Moment::NEVER };
         if by_queues <= now
             || self.admission.has_ready(env, &self.queues, &self.budget)
             || self.sends.replies.can_recall(env, &self.proposal)
         {
             return now;
         }
-        let timers = env.witnessed.and_then(|time| self.timers.wait(time));
+        let timers = env.witnessed.filter(|_| may_work).and_then(|time| self.timers.wait(time));
         let split =
             if self.takeover.is_awaited { Moment::NEVER } else { self.splitter.next_wake() };
         let by_view = self.effects.next_wake(env).min(split);
@@ -707,6 +714,7 @@ impl Leader {
             }
             Note::Deleted(..) => {}
             Note::CallSearch => self.queues.loans.follow_search(tables)?,
+            Note::SlotsConfirmed => self.queues.loans.confirm_slots(),
             Note::Withdrawn { id, reason } => {
                 let reply = Reply::Unavailable { message: reason.clone() };
                 turn_away(id, (&reply, reason), self.parts(), out);

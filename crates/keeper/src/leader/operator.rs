@@ -1,7 +1,7 @@
 //! Lists effects, sends and timers for an operator, and logs the operator's decisions about them.
 
 use twinrun_proto::admin::{AdminAnswer, SendAction, ShardAsk};
-use twinrun_proto::atomic::search::{SearchAnswer, SearchAsk};
+use twinrun_proto::atomic::search::SearchAsk;
 use twinrun_proto::client::Reply;
 use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::disk::Damaged;
@@ -9,9 +9,8 @@ use twinrun_proto::listing::NamesAnswer;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Seal, Sealed, codec, limits};
-use twinrun_shard::call_search::known_lines;
 use twinrun_shard::entry::{Atomic, HistoryStep, Item};
-use twinrun_shard::history::parts_of_calls;
+use twinrun_shard::history::ANSWER_BYTES;
 use twinrun_shard::rows::QueuedKey;
 use twinrun_shard::{Tables, check_closing, check_settlement};
 
@@ -119,25 +118,20 @@ pub fn handle(
             AdminAnswer::Census(censuses.page(office, (census, after), tables)?)
         }
         ShardAsk::CallSearch(sealed) => {
-            match sealed.clone().open() {
-                Some(SearchAsk::Status) => AdminAnswer::CallSearch(Sealed::new(
-                    SearchAnswer::Status(queues.loans.search_status(proposal.shard, tables)?),
-                )),
-                Some(SearchAsk::Parts { since, page }) => {
-                    parts_of_calls(tables, proposal.shard, since, page)?
-                }
-                Some(SearchAsk::Lines) => {
-                    AdminAnswer::CallSearch(Sealed::new(known_lines(tables)?))
-                }
+            let (bytes, ask) = (codec::with_encoded(&sealed, <[u8]>::len), sealed.clone().open());
+            let is_scan = matches!(ask, Some(SearchAsk::Parts { .. } | SearchAsk::Sends { .. }));
+            let item = match ask {
+                Some(SearchAsk::Status) => Atomic::SearchStatus {
+                    is_quiet: queues.loans.is_quiet(tables)?,
+                    shards: env.view.started_shards(),
+                },
                 // The replicas refuse a damaged one.
-                Some(SearchAsk::Step(..)) | None => {
-                    let bytes = codec::with_encoded(&sealed, <[u8]>::len);
-                    if proposal.questions.admit(env, asker, 0, out) {
-                        proposal.push_sized(Item::Atomic(Atomic::Search(Box::new(sealed))), bytes);
-                    }
-                    return Ok(());
-                }
+                _ => Atomic::Search(Box::new(sealed)),
+            };
+            if proposal.questions.admit(env, asker, if is_scan { ANSWER_BYTES } else { 0 }, out) {
+                proposal.push_sized(Item::Atomic(item), bytes);
             }
+            return Ok(());
         }
         ShardAsk::Withhold(key) => {
             proposal.ask(env, (asker, 0), Item::WithholdAt { key, time: env.witnessed }, out);
@@ -148,7 +142,7 @@ pub fn handle(
         }
         ShardAsk::Past(ask) => {
             // One commit may fill an answer, so a low limit promises nothing.
-            let bytes = if ask.limit() == 0 { 0 } else { twinrun_shard::history::ANSWER_BYTES };
+            let bytes = if ask.limit() == 0 { 0 } else { ANSWER_BYTES };
             match &ask {
                 PastAsk::History(HistoryAsk { entity, .. }) if queues.loans.is_lent(entity) => {
                     let (entity, question) = (entity.clone(), ((asker, bytes), Item::Past(ask)));

@@ -2,13 +2,16 @@
 //! remain. It lists them, and lets calls go on.
 //!
 //! Every step may be repeated, so a search that was interrupted is simply begun again.
+//!
+//! Only an entity's owner speaks for it. After a recovery has undone a split, the parent may have commits
+//! that its child never had, and the child may have commits in inherited pages that the parent has lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::atomic::search::{
-    Caller, FoundCall, SearchAnswer, SearchAsk, SearchId, SearchStatus, SearchStep, Sequel,
+    FoundCall, SearchAnswer, SearchAsk, SearchId, SearchStatus, SearchStep, Sequel,
 };
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::stream::Epoch;
@@ -19,6 +22,8 @@ use super::tally::Tally;
 /// Shards are asked one after the other, so a round can miss a call that moves on meanwhile: from its
 /// caller's stream to its host, from there to the host's stream, and from that to a part's queue.
 const QUIET_ROUNDS: u32 = 4;
+/// The same goes for a send that bounces: from a queue to a stream, and from that to its sender's queue.
+const SEND_ROUNDS: u32 = 3;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// About a minute of looking.
 const MOST_LOOKS: u32 = 1200;
@@ -26,7 +31,7 @@ const MOST_LOOKS: u32 = 1200;
 const CALLS_AT_ONCE: usize = 16;
 const SEQUELS_AT_ONCE: usize = 512;
 
-/// For each invocation that may be lost, the last commit that was found of it on another entity.
+/// For each invocation that may be lost, the latest sequel that was found of it.
 type Sequels = BTreeMap<(Entity, Name), Sequel>;
 
 /// How a search reaches the shards' leaders. An error is a text for the operator.
@@ -55,8 +60,9 @@ pub struct CallSearch<L> {
 }
 
 impl<L: Leaders> CallSearch<L> {
-    pub fn new(leaders: L, id: SearchId) -> Self {
-        Self { leaders, id, shards: 1 }
+    /// `shards` counts those that are known to run. No other shard may know of a recovered child yet.
+    pub fn new(leaders: L, id: SearchId, shards: u16) -> Self {
+        Self { leaders, id, shards: shards.max(1) }
     }
 
     /// Whether any shard waits for a search.
@@ -64,36 +70,44 @@ impl<L: Leaders> CallSearch<L> {
         Ok(self.ask_all(None).await?.iter().any(|shard| shard.is_paused))
     }
 
+    /// It begins again whenever a split moves slots meanwhile.
     pub async fn run(&mut self) -> Result<Findings, String> {
-        let shards = self.ask_all(Some(SearchStep::Pause)).await?;
-        let mut findings = Findings::default();
-        if let Some(since) = shards.iter().filter_map(|shard| shard.lost_since).min() {
-            self.await_quiet().await?;
-            findings = self.list(since, &shards).await?;
-        }
+        let findings = loop {
+            let shards = self.ask_all(Some(SearchStep::Pause)).await?;
+            if shards.iter().all(|shard| shard.lost_since.is_none()) {
+                break Findings::default();
+            }
+            if let Some(shards) = self.await_rest(shards.len()).await?
+                && let Some(findings) = self.list(&shards).await?
+            {
+                break findings;
+            }
+        };
         self.ask_all(Some(SearchStep::Resume)).await?;
         Ok(findings)
     }
 
-    async fn list(
-        &mut self,
-        since: Timestamp,
-        shards: &[SearchStatus],
-    ) -> Result<Findings, String> {
+    /// `None` if the shards have not stayed as they were.
+    async fn list(&mut self, shards: &[SearchStatus]) -> Result<Option<Findings>, String> {
+        let since = shards.iter().filter_map(|shard| shard.lost_since).min().unwrap_or_default();
         let mut sequels = Sequels::new();
         let mut note = |sequel: Sequel| {
-            // An entity that a split is handing over has no owner that could vouch for it.
-            let owners = Vec::from_iter(owners(shards, &sequel.origin));
-            if owners.is_empty() || owners.iter().any(|it| shards[*it].lost_since.is_some()) {
-                sequels.insert((sequel.origin.clone(), sequel.key.clone()), sequel);
+            let name = (sequel.origin.clone(), sequel.key.clone());
+            if shards.iter().any(|it| it.lost_since.is_some() && owns(it, &sequel.origin))
+                && sequels.get(&name).is_none_or(|earlier| earlier.at <= sequel.at)
+            {
+                sequels.insert(name, sequel);
             }
         };
-        let mut calls = self.find(since, &mut note).await?;
+        // A send that leaves its queue meanwhile is then found in its history.
+        for _ in 0..SEND_ROUNDS {
+            self.find_sends(since, &mut note).await?;
+        }
+        let mut calls = self.find(since, shards, &mut note).await?;
         // History also expires while it is read, so this is asked afterwards.
-        let expired = self.ask_all(None).await?.iter().filter_map(|it| it.expired_through).max();
+        let Some(later) = self.ask_if_unchanged(shards).await? else { return Ok(None) };
+        let expired = later.iter().filter_map(|it| it.expired_through).max();
         let [listed, discarded] = self.known_lines().await?;
-        sequels.retain(|_, it| !listed.contains(&it.line()) && !discarded.contains(&it.line()));
-        self.list_lost(sequels, &calls).await?;
         calls.retain(|it| {
             Some(it.kept.call.decision.at) > expired && !discarded.contains(&it.line())
         });
@@ -102,7 +116,20 @@ impl<L: Leaders> CallSearch<L> {
         for calls in calls.chunks(CALLS_AT_ONCE) {
             self.ask_all(Some(SearchStep::ListFound(calls.to_vec()))).await?;
         }
-        Ok(Findings { half_done, unchecked_through: expired.filter(|it| *it >= since) })
+        // These come second, as a caller that has a line already gets none as lost.
+        sequels.retain(|_, it| !discarded.contains(&it.line()));
+        self.list_lost(sequels, shards).await?;
+        let findings = Findings { half_done, unchecked_through: expired.filter(|it| *it >= since) };
+        Ok(self.ask_if_unchanged(shards).await?.map(|_| findings))
+    }
+
+    /// The status of each shard, unless any has other slots than before.
+    async fn ask_if_unchanged(
+        &mut self,
+        before: &[SearchStatus],
+    ) -> Result<Option<Vec<SearchStatus>>, String> {
+        let slots = |shards: &[SearchStatus]| Vec::from_iter(shards.iter().flat_map(|it| it.slots));
+        Ok(Some(self.ask_all(None).await?).filter(|now| slots(now) == slots(before)))
     }
 
     /// The lines that are listed, and those that were discarded.
@@ -119,58 +146,60 @@ impl<L: Leaders> CallSearch<L> {
         Ok([all_listed, all_discarded])
     }
 
-    /// A half-done call has a line of its own.
-    async fn list_lost(
-        &mut self,
-        mut sequels: Sequels,
-        half_done: &[FoundCall],
-    ) -> Result<(), String> {
-        for caller in half_done.iter().filter_map(|it| it.kept.call.caller()) {
-            if let Caller::Client { key, .. } = caller {
-                sequels.remove(&(caller.entity(), key.into()));
+    async fn list_lost(&mut self, sequels: Sequels, shards: &[SearchStatus]) -> Result<(), String> {
+        for (shard, status) in (0..).map(ShardId).zip(shards) {
+            let own = sequels.values().filter(|it| owns(status, &it.origin));
+            for some in Vec::from_iter(own.cloned()).chunks(SEQUELS_AT_ONCE) {
+                let step = SearchStep::ListLost(some.to_vec());
+                self.ask(shard, SearchAsk::Step(self.id, step)).await?;
             }
         }
-        // A shard lists only its own entities' invocations, and a split may take those away at any time.
-        let mut before = self.ask_all(None).await?;
-        for _ in 0..MOST_LOOKS {
-            let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-            for sequel in sequels.values() {
-                if let Some(owner) = owners(&before, &sequel.origin).last() {
-                    by_owner.entry(ShardId(owner as u16)).or_default().push(sequel.clone());
-                }
-            }
-            for (owner, own) in by_owner {
-                for some in own.chunks(SEQUELS_AT_ONCE) {
-                    let step = SearchStep::ListLost(some.to_vec());
-                    self.ask(owner, SearchAsk::Step(self.id, step)).await?;
-                }
-            }
-            let after = self.ask_all(None).await?;
-            sequels.retain(|(origin, _), _| {
-                let asked = owners(&before, origin).last();
-                asked.is_none() || asked != owners(&after, origin).last()
-            });
-            if sequels.is_empty() {
-                return Ok(());
-            }
-            before = after;
-            self.leaders.sleep(LOOK_EVERY).await;
-        }
-        Err("a split is still handing over its entities".into())
+        Ok(())
     }
 
-    async fn await_quiet(&mut self) -> Result<(), String> {
+    /// Waits until no atomic call is under way and each slot has one owner. `None` if there are more shards
+    /// by then than were paused.
+    async fn await_rest(&mut self, paused: usize) -> Result<Option<Vec<SearchStatus>>, String> {
         let (mut quiet_rounds, mut looks) = (0, 0);
-        while quiet_rounds < QUIET_ROUNDS {
-            match self.ask_all(None).await?.iter().position(|shard| !shard.is_quiet) {
-                None => quiet_rounds += 1,
-                Some(shard) if looks == MOST_LOOKS => {
-                    return Err(format!("shard {shard} still has an atomic call under way"));
-                }
-                Some(_) => {
-                    (quiet_rounds, looks) = (0, looks + 1);
-                    self.leaders.sleep(LOOK_EVERY).await;
-                }
+        loop {
+            let shards = self.ask_all(None).await?;
+            let why = if shards.len() > paused {
+                return Ok(None);
+            } else if !has_each_slot_one_owner(&shards) {
+                "a split is still handing over its entities".into()
+            } else if let Some(shard) = shards.iter().position(|shard| !shard.is_quiet) {
+                // It may be holding back the very work that the search waits for.
+                let step = SearchAsk::Step(self.id, SearchStep::ConfirmSlots);
+                self.ask(ShardId(shard as u16), step).await?;
+                format!("shard {shard} still has an atomic call or a salvage under way")
+            } else if quiet_rounds + 1 == QUIET_ROUNDS {
+                return Ok(Some(shards));
+            } else {
+                quiet_rounds += 1;
+                continue;
+            };
+            if looks == MOST_LOOKS {
+                return Err(why);
+            }
+            (quiet_rounds, looks) = (0, looks + 1);
+            self.leaders.sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn find_sends(
+        &mut self,
+        since: Timestamp,
+        note: &mut impl FnMut(Sequel),
+    ) -> Result<(), String> {
+        for shard in (0..self.shards).map(ShardId) {
+            let mut unread = Some(Default::default());
+            while let Some(after) = unread {
+                let answer = self.ask(shard, SearchAsk::Sends { since, after }).await?;
+                let Some(SearchAnswer::Sends { sequels, next }) = answer else {
+                    return Err(damaged(shard));
+                };
+                sequels.into_iter().for_each(&mut *note);
+                unread = next;
             }
         }
         Ok(())
@@ -180,21 +209,29 @@ impl<L: Leaders> CallSearch<L> {
     async fn find(
         &mut self,
         since: Timestamp,
+        shards: &[SearchStatus],
         note: &mut impl FnMut(Sequel),
     ) -> Result<Vec<FoundCall>, String> {
-        let mut unread: BTreeSet<_> =
-            (0..self.shards).map(|it| (since, ShardId(it), None)).collect();
+        let status = |shard: ShardId| &shards[usize::from(shard.0)];
+        let mut unread = BTreeSet::new();
+        for shard in (0..shards.len() as u16).map(ShardId).filter(|it| status(*it).slots.is_some())
+        {
+            let origins = std::iter::successors(Some(shard), |it| status(*it).parent);
+            unread.extend(origins.map(|origin| (since, shard, origin, None)));
+        }
         let mut tally = Tally::default();
-        while let Some((reached, shard, page)) = unread.pop_first() {
-            let ask = SearchAsk::Parts { since, page };
+        while let Some((reached, shard, origin, page)) = unread.pop_first() {
+            let ask = SearchAsk::Parts { origin, since, page };
             let Some(SearchAnswer::Parts { found, sequels, next }) = self.ask(shard, ask).await?
             else {
                 return Err(damaged(shard));
             };
-            sequels.into_iter().for_each(&mut *note);
+            let is_own = |entity: &Entity| owns(status(shard), entity);
+            sequels.into_iter().filter(|it| is_own(&it.entity)).for_each(&mut *note);
             let reached = found.last().map_or(reached, |last| last.kept.call.decision.at);
-            unread.extend(next.map(|next| (reached, shard, Some(next))));
-            found.into_iter().for_each(|part| tally.add(part));
+            unread.extend(next.map(|next| (reached, shard, origin, Some(next))));
+            let own = found.into_iter().filter(|it| it.kept.parts.iter().all(|it| is_own(&it.0)));
+            own.for_each(|part| tally.add(part));
         }
         Ok(tally.into_incomplete())
     }
@@ -234,10 +271,19 @@ impl<L: Leaders> CallSearch<L> {
     }
 }
 
-/// The shards that have this entity. A recovered parent may still claim those of its child, which comes last.
-fn owners(shards: &[SearchStatus], entity: &Entity) -> impl Iterator<Item = usize> {
-    let holds = |(owned, roots): (SlotRange, u16)| owned.holds(entity, roots);
-    (0..shards.len()).filter(move |it| shards[*it].slots.is_some_and(holds))
+fn owns(shard: &SearchStatus, entity: &Entity) -> bool {
+    shard.slots.is_some_and(|(owned, roots)| owned.holds(entity, roots))
+}
+
+/// During a handover some have none, and a recovered parent may still claim those of its child.
+fn has_each_slot_one_owner(shards: &[SearchStatus]) -> bool {
+    let in_root = u64::from(SlotRange::whole(ShardId(0)).count());
+    let start = |it: &SlotRange| u64::from(it.root.0) * in_root + u64::from(it.first);
+    let mut owned = Vec::from_iter(shards.iter().flat_map(|it| it.slots));
+    owned.sort_by_key(|(it, _)| start(it));
+    let end = (owned.iter())
+        .try_fold(0, |end, (it, _)| (start(it) == end).then(|| end + u64::from(it.count())));
+    owned.first().is_some_and(|(_, roots)| end == Some(u64::from(*roots) * in_root))
 }
 
 fn damaged(shard: ShardId) -> String {
@@ -250,14 +296,18 @@ mod tests {
     use std::pin::pin;
     use std::task::{Context, Poll, Waker};
 
+    use twinrun_proto::atomic::search::{Call, Decision, KeptParts};
+
     use super::*;
 
-    /// Shard 0 has lost an invocation, and hands all its slots over to shard 1.
+    /// Shard 0 has lost an invocation and half a call, and hands all its slots over to shard 1.
+    #[derive(Default)]
     struct Splitting {
         /// The questions during which neither has them.
         handover: Range<u32>,
         questions: u32,
-        is_listed: bool,
+        is_lost_listed: bool,
+        is_half_done_listed: bool,
     }
 
     impl Leaders for &mut Splitting {
@@ -268,26 +318,38 @@ mod tests {
                 ShardId(0) => self.questions < self.handover.start,
                 _ => self.questions >= self.handover.end,
             };
+            let at = Timestamp(1);
             let answer = match ask.open().unwrap() {
                 SearchAsk::Status => SearchAnswer::Status(SearchStatus {
                     is_paused: true,
-                    lost_since: Some(Timestamp(1)),
+                    lost_since: Some(at),
                     expired_through: None,
                     is_quiet: true,
                     shards: 2,
                     slots: is_owner.then_some((SlotRange::whole(ShardId(0)), 1)),
+                    parent: shard.0.checked_sub(1).map(ShardId),
                 }),
-                SearchAsk::Parts { .. } => {
-                    let [origin, entity] =
+                SearchAsk::Parts { origin: ShardId(0), .. } => {
+                    let [origin, entity]: [Entity; 2] =
                         ["account/ann", "account/bob"].map(|it| it.parse().unwrap());
-                    let sequels = vec![Sequel { origin, key: "k".into(), entity, version: 1 }];
-                    SearchAnswer::Parts { found: Vec::new(), sequels, next: None }
+                    let call =
+                        Call { decision: Decision { at, parts: 2, send: None }, cause: None };
+                    let kept = KeptParts { call, parts: vec![(entity.clone(), 2)] };
+                    let sequel = Sequel { origin, key: "k".into(), at, entity, version: Some(1) };
+                    let found = vec![FoundCall { id: None, kept }];
+                    SearchAnswer::Parts { found, sequels: vec![sequel], next: None }
                 }
+                SearchAsk::Parts { .. } => {
+                    SearchAnswer::Parts { found: Vec::new(), sequels: Vec::new(), next: None }
+                }
+                SearchAsk::Sends { .. } => SearchAnswer::Sends { sequels: Vec::new(), next: None },
                 SearchAsk::Lines => {
                     SearchAnswer::Lines { listed: Vec::new(), discarded: Vec::new() }
                 }
                 SearchAsk::Step(_, step) => {
-                    self.is_listed |= is_owner && matches!(step, SearchStep::ListLost(_));
+                    self.is_lost_listed |= is_owner && matches!(step, SearchStep::ListLost(_));
+                    self.is_half_done_listed |=
+                        is_owner && matches!(step, SearchStep::ListFound(_));
                     return Ok(AdminAnswer::Done);
                 }
             };
@@ -298,13 +360,14 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_invocation_is_listed_whenever_a_split_moves_its_entity() {
-        for handover in (0..40).flat_map(|start| [start..start, start..start + 9]) {
-            let mut shards = Splitting { handover, questions: 0, is_listed: false };
-            let mut search = CallSearch::new(&mut shards, SearchId(1));
+    fn lost_and_half_done_calls_are_listed_whenever_a_split_moves_their_entities() {
+        for handover in (0..60).flat_map(|start| [start..start, start..start + 9]) {
+            let mut shards = Splitting { handover: handover.clone(), ..Splitting::default() };
+            let mut search = CallSearch::new(&mut shards, SearchId(1), 1);
             let ended = pin!(search.run()).poll(&mut Context::from_waker(Waker::noop()));
             assert!(matches!(ended, Poll::Ready(Ok(_))));
-            assert!(shards.is_listed, "a handover at {:?} hides it", shards.handover);
+            assert!(shards.is_lost_listed, "a handover at {handover:?} hides the lost call");
+            assert!(shards.is_half_done_listed, "a handover at {handover:?} hides the half");
         }
     }
 }

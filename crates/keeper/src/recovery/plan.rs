@@ -16,6 +16,8 @@ pub struct Plan {
     /// The newest that any keeper has.
     pub view: Arc<View>,
     pub shards: Vec<ShardPlan>,
+    /// How many shards have begun. The view may not show that of a split's child.
+    pub begun_shards: u16,
     /// The keepers that have an older view, and no directory to correct it.
     behind: Vec<NodeId>,
 }
@@ -49,7 +51,11 @@ impl Plan {
         let shards = shards.collect::<Result<_, _>>()?;
         let behind = roll.counted().filter(|(_, it)| it.view.version < view.version);
         let behind = behind.filter(|_| is_stopped(ShardId::DIRECTORY)).map(|it| it.0).collect();
-        Ok(Self { view, shards, behind })
+        let has_log =
+            |shard: &ShardId| roll.replicas(*shard).any(|it| it.1.lineage.last().index > 0);
+        let counts = view.shards().filter(has_log).map(|it| it.0 + 1);
+        let begun_shards = counts.fold(view.slots.count(), u16::max);
+        Ok(Self { view, shards, begun_shards, behind })
     }
 
     /// What to ask of each keeper, in order.

@@ -25,7 +25,7 @@ impl Replica {
             is_serving: self.leader.is_some(),
             is_replaying: self.has_entries_to_apply(),
             has_store: self.has_store(),
-            layout: layout.as_deref().cloned(),
+            layout: layout.as_deref().map(|it| it.clone().without_parents_slots(self.shard)),
             kept: kept.flatten(),
         }
     }

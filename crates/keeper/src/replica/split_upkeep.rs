@@ -58,7 +58,8 @@ impl SplitUpkeep {
             return Ok(());
         }
         if self.adopted_by.is_none() {
-            let owned = state.tables.get_agreed(&LayoutKey)?.and_then(|it| it.owned);
+            let layout = state.tables.get_agreed(&LayoutKey)?;
+            let owned = layout.and_then(|it| it.without_parents_slots(shard).owned);
             self.adopted_by = owned.map(|_| state.head().index());
         }
         let view = &env.view;

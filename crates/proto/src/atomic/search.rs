@@ -5,11 +5,12 @@
 
 use std::fmt::Write;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::commits::Cause;
 use crate::stream::Epoch;
-use crate::{Entity, Name, Seal, Timestamp};
+use crate::{Entity, Name, Seal, ShardId, Timestamp};
 
 /// What all the parts of one call have in common, besides their cause.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -121,16 +122,24 @@ pub struct KeptParts {
     pub parts: Vec<(Entity, u64)>,
 }
 
-/// A commit that a client's invocation of another entity has led to.
+/// A commit or a waiting send that a client's invocation has led to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequel {
     pub origin: Entity,
     pub key: Name,
+    pub at: Timestamp,
     pub entity: Entity,
-    pub version: u64,
+    /// A send that waits for this entity has none.
+    pub version: Option<u64>,
 }
 
 impl Sequel {
+    pub fn of(cause: Cause, at: Timestamp, entity: &str, version: Option<u64>) -> Option<Self> {
+        let Cause { origin, idempotency_key, .. } = cause.for_history()?;
+        let (origin, key) = (Entity::decoded(origin?), idempotency_key.into());
+        Some(Self { origin, key, at, entity: Entity::decoded(entity), version })
+    }
+
     /// Names its invocation in the ID of the line that lists that as lost.
     pub fn line(&self) -> Epoch {
         Epoch(Seal::of(self).0)
@@ -154,18 +163,27 @@ impl FoundCall {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchId(pub u64);
 
+/// Each is logged, so that no answer rests on one machine's word.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SearchAsk {
     Status,
-    /// For the parts that were decided from this time on. `page` is the `next` of the answer before.
+    /// For the parts that were decided from this time on, in the shard's copy of the pages that `origin`
+    /// has written. `page` is the `next` of the answer before.
     Parts {
+        origin: ShardId,
         since: Timestamp,
         page: Option<u64>,
     },
-    /// It is logged, and answered as any command is.
+    /// It is answered as any command is.
     Step(SearchId, SearchStep),
     /// For the calls that earlier searches have listed.
     Lines,
+    /// For the sequels among the sends that have waited only from this time on. `after` is the `next` of
+    /// the answer before, or else empty.
+    Sends {
+        since: Timestamp,
+        after: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +196,8 @@ pub enum SearchStep {
     ListLost(Vec<Sequel>),
     /// Of these half-done calls, the shard lists those whose callers it holds.
     ListFound(Vec<FoundCall>),
+    /// No other shard has any of this one's slots, so it may run the work that it has held back.
+    ConfirmSlots,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -185,6 +205,7 @@ pub enum SearchAnswer {
     Status(SearchStatus),
     Parts { found: Vec<FoundCall>, sequels: Vec<Sequel>, next: Option<u64> },
     Lines { listed: Vec<Epoch>, discarded: Vec<Epoch> },
+    Sends { sequels: Vec<Sequel>, next: Option<Bytes> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -200,6 +221,8 @@ pub struct SearchStatus {
     pub shards: u16,
     /// Its slots, and how many shards the cluster was founded with.
     pub slots: Option<(crate::slots::SlotRange, u16)>,
+    /// The shard that it was split from.
+    pub parent: Option<ShardId>,
 }
 
 #[test]

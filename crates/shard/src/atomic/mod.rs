@@ -27,6 +27,7 @@ mod decision;
 mod delegation;
 mod loans;
 pub mod search;
+mod search_answers;
 #[cfg(test)]
 mod tests;
 
@@ -55,7 +56,13 @@ impl Turns<'_, '_> {
             Atomic::Inquire(id) => self.inquire(id),
             Atomic::Recovered => Ok(search::note_recovery(self.cx)?),
             Atomic::Search(ask) => {
-                let answer = search::take_step(self.cx, *ask)?;
+                logs.history.flush(self.cx);
+                let answer = search_answers::answer(self.cx, *ask)?;
+                self.cx.output.answer(Answer::Admin(Box::new(answer)));
+                Ok(())
+            }
+            Atomic::SearchStatus { is_quiet, shards } => {
+                let answer = search_answers::status(self.cx, is_quiet, shards)?;
                 self.cx.output.answer(Answer::Admin(Box::new(answer)));
                 Ok(())
             }

@@ -2,15 +2,18 @@
 //!
 //! A recovered shard may hold invocations that it has run already, in commits that it has lost. So it is
 //! *paused*, and takes part in no atomic call, until a search has listed the calls that are half done.
+//! Nor does it take a new key until then, as it cannot tell one from the repeat of a key that it has lost.
 //!
 //! Such a call is listed as a parked send to its caller. So it moves, is backed up, raises an alert and is
 //! discarded as any other is. Until then its caller makes no atomic call when it is repeated.
 //! An invocation that is lost, while what it sent remains, is listed in the same way, and does not run at all.
 
+use std::collections::BTreeSet;
+
 use twinrun_proto::admin::{AdminAnswer, SendAction};
 use twinrun_proto::atomic::loan::LoanStep;
 use twinrun_proto::atomic::search::{
-    Caller, FoundCall, KeptParts, SearchAnswer, SearchAsk, SearchStep, Sequel,
+    Caller, FoundCall, KeptParts, SearchAnswer, SearchId, SearchStep, Sequel,
 };
 use twinrun_proto::commits::Cause;
 use twinrun_proto::dated::KeyId;
@@ -19,15 +22,15 @@ use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::version::Version;
-use twinrun_proto::{Entity, Name, Seal, Sealed, ShardId, codec};
+use twinrun_proto::{Entity, Name, Seal, ShardId, codec};
 
 use super::decision::follows_state;
 use crate::context::Context;
-use crate::history;
 use crate::output::Note;
+use crate::reruns;
 use crate::rows::{
-    BatchKey, BookKey, CallPause, CallPauseKey, InterventionKey, Key, LoanKey, Parked, Queued,
-    QueuedKey, Retry,
+    BatchKey, BookKey, CallPause, CallPauseKey, InterventionKey, Key, LoanKey, LostKeysKey, Parked,
+    Queued, QueuedKey, Retry,
 };
 use crate::split::note_searched;
 use crate::tables::Tables;
@@ -35,7 +38,7 @@ use crate::tables::Tables;
 /// The first item of a recovered shard.
 pub(super) fn note_recovery(cx: &mut Context) -> Result<(), Damaged> {
     // A part that was decided before the log's end and had yet to arrive was for an entity that is lent.
-    let mut since = history::last_commit_at(cx.tables, cx.entry.shard)?;
+    let mut since = reruns::lost_from(cx)?;
     for row in cx.tables.book_under(&[LoanKey::PREFIX])? {
         let loan = LoanKey::decode(&row.value)?;
         // The rows of a split's other half are only in some replicas' stores.
@@ -48,13 +51,19 @@ pub(super) fn note_recovery(cx: &mut Context) -> Result<(), Damaged> {
     let earlier = slot.row.and_then(|pause| pause.lost_since);
     let lost_since = Some(earlier.map_or(since, |earlier| earlier.min(since)));
     cx.tables.replace(&slot, Some(&CallPause { lost_since, search: None }));
+    // A child is told again once it has its slots.
+    if cx.entry.version >= Version::REFUSED_LOST_KEYS && cx.layout().owned.is_some() {
+        let slot = cx.tables.open(&LostKeysKey)?;
+        cx.tables.replace(&slot, Some(&cx.entry.term));
+    }
     Ok(())
 }
 
-pub(super) fn take_step(cx: &mut Context, ask: Sealed<SearchAsk>) -> Result<AdminAnswer, Damaged> {
-    let Some(SearchAsk::Step(search, step)) = ask.open() else {
-        return Ok(AdminAnswer::Refused("the order was damaged on its way".into()));
-    };
+pub(super) fn take_step(
+    cx: &mut Context,
+    search: SearchId,
+    step: SearchStep,
+) -> Result<AdminAnswer, Damaged> {
     let slot = cx.tables.open(&CallPauseKey)?;
     let is_followed = slot.row.is_some_and(|pause| pause.search == Some(search));
     let ends_search = step == SearchStep::Resume;
@@ -70,8 +79,10 @@ pub(super) fn take_step(cx: &mut Context, ask: Sealed<SearchAsk>) -> Result<Admi
             calls.iter().try_for_each(|it| list(cx, it))?
         }
         SearchStep::ListLost(sequels) if is_followed => {
-            sequels.iter().try_for_each(|it| list_if_lost(cx, it))?
+            let listed = half_done_calls(cx.tables)?.iter().map(|it| it.id.position).collect();
+            sequels.iter().try_for_each(|it| list_if_lost(cx, it, &listed))?
         }
+        SearchStep::ConfirmSlots if is_followed => cx.output.note(Note::SlotsConfirmed),
         SearchStep::Resume if is_followed => cx.tables.delete(&slot),
         SearchStep::Resume if slot.row.is_none() => {}
         _ => return Ok(AdminAnswer::Refused("another recovery has begun meanwhile".into())),
@@ -105,24 +116,31 @@ fn list(cx: &mut Context, found: &FoundCall) -> Result<(), Damaged> {
     add_line(cx, (holder, found.line()), ("(half done)", call.cause.clone()), reason)
 }
 
-fn list_if_lost(cx: &mut Context, sequel: &Sequel) -> Result<(), Damaged> {
-    let Sequel { origin, key, entity, version } = sequel;
+/// `listed` has the seals of the callers that a line holds up already.
+fn list_if_lost(cx: &mut Context, sequel: &Sequel, listed: &BTreeSet<u64>) -> Result<(), Damaged> {
+    let Sequel { origin, key, entity, version, .. } = sequel;
     let id = KeyId::of(origin, key);
-    // Neither an expired key nor a call to a deleted entity can run again.
+    let caller = Seal::of(&Caller::Client { entity: origin.as_str(), key });
+    let window = cx.tables.key_window()?;
+    // Neither a key whose outcome has been dropped nor a call to a deleted entity can run again.
     if !cx.layout().owns(origin)
+        || listed.contains(&caller.0)
         || cx.tables.conclusion(origin, id)?.is_some()
-        || cx.tables.has_expired(id)?
+        || id.date.is_some_and(|it| it < window.dropped_before.max(window.dropped_by_parent))
         || cx.tables.is_deleted(origin)?
     {
         return Ok(());
     }
+    let kept = match version {
+        Some(version) => format!("version {version} of {entity}"),
+        None => format!("a send that waited for {entity}"),
+    };
     let reason = format!(
         "the invocation under the key {key:?} of {origin} is gone, as its shard has lost commits; \
-         what it sent remains, such as version {version} of {entity}, and a repeat would send that again"
+         what it sent remains, such as {kept}, and a repeat would send that again"
     );
-    let caller = Caller::Client { entity: origin.as_str(), key };
     let cause = Cause::new(None, key, origin.as_str(), cx.entry.version).text("");
-    let holder = (origin.clone(), Seal::of(&caller));
+    let holder = (origin.clone(), caller);
     add_line(cx, (holder, sequel.line()), ("(lost call)", Some(cause)), reason)
 }
 
@@ -168,14 +186,19 @@ pub(super) fn name_call(cause: Option<Cause>) -> String {
 
 /// The lines that list half-done calls. The position of each is the seal of its caller.
 pub fn half_done_calls(tables: &mut Tables) -> Result<Vec<Queued>, Damaged> {
-    let Some(owned) = tables.layout()?.owned else { return Ok(Vec::new()) };
+    let layout = tables.layout()?;
+    let Some(owned) = layout.owned else { return Ok(Vec::new()) };
     let prefix = [&QueuedKey::prefix_of(owned.root)[..], &ShardId::DIRECTORY.0.to_be_bytes()];
     let rows = tables.book_under(&prefix.concat())?;
-    rows.iter().map(|row| QueuedKey::decode(&row.value)).collect()
+    let mut lines =
+        rows.iter().map(|row| QueuedKey::decode(&row.value)).collect::<Result<Vec<_>, _>>()?;
+    // The rows of a split's other half are only in some replicas' stores.
+    lines.retain(|line| layout.owns(&line.send.to));
+    Ok(lines)
 }
 
 /// A line moves with its caller, and the record of its discard stays. So a search asks every shard.
-pub fn known_lines(tables: &mut Tables) -> Result<SearchAnswer, Damaged> {
+pub(super) fn known_lines(tables: &mut Tables) -> Result<SearchAnswer, Damaged> {
     let listed = half_done_calls(tables)?.iter().map(|line| line.id.stream.epoch).collect();
     let prefix = [&[InterventionKey::PREFIX][..], &codec::encode(&ShardId::DIRECTORY)].concat();
     let mut discarded = Vec::new();

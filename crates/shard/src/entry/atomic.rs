@@ -38,10 +38,15 @@ pub enum Atomic {
     Inquire(InvocationId),
     /// The shard has just been through a forced recovery, and waits for a search.
     Recovered,
-    /// A step of a [search](crate::call_search). It is answered.
+    /// A step or a question of a [search](crate::call_search). It is answered.
     Search(Box<Sealed<SearchAsk>>),
     /// Commits this parked part, if it follows its entity's state.
     Complete(SendId),
     /// Has the host of this entity mark the end of the parts that it has sent so far.
     Probe(Entity, twinrun_proto::atomic::loan::ProbeId),
+    /// Answers a search with the shard's status. Only the leader knows of its open calls and its view.
+    SearchStatus {
+        is_quiet: bool,
+        shards: u16,
+    },
 }

@@ -157,7 +157,7 @@ pub enum Item {
         has_archiver: bool,
     },
     List(Box<ListQuestion>),
-    /// A recovered shard's children may have taken over all its slots but these.
+    /// Marks the sends that a recovered shard holds. Its children may have taken over all its slots but these.
     Disown(twinrun_proto::Sealed<twinrun_proto::slots::SlotRange>),
     /// Whatever a later recovery loses comes after this time.
     Reached(WitnessedTime),
@@ -198,6 +198,8 @@ pub enum KeyStep {
         timeline: TimelineId,
         time: WitnessedTime,
     },
+    /// The same, for the keys that the commits which a forced recovery has lost can have taken.
+    RefuseLostInRecovery(WitnessedTime),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

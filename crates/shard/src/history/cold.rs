@@ -102,7 +102,7 @@ impl SpanPages {
                 }
             }
             Scan::PartsOfCalls { since } => {
-                let found = parts_in(&mut self, origin, start.page..end, since, Some(end))?;
+                let found = parts_in(&mut self, origin, start.page..end, (since, None), Some(end))?;
                 AdminAnswer::CallSearch(Sealed::new(found))
             }
         })

@@ -1,4 +1,4 @@
-//! Finds the parts of atomic calls, and the sequels of invocations, among a shard's own commits.
+//! Finds the parts of atomic calls, and the sequels of invocations, among the commits that a shard holds.
 
 use std::ops::Range;
 
@@ -12,24 +12,28 @@ use super::answers::{cold, seek_archived};
 use super::page::Commit;
 use super::reader::{Pages, page};
 use super::time_index;
-use crate::rows::PageId;
+use crate::context::Context;
+use crate::rows::{CallPauseKey, PageId};
 use crate::tables::Tables;
 
 /// Bounds how long one answer keeps a leader from its other work, and with that the answer's size.
 const PAGES_AT_ONCE: u64 = 256;
 
-/// Those that were decided from the time `since` on, in the pages from `first` on.
+/// Those that were decided from the time `since` on, in the pages of `shard` from `first` on. That is
+/// this shard, or one that it has inherited pages from.
 pub fn parts_of_calls(
-    tables: &mut Tables,
+    cx: &mut Context,
     shard: ShardId,
     since: Timestamp,
     first: Option<u64>,
 ) -> Result<AdminAnswer, Damaged> {
+    let tables = &mut *cx.tables;
     let extent = tables.extent(shard)?;
     let first = match first {
         Some(first) => first.max(extent.kept_from),
         None if since > extent.newest_dropped => {
-            time_index::seek(tables, shard, since)?.page.max(extent.local_from)
+            let end = PageId { shard, number: u64::MAX };
+            time_index::seek_before(tables, end, since)?.max(extent.local_from)
         }
         None => seek_archived(tables, extent, since)?.page,
     };
@@ -39,24 +43,27 @@ pub fn parts_of_calls(
         let (start, scan) = (FeedPosition { page: first, read: 0 }, Scan::PartsOfCalls { since });
         return Ok(cold(ColdAsk::Scan { span, start, scan }));
     }
-    let (next, end) = (first.saturating_add(PAGES_AT_ONCE), tables.last()? + 1);
-    let answer =
-        parts_in(tables, shard, first..next.min(end), since, (next < end).then_some(next))?;
+    let end = first.saturating_add(PAGES_AT_ONCE);
+    let next = page(tables, PageId { shard, number: end }, |_| end)?;
+    let lost_since = tables.get(&CallPauseKey)?.and_then(|pause| pause.lost_since);
+    let answer = parts_in(tables, shard, first..end, (since, lost_since), next)?;
     Ok(AdminAnswer::CallSearch(Sealed::new(answer)))
 }
 
+/// From `lost_since` on, a commit counts as a sequel even on the entity that was invoked. It may be a
+/// bounce, which is then all that remains of a lost invocation.
 pub fn parts_in(
     pages: &mut impl Pages,
     shard: ShardId,
     numbers: Range<u64>,
-    since: Timestamp,
+    (since, lost_since): (Timestamp, Option<Timestamp>),
     next: Option<u64>,
 ) -> Result<SearchAnswer, Damaged> {
     let sequel = |commit: &Commit| {
         let cause = Cause::parse(commit.cause.filter(|_| commit.at >= since)?, commit.entity);
-        let origin = Entity::decoded(cause.origin.filter(|it| *it != commit.entity)?);
-        let (key, entity) = (cause.idempotency_key.into(), Entity::decoded(commit.entity));
-        Some(Sequel { origin, key, entity, version: commit.version })
+        let counts =
+            cause.origin != Some(commit.entity) || lost_since.is_some_and(|it| commit.at >= it);
+        counts.then(|| Sequel::of(cause, commit.at, commit.entity, Some(commit.version)))?
     };
     let part = |commit: &Commit| {
         let call = Identity::split_off(commit.handler).1;

@@ -100,8 +100,13 @@ pub fn seek(tables: &mut Tables, shard: ShardId, time: Timestamp) -> Result<Feed
     if time == FeedFilter::NOW {
         return Ok(FeedPosition { page: open, read: 0 });
     }
-    let is_early = |block| Ok(latest_time(tables, shard, block)?.is_some_and(|it| it < time));
-    Ok(FeedPosition { page: BLOCK_PAGES * bisect(open / BLOCK_PAGES, is_early)?, read: 0 })
+    Ok(FeedPosition { page: seek_before(tables, PageId { shard, number: open }, time)?, read: 0 })
+}
+
+/// The same, as a page among those before `end`. That may lie beyond the last one that the shard has.
+pub fn seek_before(tables: &mut Tables, end: PageId, time: Timestamp) -> Result<u64, Damaged> {
+    let is_early = |block| Ok(latest_time(tables, end.shard, block)?.is_some_and(|it| it < time));
+    Ok(BLOCK_PAGES * bisect(end.number / BLOCK_PAGES, is_early)?)
 }
 
 /// The first of so many blocks of which `holds` is false, as it must be of all that follow.

@@ -109,3 +109,7 @@ pub struct Bucket {
     pub newest: Date,
     pub sum: Sum,
 }
+
+/// The shard was recovered in this term, and has yet to refuse the dated keys that it may have lost.
+#[derive(Serialize)]
+pub struct LostKeysKey;

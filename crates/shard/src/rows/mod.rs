@@ -33,7 +33,7 @@ pub use self::effects::{
 };
 pub use self::history::{BLOCK_PAGES, ExtentKey, Links, OpenPage, PageId, SpanKey};
 pub use self::home::Home;
-pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey};
+pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey, LostKeysKey};
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::later_effects::{
@@ -138,6 +138,7 @@ book! {
         b'j' CallPauseKey => CallPause,
         b'd' StrikesKey => Strikes,
         b'k' KeyWindowKey => KeyWindow,
+        b'6' LostKeysKey => u64,
         b'p' PoliciesKey => twinrun_proto::order::Policies,
         b'u' UnbookedKey => Vec<twinrun_proto::Name>,
         b'9' LostTimeKey => std::time::Duration,

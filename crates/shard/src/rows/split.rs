@@ -28,6 +28,12 @@ impl Layout {
         Self { routes: SlotMap::unsplit(roots), owned }
     }
 
+    /// Until a child's first entry, its store is a fork that still names its parent's slots.
+    #[must_use]
+    pub fn without_parents_slots(self, shard: ShardId) -> Self {
+        Self { owned: self.owned.filter(|_| shard < self.routes.next_shard()), ..self }
+    }
+
     pub fn owns(&self, entity: &Entity) -> bool {
         self.owns_name(entity.as_str())
     }

@@ -1,9 +1,13 @@
-//! The sends that a recovered parent still holds of entities which its child may have taken over.
+//! Marks the sends that a recovered shard still holds.
 //!
-//! The recovery may have committed entries that the child never had, such as those of a leader that was
-//! cut off. The child keeps its own rows, so their sends would be credits with no debit. Their positions
-//! may be taken already, so they stay in their streams with a mark, and a receiver that takes one parks it.
+//! The recovery may have committed the last entries of a leader that was cut off. The next leader may have
+//! done the same work in the commits that are lost, so each of these sends is a [rerun](crate::reruns).
+//!
+//! Those of entities which a child may have taken over are also *disowned*. The child keeps its own rows, so
+//! they would be credits with no debit. Their positions may be taken already, so they stay in their streams,
+//! and a receiver that takes one parks it.
 
+use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::slots::SlotRange;
@@ -15,29 +19,29 @@ use crate::in_place::SendRef;
 use crate::rows::{BatchKey, Phase, SplittingKey, Unacknowledged};
 
 /// `staying` has the slots that the leader's view leaves to this shard once its splits have ended.
-pub fn mark(cx: &mut Context, staying: Sealed<SlotRange>) -> Result<(), Halt> {
+pub fn mark(cx: &mut Context, staying: Sealed<SlotRange>, rerun: Rerun) -> Result<(), Halt> {
     let staying = staying.open().ok_or(Halt::Void("a damaged range of slots"))?;
     let (layout, roots) = (cx.layout().clone(), cx.entry.shape.shards);
     // The directory may have lost a split that this log has.
     let moving = cx.tables.get(&SplittingKey)?;
     let moving = moving.filter(|it| !matches!(it.phase, Phase::Forking(_))).map(|it| it.moving);
-    let is_disowned = |PendingSend { from, purpose, .. }: &PendingSend| {
+    let has_moved = |PendingSend { from, purpose, .. }: &PendingSend| {
         (purpose.is_from_handler() || *purpose == Purpose::Bounce)
             && layout.owns(from)
             && (!staying.holds(from, roots) || moving.is_some_and(|it| it.holds(from, roots)))
     };
     for Unacknowledged { batch, .. } in cx.tables.all_applied::<BatchKey>()? {
-        let (mut content, mut is_changed) = (Vec::new(), false);
+        let mut content = Vec::new();
         for send in batch.sends() {
-            let (id, mut send) = send.map_err(|it| Damaged(format!("a stored batch: {it}")))?;
-            if is_disowned(&send) {
-                let cause = unmarked(send.clone()).cause.unwrap_or_default();
-                send.cause = Some(format!("{}{cause}", SendRef::DISOWNED).into());
-                is_changed = true;
+            let (id, send) = send.map_err(|it| Damaged(format!("a stored batch: {it}")))?;
+            let (is_disowned, mut send) = (is_disowned(&send) || has_moved(&send), unmarked(send));
+            rerun.mark(&mut send.cause);
+            if is_disowned {
+                send.cause = send.cause.map(|it| format!("{}{it}", SendRef::DISOWNED).into());
             }
             codec::encode_into(&(id.position - batch.first, send), &mut content);
         }
-        if is_changed {
+        if !content.is_empty() {
             let mut slot = cx.tables.open(&BatchKey { to: batch.stream.to, first: batch.first })?;
             slot.row.as_mut().expect("it was just read").batch.content =
                 Content::Sends(content.into());
@@ -45,6 +49,10 @@ pub fn mark(cx: &mut Context, staying: Sealed<SlotRange>) -> Result<(), Halt> {
         }
     }
     Ok(())
+}
+
+pub(super) fn is_disowned(send: &PendingSend) -> bool {
+    send.cause.as_ref().is_some_and(|it| it.starts_with(SendRef::DISOWNED))
 }
 
 pub(super) fn unmarked(mut send: PendingSend) -> PendingSend {

@@ -36,6 +36,10 @@ pub fn is_parked_for_child(parked: &Parked) -> bool {
     parked.reason == MAY_HAVE_RUN
 }
 
+pub fn may_lack_commit(parked: &Parked) -> bool {
+    parked.reason == MAY_LACK_COMMIT
+}
+
 /// Has the owner of its receiver, which may be this shard, keep a send for an operator.
 pub fn park_disowned(
     cx: &mut Context,

@@ -22,6 +22,7 @@ mod outbox;
 mod progress;
 mod queue;
 mod reopening;
+mod sequels;
 pub(crate) mod timers;
 
 pub(crate) use self::control::{ArchivedSpans, Control};
@@ -36,6 +37,7 @@ pub use self::progress::{is_pending, recall_bytes, sends_of};
 pub(crate) use self::progress::{progress, refusal};
 pub(crate) use self::queue::Received;
 pub(crate) use self::reopening::reopen;
+pub(crate) use self::sequels::waiting_sequels;
 pub(crate) use self::timers::{Timers, fire};
 pub use crate::entry::{Receiving, Sending};
 pub use crate::in_place::BatchRef;

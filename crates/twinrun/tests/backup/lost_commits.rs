@@ -51,6 +51,9 @@ pub fn accept_the_loss(site: &mut Site) {
     eventually("every shard serves", || {
         let _ = site.try_run(&[&"recover", &"--accept-data-loss"]);
         site.cluster.waiting_for().unwrap().is_empty()
+            && site
+                .try_run(&[&"status"])
+                .is_ok_and(|it| !it.contains("`twinrun recover` has listed"))
     });
 }
 
@@ -155,6 +158,9 @@ fn a_shard_that_lost_commits_reuses_no_send_position_and_no_effect_key() {
     let listed = site.run("sends");
     assert!(listed.contains("lost the commits"), "{listed}");
 
+    // Nothing is left of the first wire, so only the pause keeps its repeat from the bank.
+    assert!(site.run("service list").contains("paused"));
+    site.run("service resume *");
     site.invoke(&wire, "new", json!(2));
     eventually("the second wire is paid", || site.payouts() == 2);
     assert_eq!(site.payout_keys().into_iter().collect::<BTreeSet<_>>().len(), 2);

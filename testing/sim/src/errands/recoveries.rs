@@ -45,6 +45,7 @@ impl Cluster {
             assert_eq!(self.recover_all(), Ok(()));
             self.run_for(6 * SECOND);
         }
+        self.search_for_half_done_calls().unwrap();
     }
 
     /// Each settlement runs a handler, which may issue the next effect. Returns how many there were.

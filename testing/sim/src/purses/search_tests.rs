@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use twinrun_client::{Answer, Invocation};
-use twinrun_proto::Name;
-use twinrun_proto::admin::{ParkedSend, SendAction};
+use twinrun_proto::admin::{AdminAnswer, ParkedSend, SendAction, ShardAsk};
+use twinrun_proto::atomic::search::{SearchAnswer, SearchAsk};
 use twinrun_proto::retention::RetentionEdit;
 use twinrun_proto::view::Change;
+use twinrun_proto::{Name, Sealed, ShardId};
 
 use super::handlers::Leg;
 use super::purse;
@@ -39,8 +40,13 @@ impl Cluster {
         self.run_to_end(Invocation::new(purse(from), "pay", key, &call(from, to)).unwrap());
     }
 
-    /// Every shard is recovered, and that of this purse loses what `work` has committed.
     fn recover_after(&mut self, loser: &Name, work: impl FnOnce(&mut Self)) {
+        self.order_recovery_after(loser, work);
+        self.search_for_half_done_calls().unwrap();
+    }
+
+    /// Every shard is recovered, and that of this purse loses what `work` has committed.
+    fn order_recovery_after(&mut self, loser: &Name, work: impl FnOnce(&mut Self)) {
         let mut keepers = self.keepers();
         assert!(self.run_until(60 * SECOND, |it| keepers.iter().all(|host| it.is_ready(*host))));
         keepers.sort_by_key(|it| Some(*it) == self.leader(&purse(loser)));
@@ -54,7 +60,6 @@ impl Cluster {
         self.run_for(2 * SECOND);
         assert_eq!(self.recover_all(), Ok(()));
         self.run_for(6 * SECOND);
-        self.search_for_half_done_calls().unwrap();
     }
 
     fn half_done(&mut self) -> Vec<ParkedSend> {
@@ -164,10 +169,8 @@ fn a_spare_that_was_recovered_makes_calls_once_it_has_slots() {
     cluster.pay_by_call("k", &buyer, &shop);
 }
 
-/// The search reads commits, and a send that is still queued has made none.
 #[test]
-#[should_panic(expected = "its send has run twice")]
-fn known_issue_a_lost_call_whose_send_is_still_queued_makes_it_once() {
+fn a_lost_call_whose_send_is_still_queued_makes_it_once() {
     let mut cluster = start(2, false);
     let ([sender], [buyer, shop]) = (cluster.purses_on(0), cluster.purses_on(1));
     let post = || Invocation::new(purse(&sender), "post", "k", &call(&buyer, &shop)).unwrap();
@@ -177,12 +180,44 @@ fn known_issue_a_lost_call_whose_send_is_still_queued_makes_it_once() {
     cluster.ask(PATIENT, [post().into()]);
     cluster.set_handler_paused("purse/pay", false);
     cluster.run_for(10 * SECOND);
-    assert!(cluster.read_purse(&buyer).lines.len() < 2, "its send has run twice");
+    assert_eq!(cluster.read_purse(&buyer).lines.len(), 1, "its send has run twice");
+}
+
+/// The send is declined during the outage, so its bounce is all that remains.
+#[test]
+fn a_lost_call_whose_send_has_bounced_is_not_refunded_twice() {
+    let mut cluster = start(2, false);
+    let ([sender], [buyer]) = (cluster.purses_on(0), cluster.purses_on(1));
+    let leg = Leg { to: buyer, refuses: true, ..Leg::default() };
+    let post = || Invocation::new(purse(&sender), "post", "k", &leg).unwrap();
+    cluster.set_handler_paused("purse/pay", true);
+    cluster.run_for(SECOND);
+    cluster.order_recovery_after(&sender, |it| _ = it.ask(PATIENT, [post().into()]));
+    cluster.set_handler_paused("purse/pay", false);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.read_purse(&sender).returned.len(), 1);
+    cluster.search_for_half_done_calls().unwrap();
+    cluster.ask(PATIENT, [post().into()]);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.read_purse(&sender).returned.len(), 1);
 }
 
 #[test]
-#[should_panic(expected = "it is half done, and not listed")]
-fn known_issue_a_call_that_an_undone_split_leaves_half_done_is_listed() {
+fn the_leader_of_an_idle_shard_logs_the_time_from_which_a_recovery_counts() {
+    let mut cluster = start(1, false);
+    let [idle] = cluster.purses_on(0);
+    cluster.run_for(500 * SECOND);
+    let before = cluster.wall_clock(0);
+    cluster.run_for(120 * SECOND);
+    cluster.order_recovery_after(&idle, |_| {});
+    let ask = ShardAsk::CallSearch(Sealed::new(SearchAsk::Status));
+    let Some(AdminAnswer::CallSearch(answer)) = cluster.ask_past(ShardId(0), ask) else { panic!() };
+    let Some(SearchAnswer::Status(status)) = answer.open() else { panic!() };
+    assert!(status.lost_since > Some(before), "{status:?}");
+}
+
+#[test]
+fn a_call_that_an_undone_split_leaves_half_done_is_listed() {
     let mut cluster = start(1, false);
     let mut purses = cluster.purses_on::<2>(0);
     let slots = cluster.newest_view().slots.clone();

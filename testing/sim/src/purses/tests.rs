@@ -88,10 +88,8 @@ fn a_lost_invocation_whose_sends_remain_is_listed_and_runs_again_only_once_that_
     assert_eq!(run_orders(&mut cluster), ([1, 1, 2, 2], 2));
 }
 
-/// Only atomic calls wait for the search.
 #[test]
-#[should_panic(expected = "its send has run twice")]
-fn known_issue_a_lost_invocation_that_is_repeated_before_the_search_makes_its_sends_once() {
+fn a_lost_invocation_that_is_repeated_before_the_search_makes_its_sends_once() {
     let (mut cluster, run_orders) = lose_two_orders();
     run_orders(&mut cluster);
     cluster.search_for_half_done_calls().unwrap();

@@ -64,8 +64,6 @@ impl Cluster {
                 kept.entry(line.order).or_default().push(line);
             }
         }
-        // No shard's own history has the commits that a child has kept and its parent has lost.
-        let is_exact = self.record.undone_splits.is_empty();
         for (order, lines) in kept {
             let mut missing_callees = BTreeMap::<_, isize>::new();
             for line in &lines {
@@ -86,9 +84,7 @@ impl Cluster {
                 }
                 (true, false) => continue,
             };
-            if is_exact {
-                return Err(Failure::new("Atomicity", format!("order {order} {wrong}: {lines:?}")));
-            }
+            return Err(Failure::new("Atomicity", format!("order {order} {wrong}: {lines:?}")));
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use twinrun_check::{Answer, Operation};
 use twinrun_proto::{Name, ShardId};
-use twinrun_sim::{Cluster, Failure};
+use twinrun_sim::{Cluster, Failure, Image};
 
 use super::{SECOND, answers, balance, script};
 
@@ -181,4 +181,37 @@ fn a_restored_cluster_refuses_the_keys_that_it_may_have_lost() -> Result<(), Fai
             cluster.run_for(10 * SECOND);
         }
     })
+}
+
+/// The lost call leaves nothing in any shard, so only its key's date can hold its repeat up.
+#[test]
+fn the_repeat_of_a_dated_key_that_a_recovery_has_lost_pays_nothing() {
+    let mut cluster = crate::known_issues::funded(|plan| plan.keepers = 3);
+    let (keepers, key) = (cluster.keepers(), cluster.dated_key(0));
+    let (kept, first) = used_key(&mut cluster, 0);
+    cluster.run_for(SECOND);
+    cluster.cut_power(keepers[0]);
+    let withdraw = |cluster: &mut Cluster| {
+        cluster.invoke_with_key(
+            "ann",
+            &key,
+            Operation::Payout { destination: "iban".into(), amount: 10 },
+        );
+        let answer = answers(cluster, &key).pop().unwrap();
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.payouts().len(), 1);
+        answer
+    };
+    withdraw(&mut cluster);
+    keepers[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
+    keepers.iter().for_each(|keeper| cluster.restart(*keeper));
+    cluster.run_for(2 * SECOND);
+    cluster.recover_all().unwrap();
+    cluster.search_for_half_done_calls().unwrap();
+
+    assert_eq!(withdraw(&mut cluster), Answer::Expired);
+    assert_eq!(deposit(&mut cluster, &kept), first);
+    cluster.run_for(16 * SECOND);
+    cluster.cut_power(crate::leader(&cluster));
+    used_key(&mut cluster, 0);
 }

@@ -70,6 +70,8 @@ fn leader(cluster: &Cluster) -> Host {
 
 /// The new balance, if the deposit is acknowledged within the client's patience.
 fn deposit(cluster: &mut Cluster, amount: i64) -> Option<i64> {
+    // A recovery that a script has ordered ends first, as `twinrun recover` does before it returns.
+    _ = cluster.search_for_half_done_calls();
     let key = cluster.invoke("ann", Operation::Deposit { amount });
     cluster.await_calls();
     let Answer::Committed { commit, .. } = cluster.answer(&key)? else { return None };

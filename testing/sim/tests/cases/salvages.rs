@@ -86,6 +86,23 @@ fn a_parent_keeps_the_rows_until_all_three_disks_of_its_child_have_them() {
     }
 }
 
+/// The fork of a shard that has split before has a row that names slots, which are the parent's.
+#[test]
+fn a_bare_fork_does_not_vouch_for_its_childs_adoption() {
+    let mut cluster = funded(|plan| plan.keepers = 3);
+    cluster.split(ShardId(0), u16::MAX);
+    cluster.run_for(20 * SECOND);
+    let (holders, shed) = (cluster.keepers(), count(&cluster, SHEDS));
+    cluster.withhold_log(ShardId(2), holders[0]);
+    cluster.split(ShardId(0), 1);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(count(&cluster, SHEDS), shed + 2, "only the child may shed");
+    cluster.cut_power(holders[0]);
+    cluster.tamper(|_, _, _| {});
+    lose_all_disks_but_the_first(&mut cluster, &holders);
+    assert_recovers_whole(&mut cluster);
+}
+
 #[test]
 fn a_child_and_its_own_child_are_both_filled_from_the_rows_of_the_first_parent() {
     let (mut cluster, holders) = splitting(0, 4);
@@ -185,8 +202,7 @@ fn a_cursor_expires_at_the_commits_that_a_parent_has_lost_and_its_child_has_kept
 }
 
 /// The survivor is a leader that was cut off. The recovery commits its last debit, which the child never had.
-#[test]
-fn a_credit_waits_for_an_operator_if_only_the_recovered_parent_has_its_debit() {
+fn undo_a_debit() -> (Cluster, String) {
     let mut cluster = funded(|plan| plan.shape.shards = 2);
     let view = cluster.views().next().unwrap().clone();
     let (parent, survivor) = (view.shard_of(&Cluster::account("ann")), crate::leader(&cluster));
@@ -200,7 +216,23 @@ fn a_credit_waits_for_an_operator_if_only_the_recovered_parent_has_its_debit() {
         .invoke_and_give_up("ann", Operation::Transfer { to: payee.as_str().into(), amount: 30 });
     cluster.run_for(3 * SECOND);
     undo_split(&mut cluster, parent, &holders);
+    (cluster, payee)
+}
 
+#[test]
+#[should_panic(expected = "the feed gives an undone commit")]
+fn known_issue_the_feed_gives_no_commit_that_only_the_recovered_parent_has() {
+    let (mut cluster, _) = undo_a_debit();
+    let fed = [0, 1].map(|shard| cluster.fed_commits(ShardId(shard)).unwrap());
+    assert!(
+        fed.iter().flatten().all(|it| it.handler == "deposit"),
+        "the feed gives an undone commit"
+    );
+}
+
+#[test]
+fn a_credit_waits_for_an_operator_if_only_the_recovered_parent_has_its_debit() {
+    let (mut cluster, payee) = undo_a_debit();
     cluster.read(&payee);
     cluster.await_calls();
     assert_eq!(cluster.history().reads.last().unwrap().state.balance, 0);

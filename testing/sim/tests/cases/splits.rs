@@ -208,6 +208,7 @@ fn a_parent_that_may_have_lost_its_handover_refuses_to_cancel() -> Result<(), Fa
         keepers.iter().for_each(|keeper| cluster.restart(*keeper));
         cluster.recover_all().unwrap();
         assert!(cluster.run_until(30 * SECOND, |it| keepers.iter().all(|k| it.is_ready(*k))));
+        cluster.search_for_half_done_calls().unwrap();
 
         cluster.load(300, Duration::ZERO, SECOND / 2);
         cluster.await_calls();

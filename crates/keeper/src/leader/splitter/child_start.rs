@@ -49,12 +49,16 @@ impl ChildStart {
     }
 
     /// `phase` is `Forking`, or `None` before the first fork.
+    ///
+    /// A parent that may have lost its charter `needs_all` replicas to report that they have not started.
+    /// Otherwise two empty disks would start the child anew, and outvote the one that has its log.
     pub fn next_step(
         &mut self,
         now: Moment,
         view: &View,
         sealed: &Sealed<ForkOrder>,
         phase: Option<&Phase>,
+        needs_all: bool,
     ) -> Option<Step> {
         let order = sealed.clone().open()?;
         let (child, attempts) = (order.split.child, &mut self.attempts);
@@ -65,6 +69,9 @@ impl ChildStart {
         self.reports.retain(|node, Heard { report, at, .. }| {
             report.child == child && placement.is_held_by(*node) && now - *at < CHILD_REPORT_LASTS
         });
+        if needs_all && self.reports.len() < REPLICAS {
+            return None;
+        }
         let count = |such: &dyn Fn(&ChildReport) -> bool| {
             self.reports.values().filter(|heard| such(&heard.report)).count()
         };

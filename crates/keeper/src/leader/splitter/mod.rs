@@ -85,6 +85,8 @@ pub struct Surroundings<'a> {
     pub tuning: &'a Tuning,
     /// How many threads this keeper has for shards.
     pub threads: usize,
+    /// A forced recovery may have taken the shard back to before a split whose child has served.
+    pub may_have_lost_handover: bool,
 }
 
 impl Splitter {
@@ -116,6 +118,16 @@ impl Splitter {
     /// Whether some effect or send may be in neither this shard's lists nor any other's.
     pub fn is_handing_over(&self, view: &View) -> bool {
         self.owned != view.slots.range_of(self.shard)
+    }
+
+    /// The slots that the view leaves to this shard once its splits have ended.
+    pub fn staying_slots(&self, view: &View) -> Option<SlotRange> {
+        view.slots.clone().with_split(view.split()).range_of(self.shard)
+    }
+
+    /// Whether a trusted view shows that no child has any of this leader's slots, or is about to.
+    pub fn is_sure_of_slots(&self, env: &Env) -> bool {
+        env.view_trust.is_trusted() && self.staying_slots(&env.view) == self.owned
     }
 
     pub fn note_invocation(&mut self, entity: &Entity) {
@@ -350,7 +362,8 @@ impl Splitter {
             && !cancelled.is_some_and(|it| it.covers(view.history, view.version));
         match (&view.splitting, phase) {
             (SplitOrder::Fork(order), None | Some(Phase::Forking(_))) if may_begin => {
-                if let Some(step) = self.start.next_step(now, view, order, phase) {
+                let needs_all = it.may_have_lost_handover;
+                if let Some(step) = self.start.next_step(now, view, order, phase, needs_all) {
                     outbox.withhold(child);
                     proposal.push(Item::Split(step));
                 }

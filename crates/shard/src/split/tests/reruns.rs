@@ -167,7 +167,7 @@ fn an_archive_spares_the_open_effects_but_not_the_work_that_runs_again() {
     assert!(open.is_of_rerun(), "its outcome handler may have run");
 }
 
-/// Without an archive, nothing tells the repeat from a new call.
+/// Without an archive, nothing tells the repeat of an undated key from a new call.
 #[test]
 #[should_panic(expected = "the repeat is sent")]
 fn known_issue_a_clients_repeat_of_a_lost_call_sends_no_effect_again() {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use twinrun_client::admin::rfc3339;
 use twinrun_client::{Client, Error};
-use twinrun_keeper::recovery::{CallSearch, Findings, Leaders};
+use twinrun_keeper::recovery::{CallSearch, Findings, Leaders, Plan};
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::atomic::search::SearchId;
 
+use super::services::pause_if_needed;
 use crate::remote::target::Target;
 
 struct Connection(Client);
@@ -24,24 +25,28 @@ impl Leaders for Connection {
 }
 
 /// Whether an earlier recovery has ended without its search.
-pub async fn is_search_due(target: &Target) -> anyhow::Result<bool> {
-    Ok(connect(target).await?.is_due().await.map_err(Error::Unavailable)?)
+pub async fn is_search_due(target: &Target, plan: &Plan) -> anyhow::Result<bool> {
+    Ok(begin(target.connect(None).await?, plan).is_due().await.map_err(Error::Unavailable)?)
 }
 
-pub async fn search(target: &Target) -> anyhow::Result<Findings> {
+/// Also returns whether the services had to be paused first, as the search's end lets new keys in.
+pub async fn search(target: &Target, plan: &Plan) -> anyhow::Result<(Findings, bool)> {
     let unfinished = |why| {
         Error::Unavailable(format!(
-            "the shards serve, but atomic calls wait until you recover again: {why}"
+            "the shards have leaders, but their new calls and all atomic calls wait until you recover \
+             again: {why}"
         ))
     };
-    let mut search = connect(target).await.map_err(|error| unfinished(error.to_string()))?;
-    Ok(search.run().await.map_err(unfinished)?)
+    let client = target.connect(None).await.map_err(|error| unfinished(error.to_string()))?;
+    let has_paused =
+        pause_if_needed(&client).await.map_err(|error| unfinished(error.to_string()))?;
+    Ok((begin(client, plan).run().await.map_err(unfinished)?, has_paused))
 }
 
 /// `None` stands for a search that could not be made.
 pub fn describe(findings: Option<Findings>) -> String {
     let Some(Findings { half_done, unchecked_through }) = findings else {
-        return "Their atomic calls wait. Recover again once every shard serves.".into();
+        return "Their new calls wait. Recover again once every shard has a leader.".into();
     };
     let found = match half_done {
         0 => "No atomic call is half done.".into(),
@@ -55,6 +60,6 @@ pub fn describe(findings: Option<Findings>) -> String {
     }
 }
 
-async fn connect(target: &Target) -> anyhow::Result<CallSearch<Connection>> {
-    Ok(CallSearch::new(Connection(target.connect(None).await?), SearchId(rand::random())))
+fn begin(client: Client, plan: &Plan) -> CallSearch<Connection> {
+    CallSearch::new(Connection(client), SearchId(rand::random()), plan.begun_shards)
 }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod keepers;
+mod services;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -24,12 +25,14 @@ use super::target::Target;
 const RISK: &str = "\
 Each shard will go on from the log of its source.
   - A commit that only the lost or gone disks hold is lost, although it was acknowledged.
-  - Its idempotency key is forgotten, so a repeat of it runs again. So does a send or a timer that
-    is back in its queue, and its own sends are then made a second time.
+  - Its idempotency key is forgotten. A dated one gets 410, as new ones do for 16 s, and an undated
+    one runs again. So does a send or a timer that is back in its queue, and its own sends are then
+    made a second time.
   - A send or an atomic call may keep only some of its commits. `twinrun sends` lists those,
     and the lost calls whose sends remain, which do not run again while they are listed.
   - Effects that were open become unknown, and so do those that such sends and timers lead to.
-    `twinrun effects` lists them. A client that repeats a lost call has its effects sent again.
+    `twinrun effects` lists them. A lost call that runs again would send its effects again, so every
+    service is paused, unless the cluster has an archive or refuses undated keys.
 Do this only if the missing keepers, or two of a shard's disks, are gone for good. If one
 keeper is missing and can be started, even with an empty disk, start it instead.
 The old processes of those keepers must have ended. Power off a machine that is only cut off
@@ -76,7 +79,8 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
     let roll = RollCall { registered, gone, present: keepers.call_roll().await? };
     let is_wanted = |shard| args.shards.is_empty() || args.shards.contains(&shard);
     let plan = Plan::new(&roll, is_wanted).map_err(refuse)?;
-    let is_search_due = while_all_have_leaders(&keepers, &plan, calls::is_search_due(target));
+    let is_search_due =
+        while_all_have_leaders(&keepers, &plan, calls::is_search_due(target, &plan));
     if plan.shards.is_empty() && is_search_due.await? != Some(true) {
         return Err(Problem::new(Code::NotFound, "no such shard is waiting for a leader").into());
     }
@@ -100,15 +104,18 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
     let served = await_service(&keepers, &plan, roll);
     let served = tokio::time::timeout(target.wait.unwrap_or(Duration::MAX), served).await;
     served.map_err(|_| Error::Unavailable(why.into()))??;
-    let findings = while_all_have_leaders(&keepers, &plan, calls::search(target)).await?;
+    let ended = while_all_have_leaders(&keepers, &plan, calls::search(target, &plan)).await?;
+    let (findings, has_paused) = (ended.map(|it| it.0), ended.is_some_and(|it| it.1));
     let report = json!({
         "recovered": steps,
         "half_done_calls": findings.map(|it| it.half_done),
         "calls_unchecked_through": findings.and_then(|it| it.unchecked_through).map(rfc3339),
+        "services_paused": has_paused,
     });
     output.show(&report, || {
         let calls = calls::describe(findings);
-        format!("Every shard of the plan serves again.\n{calls}")
+        let services = if has_paused { format!("\n{}", services::PAUSED) } else { String::new() };
+        format!("Every shard of the plan serves again.\n{calls}{services}")
     })
 }
 
@@ -213,7 +220,7 @@ fn describe(steps: &[Step]) -> String {
     table(
         ["SHARD", "KEEPERS", "SOURCE", "ITS LOG ENDS AT", "WITHOUT"],
         steps.iter().map(row),
-        "Every shard serves, but atomic calls wait for an earlier recovery to end.",
+        "Every shard has a leader, but calls wait for an earlier recovery to end.",
     )
 }
 

@@ -4,16 +4,16 @@
 use std::collections::BTreeMap;
 
 use twinrun_proto::atomic::loan::{Parties, Priority};
-use twinrun_proto::atomic::search::{Caller, SearchStatus};
+use twinrun_proto::atomic::search::Caller;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::stream::SendId;
-use twinrun_proto::{Entity, InvocationId, Seal, ShardId, Timestamp};
+use twinrun_proto::{Entity, InvocationId, Seal, Timestamp};
 use twinrun_shard::Tables;
 use twinrun_shard::call_search::{half_done_calls, step_with_part, unfinished_calls};
 use twinrun_shard::entry::{Atomic, Item};
-use twinrun_shard::rows::{CallPauseKey, Phase, Queued, QueuedKey, SplittingKey};
+use twinrun_shard::rows::{CallPauseKey, Queued, QueuedKey};
 
 use super::borrower::Need;
 use super::{Loans, Task, Unchecked};
@@ -27,12 +27,17 @@ use crate::out::Out;
 
 const PAUSED: &str = "atomic calls wait until `twinrun recover` has listed those that are half \
     done; if that command has ended, run it again";
+const MAY_BE_LOST: &str = "a recovered shard takes no new key until `twinrun recover` has listed the \
+    calls that it has lost; if that command has ended, run it again";
 const HALF_DONE: &str = "a forced recovery has left this call half done; it can run again \
     once an operator has discarded its line in `twinrun sends`";
 
 #[derive(Default)]
 pub struct Search {
     pub is_paused: bool,
+    /// The shard has been recovered, and no search has ended since.
+    has_unlisted_losses: bool,
+    are_slots_confirmed: bool,
     /// The lines that list half-done calls, by the seal of the caller.
     half_done: BTreeMap<Seal, Vec<(SendId, CauseKey)>>,
     /// Parked parts that wait for their entities to have no run, each with the ID of its invocation.
@@ -86,23 +91,42 @@ impl Loans {
         self.search.is_paused
     }
 
-    /// For an invocation that has no outcome. It may not run at all while a line names it.
+    /// Whether the shard has been recovered, and no search has since found that its slots are its own.
+    pub fn may_have_lost_handover(&self) -> bool {
+        self.search.has_unlisted_losses && !self.search.are_slots_confirmed
+    }
+
+    pub fn confirm_slots(&mut self) {
+        self.search.are_slots_confirmed = true;
+    }
+
+    /// For a key that has no outcome. If it got one now, the search could not see that it has lost one.
     #[inline]
-    pub fn refusal_if_listed(&self, request: &EncodedRequest) -> Option<Reply> {
-        self.search
-            .objection_if_listed(request, CauseKey::default())
-            .map(|why| Reply::Unavailable { message: why.into() })
+    pub fn refusal_of_new_key(&self) -> Option<Reply> {
+        self.search.has_unlisted_losses.then(|| Reply::Unavailable { message: MAY_BE_LOST.into() })
+    }
+
+    /// For an invocation that has no outcome. It may not run at all while a line names it, or may yet.
+    #[inline]
+    pub fn refusal_if_lost(&self, request: &EncodedRequest) -> Option<Reply> {
+        match self.search.objection_if_listed(request, CauseKey::default()) {
+            Some(why) => Some(Reply::Unavailable { message: why.into() }),
+            None => self.refusal_of_new_key().filter(|_| !request.is_query()),
+        }
     }
 
     /// For the first leader after a forced recovery.
     pub fn await_search(&mut self, proposal: &mut Proposal) {
         proposal.push(Item::Atomic(Atomic::Recovered));
         self.search.is_paused = true;
+        self.search.has_unlisted_losses = true;
     }
 
     /// A step of a search has been applied to `tables`.
     pub fn follow_search(&mut self, tables: &mut Tables) -> Result<(), Damaged> {
-        (self.search.is_paused, self.is_active) = (tables.get(&CallPauseKey)?.is_some(), true);
+        let pause = tables.get(&CallPauseKey)?;
+        (self.search.is_paused, self.is_active) = (pause.is_some(), true);
+        self.search.has_unlisted_losses = pause.is_some_and(|pause| pause.lost_since.is_some());
         self.search.half_done.clear();
         for Queued { id, send, .. } in half_done_calls(tables)? {
             let line = (id, CauseKey::of(send.cause.as_deref()));
@@ -122,38 +146,16 @@ impl Loans {
     }
 
     /// Also begins to complete the parked parts that an earlier leader has left.
-    pub fn search_status(
-        &mut self,
-        shard: ShardId,
-        tables: &mut Tables,
-    ) -> Result<SearchStatus, Damaged> {
-        // A child that has been recovered pauses itself only once it has its slots, so it is waited for.
-        let started =
-            tables.get(&SplittingKey)?.filter(|it| !matches!(it.phase, Phase::Forking(_)));
-        let shards = tables.layout()?.routes.count().max(started.map_or(0, |it| it.child.0 + 1));
-        let pause = tables.get(&CallPauseKey)?;
-        let mut is_quiet = false;
-        if self.search.is_paused {
-            let unfinished = unfinished_calls(tables)?;
-            unfinished.parts.iter().for_each(|part| self.complete_when_idle(part));
-            is_quiet = !unfinished.has_steps
-                && unfinished.parts.is_empty()
-                && !self.delegations.has_unlogged()
-                && self.borrower.needs.values().all(|need| need.is_read);
+    pub fn is_quiet(&mut self, tables: &mut Tables) -> Result<bool, Damaged> {
+        if !self.search.is_paused {
+            return Ok(false);
         }
-        let layout = tables.layout()?;
-        let slots = layout.owned.map(|owned| (owned, layout.routes.roots()));
-        let lost_since = pause.and_then(|pause| pause.lost_since);
-        let extent = tables.extent(shard)?;
-        let expired_through = (extent.kept_from > 0).then_some(extent.newest_expired);
-        Ok(SearchStatus {
-            is_paused: pause.is_some(),
-            lost_since,
-            expired_through,
-            is_quiet,
-            shards,
-            slots,
-        })
+        let unfinished = unfinished_calls(tables)?;
+        unfinished.parts.iter().for_each(|part| self.complete_when_idle(part));
+        Ok(!unfinished.has_steps
+            && unfinished.parts.is_empty()
+            && !self.delegations.has_unlogged()
+            && self.borrower.needs.values().all(|need| need.is_read))
     }
 
     fn complete_when_idle(&mut self, Queued { id, send, .. }: &Queued) {
