@@ -29,7 +29,7 @@ pub enum Error {
     #[error("the cluster is overloaded, and this request started nothing")]
     Overloaded,
     #[error(
-        "this idempotency key was already used on this entity for a different request, which may have committed"
+        "this idempotency key was already used on this entity for a different request or for the deletion of an earlier state, which may have committed"
     )]
     KeyReused,
     /// The [dated key](crate::new_key) is too old, and never runs from now on. It may have committed

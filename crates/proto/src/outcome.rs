@@ -65,7 +65,7 @@ pub enum Ending {
     BadInput {
         what: String,
     },
-    /// A query's result, as canonical JSON. Nothing is written.
+    /// The result of a query, or of a deletion with nothing to delete, as canonical JSON. No state is written.
     Answer {
         result: Bytes,
     },

@@ -249,7 +249,13 @@ impl<'e> Turns<'_, 'e> {
             Ending::Refuse { why: Refusal::Deleted, message } => {
                 Ok(self.reject(admitted, End::Failed { message })?)
             }
-            Ending::Answer { result } if admitted.subject.is_query() => {
+            // It is a query, or a deletion that has found nothing to delete.
+            Ending::Answer { result }
+                if admitted.subject.is_query()
+                    || (result == twinrun_proto::deletion::RESULT
+                        && admitted.send.is_none()
+                        && admitted.suspended().is_none()) =>
+            {
                 let copies = attestors.crew.iter().map(|member| member.node).collect();
                 let end = End::Committed { result, version, copies, sends: SmallVec::new() };
                 Ok(self.conclude_unwritten(admitted, end, Vec::new())?)

@@ -22,7 +22,7 @@ use twinrun_proto::outcome::{Ending, Outcome, Refusal};
 use twinrun_proto::request::{Purpose, Record, Request};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::Step;
-use twinrun_proto::{Seal, Timestamp, codec};
+use twinrun_proto::{Seal, Timestamp, codec, deletion};
 
 use super::callees::unwrap_hosted;
 use super::calls::{Calls, line};
@@ -389,7 +389,18 @@ impl Player {
             return Err(Box::new(Ending::BadInput { what: what.into() }));
         }
         invocation.check_hosted()?;
-        let start = invocation.host.registry.find(request, invocation.record.as_ref())?;
+        let start = invocation.host.registry.find(request, invocation.record.as_ref());
+        let start = start.map_err(|ending| match *ending {
+            // A refusal would leave the key free, and a repeat could then delete a state that came later.
+            Ending::Refuse { why: Refusal::Deleted, .. }
+                if request.handler == deletion::HANDLER
+                    && !invocation.step.resumed
+                    && invocation.tree.get().is_none() =>
+            {
+                Box::new(Ending::Answer { result: Bytes::from_static(deletion::RESULT) })
+            }
+            _ => ending,
+        })?;
         self.handler = Some(start(invocation.clone()));
         self.grant_if_due();
         Ok(())

@@ -90,3 +90,22 @@ fn a_deletion_with_no_key_that_has_committed_is_never_said_not_to_have_run() {
     });
     delete(&rig, "account/ann", None, "wait=60").problem(422, "key_reused", "may have committed");
 }
+
+#[test]
+fn a_deletion_that_has_found_nothing_to_delete_never_runs_later() {
+    let rig = Rig::start(|_| {});
+    let delete = |key| delete(&rig, "account/ann", key, "wait=60");
+    rig.fund("ann", 1);
+    run(&rig, 0, "service pause bank");
+    rig.invoke("account/ann/payout", "out", json!({"amount": 1, "destination": "refuse"})).ok();
+    for key in [Some("first"), Some("second"), None] {
+        delete(key).ok();
+    }
+    run(&rig, 0, "service resume bank");
+    eventually("the refund comes", || {
+        (rig.get("/v1/entities/account/ann").status == 200).then_some(())
+    });
+    delete(Some("second")).ok();
+    delete(None).problem(422, "key_reused", "the deletion of an earlier state");
+    delete(Some("third")).problem(409, "declined", "balance_not_zero");
+}
