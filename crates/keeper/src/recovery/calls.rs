@@ -128,7 +128,9 @@ impl<L: Leaders> CallSearch<L> {
         &mut self,
         before: &[SearchStatus],
     ) -> Result<Option<Vec<SearchStatus>>, String> {
-        let slots = |shards: &[SearchStatus]| Vec::from_iter(shards.iter().flat_map(|it| it.slots));
+        let slots = |shards: &[SearchStatus]| {
+            Vec::from_iter(shards.iter().enumerate().filter_map(|(nth, it)| Some((nth, it.slots?))))
+        };
         Ok(Some(self.ask_all(None).await?).filter(|now| slots(now) == slots(before)))
     }
 
