@@ -10,7 +10,7 @@ that cost 30 restarts in 212 s, and only 35 sound calls committed.
 **An earlier fix.** The send was always in a run, so `twinrun sends bounce --wait 120` gave up with "this send is running". An order that is sure to end a send now takes it out of its run,
 as a cancellation does with a call. In a race of such orders against 400 sends with lookups and inline effects, 98 bounced and 302 committed. None did both, and none that had paid bounced.
 
-**Fix.** If the hung thread is blocked, and not computing, the worker names the code that has been blocked for longest. A closure does no I/O, so it is blocked only on a lock or in a sleep.
+**Fix.** If the hung thread waits for a lock, the worker names the code that has waited longest for that same lock. Linux gives its address.
 
 **What failed.** The first attempt made no guess: it put the restart off until each older closure had ended or hung too. That named the right request, but the lock stayed held for a minute each time.
 Each run below lasted 330 s on a busy host, with three workers, three sound callers, and one caller that repeats the deadlocking call.
@@ -21,7 +21,11 @@ Each run below lasted 330 s on a busy host, with three workers, three sound call
 | The oldest code, once it has hung too | 5 | 585 | 77 | 213 s |
 | The code that has been blocked for longest | 5 | 4,113 | 12 | 26 s |
 
-**Cost.** A sound closure that has slept for over 5 s is named for another handler's deadlock. That never fails it, but can withhold it for a while.
-The handler at fault is then withheld only after its lost probes, as a closure that spins while it holds a lock still is.
+The second attempt, in the last row, took any blocked code for the cause. An independent tester (a model) broke it with sound closures that slept for 12 s beside an unrelated hang.
+They got 175 refusals in 100 s, and workers restarted 10 times, against none and 4 before. So the lock must be the same.
 
-**Test.** `an_older_closure_is_named_for_a_hang_only_if_both_are_blocked` in `crates/sdk/src/worker/watchdog.rs`.
+**What is left.** A closure that holds the lock while it spins or waits for something else is still withheld only after its lost probes. So is one whose lock is `parking_lot`'s, as each of its waiters sleeps on an address of its own.
+
+**Cost.** One small read of `/proc` for each running thread, at a hang.
+
+**Test.** `an_older_closure_is_named_for_a_hang_only_if_both_wait_for_one_lock` in `crates/sdk/src/worker/watchdog.rs`.

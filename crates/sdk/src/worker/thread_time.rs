@@ -1,4 +1,5 @@
-//! What the kernel knows of one of this process's threads: its time, and the memory that it touches.
+//! What the kernel knows of one of this process's threads: its time, the memory that it touches, and
+//! the lock that it waits for.
 
 use std::time::Duration;
 
@@ -33,9 +34,27 @@ pub fn bytes_touched(thread: i32) -> Option<usize> {
     (stat(thread)?.minflt * procfs::page_size()).try_into().ok()
 }
 
+/// The address of the lock on which a thread is blocked.
+#[cfg(target_os = "linux")]
+pub fn awaited_lock(thread: i32) -> Option<u64> {
+    use procfs::process::Syscall;
+
+    match procfs::FromRead::from_file(format!("/proc/self/task/{thread}/syscall")).ok()? {
+        Syscall::Blocked { syscall_number: libc::SYS_futex, argument_registers, .. } => {
+            Some(argument_registers[0])
+        }
+        _ => None,
+    }
+}
+
 #[cfg(target_os = "linux")]
 fn stat(thread: i32) -> Option<procfs::process::Stat> {
     procfs::FromRead::from_file(format!("/proc/self/task/{thread}/stat")).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn awaited_lock(_: i32) -> Option<u64> {
+    None
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -48,8 +48,6 @@ struct Watched {
     used: Option<Duration>,
     /// What its thread had touched at the first tick that saw the latest sign of life.
     touched_before: Option<usize>,
-    /// For how many ticks in a row the user's code has been still and has wanted no core.
-    ticks_blocked: u64,
     /// The last tick was the one that found it hung.
     has_just_stopped: bool,
 }
@@ -172,21 +170,18 @@ impl Watchdog {
         *latest = culprit.or(*latest);
     }
 
-    /// A crash comes before a hang, which it may have caused. Likewise, code that is blocked may wait
-    /// for a lock of code that was blocked first, such as a closure of `cx.thread`, which has more time.
+    /// A crash comes before a hang, which it may have caused.
     fn stopped_request(&self) -> Option<(Suspect, Harm)> {
         let watched = self.0.watched.lock();
-        let longest_blocked = watched.iter().max_by_key(|it| it.ticks_blocked);
         let blamed = watched.iter().filter(|it| it.has_just_stopped).filter_map(|it| {
             let pulse = it.pulse.upgrade()?;
             let harm = if pulse.crashed.load(SeqCst) { Harm::Crashed } else { Harm::Hung };
-            let cause = match longest_blocked {
-                Some(other) if harm == Harm::Hung && it.ticks_blocked > 0 => {
-                    other.pulse.upgrade()?
-                }
-                _ => pulse,
-            };
-            cause.request().map(|request| (request, harm))
+            // Of all who wait for one lock, the first is likeliest to hold it too. That may be a
+            // closure of `cx.thread`, which has more time and so has not been found hung yet.
+            let lock = it.awaited_lock();
+            let waiters = watched.iter().filter(|it| lock.is_some() && it.awaited_lock() == lock);
+            let first = waiters.max_by_key(|it| it.still_for).unwrap_or(it);
+            first.pulse.upgrade()?.request().map(|request| (request, harm))
         });
         blamed.min_by_key(|(_, harm)| *harm != Harm::Crashed)
     }
@@ -243,6 +238,10 @@ impl Watched {
         beats == Some(self.beats_seen) && self.beats_seen.is_multiple_of(2)
     }
 
+    fn awaited_lock(&self) -> Option<u64> {
+        thread_time::awaited_lock(self.pulse.upgrade().filter(|it| it.is_running())?.thread())
+    }
+
     /// Its request, if the code that is running has taken over this much memory since it last awaited.
     fn request_over(&self, bytes: usize) -> Option<Suspect> {
         let pulse = self.pulse.upgrade()?;
@@ -261,7 +260,6 @@ impl Watched {
             self.touched_before = pulse.is_running().then(|| pulse.touched()).flatten();
         }
         let used = still.then(|| used_if_runnable(pulse.thread.load(Relaxed))).flatten();
-        self.ticks_blocked = if still && used.is_none() { self.ticks_blocked + 1 } else { 0 };
         let charge = match (std::mem::replace(&mut self.used, used), used) {
             (_, None) => TICK,
             (before, Some(now)) => now.saturating_sub(before.unwrap_or(now)),
@@ -454,28 +452,30 @@ mod tests {
     }
 
     /// Leaders withhold only what is named, so an unnamed closure would start again on each new process.
+    #[cfg(target_os = "linux")]
     #[test]
-    fn an_older_closure_is_named_for_a_hang_only_if_both_are_blocked() {
-        // Threads with this number compute all the time.
-        const BUSY: i32 = -1;
-        fn used_if_runnable(thread: i32) -> Option<Duration> {
-            static TICKS: AtomicU64 = AtomicU64::new(0);
-            (thread == BUSY).then(|| TICKS.fetch_add(1, SeqCst) as u32 * TICK)
-        }
-        for (closures_thread, handlers_thread, named) in [(1, 2, 1), (BUSY, 2, 2), (1, BUSY, 2)] {
+    fn an_older_closure_is_named_for_a_hang_only_if_both_wait_for_one_lock() {
+        for (handlers_lock, named) in [(0, 1), (1, 2)] {
             let watchdog = Watchdog::new(usize::MAX / 2);
-            let (closure, handler) = (watchdog.watch(600 * TICK), watchdog.watch(50 * TICK));
-            closure.work_for(Seal(1).into());
-            handler.work_for(Seal(2).into());
-            let alarm_within = |ticks| (0..ticks).find_map(|_| watchdog.inspect(used_if_runnable));
-            closure.during(|| {
-                closure.thread.store(closures_thread, Relaxed);
+            let locks = [(); 2].map(std::sync::Mutex::new);
+            let alarm_within = |ticks| (0..ticks).find_map(|_| watchdog.inspect(|_| None));
+            std::thread::scope(|scope| {
+                let _held = locks.each_ref().map(|lock| lock.lock());
+                let block = |request, patience, lock: usize| {
+                    let (pulse, lock) = (watchdog.watch(patience), &locks[lock]);
+                    pulse.work_for(Seal(request).into());
+                    let waiter = pulse.clone();
+                    scope.spawn(move || waiter.during(|| drop(lock.lock())));
+                    while !pulse.is_running() || thread_time::awaited_lock(pulse.thread()).is_none()
+                    {
+                        std::thread::yield_now();
+                    }
+                };
+                block(1, 600 * TICK, 0);
                 assert_eq!(alarm_within(10), None);
-                handler.during(|| {
-                    handler.thread.store(handlers_thread, Relaxed);
-                    assert_eq!(alarm_within(60), Some(Alarm::Hung));
-                    watchdog.name_culprit(Alarm::Hung);
-                });
+                block(2, 50 * TICK, handlers_lock);
+                assert_eq!(alarm_within(60), Some(Alarm::Hung));
+                watchdog.name_culprit(Alarm::Hung);
             });
             assert_eq!(watchdog.culprit(), Some((Seal(named).into(), Harm::Hung)));
         }
