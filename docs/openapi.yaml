@@ -850,7 +850,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: 'Every scope includes metrics, invoke, feed and delete each include read, and admin includes all. A token that is limited to handlers gets 403 for anything but those handlers, the keys of their entity types, and this document'}
+    token: {type: http, scheme: bearer, description: 'Every scope includes metrics, invoke, feed and delete each include read, and admin includes all. A token that is limited to handlers gets 403 for anything but those handlers, their keys, and this document'}
   parameters:
     type: {name: type, in: path, required: true, schema: {$ref: '#/components/schemas/Identifier'}}
     key: {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/Key'}}

@@ -41,10 +41,16 @@ pub(crate) fn submit(
 fn lookup_for(question: &Question) -> Option<Question> {
     let (entity, key) = match question {
         Question::Invoke(request) => (request.entity(), request.idempotency_key()?),
-        Question::Recall { entity, key } | Question::Cancel { entity, key } => (entity, &**key),
+        Question::Recall { entity, key, .. } | Question::Cancel { entity, key, .. } => {
+            (entity, &**key)
+        }
         _ => return None,
     };
-    (!is_portable_key(key)).then(|| Question::Recall { entity: entity.clone(), key: key.into() })
+    (!is_portable_key(key)).then(|| Question::Recall {
+        entity: entity.clone(),
+        key: key.into(),
+        reach: None,
+    })
 }
 
 /// The question to put, given the answer to its lookup.
@@ -57,11 +63,11 @@ fn resolve(question: Question, stored: &Answer) -> Result<Question, Error> {
             portable.set_token(request.token().copied());
             Question::Invoke(portable.traced(trace.as_deref()))
         }
-        (Question::Recall { entity, key }, Answer::Unused) => {
-            Question::Recall { entity, key: portable_key(&key)?.into() }
+        (Question::Recall { entity, key, reach }, Answer::Unused) => {
+            Question::Recall { entity, key: portable_key(&key)?.into(), reach }
         }
-        (Question::Cancel { entity, key }, Answer::Unused) => {
-            Question::Cancel { entity, key: portable_key(&key)?.into() }
+        (Question::Cancel { entity, key, reach }, Answer::Unused) => {
+            Question::Cancel { entity, key: portable_key(&key)?.into(), reach }
         }
         (question, _) => question,
     })

@@ -6,6 +6,7 @@ use serde::de::DeserializeOwned;
 use twinrun_proto::names::check_key;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::End;
+use twinrun_proto::reach::Reach;
 use twinrun_proto::{Entity, Name};
 
 use crate::error::unexpected;
@@ -21,7 +22,7 @@ impl Client {
         entity: &Entity,
         key: &str,
     ) -> Result<Cancel<R>, Error> {
-        let question = Question::Cancel { entity: entity.clone(), key: key.into() };
+        let question = Question::Cancel { entity: entity.clone(), key: key.into(), reach: None };
         self.vouch(Topic::of(&question), question)?.await?.cancel(&self.view())
     }
 
@@ -38,15 +39,15 @@ impl Client {
             Question::Invoke(request) => request.entity(),
             Question::Query(query) => query.entity(),
             Question::Read(entity) | Question::ReadAll { first: entity, .. } => entity,
-            Question::Recall { entity, key } | Question::Cancel { entity, key } => {
+            Question::Recall { entity, key, .. } | Question::Cancel { entity, key, .. } => {
                 check_key("idempotency key", key).map(|()| entity)?
             }
             other => return Err(Error::bad_request(format!("{other:?} has no proof"))),
         };
         let shard = self.shard_of(entity);
         let answer = match question {
-            Question::Cancel { entity, key } => {
-                Box::pin(self.cancel_checked(topic, entity, key)).left_future()
+            Question::Cancel { entity, key, reach } => {
+                Box::pin(self.cancel_checked(topic, entity, key, reach)).left_future()
             }
             _ => self.ask_on(question, Some(topic)).right_future(),
         };
@@ -69,6 +70,7 @@ impl Client {
         topic: Topic,
         entity: Entity,
         key: Name,
+        reach: Option<Box<Reach>>,
     ) -> Result<Answer, Error> {
         let (patience, began) = (self.patience(), self.driver().now());
         let with_time_left = || self.with_patience(patience.after(self.driver().now() - began));
@@ -81,7 +83,7 @@ impl Client {
                 return Err(refusal.clone());
             }
         }
-        let question = Question::Cancel { entity: entity.clone(), key };
+        let question = Question::Cancel { entity: entity.clone(), key, reach };
         let answer = with_time_left().ask_on(question, Some(topic)).await?;
         if let (Err(why), Answer::Vouched(vouched)) = (proof, &answer)
             && let Ok(Answer::Concluded(outcome)) = vouched.answer()

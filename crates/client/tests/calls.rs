@@ -251,7 +251,7 @@ fn a_sound_proof_from_another_history_is_not_believed() {
 #[test]
 fn an_old_proof_that_a_key_was_unused_is_not_believed() {
     let mut rig = Rig::new();
-    let call = rig.submit(Question::Recall { entity: alice(), key: "key".into() });
+    let call = rig.submit(Question::Recall { entity: alice(), key: "key".into(), reach: None });
     let Ask::Recall { nonce, .. } = call.ask else { panic!() };
     let id = InvocationId::of(&alice(), "key");
     rig.assert_distrusts(&call, prove(Unused { id, nonce: Seal(1) }));
@@ -412,7 +412,7 @@ fn overloaded_is_said_only_if_no_send_may_have_started() {
 #[test]
 fn a_cancellation_that_may_be_logged_is_not_called_overloaded() {
     let mut rig = Rig::new();
-    let call = rig.submit(Question::Cancel { entity: alice(), key: "key".into() });
+    let call = rig.submit(Question::Cancel { entity: alice(), key: "key".into(), reach: None });
     rig.announce(0, led_by(0, 2));
     rig.reply(0, &call, Reply::Overloaded);
     let error = rig.outcome().unwrap_err();
@@ -736,8 +736,9 @@ fn a_question_that_is_damaged_after_its_topic_was_taken_is_not_sent() {
     let cancel = |entity: &str, key: &str| Question::Cancel {
         entity: entity.parse().unwrap(),
         key: key.into(),
+        reach: None,
     };
-    let recall = Question::Recall { entity: alice(), key: "k".into() };
+    let recall = Question::Recall { entity: alice(), key: "k".into(), reach: None };
     for (meant, asked, is_sent) in [
         (cancel("account/alice", "k "), cancel("account/alice", "k"), true),
         (cancel("account/alice", "k"), cancel("account/alice", "j"), false),

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use hyper::Method;
 use twinrun_net::{Resource, Rights, Scope};
-use twinrun_proto::TokenId;
 
 use crate::route::Route;
 use crate::{Code, Problem};
@@ -40,12 +39,12 @@ impl<'a> Need<'a> {
         }
     }
 
-    /// Gives the token that the request runs under, if it needs one.
-    pub fn check(self, held: Held) -> Result<Option<TokenId>, Problem> {
+    /// Gives the rights that the request runs under, if it needs one.
+    pub fn check(self, held: Held) -> Result<Option<Arc<Rights>>, Problem> {
         let Some(needed) = self.scope else { return Ok(None) };
         let rights = held?;
         rights.check(needed, self.resource).map_err(|why| Problem::new(Code::Forbidden, why))?;
-        Ok(Some(rights.token))
+        Ok(Some(rights))
     }
 
     /// The token may have been withdrawn while the request ran.

@@ -54,12 +54,13 @@ impl Api {
 
     pub(crate) async fn answer(
         &self,
-        (route, token): (&Route, Option<TokenId>),
+        (route, rights): (&Route, Option<Arc<Rights>>),
         request: Request<'_>,
         room: &Room,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Response, Problem> {
-        let client = &self.client;
+        let (client, token) = (&self.client, rights.as_ref().map(|it| it.token));
+        let reach = |entity| rights.as_ref().and_then(|it| it.reach(entity));
         match route {
             Route::Invoke(entity, handler) => {
                 entities::invoke(client, (entity.clone(), handler), token, request).await
@@ -68,8 +69,12 @@ impl Api {
                 entities::query(client, entity.clone(), name, request).await
             }
             Route::Read(entity) => entities::read(client, entity, request).await,
-            Route::Cancel(entity, key) => entities::cancel(client, entity, key, request).await,
-            Route::Recall(entity, key) => entities::recall(client, entity, key, request).await,
+            Route::Cancel(entity, key) => {
+                entities::cancel(client, (entity, key), reach(entity), request).await
+            }
+            Route::Recall(entity, key) => {
+                entities::recall(client, (entity, key), reach(entity), request).await
+            }
             Route::Batch => unreachable!("its answer is a stream, which `respond` starts"),
             Route::Health(check) => self.health(*check),
             Route::Dashboard(file) => Ok(file.serve()),

@@ -6,6 +6,7 @@ use twinrun_client::{
     Client, Committed, Deletion, Ended, Entity, Error, Patience, Queried, Question,
 };
 use twinrun_proto::TokenId;
+use twinrun_proto::reach::Reach;
 
 use crate::relay::{self, Relayed};
 use crate::request::Request;
@@ -53,11 +54,11 @@ pub(crate) async fn query(
 
 pub(crate) async fn recall(
     client: &Client,
-    entity: &Entity,
-    key: &str,
+    (entity, key): (&Entity, &str),
+    reach: Option<Box<Reach>>,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
-    let question = Question::Recall { entity: entity.clone(), key: key.into() };
+    let question = Question::Recall { entity: entity.clone(), key: key.into(), reach };
     let asker = client.with_patience(Patience::yielding(request.wait()));
     let relayed = Relayed::ask(&asker, question, &request).await?;
     let absence = relayed.absence(client, entity, Problem::unused_key).await;
@@ -68,11 +69,11 @@ pub(crate) async fn recall(
 
 pub(crate) async fn cancel(
     client: &Client,
-    entity: &Entity,
-    key: &str,
+    (entity, key): (&Entity, &str),
+    reach: Option<Box<Reach>>,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
-    let question = Question::Cancel { entity: entity.clone(), key: key.into() };
+    let question = Question::Cancel { entity: entity.clone(), key: key.into(), reach };
     let client = client.with_patience(Patience::insisting(request.wait()));
     Relayed::ask(&client, question, &request).await?.write(|vouched, view| {
         Ok(response::json(StatusCode::OK, &CancelAnswer::from(vouched.cancel(view)?)))

@@ -121,8 +121,8 @@ fn confirm(question: &Question, request: &Request) -> Result<Topic, Problem> {
         Route::Read(entity) => Some(Question::Read(entity)),
         Route::Delete(entity) => deletion(entity, request).ok(),
         Route::ReadAll => read_all(request).ok().flatten(),
-        Route::Recall(entity, key) => Some(Question::Recall { entity, key }),
-        Route::Cancel(entity, key) => Some(Question::Cancel { entity, key }),
+        Route::Recall(entity, key) => Some(Question::Recall { entity, key, reach: None }),
+        Route::Cancel(entity, key) => Some(Question::Cancel { entity, key, reach: None }),
         _ => None,
     });
     let is_same = again.is_some_and(|again| match (question, &again) {
@@ -213,10 +213,15 @@ mod tests {
         type Ask = fn(Entity, &str) -> Question;
         let asks: [(_, _, Ask); 3] = [
             ("GET", "", |entity, _| Question::Read(entity)),
-            ("GET", "/invocations/k", |entity, key| Question::Recall { entity, key: key.into() }),
+            ("GET", "/invocations/k", |entity, key| Question::Recall {
+                entity,
+                key: key.into(),
+                reach: None,
+            }),
             ("POST", "/invocations/k/cancel", |entity, key| Question::Cancel {
                 entity,
                 key: key.into(),
+                reach: None,
             }),
         ];
         for (method, rest, ask) in asks {

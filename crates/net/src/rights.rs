@@ -1,5 +1,6 @@
 //! What the holder of one token may do. The HTTP port and the port for Rust clients both ask here.
 
+use twinrun_proto::reach::Reach;
 use twinrun_proto::view::is_handler_of;
 use twinrun_proto::{Entity, Name, TokenId};
 
@@ -18,7 +19,7 @@ pub struct Rights {
 pub enum Resource<'a> {
     /// A handler or a query that is to run.
     Handler(&'a Entity, &'a str),
-    /// An idempotency key of this entity. Keys belong to an entity, and not to one of its handlers.
+    /// An idempotency key of this entity. Only its shard knows whose it is, and goes by [`Rights::reach`].
     Key(&'a Entity),
     /// What any client needs to make its calls: the view, and the names and types of handlers.
     Discovery,
@@ -27,6 +28,12 @@ pub enum Resource<'a> {
 }
 
 impl Rights {
+    /// The handlers whose keys on this entity the token may recall and cancel. `None` is all.
+    pub fn reach(&self, entity: &Entity) -> Option<Box<Reach>> {
+        let names = self.handlers.as_ref()?.iter().filter_map(|name| name.split_once('/'));
+        Some(Reach::of(names.filter(|(kind, _)| *kind == entity.kind()).map(|(_, it)| it)))
+    }
+
     /// An error tells the caller why not.
     #[inline]
     pub fn check(&self, needed: Scope, resource: Resource) -> Result<(), String> {

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::lists::Listed;
 use crate::proof::{
-    Concluded, EntryProof, Expired, Proof, Proven, Reading, Readings, Statement, Underway, Unused,
+    Concluded, EntryProof, Expired, Proof, Proven, Reading, Readings, Statement, Taken, Underway,
+    Unused,
 };
 use crate::stream::Receipt;
 use crate::{Seal, codec};
@@ -40,6 +41,7 @@ pub enum ClientStatement {
     Unused(Unused),
     Underway(Underway),
     Expired(Expired),
+    Taken(Taken),
     Listed(Listed),
     /// Shows that a send of each of its calls has committed. It may come from any keeper.
     Receipt(Receipt),
@@ -86,6 +88,7 @@ impl ClientStatement {
             Unused::TAG => codec::decode(fields).map(Self::Unused).ok(),
             Underway::TAG => codec::decode(fields).map(Self::Underway).ok(),
             Expired::TAG => codec::decode(fields).map(Self::Expired).ok(),
+            Taken::TAG => codec::decode(fields).map(Self::Taken).ok(),
             Listed::TAG => codec::decode(fields).map(Self::Listed).ok(),
             Receipt::TAG => codec::decode(fields).map(Self::Receipt).ok(),
             _ => None,

@@ -9,6 +9,7 @@ use crate::audit::Sender;
 use crate::bundle::Bundle;
 use crate::encoded_request::EncodedRequest;
 use crate::outcome::Refusal;
+use crate::reach::Reach;
 use crate::request::Cancellation;
 use crate::stream::Undelivered;
 use crate::view::View;
@@ -37,9 +38,11 @@ pub enum Ask {
         entity: Entity,
         key: Name,
         nonce: Seal,
+        /// Set by the keeper that checks a limited token.
+        reach: Option<Box<Reach>>,
     },
     /// Answered with how the key has ended, which may be by this, or else with `Underway`.
-    Cancel(Cancellation),
+    Cancel(Cancellation, Option<Box<Reach>>),
     /// Any keeper answers with [`Reply::View`], and from then on sends this link
     /// [`ToClient::Leader`] for each shard, at once and at every change.
     Subscribe,

@@ -57,6 +57,7 @@ pub mod outcome;
 pub mod positions;
 mod prefetch;
 pub mod proof;
+pub mod reach;
 pub mod request;
 pub mod retention;
 pub mod sample;

@@ -185,6 +185,11 @@ impl Outcome {
         Cow::Borrowed(encoded)
     }
 
+    #[inline]
+    pub fn is_commit(encoded: &[u8]) -> bool {
+        encoded.first() == Some(&COMMIT_TAG)
+    }
+
     /// If `encoded` is a commit, the seal of its record.
     pub fn written(encoded: &[u8]) -> Option<Seal> {
         Self::record(encoded).map(|record| record.seal)

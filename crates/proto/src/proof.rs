@@ -193,6 +193,14 @@ pub struct Underway {
     pub id: InvocationId,
 }
 
+/// An ID has ended as that of another request than this one. Its outcome is not this caller's to see.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taken {
+    pub id: InvocationId,
+    pub request: Seal,
+    pub handler: crate::reach::HandlerId,
+}
+
 /// A dated key is too old to run, now or later. If it has ever run, its outcome is forgotten.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expired {
@@ -223,5 +231,5 @@ macro_rules! statements {
 statements! {
     1 => Concluded, 2 => Unused, 3 => Reading, 4 => Batch, 5 => Receipt, 6 => Claim,
     7 => crate::view::View, 8 => Report, 9 => Underway, 20 => Expired, 21 => Readings,
-    22 => crate::lists::Listed,
+    22 => crate::lists::Listed, 23 => Taken,
 }

@@ -68,6 +68,8 @@ impl Version {
     pub const SUSPECTED_GUESTS: Self = Self::RELEASE_0_6;
     /// A suspended invocation fails once a crew of another build agrees that it cannot follow the tape.
     pub const AGREED_OFF_TAPE: Self = Self::RELEASE_0_6;
+    /// The row of a key names the handler that used it.
+    pub const HANDLERS_OF_KEYS: Self = Self::RELEASE_0_6;
 
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;

@@ -5,6 +5,7 @@ use twinrun_proto::admin::{AdminAsk, LaneAsk, NodeAsk, ShardAsk};
 use twinrun_proto::client::Ask;
 use twinrun_proto::commits::{ColdAsk, PastAsk};
 use twinrun_proto::lists::{List, ListAsk};
+use twinrun_proto::request::Cancellation;
 use twinrun_proto::view::{Change, Role, View};
 
 /// An error tells the caller why not.
@@ -41,16 +42,20 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
     }
 }
 
-/// Puts the link's token on a call, in place of whatever the caller says. Only a keeper is believed, as
+/// Puts the link's token and its reach on a call, in place of whatever the caller says. Only a keeper is believed, as
 /// its HTTP server asks for callers whose tokens it has checked.
 #[inline]
 pub(crate) fn attribute(caller: &Peer, ask: &mut Ask) {
-    let token = match caller {
+    let rights = match caller {
         Peer::Node(node) if node.role == Role::Keeper => return,
         Peer::Node(_) => None,
-        Peer::Client(rights) => Some(rights.token),
+        Peer::Client(rights) => Some(rights),
     };
+    let token = rights.map(|it| it.token);
     match ask {
+        Ask::Recall { entity, reach, .. } | Ask::Cancel(Cancellation { entity, .. }, reach) => {
+            *reach = rights.and_then(|it| it.reach(entity))
+        }
         Ask::Invoke(request) => request.set_token(token),
         Ask::Admin(_, _, sender) => sender.token = token,
         _ => {}
@@ -67,7 +72,7 @@ fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {
         _ if rights.handlers.is_none() => Resource::Other,
         Ask::Invoke(request) => Resource::Handler(request.entity(), request.handler()),
         Ask::Recall { entity, .. } => Resource::Key(entity),
-        Ask::Cancel(cancellation) => Resource::Key(&cancellation.entity),
+        Ask::Cancel(cancellation, _) => Resource::Key(&cancellation.entity),
         Ask::Subscribe | Ask::Introduce(_) | Ask::Doubt(_) => Resource::Discovery,
         Ask::Admin(admin, ..) => match **admin {
             AdminAsk::Directory(Change::Nothing) | AdminAsk::Node(_, NodeAsk::Catalog) => {
@@ -101,7 +106,7 @@ fn scope_needed(ask: &Ask) -> Scope {
         Ask::ReadAll { .. } | Ask::Doubt(_) => Scope::Read,
         Ask::Invoke(request) if request.is_query() => Scope::Read,
         Ask::Invoke(request) if request.is_deletion() => Scope::Delete,
-        Ask::Invoke(_) | Ask::Cancel(_) => Scope::Invoke,
+        Ask::Invoke(_) | Ask::Cancel(..) => Scope::Invoke,
         Ask::Distrust(_) => Scope::Admin,
         Ask::Admin(admin, ..) => match **admin {
             AdminAsk::Shard(_, ShardAsk::Past(PastAsk::Feed(_)) | ShardAsk::WatchFeed(_)) => {

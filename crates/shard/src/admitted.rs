@@ -2,6 +2,7 @@
 
 use twinrun_proto::commits::{Cause, Rerun};
 use twinrun_proto::outcome::{dated_input_seal, input_seal};
+use twinrun_proto::reach::HandlerId;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal, TokenId};
 
@@ -22,6 +23,10 @@ pub struct Admitted<'e> {
     pub send: Option<Received<'e>>,
     /// Its client's. A send has its own in its cause.
     pub token: Option<&'e str>,
+    /// That of a client's invocation, if the log says. Only a commit names its own.
+    pub handler: Option<HandlerId>,
+    /// False if its key is known to have no row.
+    pub may_be_barred: bool,
     /// That of the send which has brought a delegated invocation's end.
     pub hosts_rerun: Option<Rerun>,
 }
@@ -38,6 +43,8 @@ impl<'e> Admitted<'e> {
             retried,
             send,
             token: None,
+            handler: None,
+            may_be_barred: true,
             hosts_rerun: None,
         }
     }

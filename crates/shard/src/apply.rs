@@ -154,6 +154,17 @@ impl<'e> Parts<'_, 'e> {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
                 keys::recall(cx, entity, key, nonce)?
             }
+            Item::Keys(KeyStep::RecallWithin { entity, key, nonce, reach }) => {
+                ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
+                keys::recall_within(cx, (entity, key), nonce, &reach)?
+            }
+            Item::Keys(KeyStep::Repeat { entity, key, request, handler }) => {
+                ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
+                keys::repeat(cx, (entity, key), request, handler)?
+            }
+            Item::Keys(KeyStep::CancelWithin(it, reach)) => keys::cancel(cx, it, Some(&reach))?,
+            Item::Keys(KeyStep::Exempt(request)) => keys::exempt(cx, &request)?,
+            Item::Keys(KeyStep::Handler(handler)) => cx.handler = Some(handler),
             Item::Keys(KeyStep::Expire { floor, time }) => keys::expire(cx, floor, time)?,
             Item::Keys(KeyStep::RefuseLost { timeline, time }) => {
                 keys::refuse_lost(cx, timeline, time)?
@@ -165,7 +176,7 @@ impl<'e> Parts<'_, 'e> {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
                 keys::recall_padded(cx, entity, &padded)?
             }
-            Item::Cancel(cancellation) => keys::cancel(cx, cancellation)?,
+            Item::Cancel(cancellation) => keys::cancel(cx, cancellation, None)?,
             Item::Unpad { request, padded } => keys::unpad(cx, &request, &padded)?,
             Item::Split(step) => {
                 outbox.post_held(cx)?;

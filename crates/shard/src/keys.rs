@@ -3,7 +3,8 @@
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::limits::{CLOCK_SKEW, KEY_BYTES, KEY_LEAD};
-use twinrun_proto::proof::{Concluded, Conclusion, End, Expired, Underway, Unused};
+use twinrun_proto::proof::{Concluded, Conclusion, End, Expired, Taken, Underway, Unused};
+use twinrun_proto::reach::{HandlerId, Reach};
 use twinrun_proto::request::{Cancellation, Origin, Request};
 use twinrun_proto::time::{Date, WitnessedTime};
 use twinrun_proto::version::Version;
@@ -11,9 +12,11 @@ use twinrun_proto::{Entity, InvocationId, Name, Seal, TimelineId, Timestamp};
 
 use crate::context::{Context, Halt, ensure};
 use crate::output::Answer;
-use crate::rows::{DelegationKey, KeyWindow, LostKeysKey, Uncancelled, UncancelledKey};
+use crate::rows::{Bar, DelegationKey, KeyRow, KeyWindow, LostKeysKey, Uncancelled, UncancelledKey};
 use crate::tables::Tables;
 use crate::{deletion, sends};
+
+const DAMAGED_REACH: &str = "a damaged list of handlers";
 
 /// The spellings under which release 0.1 may have stored a key that now arrives without its spaces.
 ///
@@ -60,6 +63,69 @@ pub fn recall(cx: &mut Context, entity: Entity, key: KeyId, nonce: Seal) -> Resu
     Ok(())
 }
 
+/// Answers a limited token, to which a key is cancelled once none of its handlers can use it.
+pub fn recall_within(
+    cx: &mut Context,
+    (entity, key): (Entity, KeyId),
+    nonce: Seal,
+    reach: &Reach,
+) -> Result<(), Halt> {
+    ensure(reach.is_intact(), DAMAGED_REACH)?;
+    let answer = match cx.tables.key_row(&entity, key)? {
+        Some(KeyRow::Ended(conclusion, handler))
+            if conclusion.end != End::Cancelled
+                && !handler.is_some_and(|it| reach.handlers.contains(&it)) =>
+        {
+            Answer::OutOfReach(key.id)
+        }
+        Some(KeyRow::Barred(bar)) if reach.handlers.iter().all(|it| bar.handlers.contains(it)) => {
+            concluded(cx, entity, key, cancelled(0))?
+        }
+        _ => return Ok(recall(cx, entity, key, nonce)?),
+    };
+    cx.output.answer(answer);
+    Ok(())
+}
+
+/// The handler is compared too, as a caller can make a request that has another's seal.
+pub fn repeat(
+    cx: &mut Context,
+    (entity, key): (Entity, KeyId),
+    request: Seal,
+    handler: HandlerId,
+) -> Result<(), Damaged> {
+    let answer = match cx.tables.key_row(&entity, key)? {
+        Some(KeyRow::Ended(conclusion, used_by)) => {
+            let is_own = conclusion.request == request && used_by.is_none_or(|it| it == handler);
+            match is_own || conclusion.end == End::Cancelled {
+                true => concluded(cx, entity, key, conclusion)?,
+                false => Answer::Taken(Taken { id: key.id, request, handler }),
+            }
+        }
+        Some(KeyRow::Barred(bar)) if bar.handlers.contains(&handler) => {
+            concluded(cx, entity, key, cancelled(0))?
+        }
+        Some(KeyRow::Barred(_)) if !cx.tables.has_expired(key)? => Answer::NoRepeat(key.id),
+        _ => return recall(cx, entity, key, Seal::default()),
+    };
+    cx.output.answer(answer);
+    Ok(())
+}
+
+pub fn exempt(cx: &mut Context, request: &Request) -> Result<(), Halt> {
+    ensure(request.is_intact(), "a damaged request")?;
+    let (entity, key) = (&request.subject.entity, request.subject.key_id());
+    ensure(cx.layout().owns(entity), "another shard's entity")?;
+    if let Some(KeyRow::Barred(bar)) = cx.tables.key_row(entity, key)?
+        && !bar.handlers.contains(&HandlerId::of(&request.handler))
+        && !cx.tables.has_expired(key)?
+        && handler_underway(cx, entity, key.id)?.is_none()
+    {
+        cx.tables.put_bar(entity, key, &Bar { exempt: request.subject.seal, ..bar })?;
+    }
+    Ok(())
+}
+
 /// Answers a recall or a cancellation with the outcome that its key has under the spelling `padded`.
 pub fn recall_padded(cx: &mut Context, entity: Entity, padded: &Name) -> Result<(), Halt> {
     let stored = cx.tables.conclusion(&entity, KeyId::of(&entity, padded))?;
@@ -86,10 +152,21 @@ fn concluded(
 
 /// A cancelled key has an ID row like any other, so whatever keeps an ID from running twice keeps
 /// this one from running at all: through failovers, splits, backups and restores.
-pub fn cancel(cx: &mut Context, cancellation: Cancellation) -> Result<(), Halt> {
+pub fn cancel(
+    cx: &mut Context,
+    cancellation: Cancellation,
+    reach: Option<&Reach>,
+) -> Result<(), Halt> {
+    ensure(reach.is_none_or(Reach::is_intact), DAMAGED_REACH)?;
     ensure(cancellation.is_intact(), "a damaged cancellation")?;
     let (key @ KeyId { id, .. }, entity) = (cancellation.key_id(), cancellation.entity);
     ensure(cx.layout().owns(&entity), "another shard's entity")?;
+    if let Some(reach) = reach
+        && handler_underway(cx, &entity, id)?.is_some_and(|it| !reach.covers(&it))
+    {
+        cx.output.answer(Answer::OutOfReach(id));
+        return Ok(());
+    }
     if is_suspended(cx, &entity, id)? {
         let slot = cx.tables.open(&UncancelledKey(&entity))?;
         cx.tables.replace(&slot, Some(&Uncancelled { entity }));
@@ -104,12 +181,34 @@ pub fn cancel(cx: &mut Context, cancellation: Cancellation) -> Result<(), Halt> 
         return Ok(());
     }
 
+    if let Some(reach) = reach {
+        bar(cx, (&entity, key), reach)?;
+        return recall_within(cx, (entity, key), Seal::default(), reach);
+    }
     if cx.tables.conclusion(&entity, key)?.is_none() && !cx.tables.has_expired(key)? {
-        let (attempts, (request, orphans)) = (cx.tables.clear_strikes(id)?, Default::default());
-        let conclusion = Conclusion { request, attempts, end: End::Cancelled, orphans };
-        cx.tables.insert_conclusion(cx.entry.version, (&entity, key), &conclusion)?;
+        let conclusion = cancelled(cx.tables.clear_strikes(id)?);
+        cx.tables.insert_conclusion(cx.entry.version, (&entity, key), None, &conclusion)?;
     }
     Ok(recall(cx, entity, key, Seal::default())?)
+}
+
+fn cancelled(attempts: u8) -> Conclusion {
+    Conclusion { request: Seal::default(), attempts, end: End::Cancelled, orphans: Vec::new() }
+}
+
+/// Keeps these handlers from a key, unless it has ended or expired.
+fn bar(cx: &mut Context, (entity, key): (&Entity, KeyId), reach: &Reach) -> Result<(), Damaged> {
+    let mut handlers = match cx.tables.key_row(entity, key)? {
+        _ if cx.tables.has_expired(key)? => return Ok(()),
+        Some(KeyRow::Ended(..)) => return Ok(()),
+        Some(KeyRow::Barred(bar)) => bar.handlers,
+        None => Vec::new(),
+    };
+    handlers.retain(|it| !reach.handlers.contains(it));
+    handlers.extend(&reach.handlers);
+    cx.tables.clear_strikes(key.id)?;
+    // The request that was exempt may be of one of these.
+    cx.tables.put_bar(entity, key, &Bar { handlers, ..Bar::default() })
 }
 
 pub fn unpad(cx: &mut Context, request: &Request, padded: &Name) -> Result<(), Halt> {
@@ -122,7 +221,8 @@ pub fn unpad(cx: &mut Context, request: &Request, padded: &Name) -> Result<(), H
     let (entity, key) = (&subject.entity, subject.key_id());
     if cx.tables.conclusion(entity, key)?.is_none() && !is_suspended(cx, entity, key.id)? {
         let conclusion = Conclusion { request: subject.seal, ..stored };
-        cx.tables.insert_conclusion(cx.entry.version, (entity, key), &conclusion)?;
+        let handler = Some(HandlerId::of(&request.handler));
+        cx.tables.insert_conclusion(cx.entry.version, (entity, key), handler, &conclusion)?;
     }
     Ok(())
 }
@@ -170,8 +270,26 @@ pub fn floor_after_restore(now: Timestamp) -> Date {
 }
 
 fn is_suspended(cx: &mut Context, entity: &Entity, id: InvocationId) -> Result<bool, Damaged> {
+    Ok(suspended_handler(cx, entity, id)?.is_some())
+}
+
+fn suspended_handler(
+    cx: &mut Context,
+    entity: &Entity,
+    id: InvocationId,
+) -> Result<Option<Name>, Damaged> {
     let suspended = cx.tables.hold(entity)?.and_then(|hold| hold.suspended);
-    Ok(suspended.is_some_and(|it| it.request.subject.id() == id))
+    Ok(suspended.filter(|it| it.request.subject.id() == id).map(|it| it.request.handler))
+}
+
+/// The handler of an invocation that has logged a step, and has yet to end.
+fn handler_underway(
+    cx: &mut Context,
+    entity: &Entity,
+    id: InvocationId,
+) -> Result<Option<Name>, Damaged> {
+    let delegated = cx.tables.get(&DelegationKey(id))?.map(|it| it.request.handler);
+    Ok(delegated.or(suspended_handler(cx, entity, id)?))
 }
 
 #[test]

@@ -71,8 +71,14 @@ fn fetch_keys(tables: &mut Tables, index: u64, payload: &[u8]) -> Result<u64, Da
 fn key_of(item: &Item) -> Option<KeyId> {
     match item {
         Item::Recall { id, .. } => Some(KeyId { id: *id, date: None }),
-        Item::Keys(KeyStep::Recall { key, .. }) => Some(*key),
-        Item::Cancel(cancellation) => Some(cancellation.key_id()),
+        Item::Keys(
+            KeyStep::Recall { key, .. }
+            | KeyStep::RecallWithin { key, .. }
+            | KeyStep::Repeat { key, .. },
+        ) => Some(*key),
+        Item::Cancel(cancellation) | Item::Keys(KeyStep::CancelWithin(cancellation, _)) => {
+            Some(cancellation.key_id())
+        }
         Item::Atomic(Atomic::Delegate { hosted, .. }) => Some(hosted.request.subject.key_id()),
         _ => None,
     }

@@ -7,7 +7,9 @@ use twinrun_proto::effect::{Claim, EffectKey, Token};
 use twinrun_proto::lists::Listed;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::positions::Positions;
-use twinrun_proto::proof::{Concluded, Expired, Reading, Readings, Statement, Underway, Unused};
+use twinrun_proto::proof::{
+    Concluded, Expired, Reading, Readings, Statement, Taken, Underway, Unused,
+};
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId};
 use twinrun_proto::time::Date;
 use twinrun_proto::view::View;
@@ -99,6 +101,11 @@ pub enum Answer {
     Unused(Unused),
     Underway(Underway),
     Expired(Expired),
+    Taken(Taken),
+    /// A limited token has asked about a key that is not its own.
+    OutOfReach(InvocationId),
+    /// A request was taken for a repeat, but its key is cancelled only for other handlers.
+    NoRepeat(InvocationId),
     Listed(Listed),
     Admin(Box<AdminAnswer>),
 }
@@ -223,6 +230,8 @@ impl AnyStatement {
             Self::Answer(Answer::Unused(unused)) => unused.seal(),
             Self::Answer(Answer::Underway(underway)) => underway.seal(),
             Self::Answer(Answer::Expired(expired)) => expired.seal(),
+            Self::Answer(Answer::Taken(taken)) => taken.seal(),
+            Self::Answer(Answer::OutOfReach(id) | Answer::NoRepeat(id)) => Seal::of(id),
             Self::Answer(Answer::Listed(listed)) => listed.seal(),
             Self::Answer(Answer::Admin(answer)) => Seal::of(answer),
         }

@@ -12,6 +12,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Ruling};
 use twinrun_proto::outcome::{Ending, Execution, Member, Outcome, Outgoing, Refusal};
 use twinrun_proto::proof::{Concluded, Conclusion, End};
+use twinrun_proto::reach::HandlerId;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
@@ -24,8 +25,7 @@ use crate::effects::Effects;
 use crate::entry::Attestors;
 use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
 use crate::output::{AnyStatement, Offspring, SendNote};
-use crate::rows::DelegationKey;
-use crate::rows::decode;
+use crate::rows::{DelegationKey, KeyRow, decode};
 use crate::sends::{Inbox, Outbox, Received, Timers, refusal, timers};
 use crate::tables::State;
 use crate::{deletion, history};
@@ -101,8 +101,12 @@ impl<'e> Turns<'_, 'e> {
         match subject.send_id() {
             Some(id) => admitted.send = Some(self.inbox.find_send(cx, id, subject)?),
             None => {
-                ensure(!cx.tables.is_concluded(entity, &subject.id)?, "the ID is used")?;
-                admitted.token = cx.caller;
+                match cx.tables.key_row_in_place(entity, &subject.id)? {
+                    None => admitted.may_be_barred = false,
+                    Some(KeyRow::Barred(bar)) if bar.exempt == subject.seal => {}
+                    Some(_) => return Err(Halt::Void("the ID is used")),
+                }
+                (admitted.token, admitted.handler) = (cx.caller, cx.handler);
             }
         }
         if cx.tables.may_have_locks()? {
@@ -174,7 +178,8 @@ impl<'e> Turns<'_, 'e> {
         let ended = Committed { request: subject.seal, attempts, result, version, crew, sends };
         let Context { entry, tables, output, .. } = self.cx;
         let of = (subject.entity, &subject.id);
-        let encoded = tables.insert_conclusion_with(entry.version, of, |it| ended.put(it))?;
+        let by = (Some(HandlerId::of(commit.handler)), admitted.may_be_barred);
+        let encoded = tables.insert_conclusion_with(entry.version, of, by, |it| ended.put(it))?;
         output.declare_sealed(ended.seal_concluded(subject.id.id, encoded), || {
             AnyStatement::Concluded(ended.to_concluded(subject.id.id))
         });
@@ -318,7 +323,9 @@ impl<'e> Turns<'_, 'e> {
         let (id, sends) = (admitted.subject.id.id, Sends::Committed);
         if !admitted.subject.is_query() {
             let of = (&admitted.entity(), admitted.subject.id.key_id());
-            self.cx.tables.insert_conclusion(self.cx.entry.version, of, &conclusion)?;
+            let suspended = admitted.suspended().map(|it| HandlerId::of(&it.request.handler));
+            let handler = suspended.or(admitted.handler);
+            self.cx.tables.insert_conclusion(self.cx.entry.version, of, handler, &conclusion)?;
         }
         self.cx.output.declare(AnyStatement::Concluded(Concluded { id, conclusion, sends }));
         Ok(())

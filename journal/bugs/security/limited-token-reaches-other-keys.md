@@ -1,21 +1,25 @@
-# A limited token reads and cancels other handlers' keys (not fixed)
+# A limited token reads and cancels other handlers' keys
 
 **Found by** an independent tester (a model), on real processes.
 
-**How it shows.** A token for `account/transfer` recalls a deposit's key, and reads the balance in its reply. It cancels an unused key, and another token's withdrawal then gets 410.
+**How it showed.** A token for `account/transfer` recalled a deposit's key, and read the balance in its reply. It cancelled an unused key, and another token's withdrawal then got 410.
+Over a link, any invocation under a used key was also sent that key's whole outcome, and only the client turned this into `KeyReused`.
 
-**Cause.** Keys belong to an entity. A key's row has the seal of its request, and names no handler or token. A cancellation names none either.
+**Cause.** Keys belong to an entity. Neither a key's row nor a cancellation named a handler.
 
-**Options.** These were worked out from the code, and none was built.
+**Fix.** A key's row names its handler, and the keeper that checks a limited token puts its handlers on each recall and cancellation. Replicas then decide.
 
-| Option | Why it is not enough |
+| Request | Answer |
 | --- | --- |
-| Refuse every recall and cancellation of a limited token | A checkout could no longer give up on a payment safely, and would be given an unlimited token. |
-| Allow only dated keys | That stops guessing, but not a key that is known. It also breaks every limited caller with keys such as `order-17`. |
-| Give each token its own keys | A repeat under a new token, or of a key from an earlier release, would run twice. |
-| Store the handler in the key's row | This mends the reads, for keys from now on. An unused key has no row, so a cancellation would also have to list the handlers that it stops. |
+| A recall or a cancellation of another handler's key | 403 |
+| Another request under a used key | A proven `Taken`, which has nothing of the outcome. While another handler still runs under that key, 503 |
+| A cancellation of an unused key | The row becomes a *bar*, which lists the token's handlers. When another handler's request comes, the leader logs it, and replicas exempt that one request. Its outcome replaces the bar |
 
-The last is the likely fix. It changes the rows that every commit writes. It must also cover a repeat: over a link, an invocation under a used key is sent that key's whole outcome,
-and it is the client that turns this into `KeyReused`. Even then a token can use up any key by running its own handler under it.
+**Not chosen.** To refuse a limited token's cancellations would leave a checkout no safe way to give up. Keys of its own would let a repeat under a new token run twice.
+A bar in a row of its own would cost every invocation a second lookup.
 
-**Tests.** `a_limited_token_reads_no_reply_of_another_handler` and `a_limited_token_cancels_no_key_of_another_handler` in `crates/twinrun/tests/api/tokens.rs` are expected to fail.
+**Cost.** Each key's row has 4 more bytes, and an entry with a decline or an atomic call has a few more. Rows of release 0.5 name no handler, so a limited token gets their outcomes only by repeating its request.
+
+**What is left.** A token can use up a key that it guesses by running its own handler under it, as an entity runs each key at most once.
+
+**Tests.** `a_limited_token_reads_no_reply_of_another_handler` and `a_limited_token_cancels_a_key_only_for_its_own_handlers` in `crates/twinrun/tests/api/tokens.rs`, and `crates/shard/src/tests/reach.rs`.

@@ -211,8 +211,11 @@ impl Cluster {
             }
         }
         let calls = self.record.lockers.calls.iter().filter(|it| deleted.contains(&it.locker));
-        let recall =
-            |it: &Call| Question::Recall { entity: entity_of(it.locker), key: it.key.clone() };
+        let recall = |it: &Call| Question::Recall {
+            entity: entity_of(it.locker),
+            key: it.key.clone(),
+            reach: None,
+        };
         let recalls = Vec::from_iter(calls.map(recall));
         let answers = format!("{:?}", self.ask(PATIENT, recalls));
         let given = secrets.iter().find(|secret| answers.contains(*secret));

@@ -168,8 +168,8 @@ impl Cluster {
         let (entity, dice) = (turnstile_of(ticket), &mut self.world.dice);
         let key = dated_key(self.record.tickets[ticket].date, ticket as u128);
         let question = match dice.random_range(0..8) {
-            0 => Question::Recall { entity, key },
-            1 => Question::Cancel { entity, key },
+            0 => Question::Recall { entity, key, reach: None },
+            1 => Question::Cancel { entity, key, reach: None },
             _ => Invocation::new(entity, "Pass", &key, &Passage { ticket })
                 .expect("the simulator's requests are valid")
                 .into(),

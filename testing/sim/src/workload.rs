@@ -245,14 +245,18 @@ pub(crate) fn repeat(call: &Call, patience: Patience) -> Job {
 }
 
 pub(crate) fn recall(call: &Call, patience: Patience) -> Job {
-    let question =
-        Question::Recall { entity: Cluster::account(&call.account), key: call.key.clone() };
+    let question = Question::Recall {
+        entity: Cluster::account(&call.account),
+        key: call.key.clone(),
+        reach: None,
+    };
     Job { question, ..repeat(call, patience) }
 }
 
 fn cancel(Job { patience, purpose, .. }: &Job) -> Job {
     let Purpose::Ledger { account, key, .. } = purpose else { unreachable!("it has no key") };
-    let question = Question::Cancel { entity: Cluster::account(account), key: key.clone() };
+    let question =
+        Question::Cancel { entity: Cluster::account(account), key: key.clone(), reach: None };
     Job { question, patience: *patience, purpose: purpose.clone() }
 }
 

@@ -143,6 +143,7 @@ impl Vouched {
             Some(ClientStatement::Readings(it)) => Ok(Answer::States(it.states)),
             Some(ClientStatement::Unused(_)) => Ok(Answer::Unused),
             Some(ClientStatement::Underway(_)) => Ok(Answer::Underway),
+            Some(ClientStatement::Taken(_)) => Err(Error::KeyReused),
             Some(ClientStatement::Expired(_)) => Err(Error::KeyExpired),
             Some(ClientStatement::Listed(_) | ClientStatement::Receipt(_)) | None => Err(damaged()),
         }

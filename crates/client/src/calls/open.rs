@@ -98,11 +98,11 @@ impl<T> Open<T> {
             Question::ReadAll { first, others } => {
                 (leader(&first), Ask::ReadAll { first, others, nonce: nonce() })
             }
-            Question::Recall { entity, key } => {
-                (leader(&entity), Ask::Recall { entity, key, nonce: nonce() })
+            Question::Recall { entity, key, reach } => {
+                (leader(&entity), Ask::Recall { entity, key, nonce: nonce(), reach })
             }
-            Question::Cancel { entity, key } => {
-                (leader(&entity), Ask::Cancel(Cancellation::new(entity, key)))
+            Question::Cancel { entity, key, reach } => {
+                (leader(&entity), Ask::Cancel(Cancellation::new(entity, key), reach))
             }
             Question::View(destination) => (destination, Ask::Subscribe),
             Question::Admin(destination, ask) => {
@@ -141,7 +141,7 @@ impl<T> Open<T> {
             Ask::Invoke(request) => Destination::Leader(view.shard_of(request.entity())),
             Ask::Read { entity, .. }
             | Ask::ReadAll { first: entity, .. }
-            | Ask::Cancel(Cancellation { entity, .. })
+            | Ask::Cancel(Cancellation { entity, .. }, _)
             | Ask::Recall { entity, .. } => Destination::Leader(view.shard_of(entity)),
             _ => self.destination,
         }
@@ -197,6 +197,7 @@ impl<T> Open<T> {
             ClientStatement::Unused(_) => Answer::Unused,
             ClientStatement::Underway(_) => Answer::Underway,
             ClientStatement::Expired(_) => return Next::Finish(Err(Error::KeyExpired)),
+            ClientStatement::Taken(_) => return Next::Finish(Err(Error::KeyReused)),
             ClientStatement::Listed(it) => match codec::decode(&it.answer) {
                 Ok(answer) => Answer::Admin(answer),
                 Err(_) => return self.distrust(),
@@ -356,12 +357,12 @@ impl<T> Open<T> {
 
 /// Whether a send that got no answer may have changed something.
 fn may_write(ask: &Ask) -> bool {
-    matches!(ask, Ask::Cancel(_)) || matches!(ask, Ask::Invoke(request) if !request.is_query())
+    matches!(ask, Ask::Cancel(..)) || matches!(ask, Ask::Invoke(request) if !request.is_query())
 }
 
 /// Only its entity's name can be wrong with a read, a recall or a cancellation.
 fn cannot_be_refused(ask: &Ask) -> bool {
     use Ask::{Cancel, Read, Recall};
-    matches!(ask, Read { entity, .. } | Recall { entity, .. } | Cancel(Cancellation { entity, .. })
+    matches!(ask, Read { entity, .. } | Recall { entity, .. } | Cancel(Cancellation { entity, .. }, _)
         if entity.check().is_ok())
 }

@@ -6,6 +6,7 @@ use twinrun_proto::admin::AdminAsk;
 use twinrun_proto::client::Ask;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::limits::READ_ENTITIES;
+use twinrun_proto::reach::Reach;
 use twinrun_proto::{Entity, Name, NodeId, Seal, ShardId};
 
 use crate::{Error, Invocation, Query};
@@ -27,10 +28,11 @@ pub enum Question {
     Read(Entity),
     /// Answered with [`Answer::States`].
     ReadAll { first: Entity, others: Vec<Entity> },
-    /// Answered with [`Answer::Concluded`] or [`Answer::Unused`].
-    Recall { entity: Entity, key: Name },
+    /// Answered with [`Answer::Concluded`] or [`Answer::Unused`]. Only a keeper that asks for the holder
+    /// of a limited token gives a `reach`.
+    Recall { entity: Entity, key: Name, reach: Option<Box<Reach>> },
     /// Answered with [`Answer::Concluded`] or [`Answer::Underway`].
-    Cancel { entity: Entity, key: Name },
+    Cancel { entity: Entity, key: Name, reach: Option<Box<Reach>> },
     /// Answered with [`Answer::View`].
     View(Destination),
     /// Answered with [`Answer::Admin`].
@@ -107,8 +109,8 @@ impl Topic {
             Question::Query(it) => Self(it.clone().into_request(Seal::default()).seal()),
             Question::Read(entity) => Self::new("read", entity, None),
             Question::ReadAll { first, others } => Self(Seal::of(&(first, others))),
-            Question::Recall { entity, key } => Self::new("recall", entity, Some(key)),
-            Question::Cancel { entity, key } => Self::new("cancel", entity, Some(key)),
+            Question::Recall { entity, key, .. } => Self::new("recall", entity, Some(key)),
+            Question::Cancel { entity, key, .. } => Self::new("cancel", entity, Some(key)),
             Question::View(_) | Question::Admin(..) | Question::AdminFor(..) => {
                 Self(Seal::default())
             }
@@ -123,7 +125,7 @@ impl Topic {
             Ask::Read { entity, .. } => Self::new("read", entity, None),
             Ask::ReadAll { first, others, .. } => Self(Seal::of(&(first, others))),
             Ask::Recall { entity, key, .. } => Self::new("recall", entity, Some(key)),
-            Ask::Cancel(it) => Self::new("cancel", &it.entity, Some(&it.key)),
+            Ask::Cancel(it, _) => Self::new("cancel", &it.entity, Some(&it.key)),
             _ => return false,
         }
     }

@@ -5,7 +5,10 @@ use twinrun_proto::atomic::EntityState;
 use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::Ask;
 use twinrun_proto::dated::KeyId;
-use twinrun_proto::proof::{Concluded, Conclusion, End, Reading, Readings, Underway, Unused};
+use twinrun_proto::proof::{
+    Concluded, Conclusion, End, Reading, Readings, Taken, Underway, Unused,
+};
+use twinrun_proto::reach::HandlerId;
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::{InvocationId, Seal, ShardId};
 
@@ -18,6 +21,7 @@ pub(super) fn statement(ask: &Ask, statement: &ClientStatement) -> bool {
         ClientStatement::Unused(it) => unused(ask, it),
         ClientStatement::Underway(it) => underway(ask, it),
         ClientStatement::Expired(it) => key_of(ask) == Some(it.key),
+        ClientStatement::Taken(it) => taken(ask, it),
         ClientStatement::Listed(it) => list_of(ask) == Some(it.question),
         ClientStatement::Receipt(_) => false,
     }
@@ -45,7 +49,7 @@ fn conclusion(ask: &Ask, concluded: &Concluded) -> bool {
     match ask {
         Ask::Invoke(request) => concluded.id == request.id(),
         Ask::Recall { entity, key, .. } => concluded.id == InvocationId::of(entity, key),
-        Ask::Cancel(cancellation) => concluded.id == cancellation.id(),
+        Ask::Cancel(cancellation, _) => concluded.id == cancellation.id(),
         _ => false,
     }
 }
@@ -66,7 +70,7 @@ fn readings(ask: &Ask, Readings { nonce, states }: &Readings) -> bool {
 }
 
 fn unused(ask: &Ask, unused: &Unused) -> bool {
-    let Ask::Recall { entity, key, nonce } = ask else { return false };
+    let Ask::Recall { entity, key, nonce, .. } = ask else { return false };
     let key = KeyId::of(entity, key);
     *unused == Unused { id: key.id, nonce: key.nonce_of_answer(*nonce) }
 }
@@ -75,11 +79,16 @@ fn key_of(ask: &Ask) -> Option<KeyId> {
     match ask {
         Ask::Invoke(request) => Some(request.key_id()),
         Ask::Recall { entity, key, .. } => Some(KeyId::of(entity, key)),
-        Ask::Cancel(cancellation) => Some(cancellation.key_id()),
+        Ask::Cancel(cancellation, _) => Some(cancellation.key_id()),
         _ => None,
     }
 }
 
+fn taken(ask: &Ask, taken: &Taken) -> bool {
+    let Ask::Invoke(it) = ask else { return false };
+    *taken == Taken { id: it.id(), request: it.seal(), handler: HandlerId::of(it.handler()) }
+}
+
 fn underway(ask: &Ask, underway: &Underway) -> bool {
-    matches!(ask, Ask::Cancel(it) if it.id() == underway.id)
+    matches!(ask, Ask::Cancel(it, _) if it.id() == underway.id)
 }

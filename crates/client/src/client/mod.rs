@@ -141,7 +141,10 @@ impl Client {
 
     pub async fn recall_raw(&self, entity: &Entity, key: &str) -> Result<Option<Outcome>, Error> {
         check_key("idempotency key", key)?;
-        match self.ask(Question::Recall { entity: entity.clone(), key: key.into() }).await? {
+        match self
+            .ask(Question::Recall { entity: entity.clone(), key: key.into(), reach: None })
+            .await?
+        {
             Answer::Concluded(outcome) => Ok(Some(outcome)),
             Answer::Unused => Ok(None),
             other => Err(unexpected(&other)),

@@ -10,10 +10,12 @@ use twinrun_proto::dated::{KeyId, date_of};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::Refusal;
-use twinrun_proto::request::Cancellation;
+use twinrun_proto::reach::{HandlerId, Reach};
+use twinrun_proto::request::{Cancellation, Request};
 use twinrun_proto::{Entity, InvocationId, Moment, Name, Seal, limits, names};
 use twinrun_scheduler::Scheduler;
-use twinrun_shard::entry::Item;
+use twinrun_shard::entry::{Item, KeyStep};
+use twinrun_shard::rows::KeyRow;
 use twinrun_shard::sends::recall_bytes;
 use twinrun_shard::{Tables, WARM_KEYS};
 
@@ -22,7 +24,7 @@ use super::budget::Budget;
 use super::key_expiry::{KeyExpiry, too_early};
 use super::padded_keys;
 use super::proposal::Proposal;
-use super::questions::still_running;
+use super::questions::{out_of_reach, still_running};
 use super::queues::{Queues, turn_away};
 use super::timing::EASE_IN_FOR;
 use super::waiting_calls::WaitingCalls;
@@ -41,8 +43,8 @@ pub enum EntityAsk {
     Invoke(EncodedRequest),
     Read { entity: Entity, nonce: Seal },
     ReadAll { entities: Vec<Entity>, nonce: Seal },
-    Recall { entity: Entity, key: Name, nonce: Seal },
-    Cancel(Cancellation),
+    Recall { entity: Entity, key: Name, nonce: Seal, reach: Option<Box<Reach>> },
+    Cancel(Cancellation, Option<Box<Reach>>),
 }
 
 impl EntityAsk {
@@ -51,7 +53,7 @@ impl EntityAsk {
             Self::Invoke(request) => request.entity(),
             Self::Read { entity, .. } | Self::Recall { entity, .. } => entity,
             Self::ReadAll { entities, .. } => &entities[0],
-            Self::Cancel(cancellation) => &cancellation.entity,
+            Self::Cancel(cancellation, _) => &cancellation.entity,
         }
     }
 }
@@ -86,10 +88,24 @@ impl Admission {
         (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        if let EntityAsk::Recall { entity, key, .. }
-        | EntityAsk::Cancel(Cancellation { entity, key, .. }) = &ask
+        if let EntityAsk::Recall { entity, key, reach, .. }
+        | EntityAsk::Cancel(Cancellation { entity, key, .. }, reach) = &ask
         {
-            if padded_keys::answer(env, asker, (entity, key), (queues, tables), proposal, out)? {
+            if let Some(reach) = reach
+                && let Some(slot) = queues.open.find(InvocationId::of(entity, key))
+                && !reach.covers(queues.open[slot].request.handler())
+            {
+                out.reply(asker, out_of_reach());
+                return Ok(());
+            }
+            if padded_keys::answer(
+                env,
+                (asker, reach.is_some()),
+                (entity, key),
+                (queues, tables),
+                proposal,
+                out,
+            )? {
                 return Ok(());
             }
             let date = date_of(key);
@@ -125,20 +141,21 @@ impl Admission {
                     proposal.push(Item::Read { entity, nonce });
                 }
             }
-            EntityAsk::Recall { entity, key, nonce } => {
+            EntityAsk::Recall { entity, key, nonce, reach } => {
                 let key @ KeyId { id, .. } = KeyId::of(&entity, &key);
                 if queues.open.contains(id) || self.arrivals.contains(id) {
                     out.reply(asker, still_running());
                 } else {
-                    proposal.ask(
-                        env,
-                        (asker, recall_bytes(tables, key)?),
-                        Item::recall(entity, key, nonce),
-                        out,
-                    );
+                    let item = match reach {
+                        Some(reach) => {
+                            Item::Keys(KeyStep::RecallWithin { entity, key, nonce, reach })
+                        }
+                        None => Item::recall(entity, key, nonce),
+                    };
+                    proposal.ask(env, (asker, recall_bytes(tables, key)?), item, out);
                 }
             }
-            EntityAsk::Cancel(cancellation) => {
+            EntityAsk::Cancel(cancellation, reach) => {
                 let key = cancellation.key_id();
                 if let Some(reply) =
                     too_early(env, key.date).or_else(|| queues.loans.refusal_of_new_key())
@@ -147,10 +164,12 @@ impl Admission {
                 {
                     out.reply(asker, reply);
                 } else if proposal.questions.admit(env, asker, recall_bytes(tables, key)?, out) {
-                    let entity = cancellation.entity.clone();
-                    proposal.push(Item::Cancel(cancellation));
+                    proposal.push(match reach {
+                        Some(reach) => Item::Keys(KeyStep::CancelWithin(cancellation, reach)),
+                        None => Item::Cancel(cancellation),
+                    });
                     proposal.ending.insert(key.id);
-                    withdraw(env, (entity, key), tables, (queues, budget, proposal), out)?;
+                    withdraw(env, key, tables, (queues, budget, proposal), out)?;
                 }
             }
         }
@@ -179,10 +198,11 @@ impl Admission {
             let keys: SmallVec<[_; WARM_KEYS]> = chunk.map(|(_, it)| it.key_id()).collect();
             tables.warm_conclusions(keys.iter().copied());
             for (key, (asker, request)) in keys.into_iter().zip(rest.by_ref()) {
-                let (id, seal) = (key.id, request.seal());
+                let (id, seal, mut needs_exemption) = (key.id, request.seal(), None);
                 if let Some(slot) = queues.open.find(id) {
                     let open = &mut queues.open[slot];
-                    if open.askers.len() >= ASKERS {
+                    // Whoever joins is given the outcome, and this caller's token may not reach that handler.
+                    if open.askers.len() >= ASKERS || open.request.kind() != request.kind() {
                         out.reply(asker, still_running());
                     } else if open.askers.contains(&(asker, seal)) {
                         out.refuse(asker, seal, Reply::Joined);
@@ -190,21 +210,20 @@ impl Admission {
                         open.askers.push((asker, seal));
                     }
                 } else if proposal.ending.contains(&id)
-                    || tables.conclusion(request.entity(), key)?.is_some()
+                    || is_used(&request, tables, &mut needs_exemption)?
                     || self.expiry.refuses((key.date, retention), tables, proposal)?
                 {
-                    repeat(env, asker, (request.entity().clone(), key), tables, proposal, out)?;
+                    repeat(env, (asker, seal), &request, tables, proposal, out)?;
                 } else if let Some(padded) = padded_keys::of_request(env, &request, queues, tables)?
                 {
-                    let entity = request.entity().clone();
-                    if queues.open.contains(InvocationId::of(&entity, &padded)) {
+                    if queues.open.contains(InvocationId::of(request.entity(), &padded)) {
                         out.reply(asker, still_running());
                         continue;
                     }
-                    let (bytes, request) = (request.body_bytes(), request.decode().into());
-                    proposal.push_sized(Item::Unpad { request, padded }, bytes);
+                    let unpad = Item::Unpad { request: request.decode().into(), padded };
+                    proposal.push_sized(unpad, request.body_bytes());
                     proposal.ending.insert(id);
-                    repeat(env, asker, (entity, key), tables, proposal, out)?;
+                    repeat(env, (asker, seal), &request, tables, proposal, out)?;
                 } else if let Some(refusal) = queues.loans.refusal_if_lost(&request) {
                     out.reply(asker, refusal);
                 } else if let Some(objection) =
@@ -220,6 +239,9 @@ impl Admission {
                         Reply::Full | Reply::EntityFull | Reply::Overloaded
                     ));
                     proposal.refuse(asker, seal, *refusal, out);
+                } else if let Some(request) = needs_exemption {
+                    let bytes = request.body.len();
+                    proposal.push_sized(Item::Keys(KeyStep::Exempt(request)), bytes);
                 }
             }
         }
@@ -236,19 +258,35 @@ impl Admission {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         let Some(floor) = self.expiry.take_risen_floor() else { return Ok(()) };
-        let keys = queues.open.requests().map(|request| (request.entity(), request.key_id()));
-        let expired = keys.filter(|(_, key)| key.date.is_some_and(|date| date < floor));
-        for call in Vec::from_iter(expired.map(|(entity, key)| (entity.clone(), key))) {
+        let keys = queues.open.requests().map(|request| request.key_id());
+        let expired = keys.filter(|key| key.date.is_some_and(|date| date < floor));
+        for call in Vec::from_iter(expired) {
             withdraw(env, call, tables, (queues, budget, proposal), out)?;
         }
         Ok(())
     }
 }
 
+/// A key that is cancelled only for other handlers is unused, but replicas must then see the request.
+#[inline]
+fn is_used(
+    request: &EncodedRequest,
+    tables: &mut Tables,
+    needs_exemption: &mut Option<Box<Request>>,
+) -> Result<bool, Damaged> {
+    Ok(match tables.key_row(request.entity(), request.key_id())? {
+        Some(KeyRow::Barred(bar)) if !bar.handlers.contains(&HandlerId::of(request.handler())) => {
+            *needs_exemption = Some(request.decode().into());
+            false
+        }
+        row => row.is_some(),
+    })
+}
+
 /// Closes a call that has logged no turn, and has the log say what its callers hear.
 fn withdraw(
     env: &Env,
-    (entity, key): (Entity, KeyId),
+    key: KeyId,
     tables: &mut Tables,
     (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
     out: &mut Out,
@@ -260,21 +298,22 @@ fn withdraw(
     let Some(call) = queues.withdraw(key.id) else { return Ok(()) };
     budget.release(call.permit);
     let mut askers = call.askers.into_iter();
-    askers
-        .try_for_each(|(asker, _)| repeat(env, asker, (entity.clone(), key), tables, proposal, out))
+    askers.try_for_each(|asker| repeat(env, asker, &call.request, tables, proposal, out))
 }
 
 /// Has the log answer a caller whose key is used or has expired.
 fn repeat(
     env: &Env,
-    asker: Asker,
-    (entity, key): (Entity, KeyId),
+    (asker, seal): (Asker, Seal),
+    request: &EncodedRequest,
     tables: &mut Tables,
     proposal: &mut Proposal,
     out: &mut Out,
 ) -> Result<(), Damaged> {
-    let recall = Item::recall(entity, key, Seal::default());
-    proposal.ask(env, (asker, recall_bytes(tables, key)?), recall, out);
+    let (entity, key) = (request.entity().clone(), request.key_id());
+    let step =
+        KeyStep::Repeat { entity, key, request: seal, handler: HandlerId::of(request.handler()) };
+    proposal.ask(env, (asker, recall_bytes(tables, key)?), Item::Keys(step), out);
     Ok(())
 }
 

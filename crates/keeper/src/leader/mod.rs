@@ -634,6 +634,15 @@ impl Leader {
                         self.proposal.ending.remove(&statement.key.id);
                         sends.replies.answer(asker.call(), &statement, seal)
                     }
+                    Answer::Taken(statement) => {
+                        self.proposal.ending.remove(&statement.id);
+                        sends.replies.answer(asker.call(), &statement, seal)
+                    }
+                    Answer::OutOfReach(id) => {
+                        self.proposal.ending.remove(&id);
+                        out.reply(asker, questions::out_of_reach())
+                    }
+                    Answer::NoRepeat(_) => out.reply(asker, questions::still_running()),
                     Answer::Admin(answer) => out.reply_admin(asker, *held.unwrap_or(answer)),
                     Answer::Concluded(entity, date, statement) => {
                         self.proposal.ending.remove(&statement.id);

@@ -9,7 +9,7 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::{Tables, paddings_of};
 
 use super::proposal::Proposal;
-use super::questions::still_running;
+use super::questions::{out_of_reach, still_running};
 use super::queues::Queues;
 use crate::asker::Asker;
 use crate::env::Env;
@@ -44,7 +44,7 @@ pub fn ids(env: &Env, request: &EncodedRequest) -> impl Iterator<Item = KeyId> {
 /// whether it did.
 pub fn answer(
     env: &Env,
-    asker: Asker,
+    (asker, is_limited): (Asker, bool),
     (entity, key): (&Entity, &str),
     (queues, tables): (&Queues, &mut Tables),
     proposal: &mut Proposal,
@@ -59,6 +59,8 @@ pub fn answer(
         }
         if queues.open.contains(plain.id) || tables.conclusion(entity, plain)?.is_some() {
             break;
+        } else if is_limited {
+            out.reply(asker, out_of_reach());
         } else if is_open {
             out.reply(asker, still_running());
         } else {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use twinrun_proto::client::Reply;
 use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::outcome::Outcome;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::stream::{Batch, SendId, StreamId};
 use twinrun_proto::{InvocationId, Moment, Seal, ShardId, limits};
@@ -91,6 +92,16 @@ impl Proposal {
         send.into_iter().for_each(|send| self.accept_through(send));
         let item = self.questions.audited(item);
         self.room_for(bytes).push(&item);
+    }
+
+    /// For an item that may end this invocation without a commit.
+    pub fn push_rejection(&mut self, request: &EncodedRequest, item: Item) {
+        if request.idempotency_key().is_none() {
+            return self.push(item);
+        }
+        let entry = self.room_for(0);
+        entry.set_handler(request.handler());
+        entry.push(&item);
     }
 
     /// Puts an item ahead of those that were pushed, so that it parts no turns from their attestors.
@@ -201,6 +212,9 @@ impl Proposal {
         let entry = self.room_for(turn.outcome.len() + request_bytes);
         if send.is_none() {
             entry.set_caller(request.token());
+            if !Outcome::is_commit(turn.outcome) && !request.is_query() {
+                entry.set_handler(request.handler());
+            }
         }
         if !(is_same_crew && entry.takes_turns()) {
             entry.start_turns(&logged(by));

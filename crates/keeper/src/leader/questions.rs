@@ -96,3 +96,7 @@ pub fn disk_is_full(env: &Env) -> Reply {
 pub fn still_running() -> Reply {
     Reply::Unavailable { message: twinrun_proto::client::STILL_RUNNING.into() }
 }
+
+pub fn out_of_reach() -> Reply {
+    Reply::Forbidden { message: twinrun_proto::reach::OUT_OF_REACH.into() }
+}

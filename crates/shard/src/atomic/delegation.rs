@@ -10,6 +10,7 @@ use twinrun_proto::commits::{Cause, Rerun};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::{Crew, Refusal};
 use twinrun_proto::proof::End;
+use twinrun_proto::reach::HandlerId;
 use twinrun_proto::request::{Purpose, Subject};
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::version::Version;
@@ -115,6 +116,7 @@ impl<'e> Turns<'_, 'e> {
         }
         let delegation = slot.row.take();
         self.cx.tables.delete(&slot);
+        let handler = delegation.as_ref().map(|it| HandlerId::of(&it.request.handler));
         match (end, delegation) {
             // This shard may have lost the delegation with other commits, but its part must still commit.
             (HostedEnd::Committed(decided, part, build, crew, extras), delegation) => {
@@ -128,7 +130,7 @@ impl<'e> Turns<'_, 'e> {
             (_, None) => {}
             (HostedEnd::Rejected(end), Some(Delegation { request, .. })) => {
                 let admitted = self.readmit(&request.subject, diverged)?;
-                self.reject(&admitted, end)?;
+                self.reject(&Admitted { handler, ..admitted }, end)?;
             }
             (
                 HostedEnd::Withdrawn(message),
@@ -139,7 +141,10 @@ impl<'e> Turns<'_, 'e> {
             }
             (HostedEnd::Unknown(_), Some(Delegation { request, .. })) => {
                 let admitted = self.readmit(&request.subject, diverged)?;
-                self.reject(&admitted, End::Failed { message: LOST_AT_HOST.into() })?;
+                self.reject(
+                    &Admitted { handler, ..admitted },
+                    End::Failed { message: LOST_AT_HOST.into() },
+                )?;
             }
             // Its host cannot refuse it, as only this shard knows that the key is unused.
             (HostedEnd::Withdrawn(_), Some(Delegation { request, .. }))

@@ -83,6 +83,10 @@ fn erase_id_row(
     }
     let (mut conclusion, tail) = IdRow::parse(&row)?;
     erase_reply(&mut conclusion);
-    let offset = IdRow::offset_in(tail);
-    cx.tables.put_raw(table, key, Some(&[&codec::encode(&conclusion)[..], offset].concat()))
+    let (handlers, offset) = (IdRow::handlers_in(tail).as_flattened(), IdRow::offset_in(tail));
+    cx.tables.put_raw(
+        table,
+        key,
+        Some(&[&codec::encode(&conclusion)[..], handlers, offset].concat()),
+    )
 }

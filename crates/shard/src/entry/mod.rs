@@ -16,6 +16,7 @@ use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement, Token};
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{AttemptId, Crew};
+use twinrun_proto::reach::{HandlerId, Reach};
 use twinrun_proto::request::{Cancellation, Request, Subject};
 use twinrun_proto::time::{Date, WitnessedTime};
 use twinrun_proto::version::Version;
@@ -200,6 +201,24 @@ pub enum KeyStep {
     },
     /// The same, for the keys that the commits which a forced recovery has lost can have taken.
     RefuseLostInRecovery(WitnessedTime),
+    /// The handler of the clients' invocations that end without a commit, until the entry's next such item.
+    Handler(HandlerId),
+    /// Answers a request whose key is used. Only the request that used it gets the outcome.
+    Repeat {
+        entity: Entity,
+        key: KeyId,
+        request: Seal,
+        handler: HandlerId,
+    },
+    RecallWithin {
+        entity: Entity,
+        key: KeyId,
+        nonce: Seal,
+        reach: Box<Reach>,
+    },
+    CancelWithin(Cancellation, Box<Reach>),
+    /// Lets a request run under a key that is cancelled only for other handlers.
+    Exempt(Box<Request>),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

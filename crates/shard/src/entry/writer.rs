@@ -5,11 +5,12 @@
 //! this module to it.
 
 use twinrun_proto::cursor::Put;
+use twinrun_proto::reach::HandlerId;
 use twinrun_proto::request::Request;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Seal, Timestamp, TokenId, codec};
 
-use super::{Attestors, Item, packing};
+use super::{Attestors, Item, KeyStep, packing};
 
 /// The tag of [`Item::Turns`].
 const TURNS: u8 = 0;
@@ -27,6 +28,8 @@ pub struct EntryWriter {
     turns: Option<(usize, usize)>,
     /// That of the last [`Item::Caller`].
     caller: Option<TokenId>,
+    /// That of the last [`KeyStep::Handler`].
+    handler: Option<HandlerId>,
 }
 
 /// A [`Turn`](crate::entry::Turn) whose subject and outcome are encoded.
@@ -61,6 +64,14 @@ impl EntryWriter {
         if self.caller.as_ref() != token {
             self.caller = token.copied();
             self.push(&Item::Caller(self.caller));
+        }
+    }
+
+    /// The same for its handler, if it may end without a commit.
+    pub fn set_handler(&mut self, handler: &str) {
+        let handler = HandlerId::of(handler);
+        if self.handler.replace(handler) != Some(handler) {
+            self.push(&Item::Keys(KeyStep::Handler(handler)));
         }
     }
 

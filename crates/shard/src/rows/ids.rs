@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Table};
-use twinrun_proto::proof::Conclusion;
+use twinrun_proto::proof::{Conclusion, End};
+use twinrun_proto::reach::HandlerId;
 use twinrun_proto::retention::Retention;
 use twinrun_proto::time::Date;
 use twinrun_proto::{InvocationId, Seal, ShardId, TimelineId};
@@ -24,7 +25,9 @@ impl Key for InvocationId {
     }
 }
 
-/// The value of a client invocation's ID row: its conclusion, and then the seal of its entity's name.
+/// The value of a client invocation's ID row: its conclusion, its handler, and the seal of its entity's name.
+///
+/// Rows of release 0.5 and earlier name no handler. Neither does a cancellation, unless it is a [`Bar`].
 ///
 /// An ID is a hash, so an erasure finds the row by that seal, even once the entity's history has left the
 /// disks. The seal ends with the offset of the entity's slot, by which a split divides the rows. Erased rows
@@ -38,10 +41,19 @@ impl IdRow {
         &tail[tail.len().saturating_sub(size_of::<u16>())..]
     }
 
+    /// The handlers with which such a tail begins.
+    pub(crate) fn handlers_in(tail: &[u8]) -> &[[u8; 4]] {
+        match tail.as_chunks() {
+            ([handlers @ .., _, _], []) | (handlers, _) => handlers,
+        }
+    }
+
     /// Gives the conclusion, and all that follows it.
     pub(crate) fn parse(value: &[u8]) -> Result<(Conclusion, &[u8]), Damaged> {
         match postcard::take_from_bytes(value) {
-            Ok((conclusion, tail)) if matches!(tail.len(), 0 | 2 | 8) => Ok((conclusion, tail)),
+            Ok((conclusion, tail)) if tail.len() % 2 == 0 && tail.len() != 4 => {
+                Ok((conclusion, tail))
+            }
             _ => Err(Damaged("an ID row is malformed".into())),
         }
     }
@@ -49,7 +61,9 @@ impl IdRow {
     /// The seal of the entity's name, if the row has one. Another kind of row could match a name only by
     /// a chance of one in 2^64, so the key need not tell them apart, which it cannot always do.
     pub(crate) fn entity(value: &[u8]) -> Option<Seal> {
-        Some(Seal(u64::from_le_bytes(*Self::parse(value).ok()?.1.first_chunk()?)))
+        let tail = Self::parse(value).ok()?.1;
+        let name = &tail[size_of_val(Self::handlers_in(tail))..];
+        Some(Seal(u64::from_le_bytes(*name.first_chunk()?)))
     }
 
     pub(super) fn offset(key: &[u8], value: &[u8]) -> Option<u16> {
@@ -60,6 +74,35 @@ impl IdRow {
             return None;
         }
         Self::parse(value).ok()?.1.last_chunk().copied().map(u16::from_le_bytes)
+    }
+}
+
+/// What an ID row says of its key.
+pub enum KeyRow {
+    Ended(Conclusion, Option<HandlerId>),
+    Barred(Bar),
+}
+
+/// Limited tokens have cancelled a key for their own handlers. To any other handler it is unused.
+///
+/// This is in the key's own row, so that no invocation pays for a second lookup.
+#[derive(Default)]
+pub struct Bar {
+    pub handlers: Vec<HandlerId>,
+    /// The seal of the one request that may run. A turn names no handler, so replicas go by this.
+    pub exempt: Seal,
+}
+
+impl KeyRow {
+    pub(crate) fn decode(value: &[u8]) -> Result<Self, Damaged> {
+        let (conclusion, tail) = IdRow::parse(value)?;
+        let mut handlers = IdRow::handlers_in(tail).iter().copied().map(HandlerId);
+        Ok(match conclusion.end {
+            End::Cancelled if handlers.len() > 0 => {
+                Self::Barred(Bar { handlers: handlers.collect(), exempt: conclusion.request })
+            }
+            _ => Self::Ended(conclusion, handlers.next()),
+        })
     }
 }
 

@@ -33,7 +33,7 @@ pub use self::effects::{
 };
 pub use self::history::{BLOCK_PAGES, ExtentKey, Links, OpenPage, PageId, SpanKey};
 pub use self::home::Home;
-pub use self::ids::{Bucket, BucketKey, IdRow, KeyWindow, KeyWindowKey, LostKeysKey};
+pub use self::ids::{Bar, Bucket, BucketKey, IdRow, KeyRow, KeyWindow, KeyWindowKey, LostKeysKey};
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::later_effects::{

@@ -8,13 +8,14 @@ use smallvec::SmallVec;
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::fault::FaultKind;
-use twinrun_proto::proof::Conclusion;
+use twinrun_proto::proof::{Conclusion, End};
+use twinrun_proto::reach::HandlerId;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Entity, InvocationId, codec};
+use twinrun_proto::{Entity, codec};
 
 use super::{Tables, WARM_KEYS};
 use crate::address::{Address, EntityRef, IdRef};
-use crate::rows::{IdRow, Key};
+use crate::rows::{Bar, IdRow, KeyRow};
 use crate::sum::row_digest;
 
 impl Tables {
@@ -23,7 +24,14 @@ impl Tables {
         entity: &Entity,
         key: KeyId,
     ) -> Result<Option<Conclusion>, Damaged> {
-        let found = self.sized_conclusion(key)?.map(|(conclusion, _)| conclusion);
+        Ok(match self.key_row(entity, key)? {
+            Some(KeyRow::Ended(conclusion, _)) => Some(conclusion),
+            Some(KeyRow::Barred(_)) | None => None,
+        })
+    }
+
+    pub fn key_row(&mut self, entity: &Entity, key: KeyId) -> Result<Option<KeyRow>, Damaged> {
+        let found = self.sized_key_row(key)?.map(|(row, _)| row);
         Ok(found.filter(|_| self.faults.chance(FaultKind::ForgetId, Some(entity)).is_none()))
     }
 
@@ -32,14 +40,49 @@ impl Tables {
         &mut self,
         key: KeyId,
     ) -> Result<Option<(Conclusion, usize)>, Damaged> {
-        let read = |row: &[u8]| Ok((InvocationId::decode(row)?, row.len()));
-        self.read_id_row(&IdRef::new(key, self.hasher), read)?.transpose()
+        Ok(match self.sized_key_row(key)? {
+            Some((KeyRow::Ended(conclusion, _), bytes)) => Some((conclusion, bytes)),
+            Some((KeyRow::Barred(_), _)) | None => None,
+        })
     }
 
+    fn sized_key_row(&mut self, key: KeyId) -> Result<Option<(KeyRow, usize)>, Damaged> {
+        let read = |row: &[u8]| Ok((KeyRow::decode(row)?, row.len()));
+        let found = self.read_id_row(&IdRef::new(key, self.hasher), read)?.transpose()?;
+        // An outcome that is kept for good has not replaced the bar in the other table.
+        if key.date.is_some() && matches!(found, Some((KeyRow::Barred(_), _))) {
+            return Ok(self.sized_key_row(KeyId { date: None, ..key })?.or(found));
+        }
+        Ok(found)
+    }
+
+    /// As [`Self::key_row`], and quick for a key that has none.
     #[inline]
-    pub(crate) fn is_concluded(&mut self, entity: EntityRef, id: &IdRef) -> Result<bool, Damaged> {
-        Ok(self.read_id_row(id, |_| ())?.is_some()
-            && self.conclusion(&entity.to_entity(), id.key_id())?.is_some())
+    pub(crate) fn key_row_in_place(
+        &mut self,
+        entity: EntityRef,
+        id: &IdRef,
+    ) -> Result<Option<KeyRow>, Damaged> {
+        match self.read_id_row(id, |_| ())? {
+            Some(()) => self.key_row(&entity.to_entity(), id.key_id()),
+            None => Ok(None),
+        }
+    }
+
+    /// The key must not have ended or expired.
+    pub(crate) fn put_bar(
+        &mut self,
+        entity: &Entity,
+        key: KeyId,
+        bar: &Bar,
+    ) -> Result<(), Damaged> {
+        let (request, end) = (bar.exempt, End::Cancelled);
+        let conclusion = Conclusion { request, attempts: 0, end, orphans: Vec::new() };
+        let mut row = Vec::from(codec::encode(&conclusion));
+        row.extend(bar.handlers.iter().flat_map(|handler| handler.0));
+        row.extend(self.locate(entity).seal.0.to_le_bytes());
+        let id = IdRef::new(key, self.hasher);
+        self.put_raw(id.table(), id.key().bytes, Some(&row))
     }
 
     /// [Fetches](twinrun_proto::disk::Store::fetch) all that the lookups of these keys will read.
@@ -74,10 +117,15 @@ impl Tables {
         &mut self,
         version: Version,
         (entity, key): (&Entity, KeyId),
+        handler: Option<HandlerId>,
         conclusion: &Conclusion,
     ) -> Result<(), Damaged> {
+        // A cancellation that named a handler would leave the key to the others.
+        let handler = handler.filter(|_| conclusion.end != End::Cancelled);
         let of = (self.locate(entity), &IdRef::new(key, self.hasher));
-        self.insert_conclusion_with(version, of, |out| codec::encode_into(conclusion, out))?;
+        self.insert_conclusion_with(version, of, (handler, true), |out| {
+            codec::encode_into(conclusion, out)
+        })?;
         Ok(())
     }
 
@@ -87,6 +135,7 @@ impl Tables {
         &mut self,
         version: Version,
         (entity, id): (EntityRef, &IdRef),
+        (handler, may_be_barred): (Option<HandlerId>, bool),
         write: impl FnOnce(&mut Vec<u8>),
     ) -> Result<&[u8], Damaged> {
         let is_kept_for_good = id.date.is_some()
@@ -95,14 +144,24 @@ impl Tables {
         let name = entity.seal.0.to_le_bytes();
         let tail = if version >= Version::DELETIONS { &name } else { IdRow::offset_in(&name) };
         let Address { table, key, seal } = Address::new(id.table(), id.key());
+        let bar = match may_be_barred {
+            true => self.read(table, id.key(), |row| {
+                let bar = row.filter(|it| matches!(KeyRow::decode(it), Ok(KeyRow::Barred(_))));
+                bar.map_or(0, |bar| row_digest(seal, Some(bar)))
+            })?,
+            false => 0,
+        };
+        let handler = handler.filter(|_| version >= Version::HANDLERS_OF_KEYS);
+        let handler = handler.as_ref().map_or(&[][..], |it| &it.0);
         let row = self.overlay.put(table, key, |out| {
             write(out);
+            out.extend_from_slice(handler);
             out.extend_from_slice(tail);
         });
         let digest = row_digest(seal, Some(row));
-        self.sum.replace(0, digest);
-        id.date.inspect(|date| self.dated_changes.note(*date, 0, digest));
-        Ok(&row[..row.len() - tail.len()])
+        self.sum.replace(bar, digest);
+        id.date.inspect(|date| self.dated_changes.note(*date, bar, digest));
+        Ok(&row[..row.len() - handler.len() - tail.len()])
     }
 
     #[inline]

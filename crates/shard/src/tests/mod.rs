@@ -4,6 +4,7 @@ mod dated_keys;
 mod erasures;
 mod items;
 mod queries;
+mod reach;
 mod released_logs;
 mod restores;
 mod selections;

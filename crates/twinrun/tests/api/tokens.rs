@@ -78,31 +78,48 @@ fn a_limited_token_runs_its_handlers_and_nothing_else_on_any_path() {
     assert_eq!(tokens_in(&rig, "bob"), [checkout, checkout]);
 }
 
-/// What a token that may only transfer gets for a request about one of ann's keys.
-fn ask_as_checkout(rig: &Rig, method: &str, key_and_rest: &str) -> Value {
-    let token = rig.named_token("checkout", "invoke", Some(&["account/transfer"]));
+/// What this token gets for a request about one of ann's keys.
+fn ask_about_key(rig: &Rig, token: &str, key_and_rest: &str) -> (u16, Value) {
+    let method = if key_and_rest.ends_with("/cancel") { "POST" } else { "GET" };
     let path = format!("/v1/entities/account/ann/invocations/{key_and_rest}");
-    rig.request(method, &path).token(Some(&token)).header("prefer", "wait=60").send("").body
+    let answer = rig.request(method, &path).token(Some(token)).header("prefer", "wait=60").send("");
+    (answer.status, answer.body)
 }
 
-/// A known issue, which the manual lists.
 #[test]
-#[should_panic(expected = "it reads a deposit's reply")]
 fn a_limited_token_reads_no_reply_of_another_handler() {
     let rig = Rig::start(|_| {});
     rig.fund("ann", 987_654);
-    let answer = ask_as_checkout(&rig, "GET", "funds");
-    assert!(answer["result"].is_null(), "it reads a deposit's reply: {answer}");
+    let token = rig.named_token("checkout", "invoke", Some(&["account/transfer", "account/pay"]));
+    let too_much = json!({"amount": 2_000_000, "to": "bob"});
+    assert_eq!(rig.invoke("account/ann/withdraw", "no", json!({"amount": 2_000_000})).status, 409);
+    for asked in ["funds", "funds/cancel", "no", "no/cancel"] {
+        let (status, answer) = ask_about_key(&rig, &token, asked);
+        assert!(status == 403 && !answer.to_string().contains("987654"), "{asked}: {answer}");
+    }
+    for line in ["get account/ann --key funds", "cancel account/ann funds"] {
+        run(&rig, 6, &format!("{line} --token-file config/tokens/checkout.token"));
+    }
+    for own in ["transfer", "pay"] {
+        assert_eq!(rig.invoke(&format!("account/ann/{own}"), own, too_much.clone()).status, 409);
+        assert_eq!(ask_about_key(&rig, &token, own).0, 409);
+    }
 }
 
-/// A known issue, which the manual lists.
 #[test]
-#[should_panic(expected = "it stops a deposit")]
-fn a_limited_token_cancels_no_key_of_another_handler() {
+fn a_limited_token_cancels_a_key_only_for_its_own_handlers() {
     let rig = Rig::start(|_| {});
-    ask_as_checkout(&rig, "POST", "order-18/cancel");
-    let deposit = rig.invoke("account/ann/deposit", "order-18", json!({"amount": 1}));
-    assert_ne!(deposit.status, 410, "it stops a deposit");
+    let token = rig.named_token("checkout", "invoke", Some(&["account/transfer"]));
+    for key in ["order-18", &twinrun_client::new_key()] {
+        let transfer =
+            || rig.invoke("account/ann/transfer", key, json!({"amount": 1, "to": "bob"}));
+        assert_eq!(ask_about_key(&rig, &token, &format!("{key}/cancel")).1["cancelled"], true);
+        assert_eq!([transfer().status, ask_about_key(&rig, &token, key).0], [410; 2]);
+        let deposit = || rig.invoke("account/ann/deposit", key, json!({"amount": 1})).status;
+        assert_eq!([deposit(), deposit()], [200; 2], "it stops a deposit");
+        assert_eq!([transfer().status, ask_about_key(&rig, &token, key).0], [422, 403]);
+    }
+    assert_eq!(rig.balance("ann"), 2);
 }
 
 #[test]

@@ -132,7 +132,8 @@ impl Exchange {
                 self.client.recall_raw(&entity(account), key).await
             }
             (Carried::NotTried, Verb::Cancel) => {
-                let cancel = Question::Cancel { entity: entity(account), key: key.clone() };
+                let cancel =
+                    Question::Cancel { entity: entity(account), key: key.clone(), reach: None };
                 match self.client.ask(cancel).await {
                     Ok(twinrun_client::Answer::Concluded(outcome)) => Ok(Some(outcome)),
                     Ok(twinrun_client::Answer::Underway) => return Ok(Answer::Underway),

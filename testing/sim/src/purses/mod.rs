@@ -268,7 +268,7 @@ impl Cluster {
     /// The cancellation of the order that this job makes.
     fn cancel_order(&self, order: usize, patience: Patience) -> Job {
         let entity = purse(&self.record.purses.orders[order].leg.to);
-        let question = Question::Cancel { entity, key: order.to_string().into() };
+        let question = Question::Cancel { entity, key: order.to_string().into(), reach: None };
         Job { question, patience, purpose: Purpose::Payment(order) }
     }
 

@@ -432,7 +432,10 @@ impl<G: Guessed> Endings<'_, G> {
             attestations: agreed.attestations,
             request: None,
         });
-        self.proposal.push(Item::Expired { attestors: logged(by), turn, time });
+        self.proposal.push_rejection(
+            &self.queues.open[slot].request,
+            Item::Expired { attestors: logged(by), turn, time },
+        );
     }
 
     fn end_without_outcome(&mut self, slot: Slot, ending: Ending) {
@@ -492,7 +495,10 @@ impl<G: Guessed> Endings<'_, G> {
         let has_retry = invocation.past().diverged.len() <= limits::RETRIES;
         self.out.counters.divergences += 1;
         self.out.counters.retries += u64::from(has_retry);
-        self.proposal.push(Item::Diverged { candidate, crew, evidence });
+        self.proposal.push_rejection(
+            &self.queues.open[slot].request,
+            Item::Diverged { candidate, crew, evidence },
+        );
         has_retry
     }
 
@@ -520,7 +526,8 @@ impl<G: Guessed> Endings<'_, G> {
     fn fail(&mut self, slot: Slot, incidents: Vec<Incident>) {
         self.queues.note_uncommitted(slot);
         let candidate = self.queues.open[slot].candidate();
-        self.proposal.push(Item::Fatal { candidate, incidents });
+        self.proposal
+            .push_rejection(&self.queues.open[slot].request, Item::Fatal { candidate, incidents });
     }
 
     fn count_abandoned(&mut self, slots: &[Slot], is_casualty: bool) {
