@@ -211,6 +211,12 @@ impl Bundle {
         newest_first.find_map(|run| self.runs[run].get(key).transpose()).transpose()
     }
 
+    /// Whether a later run than this one is known to have a version of the row.
+    pub fn has_after(&self, run: usize, key: Key) -> bool {
+        let mut later = self.runs_of(key.hash).into_iter().filter(|it| *it > run);
+        later.any(|it| matches!(self.runs[it].get(key), Ok(Some(_))))
+    }
+
     pub fn warm(&self, hashes: &[u64]) {
         self.locator().inspect(|locator| locator.warm(hashes));
     }

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 
 use twinrun_proto::disk::Table;
 
-use super::bundle::{Bundle, SMALL_RUN_BYTES, due_to_join, split_settled};
+use super::bundle::{Bundle, Guide, SMALL_RUN_BYTES, due_to_join, split_settled};
 use super::disk_locator::{DiskLocator, RUNS_MAX};
 use super::home::folder;
 use super::index_cache::IndexCache;
@@ -18,6 +18,7 @@ use super::layers::{Layer, Layers, is_resident};
 use super::output::{Destination, Failure, Urgency};
 use super::recycler::Recycler;
 use super::rewrite::Stage;
+use super::run::Run;
 use super::run_writer::RunPlan;
 use crate::threads::{Worker, give_way};
 use crate::volume::Volume;
@@ -143,7 +144,17 @@ impl Merger {
             let (sources, newer) = bundles[first..].split_at(count);
             if layers.is_abandoned.load(Ordering::Relaxed)
                 || !self.volume.can_spare(sources.iter().map(|bundle| bundle.bytes()).sum())
-                || !self.merge(layers, table, (&as_layers(sources), &as_layers(newer)), first == 0)
+                || !match &sources[0] {
+                    oldest if oldest.disk_locator.is_some() => {
+                        self.rewrite_each_run(layers, oldest, &as_layers(newer))
+                    }
+                    _ => self.merge(
+                        layers,
+                        table,
+                        (&as_layers(sources), &as_layers(newer)),
+                        first == 0,
+                    ),
+                }
             {
                 return false;
             }
@@ -158,6 +169,36 @@ impl Merger {
         (sources, newer): (&[Layer], &[Layer]),
         is_oldest: bool,
     ) -> bool {
+        let written = self.write_run(layers, table, (sources, is_oldest), |key| {
+            !newer.is_empty() && Layer::has(newer, table, layers.hasher.key(key))
+        });
+        self.install(layers, table, sources, written)
+    }
+
+    /// A run's locator is in memory while it is written, and this bundle has all of a shard's old IDs.
+    /// So its runs stay apart, and share a new locator on the disk.
+    fn rewrite_each_run(&self, layers: &Layers, bundle: &Arc<Bundle>, newer: &[Layer]) -> bool {
+        let rewrite = |(at, run): (usize, &Arc<Run>)| {
+            let source =
+                [Layer::Saved(Bundle::of_one(run.thinned(run.stride), Guide::None).into())];
+            let written = self.write_run(layers, Table::Ids, (&source, at == 0), |key| {
+                let key = layers.hasher.key(key);
+                bundle.has_after(at, key) || Layer::has(newer, Table::Ids, key)
+            })?;
+            Ok(Arc::new(written.runs[0].thinned(run.stride)))
+        };
+        let runs: Result<_, Failure> = bundle.runs.iter().enumerate().map(rewrite).collect();
+        let written = runs.and_then(|runs| self.locate_on_disk(layers, None, runs));
+        self.install(layers, Table::Ids, &[Layer::Saved(bundle.clone())], written)
+    }
+
+    fn write_run(
+        &self,
+        layers: &Layers,
+        table: Table,
+        (sources, is_oldest): (&[Layer], bool),
+        is_replaced: impl Fn(&[u8]) -> bool,
+    ) -> Result<Bundle, Failure> {
         let dir = folder(&self.stores, layers.shard);
         let is_unwanted = [&layers.is_unwanted, &layers.is_dropped, &layers.rewrites.is_dropped]
             .map(|it| it.lock().clone());
@@ -166,14 +207,10 @@ impl Merger {
             table,
             keeps_deletions: !is_oldest,
             leaves_out: &|key, value| {
-                is_unwanted.iter().flatten().any(|it| it(table, key, value))
-                    || !newer.is_empty() && Layer::has(newer, table, layers.hasher.key(key))
+                is_unwanted.iter().flatten().any(|it| it(table, key, value)) || is_replaced(key)
             },
         };
-        let written = plan.write(sources, layers.hasher);
-        let is_written = written.is_ok();
-        self.install(layers, table, sources, written);
-        is_written
+        plan.write(sources, layers.hasher)
     }
 
     /// Gives all merged runs of IDs one locator on the disk, once their own have become too coarse.
@@ -187,12 +224,20 @@ impl Merger {
         let runs = Vec::from_iter(merged.iter().flat_map(|bundle| bundle.runs.clone()));
         let bytes = DiskLocator::bytes_for(merged.iter().map(|bundle| bundle.rows()).sum());
         if is_due && runs.len() <= RUNS_MAX && self.volume.can_spare(bytes) {
-            let dir = folder(&self.stores, layers.shard);
-            let locator =
-                DiskLocator::write(&self.destination(&dir), earlier, &runs, layers.hasher);
-            let bundle = locator.map(|locator| Bundle::located_on_disk(runs, locator));
+            let bundle = self.locate_on_disk(layers, earlier, runs);
             self.install(layers, Table::Ids, &as_layers(&merged), bundle);
         }
+    }
+
+    fn locate_on_disk(
+        &self,
+        layers: &Layers,
+        earlier: Option<&DiskLocator>,
+        runs: Vec<Arc<Run>>,
+    ) -> Result<Bundle, Failure> {
+        let dir = folder(&self.stores, layers.shard);
+        let locator = DiskLocator::write(&self.destination(&dir), earlier, &runs, layers.hasher)?;
+        Ok(Bundle::located_on_disk(runs, locator))
     }
 
     fn destination<'a>(&'a self, dir: &'a Path) -> Destination<'a> {
@@ -204,18 +249,21 @@ impl Merger {
         }
     }
 
+    /// Returns whether it was written.
     fn install(
         &self,
         layers: &Layers,
         table: Table,
         sources: &[Layer],
         written: Result<Bundle, Failure>,
-    ) {
+    ) -> bool {
+        let is_written = written.is_ok();
         match written {
             Ok(bundle) => layers.replace(table, sources, self.cache.admit(table, bundle)),
             Err(Failure::Damaged(damage)) => layers.report(damage),
             Err(Failure::GaveUp) => {}
         }
+        is_written
     }
 
     /// The layers to merge, and whether they include the table's oldest.

@@ -44,18 +44,23 @@ fn ids_outgrow_the_cache_and_every_answer_stays_right() {
 /// A store whose IDs have outgrown a cache of 100 bytes.
 fn outgrown(storage: &Storage) -> (Box<dyn Store>, Rows) {
     let (mut store, mut rows) = (storage.lane(|| {}).open(SHARD).store, Rows::new());
-    let mut numbers = 0..;
+    // Its locator has then been written several times, each time with more runs.
+    outgrow(storage, &mut *store, &mut rows, 8);
+    (store, rows)
+}
+
+/// Adds IDs until so many runs share a locator on the disk.
+fn outgrow(storage: &Storage, store: &mut dyn Store, rows: &mut Rows, runs: usize) {
+    let mut numbers = rows.len() as u64..;
     eventually(|| {
         for key in numbers.by_ref().take(50).map(|number| filler(number, 16)) {
             store.put(Table::Ids, &key, Some(&key[..8]));
             rows.insert((Table::Ids, key.clone()), key.slice(..8));
         }
         save(&mut *store, "head");
-        // Its locator has then been written several times, each time with more runs.
-        storage.shared.stores.cache.disk_locators().iter().any(|it| it.info.runs >= 8)
+        storage.shared.stores.cache.disk_locators().iter().any(|it| it.info.runs >= runs)
     });
-    save(&mut *store, "head");
-    (store, rows)
+    save(store, "head");
 }
 
 /// How many times `work` asks the system to read, on this thread.
@@ -148,4 +153,41 @@ fn a_locator_that_is_damaged_or_missing_loses_no_row_and_is_written_again() {
         assert_rows(&mut *store, &rows);
         save(&mut *store, "head");
     }
+}
+
+#[test]
+fn a_purge_drops_old_versions_of_ids_without_merging_more_than_the_cache_allows() {
+    let dir = tempfile::tempdir().unwrap();
+    let storage = open_with_cache(dir.path(), 100);
+    let secrets = [1 << 40, 2 << 40].map(|number| filler(number, 24));
+    let mut store = storage.lane(|| {}).open(SHARD).store;
+    store.put(Table::Ids, b"early", Some(&secrets[0]));
+    store.put(Table::Ids, b"late", Some(&secrets[1]));
+    save(&mut *store, "head");
+    let mut rows = Rows::new();
+    // The first is replaced within the runs that share a locator, and the second after them.
+    for (key, runs) in [("early", 4), ("late", 12)] {
+        outgrow(&storage, &mut *store, &mut rows, runs);
+        store.put(Table::Ids, key.as_bytes(), Some(b"erased"));
+        rows.insert((Table::Ids, key.into()), "erased".into());
+    }
+    let secrets_left = || {
+        let files = Vec::from_iter(files(dir.path(), ".run").iter().flat_map(fs::read));
+        let is_left =
+            |it: &&Bytes| files.iter().any(|file| file.windows(24).any(|part| part == *it));
+        secrets.iter().filter(is_left).count()
+    };
+    assert_eq!(secrets_left(), 2);
+
+    assert!(store.begin_purge(twinrun_proto::Timestamp(1), std::sync::Arc::new(|_, _, _| false)));
+    eventually(|| {
+        save(&mut *store, "head");
+        !store.is_rewriting() && secrets_left() == 0
+    });
+    let locators = storage.shared.stores.cache.disk_locators();
+    assert!(locators.iter().any(|it| it.info.runs >= 12), "all old IDs were merged into one run");
+    assert_rows(&mut *store, &rows);
+    save(&mut *store, "head");
+    drop((store, locators, storage));
+    assert_rows(&mut *open_with_cache(dir.path(), 100).lane(|| {}).open(SHARD).store, &rows);
 }
