@@ -95,7 +95,9 @@ function settlementForm(key, service, close = false) {
       () => form.replaceWith(tag('p', { className: 'up' }, `Settled as ${body.performed ? 'performed' : 'not performed'}.`)),
       ({ message, status }) => {
         const verdict = status < 500 ? 'It was not settled' : 'It may or may not be settled, and a repeat is safe';
-        Object.assign(outcome, { className: 'down', textContent: `${verdict}: ${message}.` });
+        // The keeper's advice is for the command line.
+        const advice = message.replace('with `--close`', 'with Resolve').replace('without `--close`', 'with Settle');
+        Object.assign(outcome, { className: 'down', textContent: `${verdict}: ${advice}.` });
       },
     );
   };

@@ -36,6 +36,17 @@ function committed({ result, version, copies, sends = 'committed', bounced }) {
 /** @param {string} path @param {Record<string, string>} query @returns {Promise<{commits: Commit[], next: string | null}>} */
 const historyPage = (path, query) => call(`${path}/history?${new URLSearchParams(query)}`);
 
+/** @param {string} path @param {Record<string, string>} query */
+async function searchHistory(path, query) {
+  let page = await historyPage(path, { ...query, limit: '1000' });
+  const searched = [...page.commits];
+  while (page.next && searched.length < COMMITS_SEARCHED) {
+    page = await historyPage(path, { cursor: page.next, limit: '1000' });
+    searched.push(...page.commits);
+  }
+  return { searched, hasMore: Boolean(page.next) };
+}
+
 /** A time shortly before a commit. It is found by bisection, as a history is selected by time and an outcome has only a version.
  * @param {string} path @param {number} version */
 async function timeBefore(path, version) {
@@ -54,12 +65,7 @@ async function timeBefore(path, version) {
 /** A payout's result is the same whatever its bank then says. A refund is a later commit under the same key.
  * @param {string} path @param {string} entity @param {string} key @param {number} version */
 async function sequel(path, entity, key, version) {
-  let page = await historyPage(path, { order: 'oldest', after: await timeBefore(path, version), limit: '1000' });
-  const searched = [...page.commits];
-  while (page.next && searched.length < COMMITS_SEARCHED) {
-    page = await historyPage(path, { cursor: page.next, limit: '1000' });
-    searched.push(...page.commits);
-  }
+  const { searched, hasMore } = await searchHistory(path, { order: 'oldest', after: await timeBefore(path, version) });
   const later = searched.filter((it) => it.version > version && it.origin === entity && it.idempotency_key === key);
   const handlers = (/** @type {Commit[]} */ commits) => joined([...new Set(commits.map((it) => it.handler))]);
   const emitting = later.filter((it) => it.events.length > 0);
@@ -68,8 +74,21 @@ async function sequel(path, entity, key, version) {
     : tag('p', {}, `${handlers(later)} followed it, with no events.`);
   return [
     ...(later.length > 0 ? [summary, commitTable(later)] : [note('No later commit of this entity was found under this key.')]),
-    ...(page.next ? [note(`Only ${whole(searched.length)} commits were searched, up to `, time(searched[searched.length - 1].at), '. More may have followed.')] : []),
+    ...(hasMore ? [note(`Only ${whole(searched.length)} commits were searched, up to `, time(searched[searched.length - 1].at), '. More may have followed.')] : []),
   ];
+}
+
+/** A payment's key is its payer's. The payee has only commits that name it.
+ * @param {string} path @param {string} entity @param {string} key @param {string} unused */
+async function fromOthers(path, entity, key, unused) {
+  const { searched, hasMore } = await searchHistory(path, {});
+  const found = searched.filter((it) => it.idempotency_key === key && it.origin !== entity);
+  if (found.length === 0) {
+    const reach = hasMore ? `Its latest ${whole(searched.length)} commits have` : 'Its history has';
+    return tag('div', {}, note(`${unused}.`), note(`${reach} nothing under that key from another entity either. Look a payment up at its payer.`));
+  }
+  const origins = [...new Set(found.flatMap((it) => it.origin ?? []))].flatMap((it) => [' ', entityLink(it, key)]);
+  return tag('div', { id: 'from-others' }, tag('p', {}, "Another entity's invocation with this key has committed here:", ...origins), commitTable(found));
 }
 
 /** @param {string} path @param {string} entity @param {string} key */
@@ -83,6 +102,7 @@ async function invocation(path, entity, key) {
     return withSequel(await call(`${path}/invocations/${encodeURIComponent(key)}`));
   } catch (thrown) {
     const { code: ending, message, document } = /** @type {import('./api.js').Problem} */ (thrown);
+    if (ending === 'not_found') return fromOthers(path, entity, key, message).catch((problem) => Promise.reject(problem.code === ending ? thrown : problem));
     if (ending === 'bounced') return withSequel(/** @type {Committed & typeof document} */ (document));
     if (!['declined', 'diverged', 'handler_failed', 'cancelled'].includes(ending)) throw thrown;
     return facts([['Outcome', `${ending}: ${message}`], ['Effects', document.effects?.length ? code(document.effects.join(', ')) : 'none']]);
@@ -103,7 +123,7 @@ async function effects(entity, key) {
   };
   const rest = lists.some((it) => it.hasMore)
     ? 'The cluster has too many open effects to search them all, so this invocation may have others.'
-    : 'An effect that its service has performed or refused is not listed, and the answer is not kept. The commit that heard it is above.';
+    : 'An effect that its service has performed or refused is not listed, and the answer is not kept. Only what a handler then returned or emitted shows which it was.';
   return tag('div', {}, own.length > 0 ? table(['Service', 'Key', 'Outcome', ''], own.map(row)) : note('None is open or settled.'), note(rest));
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::{Context, Effect, Error, Finding, Outcome, Result, limits};
 
-use crate::account::{Account, Amount, Balance, post};
+use crate::account::{Account, Amount, Balance, Posting, post};
 use crate::cost::Cost;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -128,11 +128,23 @@ pub(crate) async fn payout_now(cx: Context<Account>, payout: Payout) -> Result<P
     Ok(PaidOut { balance: account.balance, outcome })
 }
 
-/// Refunds a payout that was debited and did not happen.
+/// A [`Posting`] with the bank's word, which Twinrun itself does not keep.
+#[derive(Serialize)]
+struct PayoutEnded {
+    amount: i64,
+    balance: u64,
+    payout: PayoutStatus,
+}
+
+/// Records what became of a payout that was debited, and refunds it if it did not happen.
 pub(crate) async fn payout_settled(cx: Context<Account>, paid: Outcome<BankPayout>) -> Result<()> {
-    if paid.finding == Finding::Refused {
-        post(&cx, Account::refund, paid.effect.amount).await?;
-    }
+    let mut account = cx.state().await;
+    let (Posting { amount, balance }, payout) = match paid.finding {
+        Finding::Performed => (Posting { amount: 0, balance: account.balance }, PayoutStatus::Paid),
+        Finding::Refused => (account.refund(paid.effect.amount)?, PayoutStatus::Refused),
+        Finding::Unknown => return Ok(()),
+    };
+    cx.emit(&PayoutEnded { amount, balance, payout });
     Ok(())
 }
 

@@ -134,9 +134,19 @@ scenario('a refused payout shows its refund, and a paid one shows none', async (
   await bury();
 
   await lookUp('account/mixed', 'second');
-  await shows('#sequel', 'payout_settled followed it, with no events');
+  await shows('#sequel', /payout_settled.*"amount":0,.*"payout":"paid"/);
   await lookUp('account/mixed', 'first');
-  await shows('#sequel', /not the last word: payout_settled.*"amount":7,"balance":120/);
+  await shows('#sequel', /not the last word: payout_settled.*"amount":7,"balance":120,"payout":"refused"/);
+});
+
+scenario("a payee's lookup finds the payment under its payer's key", async () => {
+  await cluster.invoke('sender', 'deposit', { amount: 2 });
+  for (const handler of ['transfer', 'pay']) {
+    await cluster.invoke('sender', handler, { to: 'payee', amount: 1 }, `by-${handler}`);
+    await lookUp('account/payee', `by-${handler}`);
+    await shows('#from-others', new RegExp(`has committed here: account/sender.*by-${handler}`));
+    assert.doesNotMatch(await page.innerText('#found'), /may still arrive|is above/);
+  }
 });
 
 scenario('transfers that all bounce are no success', async () => {
@@ -356,12 +366,12 @@ scenario('an effect in doubt shows its request, and can be settled', async () =>
 });
 
 /** @param {string} finding */
-async function settle(finding) {
+async function settle(finding, answer = 'Settled as') {
   await page.getByLabel(finding).check();
   await page.getByLabel('Evidence').fill('the statement');
   await page.getByLabel('Your name').fill('ops');
   await page.click('#dialog form button');
-  await shows('#dialog', 'Settled as');
+  await shows('#dialog', answer);
   await page.click('#dialog header button');
 }
 
@@ -377,6 +387,19 @@ scenario('a settlement needs evidence, and shows it afterwards', async () => {
   await settle('It was performed');
   await lookUp('account/doubter', 'doubted');
   await shows('#found tr', /settled as performed by ops.* at .* UTC, with the evidence “the statement”/);
+});
+
+scenario('a refused settlement names the button to use, and no flag', async () => {
+  await cluster.invoke('refused', 'deposit', DEPOSIT);
+  cluster.service.status = 418;
+  await cluster.invoke('refused', 'payout', PAYOUT);
+  await page.click('#effects tr:has-text("account/refused") button:text("Settle")');
+  cluster.service.status = 200;
+  const json = { code: 'refused', detail: 'correct its entity, and then close the conflict with `--close`' };
+  await page.route('**/settle', (route) => route.fulfill({ status: 409, json }), { times: 1 });
+  await settle('It was performed', 'close the conflict with Resolve');
+  await page.click('#effects tr:has-text("account/refused") button:text("Settle")');
+  await settle('It was performed');
 });
 
 scenario('every effect in doubt can be reached', async () => {
