@@ -215,6 +215,10 @@ class Life:
             flags = "--data-dir $TWINRUN_DATA_DIR --credentials $TWINRUN_CREDENTIALS"
             restore = f"twinrun restore {BACKUP} --replaces {flags} --config $TWINRUN_CONFIG"
             sandbox.execute("sh", "-c", restore, stdin="")
+            # A restore from an archive also needs a temporary folder.
+            sandbox.execute("sh", "-c", 'rmdir "$(mktemp --directory)"', stdin="")
+            keys = "grep --recursive --files-with-matches 'PRIVATE KEY' /etc/twinrun"
+            sandbox.execute("sh", "-c", f'test "$({keys})" = $TWINRUN_CREDENTIALS', stdin="")
         self.ledger.deploy("keepers.idle=false")
         # kubectl can wait for ever for a pod that comes back at once under the same name.
         keepers = "--selector=app.kubernetes.io/component=keeper"

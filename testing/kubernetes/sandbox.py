@@ -49,15 +49,19 @@ def _field(pod: Object, path: str) -> str:
     return str(pod[part][name])
 
 
-def _variables(pod: Object, container: Object) -> list[str]:
+def _expand(text: str, variables: dict[str, str]) -> str:
+    return re.sub(r"\$\((\w+)\)", lambda it: variables[it[1]], text)
+
+
+def _variables(pod: Object, container: Object) -> dict[str, str]:
     known = {"PATH": "/usr/local/bin:/usr/bin:/bin"}
     for variable in container["env"]:
         if "valueFrom" in variable:
             value = _field(pod, variable["valueFrom"]["fieldRef"]["fieldPath"])
         else:
-            value = re.sub(r"\$\((\w+)\)", lambda it: known[it[1]], variable["value"])
+            value = _expand(variable["value"], known)
         known[variable["name"]] = value
-    return [f"{name}={value}" for name, value in known.items()]
+    return known
 
 
 class Sandbox:
@@ -72,7 +76,8 @@ class Sandbox:
         self._make_network()
         if not is_isolated:
             self.connect()
-        self._make_root(volumes)
+        variables = _variables(pod, self._container)
+        self._make_root(volumes, variables)
 
         user = pod["spec"]["securityContext"]
         self._user = user["runAsUser"]
@@ -80,7 +85,7 @@ class Sandbox:
             *("nsenter", f"--net=/run/netns/{self._link}", "chroot", str(self._root), "setpriv"),
             *(f"--reuid={self._user}", f"--regid={user['runAsGroup']}"),
             *(f"--groups={user['fsGroup']}", "--no-new-privs", "--bounding-set=-all"),
-            *("env", "--ignore-environment", *_variables(pod, self._container)),
+            *("env", "--ignore-environment", *map("=".join, variables.items())),
         )
         command = self._container.get("command", ["entrypoint"]) + self._container.get("args", [])
         log_name = f"{pod['metadata']['namespace']}.{pod['metadata']['name']}"
@@ -98,15 +103,18 @@ class Sandbox:
     def connect(self) -> None:
         run("ip", "-netns", self._link, "route", "add", "default", "dev", "eth0")
 
-    def _make_root(self, volumes: dict[str, Path]) -> None:
+    def _make_root(self, volumes: dict[str, Path], variables: dict[str, str]) -> None:
         shared = ("/usr", "/bin", "/lib", "/lib64", "/dev", "/proc", "/sys", str(NAMES))
         mounts = [(Path(path), path, "ro") for path in shared if Path(path).exists()]
         mounts.append((IMAGES / self._container["image"], "/usr/local/bin", "ro"))
         for it in self._container["volumeMounts"]:
             mode = "ro" if it.get("readOnly") else "rw"
-            mounts.append((volumes[it["name"]], it["mountPath"], mode))
-        for _, path, _ in mounts:
-            Path(f"{self._root}{path}").mkdir(parents=True)
+            part = _expand(it.get("subPathExpr", ""), variables)
+            mounts.append((volumes[it["name"]] / part, it["mountPath"], mode))
+        for source, path, _ in mounts:
+            target = Path(f"{self._root}{path}")
+            target.parent.mkdir(parents=True, exist_ok=True)
+            (target.mkdir if source.is_dir() else target.touch)()
         (self._root / "etc/hosts").symlink_to(NAMES / "hosts")
         (self._root / "etc/nsswitch.conf").write_text("hosts: files\n")
         for source, path, mode in [(self._root, "", "ro"), *mounts]:

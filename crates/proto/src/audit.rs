@@ -58,6 +58,17 @@ impl Operation {
         Self::new(Seal::of(&(shard, nth)), token, "recover", &details)
     }
 
+    /// A shard has taken these on a token's word, as its leader's view did not bear them out.
+    pub fn of_policies(
+        shard: ShardId,
+        policies: &crate::order::Policies,
+        token: Option<TokenId>,
+    ) -> Self {
+        let details =
+            serde_json::json!({"shard": shard.to_string(), "policies": format!("{policies:?}")});
+        Self::new(Seal::of(&(shard, policies, token)), token, "shard.policies", &details)
+    }
+
     /// The commit with this version has deleted the entity.
     pub fn of_deletion(
         entity: &Entity,

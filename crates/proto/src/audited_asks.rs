@@ -89,7 +89,7 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
             SearchAsk::Status | SearchAsk::Lines => return None,
             SearchAsk::Parts { .. } | SearchAsk::Sends { .. } => return None,
         },
-        // These pass on what the directory has recorded.
+        // These pass on what the directory has recorded. A leader records policies that its view lacks.
         LogPolicies(_) | KeepAudit(_) => return None,
         // These come from workers and from archivers.
         Report(_) | Claims(..) | Relocate(_) | LastCut(_) => return None,

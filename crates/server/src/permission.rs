@@ -38,6 +38,7 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
         Peer::Client(_) if is_for_keepers(ask) => {
             Err("only keepers copy audit records and move history".into())
         }
+        Peer::Client(_) if is_for_workers(ask) => Err("only a worker reports on its claims".into()),
         Peer::Client(rights) => rights.check(scope_needed(ask), resource(rights, ask)),
     }
 }
@@ -64,6 +65,10 @@ pub(crate) fn attribute(caller: &Peer, ask: &mut Ask) {
 
 fn is_for_keepers(ask: &Ask) -> bool {
     matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::KeepAudit(_) | ShardAsk::Relocate(_) | ShardAsk::LastCut(_))))
+}
+
+fn is_for_workers(ask: &Ask) -> bool {
+    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Report(_))))
 }
 
 fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {

@@ -108,16 +108,19 @@ env:
   - name: TWINRUN_MACHINE
     valueFrom:
       fieldRef: {fieldPath: spec.nodeName}
-  - {name: TWINRUN_CREDENTIALS, value: /etc/twinrun/nodes/{{ .name }}-$(POD_INDEX).pem}
+  - {name: TWINRUN_CREDENTIALS, value: /etc/twinrun/node.pem}
   - {name: TWINRUN_CONFIG, value: /etc/twinrun/config/twinrun.toml}
   - {name: TWINRUN_LOG_FORMAT, value: json}
   {{- with .env }}{{ toYaml . | nindent 2 }}{{ end }}
 {{- end }}
 
-{{/* Whole folders, as a file that is mounted by subPath would never be renewed. */}}
+{{/*
+All pods of a StatefulSet share one secret. Each sees only its own file, or one worker could pose as a
+whole crew. Kubernetes renews a file that is mounted in this way only when its pod restarts.
+*/}}
 {{- define "twinrun.mounts" -}}
 - {name: config, mountPath: /etc/twinrun/config, readOnly: true}
-- {name: credentials, mountPath: /etc/twinrun/nodes, readOnly: true}
+- {name: credentials, mountPath: /etc/twinrun/node.pem, subPathExpr: "{{ .name }}-$(POD_INDEX).pem", readOnly: true}
 {{- with .volumeMounts }}
 {{ toYaml . }}
 {{- end }}

@@ -72,6 +72,8 @@ spec:
             - {name: TWINRUN_MACHINE_ID_FILE, value: /etc/twinrun/site/ca.crt}
             # A restore needs an empty folder, and a volume's top has lost+found.
             - {name: TWINRUN_DATA_DIR, value: /var/lib/twinrun/data}
+            # A restore from an archive replays it in a temporary folder, and the root is read-only.
+            - {name: TMPDIR, value: /var/lib/twinrun}
             - {name: TWINRUN_HTTP, value: "0.0.0.0:7480"}
             # For commands run by `kubectl exec`.
             - name: TWINRUN_SEEDS

@@ -104,7 +104,7 @@ impl Lane {
             AdminAsk::Shard(shard, ask) => {
                 return self.ask_leader(asker, shard, |leader, env, _, tables, out| {
                     leader.audit(asker, operation);
-                    leader.handle_operator(env, (asker, ask, sender.nonce), tables, out)
+                    leader.handle_operator(env, (asker, ask, sender), tables, out)
                 });
             }
             AdminAsk::Backup(cut, shard, ask) => {

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use twinrun_proto::audit::Operation;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::order::Policies;
+use twinrun_proto::order::{Policies, Revision};
 use twinrun_proto::view::{Change, View};
-use twinrun_proto::{Moment, Sealed};
+use twinrun_proto::{Moment, Sealed, TokenId};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::PoliciesKey;
@@ -21,6 +22,9 @@ use crate::env::Env;
 use crate::out::Out;
 
 const REINSTATE_EVERY: Duration = Duration::from_millis(150);
+/// How long a command's policies wait for the view that bears them out. It comes within a round trip,
+/// unless the keeper is cut off from the directory.
+const AWAIT_VIEW_FOR: Duration = Duration::from_millis(300);
 
 pub struct ShardPolicies {
     /// The newest that are in the log, or on their way into it.
@@ -31,6 +35,8 @@ pub struct ShardPolicies {
     /// When next to tell the directory of `logged`, if that view lacks any of it.
     reinstate_at: Moment,
     offers: u32,
+    /// Since when callers have brought policies that the view lacks, and the revision that it then had.
+    ahead_since: Option<(Moment, Revision)>,
     /// What the leader follows, if that is not what the view says.
     pub overriding: Option<Arc<Policies>>,
 }
@@ -38,7 +44,14 @@ pub struct ShardPolicies {
 impl ShardPolicies {
     pub fn load(tables: &mut Tables) -> Result<Self, Damaged> {
         let logged = tables.get(&PoliciesKey)?;
-        Ok(Self { logged, seen: None, reinstate_at: Moment::NEVER, offers: 0, overriding: None })
+        Ok(Self {
+            logged,
+            seen: None,
+            reinstate_at: Moment::NEVER,
+            offers: 0,
+            ahead_since: None,
+            overriding: None,
+        })
     }
 
     /// The lane's view with the policies to follow, if it may have changed since the last call.
@@ -78,12 +91,14 @@ impl ShardPolicies {
         }
     }
 
-    /// The directory has committed these, so the leader follows them at once. Whatever it started
-    /// under earlier ones is before them in the log.
+    /// The leader follows these as it logs them, so whatever it started under earlier ones is before them.
+    ///
+    /// Only the view can show that the directory has recorded them. A shard that is cut off must still
+    /// take a pause, so it then goes by the token's word, and records that itself.
     pub fn log(
         &mut self,
         env: &Env,
-        (asker, sealed): (Asker, Sealed<Policies>),
+        (asker, token, sealed): (Asker, Option<TokenId>, Sealed<Policies>),
         proposal: &mut Proposal,
         out: &mut Out,
     ) {
@@ -91,6 +106,26 @@ impl ShardPolicies {
         else {
             return out.reply(asker, Reply::Garbled);
         };
+        let known = self.logged.iter().fold(Policies::of(&env.view), Policies::merged_with);
+        if token.is_some() && policies.clone().merged_with(&known) != known {
+            self.ahead_since.take_if(|(_, revision)| *revision != known.revision);
+            let (since, _) = *self.ahead_since.get_or_insert((env.now.moment, known.revision));
+            if env.now.moment < since + AWAIT_VIEW_FOR {
+                return out.reply(
+                    asker,
+                    Reply::Unavailable {
+                        message: "its leader has yet to hear of the change".into(),
+                    },
+                );
+            }
+            proposal
+                .questions
+                .audit(asker, Operation::of_policies(proposal.shard, &policies, token));
+            if !proposal.questions.has_room(env) || env.is_disk_full {
+                // They are turned away, and must not be followed with no record.
+                return proposal.ask(env, (asker, 0), Item::Policies(Box::new(sealed)), out);
+            }
+        }
         let merged = self.logged.iter().fold(policies, Policies::merged_with);
         (self.logged, self.seen) = (Some(merged), None);
         proposal.ask(env, (asker, 0), Item::Policies(Box::new(sealed)), out);

@@ -9,8 +9,7 @@ use crate::builds::operate;
 use crate::lab::Lab;
 
 #[tokio::test]
-#[should_panic(expected = "the audit log lacks the change")]
-async fn known_issue_a_policy_that_a_client_gives_to_one_shard_is_refused_or_audited() {
+async fn a_policy_that_a_client_gives_to_one_shard_is_refused_or_audited() {
     let lab = Lab::start(6, &[]).await;
     let records = async || operate(&lab, "audit").await["records"].as_array().unwrap().len();
     operate(&lab, "service pause bank").await;
@@ -23,8 +22,7 @@ async fn known_issue_a_policy_that_a_client_gives_to_one_shard_is_refused_or_aud
 }
 
 #[tokio::test]
-#[should_panic(expected = "a client may speak for a worker")]
-async fn known_issue_only_a_worker_reports_on_its_claims() {
+async fn only_a_worker_reports_on_its_claims() {
     let (lab, shard) = (Lab::start(6, &[]).await, ShardId(0));
     let (worker, incarnation) = (NodeId::of("worker-0"), Incarnation(1));
     let token = Token { worker, incarnation, shard, term: 1, number: 1 };
