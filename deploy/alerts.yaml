@@ -133,6 +133,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Effects are not going out"}
 
+      - alert: ErasureLate
+        expr: twinrun_late_erasures > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} still has the data of deleted entities"}
+
       - alert: ServicePaused
         expr: max by (service) (twinrun_service_paused) > 0
         for: 1h

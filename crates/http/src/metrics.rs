@@ -170,6 +170,8 @@ impl Page {
         self.gauge("replicas", "This keeper's replicas", roles);
         let leaderless = count(&|replica| replica.leader.is_none());
         self.gauge("leaderless_replicas", "Replicas that know of no leader", [(None, leaderless)]);
+        let help = "Replicas whose files may have a deleted entity past its time";
+        self.gauge("late_erasures", help, [(None, count(&|replica| replica.is_erasure_late))]);
         let open = replicas.iter().map(|replica| replica.open).sum();
         self.gauge("open_invocations", "Invocations that are queued or running", [(None, open)]);
     }

@@ -13,6 +13,7 @@ pub struct Config {
     pub router: crate::Router,
     pub bookings: crate::Bookings,
     pub forked: crate::Forked,
+    pub last_erasure: crate::LastErasure,
     pub round_trips: crate::RoundTrips,
     pub store_forks: crate::StoreForks,
     pub versions: Versions,

@@ -223,6 +223,11 @@ impl Meter {
         self.activity.last_error = Some(LastError { at, handler, message });
     }
 
+    /// An error's text may quote the input of an entity that is now erased.
+    pub fn erase_through(&mut self, time: Timestamp) {
+        self.activity.last_error.take_if(|error| error.at <= time);
+    }
+
     /// `began` has the start of each stage, and the last one ends `now`.
     pub fn record_stages(&mut self, is_send: bool, began: [Moment; STAGES.len()], now: Moment) {
         let Activity { call_stages, send_stages, .. } = &mut self.activity;

@@ -446,6 +446,8 @@ pub struct ShardStatus {
     pub needs_restore: bool,
     /// It leads, and takes part in no atomic call until a recovery has listed the half-done ones.
     pub are_calls_paused: bool,
+    /// Its files may still have a deleted entity, although the time for its erasure is up.
+    pub is_erasure_late: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,10 +4,10 @@
 //! Any may be missing, old or damaged, like anything else on a keeper's disk. So the history is
 //! written three times: in `owner`, in `view`, and as the name of an empty file.
 
+#[cfg(test)]
+mod erasure_tests;
 mod format_1;
 mod home;
-#[cfg(test)]
-mod known_issues;
 mod lock;
 mod unowned;
 
@@ -173,11 +173,15 @@ impl DataDir {
         self.keep(VIEW.into(), views, VIEW_PAUSE, note_saved).await;
     }
 
-    /// Also those of lanes that the keeper had when it ran on more cores.
+    /// Also those of lanes that the keeper had when it ran on more cores. These move to this lane's
+    /// file, which is the only one that its erasures reach.
     pub fn divergences(&self, lane: u16, lanes: u16) -> Result<Vec<Divergence>, AccessError> {
         let files = (lane..MOST_LANES_EVER).step_by(lanes.into()).map(divergences_file);
-        let mut reports = Vec::new();
+        let (own, mut reports, mut inherited) = (divergences_file(lane), Vec::new(), Vec::new());
         for file in files {
+            if file != own && exists(&self.0.join(&file))? {
+                inherited.push(self.0.join(&file));
+            }
             reports.extend(match self.load(&file, FORMAT)? {
                 Some(saved) => saved,
                 None => self.divergences_in_format_1(&file)?,
@@ -185,6 +189,14 @@ impl DataDir {
         }
         reports.sort_by_key(|report| (report.at, report.id.to_string()));
         reports.dedup_by_key(|report| report.id);
+        if !inherited.is_empty() {
+            // On a full disk the reports live on only in memory, which is better than to outlive an erasure.
+            let saved = self.save(&own, &reports);
+            let removed = inherited.iter().try_for_each(fs::remove_file);
+            if let Err(error) = saved.and(removed.map_err(Into::into)) {
+                tracing::warn!(error = format!("{error:#}"), "cannot move divergence reports");
+            }
+        }
         Ok(reports)
     }
 

@@ -134,6 +134,7 @@ impl Cluster {
                     seed: [nth as u8; 32],
                     faults: Faults::new(0),
                     forked: Default::default(),
+                    last_erasure: Default::default(),
                     round_trips: Default::default(),
                     store_forks: Default::default(),
                     is_on_probation: false,

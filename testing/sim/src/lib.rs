@@ -33,8 +33,6 @@ pub mod fuzz;
 mod garble;
 mod hosts;
 mod inherited;
-#[cfg(test)]
-mod known_issues;
 mod liveness;
 mod lockers;
 mod lost_commits;

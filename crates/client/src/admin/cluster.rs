@@ -245,6 +245,7 @@ impl Cluster {
                 .push(format!("{keeper} reaches no worker, though another keeper does"));
         }
         cluster.warnings.extend(full_disks(view, statuses));
+        cluster.warnings.extend(late_erasures(view, statuses));
         cluster.warnings.extend(cluster.archive.as_ref().and_then(ArchiveReport::warning));
         cluster.warnings.extend(waiting_split(view));
         cluster.warnings.extend(paused_calls(lanes()));
@@ -305,6 +306,16 @@ fn full_disks(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> 
         }
         let days = days_until_full(lanes).filter(|days| *days < DISK_WARNING_DAYS)?;
         Some(format!("the disk of {name} will be full in {days} days"))
+    })
+}
+
+fn late_erasures(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> {
+    statuses.iter().filter_map(|(keeper, lanes)| {
+        let late = lanes.iter().flat_map(|lane| &lane.shards).filter(|it| it.is_erasure_late);
+        let shards = Vec::from_iter(late.map(|it| it.shard.to_string())).join(", ");
+        let name = view.name_of(*keeper);
+        (!shards.is_empty())
+            .then(|| format!("{name} is late in erasing deleted entities, in shards {shards}"))
     })
 }
 
@@ -484,6 +495,7 @@ mod tests {
             voters: Vec::new(),
             restorable_to: None,
             are_calls_paused: false,
+            is_erasure_late: false,
             needs_restore: false,
         }
     }

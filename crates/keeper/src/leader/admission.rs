@@ -187,7 +187,7 @@ impl Admission {
         let retention = queues.view.retention;
         let open_dates = queues.open.requests().filter_map(|request| request.key_id().date);
         self.expiry.poll(env, scheduler, (open_dates, retention), tables, proposal)?;
-        for (id, reply) in self.waiting.poll(env, (queues, budget), scheduler) {
+        for (id, reply) in self.waiting.poll(env, (queues, budget)) {
             out.counters.overloaded += u64::from(matches!(*reply, Reply::Overloaded));
             turn_away(id, (&reply, String::new()), (queues, budget, proposal), out);
         }
@@ -232,7 +232,7 @@ impl Admission {
                 {
                     proposal.refuse_once_proven(asker, seal, objection, out);
                 } else if let Err(refusal) =
-                    self.waiting.admit(env, (asker, request), (queues, budget), scheduler)
+                    self.waiting.admit(env, (asker, request), (queues, budget))
                 {
                     out.counters.overloaded += u64::from(matches!(
                         *refusal,

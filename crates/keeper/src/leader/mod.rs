@@ -63,6 +63,7 @@ use twinrun_proto::activity::CallResult;
 use twinrun_proto::admin::{ServiceQueue, ShardAsk};
 use twinrun_proto::archive::Archived;
 use twinrun_proto::audit::Operation;
+use twinrun_proto::audit::Sender;
 use twinrun_proto::client::{Leadership, Reply};
 use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::effect::ClaimReport;
@@ -282,7 +283,7 @@ impl Leader {
     pub fn handle_operator(
         &mut self,
         env: &Env,
-        (asker, ask, nonce): (Asker, ShardAsk, Seal),
+        (asker, ask, Sender { token, nonce }): (Asker, ShardAsk, Sender),
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
@@ -290,7 +291,7 @@ impl Leader {
         if tables.layout()?.owned.is_some()
             && let ShardAsk::LogPolicies(sealed) = ask
         {
-            self.policies.log(env, (asker, sealed), &mut self.proposal, out);
+            self.policies.log(env, (asker, token, sealed), &mut self.proposal, out);
             self.admission.expiry.proposed_keep_s = self.policies.logged_keep_keys_s();
             self.follow_policies(env);
             return Ok(());
@@ -439,12 +440,7 @@ impl Leader {
             (&mut self.queues, &mut self.budget, &mut self.proposal),
             out,
         )?;
-        self.queues.poll_loans(
-            env,
-            (scheduler, tables),
-            (&mut self.budget, &mut self.proposal),
-            out,
-        )?;
+        self.queues.poll_loans(env, tables, (&mut self.budget, &mut self.proposal), out)?;
         self.queues.loans.stepped.drain(..).for_each(|to| self.splitter.note_step_of_loan(&to));
         let (view, tuning) = (&env.view, &env.config.tuning);
         let threads = env.config.router.lanes().len();

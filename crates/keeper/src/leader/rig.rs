@@ -37,6 +37,7 @@ pub fn keeper_with(book: Book) -> (Env, ShardState) {
         router: Router::new(1),
         bookings: Default::default(),
         forked: Default::default(),
+        last_erasure: Default::default(),
         round_trips: Default::default(),
         store_forks: Default::default(),
         is_on_probation: false,

@@ -229,15 +229,15 @@ fn parked_sends_are_tried_within_a_minute_although_leaders_change() {
 fn a_burst_starts_over_several_flushes_and_none_of_it_is_refused() {
     let (env, mut state) = keeper_with(Book::default());
     let (mut queues, (mut budget, _)) = load(&env, &mut state.tables);
-    let (mut waiting, scheduler) = (WaitingCalls::default(), &mut scheduler_of(&env));
+    let mut waiting = WaitingCalls::default();
     let burst = 2 * STARTS_IN_A_FLUSH + 1;
     for number in 0..burst as u64 {
         let call = (Asker::Nobody, EncodedRequest::new(&payout_by_call(number)));
-        waiting.admit(&env, call, (&mut queues, &mut budget), scheduler).unwrap();
+        waiting.admit(&env, call, (&mut queues, &mut budget)).unwrap();
     }
     let mut started = vec![budget.in_use(Class::Call).count];
     while waiting.has_ready(&env, &queues, &budget) {
-        assert!(waiting.poll(&env, (&mut queues, &mut budget), scheduler).is_empty());
+        assert!(waiting.poll(&env, (&mut queues, &mut budget)).is_empty());
         started.push(budget.in_use(Class::Call).count);
     }
     assert_eq!(started, [STARTS_IN_A_FLUSH, 2 * STARTS_IN_A_FLUSH, burst]);
@@ -248,7 +248,7 @@ fn a_burst_starts_over_several_flushes_and_none_of_it_is_refused() {
 fn a_call_that_has_waited_for_its_entity_stays_in_that_entitys_line() {
     let (env, mut state) = keeper_with(Book::default());
     let (mut queues, (mut budget, _)) = load(&env, &mut state.tables);
-    let (mut waiting, scheduler) = (WaitingCalls::default(), &mut scheduler_of(&env));
+    let mut waiting = WaitingCalls::default();
     // Other work leaves the entity room for 100 calls.
     let others = super::budget::Amount::count(3 * (env.config.tuning.open_invocations - 100) / 2);
     let others =
@@ -256,13 +256,11 @@ fn a_call_that_has_waited_for_its_entity_stays_in_that_entitys_line() {
     for number in 0..3 * STARTS_IN_A_FLUSH {
         let Request { subject, handler, body, .. } = payout_by_call(number as u64);
         let request = EncodedRequest::new(&Request::new(account(0), subject.origin, handler, body));
-        waiting
-            .admit(&env, (Asker::Nobody, request), (&mut queues, &mut budget), scheduler)
-            .unwrap();
+        waiting.admit(&env, (Asker::Nobody, request), (&mut queues, &mut budget)).unwrap();
     }
     assert_eq!(waiting.in_shared_lines(&queues), 0);
     budget.release([others]);
-    waiting.poll(&env, (&mut queues, &mut budget), scheduler);
+    waiting.poll(&env, (&mut queues, &mut budget));
     assert!(budget.starts_left == 0 && budget.in_use(Class::WaitingCall).count > 0);
     assert_eq!(waiting.in_shared_lines(&queues), 0);
 }

@@ -7,7 +7,6 @@
 use twinrun_proto::client::Reply;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::{InvocationId, Moment, Seal};
-use twinrun_scheduler::Scheduler;
 
 use super::budget::{Account, Amount, Budget, Class, Lines, STARTS_IN_A_FLUSH};
 use super::invocation::Invocation;
@@ -50,7 +49,6 @@ impl WaitingCalls {
         env: &Env,
         (asker, request): (Asker, EncodedRequest),
         (queues, budget): (&mut Queues, &mut Budget),
-        scheduler: &mut Scheduler,
     ) -> Result<(), Box<Reply>> {
         let (now, caller) = (env.now.moment, caller_of(asker));
         let line = match judge(env, (&request, caller), queues, budget) {
@@ -81,7 +79,7 @@ impl WaitingCalls {
             Some(line) => self.lines.push(line, slot),
             None => {
                 budget.starts_left -= 1;
-                queues.start_call(scheduler, now, slot);
+                queues.start_call(now, slot);
             }
         }
         Ok(())
@@ -92,7 +90,6 @@ impl WaitingCalls {
         &mut self,
         env: &Env,
         (queues, budget): (&mut Queues, &mut Budget),
-        scheduler: &mut Scheduler,
     ) -> Vec<(InvocationId, Box<Reply>)> {
         let (now, mut refused) = (env.now.moment, Vec::new());
         budget.starts_left = STARTS_IN_A_FLUSH;
@@ -106,7 +103,7 @@ impl WaitingCalls {
                         .iter_mut()
                         .for_each(|it| budget.exchange(it, Class::Call));
                     budget.starts_left -= 1;
-                    queues.start_call(scheduler, now, slot);
+                    queues.start_call(now, slot);
                 }
                 Verdict::Wait(_) => self.lines.push(own_line(call), slot),
                 Verdict::Refuse(reply) => refused.push((call.request.id(), reply)),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::{Moment, Timestamp};
 use twinrun_shard::ShardState;
-use twinrun_shard::rows::ErasedKey;
+use twinrun_shard::rows::{DeletionKey, ErasedKey};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -16,6 +16,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub struct Purge {
     /// The erasure that is being purged, or that was last.
     erased_at: Timestamp,
+    /// The time of the oldest deletion that the shard has yet to erase.
+    unerased_since: Option<Timestamp>,
+    /// The same for those whose erasure this process has seen end, and has yet to purge.
+    unpurged_since: Option<Timestamp>,
     stage: Stage,
     poll_at: Moment,
     has_news: bool,
@@ -48,6 +52,12 @@ impl Purge {
         }
         self.poll_at = now + LOOK_EVERY;
         let (index, erased_at) = (state.head().index(), state.tables.get_agreed(&ErasedKey)?);
+        let oldest =
+            state.tables.list::<DeletionKey>(&[], 1)?.pop().map(|(_, it)| Timestamp(it.at));
+        let before = std::mem::replace(&mut self.unerased_since, oldest);
+        let is_purged = self.stage == Stage::Idle
+            && state.tables.get(&ErasedKey)?.is_none_or(|it| it == self.erased_at);
+        self.unpurged_since = self.unpurged_since.or(before).filter(|_| !is_purged);
         let store = &mut state.tables.store;
         match self.stage {
             Stage::Idle => {
@@ -81,6 +91,16 @@ impl Purge {
     #[inline]
     pub fn take_news(&mut self) -> Option<Timestamp> {
         std::mem::take(&mut self.has_news).then_some(self.erased_at)
+    }
+
+    /// Whether the files may have something of an entity that was deleted longer ago than `within`.
+    pub fn is_late(&self, now: Timestamp, within: Duration) -> bool {
+        // All that a restarted replica knows is that an erasure begins after half of the time.
+        self.stage != Stage::Idle && self.erased_at + within / 2 < now
+            || [self.unpurged_since, self.unerased_since]
+                .into_iter()
+                .flatten()
+                .any(|it| it + within < now)
     }
 
     pub fn wants_checkpoint(&self) -> bool {

@@ -126,6 +126,10 @@ impl Replica {
             voters: members.into_iter().flat_map(|it| it.voters()).map(|it| it.node).collect(),
             restorable_to: self.upkeep.archived.restorable_to,
             needs_restore: self.upkeep.archived.needs_restore,
+            is_erasure_late: self.upkeep.purge.is_late(
+                env.now.wall,
+                std::time::Duration::from_secs(view.retention.erase_within_s.into()),
+            ),
             are_calls_paused: self.leader.as_ref().is_some_and(|it| it.are_calls_paused()),
         }
     }

@@ -47,7 +47,7 @@ impl Tables {
         self.with_state_row(self.locate(entity), |row| row.map(|row| row.record.to_record()))
     }
 
-    pub(crate) fn is_deleted(&mut self, entity: &Entity) -> Result<bool, Damaged> {
+    pub fn is_deleted(&mut self, entity: &Entity) -> Result<bool, Damaged> {
         self.with_state_row(self.locate(entity), |row| row.is_some_and(|it| it.record.is_deleted()))
     }
 

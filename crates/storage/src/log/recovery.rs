@@ -19,7 +19,7 @@ use crate::directory::{delete_numbered_files, numbered_file, numbered_files};
 use crate::threads::map_parallel;
 use crate::volume;
 
-const SET_ASIDE: &str = "damaged";
+pub const SET_ASIDE: &str = "damaged";
 const READERS: usize = 8;
 
 pub struct Recovered {

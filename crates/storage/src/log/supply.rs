@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use super::recovery::SET_ASIDE;
 use super::segment::{EXTENSION, Segment};
 use crate::directory::{delete_numbered_files, numbered_file};
 use crate::spares::Spares;
@@ -72,11 +73,15 @@ impl Supply {
         retired.iter().for_each(|it| volume::delete(&it.path));
     }
 
-    /// Deletes all retired segments, so that no later one is written over their entries.
+    /// Deletes all retired segments, so that no later one is written over their entries, and those that
+    /// a recovery has set aside.
     pub fn discard_retired(&mut self) {
         let in_use = std::mem::take(&mut self.in_use);
         self.delete(in_use);
         self.spares.discard();
+        if let Err(error) = delete_numbered_files(&self.dir, SET_ASIDE) {
+            tracing::warn!(%error, "cannot delete damaged segments, which may have deleted entities");
+        }
     }
 
     pub fn awaits_readers(&self) -> bool {

@@ -50,3 +50,15 @@ fn a_directory_opens_under_a_parent_that_cannot_be_listed() {
     set_mode(0o700);
     opened.unwrap();
 }
+
+#[test]
+fn a_purge_of_the_log_deletes_the_segments_that_a_recovery_set_aside() {
+    let dir = tempfile::tempdir().unwrap();
+    write_everything(dir.path());
+    let set_aside = dir.path().join("log/0000000000000009.damaged");
+    fs::write(&set_aside, "ann.smith@example.com").unwrap();
+    let mut disk = lane(dir.path());
+    assert!(fs::read(&set_aside).is_ok());
+    disk.purge_log();
+    eventually(|| fs::read(&set_aside).is_err());
+}

@@ -91,6 +91,7 @@ impl Keeper {
         // A keeper may come back on a machine of another size.
         self.router = Router::new(world.dice.random_range(plan.least_lanes..=plan.most_lanes));
         let (bookings, forked): (Bookings, Forked) = Default::default();
+        let last_erasure = twinrun_keeper::LastErasure::default();
         let round_trips = twinrun_keeper::RoundTrips::default();
         let store_forks = twinrun_keeper::StoreForks::default();
         self.drive.lock().fetches_ids = plan.has_tickets && world.dice.random();
@@ -107,6 +108,7 @@ impl Keeper {
                 router,
                 bookings,
                 forked,
+                last_erasure: last_erasure.clone(),
                 round_trips: round_trips.clone(),
                 store_forks: store_forks.clone(),
                 versions: self.versions,

@@ -4,6 +4,7 @@
 
 mod builds;
 mod calls;
+mod deletions;
 mod lookups;
 pub mod puppets;
 pub mod stage;

@@ -89,7 +89,7 @@ impl<G: Guessed> Endings<'_, G> {
     fn requeue(&mut self, Retry { id, arrived, .. }: Retry) {
         let open = &self.queues.open;
         if let Some(slot) = open.find(id).filter(|slot| open[*slot].arrived == arrived) {
-            self.queues.requeue(self.scheduler, self.env.now.moment, slot);
+            self.queues.requeue(self.env.now.moment, slot);
         }
     }
 

@@ -227,7 +227,7 @@ impl Rig {
                 let request =
                     EncodedRequest::new(&Request::new(entity(), origin, word.into(), "".into()));
                 let call = self.queues.open_call(Invocation::new(request, None, now));
-                self.queues.start_call(&mut self.scheduler, now, call);
+                self.queues.start_call(now, call);
             }
             "send" => {
                 assert!(self.queues.add_fresh_send(now, ArrivingSend::new(send, &pending(word))))

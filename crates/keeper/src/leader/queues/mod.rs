@@ -35,7 +35,7 @@ use slotmap::SlotMap;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Moment, ShardId};
-use twinrun_scheduler::{JobStep, Scheduler};
+use twinrun_scheduler::JobStep;
 use twinrun_shard::Tables;
 use twinrun_shard::split::Layout;
 
@@ -131,10 +131,10 @@ impl Queues {
     }
 
     #[inline]
-    pub fn start_call(&mut self, scheduler: &mut Scheduler, now: Moment, slot: Slot) {
+    pub fn start_call(&mut self, now: Moment, slot: Slot) {
         self.open[slot].queued = now;
         self.slow_calls.note_started(now, slot);
-        self.go_on(scheduler, slot);
+        self.go_on(slot);
     }
 
     /// Closes an invocation whose end is logged. Whoever closes a call must release its permit.
@@ -177,10 +177,10 @@ impl Queues {
     }
 
     /// A retry that had to wait may start.
-    pub fn requeue(&mut self, scheduler: &mut Scheduler, now: Moment, slot: Slot) {
+    pub fn requeue(&mut self, now: Moment, slot: Slot) {
         // Its wait says nothing of how loaded the shard is.
         self.open[slot].queued = now;
-        self.go_on(scheduler, slot);
+        self.go_on(slot);
     }
 
     pub fn wake(&mut self, entity: Entity) {
@@ -192,10 +192,10 @@ impl Queues {
         self.open.is_vacant() && self.entities.is_vacant() && self.runs.is_empty()
     }
 
-    /// Starts an invocation's prelude if it has one, and otherwise puts it in line.
-    fn go_on(&mut self, scheduler: &mut Scheduler, slot: Slot) {
+    /// Has the next dispatch start an invocation's prelude if it has one, and otherwise puts it in line.
+    fn go_on(&mut self, slot: Slot) {
         match self.preludes.is_expected(|| self.open[slot].request.kind()) {
-            true => self.start_prelude(scheduler, slot),
+            true => self.preludes.expected.push(slot),
             false => self.come_back(slot),
         }
     }

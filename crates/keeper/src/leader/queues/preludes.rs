@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Moment, Name, Seal, ShardId};
 use twinrun_scheduler::{Prelude, Recording, Scheduler, Ticket};
+use twinrun_shard::Tables;
 
 use super::open::Open;
 use super::{Queues, Slot};
@@ -24,6 +26,8 @@ pub struct Preludes {
     /// When each service may next be asked about an unknown effect. Lookups are posted at that pace too,
     /// but may then gather behind a held entity or a paused handler.
     next_lookups: Map<Name, Moment>,
+    /// Those that start with a prelude, once their entity is seen not to be deleted. Some may have been closed.
+    pub(super) expected: Vec<Slot>,
     started: u64,
     /// Handlers whose last invocation had a prelude. Their next one starts with it, and so saves the
     /// round trip in which a crew would find that out.
@@ -32,8 +36,8 @@ pub struct Preludes {
 
 impl Preludes {
     pub fn new(office: (ShardId, u64)) -> Self {
-        let (running, waiting, next_lookups, started, kinds) = Default::default();
-        Self { office, running, waiting, next_lookups, started, kinds }
+        let (running, waiting, next_lookups, expected, started, kinds) = Default::default();
+        Self { office, running, waiting, next_lookups, expected, started, kinds }
     }
 
     /// Whether invocations of this [kind](twinrun_proto::encoded_request::EncodedRequest::kind)
@@ -45,7 +49,7 @@ impl Preludes {
 
     /// Whether an invocation's prelude is yet to be given to the scheduler.
     pub(super) fn is_waiting(&self, slot: Slot) -> bool {
-        self.waiting.iter().any(|it| *it == slot)
+        self.waiting.iter().chain(&self.expected).any(|it| *it == slot)
     }
 
     /// A call's starts at once, and a send's in [`Self::start_waiting`].
@@ -67,6 +71,9 @@ impl Preludes {
         view: &View,
         budget: &Budget,
     ) -> Moment {
+        if !self.expected.is_empty() {
+            return now;
+        }
         if self.waiting.is_empty() {
             return Moment::NEVER;
         }
@@ -132,6 +139,23 @@ fn may_start(
 }
 
 impl Queues {
+    /// A prelude sees no state, so it would give a service the input of a request that a deleted entity
+    /// turns away. A crew sees the deletion, and asks for a prelude only for what still runs.
+    pub(super) fn start_expected_preludes(
+        &mut self,
+        scheduler: &mut Scheduler,
+        tables: &mut Tables,
+    ) -> Result<(), Damaged> {
+        for slot in std::mem::take(&mut self.preludes.expected) {
+            let Some(invocation) = self.open.get(slot) else { continue };
+            match tables.is_deleted(invocation.request.entity())? {
+                true => self.come_back(slot),
+                false => self.start_prelude(scheduler, slot),
+            }
+        }
+        Ok(())
+    }
+
     pub fn start_prelude(&mut self, scheduler: &mut Scheduler, slot: Slot) {
         self.preludes.start(slot, &mut self.open, scheduler);
     }

@@ -43,6 +43,7 @@ impl Queues {
         scheduler: &mut Scheduler,
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
+        self.start_expected_preludes(scheduler, tables)?;
         self.check_loans(env.now.moment, tables)?;
         let now = env.now.moment;
         while self.searches.first().is_some_and(|(at, _)| *at <= now)
@@ -316,6 +317,7 @@ impl Opening<'_> {
         let invocation = &self.open[slot];
         if invocation.stage != Stage::Guessed
             && self.preludes.is_expected(|| invocation.request.kind())
+            && !self.tables.is_deleted(invocation.request.entity())?
         {
             self.preludes.start(slot, self.open, self.scheduler);
         }

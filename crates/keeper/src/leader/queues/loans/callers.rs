@@ -13,7 +13,7 @@ use twinrun_proto::request::Record;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
 use twinrun_proto::{InvocationId, Timestamp, codec};
-use twinrun_scheduler::{Recording, Scheduler};
+use twinrun_scheduler::Recording;
 use twinrun_shard::Tables;
 use twinrun_shard::rows::BorrowedKey;
 
@@ -66,7 +66,7 @@ impl Queues {
     }
 
     /// Opens an invocation that another entity has delegated to one of this shard's.
-    pub(super) fn host(&mut self, env: &Env, send: EncodedRequest, scheduler: &mut Scheduler) {
+    pub(super) fn host(&mut self, env: &Env, send: EncodedRequest) {
         let hosted = codec::decode::<Hosted>(&send.decode().body);
         let has_prelude = self.preludes.is_expected(|| send.kind());
         self.loans.demand.count(send.entity());
@@ -79,7 +79,7 @@ impl Queues {
                 self.open[slot].keep_out_of(self.view.builds.trial, &wanted.entities);
                 if has_prelude {
                     // Nothing is borrowed while it waits for a lookup.
-                    return self.go_on(scheduler, slot);
+                    return self.go_on(slot);
                 }
                 let id = self.add_need(slot, wanted, since);
                 self.loans.borrower.gather(env.now.moment, id);
@@ -87,7 +87,7 @@ impl Queues {
                     self.loans.borrower.expect(env.now.moment, id, request.subject.entity);
                 }
             }
-            Err(_) => self.go_on(scheduler, slot),
+            Err(_) => self.go_on(slot),
         }
     }
 

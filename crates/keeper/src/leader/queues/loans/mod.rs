@@ -43,7 +43,6 @@ use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, InvocationId, Moment, Sealed, codec};
-use twinrun_scheduler::Scheduler;
 use twinrun_shard::Tables;
 use twinrun_shard::entry::{Atomic, Item};
 use twinrun_shard::rows::{BorrowedKey, DelegationKey, Loan, LoanKey};
@@ -256,7 +255,7 @@ impl Queues {
     pub fn poll_loans(
         &mut self,
         env: &Env,
-        (scheduler, tables): (&mut Scheduler, &mut Tables),
+        tables: &mut Tables,
         (budget, proposal): (&mut Budget, &mut Proposal),
         out: &mut Out,
     ) -> Result<(), Damaged> {
@@ -267,7 +266,7 @@ impl Queues {
         self.loans.demand.fade(now);
         self.loans.turn_down_large_reads(|entity| tables.state_size(entity))?;
         for arrival in take(&mut self.loans.arrivals) {
-            self.take_arrival(env, arrival, (scheduler, budget), out);
+            self.take_arrival(env, arrival, budget, out);
         }
         if now >= self.loans.sweep_at {
             self.loans.sweep_at = now + SWEEP_LOANS_EVERY;
@@ -336,13 +335,7 @@ impl Queues {
         Ok(())
     }
 
-    fn take_arrival(
-        &mut self,
-        env: &Env,
-        arrival: Arrival,
-        (scheduler, budget): (&mut Scheduler, &mut Budget),
-        out: &mut Out,
-    ) {
+    fn take_arrival(&mut self, env: &Env, arrival: Arrival, budget: &mut Budget, out: &mut Out) {
         let (now, loans) = (env.now.moment, &mut self.loans);
         match arrival {
             Arrival::Signal(
@@ -407,7 +400,7 @@ impl Queues {
                 }
             }
             Arrival::Returned(entity) => loans.unchecked.push(Unchecked::Lent(entity)),
-            Arrival::Hosted(request) => self.host(env, request, scheduler),
+            Arrival::Hosted(request) => self.host(env, request),
         }
     }
 }

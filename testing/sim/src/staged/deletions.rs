@@ -29,20 +29,17 @@ fn ask_deleted(ask: fn(&mut Cluster, &str, &[Step]) -> Result<u64, String>) {
 }
 
 #[test]
-#[should_panic(expected = "a service hears of a deleted entity")]
-fn known_issue_a_call_to_a_deleted_entity_makes_no_lookup() {
+fn a_call_to_a_deleted_entity_makes_no_lookup() {
     ask_deleted(Cluster::play);
 }
 
 #[test]
-#[should_panic(expected = "a service hears of a deleted entity")]
-fn known_issue_a_query_of_a_deleted_entity_makes_no_lookup() {
+fn a_query_of_a_deleted_entity_makes_no_lookup() {
     ask_deleted(Cluster::query);
 }
 
 #[test]
-#[should_panic(expected = "the status quotes erased input")]
-fn known_issue_an_erasure_takes_an_entitys_input_out_of_the_last_error() {
+fn an_erasure_takes_an_entitys_input_out_of_the_last_error() {
     const SECRET: &str = "ann.smith@example.com";
     let mut cluster = stage(one_schema, &[6]);
     let soon = RetentionEdit { erase_within_s: Some(4), ..Default::default() };
@@ -55,6 +52,25 @@ fn known_issue_an_erasure_takes_an_entitys_input_out_of_the_last_error() {
     cluster.run_for(30 * SECOND);
     let statuses = format!("{:?}", cluster.lane_statuses());
     assert!(!statuses.contains(SECRET), "the status quotes erased input");
+}
+
+#[test]
+fn a_replica_says_that_an_erasure_is_late_until_its_files_are_purged() {
+    let mut cluster = stage(one_schema, &[6]);
+    let soon = RetentionEdit { erase_within_s: Some(20), ..Default::default() };
+    cluster.enact(Change::EditRetention(soon));
+    cluster.play("ann", &[Step::Grow(1)]).unwrap();
+    delete_ann(&mut cluster);
+    let is_late_after = |cluster: &mut Cluster, seconds| {
+        cluster.run_for(seconds * SECOND);
+        format!("{:?}", cluster.lane_statuses()).contains("is_erasure_late: true")
+    };
+    assert!(!is_late_after(&mut cluster, 1));
+    cluster.keepers().into_iter().for_each(|keeper| cluster.isolate(&[keeper]));
+    assert!(!is_late_after(&mut cluster, 15));
+    assert!(is_late_after(&mut cluster, 10));
+    cluster.heal();
+    assert!(!is_late_after(&mut cluster, 30));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! An open bug. The test asserts the right behaviour, and is expected to fail.
+//! What an erasure leaves in the shell's own files.
 
 use twinrun_proto::divergence::{Cause, DivergenceId};
 use twinrun_proto::{BuildId, Timestamp};
@@ -15,8 +15,7 @@ async fn save_as_lane(dir: &DataDir, lane: u16, report: Divergence) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a file of a lane that is gone has erased data")]
-async fn known_issue_an_erasure_reaches_the_divergence_reports_from_a_run_on_more_cores() {
+async fn an_erasure_reaches_the_divergence_reports_from_a_run_on_more_cores() {
     let folder = tempfile::tempdir().unwrap();
     let dir = DataDir::at(folder.path());
     let has_secret = || {
