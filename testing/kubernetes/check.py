@@ -119,7 +119,7 @@ class Life:
         self.ledger.await_rollout("worker")
         self.check_machines()
         files = self.ledger.sandboxes("worker")["worker-4"].execute("ls", "-R", "/etc", stdin="")
-        assert "worker-4.pem" in files
+        assert [it for it in files.split() if it.endswith(".pem")] == ["node.pem", "ca.pem"]
         assert "keeper" not in files
 
         self.ledger.deploy("workers.replicas=6")

@@ -294,7 +294,11 @@ fn every_change_of_a_balance_is_emitted() {
     for handler in DEBITS {
         let mut kit = funded(3);
         kit.invoke(ALICE, handler, thirty(handler)).unwrap();
-        assert_eq!(kit.events::<Account>("alice"), [posting(100, 100), posting(-30, 70)]);
+        let mut events = vec![posting(100, 100), posting(-30, 70)];
+        events.extend(
+            (handler == "payout").then(|| json!({"amount": 0, "balance": 70, "payout": "paid"})),
+        );
+        assert_eq!(kit.events::<Account>("alice"), events);
         let credited = matches!(handler, "transfer" | "split" | "authorize");
         assert_eq!(kit.events::<Account>("bob"), Vec::from_iter(credited.then(|| posting(30, 30))));
     }
@@ -303,7 +307,8 @@ fn every_change_of_a_balance_is_emitted() {
     kit.invoke(ALICE, "payout_now", thirty("payout_now")).unwrap();
     kit.invoke(ALICE, "withdraw", json!({"amount": 101})).unwrap_err();
     kit.invoke(ALICE, "payout", thirty("payout")).unwrap();
-    assert_eq!(kit.events::<Account>("alice")[1..], [posting(-30, 70), posting(30, 100)]);
+    let refund = json!({"amount": 30, "balance": 100, "payout": "refused"});
+    assert_eq!(kit.events::<Account>("alice")[1..], [posting(-30, 70), refund]);
 }
 
 #[test]

@@ -141,8 +141,9 @@ scenario('a refused payout shows its refund, and a paid one shows none', async (
 
 scenario("a payee's lookup finds the payment under its payer's key", async () => {
   await cluster.invoke('sender', 'deposit', { amount: 2 });
-  for (const handler of ['transfer', 'pay']) {
-    await cluster.invoke('sender', handler, { to: 'payee', amount: 1 }, `by-${handler}`);
+  const transfer = { to: 'payee', amount: 1 };
+  for (const [handler, input] of Object.entries({ transfer, pay: { legs: [transfer] } })) {
+    await cluster.invoke('sender', handler, input, `by-${handler}`);
     await lookUp('account/payee', `by-${handler}`);
     await shows('#from-others', new RegExp(`has committed here: account/sender.*by-${handler}`));
     assert.doesNotMatch(await page.innerText('#found'), /may still arrive|is above/);

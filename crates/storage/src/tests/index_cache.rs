@@ -159,7 +159,7 @@ fn a_locator_that_is_damaged_or_missing_loses_no_row_and_is_written_again() {
 fn a_purge_drops_old_versions_of_ids_without_merging_more_than_the_cache_allows() {
     let dir = tempfile::tempdir().unwrap();
     let storage = open_with_cache(dir.path(), 100);
-    let secrets = [1 << 40, 2 << 40].map(|number| filler(number, 24));
+    let secrets = ["ann.smith@example.com", "+44 7700 958123 (Bob)"].map(Bytes::from);
     let mut store = storage.lane(|| {}).open(SHARD).store;
     store.put(Table::Ids, b"early", Some(&secrets[0]));
     store.put(Table::Ids, b"late", Some(&secrets[1]));
@@ -174,7 +174,7 @@ fn a_purge_drops_old_versions_of_ids_without_merging_more_than_the_cache_allows(
     let secrets_left = || {
         let files = Vec::from_iter(files(dir.path(), ".run").iter().flat_map(fs::read));
         let is_left =
-            |it: &&Bytes| files.iter().any(|file| file.windows(24).any(|part| part == *it));
+            |it: &&Bytes| files.iter().any(|file| file.windows(it.len()).any(|part| part == *it));
         secrets.iter().filter(is_left).count()
     };
     assert_eq!(secrets_left(), 2);

@@ -100,8 +100,8 @@ fn a_limited_token_reads_no_reply_of_another_handler() {
     for line in ["get account/ann --key funds", "cancel account/ann funds"] {
         run(&rig, 6, &format!("{line} --token-file config/tokens/checkout.token"));
     }
-    for own in ["transfer", "pay"] {
-        assert_eq!(rig.invoke(&format!("account/ann/{own}"), own, too_much.clone()).status, 409);
+    for (own, input) in [("pay", json!({"legs": [too_much]})), ("transfer", too_much)] {
+        assert_eq!(rig.invoke(&format!("account/ann/{own}"), own, input).status, 409);
         assert_eq!(ask_about_key(&rig, &token, own).0, 409);
     }
 }

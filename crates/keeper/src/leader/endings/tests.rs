@@ -285,6 +285,7 @@ impl Rig {
                 Item::Receiving(Receiving::Park { send, .. }) => {
                     self.story.push(format!("park:{}", send.position));
                 }
+                Item::Keys(twinrun_shard::entry::KeyStep::Handler(_)) => continue,
                 other => panic!("{other:?}"),
             }
         }
