@@ -12,7 +12,9 @@ use twinrun_proto::{Entity, InvocationId, Name, Seal, TimelineId, Timestamp};
 
 use crate::context::{Context, Halt, ensure};
 use crate::output::Answer;
-use crate::rows::{Bar, DelegationKey, KeyRow, KeyWindow, LostKeysKey, Uncancelled, UncancelledKey};
+use crate::rows::{
+    Bar, DelegationKey, KeyRow, KeyWindow, LostKeysKey, Uncancelled, UncancelledKey,
+};
 use crate::tables::Tables;
 use crate::{deletion, sends};
 
