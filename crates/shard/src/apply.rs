@@ -202,11 +202,15 @@ impl<'e> Parts<'_, 'e> {
                 })?
             }
             Item::Recovered { shards, has_archiver } => {
+                inbox.store_fresh_sends(cx)?;
                 reruns::note_recovery(cx, outbox, shards, has_archiver)?
             }
             Item::Reached(time) => reruns::note_time_reached(cx, time)?,
             Item::Disown(staying) => reruns::mark_held_sends(cx, staying)?,
-            Item::TookOver { shards, time } => lost_time::end(cx, outbox, shards, time)?,
+            Item::TookOver { shards, time } => {
+                inbox.store_fresh_sends(cx)?;
+                lost_time::end(cx, outbox, shards, time)?
+            }
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
             Item::RestoredLater(later) => match *later {
                 AfterCut::Service(service) => Effects { cx, outbox }.doubt_service(service)?,

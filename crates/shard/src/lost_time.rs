@@ -4,13 +4,14 @@
 
 use std::time::Duration;
 
+use twinrun_proto::Timestamp;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::time::WitnessedTime;
 
 use crate::context::{Context, Halt};
-use crate::reruns::mark_waiting_work;
+use crate::reruns::{lost_from, mark_waiting_work};
 use crate::rows::{LostSince, LostSinceKey, LostTimeKey};
 use crate::sends::Outbox;
 
@@ -19,8 +20,22 @@ pub fn begin(cx: &mut Context, has_unlisted_effects: bool) -> Result<(), Damaged
     let mut slot = cx.tables.open(&LostSinceKey)?;
     let row = slot.row.get_or_insert(LostSince { cut: cx.entry.at, has_unlisted_effects });
     row.has_unlisted_effects |= has_unlisted_effects;
+    // A plain backup is dated by one clock, and too short a lost time would pay twice.
+    if has_unlisted_effects && let reached @ Timestamp(1..) = lost_from(cx)? {
+        row.cut = row.cut.min(reached);
+    }
     cx.tables.save(&slot);
     Ok(())
+}
+
+/// The mark of what the shard takes before that time has ended. A part of an atomic call commits at
+/// once, so its sends could not be marked later.
+pub fn rerun_of_early_sends(cx: &mut Context) -> Result<Option<Rerun>, Damaged> {
+    if !cx.entry.is_restored {
+        return Ok(None);
+    }
+    let since = cx.tables.get(&LostSinceKey)?.filter(|it| it.has_unlisted_effects);
+    Ok(since.map(|it| Rerun::within(cx.entry.at + MISDATED_BY - it.cut)))
 }
 
 /// A replaced cluster has stopped before this one starts. Until then it may have done any of the cut's

@@ -9,6 +9,7 @@ use twinrun_proto::disk::Damaged;
 
 use super::{Control, Outbox};
 use crate::context::Context;
+use crate::lost_time;
 use crate::rows::{CatchUp, CatchUpKey};
 
 /// `shards` is the leader's count, as the log may have lost the latest splits.
@@ -34,7 +35,8 @@ pub(super) fn rerun_of_sends_from(
     cx: &mut Context,
     from: ShardId,
 ) -> Result<Option<Rerun>, Damaged> {
-    Ok(awaiting(cx, from)?.map(|it| it.rerun))
+    let awaited = awaiting(cx, from)?.map(|it| it.rerun);
+    Ok(lost_time::rerun_of_early_sends(cx)?.map(|early| early.and(awaited)).or(awaited))
 }
 
 pub fn answer(

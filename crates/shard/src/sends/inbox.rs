@@ -176,6 +176,14 @@ impl<'e> Inbox<'e> {
         Ok(())
     }
 
+    /// Gives the sends that this entry has taken their rows now, for an item that changes all such rows.
+    pub fn store_fresh_sends(&mut self, cx: &mut Context) -> Result<(), Damaged> {
+        self.finish_lines(cx)?;
+        self.queue.finish_entry(cx);
+        self.queue = Queue::new(self.queue.arena());
+        Ok(())
+    }
+
     /// Writes and states what the entry's items have gathered.
     pub fn finish_entry(&mut self, cx: &mut Context) {
         self.queue.finish_entry(cx);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinrun_proto::admin::EffectState::{self, Conflict, Pending, Settled, Unknown};
+use twinrun_proto::commits::Rerun;
 use twinrun_proto::effect::{Effect, EffectKey, Findings, Settlement};
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
 use twinrun_proto::request::Subject;
@@ -13,7 +14,7 @@ use twinrun_proto::version::Version;
 use super::sends::{accept, batch_in, prove};
 use crate::entry::Item;
 use crate::rig::{Rig, SHARD, account, payout, request};
-use crate::rows::{AfterCut, EffectRow, TimerKey};
+use crate::rows::{AfterCut, EffectRow, QueuedKey, TimerKey};
 use crate::sends::Sending;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -212,4 +213,44 @@ fn a_second_restore_keeps_the_time_that_the_first_one_lost() {
     rig.apply(vec![Item::Withhold(first)]);
     let second = settle_and_pay_an_hour_later(&mut rig, first);
     assert_eq!(states(&mut rig, [second]), [Unknown]);
+}
+
+/// The cause of a send from the cut, which the shard takes in the same entry as `item`, and before it.
+fn cause_if_taken_just_before(rig: &mut Rig, restore: Vec<Item>, item: Item) -> String {
+    let (handler, body) = ("credit".into(), "5".into());
+    let sends = vec![Outgoing { to: account("bob"), handler, body, delay: None, bounce: None }];
+    let commit = Ending::Commit(Commit { sends, ..rig.commit(&account("ann")) });
+    let turn = rig.turn(&call("order"), commit);
+    let batch = batch_in(rig.apply(vec![turn]).statements);
+    rig.apply(restore);
+    assert_eq!(rig.apply(vec![accept(prove(batch)), item]).voided, 0);
+    let queued = rig.state.tables.all::<QueuedKey>().unwrap().next().unwrap();
+    queued.send.cause.unwrap_or_default().to_string()
+}
+
+#[test]
+fn a_send_that_is_taken_in_the_entry_that_marks_the_reruns_is_one_too() {
+    let mut rig = start(true);
+    let takeover = Item::TookOver { shards: 1, time: WitnessedTime::agreed(rig.now) };
+    let cause =
+        cause_if_taken_just_before(&mut rig, vec![later(AfterCut::UnlistedEffects)], takeover);
+    assert!(Rerun::split_off(&cause).0.is_some(), "after a restore");
+
+    let recovery = Item::Recovered { shards: 1, has_archiver: false };
+    let cause = cause_if_taken_just_before(&mut start(false), Vec::new(), recovery);
+    assert!(Rerun::split_off(&cause).0.is_some(), "after a recovery");
+}
+
+#[test]
+fn a_backup_that_a_fast_clock_has_dated_hides_no_lost_time() {
+    let mut rig = start(true);
+    rig.now = rig.now + HOUR;
+    let (handler, body, delay) = ("pay".into(), "1".into(), Some(HOUR));
+    let timer = Outgoing { to: account("ann"), handler, body, delay, bounce: None };
+    commit(&mut rig, &call("order"), |it| it.sends = vec![timer]);
+    rig.now = rig.now + 5 * HOUR;
+    rig.apply(vec![later(AfterCut::Began), later(AfterCut::UnlistedEffects)]);
+    take_over(&mut rig);
+    let cause = rig.state.tables.all::<TimerKey>().unwrap().next().unwrap().cause.unwrap();
+    assert!(Rerun::split_off(&cause).0.unwrap().after(3 * HOUR).is_some());
 }
