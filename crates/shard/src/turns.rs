@@ -69,6 +69,12 @@ impl<'e> Turns<'_, 'e> {
             self.effects().end_called_off(admitted)?;
             return Ok(self.end_send(admitted)?);
         }
+        if let Some(Purpose::Outcome(key)) = admitted.subject.purpose()
+            && admitted.suspended().is_none()
+            && self.effects().call_off_if_discarded(key, turn.outcome)?
+        {
+            return Ok(self.end_send(admitted)?);
+        }
         if let Some(received) = &admitted.send
             && self.cx.tables.is_cancelled_timer(received.send.to, received.send.purpose)?
         {

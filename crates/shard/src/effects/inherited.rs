@@ -54,10 +54,31 @@ impl Effects<'_, '_> {
         Ok(())
     }
 
+    /// Restores of release 0.5 and earlier marked no handlers. Their effects are known only by being
+    /// stopped, with no lookups or with a key in doubt.
+    fn may_be_left_by_old_restore(&self, row: &EffectRow) -> bool {
+        self.cx.entry.is_restored
+            && self.cx.entry.version >= Version::GUARDED_REPEATS
+            && row.is_stopped
+            && (row.lookups().is_none() || matches!(row.origin.kind, Kind::KeyInDoubt { .. }))
+            && !row.is_of_rerun()
+            && row.extras.get(|it| (*it == EffectExtra::CheckedByRestore).then_some(())).is_none()
+    }
+
+    /// This restore cannot speak for the cluster that an earlier one replaced.
+    pub(super) fn mark_as_checked(&self, row: &mut EffectRow) {
+        if self.cx.entry.version >= Version::GUARDED_REPEATS
+            && !self.may_be_left_by_old_restore(row)
+        {
+            row.extras.set(EffectExtra::CheckedByRestore);
+        }
+    }
+
     /// The cause of a handler that hears of this effect.
     pub(super) fn cause_for_handler(&self, row: &EffectRow) -> Option<Name> {
         let mut cause = row.cause.clone();
-        if let Some(since) = row.may_be_told_since() {
+        let unchecked = self.may_be_left_by_old_restore(row).then_some(row.issued);
+        if let Some(since) = row.may_be_told_since().or(unchecked) {
             Rerun::within(self.cx.entry.at + MISDATED_BY - since).mark(&mut cause);
         }
         cause

@@ -51,7 +51,7 @@ use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
 use crate::entry::{Deduplication, EffectStep};
 use crate::output::{AnyStatement, AttemptResult, Note};
-use crate::rows::{DecidedEffect, EffectRow, EffectStage, OpenClaim, Received, Stage};
+use crate::rows::{DecidedEffect, EffectExtra, EffectRow, EffectStage, OpenClaim, Received, Stage};
 use crate::sends::Outbox;
 
 /// Changes effects and holds. Handlers hear of an effect by sends to their own entity.
@@ -204,6 +204,8 @@ impl Effects<'_, '_> {
                     return Ok(this.heard(row, performed));
                 }
                 row.end_telling();
+                // A call that an earlier release began has told the entity after all.
+                row.extras.remove(|it| *it == EffectExtra::Discarded);
                 this.compare_told(row, performed);
                 Ok(Row::Keep)
             })?,

@@ -43,6 +43,7 @@ impl Effects<'_, '_> {
                 row.detail = "it was open in the backup that this cluster was restored from".into();
             }
             this.mark_as_inherited(row);
+            this.mark_as_checked(row);
             row.leave_to_operator();
             Ok(Row::Keep)
         })

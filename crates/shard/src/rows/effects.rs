@@ -82,6 +82,8 @@ pub enum EffectExtra {
     MayBeToldSince(Timestamp),
     /// The restored books lack it, and its service has since said that it was performed.
     ReportedPerformed(Settlement),
+    /// The restore that left it to an operator has set [`Self::MayBeToldSince`] if that is needed.
+    CheckedByRestore,
 }
 
 /// The questions to an effect's service about what became of it.

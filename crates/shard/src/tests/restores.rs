@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinrun_proto::admin::EffectState::{self, Conflict, Pending, Settled, Unknown};
+use twinrun_proto::admin::SendAction;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::effect::{Effect, EffectKey, Findings, Settlement};
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
@@ -11,17 +12,21 @@ use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
 
-use super::sends::{accept, batch_in, prove};
+use super::sends::{accept, batch_in, order, pay_inline, prove};
 use crate::entry::Item;
-use crate::rig::{Rig, SHARD, account, payout, request};
+use crate::rig::{Rig, SHARD, account, attestors, payout, request, turn};
 use crate::rows::{AfterCut, EffectRow, QueuedKey, TimerKey};
 use crate::sends::Sending;
 
 const HOUR: Duration = Duration::from_secs(3600);
 
 fn start(is_restored: bool) -> Rig {
+    start_at(Version::RELEASE_0_6, is_restored)
+}
+
+fn start_at(version: Version, is_restored: bool) -> Rig {
     let mut rig = Rig::new();
-    (rig.version, rig.state.is_restored) = (Version::RELEASE_0_6, is_restored);
+    (rig.version, rig.state.is_restored) = (version, is_restored);
     rig.apply(vec![Item::Sending(Sending::Epoch(Epoch(1)))]);
     rig
 }
@@ -157,6 +162,48 @@ fn an_outcome_handler_that_the_old_cluster_may_have_run_sends_nothing() {
         let outcome = deliver(&mut rig, settle(rent, true));
         let fee = pay(&mut rig, &outcome, ["fee"]);
         assert_eq!(states(&mut rig, fee), [state], "case {number}");
+    }
+}
+
+#[test]
+fn an_outcome_handler_sends_nothing_after_a_restore_by_an_earlier_release() {
+    for version in [Version::RELEASE_0_4, Version::RELEASE_0_5] {
+        for is_restored_again in [false, true] {
+            let mut rig = start_at(version, true);
+            let [rent] = pay(&mut rig, &call("order"), ["rent"]);
+            rig.apply(vec![Item::Restored(rent)]);
+            rig.version = Version::RELEASE_0_6;
+            rig.apply(Vec::from_iter(is_restored_again.then_some(Item::Restored(rent))));
+            let outcome = deliver(&mut rig, settle(rent, true));
+            let fee = pay(&mut rig, &outcome, ["fee"]);
+            assert_eq!(states(&mut rig, fee), [Unknown], "{version}");
+        }
+    }
+}
+
+#[test]
+fn a_discarded_outcome_handler_that_an_earlier_release_queued_again_pays_nothing() {
+    for version in [Version::RELEASE_0_4, Version::RELEASE_0_5] {
+        let mut rig = start_at(version, false);
+        let [rent] = pay(&mut rig, &call("order"), ["rent"]);
+        rig.apply(vec![Item::Withhold(rent)]);
+        let first = deliver(&mut rig, settle(rent, true));
+        let queued = rig.state.tables.all::<QueuedKey>().unwrap().next().unwrap();
+        let resumed = pay_inline(&mut rig, queued.send.into_request(queued.id));
+        let turns = vec![turn(&first, resumed, Ending::Fail { message: "a bug".into() })];
+        let repair = deliver(&mut rig, Item::Turns { attestors: attestors(), turns });
+        commit(&mut rig, &repair, |_| {});
+        rig.apply(vec![order(queued.id, SendAction::Discard, "")]);
+        assert_eq!(states(&mut rig, [rent]), [Unknown]);
+        let second = deliver(&mut rig, settle(rent, true));
+
+        rig.version = Version::RELEASE_0_6;
+        let before = rig.record(&second.entity);
+        let [fee] = pay(&mut rig, &second, ["fee"]);
+        assert_eq!(rig.state.tables.get(&fee).unwrap(), None);
+        assert_eq!(rig.record(&second.entity), before);
+        assert_eq!(rig.state.tables.all::<QueuedKey>().unwrap().count(), 0);
+        assert_eq!(states(&mut rig, [rent]), [Conflict]);
     }
 }
 

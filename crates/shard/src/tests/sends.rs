@@ -53,7 +53,7 @@ pub(super) fn accept(batch: Proven<Batch>) -> Item {
     Item::Receiving(Receiving::Accept(batch))
 }
 
-fn order(id: SendId, action: SendAction, note: &str) -> Item {
+pub(super) fn order(id: SendId, action: SendAction, note: &str) -> Item {
     let order = Intervention { id, action, by: "ops".into(), note: note.into() };
     Item::Intervene(Box::new(twinrun_proto::Sealed::new(order)))
 }
@@ -250,12 +250,13 @@ fn a_declined_send_bounces_with_the_key_that_led_to_it() {
 }
 
 /// Suspends a request on an inline effect, which the bank answers. Gives the input that it resumes on.
-fn pay_inline(rig: &mut Rig, request: Request) -> Seal {
+pub(super) fn pay_inline(rig: &mut Rig, request: Request) -> Seal {
     let (now, entity) = (rig.now, request.subject.entity.clone());
     let tape = Tape { began: now, turn: now, seed: [0; 16], prelude: None, events: Vec::new() };
     let (effect, tape) = (Box::new(payout()), Box::new(tape));
     let suspend = Ending::Suspend { effect, call: 0, asked: Seal(0), tape, ruling: None };
-    let mut turn = turn(&request.subject, Seal::default(), suspend);
+    let state = twinrun_proto::request::Record::seal_of(rig.record(&entity).as_ref());
+    let mut turn = turn(&request.subject, state, suspend);
     turn.request = Some(Box::new(request));
     rig.apply(vec![Item::Turns { attestors: attestors(), turns: vec![turn] }]);
     let suspended = |rig: &mut Rig| rig.state.tables.hold(&entity).unwrap()?.suspended;
@@ -270,7 +271,7 @@ fn pay_inline(rig: &mut Rig, request: Request) -> Seal {
     rig.apply(vec![Item::Effects { time: WitnessedTime::agreed(now), steps }]);
     let seal =
         if rig.version >= Version::UNDATED_INPUT_SEALS { input_seal } else { dated_input_seal };
-    seal(Seal::default(), Some(&suspended(rig).unwrap().tape))
+    seal(state, Some(&suspended(rig).unwrap().tape))
 }
 
 #[test]
