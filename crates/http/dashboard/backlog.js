@@ -67,7 +67,7 @@ function details({ key, entity, idempotency_key, service, request, issued, state
   ]);
   if (!settlement) return [known, settlementForm(key, service)];
   const settled = `${settlement.by} settled it as ${settlement.performed ? 'performed' : 'not performed'} at `;
-  const advice = ". The entity's state is wrong, or may be. Look the key up again, correct the entity with a handler of your own if need be, and then record below what really happened. That closes the conflict, and runs no handler.";
+  const advice = ". The entity's state is wrong, or may be. Look the request up again, correct the entity with a handler of your own if need be, and then record below what really happened. That closes the conflict, and runs no handler.";
   return [known, note(settled, time(settlement.at), evidenceOf(settlement), advice), settlementForm(key, service, true)];
 }
 
@@ -80,7 +80,7 @@ function settlementForm(key, service, close = false) {
   const form = tag(
     'form',
     { autocomplete: 'off' },
-    note(`Look for the key in the records of ${service}. A settlement cannot be undone.`),
+    note(`Look for this request in the records of ${service}. After a restore or a forced recovery it may be there under another key, or the key may name another request. A settlement cannot be undone.`),
     tag('p', {}, tag('label', {}, yes, 'It was performed'), tag('label', {}, no, 'It was not performed')),
     tag('label', {}, 'Evidence', evidence),
     tag('label', {}, 'Your name', by),
