@@ -5,10 +5,17 @@ use twinrun_proto::archive::LONGEST_CLAIM_HOLD;
 use twinrun_proto::view::ServicePolicy;
 use twinrun_sim::{Cluster, Failure, Host, Plan};
 
-use super::{SECOND, SEEDS, balance, deposit, leader};
+use super::{SECOND, SEEDS, balance, count, deposit, leader};
 
 fn script(play: impl Fn(&mut Cluster)) -> Result<(), Failure> {
-    (0..SEEDS).try_for_each(|seed| {
+    script_on(0..SEEDS, play)
+}
+
+fn script_on(
+    mut seeds: impl Iterator<Item = u64>,
+    play: impl Fn(&mut Cluster),
+) -> Result<(), Failure> {
+    seeds.try_for_each(|seed| {
         let mut cluster = Cluster::start(Plan::calm(seed).with_archive());
         assert_eq!(deposit(&mut cluster, 100), Some(100));
         cluster.run_for(5 * SECOND);
@@ -118,14 +125,18 @@ fn a_pause_stops_a_payout_that_is_claimed_already() -> Result<(), Failure> {
 
 #[test]
 fn the_wait_for_a_cut_does_not_count_against_the_limits() -> Result<(), Failure> {
-    script(|cluster| {
+    // On the last two seeds one upload takes over 20 s, in which no payout may leave.
+    script_on((0..SEEDS).chain([160, 173]), |cluster| {
         cluster.set_bank_policy(ServicePolicy { max_in_flight: Some(1), ..Default::default() });
         cluster.run_for(2 * SECOND);
         for _ in 0..100 {
             cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 1 });
         }
-        // At one for each cut, they would take over 30 s.
-        assert!(cluster.run_until(20 * SECOND, |it| it.bank_requests() == 100));
+        let cuts_before = count(cluster, "archive: a cut is stored");
+        assert!(cluster.run_until(60 * SECOND, |it| it.bank_requests() == 100));
+        // At one for each cut, they would take 100. There are about 50 in 20 s.
+        let cuts = count(cluster, "archive: a cut is stored") - cuts_before;
+        assert!(cuts <= 40, "{cuts} cuts");
     })
 }
 
