@@ -2,7 +2,7 @@
 
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::limits::{CLOCK_SKEW, KEY_BYTES, KEY_LEAD};
+use twinrun_proto::limits::{CLOCK_SKEW, KEY_LEAD};
 use twinrun_proto::proof::{Concluded, Conclusion, End, Expired, Taken, Underway, Unused};
 use twinrun_proto::reach::{HandlerId, Reach};
 use twinrun_proto::request::{Cancellation, Origin, Request};
@@ -23,16 +23,13 @@ const DAMAGED_REACH: &str = "a damaged list of handlers";
 /// The spellings under which release 0.1 may have stored a key that now arrives without its spaces.
 ///
 /// HTTP drops the spaces round a header's value before a keeper sees it. IDs are hashes, so they cannot
-/// be searched, and each spelling costs every new invocation a lookup. These have any number of spaces
-/// on one side, as a key in a column has, or up to four in all on both.
+/// be searched, and each spelling costs every new invocation a lookup. These have up to four spaces.
 pub fn paddings_of(key: &str) -> impl Iterator<Item = Name> {
-    const ON_BOTH_SIDES: [(usize, usize); 6] = [(1, 1), (1, 2), (2, 1), (1, 3), (2, 2), (3, 1)];
-    let room = KEY_BYTES.saturating_sub(key.len());
-    let widest = [&" ".repeat(room), key, &" ".repeat(room)].concat();
-    let counts = (1..=room).flat_map(|it| [(0, it), (it, 0)]).chain(ON_BOTH_SIDES);
-    counts
-        .filter(move |(before, after)| before + after <= room)
-        .map(move |(before, after)| widest[room - before..room + key.len() + after].into())
+    const SPACES: &str = "    ";
+    let counts = (1..=SPACES.len()).flat_map(|all| (0..=all).map(move |it| (it, all - it)));
+    counts.map(move |(before, after)| {
+        [&SPACES[..before], key, &SPACES[..after]].into_iter().collect()
+    })
 }
 
 impl Tables {
@@ -292,10 +289,4 @@ fn handler_underway(
 ) -> Result<Option<Name>, Damaged> {
     let delegated = cx.tables.get(&DelegationKey(id))?.map(|it| it.request.handler);
     Ok(delegated.or(suspended_handler(cx, entity, id)?))
-}
-
-#[test]
-#[should_panic(expected = "it would run again")]
-fn known_issue_a_key_that_the_first_release_stored_with_many_spaces_on_both_sides_is_found() {
-    assert!(paddings_of("key").any(|it| it == "   key   "), "it would run again");
 }

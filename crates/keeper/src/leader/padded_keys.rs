@@ -1,7 +1,7 @@
 //! Finds what release 0.1 stored under an idempotency key with spaces round it, which every
 //! interface now drops. Invoking, recalling and cancelling all look under the same spellings.
 
-use twinrun_proto::dated::{KeyId, date_of};
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::{Entity, InvocationId, Name};
@@ -72,10 +72,8 @@ pub fn answer(
     Ok(false)
 }
 
-/// A key that comes with spaces of its own is spelt exactly, and that release had no dated keys.
+/// A key that comes with spaces of its own is spelt exactly.
 fn spellings(env: &Env, key: &str) -> impl Iterator<Item = Name> {
-    let may_be_padded = env.view.beginning.may_have_padded_keys()
-        && key.trim_matches(' ') == key
-        && date_of(key).is_none();
+    let may_be_padded = env.view.beginning.may_have_padded_keys() && key.trim_matches(' ') == key;
     may_be_padded.then(|| paddings_of(key)).into_iter().flatten()
 }
