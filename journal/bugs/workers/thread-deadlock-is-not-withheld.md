@@ -20,8 +20,9 @@ Each run below lasted 330 s on a busy host, with three workers, three sound call
 | The handler that hung (two runs) | 18 and 19 | 2,406 and 2,543 | 29 and 36 | 125 and 137 s |
 | The oldest code, once it has hung too | 5 | 585 | 77 | 213 s |
 | The code that has been blocked for longest | 5 | 4,113 | 12 | 26 s |
+| The first to wait for the same lock (a smaller worker program) | 4 | 5,546 | 9 | 23 s |
 
-The second attempt, in the last row, took any blocked code for the cause. An independent tester (a model) broke it with sound closures that slept for 12 s beside an unrelated hang.
+The second attempt took any blocked code for the cause. An independent tester (a model) broke it with sound closures that slept for 12 s beside an unrelated hang.
 They got 175 refusals in 100 s, and workers restarted 10 times, against none and 4 before. So the lock must be the same.
 
 **What is left.** A closure that holds the lock while it spins or waits for something else is still withheld only after its lost probes. So is one whose lock is `parking_lot`'s, as each of its waiters sleeps on an address of its own.

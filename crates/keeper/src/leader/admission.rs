@@ -168,7 +168,7 @@ impl Admission {
                         Some(reach) => Item::Keys(KeyStep::CancelWithin(cancellation, reach)),
                         None => Item::Cancel(cancellation),
                     });
-                    proposal.ending.insert(key.id);
+                    proposal.note_ending(key.id);
                     withdraw(env, key, tables, (queues, budget, proposal), out)?;
                 }
             }
@@ -209,7 +209,7 @@ impl Admission {
                     } else {
                         open.askers.push((asker, seal));
                     }
-                } else if proposal.ending.contains(&id)
+                } else if proposal.ending.contains_key(&id)
                     || is_used(&request, tables, &mut needs_exemption)?
                     || self.expiry.refuses((key.date, retention), tables, proposal)?
                 {
@@ -222,8 +222,8 @@ impl Admission {
                     }
                     let unpad = Item::Unpad { request: request.decode().into(), padded };
                     proposal.push_sized(unpad, request.body_bytes());
-                    proposal.ending.insert(id);
                     repeat(env, (asker, seal), &request, tables, proposal, out)?;
+                    proposal.note_ending(id);
                 } else if let Some(refusal) = queues.loans.refusal_if_lost(&request) {
                     out.reply(asker, refusal);
                 } else if let Some(objection) =

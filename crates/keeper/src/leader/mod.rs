@@ -623,25 +623,25 @@ impl Leader {
                         sends.replies.answer(asker.call(), &statement, seal)
                     }
                     Answer::Underway(statement) => {
-                        self.proposal.ending.remove(&statement.id);
+                        self.proposal.note_answer_about(statement.id);
                         sends.replies.answer(asker.call(), &statement, seal)
                     }
                     Answer::Expired(statement) => {
-                        self.proposal.ending.remove(&statement.key.id);
+                        self.proposal.note_answer_about(statement.key.id);
                         sends.replies.answer(asker.call(), &statement, seal)
                     }
                     Answer::Taken(statement) => {
-                        self.proposal.ending.remove(&statement.id);
+                        self.proposal.note_answer_about(statement.id);
                         sends.replies.answer(asker.call(), &statement, seal)
                     }
                     Answer::OutOfReach(id) => {
-                        self.proposal.ending.remove(&id);
+                        self.proposal.note_answer_about(id);
                         out.reply(asker, questions::out_of_reach())
                     }
                     Answer::NoRepeat(_) => out.reply(asker, questions::still_running()),
                     Answer::Admin(answer) => out.reply_admin(asker, *held.unwrap_or(answer)),
                     Answer::Concluded(entity, date, statement) => {
-                        self.proposal.ending.remove(&statement.id);
+                        self.proposal.note_answer_about(statement.id);
                         let owed = Owed {
                             outcome: (statement, seal),
                             entity,

@@ -1,6 +1,6 @@
 //! Gathers a leader's items into log entries.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -48,8 +48,8 @@ pub struct Proposal {
     overloaded: UntilProven<(Asker, Seal, Reply)>,
     pub questions: Questions,
     /// The IDs that unproven items use up without a run. The tables may not show that yet, and a turn
-    /// that was logged after such an item would be void.
-    pub ending: BTreeSet<InvocationId>,
+    /// that was logged after such an item would be void. Each has the number of the last such question.
+    pub ending: BTreeMap<InvocationId, usize>,
 }
 
 impl Proposal {
@@ -68,7 +68,7 @@ impl Proposal {
             proven: 0,
             overloaded: UntilProven::default(),
             questions,
-            ending: BTreeSet::new(),
+            ending: BTreeMap::new(),
         }
     }
 
@@ -80,6 +80,18 @@ impl Proposal {
 
     pub fn push(&mut self, item: Item) {
         self.push_sized(item, 0);
+    }
+
+    /// The items up to the latest question may use up this ID.
+    pub fn note_ending(&mut self, id: InvocationId) {
+        self.ending.insert(id, self.questions.asked());
+    }
+
+    /// An earlier answer is not enough, as a key that is cancelled for some handlers can be cancelled again.
+    pub fn note_answer_about(&mut self, id: InvocationId) {
+        if self.ending.get(&id).is_some_and(|last| *last <= self.questions.answered) {
+            self.ending.remove(&id);
+        }
     }
 
     pub fn push_sized(&mut self, item: Item, bytes: usize) {

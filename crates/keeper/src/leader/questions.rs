@@ -21,6 +21,7 @@ pub struct Questions {
     /// leader has made itself.
     askers: VecDeque<(Asker, usize, Option<Box<AdminAnswer>>)>,
     answer_bytes: usize,
+    pub answered: usize,
     /// Operators' changes that have arrived, and whose items have not been logged.
     unlogged_operations: Vec<(Asker, Operation)>,
     /// That of the last question, whose item is to be logged next.
@@ -42,6 +43,10 @@ impl Questions {
             self.push(asker, answer_bytes);
             true
         }
+    }
+
+    pub fn asked(&self) -> usize {
+        self.answered + self.askers.len()
     }
 
     pub fn has_room(&self, env: &Env) -> bool {
@@ -83,6 +88,7 @@ impl Questions {
     pub fn pop(&mut self) -> Option<(Asker, Option<Box<AdminAnswer>>)> {
         let (asker, answer_bytes, held) = self.askers.pop_front()?;
         self.answer_bytes -= answer_bytes;
+        self.answered += 1;
         Some((asker, held))
     }
 }

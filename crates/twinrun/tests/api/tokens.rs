@@ -123,6 +123,23 @@ fn a_limited_token_cancels_a_key_only_for_its_own_handlers() {
 }
 
 #[test]
+fn a_request_between_two_cancellations_of_its_key_deposes_no_leader() {
+    let rig = Rig::start(|_| {});
+    let tokens = [rig.named_token("checkout", "invoke", Some(&["account/transfer"])), rig.token()];
+    for key in 0..400 {
+        let (rig, key) = (&rig, &key.to_string());
+        let cancel = |token| ask_about_key(rig, token, &format!("{key}/cancel"));
+        cancel(&tokens[0]);
+        let deposit = || rig.invoke("account/ann/deposit", key, json!({"amount": 1}));
+        std::thread::scope(|scope| {
+            scope.spawn(|| (cancel(&tokens[0]), deposit()));
+            scope.spawn(|| cancel(&tokens[1]));
+        });
+    }
+    assert_eq!(rig.get("/v1/cluster").ok()["counters"]["voided"], 0);
+}
+
+#[test]
 fn only_a_delete_token_deletes_and_the_audit_log_names_it() {
     let rig = Rig::start(|_| {});
     rig.fund("ann", 1);

@@ -8,7 +8,6 @@ use twinrun_client::{Ended, Error};
 use twinrun_specimens::routed::{Coin, Hop};
 
 use super::journeys::{Journey, Start};
-use crate::deletion::lines;
 use crate::site::{Export, Site};
 
 pub fn coin_of(reference: &str) -> String {
@@ -71,8 +70,9 @@ pub fn assert_arrived(export: &Export, site: &Site, journeys: &[Journey], unpaid
     assert!(astray.is_empty(), "{} are astray: {}", astray.len(), astray.join(", "));
 }
 
-/// Each call has committed once, and a repeat says so.
-pub fn assert_true_answers(site: &Site, journeys: &[Journey]) {
+/// Each call has committed once, and a repeat says so. But a restore that `repeats_deletions` from
+/// after its cut fails one that was suspended there, and runs the handler itself.
+pub fn assert_true_answers(site: &Site, journeys: &[Journey], repeats_deletions: bool) {
     let repeat = async |journey: &Journey| {
         let calls = journey.calls();
         for (version, call) in (1..).zip(&calls) {
@@ -84,14 +84,9 @@ pub fn assert_true_answers(site: &Site, journeys: &[Journey]) {
                 Ok(Ended::Committed(it)) => it.version == version && !bounces && !is_erased,
                 Err(Error::Bounced(it)) => it.version == version && bounces,
                 Err(Error::ReplyErased { has_committed: true }) => is_erased,
-                // A restore fails a deletion that was suspended at its cut, and deletes by itself.
                 Err(Error::ReplyErased { has_committed: false }) => {
-                    let history = lines(&site.run(&format!("history pouch/{}", journey.coin.name)));
-                    let is_its_commit =
-                        |it: &Value| it["deleted"] == true && it["idempotency_key"] == "delete";
-                    is_last
-                        && journey.coin.route == [Hop::InlinePayout]
-                        && !history.iter().any(is_its_commit)
+                    let is_suspended = is_last && journey.coin.route == [Hop::InlinePayout];
+                    repeats_deletions && is_suspended && journey.start == Start::Deletion
                 }
                 _ => false,
             };

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use twinrun_client::admin::Decision;
 use twinrun_local::Options;
 use twinrun_mocks::{Server, bank};
-use twinrun_specimens::routed::Hop;
+use twinrun_specimens::routed::{Coin, Hop};
 
 use super::books::{self, coin_of};
 use super::journeys::Journey;
@@ -25,12 +25,13 @@ pub struct Flight {
     /// It outlives each cluster, and does not deduplicate.
     bank: Server,
     journeys: Vec<Journey>,
+    pub is_from_an_archive: bool,
 }
 
 impl Flight {
     pub fn new() -> Self {
         let bank = bank::start(([127, 0, 0, 1], 0).into(), Duration::ZERO).unwrap();
-        Self { dir: TempDir::new().unwrap(), bank, journeys: Vec::new() }
+        Self { dir: TempDir::new().unwrap(), bank, journeys: Vec::new(), is_from_an_archive: false }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -129,7 +130,8 @@ impl Flight {
     }
 
     /// Ends all pauses, settles by the bank's log, and audits. It withholds nothing.
-    pub fn land(&self, site: &Site) {
+    /// Gives the coins that had yet to reach the bank, and whose payouts became unknown all the same.
+    pub fn land(&self, site: &Site) -> Vec<String> {
         self.assert_whole(site);
         for handler in RECEIVING_HANDLERS.iter().chain([&OUTCOME_HANDLER]) {
             site.run(&format!("handler resume {handler}"));
@@ -138,13 +140,20 @@ impl Flight {
         eventually("all work has ended", || !attend(site, &mut unpaid));
         books::assert_arrived(&site.export(), site, &self.journeys, &unpaid);
 
-        books::assert_true_answers(site, &self.journeys);
+        books::assert_true_answers(site, &self.journeys, self.is_from_an_archive);
         let dir = TempDir::new().unwrap();
         let backup = dir.path().join("backup");
         site.backup(&backup);
         let export = Export::of(&backup);
         books::assert_arrived(&export, site, &self.journeys, &unpaid);
         balanced_tokens(&export);
+
+        let (sent, name) = (site.payouts(), format!("new{}", site.payouts()));
+        let coin = Coin { name: name.clone(), route: vec![Hop::Payout] };
+        site.invoke(&format!("pouch/{name} forward"), "new", json!(coin));
+        eventually("a new payout is made", || site.payouts() > sent);
+        unpaid.retain(|coin| coin.starts_with("held."));
+        unpaid
     }
 }
 

@@ -20,6 +20,8 @@ use crate::deletion::{ANN, files_with};
 use crate::lost_commits::{accept_the_loss, lose_two_disks};
 use crate::site::{Site, eventually, twinrun};
 
+const NONE_IN_DOUBT: [&str; 0] = [];
+
 fn in_flight() -> (Flight, Site) {
     let mut flight = Flight::new();
     let site = flight.start("old", |_| {});
@@ -41,7 +43,7 @@ fn a_split() {
     let calls = keep_giving(&site, 2);
     (0..4).for_each(|shard| site.halve(shard));
     drop(calls);
-    flight.land(&site);
+    assert_eq!(flight.land(&site), NONE_IN_DOUBT);
 }
 
 #[test]
@@ -58,12 +60,13 @@ fn a_restore_from_a_backup_whose_work_the_old_cluster_has_done() {
 
 #[test]
 fn a_restore_to_a_time_before_the_old_cluster_did_the_work() {
-    let (flight, old) = in_flight_with_an_archive();
+    let (mut flight, old) = in_flight_with_an_archive();
     let calls = keep_giving(&old, 2);
     let time = await_archive(&old);
     drop(calls);
     flight.land(&old);
     drop(old);
+    flight.is_from_an_archive = true;
     restore(&flight.path("archive"), &flight.path("new"), &["--replaces", "--until", &time])
         .unwrap();
     flight.land(&flight.start("new", |_| {}));
@@ -93,7 +96,7 @@ fn an_erasure() {
     }
     site.run("retention --erase-within 4s");
     eventually("no file has the text", || files_with(&flight.path("old"), ANN).is_empty());
-    flight.land(&site);
+    assert_eq!(flight.land(&site), NONE_IN_DOUBT);
 }
 
 #[test]
@@ -109,7 +112,7 @@ fn a_change_of_builds() {
     }
     site.cluster.wait_until_ready().unwrap();
     drop(calls);
-    flight.land(&site);
+    assert_eq!(flight.land(&site), NONE_IN_DOUBT);
 }
 
 /// The tests of migrations do the same with the work that each release left in flight.
@@ -119,5 +122,5 @@ fn the_full_stop_of_an_upgrade() {
     let calls = keep_giving(&site, 2);
     flight.assert_whole(&site);
     drop((site, calls));
-    flight.land(&flight.start("old", |_| {}));
+    assert_eq!(flight.land(&flight.start("old", |_| {})), NONE_IN_DOUBT);
 }
