@@ -87,7 +87,9 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
             SearchAsk::Step(_, SearchStep::Resume) => ("calls.resume", json!({})),
             SearchAsk::Step(_, SearchStep::ConfirmSlots) => return None,
             SearchAsk::Status | SearchAsk::Lines => return None,
-            SearchAsk::Parts { .. } | SearchAsk::Sends { .. } => return None,
+            SearchAsk::Parts { .. }
+            | SearchAsk::PartsOfEarlierRelease { .. }
+            | SearchAsk::Sends { .. } => return None,
         },
         // These pass on what the directory has recorded. A leader records policies that its view lacks.
         LogPolicies(_) | KeepAudit(_) => return None,

@@ -345,6 +345,7 @@ mod tests {
                     SearchAnswer::Parts { found: Vec::new(), sequels: Vec::new(), next: None }
                 }
                 SearchAsk::Sends { .. } => SearchAnswer::Sends { sequels: Vec::new(), next: None },
+                SearchAsk::PartsOfEarlierRelease { .. } => panic!("it is never asked"),
                 SearchAsk::Lines => {
                     SearchAnswer::Lines { listed: Vec::new(), discarded: Vec::new() }
                 }

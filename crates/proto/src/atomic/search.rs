@@ -167,10 +167,8 @@ pub struct SearchId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SearchAsk {
     Status,
-    /// For the parts that were decided from this time on, in the shard's copy of the pages that `origin`
-    /// has written. `page` is the `next` of the answer before.
-    Parts {
-        origin: ShardId,
+    /// Release 0.5 logged this question if its seal was damaged, so it must still decode.
+    PartsOfEarlierRelease {
         since: Timestamp,
         page: Option<u64>,
     },
@@ -183,6 +181,13 @@ pub enum SearchAsk {
     Sends {
         since: Timestamp,
         after: Bytes,
+    },
+    /// For the parts that were decided from this time on, in the shard's copy of the pages that `origin`
+    /// has written. `page` is the `next` of the answer before.
+    Parts {
+        origin: ShardId,
+        since: Timestamp,
+        page: Option<u64>,
     },
 }
 

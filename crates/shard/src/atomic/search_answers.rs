@@ -17,7 +17,7 @@ pub(super) fn answer(cx: &mut Context, ask: Sealed<SearchAsk>) -> Result<AdminAn
         Some(SearchAsk::Parts { origin, since, page }) => parts_of_calls(cx, origin, since, page),
         Some(SearchAsk::Sends { since, after }) => waiting_sequels(cx, since, after).map(sealed),
         Some(SearchAsk::Lines) => known_lines(cx.tables).map(sealed),
-        Some(SearchAsk::Status) | None => {
+        Some(SearchAsk::Status | SearchAsk::PartsOfEarlierRelease { .. }) | None => {
             Ok(AdminAnswer::Refused("the order was damaged on its way".into()))
         }
     }

@@ -84,7 +84,7 @@ pub fn stored_definitions(crates: &Path) -> Vec<String> {
     stored.into_iter().flat_map(|path: &str| lines(path)).collect()
 }
 
-/// Of the types with this name, the one that the file imports, or else the nearest.
+/// Of the types with this name, the one that the file imports or the definition spells out, or else the nearest.
 fn resolve<'a>(name: &str, from: &str, all: &'a Definitions) -> Option<&'a str> {
     let import = all[from].imports.iter().find(|path| path.last().unwrap() == name);
     let own_crate = from.split("::").next().unwrap();
@@ -93,7 +93,7 @@ fn resolve<'a>(name: &str, from: &str, all: &'a Definitions) -> Option<&'a str> 
             let plain = |it: &'a String| it.trim_start_matches("twinrun_");
             path.iter().map(plain).map(|it| if it == "crate" { own_crate } else { it }).collect()
         }
-        None => Vec::new(),
+        None => all[from].mentions.iter().map(String::as_str).collect(),
     };
     let closeness = |path: &&String| {
         let shared = path.split("::").zip(from.split("::")).take_while(|(a, b)| a == b).count();
