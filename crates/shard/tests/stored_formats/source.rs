@@ -93,7 +93,11 @@ fn resolve<'a>(name: &str, from: &str, all: &'a Definitions) -> Option<&'a str> 
             let plain = |it: &'a String| it.trim_start_matches("twinrun_");
             path.iter().map(plain).map(|it| if it == "crate" { own_crate } else { it }).collect()
         }
-        None => all[from].mentions.iter().map(String::as_str).collect(),
+        None => {
+            let spelt =
+                all[from].members.iter().filter_map(|it| it.split_once(&format!("::{name}")));
+            spelt.filter_map(|(before, _)| before.rsplit("::").next()).collect()
+        }
     };
     let closeness = |path: &&String| {
         let shared = path.split("::").zip(from.split("::")).take_while(|(a, b)| a == b).count();
