@@ -16,7 +16,7 @@ The only change to the program is `twinrun init --host`, as the keepers' certifi
 
 Scaling down is the weak side. After going from 13 workers to 7, a new image restarted all 7, and the old build stayed active on its 6 dead names. No worker was usable until `node remove`.
 Silence must not deploy a build, and a worker cannot tell a scale-down from a restart. A hook could remove the names, but only with an admin token stored in Kubernetes. So the manual asks for the command.
-A [later fix](../bugs/upgrades/gone-workers-keep-their-build.md) lets the restarted workers take over without it.
+A [fix](../bugs/upgrades/gone-workers-keep-their-build.md) that let the restarted workers take over without it was undone.
 
 ## Founding
 

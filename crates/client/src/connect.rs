@@ -100,9 +100,8 @@ impl Client {
 /// a [`Client`] would open one to every keeper, which counts when hundreds of workers start at once.
 ///
 /// A node that has no history takes that of the keepers that it finds. `check` is given their
-/// view, and nothing is announced until it has returned. It says whether the node joins
-/// [as an heir](Change::JoinAsHeir).
-pub async fn announce<F: Future<Output = bool>>(
+/// view, and nothing is announced until it has returned.
+pub async fn announce<F: Future<Output = ()>>(
     own: &twinrun_net::Node,
     node: Node,
     check: impl FnOnce(Arc<View>) -> F,
@@ -111,8 +110,7 @@ pub async fn announce<F: Future<Output = bool>>(
     seeds.shuffle(&mut rand::rng());
     let (view, seed) = find_view(dialer, &seeds, STAGGER).await?;
     own.bind(view.history);
-    let join =
-        if check(view.clone()).await { Change::JoinAsHeir(node) } else { Change::Join(node) };
+    check(view.clone()).await;
     let mut replicas: Vec<_> = view.replicas(ShardId::DIRECTORY).collect();
     let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| usize::from(it.preferred));
     replicas.rotate_left(preferred.map_or(0, |nth| nth % REPLICAS));
@@ -123,7 +121,7 @@ pub async fn announce<F: Future<Output = bool>>(
     };
     let addresses: Vec<_> = replicas.iter().filter_map(address).collect();
     let ask = |address| {
-        let join = Ask::admin(AdminAsk::Directory(join.clone()));
+        let join = Ask::admin(AdminAsk::Directory(Change::Join(node.clone())));
         async move {
             match ask_once(dialer, address, join).await? {
                 Reply::Admin(answer) => Ok(*answer),

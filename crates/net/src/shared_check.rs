@@ -27,8 +27,6 @@ pub enum Verdict {
     Refused(String),
     /// Why the check did not get through the data.
     Incomplete(String),
-    /// It has passed, and fewer than two crews of the active build are up.
-    PassedAsHeir,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -153,7 +153,7 @@ fn of_change(change: &Change) -> Option<Description> {
             ("directory.change", json!({"change": format!("{:.200}", format!("{change:?}"))}))
         }
         // Only a node can join, and an order within an order is refused.
-        Join(_) | JoinAsHeir(_) | Order(_) | Nothing => return None,
+        Join(_) | Order(_) | Nothing => return None,
     })
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::order::{Revision, Subject};
+use crate::version::Version;
 use crate::view::{Change, Node, Trial, View};
 use crate::{BuildId, Entity, Name, NodeId, Seal, TimelineId, Timestamp};
 
@@ -33,6 +34,13 @@ impl View {
     pub fn deploys_by_restart(&self, worker: NodeId) -> bool {
         let is_known = self.nodes.get(&worker).is_some_and(|known| known.build.is_some());
         !self.builds.pinned && (is_known || self.has_no_active_workers())
+    }
+
+    /// Whether another build may become active if this worker is removed. Whoever removes any other
+    /// than the active build's may be clearing away the very build that would take over.
+    pub fn deploys_by_removal(&self, worker: NodeId) -> bool {
+        self.protocol < Version::DEPLOYING_REMOVALS
+            || self.nodes.get(&worker).is_some_and(|known| known.build == self.builds.active)
     }
 
     pub fn has_no_active_workers(&self) -> bool {

@@ -68,6 +68,10 @@ impl Version {
     pub const SUSPECTED_GUESTS: Self = Self::RELEASE_0_6;
     /// A suspended invocation fails once a crew of another build agrees that it cannot follow the tape.
     pub const AGREED_OFF_TAPE: Self = Self::RELEASE_0_6;
+    /// The view stores which build is being deployed by restarts.
+    pub const INCOMING_BUILD: Self = Self::RELEASE_0_6;
+    /// Only the removal of one of the active build's own workers can make another build active.
+    pub const DEPLOYING_REMOVALS: Self = Self::RELEASE_0_6;
     /// The row of a key names the handler that used it.
     pub const HANDLERS_OF_KEYS: Self = Self::RELEASE_0_6;
 

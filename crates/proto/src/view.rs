@@ -60,7 +60,7 @@ pub struct View {
     /// The `encoding` module writes it after the other fields.
     #[serde(skip)]
     pub added: Added,
-    /// The `encoding` module writes it last, and only if it has a revision.
+    /// The `encoding` module writes it after those, and only if it has a revision.
     #[serde(skip)]
     pub retention: Retention,
 }
@@ -79,6 +79,10 @@ pub struct Added {
     pub rolled_back_builds: BTreeSet<BuildId>,
     /// The last shard of the backup that this history began with. Later ones began empty.
     pub last_restored_shard: Option<ShardId>,
+    /// The build that the active one's workers are being restarted with. The `encoding` module writes
+    /// it after the retention, from [`Version::INCOMING_BUILD`] on.
+    #[serde(skip)]
+    pub incoming_build: Option<BuildId>,
 }
 
 /// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes
@@ -349,8 +353,6 @@ pub enum Change {
     EditRetention(RetentionEdit),
     /// A choice of builds that was not checked against stored data. Only the audit log tells it apart.
     Force(BuildId, Deployment),
-    /// As `Join`, from a restarted worker that has found fewer than two crews of the active build up.
-    JoinAsHeir(Node),
 }
 
 impl ServicePolicy {

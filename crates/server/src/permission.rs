@@ -11,7 +11,7 @@ use twinrun_proto::view::{Change, Role, View};
 /// An error tells the caller why not.
 pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
     if let Ask::Admin(admin, ..) = ask
-        && let AdminAsk::Directory(Change::Join(node) | Change::JoinAsHeir(node)) = &**admin
+        && let AdminAsk::Directory(Change::Join(node)) = &**admin
     {
         let is_itself =
             matches!(caller, Peer::Node(it) if it.name == node.name && it.role == node.role);
@@ -92,7 +92,7 @@ fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {
 /// Whether this is a worker that checks its new program against stored data before it joins. Only
 /// one whose program may take over does, and any entity's state can then be dispatched to it anyway.
 pub(crate) fn is_check_before_joining(caller: &Peer, ask: &Ask, view: &View) -> bool {
-    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Sample { .. } | ShardAsk::Census { .. }) | AdminAsk::Node(_, NodeAsk::Catalog)))
+    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Sample { .. } | ShardAsk::Census { .. })))
         && matches!(caller, Peer::Node(worker) if view.deploys_by_restart(worker.id()))
 }
 

@@ -6,12 +6,16 @@
 
 **Cause.** The directory counted every listed worker.
 
-**Fix.** A restarted worker's check also asks the active build's workers. If fewer than two crews answer, its join says so, and its build takes over if that has two crews. Silence alone still deploys nothing.
+**Not fixed.** `node remove` of the workers that are gone, or `build activate`, ends the wait.
 
-**Cost.** Version 8 has a new change of the view. A check can wait for silent workers.
+**What was tried and failed.** A restarted worker asked the active build's workers through a keeper. If fewer than two crews answered, its own build took over with two crews.
+An independent tester (a model) broke that in three ways, and it was undone, as a question cannot tell a worker that is gone from one that is cut off:
+
+- One keeper's broken link, or a pause of 3 s, activated a build on 4 of 16 workers. It stored a later schema, and so could not be rolled back.
+- A build took over on one live worker and three dead ones, and all calls got 503.
+- After such a takeover, one restart with the old program made the dead build active again.
 
 **Alternatives.** A notice from each worker that stops was not built. It would miss those that are killed, and a full stop would look like a scale-down.
 
-**What is left.** Workers that go only after the last restart, or that leave fewer than two crews, still need `node remove`.
-
-**Test.** `workers_that_were_stopped_for_good_do_not_keep_their_build_active` in `crates/twinrun/tests/handlers/deployments.rs`.
+**Tests.** `known_issue_workers_that_were_stopped_for_good_do_not_keep_their_build_active`, which is expected to fail, and
+`a_pause_of_the_active_builds_workers_activates_no_half_deployed_build`, both in `crates/twinrun/tests/handlers/deployments.rs`.

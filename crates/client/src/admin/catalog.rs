@@ -1,11 +1,10 @@
 //! The active build's handlers. Only its workers know them.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk};
 use twinrun_proto::catalog::Catalog;
@@ -35,32 +34,11 @@ impl Admin {
         let mut answers = stagger(workers.map(|(worker, _)| self.ask_worker(relay, worker)));
         while let Some(answer) = answers.next().await {
             // A worker may have restarted with another build since it joined.
-            if let Some(catalog) = answer.ok().filter(|it| it.build == build) {
+            if let Some(catalog) = answer.filter(|it| it.build == build) {
                 return Ok(catalog);
             }
         }
         Err(Error::Unavailable(format!("no worker of the build {build} answers")))
-    }
-
-    /// Whether a keeper reaches the active build on too few machines for two crews.
-    pub async fn is_active_build_short(&self) -> bool {
-        let (Ok(relay), view) = (self.prompt_keeper().await, self.client.view()) else {
-            return false;
-        };
-        let workers = view.with_role(Role::Worker).filter(|(_, it)| it.build == view.builds.active);
-        let workers = Vec::from_iter(workers.map(|(worker, node)| (worker, node.machine_id())));
-        let ask = |(worker, machine)| self.ask_worker(relay, worker).map(move |it| (machine, it));
-        let (mut answers, mut up) = (stagger(workers.into_iter().map(ask)), BTreeSet::new());
-        while up.len() < view.two_crews() {
-            let Some((machine, catalog)) = answers.next().await else { return true };
-            match catalog {
-                Ok(catalog) if Some(catalog.build) == view.builds.active => _ = up.insert(machine),
-                Ok(_) | Err(Error::Unavailable(_) | Error::NotFound(_)) => {}
-                // The keeper has not tried, so nothing is known of the worker.
-                Err(_) => return false,
-            }
-        }
-        false
     }
 
     /// Succeeds only if a worker lists the name. It follows the change, which must work
@@ -80,7 +58,7 @@ impl Admin {
                 && let Some(answer) = answers.next().await
             {
                 let lists = |catalog| names(&catalog).iter().any(|it| **it == *name);
-                *is_known = answer.ok().map(lists).or(*is_known);
+                *is_known = answer.map(lists).or(*is_known);
             }
         };
         // Workers that are only slow get further rounds. The change itself may have used half the wait.
@@ -104,12 +82,12 @@ impl Admin {
         )))
     }
 
-    async fn ask_worker(&self, relay: NodeId, worker: NodeId) -> Result<Catalog, Error> {
+    async fn ask_worker(&self, relay: NodeId, worker: NodeId) -> Option<Catalog> {
         let client = self.client.with_patience(Patience::yielding(RELAY_TIME));
         let question = AdminAsk::Node(worker, NodeAsk::Catalog);
-        match ask(&client, Destination::Keeper(relay), question).await? {
-            AdminAnswer::Catalog(catalog) => Ok(catalog),
-            _ => Err(Error::Unavailable("a worker's answer was damaged".into())),
+        match ask(&client, Destination::Keeper(relay), question).await {
+            Ok(AdminAnswer::Catalog(catalog)) => Some(catalog),
+            _ => None,
         }
     }
 }

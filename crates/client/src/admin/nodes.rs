@@ -57,9 +57,10 @@ impl Admin {
 
     /// A removal that makes another build active is a change of builds, and is checked as one.
     async fn check_removal(&self, view: &View, worker: &str) -> Result<(), Error> {
-        let mut after = view.clone();
-        after.nodes.remove(&NodeId::of(worker));
-        let Some(heir) = after.heir_of_deserted_build() else { return Ok(()) };
+        let (id, mut after) = (NodeId::of(worker), view.clone());
+        after.nodes.remove(&id);
+        let heir = after.heir_of_deserted_build().filter(|_| view.deploys_by_removal(id));
+        let Some(heir) = heir else { return Ok(()) };
         let explain = |why| {
             format!(
                 "without {worker}, build {heir} would take over: {why}. Remove that build's workers \
@@ -146,8 +147,8 @@ fn shortage(
     // The active build cannot stand in for a trial's once that has migrated a state.
     let is_used = [view.builds.active, view.builds.trial.map(|it| it.build)].contains(&Some(build));
     // A deployment by restarts must take the active build below two crews before the new one takes over.
-    let heirs = view.builds.registered.keys().filter(|it| view.may_take_over(**it));
-    let with_heir = left + heirs.map(|it| machines_left(*it)).max().unwrap_or(0);
+    let heir = view.added.incoming_build.filter(|it| view.may_take_over(*it));
+    let with_heir = left + heir.map_or(0, machines_left);
     let is_enough = left >= view.shape.copies.into() && with_heir >= needed;
     (is_used && !is_enough).then(|| {
         format!("{left} worker machines of its build would be left, and two crews need {needed}")
@@ -193,6 +194,8 @@ mod tests {
         let mut view = View::founding(Shape { copies: 3, shards: 1 }, keepers);
         view.builds.active = Some(old);
         view.builds.registered = [old, new].map(|build| (build, Default::default())).into();
+        assert!(shortage(&view, old, |_| 5).is_some(), "a build that is only staged counts");
+        view.added.incoming_build = Some(new);
         for (left, pinned, is_safe) in [
             ([6, 0], false, true),
             ([5, 0], false, false),

@@ -11,8 +11,8 @@ use super::View;
 use crate::order::Subject;
 use crate::version::Version;
 
-/// The original fields, the added ones, those added to each placement, and the retention.
-const PARTS: usize = 4;
+/// The original fields, the added ones, those added to each placement, the retention and the incoming build.
+const PARTS: usize = 5;
 
 #[derive(Serialize)]
 struct OriginalFieldsOf<'a>(#[serde(with = "View")] &'a View);
@@ -28,11 +28,20 @@ impl View {
     fn stores_retention(&self) -> bool {
         self.stores_added() && Subject::has_retention(&self.added.revisions.recent)
     }
+
+    /// Nodes of release 0.5 that rehearse an upgrade reach this version too, and store no such field.
+    pub fn stores_incoming_build(&self) -> bool {
+        self.protocol >= Version::INCOMING_BUILD
+            && self.nodes.values().any(|it| it.versions.oldest >= Version::INCOMING_BUILD)
+    }
 }
 
 impl Serialize for View {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let count = 1 + 2 * usize::from(self.stores_added()) + usize::from(self.stores_retention());
+        let count = 1
+            + 2 * usize::from(self.stores_added())
+            + usize::from(self.stores_retention())
+            + usize::from(self.stores_incoming_build());
         let mut parts = serializer.serialize_tuple(count)?;
         parts.serialize_element(&OriginalFieldsOf(self))?;
         if self.stores_added() {
@@ -42,6 +51,9 @@ impl Serialize for View {
         }
         if self.stores_retention() {
             parts.serialize_element(&self.retention)?;
+        }
+        if self.stores_incoming_build() {
+            parts.serialize_element(&self.added.incoming_build)?;
         }
         parts.end()
     }
@@ -74,6 +86,10 @@ impl<'de> Visitor<'de> for Parts {
         if view.stores_retention() {
             view.retention =
                 parts.next_element()?.ok_or_else(|| Error::invalid_length(3, &self))?;
+        }
+        if view.stores_incoming_build() {
+            view.added.incoming_build =
+                parts.next_element()?.ok_or_else(|| Error::invalid_length(4, &self))?;
         }
         Ok(view)
     }

@@ -52,16 +52,11 @@ impl TakeoverCheck {
     }
 
     /// Never returns if the check fails, as the worker then exits with the [refusal](Self::refusal).
-    /// Otherwise it gives whether the check found fewer than two crews of the active build up.
-    pub async fn run(&self, mut view: Arc<View>) -> bool {
+    pub async fn run(&self, mut view: Arc<View>) {
         let mut retries = Retries::up_to(LONGEST_PAUSE);
-        while self.may_take_over(&view) {
-            if self.is_forced {
-                return self.is_heir().await;
-            }
+        while !self.is_forced && self.may_take_over(&view) {
             match self.shared_verdict().await {
-                Some(Verdict::Passed) => return false,
-                Some(Verdict::PassedAsHeir) => return true,
+                Some(Verdict::Passed) => return,
                 Some(Verdict::Refused(why)) => {
                     _ = self.refusal.set(why);
                     std::future::pending().await
@@ -70,8 +65,10 @@ impl TakeoverCheck {
                     // A shard that is down must not keep workers from the shards that serve. Each
                     // worker sees that for itself, as the fault may lie with the one that checked.
                     if self.is_a_shard_down().await {
-                        tracing::warn!(error, "cannot check this build against all stored data");
-                        return self.is_heir().await;
+                        return tracing::warn!(
+                            error,
+                            "cannot check this build against all stored data"
+                        );
                     }
                     tracing::warn!(error, "this build's check was cut short; trying again");
                 }
@@ -83,7 +80,6 @@ impl TakeoverCheck {
                 view = newer;
             }
         }
-        false
     }
 
     /// Waits until the check has failed, and gives the error with which the worker exits.
@@ -100,11 +96,6 @@ impl TakeoverCheck {
             && (!is_counted || view.has_no_active_workers())
     }
 
-    async fn is_heir(&self) -> bool {
-        let Ok(client) = self.client().await else { return false };
-        client.admin().is_active_build_short().await
-    }
-
     /// Contacts are sorted, so workers meet at the same keeper.
     async fn shared_verdict(&self) -> Option<Verdict> {
         for address in self.node.contacts() {
@@ -119,13 +110,10 @@ impl TakeoverCheck {
 
     async fn check(&self) -> Verdict {
         tracing::info!("checking this build against stored data");
-        // The data is read last, so that as little as possible is written between that and the join.
-        let (is_heir, found) = (self.is_heir().await, self.first_unreadable().await);
+        let found = self.first_unreadable().await;
         tracing::info!("this build's check has ended");
         match found {
-            Ok(Some(unreadable)) => Verdict::Refused(unreadable),
-            Ok(None) if is_heir => Verdict::PassedAsHeir,
-            Ok(None) => Verdict::Passed,
+            Ok(unreadable) => unreadable.map_or(Verdict::Passed, Verdict::Refused),
             Err(error) => Verdict::Incomplete(error.to_string()),
         }
     }

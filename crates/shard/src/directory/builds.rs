@@ -11,22 +11,17 @@ const RETIRED_BUILDS: usize = 16;
 ///
 /// Where nobody manages builds, restarting the workers with a new program is the deployment. Only
 /// such a restart can start a takeover: new names and silent workers show no intent.
-///
-/// Workers that are gone stay listed until they are removed. So if the restarted worker `is_heir`,
-/// having found too few of the active build up, two crews of its own build are enough.
-pub fn register(
-    view: &mut View,
-    (build, before): (BuildId, Option<BuildId>),
-    is_heir: bool,
-    at: Timestamp,
-) {
+pub fn register(view: &mut View, build: BuildId, before: Option<BuildId>, at: Timestamp) {
     view.builds.registered.entry(build).or_insert(at);
     let has_left_active = before.is_some() && before == view.builds.active;
-    let inherits = is_heir
-        && has_left_active
+    let has_left_incoming = before.is_some() && before == view.added.incoming_build;
+    if (has_left_active || has_left_incoming)
         && view.may_take_over(build)
-        && view.joined_machines(build) >= view.two_crews();
-    if inherits || view.takes_over(build, if has_left_active { view.two_crews() } else { 1 }) {
+        && view.stores_incoming_build()
+    {
+        view.added.incoming_build = Some(build);
+    }
+    if view.takes_over(build, if has_left_active { view.two_crews() } else { 1 }) {
         succeed_active(view, build);
     }
     forget_retired(view);
@@ -40,7 +35,7 @@ pub fn replace_if_deserted(view: &mut View) {
 
 fn succeed_active(view: &mut View, build: BuildId) {
     view.builds.previous = view.builds.active.replace(build);
-    view.added.withdrawn_build = None;
+    (view.added.withdrawn_build, view.added.incoming_build) = (None, None);
 }
 
 pub fn activate(view: &mut View, build: BuildId) -> Result<(), String> {

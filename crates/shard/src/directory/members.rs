@@ -6,7 +6,7 @@ use twinrun_proto::{NodeId, Timestamp};
 
 use super::builds;
 
-pub fn join(view: &mut View, node: &Node, is_heir: bool, at: Timestamp) -> Result<(), String> {
+pub fn join(view: &mut View, node: &Node, at: Timestamp) -> Result<(), String> {
     check_identifier("node name", &node.name)
         .and(check_key("machine name", &node.machine))
         .and(check_key("address", &node.address))
@@ -20,7 +20,7 @@ pub fn join(view: &mut View, node: &Node, is_heir: bool, at: Timestamp) -> Resul
     view.protocol = view.protocol.max(node.versions.oldest);
     let before = view.nodes.insert(node.id(), node.clone()).and_then(|known| known.build);
     if let (Role::Worker, Some(build)) = (node.role, node.build) {
-        builds::register(view, (build, before), is_heir, at);
+        builds::register(view, build, before, at);
     }
     Ok(())
 }
@@ -55,9 +55,14 @@ pub fn remove(view: &mut View, name: &str, at: Timestamp) -> Result<(), String> 
         return Err(format!("{name} still holds shards: drain it first"));
     }
     view.draining.remove(&id);
+    let may_deploy = view.deploys_by_removal(id);
     if view.nodes.remove(&id).is_some_and(|node| node.role == Role::Worker) {
         view.removed.insert(id, at);
-        builds::replace_if_deserted(view);
+        if may_deploy {
+            builds::replace_if_deserted(view);
+        }
     }
+    // A replica that reads the view back must have the same as one that has kept it.
+    view.added.incoming_build = view.added.incoming_build.filter(|_| view.stores_incoming_build());
     Ok(())
 }

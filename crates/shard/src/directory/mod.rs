@@ -28,8 +28,7 @@ const PAUSED_HANDLERS: usize = 64;
 /// The caller raises the view's version.
 pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), String> {
     match change {
-        Change::Join(node) => members::join(view, node, false, at),
-        Change::JoinAsHeir(node) => members::join(view, node, true, at),
+        Change::Join(node) => members::join(view, node, at),
         Change::Remove(name) => members::remove(view, name, at),
         Change::SetService(name, policy) => {
             check_policy_name(name).map_err(|bad| bad.to_string())?;

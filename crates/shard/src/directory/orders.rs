@@ -104,7 +104,7 @@ fn apply_for_node(view: &mut View, change: &Change, at: Timestamp) -> Result<(),
             overtaken.extend(is_sentenced.then_some(Subject::Machine(machine)));
             overtaken.extend((alarm.is_none() && view.alarm.is_some()).then_some(Subject::Alarm));
         }
-        Change::Join(node) | Change::JoinAsHeir(node) => {
+        Change::Join(node) => {
             let subject = Subject::Node(node.name.clone());
             let was_removed = !view.nodes.contains_key(&node.id())
                 && view.added.revisions.recent.contains_key(&subject);
@@ -146,7 +146,6 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         // The version only rises, so this undoes nothing.
         FinishUpgrade(_) => Vec::new(),
         Join(_)
-        | JoinAsHeir(_)
         | Strike(_)
         | Remand(_)
         | FinishSplit(_)

@@ -99,17 +99,30 @@ impl Directory {
 }
 
 #[test]
-fn an_heir_takes_over_from_listed_workers_only_by_a_restart_and_with_two_crews() {
-    let heir =
-        |worker: usize| Change::JoinAsHeir(node(&format!("w{worker}"), Role::Worker, Some(2)));
-    for is_pinned in [false, true] {
-        let mut directory = Directory::new(20);
-        directory.view.builds.pinned = is_pinned;
-        // The sixth has a new name.
-        [0, 1, 2, 3, 4, 99].into_iter().for_each(|worker| directory.accept(heir(worker)));
+fn a_build_is_incoming_only_from_a_restart_under_an_active_name_until_it_takes_over() {
+    let mut directory = Directory::new(8);
+    for (workers, build, incoming) in [
+        (10..12, 2, None),
+        (10..12, 3, None),
+        (0..1, 1, None),
+        (0..1, 4, Some(4)),
+        (0..1, 5, Some(5)),
+        (1..5, 5, None),
+    ] {
+        directory.join(workers, build);
+        let stored = twinrun_proto::codec::encode(&directory.view);
+        let view: View = twinrun_proto::codec::decode(&stored).unwrap();
+        assert_eq!(view.added.incoming_build, incoming.map(BuildId));
+    }
+}
+
+#[test]
+fn removing_the_workers_of_a_staged_build_does_not_activate_it() {
+    let mut directory = Directory::new(2);
+    directory.join(10..16, 2);
+    for worker in 10..16 {
+        directory.accept(Change::Remove(format!("w{worker}").as_str().into()));
         assert_eq!(directory.view.builds.active, Some(BuildId(1)));
-        directory.accept(heir(5));
-        assert_eq!(directory.view.builds.active, Some(BuildId(if is_pinned { 1 } else { 2 })));
     }
 }
 
