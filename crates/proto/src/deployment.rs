@@ -29,6 +29,14 @@ impl Deployment {
     }
 }
 
+impl Trial {
+    /// A trial's own code and settings send an effect, so outside its share it gets only those that it
+    /// has issued.
+    pub fn may_send(&self, entity: &Entity, issuer: Option<BuildId>) -> bool {
+        self.covers(entity) || issuer == Some(self.build)
+    }
+}
+
 impl View {
     /// Whether it counts towards activating another program if this worker joins with that.
     pub fn deploys_by_restart(&self, worker: NodeId) -> bool {

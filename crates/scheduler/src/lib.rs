@@ -69,6 +69,8 @@ pub struct Issuer {
     pub build: BuildId,
     /// Whether an invocation has just suspended on the effect, and so will resume on this build.
     pub has_just_suspended: bool,
+    /// Whether it has the first try. A build on trial may send what it has issued even if not.
+    pub is_preferred: bool,
 }
 
 pub struct Scheduler {

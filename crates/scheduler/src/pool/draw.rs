@@ -212,12 +212,9 @@ impl Pool {
     ) -> Result<(NodeId, Incarnation), Shortage> {
         let now = self.now();
         let builds = &self.view.builds;
-        // A trial's own code and settings send the effect, so outside its share it gets only those
-        // that it has issued.
-        let is_issuer = |build| issuer.is_some_and(|it| it.build == build);
-        let trial = builds.trial.filter(|trial| trial.covers(entity) || is_issuer(trial.build));
+        let trial = builds.trial.filter(|trial| trial.may_send(entity, issuer.map(|it| it.build)));
         // The first try goes to the build that made the request and is likeliest to read the answer.
-        let issuer = issuer.filter(|_| avoid.is_none());
+        let issuer = issuer.filter(|it| it.is_preferred && avoid.is_none());
         // A build that was rolled back is never the previous one.
         let replaced =
             issuer.filter(|it| it.has_just_suspended && builds.previous == Some(it.build));

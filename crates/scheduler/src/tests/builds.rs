@@ -119,7 +119,8 @@ fn an_effect_on_trial_that_one_build_hands_back_goes_to_the_other() {
 
 /// The builds of the workers that are given an effect's first claim, over a second.
 fn first_senders(rig: &mut Rig, build: BuildId, has_just_suspended: bool) -> Vec<BuildId> {
-    let (issuer, mut builds) = (Some(Issuer { build, has_just_suspended }), Vec::new());
+    let (issuer, mut builds) =
+        (Some(Issuer { build, has_just_suspended, is_preferred: true }), Vec::new());
     for _ in 0..1000 {
         rig.run_for(ms(1));
         let Ok((node, _)) = rig.scheduler.pick_sender(&payer(0), issuer, None) else { continue };
@@ -136,6 +137,21 @@ fn an_effect_on_trial_goes_first_to_the_build_that_issued_it() {
     rig.change(Change::TryBuild(Trial { build: NEW, percent: 100 }));
     assert_eq!(first_senders(&mut rig, NEW, false), [NEW]);
     assert_eq!(first_senders(&mut rig, OLD, false), [OLD]);
+}
+
+#[test]
+fn a_trial_takes_its_turn_at_what_it_has_issued_outside_its_share_while_the_service_fails() {
+    let (mut rig, trial) = (two_builds(), Trial { build: NEW, percent: 1 });
+    rig.change(Change::TryBuild(trial));
+    let outside = (0..).map(payer).find(|it| !trial.covers(it)).unwrap();
+    let issuer = Some(Issuer { build: NEW, has_just_suspended: false, is_preferred: false });
+    let mut has_sent = [false; 2];
+    for _ in 0..1000 {
+        rig.run_for(ms(1));
+        let Ok((node, _)) = rig.scheduler.pick_sender(&outside, issuer, None) else { continue };
+        has_sent[usize::from((6..12).any(|worker| rig.id(worker) == node))] = true;
+    }
+    assert_eq!(has_sent, [true; 2]);
 }
 
 #[test]

@@ -81,7 +81,11 @@ fn a_busy_keeper_with_room_in_its_share_leaves_the_other_workers_alone() {
 /// Asks for a sender each millisecond for half a second, and returns those that were found.
 fn senders(rig: &mut Rig, failed: Option<NodeId>) -> Vec<NodeId> {
     rig.hosts.iter_mut().for_each(|host| host.pings = 0);
-    let issuer = rig.view.builds.active.map(|build| Issuer { build, has_just_suspended: false });
+    let issuer = rig.view.builds.active.map(|build| Issuer {
+        build,
+        has_just_suspended: false,
+        is_preferred: true,
+    });
     let pick = |_| {
         rig.run_for(ms(1));
         rig.scheduler.advance_clock(rig.now());

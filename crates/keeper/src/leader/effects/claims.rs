@@ -355,13 +355,13 @@ impl Claims {
                 watch.is_queued = false;
                 continue;
             }
-            let entity = &watch.row.entity;
-            let needs_active = view.builds.trial.is_some_and(|trial| !trial.covers(entity));
+            let (entity, build) = (&watch.row.entity, watch.row.origin.build);
+            let needs_active = view.builds.trial.is_some_and(|it| !it.may_send(entity, build));
             let has_just_suspended =
                 watch.row.stage == Stage::Inline && now.wall < watch.row.issued + JUST_SUSPENDED;
             // The failures may be the issuer's own, and its backlog would keep the pace low.
-            let build = watch.row.origin.build.filter(|_| !queue.pacer.is_failing(now.moment));
-            let issuer = build.map(|build| Issuer { build, has_just_suspended });
+            let is_preferred = !queue.pacer.is_failing(now.moment);
+            let issuer = build.map(|build| Issuer { build, has_just_suspended, is_preferred });
             let sender = match needs_active && is_active_down {
                 true => Err(Shortage::Lasting),
                 false => workers.pick_sender(entity, issuer, watch.row.last_sender),

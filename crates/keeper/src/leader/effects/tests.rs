@@ -268,7 +268,7 @@ fn issuer_asked_for(stage: Stage, ms: u64, earlier_attempts: &[AttemptResult]) -
 fn only_a_new_inline_effect_asks_for_a_build_that_may_have_been_replaced() {
     let cases = [(Stage::Inline, 0, true), (Stage::Inline, 5000, false), (Stage::Open, 0, false)];
     for (stage, ms, has_just_suspended) in cases {
-        let issuer = Issuer { build: BuildId(7), has_just_suspended };
+        let issuer = Issuer { build: BuildId(7), has_just_suspended, is_preferred: true };
         assert_eq!(issuer_asked_for(stage, ms, &[]), Some(issuer));
     }
 }
@@ -276,9 +276,13 @@ fn only_a_new_inline_effect_asks_for_a_build_that_may_have_been_replaced() {
 #[test]
 fn no_build_is_preferred_while_a_service_fails() {
     let failed = AttemptResult::Failed { is_repeat: false };
-    assert_eq!(issuer_asked_for(Stage::Open, 0, &[failed]), None);
-    assert_eq!(issuer_asked_for(Stage::Open, 0, &[AttemptResult::Busy(Duration::ZERO)]), None);
-    assert!(issuer_asked_for(Stage::Open, 0, &[failed, AttemptResult::Succeeded]).is_some());
+    let is_preferred = |attempts: &[AttemptResult]| {
+        let issuer = issuer_asked_for(Stage::Open, 0, attempts);
+        issuer.expect("a trial could not send what it has issued outside its share").is_preferred
+    };
+    assert!(!is_preferred(&[failed]));
+    assert!(!is_preferred(&[AttemptResult::Busy(Duration::ZERO)]));
+    assert!(is_preferred(&[failed, AttemptResult::Succeeded]));
 }
 
 #[test]
