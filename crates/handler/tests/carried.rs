@@ -214,7 +214,12 @@ fn the_sample_check_passes_just_what_is_marked() {
     let check = |text: &'static str| {
         let (entity, stored_as) =
             (Entity::new("wallet", "w").unwrap(), StoredAs::State { schema: 1 });
-        build::<Old>().read_sample(&[StoredValue { entity, stored_as, bytes: text.into() }])
+        build::<Old>().read_sample(&[StoredValue {
+            entity,
+            entity_schema: 1,
+            stored_as,
+            bytes: text.into(),
+        }])
     };
     assert_eq!(check(r#"{ "a":1, "note":"x","balance":1}"#), Ok(()));
     for text in [r#"{"balance":1,"note":"x"}"#, r#"{ "a":1,"balance":1,"note":"x"}"#] {

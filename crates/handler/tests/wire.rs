@@ -417,7 +417,7 @@ fn a_fake_service_cannot_give_an_answer_that_reads_back_as_another() {
 fn a_build_reads_a_sample_as_its_handlers_would() {
     let read = |app: &App, entity: &str, stored_as: &StoredAs, text: &'static str| {
         let (entity, stored_as) = (entity.parse().unwrap(), stored_as.clone());
-        app.read_sample(&[StoredValue { entity, stored_as, bytes: text.into() }])
+        app.read_sample(&[StoredValue { entity, entity_schema: 1, stored_as, bytes: text.into() }])
     };
     let app = build::<Renamed>().internal("hear", async |_: Context<Heard>, _: Renamed| Ok(()));
     let input = |handler: &str| StoredAs::Input { handler: handler.into() };

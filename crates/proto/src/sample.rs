@@ -9,6 +9,8 @@ use crate::{Entity, Name};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredValue {
     pub entity: Entity,
+    /// The schema of that entity's state, or 0 if the value's shard has none.
+    pub entity_schema: u32,
     pub stored_as: StoredAs,
     pub bytes: Bytes,
 }

@@ -60,7 +60,18 @@ pub fn page(tables: &mut Tables, after: &[u8]) -> Result<Page<StoredValue>, Dama
     let mut sampler = Sampler { cursor, values: Vec::new(), bytes: 0 };
     let next =
         sampler.fill(tables)?.map(|position| codec::encode(&Cursor { position, ..sampler.cursor }));
+    for value in &mut sampler.values {
+        value.entity_schema = match value.stored_as {
+            StoredAs::State { schema } => schema,
+            _ => schema_of(tables, &value.entity)?,
+        };
+    }
     Ok(Page { items: sampler.values, next, owned: tables.layout()?.owned })
+}
+
+fn schema_of(tables: &mut Tables, entity: &Entity) -> Result<u32, Damaged> {
+    let schema = tables.with_state_row(tables.locate(entity), |row| Some(row?.record.schema))?;
+    Ok(schema.filter(|it| *it != TOMBSTONE).map_or(0, |it| it & !DELETED))
 }
 
 struct Sampler {
@@ -195,7 +206,7 @@ impl Sampler {
             (*count, *size) = (*count + 1, *size + bytes.len());
             self.bytes += entity.as_str().len() + bytes.len();
             let (entity, bytes) = (entity.clone(), Bytes::copy_from_slice(bytes));
-            self.values.push(StoredValue { entity, stored_as, bytes });
+            self.values.push(StoredValue { entity, entity_schema: 0, stored_as, bytes });
         }
     }
 }
@@ -251,6 +262,8 @@ mod tests {
             ("merchant/m", StoredAs::Input { handler: "refund".into() }),
         ];
         assert_eq!(Vec::from_iter(rare), expected);
+        let schemas = sample[GROUP_VALUES..].iter().map(|it| it.entity_schema);
+        assert_eq!(Vec::from_iter(schemas), [1, 2, 0, 2]);
     }
 
     #[test]

@@ -75,10 +75,12 @@ impl Plan {
 }
 
 impl Check {
-    /// Once the census has passed, any state of a later schema is a trial's.
+    /// Once the census has passed, any entity of a later schema is a trial's. Only its requests are not,
+    /// as a trial sends none outside its share that another build has issued.
     fn takes(&self, value: &StoredValue) -> bool {
         let latest = self.schemas.get(value.entity.kind());
-        let is_later = matches!(value.stored_as, StoredAs::State { schema } if latest.is_some_and(|it| schema > *it));
+        let is_later = latest.is_some_and(|it| value.entity_schema > *it)
+            && !matches!(value.stored_as, StoredAs::Request { .. });
         !self.census.except.is_some_and(|trial| is_later || trial.covers(&value.entity))
     }
 
@@ -264,5 +266,24 @@ fn every_build_that_gains_entities_is_checked() {
         };
         let handovers = Plan::new(&builds, build, deployment).handovers.into_iter().map(show);
         assert_eq!(Vec::from_iter(handovers).join("; "), expected, "{build} {deployment:?}");
+    }
+}
+
+#[test]
+fn the_active_build_need_not_read_the_inputs_of_an_entity_that_a_trial_has_migrated() {
+    let schemas = StateSchemas::from([("purse".into(), 1)]);
+    let except = Some(Trial { build: BuildId(2), percent: 0 });
+    let census = Census { readable: schemas.clone(), except };
+    let check =
+        Check { to: BuildId(1), schemas, census, withdrawn_types: None, ahead: BTreeSet::new() };
+    for (entity_schema, stored_as, is_taken) in [
+        (2, StoredAs::State { schema: 2 }, false),
+        (2, StoredAs::Input { handler: "new".into() }, false),
+        (1, StoredAs::Input { handler: "new".into() }, true),
+        (2, StoredAs::Request { service: "bank".into() }, true),
+    ] {
+        let entity = "purse/ann".parse().unwrap();
+        let value = StoredValue { entity, entity_schema, stored_as, bytes: "1".into() };
+        assert_eq!(check.takes(&value), is_taken, "{value:?}");
     }
 }

@@ -439,7 +439,13 @@ impl Player {
         let (in_prelude, asked) = (self.role == Role::Prelude, invocation.turn.is_asked());
         let waits_outside = !invocation.reads.borrow().open.is_empty();
         if !in_prelude && !asked && waits_outside && self.step().tape.prelude.is_none() {
-            return AfterStandstill::Ended(Ending::NeedsPrelude);
+            // A logged tape cannot be given a prelude, so a resumed handler that wants one has left it.
+            return AfterStandstill::Ended(match self.step().resumed {
+                true => {
+                    Ending::OffTape { call: 0, made: "a read before the state is taken".into() }
+                }
+                false => Ending::NeedsPrelude,
+            });
         }
         if in_prelude && asked && !invocation.reads.borrow().awaits_lookup(self.winding_down) {
             return AfterStandstill::Ended(Ending::NeedsPrelude);

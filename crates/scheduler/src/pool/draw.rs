@@ -16,6 +16,8 @@ pub struct Demand {
     pub crew: Option<(BuildId, Crew)>,
     /// Tried before the active build.
     pub build: Option<BuildId>,
+    /// Tried between the two: the trial's, if the active build is too old to resume an invocation.
+    pub stand_in: Option<BuildId>,
     /// The machines of the last crew on which it diverged, which are never used.
     pub last_crew: Vec<MachineId>,
     /// Machines that are used only if no others remain in the cluster, such as earlier crews'.
@@ -46,6 +48,11 @@ enum Reluctance {
 }
 
 impl Demand {
+    /// In the order in which they are tried.
+    fn builds(&self, active: Option<BuildId>) -> impl Iterator<Item = BuildId> {
+        [self.build, self.stand_in, active].into_iter().flatten()
+    }
+
     #[cold]
     fn avoid(&mut self, past: &Past) {
         let machines = |crews: &[Crew]| crews.iter().flatten().map(|m| m.machine).collect();
@@ -83,6 +90,9 @@ impl Pool {
     pub fn demand(&self, entity: &Entity, past: &Past, taped_by: Option<BuildId>) -> Demand {
         let build = self.build_for(entity, past, taped_by);
         let mut demand = Demand { build, was_casualty: past.casualties > 0, ..Demand::default() };
+        if past.build.is_some() && past.side == TrialSide::Inside {
+            demand.stand_in = self.view.builds.trial.map(|trial| trial.build);
+        }
         if !past.diverged.is_empty() || past.recorder.is_some() {
             demand.avoid(past);
         }
@@ -94,7 +104,7 @@ impl Pool {
         if let Some((build, crew)) = demand.crew.clone() {
             return Ok((build, self.mark_drawn(crew)));
         }
-        for build in demand.build.into_iter().chain(self.view.builds.active) {
+        for build in demand.builds(self.view.builds.active) {
             // A lone worker is no use if the rest of a crew cannot follow it on the same build.
             let (copies, allowed) = (self.copies(), |machine| self.allows(demand, machine));
             if count < copies && self.prospects(build, allowed, copies).len() < copies {
@@ -180,7 +190,7 @@ impl Pool {
     /// Whether this is a retry, and every crew in service shares a machine with its last one.
     pub fn lacks_fresh_crew(&self, demand: &Demand) -> bool {
         let (copies, allowed) = (self.copies(), |machine| self.allows(demand, machine));
-        let mut builds = demand.build.into_iter().chain(self.view.builds.active);
+        let mut builds = demand.builds(self.view.builds.active);
         let lacks = !demand.last_crew.is_empty()
             && builds.all(|build| self.prospects(build, allowed, copies).len() < copies);
         if lacks {

@@ -154,6 +154,17 @@ fn a_trial_takes_its_turn_at_what_it_has_issued_outside_its_share_while_the_serv
     assert_eq!(has_sent, [true; 2]);
 }
 
+/// The active build may lack the effect's service.
+#[test]
+#[should_panic(expected = "only the active build is given it")]
+fn known_issue_a_corrected_trial_sends_what_the_first_has_issued_outside_its_share() {
+    let (mut rig, corrected) = (two_builds(), Trial { build: NEW, percent: 1 });
+    assert!(!corrected.covers(&payer(0)));
+    rig.change(Change::TryBuild(corrected));
+    let senders = first_senders(&mut rig, BuildId(99), false);
+    assert!(senders.contains(&NEW), "only the active build is given it");
+}
+
 #[test]
 fn an_effect_does_not_wait_for_an_issuer_whose_workers_are_dead_or_frozen() {
     for is_frozen in [false, true] {

@@ -1,11 +1,12 @@
 //! Which build runs an invocation through trials, rollbacks and deployments.
 
+use twinrun_client::Question;
 use twinrun_proto::admin::ShardAsk;
 use twinrun_proto::deployment::Fence;
 use twinrun_proto::view::{Change, Trial};
 use twinrun_proto::{BuildId, Sealed, ShardId};
 
-use super::puppets::Step;
+use super::puppets::{Step, app};
 use super::stage::{SECOND, crowd, one_schema, puppet, stage, two_schemas};
 use crate::workload::PATIENT;
 use crate::{Cluster, Services};
@@ -145,12 +146,27 @@ fn a_rolled_back_build_stores_no_later_schema_once_a_third_is_active() {
 
 #[test]
 fn a_paid_call_that_a_deployment_takes_off_its_tape_ends_without_a_second_crew() {
-    let mut cluster = stage(one_schema, &[5]);
+    deploy_while_paying(&[Step::Grow(1), Step::OnlyInBuild(2, Box::new(Step::Ask)), Step::PayNow]);
+}
+
+#[test]
+fn a_paid_call_ends_at_once_if_the_new_build_begins_it_with_a_prelude() {
+    for added in [Step::Ask, Step::Sleep(SECOND)] {
+        deploy_while_paying(&[Step::OnlyInBuild(2, Box::new(added)), Step::Grow(1), Step::PayNow]);
+    }
+}
+
+fn begin_paying(cluster: &mut Cluster, key: &str, steps: &[Step]) -> Question {
     cluster.set_services(Services { bank: 2 * SECOND, ..Services::SOUND });
-    let steps = [Step::Grow(1), Step::OnlyInBuild(2, Box::new(Step::Ask)), Step::PayNow];
-    let paying = cluster.cue("ann", &steps);
+    let paying = cluster.cue(key, steps);
     cluster.begin_after(SECOND / 10, paying.clone());
     assert!(cluster.run_until(5 * SECOND, |it| !it.outside.payouts.is_empty()));
+    paying
+}
+
+fn deploy_while_paying(steps: &[Step]) {
+    let mut cluster = stage(one_schema, &[5]);
+    let paying = begin_paying(&mut cluster, "ann", steps);
     cluster.workers().into_iter().for_each(|worker| cluster.deploy(worker, BuildId(2)));
     let answer = cluster.commit::<u64>(paying);
     assert!(format!("{answer:?}").contains("a new build could not go on"), "{answer:?}");
@@ -161,4 +177,18 @@ fn a_paid_call_that_a_deployment_takes_off_its_tape_ends_without_a_second_crew()
         Ok(2),
         "the paid call still holds its entity"
     );
+}
+
+#[test]
+fn a_corrected_trial_resumes_a_paid_call_on_a_state_that_the_active_build_cannot_read() {
+    let program = |build| if build == BuildId(3) { app::<3, 2>() } else { two_schemas(build) };
+    let mut cluster = stage(program, &[6, 6, 6]);
+    let (tried, _) = start_trial(&mut cluster);
+    let paying = begin_paying(&mut cluster, &tried, &[Step::Grow(1), Step::PayNow]);
+    cluster.enact(Change::TryBuild(Trial { build: BuildId(3), percent: 1 }));
+    cluster.workers().into_iter().skip(6).take(6).for_each(|worker| cluster.kill(worker));
+    // The payout's sender may be among them, and its claim must then run out.
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.commit::<u64>(paying), Ok(3), "the paid call still holds its entity");
+    assert_eq!(cluster.outside.payouts.len(), 1);
 }

@@ -446,6 +446,10 @@ impl<G: Guessed> Endings<'_, G> {
                 self.queues.keep_place(slot);
                 return self.queues.start_prelude(self.scheduler, slot);
             }
+            Ending::LaterSchema { message } if invocation.is_suspended() => {
+                self.queues.open[slot].change_side(TrialSide::Inside);
+                message
+            }
             Ending::Refuse { message, .. }
             | Ending::Retry { message }
             | Ending::LaterSchema { message } => message,
