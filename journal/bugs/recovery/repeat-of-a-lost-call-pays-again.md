@@ -9,7 +9,7 @@
 **Fix.** As after a restore:
 
 - A recovered shard raises its floor over every date that a lost key can have, by a witnessed time. Such a key gets 410, and never runs.
-- `recover` pauses every service before a recovered shard takes a new key, unless the cluster refuses undated keys or has an archive.
+- `recover` pauses every service before a recovered shard takes a new key, unless the cluster has an archive.
 
 **What no code can know.** Take two runs in which the survivor is cut off at the same entry. In one, a client then calls with an undated key, and the call pays and sends nothing to a shard that keeps it.
 In the other, that request never arrives. After the loss, every disk is the same in both, and so is the client's next request. It must pay in the second run and must not in the first.

@@ -57,6 +57,10 @@ pub fn accept_the_loss(site: &mut Site) {
     });
 }
 
+fn are_services_paused(site: &Site) -> bool {
+    site.run("service list").lines().any(|it| it.starts_with('*') && it.contains("paused"))
+}
+
 /// The same place, without the seal over the commits before it.
 fn as_of_release_0_2(cursor: &FeedCursor) -> FeedCursor {
     type Marked = (u8, Option<TimelineId>, Vec<(u64, usize)>, Option<Seal>, FeedFilter, u16);
@@ -159,11 +163,25 @@ fn a_shard_that_lost_commits_reuses_no_send_position_and_no_effect_key() {
     assert!(listed.contains("lost the commits"), "{listed}");
 
     // Nothing is left of the first wire, so only the pause keeps its repeat from the bank.
-    assert!(site.run("service list").contains("paused"));
+    assert!(are_services_paused(&site));
     site.run("service resume *");
     site.invoke(&wire, "new", json!(2));
     eventually("the second wire is paid", || site.payouts() == 2);
     assert_eq!(site.payout_keys().into_iter().collect::<BTreeSet<_>>().len(), 2);
+}
+
+/// Such a cluster still takes a deletion under an undated key, and its handler may pay.
+#[test]
+fn a_recovery_pauses_the_services_of_a_cluster_that_refuses_undated_keys() {
+    let dir = TempDir::new().unwrap();
+    let mut site = Site::start(dir.path(), |options| options.shards = Some(1));
+    // The keeper that keeps its disk must be among the two that have the policy.
+    site.cluster.signal("keeper-1", Signal::STOP).unwrap();
+    site.run("retention --undated-keys refuse");
+    lose_two_disks(&mut site, dir.path());
+    accept_the_loss(&mut site);
+    assert!(site.run("retention").contains("refused"));
+    assert!(are_services_paused(&site), "a lost deletion would pay again");
 }
 
 #[test]

@@ -32,9 +32,10 @@ Each shard will go on from the log of its source.
     and the lost calls whose sends remain, which do not run again while they are listed.
   - Effects that were open become unknown, and so do those that such sends and timers lead to.
     `twinrun effects` lists them. A lost call that runs again would send its effects again, so every
-    service is paused, unless the cluster has an archive or refuses undated keys.
+    service is paused, unless the cluster has an archive.
 Do this only if the missing keepers, or two of a shard's disks, are gone for good. If one
-keeper is missing and can be started, even with an empty disk, start it instead.
+keeper is missing and can be started on its own disk, start it instead. If that disk is lost, start
+it on an empty one first, and recover only the shards that still wait.
 The old processes of those keepers must have ended. Power off a machine that is only cut off
 or frozen, or it can go on serving its own data.";
 

@@ -1,7 +1,8 @@
 //! Pauses the services before a recovered shard takes new keys.
 //!
 //! A call that is lost whole leaves nothing behind, so nothing tells the repeat of an undated key from a
-//! new call. Only the services' own records show that it has paid.
+//! new call. Only the services' own records show that it has paid. A deletion may have such a key even in a
+//! cluster that refuses them.
 
 use twinrun_client::{Client, Error};
 use twinrun_proto::order::ServiceEdit;
@@ -16,7 +17,7 @@ the effects of those that have been repeated. Then `twinrun service resume` each
 pub async fn pause_if_needed(client: &Client) -> Result<bool, Error> {
     let admin = client.admin();
     let view = admin.directory_view().await?;
-    if view.retention.archive || view.retention.refuse_undated_keys {
+    if view.retention.archive {
         return Ok(false);
     }
     let named = view.services.keys().map(|it| &**it).filter(|it| *it != OTHER_SERVICES);
