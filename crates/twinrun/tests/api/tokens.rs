@@ -1,5 +1,7 @@
 //! Tokens that are limited to handlers, and the token that each commit names.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use twinrun_net::TokenDigest;
 
@@ -126,16 +128,22 @@ fn a_limited_token_cancels_a_key_only_for_its_own_handlers() {
 fn a_request_between_two_cancellations_of_its_key_deposes_no_leader() {
     let rig = Rig::start(|_| {});
     let tokens = [rig.named_token("checkout", "invoke", Some(&["account/transfer"])), rig.token()];
-    for key in 0..400 {
-        let (rig, key) = (&rig, &key.to_string());
-        let cancel = |token| ask_about_key(rig, token, &format!("{key}/cancel"));
-        cancel(&tokens[0]);
-        let deposit = || rig.invoke("account/ann/deposit", key, json!({"amount": 1}));
+    let race = |key: u64| {
+        let cancel = |token| ask_about_key(&rig, token, &format!("{key}/cancel"));
+        let pause = |steps: u64| std::thread::sleep(Duration::from_micros(200 * steps));
         std::thread::scope(|scope| {
-            scope.spawn(|| (cancel(&tokens[0]), deposit()));
+            scope.spawn(|| cancel(&tokens[0]));
+            pause(key % 11);
             scope.spawn(|| cancel(&tokens[1]));
+            pause(key % 13);
+            rig.invoke("account/ann/deposit", &key.to_string(), json!({"amount": 1}));
         });
-    }
+    };
+    std::thread::scope(|scope| {
+        for caller in 0..4 {
+            scope.spawn(move || (caller..2000).step_by(4).for_each(race));
+        }
+    });
     assert_eq!(rig.get("/v1/cluster").ok()["counters"]["voided"], 0);
 }
 
