@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::Salt;
-use twinrun_proto::reach::HandlerId;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{ShardId, Timestamp};
 
 use crate::address::EntityRef;
+use crate::entry::NamedHandler;
 use crate::output::Output;
 use crate::rows::Layout;
 use crate::tables::Tables;
@@ -35,8 +35,8 @@ pub struct Context<'e> {
     pub output: Output,
     /// The token of the entry's last [`Item::Caller`](crate::entry::Item::Caller).
     pub caller: Option<&'e str>,
-    /// That of the entry's last [`KeyStep::Handler`](crate::entry::KeyStep::Handler).
-    pub handler: Option<HandlerId>,
+    /// That of the entry's next client's invocation.
+    pub handler: Option<NamedHandler>,
     /// Whether the last answer to an operator says that nothing was changed.
     pub has_refused: bool,
     layout: Arc<Layout>,

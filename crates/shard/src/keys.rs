@@ -71,14 +71,12 @@ pub fn recall_within(
 ) -> Result<(), Halt> {
     ensure(reach.is_intact(), DAMAGED_REACH)?;
     let answer = match cx.tables.key_row(&entity, key)? {
-        Some(KeyRow::Ended(conclusion, handler))
+        Some(row) if row.bars(&reach.handlers) => concluded(cx, entity, key, cancelled(0))?,
+        Some(KeyRow::Ended(conclusion, handler, _))
             if conclusion.end != End::Cancelled
                 && !handler.is_some_and(|it| reach.handlers.contains(&it)) =>
         {
             Answer::OutOfReach(key.id)
-        }
-        Some(KeyRow::Barred(bar)) if reach.handlers.iter().all(|it| bar.handlers.contains(it)) => {
-            concluded(cx, entity, key, cancelled(0))?
         }
         _ => return Ok(recall(cx, entity, key, nonce)?),
     };
@@ -94,15 +92,13 @@ pub fn repeat(
     handler: HandlerId,
 ) -> Result<(), Damaged> {
     let answer = match cx.tables.key_row(&entity, key)? {
-        Some(KeyRow::Ended(conclusion, used_by)) => {
+        Some(row) if row.bars(&[handler]) => concluded(cx, entity, key, cancelled(0))?,
+        Some(KeyRow::Ended(conclusion, used_by, _)) => {
             let is_own = conclusion.request == request && used_by.is_none_or(|it| it == handler);
             match is_own || conclusion.end == End::Cancelled {
                 true => concluded(cx, entity, key, conclusion)?,
                 false => Answer::Taken(Taken { id: key.id, request, handler }),
             }
-        }
-        Some(KeyRow::Barred(bar)) if bar.handlers.contains(&handler) => {
-            concluded(cx, entity, key, cancelled(0))?
         }
         Some(KeyRow::Barred(_)) if !cx.tables.has_expired(key)? => Answer::NoRepeat(key.id),
         _ => return recall(cx, entity, key, Seal::default()),
@@ -161,6 +157,11 @@ pub fn cancel(
     let (key @ KeyId { id, .. }, entity) = (cancellation.key_id(), cancellation.entity);
     ensure(cx.layout().owns(&entity), "another shard's entity")?;
     if let Some(reach) = reach
+        && cx.tables.key_row(&entity, key)?.is_some_and(|it| it.bars(&reach.handlers))
+    {
+        return recall_within(cx, (entity, key), Seal::default(), reach);
+    }
+    if let Some(reach) = reach
         && handler_underway(cx, &entity, id)?.is_some_and(|it| !reach.covers(&it))
     {
         cx.output.answer(Answer::OutOfReach(id));
@@ -196,6 +197,8 @@ fn cancelled(attempts: u8) -> Conclusion {
 }
 
 /// Keeps these handlers from a key, unless it has ended or expired.
+///
+/// The key's divergences stay, as they may be those of another handler's request.
 fn bar(cx: &mut Context, (entity, key): (&Entity, KeyId), reach: &Reach) -> Result<(), Damaged> {
     let mut handlers = match cx.tables.key_row(entity, key)? {
         _ if cx.tables.has_expired(key)? => return Ok(()),
@@ -205,7 +208,6 @@ fn bar(cx: &mut Context, (entity, key): (&Entity, KeyId), reach: &Reach) -> Resu
     };
     handlers.retain(|it| !reach.handlers.contains(it));
     handlers.extend(&reach.handlers);
-    cx.tables.clear_strikes(key.id)?;
     // The request that was exempt may be of one of these.
     cx.tables.put_bar(entity, key, &Bar { handlers, ..Bar::default() })
 }

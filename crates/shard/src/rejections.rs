@@ -161,10 +161,12 @@ mod tests {
     use twinrun_proto::evidence::Testimony;
     use twinrun_proto::incident::Harm;
     use twinrun_proto::outcome::{Execution, Refusal};
+    use twinrun_proto::reach::Reach;
+    use twinrun_proto::request::Cancellation;
     use twinrun_proto::{MachineId, Seal};
 
     use super::*;
-    use crate::entry::Item;
+    use crate::entry::{Item, KeyStep};
     use crate::output::AnyStatement;
     use crate::rig::{Rig, account, attestors, candidate, crew, request, turn};
 
@@ -206,6 +208,21 @@ mod tests {
             let voided = rig.apply(vec![item]).voided;
             assert_eq!((voided == 1, is_rejected(&mut rig)), (is_void, is_last), "{described}");
         }
+    }
+
+    #[test]
+    fn a_cancellation_for_another_handler_forgives_no_divergence() {
+        let mut rig = Rig::new();
+        for machines in [[1, 2, 3], [4, 5, 6], [1, 2, 3]] {
+            rig.apply(vec![diverged(machines, [7, 7, 8], "k")]);
+        }
+        let cancellation = Cancellation::new(account("ann"), "k".into());
+        rig.apply(vec![
+            Item::Keys(KeyStep::CancelWithin(cancellation, Reach::of(["another"]))),
+            Item::Keys(KeyStep::Exempt(request(&account("ann"), "k").into())),
+            diverged([4, 5, 6], [7, 7, 8], "k"),
+        ]);
+        assert!(is_rejected(&mut rig));
     }
 
     #[test]

@@ -102,6 +102,7 @@ impl<'e> Turns<'_, 'e> {
         retried: bool,
     ) -> Result<Admitted<'e>, Halt> {
         let (cx, entity) = (&mut *self.cx, subject.entity);
+        let named = cx.handler.take();
         ensure(cx.owns(entity), "another shard's entity")?;
         let mut admitted = Admitted::new(subject, retried, None);
         match subject.send_id() {
@@ -112,7 +113,7 @@ impl<'e> Turns<'_, 'e> {
                     Some(KeyRow::Barred(bar)) if bar.exempt == subject.seal => {}
                     Some(_) => return Err(Halt::Void("the ID is used")),
                 }
-                (admitted.token, admitted.handler) = (cx.caller, cx.handler);
+                admitted.token = cx.caller;
             }
         }
         if cx.tables.may_have_locks()? {
@@ -124,6 +125,11 @@ impl<'e> Turns<'_, 'e> {
         }
         let has_expired = cx.tables.has_expired(subject.id.key_id())?;
         ensure(!has_expired || admitted.suspended().is_some(), "the key has expired")?;
+        // The request of a suspended invocation is stored, and names its handler.
+        if let Some(named) = named.filter(|_| admitted.suspended().is_none()) {
+            admitted.handler = named.checked(subject.seal);
+            ensure(admitted.handler.is_some(), "the handler of another request")?;
+        }
         Ok(admitted)
     }
 

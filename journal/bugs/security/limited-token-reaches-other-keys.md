@@ -13,7 +13,7 @@ Over a link, any invocation under a used key was also sent that key's whole outc
 | --- | --- |
 | A recall or a cancellation of another handler's key | 403 |
 | Another request under a used key | A proven `Taken`, which has nothing of the outcome. While another handler still runs under that key, 503 |
-| A cancellation of an unused key | The row becomes a *bar*, which lists the token's handlers. When another handler's request comes, the leader logs it, and replicas exempt that one request. Its outcome replaces the bar |
+| A cancellation of an unused key | The row becomes a *bar*, which lists the token's handlers. When another handler's request comes, the leader logs it, and replicas exempt that one request. Its outcome replaces the bar, and keeps the list |
 
 **Not chosen.** To refuse a limited token's cancellations would leave a checkout no safe way to give up. Keys of its own would let a repeat under a new token run twice.
 A bar in a row of its own would cost every invocation a second lookup.

@@ -95,7 +95,10 @@ impl Admission {
                 && let Some(slot) = queues.open.find(InvocationId::of(entity, key))
                 && !reach.covers(queues.open[slot].request.handler())
             {
-                out.reply(asker, out_of_reach());
+                // A cancellation that was confirmed is confirmed again once this call has ended.
+                let row = tables.key_row(entity, KeyId::of(entity, key))?;
+                let is_cancelled = row.is_some_and(|it| it.bars(&reach.handlers));
+                out.reply(asker, if is_cancelled { still_running() } else { out_of_reach() });
                 return Ok(());
             }
             if padded_keys::answer(
@@ -164,12 +167,13 @@ impl Admission {
                 {
                     out.reply(asker, reply);
                 } else if proposal.questions.admit(env, asker, recall_bytes(tables, key)?, out) {
+                    let is_for_all = reach.is_none();
                     proposal.push(match reach {
                         Some(reach) => Item::Keys(KeyStep::CancelWithin(cancellation, reach)),
                         None => Item::Cancel(cancellation),
                     });
                     proposal.note_ending(key.id);
-                    withdraw(env, key, tables, (queues, budget, proposal), out)?;
+                    withdraw(env, (key, is_for_all), tables, (queues, budget, proposal), out)?;
                 }
             }
         }
@@ -261,7 +265,7 @@ impl Admission {
         let keys = queues.open.requests().map(|request| request.key_id());
         let expired = keys.filter(|key| key.date.is_some_and(|date| date < floor));
         for call in Vec::from_iter(expired) {
-            withdraw(env, call, tables, (queues, budget, proposal), out)?;
+            withdraw(env, (call, true), tables, (queues, budget, proposal), out)?;
         }
         Ok(())
     }
@@ -286,7 +290,7 @@ fn is_used(
 /// Closes a call that has logged no turn, and has the log say what its callers hear.
 fn withdraw(
     env: &Env,
-    key: KeyId,
+    (key, is_for_all): (KeyId, bool),
     tables: &mut Tables,
     (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
     out: &mut Out,
@@ -295,7 +299,9 @@ fn withdraw(
     if queues.open.find(key.id).is_some_and(|slot| queues.open[slot].has_ended) {
         return Ok(());
     }
-    let Some(call) = queues.withdraw(key.id) else { return Ok(()) };
+    let call =
+        if is_for_all { queues.withdraw(key.id) } else { queues.withdraw_keeping_strikes(key.id) };
+    let Some(call) = call else { return Ok(()) };
     budget.release(call.permit);
     let mut askers = call.askers.into_iter();
     askers.try_for_each(|asker| repeat(env, asker, &call.request, tables, proposal, out))

@@ -112,7 +112,7 @@ impl Proposal {
             return self.push(item);
         }
         let entry = self.room_for(0);
-        entry.set_handler(request.handler());
+        entry.name_handler(&request.decode());
         entry.push(&item);
     }
 
@@ -225,7 +225,7 @@ impl Proposal {
         if send.is_none() {
             entry.set_caller(request.token());
             if !Outcome::is_commit(turn.outcome) && !request.is_query() {
-                entry.set_handler(request.handler());
+                entry.name_handler(&request.decode());
             }
         }
         if !(is_same_crew && entry.takes_turns()) {

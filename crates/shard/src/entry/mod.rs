@@ -3,6 +3,7 @@
 mod atomic;
 mod erasure;
 mod list;
+mod named_handler;
 pub(crate) mod packing;
 mod sends;
 pub(crate) mod split;
@@ -26,6 +27,7 @@ use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, TimelineId, Times
 pub use self::atomic::Atomic;
 pub use self::erasure::Erasure;
 pub use self::list::ListQuestion;
+pub use self::named_handler::NamedHandler;
 pub use self::sends::{Receiving, Sending};
 pub use self::writer::{EncodedTurn, EntryWriter};
 use crate::rows::TimerKey;
@@ -201,8 +203,8 @@ pub enum KeyStep {
     },
     /// The same, for the keys that the commits which a forced recovery has lost can have taken.
     RefuseLostInRecovery(WitnessedTime),
-    /// The handler of the clients' invocations that end without a commit, until the entry's next such item.
-    Handler(HandlerId),
+    /// The handler of the entry's next client's invocation, which may end without a commit.
+    Handler(NamedHandler),
     /// Answers a request whose key is used. Only the request that used it gets the outcome.
     Repeat {
         entity: Entity,

@@ -5,12 +5,11 @@
 //! this module to it.
 
 use twinrun_proto::cursor::Put;
-use twinrun_proto::reach::HandlerId;
 use twinrun_proto::request::Request;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Seal, Timestamp, TokenId, codec};
 
-use super::{Attestors, Item, KeyStep, packing};
+use super::{Attestors, Item, KeyStep, NamedHandler, packing};
 
 /// The tag of [`Item::Turns`].
 const TURNS: u8 = 0;
@@ -28,8 +27,6 @@ pub struct EntryWriter {
     turns: Option<(usize, usize)>,
     /// That of the last [`Item::Caller`].
     caller: Option<TokenId>,
-    /// That of the last [`KeyStep::Handler`].
-    handler: Option<HandlerId>,
 }
 
 /// A [`Turn`](crate::entry::Turn) whose subject and outcome are encoded.
@@ -67,12 +64,9 @@ impl EntryWriter {
         }
     }
 
-    /// The same for its handler, if it may end without a commit.
-    pub fn set_handler(&mut self, handler: &str) {
-        let handler = HandlerId::of(handler);
-        if self.handler.replace(handler) != Some(handler) {
-            self.push(&Item::Keys(KeyStep::Handler(handler)));
-        }
+    /// Names the handler of the next client's invocation, if it may end without a commit.
+    pub fn name_handler(&mut self, request: &Request) {
+        self.push(&Item::Keys(KeyStep::Handler(NamedHandler::of(request))));
     }
 
     /// Whether the last item holds turns, so that more may be pushed.

@@ -28,6 +28,7 @@ impl Key for InvocationId {
 /// The value of a client invocation's ID row: its conclusion, its handler, and the seal of its entity's name.
 ///
 /// Rows of release 0.5 and earlier name no handler. Neither does a cancellation, unless it is a [`Bar`].
+/// An outcome that replaces a bar keeps its handlers, after its own.
 ///
 /// An ID is a hash, so an erasure finds the row by that seal, even once the entity's history has left the
 /// disks. The seal ends with the offset of the entity's slot, by which a split divides the rows. Erased rows
@@ -79,7 +80,8 @@ impl IdRow {
 
 /// What an ID row says of its key.
 pub enum KeyRow {
-    Ended(Conclusion, Option<HandlerId>),
+    /// With the handler that used the key, and those for which it had been cancelled.
+    Ended(Conclusion, Option<HandlerId>, Vec<HandlerId>),
     Barred(Bar),
 }
 
@@ -101,8 +103,14 @@ impl KeyRow {
             End::Cancelled if handlers.len() > 0 => {
                 Self::Barred(Bar { handlers: handlers.collect(), exempt: conclusion.request })
             }
-            _ => Self::Ended(conclusion, handlers.next()),
+            _ => Self::Ended(conclusion, handlers.next(), handlers.collect()),
         })
+    }
+
+    /// Whether limited tokens have cancelled the key for each of these handlers.
+    pub fn bars(&self, handlers: &[HandlerId]) -> bool {
+        let (Self::Ended(.., barred) | Self::Barred(Bar { handlers: barred, .. })) = self;
+        handlers.iter().all(|it| barred.contains(it))
     }
 }
 

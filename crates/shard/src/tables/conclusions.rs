@@ -25,7 +25,7 @@ impl Tables {
         key: KeyId,
     ) -> Result<Option<Conclusion>, Damaged> {
         Ok(match self.key_row(entity, key)? {
-            Some(KeyRow::Ended(conclusion, _)) => Some(conclusion),
+            Some(KeyRow::Ended(conclusion, ..)) => Some(conclusion),
             Some(KeyRow::Barred(_)) | None => None,
         })
     }
@@ -41,7 +41,7 @@ impl Tables {
         key: KeyId,
     ) -> Result<Option<(Conclusion, usize)>, Damaged> {
         Ok(match self.sized_key_row(key)? {
-            Some((KeyRow::Ended(conclusion, _), bytes)) => Some((conclusion, bytes)),
+            Some((KeyRow::Ended(conclusion, ..), bytes)) => Some((conclusion, bytes)),
             Some((KeyRow::Barred(_), _)) | None => None,
         })
     }
@@ -145,23 +145,29 @@ impl Tables {
         let tail = if version >= Version::DELETIONS { &name } else { IdRow::offset_in(&name) };
         let Address { table, key, seal } = Address::new(id.table(), id.key());
         let bar = match may_be_barred {
-            true => self.read(table, id.key(), |row| {
-                let bar = row.filter(|it| matches!(KeyRow::decode(it), Ok(KeyRow::Barred(_))));
-                bar.map_or(0, |bar| row_digest(seal, Some(bar)))
+            true => self.read(table, id.key(), |row| match row.map(KeyRow::decode) {
+                Some(Ok(KeyRow::Barred(bar))) => Some((row_digest(seal, row), bar.handlers)),
+                _ => None,
             })?,
-            false => 0,
+            false => None,
         };
+        let (bar, mut barred) = bar.unwrap_or_default();
+        // A host may have committed a call whose delegation a forced recovery has lost.
+        barred.retain(|it| Some(*it) != handler);
         let handler = handler.filter(|_| version >= Version::HANDLERS_OF_KEYS);
+        // The first handler of a row is taken for the one that used the key.
+        let barred = if handler.is_some() { &barred[..] } else { &[] };
         let handler = handler.as_ref().map_or(&[][..], |it| &it.0);
         let row = self.overlay.put(table, key, |out| {
             write(out);
             out.extend_from_slice(handler);
+            out.extend(barred.iter().flat_map(|it| it.0));
             out.extend_from_slice(tail);
         });
         let digest = row_digest(seal, Some(row));
         self.sum.replace(bar, digest);
         id.date.inspect(|date| self.dated_changes.note(*date, bar, digest));
-        Ok(&row[..row.len() - handler.len() - tail.len()])
+        Ok(&row[..row.len() - handler.len() - size_of_val(barred) - tail.len()])
     }
 
     #[inline]

@@ -1,14 +1,21 @@
 //! What the keys of other handlers give to a token that is limited to some.
 
-use twinrun_proto::Seal;
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::proof::End;
 use twinrun_proto::reach::{HandlerId, Reach};
 use twinrun_proto::request::{Cancellation, Origin, Request};
+use twinrun_proto::version::Version;
+use twinrun_proto::{Seal, codec};
 
-use crate::entry::{Item, KeyStep};
+use crate::entry::{Item, KeyStep, NamedHandler};
 use crate::output::{Answer, AnyStatement};
 use crate::rig::{Rig, account};
+
+fn rig() -> Rig {
+    let mut rig = Rig::new();
+    rig.version = Version::HANDLERS_OF_KEYS;
+    rig
+}
 
 fn call(handler: &str) -> Request {
     Request::new(account("ann"), Origin::Client { key: "k".into() }, handler.into(), "1".into())
@@ -22,7 +29,7 @@ fn cancel_for(handler: &str) -> Item {
 /// Whether replicas let a leader end this handler's call, after these items.
 fn runs(rig: &mut Rig, handler: &str, mut items: Vec<Item>) -> bool {
     let turn = rig.turn(&call(handler).subject, Ending::Decline { reason: "secret".into() });
-    items.extend([Item::Keys(KeyStep::Handler(HandlerId::of(handler))), turn]);
+    items.extend([Item::Keys(KeyStep::Handler(NamedHandler::of(&call(handler)))), turn]);
     rig.apply(items).voided == 0
 }
 
@@ -48,8 +55,7 @@ fn replicas_keep_a_cancelled_handler_from_a_key_that_another_may_use() {
 
 #[test]
 fn only_the_request_that_used_a_key_is_sent_its_outcome() {
-    let mut rig = Rig::new();
-    rig.version = twinrun_proto::version::Version::HANDLERS_OF_KEYS;
+    let mut rig = rig();
     assert!(runs(&mut rig, "fund", Vec::new()));
     let used = call("fund").subject;
     for (request, handler, is_sent) in
@@ -65,4 +71,60 @@ fn only_the_request_that_used_a_key_is_sent_its_outcome() {
             other => panic!("{other:?}"),
         }
     }
+}
+
+#[test]
+fn a_decline_is_void_if_its_handler_is_damaged() {
+    let sound = codec::encode(&NamedHandler::of(&call("fund")));
+    let flipped = (0..8 * sound.len()).map(|bit| {
+        let mut bytes = sound.to_vec();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        codec::decode(&bytes).unwrap()
+    });
+    let renamed = Request { handler: "pay".into(), ..call("fund") };
+    for named in flipped.chain([&renamed, &call("pay")].map(NamedHandler::of)) {
+        let mut rig = rig();
+        let turn = rig.turn(&call("fund").subject, Ending::Decline { reason: "secret".into() });
+        assert_eq!(rig.apply(vec![Item::Keys(KeyStep::Handler(named)), turn]).voided, 1);
+        assert!(runs(&mut rig, "fund", Vec::new()));
+    }
+}
+
+#[test]
+fn a_cancellation_outlasts_another_handlers_use_of_its_key() {
+    for commits in [false, true] {
+        let (mut rig, key) = (rig(), call("pay").subject.key_id());
+        rig.apply(vec![cancel_for("pay"), Item::Keys(KeyStep::Exempt(call("fund").into()))]);
+        if commits {
+            let commit = Ending::Commit(rig.commit(&account("ann")));
+            let turn = rig.turn(&call("fund").subject, commit);
+            assert_eq!(rig.apply(vec![turn]).voided, 0);
+        } else {
+            assert!(runs(&mut rig, "fund", Vec::new()));
+        }
+        for name in ["pay", "fund", "other"] {
+            let (request, handler) = (call(name).subject.seal, HandlerId::of(name));
+            let (nonce, reach) = (Seal(1), Reach::of([name]));
+            for item in [
+                cancel_for(name),
+                Item::Keys(KeyStep::RecallWithin { entity: account("ann"), key, nonce, reach }),
+                Item::Keys(KeyStep::Repeat { entity: account("ann"), key, request, handler }),
+            ] {
+                let answer = rig.apply(vec![item]).statements.pop().unwrap();
+                let is_cancelled = matches!(&answer, AnyStatement::Answer(Answer::Concluded(.., it))
+                    if it.conclusion.end == End::Cancelled);
+                assert_eq!(is_cancelled, name == "pay", "{name}: {answer:?}");
+            }
+        }
+    }
+}
+
+/// A corrupt leader could pass the first proof to a caller for whom the key is not cancelled.
+#[test]
+#[should_panic(expected = "one proof serves for both")]
+fn known_issue_the_proof_of_a_limited_cancellation_is_not_that_of_a_full_one() {
+    let for_all = Item::Cancel(Cancellation::new(account("ann"), "k".into()));
+    let [limited, full] =
+        [cancel_for("pay"), for_all].map(|it| rig().apply(vec![it]).statements[0].seal());
+    assert_ne!(limited, full, "one proof serves for both");
 }

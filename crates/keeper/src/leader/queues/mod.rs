@@ -163,9 +163,15 @@ impl Queues {
     /// Closes a call or a send wherever it is, so that nothing more of it is logged. One that has issued
     /// an inline effect, or is delegated, must go on, and stays.
     pub fn withdraw(&mut self, id: InvocationId) -> Option<Invocation> {
+        let invocation = self.withdraw_keeping_strikes(id);
         self.open.strikes.remove(&id);
+        invocation
+    }
+
+    /// The same for a call whose key may still be used, and so keeps its divergences.
+    pub fn withdraw_keeping_strikes(&mut self, id: InvocationId) -> Option<Invocation> {
         let slot = self.open.find(id).filter(|slot| !self.open[*slot].is_underway())?;
-        let invocation = self.close(id)?;
+        let invocation = self.dismiss(id)?;
         let queue = self.entities.wake(name_of(&invocation));
         queue.calls.retain(|waiting| *waiting != slot);
         if invocation.sender.is_some() {
