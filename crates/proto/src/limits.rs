@@ -49,8 +49,8 @@ pub const BUSY_TIME: Duration = Duration::from_secs(5);
 pub const RETRIES: usize = 3;
 /// How far a recorded clock reading may be from the clock of a machine that checks it.
 pub const CLOCK_SKEW: Duration = Duration::from_secs(5);
-/// A lost commit follows all that the log has kept, but may be dated before them. Two clocks can each
-/// be off by the tolerated skew, and a leader that is cut off goes on logging for less than that.
+/// A lost commit follows all that the log has proven, but may be dated before them. Two clocks can each
+/// be off by the tolerated skew, and a commit's date may be as far from the clocks that check it.
 pub const MISDATED_BY: Duration = CLOCK_SKEW.saturating_mul(3);
 /// How far a new key's date may be ahead of the cluster's time. A restored cluster must refuse every
 /// date that the old one could have taken, so this is short.

@@ -11,7 +11,7 @@ use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::time::WitnessedTime;
 
 use crate::context::{Context, Halt};
-use crate::reruns::{lost_from, mark_waiting_work};
+use crate::reruns::{latest_time, mark_waiting_work};
 use crate::rows::{LostSince, LostSinceKey, LostTimeKey};
 use crate::sends::Outbox;
 
@@ -21,7 +21,7 @@ pub fn begin(cx: &mut Context, has_unlisted_effects: bool) -> Result<(), Damaged
     let row = slot.row.get_or_insert(LostSince { cut: cx.entry.at, has_unlisted_effects });
     row.has_unlisted_effects |= has_unlisted_effects;
     // A plain backup is dated by one clock, and too short a lost time would pay twice.
-    if has_unlisted_effects && let reached @ Timestamp(1..) = lost_from(cx)? {
+    if has_unlisted_effects && let reached @ Timestamp(1..) = latest_time(cx)? {
         row.cut = row.cut.min(reached);
     }
     cx.tables.save(&slot);
@@ -58,9 +58,8 @@ pub fn end(
 
     if has_unlisted_effects {
         let until = now + MISDATED_BY;
-        mark_waiting_work(cx, outbox, shards, until, |ready| {
-            Rerun::within(until - ready.max(cut))
-        })?;
+        let rerun = |ready: Timestamp| Rerun::within(until - ready.max(cut));
+        mark_waiting_work(cx, outbox, shards, (until, rerun), rerun)?;
     }
     Ok(())
 }

@@ -5,11 +5,14 @@
 //! as usual, which brings the books back. The mark passes to its sends, timers, calls and outcome
 //! handlers, on any shard, and an effect that is issued under it is unknown from the start.
 
+use std::time::Duration;
+
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::{Damaged, Row, TERMS_PER_RECOVERY};
 use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::version::Version;
 use twinrun_proto::{Sealed, Timestamp, codec};
 
 use crate::context::{Context, Halt};
@@ -52,10 +55,18 @@ fn mark_open_work(
     }
     let lost_from = lost_from(cx)?;
     let lost_until = cx.entry.at + MISDATED_BY;
-    let rerun = |ready: Timestamp| Rerun::on_one_shard(lost_until - ready.max(lost_from));
+    let rerun = Rerun::on_one_shard(lost_until - lost_from);
+    // A thawed leader dates its rows later than the lost commits did the same work. So the work may have
+    // run at any time since the loss, and a timer may have been due earlier by the length of the freeze.
+    let frozen_for = match lost_from {
+        Timestamp(0) => Duration::ZERO,
+        _ => latest_time(cx)? - lost_from,
+    };
+    let not_due = lost_until + frozen_for;
+    let of_timer = |due: Timestamp| Rerun::on_one_shard(not_due - due.max(lost_from + frozen_for));
 
     // This comes first, so that what the effects post is not taken for older than it is.
-    mark_waiting_work(cx, outbox, shards, lost_until, rerun)?;
+    mark_waiting_work(cx, outbox, shards, (not_due, of_timer), |_| rerun)?;
     Effects { cx, outbox }.recovered(rerun, has_all_claims)
 }
 
@@ -65,10 +76,18 @@ pub fn mark_held_sends(cx: &mut Context, staying: Sealed<SlotRange>) -> Result<(
     disowned::mark(cx, staying, rerun)
 }
 
-/// The time up to which a recovered log is known to reach.
+/// A time that all the commits which a recovery has lost come after. The log's last commit does not
+/// give one, as it may be that of a leader that had long been replaced.
 pub fn lost_from(cx: &mut Context) -> Result<Timestamp, Damaged> {
-    let reached = cx.tables.get(&ReachedKey)?.unwrap_or_default();
-    Ok(history::last_commit_at(cx.tables, cx.entry.shard)?.max(reached))
+    if cx.entry.version < Version::MARKED_RERUNS {
+        return history::last_commit_at(cx.tables, cx.entry.shard);
+    }
+    Ok(cx.tables.get(&ReachedKey)?.unwrap_or_default())
+}
+
+/// The time up to which the log reaches, if all of it has been proven.
+pub fn latest_time(cx: &mut Context) -> Result<Timestamp, Damaged> {
+    Ok(history::last_commit_at(cx.tables, cx.entry.shard)?.max(lost_from(cx)?))
 }
 
 /// An entry's own time may be that of one wrong clock, and too short a lost time would pay twice.
@@ -83,20 +102,20 @@ pub fn note_time_reached(cx: &mut Context, time: WitnessedTime) -> Result<(), Ha
     Ok(())
 }
 
-/// Marks the sends, the timers that are due before `lost_until` and the suspended invocations.
-/// `rerun` is given a time before which the work cannot have run.
+/// Marks the sends, the timers that are due before `not_due` and the suspended invocations.
+/// `rerun` is given a time before which the work cannot have run, and `of_timer` a due time.
 pub fn mark_waiting_work(
     cx: &mut Context,
     outbox: &mut Outbox,
     shards: u16,
-    lost_until: Timestamp,
+    (not_due, of_timer): (Timestamp, impl Fn(Timestamp) -> Rerun),
     rerun: impl Fn(Timestamp) -> Rerun,
 ) -> Result<(), Damaged> {
     let queued = cx.tables.book_under(&[QueuedKey::PREFIX])?;
     change_own::<QueuedKey>(cx, queued, |it| rerun(it.since).mark(&mut it.send.cause))?;
-    let not_due = TimerKey { due: lost_until.0, set: (0, 0) }.raw();
+    let not_due = TimerKey { due: not_due.0, set: (0, 0) }.raw();
     let due = cx.tables.book_between(&[TimerKey::PREFIX][..]..&not_due[..], usize::MAX)?;
-    change_own::<TimerKey>(cx, due, |it| rerun(Timestamp(it.key.due)).mark(&mut it.cause))?;
+    change_own::<TimerKey>(cx, due, |it| of_timer(Timestamp(it.key.due)).mark(&mut it.cause))?;
     let holds = cx.tables.book_under(&[HoldKey::PREFIX])?;
     change_own::<HoldKey>(cx, holds, |hold| {
         if let Some(suspended) = &hold.suspended {

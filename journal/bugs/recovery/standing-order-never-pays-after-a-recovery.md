@@ -6,7 +6,7 @@
 
 **Cause.** [The mark on reruns](recovery-sends-payouts-again.md) counted the lost time from the shard's last commit, or else from 1970. An idle shard logged nothing, so its log looked like that of a replica that had fallen behind.
 
-**Fix.** A leader logs a time that two machines bear out when it takes office, and every ten minutes. The lost time counts from the later of that and the last commit.
+**Fix.** A leader logs a time that two machines bear out when it takes office, and every ten minutes. The lost time counts from that, and [no longer from the last commit](thawed-leader-hides-lost-calls.md).
 
 | Option | Result |
 | --- | --- |
@@ -16,7 +16,7 @@
 
 **Cost.** Protocol 8 has one more log item and row. Each shard logs one small item for each leader, and one in ten minutes.
 
-**What is left.** Up to ten minutes of idle time still count as lost, and so does time in which no workers bore out a clock. If the surviving disk has neither a commit nor a logged time, the lost time still counts from 1970.
+**What is left.** Up to ten minutes of idle time still count as lost, and so does time in which no workers bore out a clock. If the surviving disk has no logged time, the lost time still counts from 1970.
 That takes a disk from before the shard's first leader with slots had witnesses. The parent's time cannot stand in for the child's, as the parent's log may reach past the child's lost commits.
 
 **Tests.** `the_time_for_which_a_shard_was_idle_does_not_count_as_lost` and the two after it, in `crates/shard/src/split/tests/reruns.rs`.

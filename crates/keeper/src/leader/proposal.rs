@@ -188,6 +188,11 @@ impl Proposal {
         self.proven + (self.unproven + self.entries.len() - 1) as u64
     }
 
+    /// Whether no entry waits to leave.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     /// The entries with a lower number are proven.
     pub fn proven(&self) -> u64 {
         self.proven

@@ -1,6 +1,5 @@
 //! What becomes of effects when their shard has lost commits. [`crate::reruns`] has the rule.
 
-use twinrun_proto::Timestamp;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::EffectKey;
@@ -8,16 +7,12 @@ use twinrun_proto::effect::EffectKey;
 use super::{EffectRow, Effects, Row};
 
 impl Effects<'_, '_> {
-    /// The claims stay, as their workers may yet report. `rerun` is given the time of an effect's issue.
-    pub fn recovered(
-        &mut self,
-        rerun: impl Fn(Timestamp) -> Rerun,
-        has_all_claims: bool,
-    ) -> Result<(), Damaged> {
+    /// The claims stay, as their workers may yet report.
+    pub fn recovered(&mut self, rerun: Rerun, has_all_claims: bool) -> Result<(), Damaged> {
         // An orphan that is settled may have yet to be told to its outcome handler.
         let is_open = |row: &EffectRow| row.stage.settlement().is_none() || row.repair.is_some();
         self.change_each(is_open, |row| {
-            rerun(row.issued).mark(&mut row.cause);
+            rerun.mark(&mut row.cause);
             if has_all_claims {
                 row.end_lookups();
             } else if row.stage.settlement().is_none() {

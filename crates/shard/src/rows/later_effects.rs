@@ -33,7 +33,7 @@ pub enum AfterCut {
     UnlistedEffects,
 }
 
-/// The last time that a leader has logged, from which a forced recovery counts the lost time.
+/// The last time that a leader has logged as proven. A forced recovery counts the lost time from it.
 #[derive(Serialize)]
 pub struct ReachedKey;
 

@@ -12,7 +12,7 @@ use twinrun_proto::{Name, Sealed, ShardId};
 use super::handlers::Leg;
 use super::purse;
 use crate::workload::PATIENT;
-use crate::{Cluster, Image, Plan};
+use crate::{Cluster, Host, Image, Plan};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -21,6 +21,15 @@ fn start(shards: u16, has_spare: bool) -> Cluster {
     (plan.keepers, plan.shape.shards, plan.has_spare) = (3, shards, has_spare);
     let mut cluster = Cluster::start(plan);
     cluster.run_for(SECOND);
+    cluster
+}
+
+/// Shard 0 outlives the two followers of shard 1.
+fn start_on_four_keepers() -> Cluster {
+    let mut plan = Plan::calm(0);
+    (plan.keepers, plan.shape.shards, plan.has_spare) = (4, 2, false);
+    let mut cluster = Cluster::start(plan);
+    cluster.run_for(20 * SECOND);
     cluster
 }
 
@@ -56,10 +65,39 @@ impl Cluster {
         self.cut_power(keepers[0]);
         self.tamper(|_, _, _| {});
         keepers[1..].iter().for_each(|keeper| self.swap_disk(*keeper, Image::default()));
+        self.restart_and_recover(&keepers);
+    }
+
+    fn restart_and_recover(&mut self, keepers: &[Host]) {
         keepers.iter().for_each(|keeper| self.restart(*keeper));
         self.run_for(2 * SECOND);
         assert_eq!(self.recover_all(), Ok(()));
         self.run_for(6 * SECOND);
+    }
+
+    /// The leader of shard 1, which has this purse, is frozen, and runs `waiting` as it thaws. By then
+    /// its followers have committed that call and `work`, and lost their disks.
+    fn recover_from_thawed_leader(
+        &mut self,
+        loser: &Name,
+        waiting: Invocation,
+        work: impl FnOnce(&mut Self),
+    ) {
+        let (leader, mut others) = (self.leader(&purse(loser)).unwrap(), self.keepers());
+        others.remove(0);
+        others.retain(|it| *it != leader);
+        self.read_purse(loser);
+        self.block(&others, &[leader]);
+        self.pause(leader);
+        self.run_to_end(waiting);
+        work(self);
+        self.run_for(30 * SECOND);
+        others.iter().for_each(|keeper| self.swap_disk(*keeper, Image::default()));
+        self.resume(leader);
+        self.run_for(SECOND);
+        self.heal();
+        self.restart_and_recover(&others);
+        self.search_for_half_done_calls().unwrap();
     }
 
     fn half_done(&mut self) -> Vec<ParkedSend> {
@@ -233,4 +271,29 @@ fn a_call_that_an_undone_split_leaves_half_done_is_listed() {
     });
     assert_eq!([stays, moves].map(|it| cluster.read_purse(it).lines.len()), [0, 1]);
     assert!(!cluster.half_done().is_empty(), "it is half done, and not listed");
+}
+
+#[test]
+fn a_thawed_leaders_last_commit_hides_no_lost_call() {
+    let mut cluster = start_on_four_keepers();
+    let ([sender, late], [buyer, shop]) = (cluster.purses_on(1), cluster.purses_on(0));
+    let post = || Invocation::new(purse(&sender), "post", "k", &call(&buyer, &shop)).unwrap();
+    let waiting = Invocation::new(purse(&late), "pay", "late", &Leg::default()).unwrap();
+    cluster.recover_from_thawed_leader(&sender, waiting, |it| it.run_to_end(post()));
+    assert_eq!(cluster.read_purse(&late).lines.len(), 1, "the leader logged nothing as it thawed");
+    cluster.ask(PATIENT, [post().into()]);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.read_purse(&buyer).lines.len(), 1, "its send has run twice");
+}
+
+/// The key has an outcome, and a send does not name the run that has made it.
+#[test]
+#[should_panic(expected = "no line names the key")]
+fn known_issue_a_call_that_a_thawed_leader_and_its_successor_both_ran_sends_once_or_is_listed() {
+    let mut cluster = start_on_four_keepers();
+    let ([sender], [buyer, shop]) = (cluster.purses_on(1), cluster.purses_on(0));
+    let post = Invocation::new(purse(&sender), "post", "both", &call(&buyer, &shop)).unwrap();
+    cluster.recover_from_thawed_leader(&sender, post, |_| {});
+    let is_listed = cluster.parked_sends().unwrap().iter().any(|it| it.reason.contains("\"both\""));
+    assert!(cluster.read_purse(&buyer).lines.len() == 1 || is_listed, "no line names the key");
 }

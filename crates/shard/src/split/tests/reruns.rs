@@ -68,6 +68,22 @@ fn a_standing_order_pays_again_only_once_it_is_past_the_lost_time() {
     }
 }
 
+/// The next leader ran the same call at once, and its timer has paid five times since.
+#[test]
+fn a_standing_order_that_a_thawed_leader_has_set_does_not_pay_for_the_time_of_the_freeze() {
+    let (mut shards, ann) = (Shards::new().at(Version::MARKED_RERUNS), entity_of(PARENT));
+    let next = || vec![send(&ann, 1, Some(MINUTE))];
+    shards.log_time();
+    shards.rig(PARENT).now = shards.rig(PARENT).now + 5 * MINUTE;
+    assert!(shards.commit(PARENT, &ann, "order", next()));
+    shards.recover(PARENT);
+    for state in [Unknown, Unknown, Unknown, Unknown, Unknown, Pending] {
+        shards.rig(PARENT).now = shards.rig(PARENT).now + MINUTE;
+        shards.fire_all(PARENT);
+        assert_eq!(shards.pay_for_send(PARENT, next()), state);
+    }
+}
+
 impl Shards {
     /// Both shards are restored from a plain backup of this moment, and start so much later.
     fn restore(&mut self, lost: Duration) {
@@ -137,6 +153,7 @@ fn no_delay_ends_the_doubt_on_a_shard_that_may_have_the_first_runs_timer() {
         let mut shards = Shards::new().at(Version::MARKED_RERUNS);
         let payer = entity_of(if shard == OTHER { OTHER } else { CHILD });
         let ann = entity_of(PARENT);
+        shards.log_time();
         assert!(shards.commit(PARENT, &ann, "order", vec![send(&ann, 1, None)]));
         shards.recover(PARENT);
         shards.pay_for_send(PARENT, vec![send(&payer, 2, None)]);
