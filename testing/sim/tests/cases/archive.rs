@@ -33,7 +33,10 @@ fn assert_paid_only_once_the_archive_is_back(cluster: &mut Cluster) {
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.bank_requests(), 0);
     cluster.set_archive_down(false);
-    assert!(cluster.run_until(20 * SECOND, |it| it.bank_requests() == 1));
+    // One simulated upload can take over 20 s, in which no payout may leave.
+    let cuts_before = count(cluster, "archive: a cut is stored");
+    assert!(cluster.run_until(60 * SECOND, |it| it.bank_requests() == 1));
+    assert!(count(cluster, "archive: a cut is stored") <= cuts_before + 2);
 }
 
 #[test]

@@ -89,7 +89,11 @@ fn a_read_that_waits_for_a_stalled_fee_account_holds_up_no_payment() -> Result<(
     let stall = Fault { entity: jar, ms: 7000, ..Fault::always(FaultKind::Stall) };
     cluster.workers().into_iter().for_each(|it| cluster.inject(it, stall.clone()));
     cluster.run_for(SECOND);
-    for _ in 0..8 {
+    // The fees are drawn by chance, so eight rounds may not make any read wait too long.
+    for round in 0..40 {
+        if round >= 8 && count(&cluster, "a read of several entities is refused") > 0 {
+            break;
+        }
         (0..6).for_each(|_| cluster.pay_in_cycles(1, SECOND / 2));
         cluster.run_for(SECOND);
         cluster.read_purses();
