@@ -15,6 +15,9 @@ use crate::{Seal, Sealed, ShardId, TimelineId};
 pub struct Fence {
     pub timeline: TimelineId,
     pub shard: ShardId,
+    /// The seal of the charter, if a split made the shard. A recovery can make the directory forget a
+    /// split, and the next one's child then has the same number.
+    pub charter: Option<Seal>,
     /// The entry that began the winner's term, and the seal of its membership.
     pub election: LogId,
     pub membership: Seal,
@@ -22,13 +25,13 @@ pub struct Fence {
 
 /// The latest fence of each shard. Each keeps its seal, so that damage to it stops no shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Fences(BTreeMap<(TimelineId, ShardId), Sealed<Fence>>);
+pub struct Fences(BTreeMap<(TimelineId, ShardId, Option<Seal>), Sealed<Fence>>);
 
 impl Fences {
     /// Returns whether it is news.
     pub fn insert(&mut self, sealed: Sealed<Fence>) -> bool {
         let Some(fence) = sealed.clone().open() else { return false };
-        let key = (fence.timeline, fence.shard);
+        let key = (fence.timeline, fence.shard, fence.charter);
         let known = self.0.get(&key).cloned().and_then(Sealed::open);
         let is_news = known.is_none_or(|known| known.election.term < fence.election.term);
         if is_news {
@@ -37,9 +40,9 @@ impl Fences {
         is_news
     }
 
-    /// Whether the leader of this term is from before one of them.
+    /// Whether the leader of this term may be from before one of them.
     pub fn shut_out(&self, shard: ShardId, term: u64) -> bool {
-        let of_shard = self.0.iter().filter(|((_, fenced), _)| *fenced == shard);
+        let of_shard = self.0.iter().filter(|((_, fenced, _), _)| *fenced == shard);
         of_shard.filter_map(|(_, it)| it.clone().open()).any(|it| term < it.election.term)
     }
 

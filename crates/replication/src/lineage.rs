@@ -82,6 +82,12 @@ impl Lineage {
         Self { generations: vec![generation], known_after: 0, ..Self::unknown(begins) }
     }
 
+    /// The seal of the charter that this log is known to begin with. Unlike an election, it had no votes.
+    pub(crate) fn charter(&self) -> Option<Seal> {
+        let first = self.generations.first()?;
+        (first.begins == LogId::FIRST && first.supporters.is_empty()).then_some(first.seal)
+    }
+
     /// Whether this is the membership of its first entry.
     pub(crate) fn begins_with(&self, membership: &Membership) -> bool {
         let first = self.generations.first();

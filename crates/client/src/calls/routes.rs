@@ -52,6 +52,10 @@ impl Routes {
                 self.slots = Some((view.version, slots));
             }
             if view.version > self.view.version {
+                // A recovered directory may have forgotten a split, and then gives out its number again.
+                if view.added.recoveries != self.view.added.recoveries {
+                    self.recoveries.retain(|shard, _| shard.0 < view.shape.shards);
+                }
                 self.view = view.clone();
             }
         }

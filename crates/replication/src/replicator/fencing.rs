@@ -10,14 +10,16 @@ impl Replicator {
     /// one stray disk from a rehearsal would otherwise stop production.
     pub fn fence(&self, now: Moment, was_moved: bool) -> Option<Fence> {
         let (election, membership) = self.lineage().fencing_election(was_moved)?;
-        let fence =
-            Fence { timeline: self.history, shard: self.log().shard(), election, membership };
+        let (shard, charter) = (self.log().shard(), self.lineage().charter());
+        let fence = Fence { timeline: self.history, shard, charter, election, membership };
         (self.is_voter() && self.has_served_lately(now)).then_some(fence)
     }
 
     /// A worker has shown this.
     pub fn note_fence(&mut self, host: &Host, fence: Fence) {
-        if fence.timeline != self.history {
+        let is_of_another_child =
+            fence.charter.is_some() && fence.charter != self.lineage().charter();
+        if fence.timeline != self.history || is_of_another_child {
             return;
         }
         if self.known_fence.is_none_or(|known| known.election.term < fence.election.term) {

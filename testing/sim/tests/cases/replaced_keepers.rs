@@ -1,9 +1,11 @@
 //! Two keepers that a forced recovery has replaced come back, and no keeper tells them of it.
 
+use twinrun_proto::ShardId;
+use twinrun_proto::slots::Slot;
 use twinrun_sim::{Cluster, Host};
 
 use crate::known_issues::funded;
-use crate::rehearsals::replace_disk;
+use crate::rehearsals::{cut_all, replace_disk};
 use crate::{SECOND, balance, count, deposit};
 
 /// Ann holds 1,000. The first keeper is cut off, and the other two have demoted it.
@@ -113,6 +115,16 @@ fn replaced_keepers_serve_nothing_once_a_worker_has_seen_the_recovery() {
 }
 
 #[test]
+fn a_replaced_leader_steps_down_if_both_keepers_were_only_frozen() {
+    let (mut cluster, _, replaced) = with_a_demoted_keeper();
+    let machines = replaced.map(|keeper| (keeper, cluster.snapshot_and_kill(keeper)));
+    go_on_without(&mut cluster, replaced);
+    machines.into_iter().for_each(|(keeper, machine)| cluster.revert_machine(keeper, machine));
+    assert_the_client_gets_nothing(&mut cluster);
+    assert!(count(&cluster, "a leader steps down, as its disk was replaced") > 0);
+}
+
+#[test]
 fn a_client_that_has_seen_the_recovery_takes_no_answer_from_replaced_keepers() {
     for story in STORIES {
         assert_the_client_gets_nothing(&mut with_new_workers(story()));
@@ -127,6 +139,66 @@ fn a_second_recovery_goes_back_to_the_replaced_keepers() {
         cluster.recover_all().unwrap();
         assert_eq!(deposit(&mut cluster, 10), Some(1010));
     }
+}
+
+/// Gives Ann's slot to shard 1.
+fn split(cluster: &mut Cluster) {
+    assert_eq!(cluster.shard_count(), 1);
+    cluster.split(ShardId(0), Slot::of(&Cluster::account("ann"), 1).offset);
+    assert!(cluster.run_until(20 * SECOND, |it| it.shard_count() == 2), "the split does not end");
+    cluster.run_for(10 * SECOND);
+}
+
+/// After the story, a recovery goes back to the disks from before it, which know of no split.
+fn assert_a_new_child_serves_after(story: fn(&mut Cluster)) {
+    let mut cluster = funded(|_| {});
+    cut_all(&mut cluster);
+    let originals = Vec::from_iter(cluster.keepers().into_iter().map(|it| (it, cluster.image(it))));
+    story(&mut cluster);
+    assert_eq!(deposit(&mut cluster, 1), Some(1001));
+    cut_all(&mut cluster);
+    originals.into_iter().for_each(|(keeper, disk)| replace_disk(&mut cluster, keeper, disk));
+    cluster.run_for(5 * SECOND);
+    cluster.recover_all().unwrap();
+    assert_eq!(deposit(&mut cluster, 10), Some(1010));
+    split(&mut cluster);
+    assert_eq!(deposit(&mut cluster, 10), Some(1020), "the new child is taken for the old one");
+}
+
+#[test]
+fn a_forgotten_child_on_moved_disks_does_not_shut_out_the_next_with_its_number() {
+    assert_a_new_child_serves_after(|cluster| {
+        for keeper in cluster.keepers() {
+            replace_disk(cluster, keeper, cluster.image(keeper).copied());
+            cluster.declare_moved(keeper);
+        }
+        cluster.run_for(5 * SECOND);
+        split(cluster);
+    });
+}
+
+#[test]
+fn a_forgotten_child_that_was_recovered_does_not_shut_out_the_next_with_its_number() {
+    assert_a_new_child_serves_after(|cluster| {
+        cluster.calm_down();
+        cluster.run_for(5 * SECOND);
+        split(cluster);
+        let empty = cluster.rejoined_disk();
+        cluster.keepers()[1..].iter().for_each(|it| replace_disk(cluster, *it, empty.clone()));
+        cluster.run_for(5 * SECOND);
+        cluster.recover_all().unwrap();
+    });
+}
+
+/// No node knows of the first recovery, so the second holds a plain election, in a lower term.
+#[test]
+#[should_panic(expected = "the client refuses their answers")]
+fn known_issue_a_client_follows_a_recovery_that_goes_back_beside_an_empty_disk() {
+    let mut cluster = with_new_workers(both_start_beside(ThirdDisk::Empty));
+    cluster.run_for(5 * SECOND);
+    cluster.recover_all().unwrap();
+    assert!(cluster.run_until(20 * SECOND, Cluster::has_formed));
+    assert_eq!(balance(&mut cluster), Some(1000), "the client refuses their answers");
 }
 
 /// No process that runs, and no disk that is mounted, has seen the recovery.
