@@ -36,6 +36,7 @@ pub(crate) struct Record {
     /// The keeper that was last given an old, empty or torn disk.
     pub on_wrong_disk: Option<crate::Host>,
     pub forgotten: Vec<crate::runbook::Forgotten>,
+    pub damaged_disks: Vec<crate::Host>,
     /// How often a retry had found no fresh crew when the operator last looked.
     pub stranded_retries: u64,
     /// An operator has given the keeper on the wrong disk an empty one.

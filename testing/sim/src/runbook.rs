@@ -12,6 +12,7 @@ use twinrun_proto::view::Change;
 use crate::{Cluster, Host, Image, marks};
 
 const SECOND: Duration = Duration::from_secs(1);
+pub(crate) const FORCED_ELECTION: &str = "a replica stands in a forced election";
 
 /// Terms of one shard that a keeper had seen, and whose elections a fault has taken from its disk.
 pub(crate) struct Forgotten {
@@ -109,24 +110,44 @@ impl Cluster {
         }
     }
 
-    /// Recovers each shard whose two voters name a third keeper that really has no log of it.
+    /// Recovers each shard whose two voters have restarted, and whose status has named, for ten seconds, a third
+    /// keeper that has no log of it for a known reason. A plain election must be enough, as nothing was lost.
     pub(crate) fn follow_runbook_for_empty_thirds(&mut self) {
-        let mut stopped = Vec::new();
-        for ShardStatus { shard, role, .. } in
-            self.lane_statuses().into_iter().flat_map(|it| it.shards)
-        {
-            let ReplicaRole::Recovering(why) = role else { continue };
-            let is_cause = |keeper: Host| {
-                why.contains(&format!("{} has no log to show", self.name(keeper)))
-                    && self.image(keeper).end(shard).1.is_none()
-            };
-            stopped.extend(self.keepers().into_iter().any(is_cause).then_some(shard));
+        let mut stopped = Vec::from_iter(self.newest_view().placement.keys().copied());
+        for _ in 0..10 {
+            stopped.retain(|shard| self.waits_for_empty_third(*shard));
+            if stopped.is_empty() {
+                return;
+            }
+            self.run_for(SECOND);
         }
-        if !stopped.is_empty() {
-            tracing::info!("an operator vouches for two voters beside an empty disk");
-            // If that is refused, the audit reports the stop.
-            _ = self.recover_shards(&stopped);
+        tracing::info!("an operator vouches for two voters beside an empty disk");
+        let forced = marks::count_of(FORCED_ELECTION);
+        // If that is refused, the audit reports the stop.
+        _ = self.recover_shards(&stopped);
+        self.run_for(10 * SECOND);
+        if marks::count_of(FORCED_ELECTION) > forced {
+            self.record.fail("Progress", format!("no plain election was won in {stopped:?}"));
         }
+    }
+
+    fn waits_for_empty_third(&mut self, shard: ShardId) -> bool {
+        let statuses = self.lane_statuses().into_iter().flat_map(|it| it.shards);
+        let mut causes = Vec::new();
+        for status in statuses.filter(|it| it.shard == shard) {
+            // A voter that has not restarted calls itself a follower, and needs no third log.
+            let ReplicaRole::Recovering(why) = status.role else { return false };
+            causes.push(why);
+        }
+        self.keepers.iter().any(|third| {
+            let advice = format!("{} has no log to show", self.name(third.host));
+            let took_log = |it: &Forgotten| (it.keeper, it.shard) == (third.host, shard);
+            causes.iter().any(|why| why.contains(&advice))
+                && self.image(third.host).end(shard).1.is_none()
+                && (self.record.forgotten.iter().any(took_log)
+                    || self.record.damaged_disks.contains(&third.host)
+                    || self.may_be_sound_and_empty(third.host, shard))
+        })
     }
 
     /// Whether one keeper has an election that no other disk has, and a fault has made `witness`

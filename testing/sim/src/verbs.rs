@@ -250,6 +250,7 @@ impl Cluster {
         }
         info!(host = %self.name(keeper), "fault: {damage:?}");
         self.note_corrupt(keeper);
+        self.record.damaged_disks.push(keeper);
         let sound = self.image(keeper);
         self.keepers[keeper.index()].drive.lock().image.damage(damage, &mut self.world.dice);
         if damage == Damage::TornLog {

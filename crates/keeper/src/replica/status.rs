@@ -188,12 +188,12 @@ impl Replica {
                 format!("waiting for {} to answer", names.join(" and "))
             }
             (VotingStatus::Leaderless(_), _) => match self.replicator.third_with_no_log() {
-                Some(third) => format!(
+                Some(third) if self.replicator.placement().has_started => format!(
                     "both voters have restarted, and {} has no log to show that they were not \
                      replaced: start it on its own disk, or if that is lost, run `twinrun recover`",
                     view.name_of(third)
                 ),
-                None => "waiting for an election, which cannot be won if two disks are lost".into(),
+                _ => "waiting for an election, which cannot be won if two disks are lost".into(),
             },
             (_, Some(source)) => format!("copying a snapshot from {}", view.name_of(source)),
             _ if self.is_copying() => "waiting to copy a snapshot".into(),

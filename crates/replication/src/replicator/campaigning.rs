@@ -50,6 +50,7 @@ impl Replicator {
             && !self.is_shut_out();
         if let Some((order, _)) = self.order.as_ref().filter(|_| !self.consensus.counts_empty_third)
         {
+            tracing::info!(shard = %self.log().shard(), "a replica stands in a forced election");
             // The operator's latest choice must outrank the one that has shut this log out.
             self.known_fence.inspect(|fence| self.consensus.raise_term(fence.election.term));
             self.consensus.campaign(Some(order));

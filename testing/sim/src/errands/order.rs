@@ -101,7 +101,7 @@ impl Cluster {
     fn check_routes(&self) -> Result<(), Failure> {
         let excuses =
             [Trouble::Restore, Trouble::Rehearsal, Trouble::KeeperCorruption, Trouble::Scribbling];
-        let is_excused = marks::count_of("an operator forces recovery") > 0
+        let is_excused = marks::count_of(crate::runbook::FORCED_ELECTION) > 0
             || self.plan.troubles.iter().any(|it| excuses.contains(it));
         let late = "a send comes to a shard that its entity has left";
         match marks::count_of(late) == 0 || is_excused {

@@ -1,5 +1,7 @@
 //! Two sound keepers of three serve, and a keeper that may have forgotten something is not one of them.
 
+use std::time::Duration;
+
 use twinrun_check::Operation;
 use twinrun_sim::{Cluster, Failure, Host, Plan};
 
@@ -39,15 +41,24 @@ fn reboot(cluster: &mut Cluster, keeper: Host) {
 }
 
 #[test]
-fn two_pauses_that_begin_together_end_when_either_keeper_is_back() -> Result<(), Failure> {
-    (0..2).try_for_each(|back| {
+fn each_overlapping_pair_of_faults_ends_when_a_voter_is_back() -> Result<(), Failure> {
+    let pause: (Verb, Verb) = (Cluster::pause, Cluster::resume);
+    let kill: (Verb, Verb) = (Cluster::kill, Cluster::restart);
+    let together =
+        [([pause, pause], 0), ([pause, pause], 1), ([pause, kill], 0), ([kill, pause], 1)];
+    let together = together.map(|(pair, back)| (pair, Duration::ZERO, back));
+    // The first keeper has been demoted by the time that the second fails.
+    let apart = [[pause, pause], [pause, kill], [kill, pause], [kill, kill]];
+    let apart = apart.map(|pair| (pair, 4 * SECOND, 1));
+    together.into_iter().chain(apart).try_for_each(|(pair, gap, back)| {
         script(|cluster, keepers| {
-            for keeper in &keepers[..2] {
+            for ((fail, _), keeper) in pair.into_iter().zip(keepers) {
                 cluster.invoke("ann", Operation::Deposit { amount: 1 });
                 cluster.run_for(SECOND / 500);
-                cluster.pause(*keeper);
+                fail(cluster, keeper);
+                cluster.run_for(gap);
             }
-            cluster.resume(keepers[back]);
+            pair[back].1(cluster, keepers[back]);
             assert_serves_soon(cluster);
         })
     })
