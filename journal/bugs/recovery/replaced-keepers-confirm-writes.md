@@ -1,6 +1,6 @@
 # Two keepers that `recover` replaced serve their old data, and confirm writes
 
-**Fixed wherever some running process or mounted disk has seen the recovery.**
+**Fixed wherever some running process or mounted disk has seen the recovery,** except for [the first reads](originals-answer-before-the-fence.md).
 
 **Found by** an independent tester (a model), by reading. [The design](../../design/replaced-keepers.md#what-remains) had named the cases, and none had a test.
 
@@ -22,14 +22,14 @@ answer 1,000 and confirm a deposit of 10 as 1,010. The client and the workers ha
 | --- | --- |
 | [Vote records are gone](../keepers/vote-records-lose-commits.md) | The last case |
 | The third vote must come from a disk that has a log, once the shard has had three voters | The empty disk, also after every other process has restarted |
-| Workers remember the recovery's election as a [fence](../../../docs/internals/replication.md#fences), and show it to each keeper before that can use them. A log that lacks it does not lead | Reads and writes in all cases, for every caller. That includes HTTP callers, whose client runs inside the replaced keeper |
+| Workers remember the recovery's election as a [fence](../../../docs/internals/replication.md#fences), and show it to each keeper before that can use them. A log that lacks it does not lead | Writes in all cases, and reads once a worker has answered, for every caller. That includes HTTP callers, whose client runs inside the replaced keeper |
 | A client drops proofs from before a recovery that it has seen | That client's reads and writes, even with new workers |
 
 A second `recover` from the replaced disks takes a term above the fence, and so outranks the first.
 
 **Cost.** Two voters that restart together beside an empty third now wait for `recover`, as `status` says. That holds a plain election there, and so loses nothing. One replaced disk and a power cut before it has caught up are enough, and three of the simulator's regular seeds met that. Its operator now follows the advice. Two of the simulator's scripts demanded service there, and now assert the stop and its end.
 A rehearsal that runs `recover` within reach of production's workers stops production, until `recover` is run there too. After a recovery, each ping and pong carries about 30 bytes for each recovered shard.
-If an operator goes back past two recoveries after all workers have restarted, Rust clients that saw the later one must restart too.
+If an operator goes back past two recoveries after all workers have restarted, Rust clients that saw the later one must restart too. One recovery is enough if the way back is the plain election beside an empty disk. That election also puts none of the abandoned run's effects in doubt, as no node knows of that run.
 
 **What remains, and why.** Suppose that the recovered keepers are down and all workers have restarted since. Then no process and no mounted disk has seen the recovery. The originals still serve a new client if:
 
@@ -40,4 +40,4 @@ If an operator goes back past two recoveries after all workers have restarted, R
 Each twin run is promised to serve. Revoked certificates would not help: the originals, and the HTTP callers that trust them, need not have the list.
 Replaced keepers that never stopped at all can also answer a new client's reads until their next ping of a worker, which takes up to 4 s.
 
-**Tests.** `testing/sim/tests/cases/replaced_keepers.rs`. Two of them show what remains, and are expected to fail.
+**Tests.** `testing/sim/tests/cases/replaced_keepers.rs`. Three of them show what remains, and are expected to fail.

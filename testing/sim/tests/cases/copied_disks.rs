@@ -87,8 +87,9 @@ fn the_originals_of_disks_that_were_moved_in_turn_answer_nobody() -> Result<(), 
     })
 }
 
-/// Every keeper runs on a copy of its disk, and then on the original again.
-fn deposit_on_copies_and_go_back(copy: fn(&Image) -> Image) {
+/// Every keeper runs on a copy of its disk, and then on the original again. Just before that,
+/// `meanwhile` happens to each worker.
+fn deposit_on_copies_and_go_back(copy: fn(&Image) -> Image, meanwhile: fn(&mut Cluster, Host)) {
     let played = script(|cluster, first, [second, third]| {
         cut_all(cluster);
         let originals = [first, second, third].map(|keeper| (keeper, cluster.image(keeper)));
@@ -96,12 +97,14 @@ fn deposit_on_copies_and_go_back(copy: fn(&Image) -> Image) {
             replace_disk(cluster, *keeper, copy(disk));
             cluster.declare_moved(*keeper);
         }
-        let confirmed = deposit(cluster, 1);
+        assert_eq!(deposit(cluster, 1), Some(101));
         cut_all(cluster);
         let copies = [first, second, third].map(|keeper| (keeper, cluster.image(keeper)));
+        cluster.workers().into_iter().for_each(|worker| meanwhile(cluster, worker));
         originals.into_iter().for_each(|(keeper, disk)| replace_disk(cluster, keeper, disk));
-        let told = (confirmed, balance(cluster));
-        assert_ne!(told, (Some(101), Some(100)), "a confirmed deposit is lost");
+        let told = balance(cluster);
+        assert_ne!(told, Some(100), "a confirmed deposit is lost");
+        assert_eq!(told, None);
         cut_all(cluster);
         copies.into_iter().for_each(|(keeper, disk)| replace_disk(cluster, keeper, disk));
     });
@@ -111,12 +114,29 @@ fn deposit_on_copies_and_go_back(copy: fn(&Image) -> Image) {
 #[test]
 #[should_panic(expected = "a confirmed deposit is lost")]
 fn known_issue_copies_that_pass_for_their_originals_confirm_nothing() {
-    deposit_on_copies_and_go_back(Image::clone);
+    deposit_on_copies_and_go_back(Image::clone, |_, _| ());
 }
 
 #[test]
 fn the_originals_of_disks_that_an_operator_calls_moved_answer_nobody() {
-    deposit_on_copies_and_go_back(Image::copied);
+    deposit_on_copies_and_go_back(Image::copied, |_, _| ());
+}
+
+/// Only the workers' memory has the fence.
+#[test]
+#[should_panic(expected = "a confirmed deposit is lost")]
+fn known_issue_the_originals_of_moved_disks_answer_nobody_after_the_workers_restart() {
+    deposit_on_copies_and_go_back(Image::copied, |cluster, worker| {
+        cluster.kill(worker);
+        cluster.restart(worker);
+    });
+}
+
+/// A read needs no worker, and the originals cannot know that they should wait for one.
+#[test]
+#[should_panic(expected = "a confirmed deposit is lost")]
+fn known_issue_the_originals_of_moved_disks_answer_no_read_before_they_hear_a_worker() {
+    deposit_on_copies_and_go_back(Image::copied, Cluster::pause);
 }
 
 #[test]
