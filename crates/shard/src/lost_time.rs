@@ -28,16 +28,6 @@ pub fn begin(cx: &mut Context, has_unlisted_effects: bool) -> Result<(), Damaged
     Ok(())
 }
 
-/// The mark of what the shard takes before that time has ended. A part of an atomic call commits at
-/// once, so its sends could not be marked later.
-pub fn rerun_of_early_sends(cx: &mut Context) -> Result<Option<Rerun>, Damaged> {
-    if !cx.entry.is_restored {
-        return Ok(None);
-    }
-    let since = cx.tables.get(&LostSinceKey)?.filter(|it| it.has_unlisted_effects);
-    Ok(since.map(|it| Rerun::within(cx.entry.at + MISDATED_BY - it.cut)))
-}
-
 /// A replaced cluster has stopped before this one starts. Until then it may have done any of the cut's
 /// open work, so that is a rerun here, unless an archive has listed the effects that it led to.
 pub fn end(

@@ -6,11 +6,11 @@
 use twinrun_proto::ShardId;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::limits::MISDATED_BY;
 
 use super::{Control, Outbox};
 use crate::context::Context;
-use crate::lost_time;
-use crate::rows::{CatchUp, CatchUpKey};
+use crate::rows::{CatchUp, CatchUpKey, LostSinceKey};
 
 /// `shards` is the leader's count, as the log may have lost the latest splits.
 pub fn begin(
@@ -36,7 +36,17 @@ pub(super) fn rerun_of_sends_from(
     from: ShardId,
 ) -> Result<Option<Rerun>, Damaged> {
     let awaited = awaiting(cx, from)?.map(|it| it.rerun);
-    Ok(lost_time::rerun_of_early_sends(cx)?.map(|early| early.and(awaited)).or(awaited))
+    Ok(rerun_of_early_sends(cx)?.map(|early| early.and(awaited)).or(awaited))
+}
+
+/// The mark of what the shard takes before a restore's lost time has ended. A part of an atomic call commits at
+/// once, so its sends could not be marked later.
+fn rerun_of_early_sends(cx: &mut Context) -> Result<Option<Rerun>, Damaged> {
+    if !cx.entry.is_restored {
+        return Ok(None);
+    }
+    let since = cx.tables.get(&LostSinceKey)?.filter(|it| it.has_unlisted_effects);
+    Ok(since.map(|it| Rerun::within(cx.entry.at + MISDATED_BY - it.cut)))
 }
 
 pub fn answer(
