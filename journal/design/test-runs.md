@@ -308,3 +308,20 @@ A reviewer judged 37 groups of changed tests, checkers and scripts. Eight were l
 
 The main figure shows no cost. Offered 210, the fixed build committed less in all three runs, by 29% at the median, and it had one stall at 120. Neither was traced, and no fix was timed by itself.
 This machine was slower for both than the one in [Performance](../../docs/performance.md).
+
+## The second fixes of release 0.6
+
+All testers were models that had not written the code. The first three had `f25e8aee`. The host's load was mostly between 60 and 230, so their loads were light.
+
+| Part | Load | Finds | What became of them |
+| --- | --- | --- | --- |
+| A record through the three client libraries, under network faults and deployments | 164,009 requests, 620 faults and orders, 50 planted errors caught | 2 | A cancelled timer that stays listed is open. The manual now says that a key's lead counts whole seconds |
+| Upgrades from each release, and the dashboard | About 7,000 calls, 30 upgrades, 15 restores, 48 faults | 4 | UPGRADES |
+| Handlers, the Rust client and connectors | About 160,000 calls, 85 faults | 2 | One fixed, and one only in its message |
+| The fixes of builds and hangs | About 40 runs | 7 | Four fixed, two ended by undoing a fix, and one fixed in part |
+| The fixes of restores and exports | Over 60 restores, 690 exports | 5 | Two fixed, one ended by undoing a fix, and two open |
+| The fixes of replaced, copied and reverted keepers | 107,000 calls, 500 rounds of faults | 3 | One fixed. A stop beside an empty disk and a stale read are open |
+| The fixes of `recover` | About 35 recoveries | 3 | Two fixed, and one open |
+| The fixes of tokens and erasure | 2.3 million commits, 128 faults | 3 | Two fixed. One of the dashboard is open |
+
+The record did not check E17, F4, F8, the time limits, forced recoveries or changes of schema.
