@@ -11,3 +11,5 @@ keep only one half, and no lost range covers them.
 The salvage lists a range for the parent's sends to itself, and none for its streams with other shards.
 
 **What to try.** Have a salvage list a range for each stream that the child knew to be further than the recovered parent does. No fix was tried.
+
+**Test.** None yet. The seed has taken another course since `700d55da`.

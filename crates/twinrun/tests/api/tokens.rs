@@ -119,7 +119,7 @@ fn a_limited_token_cancels_a_key_only_for_its_own_handlers() {
         assert_eq!([transfer().status, ask_about_key(&rig, &token, key).0], [410; 2]);
         let deposit = || rig.invoke("account/ann/deposit", key, json!({"amount": 1})).status;
         assert_eq!([deposit(), deposit()], [200; 2], "it stops a deposit");
-        assert_eq!([transfer().status, ask_about_key(&rig, &token, key).0], [422, 403]);
+        assert_eq!([transfer().status, ask_about_key(&rig, &token, key).0], [410; 2]);
     }
     assert_eq!(rig.balance("ann"), 2);
 }

@@ -70,8 +70,8 @@ pub fn assert_arrived(export: &Export, site: &Site, journeys: &[Journey], unpaid
     assert!(astray.is_empty(), "{} are astray: {}", astray.len(), astray.join(", "));
 }
 
-/// Each call has committed once, and a repeat says so. But a restore that `repeats_deletions` from
-/// after its cut fails one that was suspended there, and runs the handler itself.
+/// Each call has committed once, and a repeat says so. One answer is a known issue: a restore that
+/// `repeats_deletions` fails one that was suspended at its cut, and then commits it under the same key.
 pub fn assert_true_answers(site: &Site, journeys: &[Journey], repeats_deletions: bool) {
     let repeat = async |journey: &Journey| {
         let calls = journey.calls();
