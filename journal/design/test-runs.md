@@ -316,7 +316,7 @@ All testers were models that had not written the code. The first three had `f25e
 | Part | Load | Finds | What became of them |
 | --- | --- | --- | --- |
 | A record through the three client libraries, under network faults and deployments | 164,009 requests, 620 faults and orders, 50 planted errors caught | 2 | A cancelled timer that stays listed is open. The manual now says that a key's lead counts whole seconds |
-| Upgrades from each release, and the dashboard | About 7,000 calls, 30 upgrades, 15 restores, 48 faults | 4 | UPGRADES |
+| Upgrades from each release, and the dashboard | About 7,000 calls, 30 upgrades, 15 restores, 48 faults | 4 | One fixed, and three open |
 | Handlers, the Rust client and connectors | About 160,000 calls, 85 faults | 2 | One fixed, and one only in its message |
 | The fixes of builds and hangs | About 40 runs | 7 | Four fixed, two ended by undoing a fix, and one fixed in part |
 | The fixes of restores and exports | Over 60 restores, 690 exports | 5 | Two fixed, one ended by undoing a fix, and two open |
@@ -325,3 +325,5 @@ All testers were models that had not written the code. The first three had `f25e
 | The fixes of tokens and erasure | 2.3 million commits, 128 faults | 3 | Two fixed. One of the dashboard is open |
 
 The record did not check E17, F4, F8, the time limits, forced recoveries or changes of schema.
+
+10,000 fresh seeds from 881000000 ran at `19d22550`, in ten modes. [Nine failed](../bugs/recovery/whole-call-is-listed-after-a-lost-split.md), all of `--lost-split --purses`.
