@@ -10,4 +10,5 @@
 
 **Test.** `a_timer_that_was_set_with_no_id_fires_as_its_entitys_own`.
 
-**Cost.** None. A timer that release 0.5 has already parked stays parked, and an operator discards it and makes its payment by hand.
+**Cost.** A timer that fired before the upgrade is still parked, as nothing tells it from a send to itself with no delay, which a deletion must stop.
+`twinrun sends retry` runs it: `a_retry_runs_a_timer_that_had_fired_with_no_id_on_its_deleted_entity`.

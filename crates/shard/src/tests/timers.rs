@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use twinrun_proto::admin::SendAction;
+use twinrun_proto::deletion::{HANDLER, NO_STATE, TOMBSTONE};
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
-use twinrun_proto::request::Subject;
+use twinrun_proto::request::{Record, Subject};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
 
-use super::sends::{accept, batch_in, credit, prove};
+use super::sends::{accept, batch_in, credit, order, prove};
 use crate::entry::Item;
 use crate::rig::{Rig, account, request};
 use crate::rows::{BookKey, LiveTimerKey, QueuedKey, TimerKey};
@@ -125,6 +127,35 @@ fn a_timer_that_was_set_with_no_id_fires_as_its_entitys_own() {
     for timer in fire(&mut rig) {
         assert!(matches!(timer.purpose(), Some(twinrun_proto::request::Purpose::Timer(_))));
         assert_eq!(ring(&mut rig, &timer), (0, 1));
+    }
+    assert_eq!(rows(&mut rig), [0; 3]);
+}
+
+#[test]
+fn a_retry_runs_a_timer_that_had_fired_with_no_id_on_its_deleted_entity() {
+    let ((mut rig, _), ann) = (start(Version::RELEASE_0_4), account("ann"));
+    let fired = fire(&mut rig);
+    rig.version = Version::RELEASE_0_6;
+    let record = Record::new(&ann, 2, TOMBSTONE, rig.now, NO_STATE.into());
+    let deletion = Ending::Commit(Commit { record, handler: HANDLER.into(), ..rig.commit(&ann) });
+    let deletion = rig.turn(&request(&ann, "delete").subject, deletion);
+    assert_eq!(rig.apply(vec![deletion]).voided, 0);
+    for timer in &fired {
+        let (send, reason) = (timer.send_id().unwrap(), "it is deleted".into());
+        assert_eq!(rig.apply(vec![Item::Receiving(Receiving::Park { send, reason })]).voided, 0);
+    }
+    let mut reposted = Vec::new();
+    for timer in &fired {
+        let retry = || order(timer.send_id().unwrap(), SendAction::Retry, "");
+        let batch = batch_in(rig.apply(vec![retry(), retry()]).statements);
+        rig.apply(vec![accept(prove(batch.clone()))]);
+        let [(id, send)] = Vec::from_iter(batch.sends().flatten()).try_into().unwrap();
+        assert!(matches!(send.purpose, twinrun_proto::request::Purpose::Timer(_)));
+        reposted.push(send.into_request(id).subject);
+    }
+    // These come last, as the rig's commits do not keep the mark of a deletion.
+    for timer in &reposted {
+        assert_eq!(ring(&mut rig, timer), (0, 1));
     }
     assert_eq!(rows(&mut rig), [0; 3]);
 }
