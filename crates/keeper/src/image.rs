@@ -129,7 +129,9 @@ impl Content {
             LostKeysKey | ReachedKey => Self::Other,
             // A restored split goes on from these as after a restart.
             CharterKey | KeptKey | UnsettledReleaseKey | SalvageKey | InheritanceKey
-            | CancellationKey | ClaimedInKey | ParentsEndKey | TornSendsKey => Self::Other,
+            | CancellationKey | ClaimedInKey | ForcedInKey | ParentsEndKey | TornSendsKey => {
+                Self::Other
+            }
             // The answers that it waits for are in the streams.
             CatchUpKey => Self::Other,
             // The shard's own records and upkeep.

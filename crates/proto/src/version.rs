@@ -59,6 +59,8 @@ impl Version {
     pub const CALL_IDS: Self = Self::RELEASE_0_6;
     /// A shard with no slots records the recoveries that need no more search for half-done calls.
     pub const SEARCHED_RECOVERIES: Self = Self::RELEASE_0_6;
+    /// The entry of a forced election has a version, and leaves a row.
+    pub const LOGGED_RECOVERIES: Self = Self::RELEASE_0_6;
     /// A recovered shard refuses the dated keys that its lost commits can have taken.
     pub const REFUSED_LOST_KEYS: Self = Self::RELEASE_0_6;
 

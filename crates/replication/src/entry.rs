@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{LogEntry, LogId};
 use twinrun_proto::proof::{Agreement, Place};
-use twinrun_proto::{NodeId, Seal, ShardId, codec};
+use twinrun_proto::version::Version;
+use twinrun_proto::{NodeId, Seal, ShardId, Timestamp, codec};
 
 use crate::Membership;
 
@@ -90,6 +91,13 @@ pub fn build(
     let seal = seal_at(Place { shard, term, index }, &data);
     data.extend(seal.0.to_le_bytes());
     LogEntry { index, term, data: data.into() }
+}
+
+/// The payload of a forced election has a version, no time and no items. Earlier releases left it empty,
+/// so the state machine can tell their recoveries from later ones.
+pub fn write_forced_payload(payload: &mut Vec<u8>) {
+    let (is_compressed, at, items) = (false, Timestamp::default(), &[(); 0][..]);
+    codec::encode_into(&(Version::LOGGED_RECOVERIES, is_compressed, at, items), payload);
 }
 
 /// Takes an entry apart without hashing it. `None` if it is malformed.

@@ -18,6 +18,7 @@ pub mod directory;
 mod effects;
 pub mod entry;
 pub mod fences;
+mod forced_elections;
 mod head;
 pub mod history;
 mod in_place;
@@ -240,6 +241,7 @@ impl ShardState {
     ) -> Result<Applied, Damaged> {
         let Self { shard, shape, salt, is_restored, .. } = *self;
         let before = self.digest();
+        let last_term = self.pending.back().map_or(self.head.last_entry().term, |it| it.term);
         self.tables.begin_entry(index);
         if matches!(self.head.basis, Basis::Forked(_)) && self.pending.is_empty() {
             split::leave_parent(&mut self.tables)?;
@@ -249,6 +251,7 @@ impl ShardState {
         let entry = EntryInfo { shard, shape, salt, is_restored, term, index, version, at };
         let output = Output::new(is_leader, items.iter().map(ItemRef::likely_statements).sum());
         let mut cx = Context::new(entry, &mut self.tables, output)?;
+        forced_elections::note_entry(&mut cx, last_term)?;
         let voided = apply::apply(&mut cx, &mut self.cached, arena, items)?;
 
         let tally = cx.output.tally;

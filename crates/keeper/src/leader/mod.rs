@@ -74,7 +74,7 @@ use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec, prefetch};
 use twinrun_scheduler::{Ended, Scheduler};
 use twinrun_shard::entry::{EntryWriter, Item};
-use twinrun_shard::rows::{SalvageKey, SearchedKey};
+use twinrun_shard::rows::SearchedKey;
 use twinrun_shard::sends::SendNote;
 use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Lost, Note, Tables};
 
@@ -203,7 +203,7 @@ impl Leader {
             return Ok(());
         }
         self.queues.loans.follow_search(tables)?;
-        if recoveries > tables.get(&SalvageKey)?.unwrap_or_default().recoveries {
+        if tables.has_new_recovery(recoveries)? {
             if recoveries > tables.get(&SearchedKey)?.unwrap_or_default() {
                 self.queues.loans.await_search(&mut self.proposal);
                 self.admission.expiry.note_recovery();

@@ -118,3 +118,18 @@ impl Replica {
 pub(super) fn total(applied: &Applied) -> Seal {
     applied.seals.iter().fold(applied.digest(), |sum, seal| sum + *seal)
 }
+
+#[cfg(test)]
+mod tests {
+    use twinrun_proto::version::Version;
+
+    use super::*;
+
+    #[test]
+    fn the_payload_of_a_forced_election_is_an_entry_with_no_items() {
+        let (mut forced, mut blank) = (Vec::new(), Vec::new());
+        entry::write_forced_payload(&mut forced);
+        Entry { version: Version::LOGGED_RECOVERIES, ..Entry::default() }.encode_into(&mut blank);
+        assert_eq!(forced, blank);
+    }
+}

@@ -527,7 +527,11 @@ impl Consensus {
         let (last, progress) = (self.log.last().index, BTreeMap::new());
         self.campaign = None;
         self.leader = Some(Leader { first: last + 1, progress, incumbents, before_demotion: None });
-        self.append(&header, 0, |_| {});
+        self.append(&header, 0, |payload| {
+            if is_forced {
+                entry::write_forced_payload(payload);
+            }
+        });
         self.track_peers(last);
     }
 

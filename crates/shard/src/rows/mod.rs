@@ -123,6 +123,7 @@ book! {
         b'Z' CancellationKey => twinrun_proto::slots::Cancellation,
         b'a' LastCutKey => twinrun_proto::archive::CutMark,
         b'1' CatchUpKey => CatchUp,
+        b'+' ForcedInKey => u64,
         b'4' ClaimedInKey => u64,
         b'2' ParentsEndKey => u64,
         b'3' TornSendsKey => std::ops::Range<u64>,

@@ -176,6 +176,10 @@ pub struct CancellationKey;
 #[derive(Serialize)]
 pub struct KeptKey;
 
+/// The term of the last election that release 0.6 or a later one has forced.
+#[derive(Serialize)]
+pub struct ForcedInKey;
+
 /// Only a shard that has lost commits, or whose child has, has such a row.
 #[derive(Serialize)]
 pub struct SalvageKey;
