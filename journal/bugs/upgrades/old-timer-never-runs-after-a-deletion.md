@@ -10,5 +10,4 @@
 
 **Test.** `a_timer_that_was_set_with_no_id_fires_as_its_entitys_own`.
 
-**Cost.** A timer that fired before the upgrade is still parked, as nothing tells it from a send to itself with no delay, which a deletion must stop.
-`twinrun sends retry` runs it: `a_retry_runs_a_timer_that_had_fired_with_no_id_on_its_deleted_entity`.
+**Cost.** None. A timer that had fired before the upgrade [needs a retry](fired-old-timer-never-runs.md).

@@ -1,12 +1,14 @@
-# An upgrade takes a finished recovery for a new one
-
-**Open,** with no test yet.
+# The upgrade took a finished recovery of release 0.4 for a new one
 
 **Found by** an independent tester (a model), on real processes.
 
-**How it shows.** A cluster ran `recover` under 0.2, 0.3 or 0.4, and is upgraded later. Its 12 open payouts all become `unknown`, and its shards wait for `recover` again.
+**How it showed.** A cluster had once had a forced recovery under release 0.2, 0.3 or 0.4. After an orderly upgrade, all 12 confirmed payouts were `unknown` and never sent, and atomic calls got 503.
 
-**Cause.** `note_recoveries` compares the lineage's recoveries with a count that only 0.5 began to store.
+**Cause.** A new leader compared its log's count of recoveries with a row that only release 0.5 began to write.
 
-**Tried.** A forced election's entry carried version 8 and left a row, and a shard with neither that row nor a count had no new recovery. The tester's script and the simulator passed.
-It was not merged, as the tests of migrations had not run. It also takes a recovery for finished if 0.5 forced it just before the stop.
+**Fix.** The entry of a forced election now has a version, and leaves a row. A shard with neither row has no new recovery.
+The version of the entry before could not decide it, as the first entry of every term was empty, and counted as one of release 0.2.
+
+**Test.** `a_recovery_is_new_only_if_it_was_forced_after_the_upgrade`.
+
+**Cost.** One row in a recovered shard. A shard's first recovery counts as finished if an earlier release forced it, so `recover` must end before the upgrade.
