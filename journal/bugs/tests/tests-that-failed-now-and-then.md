@@ -45,3 +45,12 @@ as it no longer covers a view that is saved late.
 
 `damage_around_an_effect_is_caught` failed once beside eight builds. Its fault was on five workers of six, and the sixth sent the effect. A local cluster counted as ready once its first keeper listed every worker,
 and the order had gone to another keeper. That its view was behind is known by reading only. A cluster is now ready once every keeper lists every node.
+
+## The tests of backups starved each other too
+
+`a_callees_effect_that_an_archives_cut_has_is_unknown_and_is_not_listed_as_later` failed in CI. Its set-up replays cuts until one has caught a part of an atomic call on its way, and gave up after 60 s.
+In 120 runs, 41% of the first cuts had one, and no run needed more than five. But beside 31 other clusters one replay took 29 s, where it takes 0.2 s alone. So the test had two or three attempts.
+
+Five set-ups that win a race by repeating it now count their attempts, and not their time. These tests also take turns, as the API's do. No assertion changed.
+
+`the_full_stop_of_an_upgrade` failed once at a load average over 500. Its set-up withheld effects by one command each, and an inline effect that has waited for a paused service for 30 s is withdrawn. It now withholds them all at once.

@@ -34,6 +34,7 @@ pub(crate) struct Archive {
     claims: BTreeSet<Token>,
     first_unarchived: Option<EffectKey>,
     draft: Draft,
+    is_stalled: bool,
 }
 
 /// The cut that is being copied, one shard after another.
@@ -113,6 +114,24 @@ impl Cluster {
         self.archive().is_down = is_down;
     }
 
+    /// As [`Self::run_until`], but a stalled upload does not count against the limit. It can take half a
+    /// minute, in which no payout may leave.
+    pub fn run_between_stalls_until(
+        &mut self,
+        mut limit: Duration,
+        is_done: impl Fn(&Self) -> bool,
+    ) -> bool {
+        while !limit.is_zero() {
+            if !self.archive().is_stalled {
+                limit = limit.saturating_sub(UPLOAD);
+            }
+            if self.run_until(UPLOAD, &is_done) {
+                return true;
+            }
+        }
+        false
+    }
+
     pub(crate) fn continue_cut(&mut self, result: &Result<Answer, Error>) {
         match self.archive().draft.take(result) {
             Some(()) => self.ask_for_cut(Duration::ZERO),
@@ -123,6 +142,7 @@ impl Cluster {
     /// The upload has ended.
     pub(crate) fn publish_cut(&mut self) {
         let Draft { time, heads, claims, .. } = std::mem::take(&mut self.archive().draft);
+        self.archive().is_stalled = false;
         if !self.archive().is_down {
             debug!("archive: a cut is stored");
             self.archive().claims.extend(claims);
@@ -168,7 +188,8 @@ impl Cluster {
             return self
                 .submit(after, Job { question, patience: PATIENCE, purpose: Purpose::Archive });
         }
-        let upload = if self.world.happens(0.05) { SLOW_UPLOAD } else { UPLOAD };
+        self.archive().is_stalled = self.world.happens(0.05);
+        let upload = if self.archive().is_stalled { SLOW_UPLOAD } else { UPLOAD };
         let at = self.world.now + self.world.about(upload);
         self.world.schedule(at, crate::world::Event::Archived);
     }

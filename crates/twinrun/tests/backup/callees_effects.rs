@@ -11,7 +11,7 @@ use twinrun_client::admin::parse_rfc3339;
 
 use crate::archive::{await_archive, restore, start};
 use crate::calls::keep_giving_with;
-use crate::site::{Export, Site, eventually};
+use crate::site::{Export, Site, by_chance, eventually};
 
 #[track_caller]
 pub fn assert_all_unknown(backup: &Path, restored: &Site) {
@@ -33,7 +33,7 @@ fn a_callees_effect_that_a_backup_has_is_unknown_after_either_kind_of_restore() 
     let dir = TempDir::new().unwrap();
     let (site, backup) = (Site::start(&dir.path().join("old"), |_| {}), dir.path().join("backup"));
     let callers = keep_giving_with(&site, 16, "everything");
-    eventually("a backup has an effect in a part", || {
+    by_chance("a backup has an effect in a part", || {
         _ = fs::remove_dir_all(&backup);
         site.backup(&backup);
         Backup::open(&backup).unwrap().decided_effects().next().is_some()
@@ -50,7 +50,7 @@ fn a_callees_effect_that_a_backup_has_is_unknown_after_either_kind_of_restore() 
 /// Gives the time of that cut, and saves the cut in `backup`.
 pub fn pay_across_a_cut_with_parts(site: &Site, archive: &Path, backup: &Path) -> String {
     let (callers, mut until) = (keep_giving_with(site, 16, "everything"), String::new());
-    eventually("a cut has an effect in a part", || {
+    by_chance("a cut has an effect in a part", || {
         until = await_archive(site);
         let cut = Recovery::plan(archive.to_str().unwrap(), None, parse_rfc3339(&until).ok());
         _ = fs::remove_dir_all(backup);

@@ -14,7 +14,7 @@ use twinrun_client::{Client, Invocation, Outcome};
 use twinrun_ledger::Amount;
 
 use crate::refusals::{assert_refused, edit_manifest};
-use crate::site::{Export, Site, eventually, invocation};
+use crate::site::{Export, Site, by_chance, eventually, invocation};
 
 const ACCOUNTS: u64 = 40;
 const FUNDS: u64 = 1_000_000;
@@ -84,7 +84,7 @@ fn a_cut_under_load_adds_up_and_so_does_the_cluster_restored_from_it() {
     load.await_more();
 
     let mut before_the_cut = 0;
-    eventually("a cut catches a credit and a refund on their way", || {
+    by_chance("a cut catches a credit and a refund on their way", || {
         _ = fs::remove_dir_all(&backup);
         before_the_cut = load.count();
         old.backup(&backup);

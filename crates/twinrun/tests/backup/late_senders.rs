@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use twinrun_backup::{Backup, Manifest};
 use twinrun_client::{Error, Patience};
 
-use crate::site::{Site, eventually, invocation};
+use crate::site::{Site, by_chance, eventually, invocation};
 
 /// A transfer whose credit goes to another shard.
 struct Payment {
@@ -66,7 +66,7 @@ fn skewed_backup(dir: &Path, backup: &Path, end: fn(&Site)) -> Payment {
     let mut payment = Payment { input, key: String::new() };
     site.fund("payer", 100);
     // A new leader probes its streams, and then the two halves are rightly refused.
-    eventually("no leader changes between two backups", || {
+    by_chance("no leader changes between two backups", || {
         payment.key.push('k');
         [backup, &late].into_iter().for_each(|it| _ = fs::remove_dir_all(it));
         site.run("handler pause account/credit");

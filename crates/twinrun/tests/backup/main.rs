@@ -28,5 +28,7 @@ mod splits;
 mod strained;
 mod successors;
 mod timers;
+#[path = "../api/turns.rs"]
+mod turns;
 mod warehouse;
 mod whole_history;

@@ -13,6 +13,7 @@ use twinrun_mocks::bank::{Action, Entry, LogPage};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_twinrun");
 const PATIENCE: Duration = Duration::from_secs(60);
+const ATTEMPTS: u32 = 300;
 
 pub struct Site {
     pub client: Client,
@@ -22,6 +23,7 @@ pub struct Site {
 }
 
 pub fn options(dir: &Path) -> Options {
+    crate::turns::await_turn();
     let mut options = Options::new(PROGRAM, dir);
     (options.workers, options.copies, options.allow_faults) = (6, Some(2), true);
     options.shards = Some(4);
@@ -196,4 +198,11 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(start.elapsed() < PATIENCE, "gave up waiting: {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Repeats an attempt that sets up a test by winning a race. It counts the attempts and not their time,
+/// as a busy host fits only two or three in a minute.
+#[track_caller]
+pub fn by_chance(what: &str, mut attempt: impl FnMut() -> bool) {
+    assert!((0..ATTEMPTS).any(|_| attempt()), "not in {ATTEMPTS} attempts: {what}");
 }

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use twinrun_proto::ShardId;
 
 use crate::cuts::{Load, MONEY};
-use crate::site::{Export, Site, eventually};
+use crate::site::{Export, Site, by_chance, eventually};
 
 fn shards(site: &Site) -> usize {
     let listed: serde_json::Value = serde_json::from_str(&site.run("shard list --json")).unwrap();
@@ -188,7 +188,7 @@ fn a_cancelled_split_leaves_its_childs_number_to_the_next_also_after_a_restore()
     old.cluster.kill("keeper-2").unwrap();
     let mut count = 3;
     // The cancellation races the charter, and must say truly which of them won.
-    eventually("a cancellation is in time", || {
+    by_chance("a cancellation is in time", || {
         load.await_more();
         let slot = old.runtime.block_on(admin.split(ShardId(0), old.middle_of(0))).unwrap();
         let is_cancelled = old.runtime.block_on(admin.cancel_split()).is_ok();

@@ -33,9 +33,8 @@ fn assert_paid_only_once_the_archive_is_back(cluster: &mut Cluster) {
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.bank_requests(), 0);
     cluster.set_archive_down(false);
-    // One simulated upload can take over 20 s, in which no payout may leave.
     let cuts_before = count(cluster, "archive: a cut is stored");
-    assert!(cluster.run_until(60 * SECOND, |it| it.bank_requests() == 1));
+    assert!(cluster.run_between_stalls_until(5 * SECOND, |it| it.bank_requests() == 1));
     assert!(count(cluster, "archive: a cut is stored") <= cuts_before + 2);
 }
 
@@ -136,7 +135,7 @@ fn the_wait_for_a_cut_does_not_count_against_the_limits() -> Result<(), Failure>
             cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 1 });
         }
         let cuts_before = count(cluster, "archive: a cut is stored");
-        assert!(cluster.run_until(60 * SECOND, |it| it.bank_requests() == 100));
+        assert!(cluster.run_between_stalls_until(10 * SECOND, |it| it.bank_requests() == 100));
         // At one for each cut, they would take 100. There are about 50 in 20 s.
         let cuts = count(cluster, "archive: a cut is stored") - cuts_before;
         assert!(cuts <= 40, "{cuts} cuts");

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use twinrun_client::admin::Decision;
@@ -75,13 +75,16 @@ impl Flight {
         for (batch, is_settled) in [("withheld", false), ("settled", true)] {
             let earlier = site.effect_keys("pending");
             self.launch(site, to_the_bank(batch));
-            for key in site.effect_keys("pending").into_iter().filter(|it| !earlier.contains(it)) {
-                site.run(&format!("effects withhold {key}"));
-                if is_settled {
-                    eventually("it is settled", || {
-                        site.runtime.block_on(settle(site, &key, false, false))
-                    });
-                }
+            let mut keys = site.effect_keys("pending");
+            keys.retain(|it| !earlier.contains(it));
+            // All at once, as an inline effect is withdrawn once it has waited for 30 s.
+            let admin = site.client.admin();
+            let orders = keys.iter().map(|key| admin.withhold(key.parse().unwrap()));
+            site.runtime.block_on(try_join_all(orders)).unwrap();
+            for key in keys.iter().filter(|_| is_settled) {
+                eventually("it is settled", || {
+                    site.runtime.block_on(settle(site, key, false, false))
+                });
             }
         }
         // A call that waits for a paused service is given up after a time, and has then never run.
