@@ -147,13 +147,20 @@ impl Recovery {
     async fn find_successors(&self, later: Later) -> anyhow::Result<Vec<(Timeline, Cut)>> {
         let found = self.successors(later).await?;
         for (timeline, last) in &found {
-            // It may be production, so only a command that names it may fence it.
+            if is_fenced(timeline, last).await? {
+                continue;
+            }
+            // It may be production, so only a restore of it may fence it.
+            let (id, until) = (timeline.id, rfc3339(last.time()));
             ensure!(
-                is_fenced(timeline, last).await?,
-                "timeline {0} has carried on these books until {1}, and may still send effects; to \
-                 go back past it, first fence it by a restore with `--replaces --timeline {0}`",
-                timeline.id,
-                rfc3339(last.time())
+                last_with_base(timeline, last).await?.chain.latest_base.is_some(),
+                "timeline {id} has carried on these books until {until}; it has no complete base \
+                 yet, so it has sent no effect and cannot be restored; to go back past it, stop its \
+                 cluster for good, and then move its folder out of the archive"
+            );
+            bail!(
+                "timeline {id} has carried on these books until {until}, and may still send effects; \
+                 to go back past it, first fence it by a restore with `--replaces --timeline {id}`"
             );
         }
         Ok(found)
@@ -204,10 +211,7 @@ impl Recovery {
         for (timeline, last) in
             successors.iter().map(|(timeline, last)| (timeline, last)).chain(own)
         {
-            let mut cut = last.clone();
-            while cut.chain.latest_base.is_none() && cut.chain.first_cut > 1 {
-                cut = self.runtime.block_on(timeline.cut(cut.chain.first_cut - 1))?;
-            }
+            let cut = self.runtime.block_on(last_with_base(timeline, last))?;
             if let Some(base) = cut.chain.latest_base {
                 let mut replay = Replay::load(Reader { timeline, ..self.reader() }, base)?;
                 replay.advance_to(cut.number)?;
@@ -217,7 +221,13 @@ impl Recovery {
         Ok(deleted)
     }
 
-    fn read_later_logs(&self, replay: Replay) -> anyhow::Result<Findings> {
+    fn read_later_logs(&self, mut replay: Replay) -> anyhow::Result<Findings> {
+        let mut successors = Findings::default();
+        for (timeline, last) in &self.successors {
+            let mut found = effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?;
+            self.add_chains(&mut found, timeline, 0, last.number)?;
+            successors.merge(found.of_successor(self.last.time(), |it| replay.has_call_of(it))?);
+        }
         let mut own = Findings::default();
         let end =
             self.add_chains(&mut own, &self.timeline, self.target.number, self.last.number)?;
@@ -227,11 +237,7 @@ impl Recovery {
         own.merge(forgotten::effects(self.reader(), &self.target)?);
         own.merge(effects_of_damaged_cut(self.reader(), &self.last)?);
         let mut all = own.without_notes();
-        for (timeline, last) in &self.successors {
-            let mut found = effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?;
-            self.add_chains(&mut found, timeline, 0, last.number)?;
-            all.merge(found.of_successor(self.last.time()));
-        }
+        all.merge(successors);
         Ok(all)
     }
 
@@ -315,6 +321,15 @@ async fn choose_timeline(
         bail!("{shown} has several timelines; choose one with `--timeline`:{lines}");
     }
     found.pop().with_context(|| format!("{shown}{} has no cut", wanted.unwrap_or_default()))
+}
+
+/// If no cut has a base, this is the last of the first chain.
+async fn last_with_base(timeline: &Timeline, last: &Cut) -> anyhow::Result<Cut> {
+    let mut cut = last.clone();
+    while cut.chain.latest_base.is_none() && cut.chain.first_cut > 1 {
+        cut = timeline.cut(cut.chain.first_cut - 1).await?;
+    }
+    Ok(cut)
 }
 
 async fn choose_cut(

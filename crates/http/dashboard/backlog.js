@@ -7,7 +7,7 @@ import { entityLink } from './lookup.js';
 const MORE_ROWS = 50;
 /** How many rows each panel shows. */
 const rows = { effect: 10, send: 10 };
-/** Only the answer about one effect has its request, which never changes. @type {Map<string, string | undefined>} */
+/** Only the answer about one effect has its request. This is for the table alone. @type {Map<string, string | undefined>} */
 const requests = new Map();
 
 /** @param {Listed<unknown>} listed @param {keyof typeof rows} noun @param {() => Promise<unknown>} poll */
@@ -23,8 +23,10 @@ function total(listed, noun, poll) {
 
 /** @param {Effect} effect @returns {Promise<Effect>} */
 async function withRequest(effect) {
-  if (!requests.has(effect.key)) await call(`effects/${effect.key}`).then(({ request }) => requests.set(effect.key, request), () => {});
-  return { ...effect, request: requests.get(effect.key) };
+  // After a restore or a forced recovery, a key can pass to another request.
+  const id = (/** @type {Effect} */ { key, issued }) => `${key} ${issued}`;
+  if (!requests.has(id(effect))) await call(`effects/${effect.key}`).then((found) => requests.set(id(found), found.request), () => {});
+  return { ...effect, request: requests.get(id(effect)) };
 }
 
 /** @returns {Promise<{conflicts: Listed<Effect>, doubts: Listed<Effect>}>} */
@@ -49,7 +51,7 @@ export async function pollEffects() {
 /** @param {Effect} effect */
 export function settleLink(effect) {
   const [action, title] = effect.state === 'conflict' ? ['Resolve', 'An effect that contradicts its settlement'] : ['Settle', 'An effect in doubt'];
-  return link(action, () => openDialog(title, withRequest(effect).then(details)));
+  return link(action, () => openDialog(title, call(`effects/${effect.key}`).then(details)));
 }
 
 /** @param {{note: string}} settlement */

@@ -15,6 +15,12 @@ fn identity(row: &EffectRow) -> Identity {
     (row.key, Seal::of(&(&row.effect.service, &row.effect.request)))
 }
 
+/// In a conflict, either the settlement or the service's later word says so.
+fn is_said_to_be_performed(row: &EffectRow) -> bool {
+    let mut settlements = row.stage.settlement().into_iter().chain(&row.deferred);
+    matches!(row.stage, Stage::Conflict(_)) || settlements.any(|it| it.performed)
+}
+
 /// Whether the books take it as not performed, or are about to, with no operator asked again.
 fn is_refunded(row: &EffectRow) -> bool {
     match &row.stage {
@@ -46,7 +52,8 @@ impl Findings {
             let found = match row.origin.kind {
                 Kind::Committed | Kind::Inline | Kind::Inherited => &mut self.open,
                 Kind::Unbooked => &mut self.noted,
-                // It was stopped as it was issued.
+                // It was stopped as it was issued, but an operator may have found it paid, or paid it by hand.
+                Kind::KeyInDoubt { .. } if is_said_to_be_performed(&row) => &mut self.open,
                 Kind::KeyInDoubt { .. } => continue,
             };
             let kept = found.entry(identity(&row)).or_insert_with(|| row.clone());
@@ -78,12 +85,22 @@ impl Findings {
     /// For a successor of the timeline that is restored, and whose own log has all until `end`. What the
     /// successor was handed from that time it never sent. What it was handed from a later time stays, as
     /// the timeline that sent it may have left the archive.
-    #[must_use]
-    pub fn of_successor(mut self, end: Timestamp) -> Self {
+    ///
+    /// What it stopped, as the repeat of a call that the restored cut has, is in the books.
+    pub fn of_successor(
+        mut self,
+        end: Timestamp,
+        mut has_call_of: impl FnMut(&EffectRow) -> anyhow::Result<bool>,
+    ) -> anyhow::Result<Self> {
         for rows in [&mut self.open, &mut self.noted] {
             rows.retain(|_, row| row.may_have_happened() && (!row.is_stopped || row.issued > end));
         }
-        self
+        for (identity, row) in std::mem::take(&mut self.open) {
+            if !(row.is_stopped && has_call_of(&row)?) {
+                self.open.insert(identity, row);
+            }
+        }
+        Ok(self)
     }
 
     /// The effects that may have been sent and are not among `known`, oldest first.

@@ -390,6 +390,27 @@ scenario('a settlement needs evidence, and shows it afterwards', async () => {
   await shows('#found tr', /settled as performed by ops.* at .* UTC, with the evidence “the statement”/);
 });
 
+scenario('a key that has passed to another request is shown with that request', async () => {
+  await cluster.invoke('repeater', 'deposit', DEPOSIT);
+  cluster.service.status = 418;
+  await cluster.invoke('repeater', 'payout', PAYOUT);
+  await shows('#effects tr:has-text("account/repeater")', 'amount');
+  cluster.service.status = 200;
+  // This stands for a repeat after a restore.
+  await page.route(/\/v1\/effects/, async (route) => {
+    if (route.request().method() !== 'GET') return route.continue();
+    const response = await route.fetch();
+    const json = await response.json();
+    for (const effect of json.effects ?? [json]) Object.assign(effect, { issued: '2040-01-01T00:00:00Z' }, effect.request && { request: 'another request' });
+    return route.fulfill({ response, json });
+  });
+  await shows('#effects tr:has-text("account/repeater")', 'another request');
+  await page.click('#effects tr:has-text("account/repeater") button:text("Settle")');
+  await shows('#dialog', 'another request');
+  await page.unrouteAll({ behavior: 'wait' });
+  await settle('It was performed');
+});
+
 scenario('a refused settlement names the button to use, and no flag', async () => {
   await cluster.invoke('refused', 'deposit', DEPOSIT);
   cluster.service.status = 418;

@@ -65,9 +65,11 @@ impl Effects<'_, '_> {
             && row.extras.get(|it| (*it == EffectExtra::CheckedByRestore).then_some(())).is_none()
     }
 
-    /// This restore cannot speak for the cluster that an earlier one replaced.
+    /// For an effect that is new, or that a restore takes over. That restore cannot speak for the
+    /// cluster that an earlier one replaced.
     pub(super) fn mark_as_checked(&self, row: &mut EffectRow) {
-        if self.cx.entry.version >= Version::GUARDED_REPEATS
+        if self.cx.entry.is_restored
+            && self.cx.entry.version >= Version::GUARDED_REPEATS
             && !self.may_be_left_by_old_restore(row)
         {
             row.extras.set(EffectExtra::CheckedByRestore);
@@ -111,11 +113,17 @@ impl Effects<'_, '_> {
 
     /// An effect with a lower ordinal was made before the handler could hear of the inherited one.
     fn follows_inherited_unknown(&mut self, by: &Admitted, ordinal: u16) -> Result<bool, Damaged> {
+        let version = self.cx.entry.version;
+        let is_left_by_restore = |kind| match kind {
+            Kind::Inherited => true,
+            Kind::KeyInDoubt { .. } => version >= Version::GUARDED_REPEATS,
+            Kind::Committed | Kind::Inline | Kind::Unbooked => false,
+        };
         let inline_effects = by.suspended().into_iter().flat_map(|it| &it.effects);
         for (_, key) in inline_effects.filter(|(earlier, _)| *earlier < ordinal) {
             let row = self.cx.tables.get(key)?;
             if row.is_some_and(|it| {
-                it.origin.kind == Kind::Inherited && it.stage == Stage::InlineUnknown
+                is_left_by_restore(it.origin.kind) && it.stage == Stage::InlineUnknown
             }) {
                 return Ok(true);
             }

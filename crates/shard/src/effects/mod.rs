@@ -86,6 +86,7 @@ impl Effects<'_, '_> {
         if let Some(DecidedEffect { key, issued, .. }) = self.take_decided(by, &row)? {
             return self.store_decided(EffectRow { key, issued, ..row }).map(|()| (key, true));
         }
+        self.mark_as_checked(&mut row);
         self.stop_if_key_is_in_doubt(by, &mut row)?;
         let is_in_doubt = row.is_stopped;
         self.allow_lookups(&mut row);

@@ -82,7 +82,8 @@ pub enum EffectExtra {
     MayBeToldSince(Timestamp),
     /// The restored books lack it, and its service has since said that it was performed.
     ReportedPerformed(Settlement),
-    /// The restore that left it to an operator has set [`Self::MayBeToldSince`] if that is needed.
+    /// It has [`Self::MayBeToldSince`] if it needs that, as it was issued or restored under release 0.6
+    /// or later.
     CheckedByRestore,
 }
 

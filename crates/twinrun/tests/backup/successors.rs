@@ -178,6 +178,65 @@ fn a_callees_payout_that_a_successor_was_handed_in_a_part_is_not_listed() {
 }
 
 #[test]
+fn a_repeat_that_a_successor_withheld_is_listed_only_if_the_books_lack_its_call() {
+    let (mut family, first) = Family::found();
+    let before = await_archive(&first);
+    pay(&first, "rent", 1);
+    drop(first);
+    family.replace(0, &["--until", &before, "--ignore-later"]).unwrap();
+    let second = family.start_last();
+    for key in ["rent", "tax"] {
+        second.invoke("account/a payout", key, payout(1));
+        let effect = second.effect_keys("pending").remove(0);
+        second.run(&format!("effects withhold {effect}"));
+        second.run(&format!("effects settle {effect} --performed true --by test"));
+    }
+    await_archive(&second);
+    drop(second);
+    family.replace(1, &[]).unwrap();
+    assert_eq!(family.replace(0, &[]).unwrap(), ["tax"]);
+}
+
+#[test]
+fn a_payout_that_was_stopped_as_it_was_issued_is_listed_once_it_is_settled_as_performed() {
+    let (mut family, first) = Family::found();
+    let before = await_archive(&first);
+    pay(&first, "rent", 1);
+    drop(first);
+    family.replace(0, &["--until", &before]).unwrap();
+    let second = family.start_last();
+    let before = await_archive(&second);
+    for (key, performed) in [("by hand", true), ("refunded", false)] {
+        second.invoke("account/a payout", key, payout(2));
+        let effect = second.effect_keys("unknown").remove(0);
+        second.run(&format!("effects settle {effect} --performed {performed} --by test"));
+    }
+    second.invoke("account/a payout", "unsettled", payout(3));
+    await_archive(&second);
+    drop(second);
+    assert_eq!(family.replace(1, &["--until", &before]).unwrap(), ["by hand"]);
+    assert_eq!(family.replace(0, &[]).unwrap(), ["by hand"]);
+}
+
+#[test]
+fn the_way_past_a_successor_with_no_base_is_named() {
+    let (mut family, first) = Family::found();
+    drop(first);
+    family.replace(0, &[]).unwrap();
+    drop(family.start_last());
+    // A base begins after the first cut.
+    let folder = family.archive.join(&family.timelines[1]);
+    let cuts = sorted_files(&folder.join("cuts/000000/000"));
+    cuts.iter().skip(1).for_each(|it| fs::remove_file(it).unwrap());
+    assert!(family.replace(1, &[]).unwrap_err().contains("no complete base"));
+
+    let refused = family.replace(0, &[]).unwrap_err();
+    assert!(refused.contains("move its folder out of the archive"), "{refused}");
+    fs::rename(folder, family.dir.path().join("aside")).unwrap();
+    family.replace(0, &[]).unwrap();
+}
+
+#[test]
 fn a_later_payout_that_was_never_claimed_is_not_listed() {
     let (mut family, first) = Family::found();
     first.run("service pause bank");

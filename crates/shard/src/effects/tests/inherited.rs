@@ -1,7 +1,7 @@
 //! The effects that an invocation makes after a restore has told it `Unknown`.
 
 use super::*;
-use crate::rows::Kind;
+use crate::rows::{IssuedEffect, Kind};
 
 impl Case {
     /// The suspended invocation makes another effect, which the case is about from then on.
@@ -60,6 +60,39 @@ fn an_effect_is_not_sent_under_a_key_that_another_branch_may_have_used() {
             assert_eq!(case.is_resumable(), Some(!is_sent), "{events:?}");
         }
     }
+}
+
+/// Its first effect has ended as it did in the old cluster.
+fn restored_and_answered() -> Case {
+    let mut case = Case::play_at(Version::RELEASE_0_6, true, &[Claimed(0), answered(0)]);
+    case.is_restored = true;
+    case
+}
+
+#[test]
+fn an_effect_is_not_sent_after_an_inline_one_that_was_stopped_as_a_repeat() {
+    let mut case = restored_and_answered();
+    let EffectRow { entity, idempotency_key, cause, effect, issued, .. } = case.row().unwrap();
+    let key = EffectKey::new(SHARD, request(&entity, "k").subject.id(), 1);
+    let effect = Effect { ordinal: 1, request: "rent".into(), ..effect };
+    let old = IssuedEffect { key, entity, idempotency_key, cause, effect, issued };
+    case.with(|it| it.list_as_unbooked(old)).unwrap();
+    case.go_on_to(1, "rent", true);
+    assert!(!case.is_sent());
+    case.go_on_to(2, "fee", false);
+    assert!(!case.is_sent());
+}
+
+#[test]
+fn the_outcome_of_an_effect_that_a_restored_cluster_itself_left_unknown_is_no_rerun() {
+    let mut case = restored_and_answered();
+    case.go_on_to(1, "fee", false);
+    [Claimed(1), broke(1), GaveUp, LookupDue].into_iter().for_each(|event| case.apply(event));
+    let key = case.key;
+    case.with(|it| it.looked_up(key, None)).unwrap();
+    let row = case.row().unwrap();
+    assert!(row.is_stopped);
+    assert_eq!(case.with(|it| it.cause_for_handler(&row)), row.cause);
 }
 
 #[test]
