@@ -28,7 +28,5 @@ mod splits;
 mod strained;
 mod successors;
 mod timers;
-#[path = "../api/turns.rs"]
-mod turns;
 mod warehouse;
 mod whole_history;

@@ -1,5 +1,8 @@
 //! A cluster of processes, a client of it, and the command line.
 
+#[path = "../api/turns.rs"]
+mod turns;
+
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -23,7 +26,7 @@ pub struct Site {
 }
 
 pub fn options(dir: &Path) -> Options {
-    crate::turns::await_turn();
+    turns::await_turn();
     let mut options = Options::new(PROGRAM, dir);
     (options.workers, options.copies, options.allow_faults) = (6, Some(2), true);
     options.shards = Some(4);
