@@ -26,16 +26,23 @@ const ROWS_PER_PAGE: usize = 2000;
 
 impl ListQuestion {
     /// One replica's own answer, which takes bounded time with no `through`. Its `next` can be that.
-    pub fn draft(&self, tables: &mut Tables) -> Result<AdminAnswer, Damaged> {
-        self.answer(tables, true)
+    /// With it comes the size of the rows that it has looked at.
+    pub fn draft(&self, tables: &mut Tables) -> Result<(AdminAnswer, usize), Damaged> {
+        let mut row_bytes = 0;
+        Ok((self.answer(tables, true, &mut row_bytes)?, row_bytes))
     }
 
     pub(crate) fn state(&self, tables: &mut Tables) -> Result<Listed, Damaged> {
-        let answer = codec::encode(&self.answer(tables, false)?);
+        let answer = codec::encode(&self.answer(tables, false, &mut 0)?);
         Ok(Listed { question: self.ask.seal(self.nonce), answer })
     }
 
-    fn answer(&self, tables: &mut Tables, is_draft: bool) -> Result<AdminAnswer, Damaged> {
+    fn answer(
+        &self,
+        tables: &mut Tables,
+        is_draft: bool,
+        row_bytes: &mut usize,
+    ) -> Result<AdminAnswer, Damaged> {
         let (list, seen, limit) = match self.ask.clone() {
             ListAsk::Page { list, after, limit } => (list, after, limit.max(1) as usize),
             ListAsk::Effect(key) => {
@@ -44,7 +51,7 @@ impl ListQuestion {
             }
         };
         let through = self.through.as_ref().filter(|it| **it > seen);
-        let (rows, row_bytes, item_bytes, has_more) = Default::default();
+        let (rows, item_bytes, has_more) = Default::default();
         let pager =
             Pager { tables, is_draft, limit, through, seen, rows, row_bytes, item_bytes, has_more };
         Ok(match list {
@@ -137,7 +144,7 @@ struct Pager<'a> {
     /// The key up to which it has looked.
     seen: Bytes,
     rows: usize,
-    row_bytes: usize,
+    row_bytes: &'a mut usize,
     item_bytes: usize,
     has_more: bool,
 }
@@ -169,12 +176,12 @@ impl Pager<'_> {
                 let is_full = items.len() >= self.limit || self.item_bytes > limits::BATCH_BYTES;
                 self.has_more = is_full && picked.peek().is_some()
                     || self.rows >= ROWS_PER_PAGE
-                    || self.row_bytes >= PORTION_BYTES;
+                    || *self.row_bytes >= PORTION_BYTES;
                 if !self.has_more {
                     let size = |it: &_| self.item_bytes += codec::with_encoded(it, <[u8]>::len);
                     items.extend(picked.inspect(size));
                     (self.seen, self.rows) = (key, self.rows + 1);
-                    self.row_bytes += bytes;
+                    *self.row_bytes += bytes;
                 }
             }
             !self.has_more
@@ -259,7 +266,7 @@ mod tests {
                     AdminAnswer::Timers(page) => page,
                     other => panic!("{other:?}"),
                 };
-                it.through = page_of(it.draft(&mut replicas[leader].state.tables).unwrap()).next;
+                it.through = page_of(it.draft(&mut replicas[leader].state.tables).unwrap().0).next;
                 let stated =
                     replicas.each_mut().map(|rig| it.state(&mut rig.state.tables).unwrap());
                 assert!(stated.iter().all(|it| *it == stated[0]));

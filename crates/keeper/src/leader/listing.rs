@@ -4,7 +4,7 @@ use twinrun_proto::admin::{AdminAnswer, Page};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::lists::{List, ListAsk};
 use twinrun_proto::view::View;
-use twinrun_proto::{Seal, Timestamp};
+use twinrun_proto::{Seal, Timestamp, codec};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::ListQuestion;
 
@@ -12,13 +12,20 @@ use super::effects::Effects;
 use super::timing::LIST_SEND_AFTER;
 use crate::env::Env;
 
-/// The question to log, and the answer that the leader's own rows give it now.
+pub struct Draft {
+    pub question: ListQuestion,
+    /// What the leader's own rows say now.
+    pub answer: AdminAnswer,
+    /// An empty page takes as long as a full one, so the rows that it looks at count as well.
+    pub cost_in_bytes: usize,
+}
+
 pub fn draft(
     env: &Env,
     (ask, nonce): (ListAsk, Seal),
     (effects, view): (&Effects, &View),
     tables: &mut Tables,
-) -> Result<(ListQuestion, AdminAnswer), Damaged> {
+) -> Result<Draft, Damaged> {
     let late_before = Timestamp(env.wall().0.saturating_sub(LIST_SEND_AFTER.as_micros() as u64));
     let paused_handlers = match ask {
         ListAsk::Page { list: List::ParkedSends, .. } => view.paused_handlers.clone(),
@@ -26,7 +33,7 @@ pub fn draft(
     };
     let (through, waits) = Default::default();
     let question = ListQuestion { ask, nonce, through, late_before, paused_handlers, waits };
-    let answer = question.draft(tables)?;
+    let (answer, row_bytes) = question.draft(tables)?;
     let (through, listed) = match &answer {
         AdminAnswer::Effects(Page { next, items, .. }) => (next.clone(), &items[..]),
         AdminAnswer::Effect(effect) => (None, std::slice::from_ref(effect)),
@@ -39,5 +46,6 @@ pub fn draft(
     };
     let reason = |key| Some((key, effects.claims.wait_reason(env.now.moment, &effects.view, key)?));
     let waits = listed.iter().filter_map(|effect| reason(effect.key)).collect();
-    Ok((ListQuestion { through, waits, ..question }, answer))
+    let cost_in_bytes = row_bytes + codec::with_encoded(&answer, <[u8]>::len);
+    Ok(Draft { question: ListQuestion { through, waits, ..question }, answer, cost_in_bytes })
 }

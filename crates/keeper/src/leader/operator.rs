@@ -6,6 +6,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::listing::NamesAnswer;
+use twinrun_proto::lists::ListAsk;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::{Seal, Sealed, codec, limits};
@@ -18,9 +19,10 @@ use super::censuses::Censuses;
 use super::effects::{Effects, handle_brought_report};
 use super::feed_watchers::FeedWatchers;
 use super::invocation::Stage;
-use super::listing::draft;
+use super::listing::{Draft, draft};
 use super::names::NameScans;
 use super::proposal::Proposal;
+use super::questions::put_off;
 use super::queues::Queues;
 use crate::asker::Asker;
 use crate::env::Env;
@@ -34,11 +36,26 @@ pub fn handle(
     (watchers, name_scans, censuses): (&mut FeedWatchers, &mut NameScans, &mut Censuses),
     out: &mut Out,
 ) -> Result<(), Damaged> {
+    // These take the lane's time before they are admitted.
+    let has_room = match &ask {
+        ShardAsk::List(ask @ ListAsk::Page { .. }) if ask.shows_commits() => {
+            proposal.questions.has_room_beside(env, queues.loans.bytes_of_waiting_readers())
+        }
+        ShardAsk::List(_) | ShardAsk::Estimate(_) | ShardAsk::Sample { .. } => {
+            proposal.questions.has_room(env)
+        }
+        _ => true,
+    };
+    if !has_room {
+        put_off(asker, out);
+        return Ok(());
+    }
     let answer = match ask {
         ShardAsk::List(ask) => {
-            let (question, draft) = draft(env, (ask, nonce), (effects, &queues.view), tables)?;
-            let asker = (asker, codec::with_encoded(&draft, <[u8]>::len));
-            let needs_parts = match &draft {
+            let Draft { question, answer, cost_in_bytes } =
+                draft(env, (ask, nonce), (effects, &queues.view), tables)?;
+            let asker = (asker, cost_in_bytes);
+            let needs_parts = match &answer {
                 AdminAnswer::Effect(effect) => queues.loans.is_lent(&effect.entity),
                 _ => question.ask.shows_commits(),
             };
@@ -48,7 +65,11 @@ pub fn handle(
             }
             return Ok(());
         }
-        ShardAsk::Estimate(ask) => draft(env, (ask, nonce), (effects, &queues.view), tables)?.1,
+        ShardAsk::Estimate(ask) => {
+            let draft = draft(env, (ask, nonce), (effects, &queues.view), tables)?;
+            answer_after_barrier(env, (asker, draft.cost_in_bytes), draft.answer, proposal, out);
+            return Ok(());
+        }
         ShardAsk::Intervene(sealed) => match sealed.clone().open() {
             None => AdminAnswer::Refused("the order was damaged on its way".into()),
             Some(order) if order.note.len().max(order.by.len()) > limits::MESSAGE_BYTES => {
@@ -216,12 +237,23 @@ pub fn handle(
             return Ok(());
         }
     };
-    if proposal.questions.admit(env, asker, codec::with_encoded(&answer, <[u8]>::len), out) {
-        // This leader may have been deposed. Only the proof of a later entry shows that it was not.
+    let bytes = codec::with_encoded(&answer, <[u8]>::len);
+    answer_after_barrier(env, (asker, bytes), answer, proposal, out);
+    Ok(())
+}
+
+/// This leader may have been deposed. Only the proof of a later entry shows that it was not.
+fn answer_after_barrier(
+    env: &Env,
+    (asker, bytes): (Asker, usize),
+    answer: AdminAnswer,
+    proposal: &mut Proposal,
+    out: &mut Out,
+) {
+    if proposal.questions.admit(env, asker, bytes, out) {
         proposal.questions.hold_answer(answer);
         proposal.push(Item::Barrier);
     }
-    Ok(())
 }
 
 fn is_suspended(tables: &mut Tables, id: SendId) -> Result<bool, Damaged> {

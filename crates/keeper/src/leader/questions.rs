@@ -32,9 +32,7 @@ impl Questions {
     /// Takes a question whose item is to be logged next, or tells its asker to come again.
     pub fn admit(&mut self, env: &Env, asker: Asker, answer_bytes: usize, out: &mut Out) -> bool {
         if !self.has_room(env) {
-            tracing::debug!("a question is put off");
-            // Not `Overloaded`, which would say of a repeated ID that it never started.
-            out.reply(asker, Reply::Unavailable { message: "too many reads are waiting".into() });
+            put_off(asker, out);
             false
         } else if env.is_disk_full {
             out.reply(asker, disk_is_full(env));
@@ -50,8 +48,13 @@ impl Questions {
     }
 
     pub fn has_room(&self, env: &Env) -> bool {
+        self.has_room_beside(env, 0)
+    }
+
+    /// `waiting_bytes` are those of the questions that are yet to be admitted.
+    pub fn has_room_beside(&self, env: &Env, waiting_bytes: usize) -> bool {
         let Tuning { open_invocations, answer_bytes, .. } = env.config.tuning;
-        self.askers.len() < open_invocations && self.answer_bytes < answer_bytes
+        self.askers.len() < open_invocations && self.answer_bytes + waiting_bytes < answer_bytes
     }
 
     pub fn push(&mut self, asker: Asker, answer_bytes: usize) {
@@ -91,6 +94,12 @@ impl Questions {
         self.answered += 1;
         Some((asker, held))
     }
+}
+
+pub fn put_off(asker: Asker, out: &mut Out) {
+    tracing::debug!("a question is put off");
+    // Not `Overloaded`, which would say of a repeated ID that it never started.
+    out.reply(asker, Reply::Unavailable { message: "too many reads are waiting".into() });
 }
 
 pub fn disk_is_full(env: &Env) -> Reply {

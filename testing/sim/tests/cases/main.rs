@@ -18,6 +18,7 @@ mod forgotten_moves;
 mod foundings;
 mod known_issues;
 mod lineages;
+mod lists;
 mod membership;
 mod moves;
 mod policies;

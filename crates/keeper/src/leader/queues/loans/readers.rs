@@ -74,6 +74,10 @@ impl Readers {
 }
 
 impl Loans {
+    pub fn bytes_of_waiting_readers(&self) -> usize {
+        self.readers.waiting.iter().map(|(_, ((_, bytes), _))| bytes).sum()
+    }
+
     /// Logs a question once the shard has its parts of every atomic call that is confirmed by now.
     pub fn ask_after_parts(
         &mut self,

@@ -1,0 +1,34 @@
+//! More lists at once than a leader has time for.
+
+use twinrun_check::Operation;
+use twinrun_client::calls::Destination;
+use twinrun_proto::admin::{AdminAsk, EffectState, ShardAsk};
+use twinrun_proto::lists::{List, ListAsk};
+use twinrun_sim::{Cluster, Failure, Plan};
+
+use crate::{SECOND, count, deposit};
+
+#[test]
+fn empty_lists_are_put_off_by_the_rows_that_they_look_at() -> Result<(), Failure> {
+    [ShardAsk::List, ShardAsk::Estimate].into_iter().try_for_each(|kind| {
+        let mut plan = Plan::calm(0);
+        plan.tuning.answer_bytes = 2000;
+        let mut cluster = Cluster::start(plan);
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        cluster.set_bank_paused(true);
+        cluster.run_for(SECOND);
+        for _ in 0..50 {
+            cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 1 });
+        }
+        cluster.await_calls();
+        assert_eq!(count(&cluster, "a question is put off"), 0);
+
+        let (list, shard) = (List::Effects(EffectState::Unknown), cluster.shard_of("ann"));
+        let ask = kind(ListAsk::Page { list, after: Default::default(), limit: 100 });
+        let asks = vec![(Destination::Leader(shard), AdminAsk::Shard(shard, ask)); 3];
+        assert!(cluster.ask_all(asks).is_some());
+        assert!(count(&cluster, "a question is put off") > 0);
+        cluster.set_bank_paused(false);
+        cluster.audit()
+    })
+}
