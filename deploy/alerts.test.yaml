@@ -160,6 +160,11 @@ tests:
       - {series: 'twinrun_late_erasures{instance="k0"}', values: 0x9 1x80}
     alert_rule_test: [{alertname: ErasureLate, eval_time: 9m}]
     promql_expr_test: [{expr: 'count(ALERTS{alertname="ErasureLate",alertstate="firing"})', eval_time: 72m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'twinrun_shards_with_stopped_sends{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: SendsMultiply, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="SendsMultiply",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]
   - name: One burst of failures pages nobody
     interval: 1m
     input_series:

@@ -133,6 +133,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Effects are not going out"}
 
+      - alert: SendsMultiply
+        expr: sum(twinrun_shards_with_stopped_sends) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A handler's sends multiply, and are stopped"}
+
       - alert: ErasureLate
         expr: twinrun_late_erasures > 0
         for: 1h

@@ -172,6 +172,9 @@ impl Page {
         self.gauge("leaderless_replicas", "Replicas that know of no leader", [(None, leaderless)]);
         let help = "Replicas whose files may have a deleted entity past its time";
         self.gauge("late_erasures", help, [(None, count(&|replica| replica.is_erasure_late))]);
+        let help = "Shards that it leads which have stopped a handler's sends, as they multiply";
+        let stopped = count(&|replica| !replica.stopped_handlers.is_empty());
+        self.gauge("shards_with_stopped_sends", help, [(None, stopped)]);
         let open = replicas.iter().map(|replica| replica.open).sum();
         self.gauge("open_invocations", "Invocations that are queued or running", [(None, open)]);
     }

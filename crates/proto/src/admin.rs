@@ -448,6 +448,8 @@ pub struct ShardStatus {
     pub are_calls_paused: bool,
     /// Its files may still have a deleted entity, although the time for its erasure is up.
     pub is_erasure_late: bool,
+    /// It leads, and starts no background send of these handlers, as they have multiplied up to the cap.
+    pub stopped_handlers: Vec<Name>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -230,7 +230,12 @@ impl EncodedRequest {
 
     /// Names a handler together with its entity's type, whatever the build.
     pub fn kind_of(entity: &Entity, handler: &str) -> Seal {
-        Seal::of_bytes(entity.kind().as_bytes()).then(Seal::of_bytes(handler.as_bytes()))
+        Self::kind_by_name(entity.as_str(), handler)
+    }
+
+    /// The same for an entity's name.
+    pub fn kind_by_name(entity: &str, handler: &str) -> Seal {
+        Seal::of_bytes(Entity::kind_of(entity).as_bytes()).then(Seal::of_bytes(handler.as_bytes()))
     }
 
     /// For whatever is rare, such as a suspension or a divergence.

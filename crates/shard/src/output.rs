@@ -173,6 +173,10 @@ pub enum SendNote {
     Parked(SendId),
     /// A send that no client waits for has made more.
     Relayed(Offspring),
+    /// One of those, with the kinds of the handlers that it is from and for.
+    Sent { by: Seal, to: Seal, bytes: usize },
+    /// A send that no client waits for has cancelled a timer.
+    Cancelled { by: Seal },
     /// This entity's parked sends should be tried at once.
     Retry(Entity),
     /// An operator wants this parked send tried at once.

@@ -10,6 +10,7 @@ use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Ruling};
+use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::{Ending, Execution, Member, Outcome, Outgoing, Refusal};
 use twinrun_proto::proof::{Concluded, Conclusion, End};
 use twinrun_proto::reach::HandlerId;
@@ -209,11 +210,16 @@ impl<'e> Turns<'_, 'e> {
         let (from, is_direct, mut undelayed) =
             (by.subject.entity.name, by.send.is_none(), Undelayed::new());
         let mut made = Offspring::default();
+        let relayed = by.send.as_ref().filter(|it| !it.send.is_direct && !commit.sends.is_empty());
+        let relay = relayed.map(|it| EncodedRequest::kind_by_name(it.send.to, it.send.handler));
         for (place, send) in commit.sends.iter().enumerate() {
             if send.delay.is_some() {
                 let send: Outgoing = decode(send.encoded)?;
                 if let Some(cancelled) = send.cancelled_timer() {
                     timers::end(self.cx, &by.entity(), cancelled)?;
+                    relay
+                        .into_iter()
+                        .for_each(|by| self.cx.output.note(SendNote::Cancelled { by }));
                     continue;
                 }
                 let id = TimerId::new(by.subject.seal, place);
@@ -226,6 +232,10 @@ impl<'e> Turns<'_, 'e> {
                 send.handler == commit.handler && Entity::kind_of(send.to) == Entity::kind_of(from);
             made.passed_on += usize::from(send.delay.is_none() && !is_to_itself);
             made.bytes += send.encoded.len();
+            if let Some(by) = relay {
+                let to = EncodedRequest::kind_by_name(send.to, send.handler);
+                self.cx.output.note(SendNote::Sent { by, to, bytes: send.encoded.len() });
+            }
             if send.delay.is_some() {
                 continue;
             }
@@ -233,7 +243,7 @@ impl<'e> Turns<'_, 'e> {
             let id = self.outbox.post_encoded(self.cx, send.to, write)?;
             undelayed.push((id.stream.to, id.position));
         }
-        if made.bytes > 0 && by.send.as_ref().is_some_and(|it| !it.send.is_direct) {
+        if made.bytes > 0 && relay.is_some() {
             self.cx.output.note(SendNote::Relayed(made));
         }
         Ok(undelayed)

@@ -249,6 +249,7 @@ impl Cluster {
         cluster.warnings.extend(cluster.archive.as_ref().and_then(ArchiveReport::warning));
         cluster.warnings.extend(waiting_split(view));
         cluster.warnings.extend(paused_calls(lanes()));
+        cluster.warnings.extend(stopped_handlers(lanes()));
         cluster.warnings.extend(view.alarm.as_ref().map(|alarm| alarm.message.clone()));
         cluster
     }
@@ -346,6 +347,18 @@ fn paused_calls<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Option<Strin
              it again"
         )
     })
+}
+
+fn stopped_handlers<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Vec<String> {
+    let names = lanes.flat_map(|lane| &lane.shards).flat_map(|it| &it.stopped_handlers);
+    let warning = |name| {
+        format!(
+            "the sends of {name} multiply, and are stopped before they fill the memory; none is \
+             lost; run `twinrun handler pause {name}`, correct the handler if it is wrong, and run \
+             `twinrun handler resume {name}`, which lets twice as many wait"
+        )
+    };
+    BTreeSet::from_iter(names).into_iter().map(warning).collect()
 }
 
 /// Each of [`Counters`] by its name, summed.
@@ -496,6 +509,7 @@ mod tests {
             restorable_to: None,
             are_calls_paused: false,
             is_erasure_late: false,
+            stopped_handlers: Vec::new(),
             needs_restore: false,
         }
     }

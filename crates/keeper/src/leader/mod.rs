@@ -71,7 +71,7 @@ use twinrun_proto::proof::{Concluded, End, EntryProof, Proven};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::worker::ToWorker;
-use twinrun_proto::{Moment, NodeId, Seal, ShardId, codec, prefetch};
+use twinrun_proto::{Moment, Name, NodeId, Seal, ShardId, codec, prefetch};
 use twinrun_scheduler::{Ended, Scheduler};
 use twinrun_shard::entry::{EntryWriter, Item};
 use twinrun_shard::rows::SearchedKey;
@@ -225,6 +225,10 @@ impl Leader {
 
     pub fn are_calls_paused(&self) -> bool {
         self.queues.loans.are_calls_paused()
+    }
+
+    pub fn stopped_handlers(&self) -> Vec<Name> {
+        self.budget.brake.multipliers.stopped().cloned().collect()
     }
 
     pub fn load(&self) -> u32 {
@@ -532,6 +536,7 @@ impl Leader {
             self.queues.loans.next_wake(now),
             self.sends.next_wake(now),
             self.eraser.next_wake(),
+            self.budget.brake.next_wake(),
             if env.view_trust.is_trusted() { by_view } else { Moment::NEVER },
         ];
         wakes.into_iter().fold(timers.map_or(Moment::NEVER, |wait| now + wait), Moment::min)
@@ -746,7 +751,9 @@ impl Leader {
             SendNote::Ended(send) => {
                 if let Some(ended) = queues.close(send.invocation()) {
                     if ended.sender.is_some_and(|it| it.class == Class::BackgroundSend) {
-                        budget.brake.note_ended();
+                        let (to, handler) = (ended.request.entity(), ended.request.handler());
+                        let name = || format!("{}/{handler}", to.kind()).into();
+                        budget.brake.note_ended(ended.request.kind(), name);
                     }
                     self.splitter.note_invocation(ended.request.entity());
                     ended.record_stages(&mut out.meter, now);
@@ -766,6 +773,8 @@ impl Leader {
                 sends.inbox.note_parked(now, send, tables)?;
             }
             SendNote::Relayed(sends) => budget.brake.note_made(sends),
+            SendNote::Sent { by, to, bytes } => budget.brake.note_sent(by, to, bytes),
+            SendNote::Cancelled { by } => budget.brake.note_cancelled(by),
             SendNote::RetryOne(send) => sends.inbox.retry_one(now, send),
             SendNote::Retry(entity) => sends.inbox.retry_now(now, &entity),
         }
@@ -774,6 +783,7 @@ impl Leader {
 
     fn follow_policies(&mut self, env: &Env) {
         if let Some(view) = self.policies.changed_view(env) {
+            self.budget.brake.multipliers.follow_pauses(&self.queues.view, &view);
             self.queues.follow(view.clone());
             self.effects.view = view;
         }

@@ -41,6 +41,7 @@ pub(super) fn register(app: App) -> App {
         .internal("pong", pong)
         .public("swell", swell)
         .public("echo", echo)
+        .public("branch", branch)
         .public("bill_all", bill_all)
         .internal("bill", bill)
         .public("charge_all", charge_all)
@@ -101,6 +102,14 @@ async fn echo(cx: Context<Sack>, number: u32) -> Result<()> {
     let [now, later] = [2 * number % 1009, (2 * number + 1) % 1009];
     cx.send(&now.to_string(), echo, now);
     cx.send(&later.to_string(), echo, later).after(Duration::from_secs(1));
+    Ok(())
+}
+
+/// A tree of sends that ends.
+async fn branch(cx: Context<Sack>, (number, depth): (u32, u32)) -> Result<()> {
+    for next in [2 * number % 1009, (2 * number + 1) % 1009].into_iter().filter(|_| depth > 0) {
+        cx.send(&next.to_string(), branch, (next, depth - 1));
+    }
     Ok(())
 }
 

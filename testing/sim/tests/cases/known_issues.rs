@@ -7,8 +7,7 @@ use twinrun_sim::{Cluster, Plan};
 use crate::rehearsals::{
     REHEARSALS, cut_all, go_on, rehearsed, replace_disk, with_two_voters_since,
 };
-use crate::rooms::SLOWED;
-use crate::{SECOND, balance, count, deposit};
+use crate::{SECOND, balance, deposit};
 
 /// Nothing splits, and ann holds 1,000.
 pub fn funded(adjust: impl FnOnce(&mut Plan)) -> Cluster {
@@ -63,26 +62,6 @@ fn a_shard_does_without_a_keeper_that_always_misjudges_logs() {
     [one, other].into_iter().for_each(|keeper| cluster.restart(keeper));
     cluster.run_for(30 * SECOND);
     assert!(cluster.is_ready(one), "the shard has stopped");
-}
-
-#[test]
-#[should_panic(expected = "the backlog still grows")]
-fn sends_that_double_stop_growing() {
-    let mut cluster = funded(|plan| plan.tuning.open_invocations = 256);
-    cluster.spark();
-    assert!(cluster.run_until(5 * SECOND, |it| count(it, SLOWED) > 0));
-    cluster.run_for(SECOND);
-    let before = cluster.executions();
-    cluster.run_for(SECOND);
-    assert_eq!(cluster.executions(), before, "the backlog still grows");
-}
-
-#[test]
-#[should_panic(expected = "nothing slows them")]
-fn sends_that_come_back_both_at_once_and_later_are_slowed() {
-    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
-    cluster.start_on_sack(0, "echo", &1);
-    assert!(cluster.run_until(4 * SECOND, |it| count(it, SLOWED) > 0), "nothing slows them");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Work that waits, multiplies or is large, and the other work of its shard.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinrun_check::{Answer, Operation};
@@ -8,7 +9,8 @@ use twinrun_sim::Cluster;
 use crate::known_issues::{fund, funded};
 use crate::{SECOND, count, deposit};
 
-pub const SLOWED: &str = "sends multiply, and are slowed down (see `twinrun handler pause`)";
+const STOPPED: &str = "sends multiply, and are stopped (see `twinrun status`)";
+const SLOWED: &str = "sends multiply, and are slowed down (see `twinrun handler pause`)";
 
 /// The shard has room for 64 calls, and the bank is paused.
 fn with_payers(count: usize) -> (Cluster, Vec<String>) {
@@ -245,6 +247,100 @@ fn sends_that_double_are_slowed_though_they_gather_at_their_sender() {
     let mut cluster = funded(|plan| plan.tuning.open_invocations = 4096);
     cluster.start_on_sack(0, "swell", &".".repeat(32 << 10));
     assert!(cluster.run_until(SECOND / 2, |it| count(it, SLOWED) > 0));
+}
+
+#[test]
+fn sends_that_come_back_both_at_once_and_later_are_slowed() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 64);
+    cluster.start_on_sack(0, "echo", &1);
+    assert!(cluster.run_until(4 * SECOND, |it| count(it, SLOWED) > 0), "nothing slows them");
+}
+
+#[test]
+fn sends_that_are_slowed_keep_to_a_pace_however_short_a_round_trip_is() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 1024);
+    cluster.spark();
+    assert!(cluster.run_until(5 * SECOND, |it| count(it, SLOWED) > 0));
+    cluster.run_for(SECOND / 2);
+    let before = cluster.executions();
+    cluster.run_for(SECOND);
+    let sends = (cluster.executions() - before) / 3;
+    assert!((1..=700).contains(&sends), "{sends} ran");
+}
+
+fn stopped_handlers(cluster: &mut Cluster) -> Vec<String> {
+    let lanes = cluster.lane_statuses().into_iter();
+    let names = lanes.flat_map(|lane| lane.shards).flat_map(|shard| shard.stopped_handlers);
+    Vec::from_iter(BTreeSet::from_iter(names.map(|name| name.to_string())))
+}
+
+/// Returns whether it came to a second in which no handler ran.
+fn comes_to_rest(cluster: &mut Cluster, within_seconds: usize) -> bool {
+    (0..within_seconds).any(|_| {
+        let before = cluster.executions();
+        cluster.run_for(SECOND);
+        cluster.executions() == before
+    })
+}
+
+#[test]
+fn sends_that_double_stop_growing() {
+    let starts: [(fn(&mut Cluster), &[&str]); 5] = [
+        (Cluster::spark, &["sack/double"]),
+        (Cluster::spark_timers, &["sack/rearm"]),
+        (|it| it.start_on_sack(0, "echo", &1), &["sack/echo"]),
+        (|it| it.start_on_sack(0, "swell", &".".repeat(4096)), &["sack/swell"]),
+        (|it| it.start_on_sack(0, "ping", &()), &["sack/ping", "sack/pong"]),
+    ];
+    for ((start, culprits), shards) in starts.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
+        let mut cluster = funded(|it| (it.tuning.open_invocations, it.shape.shards) = (64, shards));
+        start(&mut cluster);
+        assert!(comes_to_rest(&mut cluster, 20), "{culprits:?}: the backlog still grows");
+        assert!(count(&cluster, STOPPED) > 0);
+        let stopped = stopped_handlers(&mut cluster);
+        assert!(!stopped.is_empty() && stopped.iter().all(|it| culprits.contains(&it.as_str())));
+        assert!(is_ann_served(&mut cluster) && does_a_timer_ring(&mut cluster), "{culprits:?}");
+    }
+}
+
+#[test]
+fn a_tree_of_sends_that_was_stopped_runs_whole_once_it_is_resumed_often_enough() {
+    let mut cluster = funded(|plan| (plan.tuning.open_invocations, plan.shape.shards) = (64, 1));
+    let (before, mut resumptions) = (cluster.executions(), 0);
+    cluster.start_on_sack(0, "branch", &(1, 12));
+    while comes_to_rest(&mut cluster, 60) && !stopped_handlers(&mut cluster).is_empty() {
+        resumptions += 1;
+        assert!(resumptions <= 2, "each lets twice as many wait");
+        for is_paused in [true, false] {
+            cluster.set_handler_paused("sack/branch", is_paused);
+            cluster.run_for(SECOND / 2);
+        }
+    }
+    assert!(resumptions > 0, "it was never stopped");
+    assert!(cluster.executions() - before >= 3 * ((1 << 13) - 1), "some have not run");
+    assert!(cluster.parked_sends().unwrap().is_empty());
+    cluster.audit().unwrap();
+}
+
+#[test]
+fn a_new_leader_stops_sends_that_had_multiplied_up_to_the_cap() {
+    let mut cluster = funded(|plan| (plan.tuning.open_invocations, plan.shape.shards) = (64, 1));
+    cluster.spark();
+    assert!(comes_to_rest(&mut cluster, 20));
+    let (before, leader) = (cluster.executions(), cluster.leader(&"sack/1".parse().unwrap()));
+    cluster.kill(leader.unwrap());
+    cluster.run_for(5 * SECOND);
+    assert_eq!(stopped_handlers(&mut cluster), ["sack/double"]);
+    let sends = (cluster.executions() - before) / 3;
+    assert!(sends < 512, "{sends} more ran");
+}
+
+#[test]
+fn a_batch_far_beyond_the_cap_is_never_stopped() {
+    let mut cluster = funded(|plan| (plan.tuning.open_invocations, plan.shape.shards) = (16, 1));
+    cluster.start_on_sack(0, "charge_all", &1000);
+    assert!(comes_to_rest(&mut cluster, 120));
+    assert_eq!(count(&cluster, STOPPED), 0);
 }
 
 #[test]

@@ -17,11 +17,13 @@
 //! | `lines` | Holds what waits for a permit, and gives the accounts turns. |
 //! | `load` | Shrinks the pool of calls while the shard is overloaded. |
 //! | `brake` | Shrinks the pool of background sends while they multiply. |
+//! | `multipliers` | Finds the handlers that are to blame for that, and stops them at a cap. |
 //! | `receivers` | Knows which receivers are too far behind for more sends. |
 
 mod brake;
 mod lines;
 mod load;
+mod multipliers;
 mod permit;
 mod pool;
 mod receivers;
@@ -90,6 +92,8 @@ impl Budget {
     #[inline]
     pub fn has_room(&self, account: Account, entity: Amount) -> bool {
         self.pool(account.class).admits((account.owner, None, entity), account.class.unit())
+            && !(account.class == Class::BackgroundSend
+                && self.brake.multipliers.holds_back(account.owner))
     }
 
     /// The same for a call of this size.
