@@ -301,7 +301,7 @@ fn a_lookup_that_failed_at_the_end_of_a_prelude_is_asked_again() {
 }
 
 /// Asks to be retried because of what one leg found before the other rang.
-fn assert_outlasts_a_first_answer(first: Reply<Json<u64>>) {
+fn kit_that_gives_up_for(first: Reply<Json<u64>>) -> TestKit {
     let mut kit = kit_of(async |cx: Cx, ()| {
         let ring = async {
             cx.sleep(2 * SECOND).await;
@@ -315,7 +315,40 @@ fn assert_outlasts_a_first_answer(first: Reply<Json<u64>>) {
     });
     let mut first = Some(first);
     kit.service("echo", move |_: Json<u64>| first.take().unwrap_or(Reply::Now(Json(1))));
-    assert_eq!(go(&mut kit), Ok(json!(1)), "the first answer was final");
+    kit
+}
+
+fn assert_outlasts_a_first_answer(first: Reply<Json<u64>>) {
+    assert_eq!(go(&mut kit_that_gives_up_for(first)), Ok(json!(1)), "the first answer was final");
+}
+
+#[test]
+fn a_handler_that_would_give_up_at_every_resumption_frees_its_entity_at_once() {
+    let mut shaped = kit_of(async |cx: Cx, ()| {
+        let found = cx.lookup(Echo(1)).await;
+        cx.effect_now(Ring(found.is_ok().into()), heard, repaired).await;
+        Ok(found?)
+    });
+    shaped.service("echo", |_: Json<u64>| Reply::Now(Json(json!("no"))));
+    let firsts = [Reply::Now(Json(0)), Reply::After(MINUTE, Json(1))];
+    for mut kit in firsts.map(kit_that_gives_up_for).into_iter().chain([shaped]) {
+        let (began, answer) = (kit.now(), go(&mut kit));
+        assert!(kit.now() - began < 5 * SECOND, "it has held its entity");
+        assert!(matches!(&answer, Err(Rejection::Failed(it)) if it.contains("every retry")));
+        assert_eq!((kit.calls_to("bell"), counted(&kit, "repaired"), kit.divergences()), (1, 1, 0));
+    }
+}
+
+#[test]
+fn a_handler_that_gives_up_for_an_answer_after_its_effect_is_resumed_until_that_changes() {
+    let mut kit = kit_of(async |cx: Cx, ()| {
+        cx.effect_now(Ring(1), heard, repaired).await;
+        if cx.lookup(Echo(0)).await? < 100 { Err(Error::retry("not yet")) } else { Ok(()) }
+    });
+    let mut answers = 0..;
+    kit.service("echo", move |_: Json<u64>| Reply::Now(Json(answers.next().unwrap_or(0u64))));
+    assert_eq!(go(&mut kit), Ok(json!(null)));
+    assert_eq!((kit.calls_to("bell"), counted(&kit, "repaired")), (1, 0));
 }
 
 #[test]

@@ -81,7 +81,14 @@ pub(crate) struct Player {
     /// Reads that this copy performed, which are not yet on the tape.
     finished: VecDeque<(u32, Observed)>,
     second_try: Option<Box<SecondTry>>,
+    /// Some play has taken an event that did not come with the dispatch.
+    has_news: bool,
+    /// The last play ended as the handler itself asked to be retried.
+    has_given_up: bool,
 }
+
+const GIVEN_UP: &str =
+    "the handler asks to be retried after its inline effect, and every retry would end in the same way";
 
 /// What the copies of a [hosted](Purpose::Hosted) invocation attest in place of its own state.
 struct HostedOn {
@@ -156,6 +163,8 @@ impl Player {
             taken_bytes: 0,
             finished: VecDeque::new(),
             second_try: None,
+            has_news: false,
+            has_given_up: false,
         }
     }
 
@@ -258,6 +267,9 @@ impl Player {
             self.finished.clear();
             ended = self.play_once(outside)?;
         }
+        if self.is_stuck() {
+            ended = Err(fail(GIVEN_UP).into());
+        }
         let ended = self.invocation.join_calls(ended);
         self.encode_outcome(&ended);
         let transcript = self.invocation.calls.take_transcript();
@@ -269,9 +281,20 @@ impl Player {
         Some(Played { is_suspended, is_postponed, added: take(&mut self.added), transcript })
     }
 
+    /// Whether a resumed handler has given up on nothing but its stored tape and its state. Neither can
+    /// change while it holds its entity, so to resume it again would only keep others waiting.
+    #[inline]
+    fn is_stuck(&self) -> bool {
+        self.has_given_up
+            && self.step().resumed
+            && !self.has_news
+            && self.invocation.tree.get().is_none()
+    }
+
     #[inline]
     fn play_once(&mut self, outside: &mut impl Outside) -> Option<Ended> {
         self.tick();
+        self.has_given_up = false;
         // A forbidden call that is already noted came from another handler's destructors.
         Forbidden::take();
         let caught = catch_unwind(AssertUnwindSafe(|| self.play_on(outside)));
@@ -280,7 +303,9 @@ impl Player {
             self.invocation.halted.set(Some(Box::new(fail(call))));
         }
         let ended = caught.unwrap_or_else(|payload| Some(Err(panicked(&*payload).into())));
-        self.invocation.halted.take().map(Err).or(ended)
+        let halted = self.invocation.halted.take();
+        self.has_given_up &= halted.is_none();
+        halted.map(Err).or(ended)
     }
 
     /// How else to play a resumed handler that has ended so, if it deserves that.
@@ -354,7 +379,9 @@ impl Player {
                 return Some(Err(fail(call).into()));
             }
             if let Some(ended) = ended {
-                return Some(self.untaken_event().map_or(ended, |ending| Err(ending.into())));
+                let ended = self.untaken_event().map_or(ended, |ending| Err(ending.into()));
+                self.has_given_up = ended.as_ref().is_err_and(|it| matches!(**it, Ending::Retry { .. }));
+                return Some(ended);
             }
             if let Some(borrow) = self.invocation.missing_loans() {
                 return Some(Err(borrow));
@@ -579,6 +606,7 @@ impl Player {
         // A replay has all its events at hand, and its stretches of computing must not add up to a hang.
         self.tick();
         self.taken += 1;
+        self.has_news |= self.taken > dispatched.len();
         if self.second_try.as_ref().is_some_and(|it| it.ends_trial(self.taken)) {
             return AfterStandstill::Ended(Ending::Retry { message: "a trial has ended".into() });
         }
