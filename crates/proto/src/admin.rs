@@ -99,6 +99,8 @@ pub enum ShardAsk {
     /// Logs a fence that lasts this long. Answered with `Fenced`.
     Fence(crate::Sealed<(Fence, std::time::Duration)>),
     LastCut(crate::Sealed<crate::archive::LastCutAsk>),
+    /// Answered with `Fenced`, as for a fence against this build, but none is put up.
+    Resumptions(crate::BuildId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -97,7 +97,7 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
         Report(_) | Claims(..) | Relocate(_) | LastCut(_) => return None,
         // These only read.
         List(_) | Estimate(_) | CatchUp | Names(_) | Past(_) | WatchFeed(_) | Slots => return None,
-        Sample { .. } | Census { .. } => return None,
+        Sample { .. } | Census { .. } | Resumptions(_) => return None,
         // This is part of the check of a change of builds, which the directory records.
         Fence(_) => return None,
     })

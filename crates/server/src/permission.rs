@@ -92,7 +92,10 @@ fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {
 /// Whether this is a worker that checks its new program against stored data before it joins. Only
 /// one whose program may take over does, and any entity's state can then be dispatched to it anyway.
 pub(crate) fn is_check_before_joining(caller: &Peer, ask: &Ask, view: &View) -> bool {
-    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Sample { .. } | ShardAsk::Census { .. })))
+    use ShardAsk::{Census, Resumptions, Sample};
+    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin,
+        AdminAsk::Shard(_, Sample { .. } | Census { .. } | Resumptions(_))
+            | AdminAsk::Node(_, NodeAsk::Catalog)))
         && matches!(caller, Peer::Node(worker) if view.deploys_by_restart(worker.id()))
 }
 

@@ -1,12 +1,16 @@
 //! Logs a [`Fence`] in a shard, so that each later leader of it, and each child, keeps to it.
 
-use twinrun_proto::Sealed;
+use std::collections::BTreeSet;
+
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::deployment::Fence;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::{BuildId, Sealed};
 
 use crate::context::Context;
 use crate::rows::{FencesKey, HoldKey};
+use crate::split::Layout;
+use crate::tables::Tables;
 
 /// Each is one operator's command, and only those that run at once and the last to succeed matter.
 const KEPT: usize = 16;
@@ -21,14 +25,22 @@ pub(crate) fn log(cx: &mut Context, sealed: Sealed<Fence>) -> Result<AdminAnswer
     let Some(fence) = sealed.open() else {
         return Ok(AdminAnswer::Refused("the fence was damaged on its way".into()));
     };
-    let holds = cx.tables.all_applied::<HoldKey>()?.into_iter();
-    let suspended = holds.filter(|hold| {
-        let is_fenced = hold.suspended.as_ref().is_some_and(|it| fence.builds.contains(&it.build));
-        is_fenced && cx.layout().owns(&hold.entity)
-    });
-    let suspended = suspended.count() as u64;
+    let answer = count_resumptions(cx.tables, &cx.layout().clone(), &fence.builds)?;
     let mut slot = cx.tables.open(&FencesKey)?;
     add(slot.row.get_or_insert_default(), fence);
     cx.tables.save(&slot);
-    Ok(AdminAnswer::Fenced { suspended, shards: cx.layout().routes.count() })
+    Ok(answer)
+}
+
+/// Counts the suspended invocations that these builds are to resume.
+pub fn count_resumptions(
+    tables: &mut Tables,
+    layout: &Layout,
+    builds: &BTreeSet<BuildId>,
+) -> Result<AdminAnswer, Damaged> {
+    let suspended = tables.all_applied::<HoldKey>()?.into_iter().filter(|hold| {
+        hold.suspended.as_ref().is_some_and(|it| builds.contains(&it.build))
+            && layout.owns(&hold.entity)
+    });
+    Ok(AdminAnswer::Fenced { suspended: suspended.count() as u64, shards: layout.routes.count() })
 }

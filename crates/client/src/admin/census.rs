@@ -1,14 +1,15 @@
 //! Counts the entities that a change of builds would strand, and fences off the builds that could add to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
-use twinrun_proto::Sealed;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
-use twinrun_proto::deployment::{Census, Fence, Unreadable};
+use twinrun_proto::catalog::Catalog;
+use twinrun_proto::deployment::{Census, Fence, StateSchemas, Unreadable};
 use twinrun_proto::lists::List;
+use twinrun_proto::{BuildId, Sealed};
 
 use super::paging::Place;
 use super::{Admin, Listing, PAGE_ITEMS};
@@ -40,14 +41,43 @@ impl Admin {
 
     /// Has every shard log the fence. Gives how many invocations its builds are yet to resume.
     pub async fn put_up(&self, fence: &Fence, lasts: Duration) -> Result<u64, Error> {
+        self.count_resumptions(&ShardAsk::Fence(Sealed::new((fence.clone(), lasts)))).await
+    }
+
+    /// Why `build` cannot take over yet, if a build with a later schema is to resume invocations. This
+    /// is for a worker, which may put up no fence. Ask it before the census, which then sees whatever
+    /// has ended in between.
+    pub async fn later_schema_underway(
+        &self,
+        build: BuildId,
+        readable: &StateSchemas,
+    ) -> Result<Option<String>, Error> {
+        let builds =
+            BTreeSet::from_iter(self.client.view().nodes.values().filter_map(|it| it.build));
+        for other in builds.into_iter().filter(|it| *it != build) {
+            let suspended = self.count_resumptions(&ShardAsk::Resumptions(other)).await?;
+            // If none of its workers answers, the active build resumes them.
+            if suspended > 0
+                && let Ok(Catalog { state_schemas, .. }) = self.catalog_of(other).await
+                && state_schemas
+                    .iter()
+                    .any(|(kind, it)| readable.get(kind).is_some_and(|own| it > own))
+            {
+                return Ok(Some(format!(
+                    "the later schema that build {other} may yet store, as it is to resume \
+                     invocations that wait on inline effects ({suspended} of them)"
+                )));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn count_resumptions(&self, ask: &ShardAsk) -> Result<u64, Error> {
         let log = |shard| async move {
             if !self.client.view().placement.contains_key(&shard) {
                 self.directory_view().await?;
             }
-            match self
-                .ask_shard(shard, ShardAsk::Fence(Sealed::new((fence.clone(), lasts))))
-                .await?
-            {
+            match self.ask_shard(shard, ask.clone()).await? {
                 AdminAnswer::Fenced { suspended, shards } => Ok((suspended, shards)),
                 other => Err(unexpected(&other)),
             }

@@ -87,8 +87,7 @@ pub(crate) struct Player {
     has_given_up: bool,
 }
 
-const GIVEN_UP: &str =
-    "the handler asks to be retried after its inline effect, and every retry would end in the same way";
+const GIVEN_UP: &str = "the handler asks to be retried after its inline effect, and every retry would end in the same way";
 
 /// What the copies of a [hosted](Purpose::Hosted) invocation attest in place of its own state.
 struct HostedOn {
@@ -380,7 +379,8 @@ impl Player {
             }
             if let Some(ended) = ended {
                 let ended = self.untaken_event().map_or(ended, |ending| Err(ending.into()));
-                self.has_given_up = ended.as_ref().is_err_and(|it| matches!(**it, Ending::Retry { .. }));
+                self.has_given_up =
+                    ended.as_ref().is_err_and(|it| matches!(**it, Ending::Retry { .. }));
                 return Some(ended);
             }
             if let Some(borrow) = self.invocation.missing_loans() {

@@ -138,6 +138,10 @@ pub fn handle(
             let office = (env.now.moment, proposal.term);
             AdminAnswer::Census(censuses.page(office, (census, after), tables)?)
         }
+        ShardAsk::Resumptions(build) => {
+            let layout = tables.layout()?;
+            twinrun_shard::fences::count_resumptions(tables, &layout, &[build].into())?
+        }
         ShardAsk::CallSearch(sealed) => {
             let (bytes, ask) = (codec::with_encoded(&sealed, <[u8]>::len), sealed.clone().open());
             let is_scan = matches!(ask, Some(SearchAsk::Parts { .. } | SearchAsk::Sends { .. }));

@@ -134,6 +134,9 @@ impl TakeoverCheck {
         let admin = self.client().await?.admin();
         let catalog = self.node.catalog().get().expect("it is set before the worker joins");
         let census = Census { readable: catalog.state_schemas.clone(), except: None };
+        if let Some(why) = admin.later_schema_underway(self.build, &census.readable).await? {
+            return Ok(Some(why));
+        }
         let mut later = admin.census(&census).await?;
         // Entities are never deleted, so a type that has been retired must not hold up builds.
         later.retain(|it| census.readable.contains_key(it.example.kind()));

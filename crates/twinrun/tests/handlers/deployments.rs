@@ -202,10 +202,9 @@ async fn a_replaced_build_that_resumes_a_call_stores_no_schema_that_the_active_o
     }
 }
 
-/// A restarted worker counts the entities, but may put up no fence.
+/// A restarted worker may put up no fence, so it counts the suspended calls as well as the entities.
 #[tokio::test]
-#[should_panic(expected = "restarts have replaced a build that may yet store a later schema")]
-async fn known_issue_restarts_activate_no_earlier_schema_while_a_call_may_store_the_later_one() {
+async fn restarts_activate_no_earlier_schema_while_a_call_may_store_the_later_one() {
     let (mut lab, earlier) = (start(5, &[NEXT_SCHEMA]).await, Program::new("earlier", false));
     let later = active_build(&lab).await;
     operate(&lab, "service pause bank").await;
