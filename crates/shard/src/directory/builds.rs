@@ -21,10 +21,22 @@ pub fn register(view: &mut View, build: BuildId, before: Option<BuildId>, at: Ti
     {
         view.added.incoming_build = Some(build);
     }
+    if has_left_incoming && view.builds.active == Some(build) {
+        note_retreat(view);
+    }
     if view.takes_over(build, if has_left_active { view.two_crews() } else { 1 }) {
         succeed_active(view, build);
     }
     forget_retired(view);
+}
+
+/// A worker of the incoming build has gone back or been removed. The deployment is over, unless others
+/// still run that build and the active one has no machine to spare for beginning it again.
+pub fn note_retreat(view: &mut View) {
+    let machines = |build: Option<BuildId>| build.map_or(0, |it| view.joined_machines(it));
+    if machines(view.added.incoming_build) == 0 || machines(view.builds.active) > view.two_crews() {
+        view.added.incoming_build = None;
+    }
 }
 
 pub fn replace_if_deserted(view: &mut View) {

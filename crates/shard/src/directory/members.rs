@@ -56,8 +56,11 @@ pub fn remove(view: &mut View, name: &str, at: Timestamp) -> Result<(), String> 
     }
     view.draining.remove(&id);
     let may_deploy = view.deploys_by_removal(id);
-    if view.nodes.remove(&id).is_some_and(|node| node.role == Role::Worker) {
+    if let Some(worker) = view.nodes.remove(&id).filter(|node| node.role == Role::Worker) {
         view.removed.insert(id, at);
+        if worker.build == view.added.incoming_build {
+            builds::note_retreat(view);
+        }
         if may_deploy {
             builds::replace_if_deserted(view);
         }

@@ -117,6 +117,26 @@ fn a_build_is_incoming_only_from_a_restart_under_an_active_name_until_it_takes_o
 }
 
 #[test]
+fn a_build_is_no_longer_incoming_once_its_canaries_have_gone_back_or_been_removed() {
+    let mut directory = Directory::new(7);
+    for (workers, build, incoming) in [
+        (0..2, 2, Some(2)),
+        // The active build has no machine to spare, so the deployment could not begin again.
+        (0..1, 1, Some(2)),
+        (1..2, 1, None),
+        (10..13, 2, None),
+        (0..1, 2, Some(2)),
+        (0..1, 1, None),
+        (0..1, 3, Some(3)),
+    ] {
+        directory.join(workers.clone(), build);
+        assert_eq!(directory.view.added.incoming_build, incoming.map(BuildId), "{workers:?}");
+    }
+    directory.accept(Change::Remove("w0".into()));
+    assert_eq!(directory.view.added.incoming_build, None);
+}
+
+#[test]
 fn removing_the_workers_of_a_staged_build_does_not_activate_it() {
     let mut directory = Directory::new(2);
     directory.join(10..16, 2);
