@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::order::{Revision, Subject};
 use crate::version::Version;
-use crate::view::{Change, Node, Trial, View};
+use crate::view::{Builds, Change, Node, Trial, View};
 use crate::{BuildId, Entity, Name, NodeId, Seal, TimelineId, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,11 +29,15 @@ impl Deployment {
     }
 }
 
-impl Trial {
-    /// A trial's own code and settings send an effect, so outside its share it gets only those that it
-    /// has issued.
-    pub fn may_send(&self, entity: &Entity, issuer: Option<BuildId>) -> bool {
-        self.covers(entity) || issuer == Some(self.build)
+impl Builds {
+    /// The trial, if it may send this effect. Its own code and settings do that, so outside its share it
+    /// gets only what the active build may not know: its own effects, and those of a trial that it has
+    /// replaced, whose build joined after the active one.
+    pub fn trial_for_effect(&self, entity: &Entity, issuer: Option<BuildId>) -> Option<Trial> {
+        let since = |build: Option<BuildId>| self.registered.get(&build?);
+        self.trial.filter(|it| {
+            it.covers(entity) || issuer == Some(it.build) || since(issuer) > since(self.active)
+        })
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use twinrun_proto::deployment::{Census, Deployment, Fence, StateSchemas};
 use twinrun_proto::order::Revision;
-use twinrun_proto::sample::{StoredAs, StoredValue};
+use twinrun_proto::sample::StoredValue;
 use twinrun_proto::view::{Builds, Trial, View};
 use twinrun_proto::{BuildId, NodeId, Seal};
 
@@ -75,12 +75,11 @@ impl Plan {
 }
 
 impl Check {
-    /// Once the census has passed, any entity of a later schema is a trial's. Only its requests are not,
-    /// as a trial sends none outside its share that another build has issued.
+    /// Once the census has passed, any entity of a later schema is a trial's. So are its requests, but
+    /// for those that the active build has issued itself.
     fn takes(&self, value: &StoredValue) -> bool {
         let latest = self.schemas.get(value.entity.kind());
-        let is_later = latest.is_some_and(|it| value.entity_schema > *it)
-            && !matches!(value.stored_as, StoredAs::Request { .. });
+        let is_later = latest.is_some_and(|it| value.entity_schema > *it);
         !self.census.except.is_some_and(|trial| is_later || trial.covers(&value.entity))
     }
 
@@ -271,6 +270,7 @@ fn every_build_that_gains_entities_is_checked() {
 
 #[test]
 fn the_active_build_need_not_read_the_inputs_of_an_entity_that_a_trial_has_migrated() {
+    use twinrun_proto::sample::StoredAs;
     let schemas = StateSchemas::from([("purse".into(), 1)]);
     let except = Some(Trial { build: BuildId(2), percent: 0 });
     let census = Census { readable: schemas.clone(), except };
@@ -280,7 +280,8 @@ fn the_active_build_need_not_read_the_inputs_of_an_entity_that_a_trial_has_migra
         (2, StoredAs::State { schema: 2 }, false),
         (2, StoredAs::Input { handler: "new".into() }, false),
         (1, StoredAs::Input { handler: "new".into() }, true),
-        (2, StoredAs::Request { service: "bank".into() }, true),
+        (2, StoredAs::Request { service: "bank".into() }, false),
+        (1, StoredAs::Request { service: "bank".into() }, true),
     ] {
         let entity = "purse/ann".parse().unwrap();
         let value = StoredValue { entity, entity_schema, stored_as, bytes: "1".into() };

@@ -156,13 +156,17 @@ fn a_trial_takes_its_turn_at_what_it_has_issued_outside_its_share_while_the_serv
 
 /// The active build may lack the effect's service.
 #[test]
-#[should_panic(expected = "only the active build is given it")]
-fn known_issue_a_corrected_trial_sends_what_the_first_has_issued_outside_its_share() {
+fn a_corrected_trial_sends_what_the_first_has_issued_outside_its_share() {
     let (mut rig, corrected) = (two_builds(), Trial { build: NEW, percent: 1 });
     assert!(!corrected.covers(&payer(0)));
+    rig.run_for(ms(1));
+    rig.add_worker("m0", 99);
+    rig.kill(12);
     rig.change(Change::TryBuild(corrected));
     let senders = first_senders(&mut rig, BuildId(99), false);
     assert!(senders.contains(&NEW), "only the active build is given it");
+    assert_eq!(first_senders(&mut rig, OLD, false), [OLD]);
+    assert_eq!(first_senders(&mut rig, BuildId(98), false), [OLD], "a build of long ago");
 }
 
 #[test]
