@@ -117,6 +117,23 @@ fn a_bad_batch_of_machines_is_found_whole() {
     }
 }
 
+/// Replays cannot tell stuck machines from a handler that differs by process.
+#[test]
+#[should_panic(expected = "stuck machines stay in service")]
+fn known_issue_stuck_machines_past_a_fifth_are_quarantined() {
+    for (copies, workers, bad) in [(2, 6, 3), (3, 6, 3), (2, 15, 7), (3, 15, 7)] {
+        let mut rig = Rig::new(copies, workers);
+        rig.view.protocol = Version::CONCLUSIVE_QUARANTINES;
+        let stuck = || Fault { pattern: Pattern::Mask, ..Fault::always(FlipWrite) };
+        rig.hosts[..bad].iter().for_each(|host| host.faults.inject(stuck()));
+        let deadline = rig.moment + ERRATIC_FOR + ms(2000);
+        while rig.quarantined().len() < bad && rig.moment < deadline {
+            rig.load(&["add"], ms(100));
+        }
+        assert_eq!(rig.quarantined(), Vec::from_iter(0..bad), "stuck machines stay in service");
+    }
+}
+
 #[test]
 fn a_handler_that_spares_some_machines_gets_none_of_the_others_a_strike() {
     for (copies, workers) in [(2, 6), (2, 15), (3, 6), (3, 15)] {

@@ -42,6 +42,10 @@ pub(super) fn register(app: App) -> App {
         .public("swell", swell)
         .public("echo", echo)
         .public("branch", branch)
+        .public("serve", serve)
+        .internal("volley", volley)
+        .public("fill_late_and_empty", fill_late_and_empty)
+        .internal("fill_from", fill_from)
         .public("bill_all", bill_all)
         .internal("bill", bill)
         .public("charge_all", charge_all)
@@ -111,6 +115,31 @@ async fn branch(cx: Context<Sack>, (number, depth): (u32, u32)) -> Result<()> {
         cx.send(&next.to_string(), branch, (next, depth - 1));
     }
     Ok(())
+}
+
+/// These two double their sends for each other, each on one entity.
+async fn serve(cx: Context<Sack>, other: String) -> Result<()> {
+    (0..2).for_each(|_| _ = cx.send(&other, volley, cx.key().to_string()));
+    Ok(())
+}
+
+async fn volley(cx: Context<Sack>, other: String) -> Result<()> {
+    (0..2).for_each(|_| _ = cx.send(&other, serve, cx.key().to_string()));
+    Ok(())
+}
+
+async fn fill_late_and_empty(cx: Context<Sack>, (): ()) -> Result<()> {
+    cx.send("s0", fill_from, (cx.now() + Duration::from_millis(100)).0);
+    cx.send("s0", fill, 0);
+    Ok(())
+}
+
+async fn fill_from(cx: Context<Sack>, time: u64) -> Result<()> {
+    if cx.now().0 < time {
+        Err(twinrun_handler::Error::retry("not yet"))
+    } else {
+        fill(cx, 1).await
+    }
 }
 
 async fn bill_all(cx: Context<Sack>, sacks: usize) -> Result<()> {

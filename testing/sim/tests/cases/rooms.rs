@@ -327,12 +327,45 @@ fn a_new_leader_stops_sends_that_had_multiplied_up_to_the_cap() {
     let mut cluster = funded(|plan| (plan.tuning.open_invocations, plan.shape.shards) = (64, 1));
     cluster.spark();
     assert!(comes_to_rest(&mut cluster, 20));
-    let (before, leader) = (cluster.executions(), cluster.leader(&"sack/1".parse().unwrap()));
-    cluster.kill(leader.unwrap());
+    cluster.kill(cluster.leader(&"sack/1".parse().unwrap()).unwrap());
+    let before = cluster.executions();
     cluster.run_for(5 * SECOND);
     assert_eq!(stopped_handlers(&mut cluster), ["sack/double"]);
     let sends = (cluster.executions() - before) / 3;
     assert!(sends < 512, "{sends} more ran");
+}
+
+/// Neither shard runs both handlers, so each sees only a batch.
+#[test]
+#[should_panic(expected = "the backlog still grows")]
+fn known_issue_sends_that_double_between_two_entities_of_different_shards_stop_growing() {
+    let mut cluster = funded(|plan| (plan.tuning.open_invocations, plan.shape.shards) = (16, 3));
+    let view = cluster.views().next().unwrap().clone();
+    let shard_of = |sack: usize| view.shard_of(&format!("sack/s{sack}").parse().unwrap());
+    let other = (1..).find(|it| shard_of(*it) != shard_of(0)).unwrap();
+    cluster.start_on_sack(0, "serve", &format!("s{other}"));
+    assert!(cluster.run_until(5 * SECOND, |it| count(it, SLOWED) > 0));
+    assert!(comes_to_rest(&mut cluster, 5), "the backlog still grows");
+}
+
+/// The first send is put off for 100 ms, as by a lookup that fails.
+#[test]
+#[should_panic(expected = "a later send has passed it")]
+fn known_issue_a_send_that_is_only_put_off_keeps_its_place() {
+    let mut cluster = funded(|_| {});
+    cluster.start_on_sack(1, "fill_late_and_empty", &());
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.parked_sends().unwrap().is_empty());
+    let has_sand = cluster.is_served_on_sack(0, "require_sand", &(), SECOND);
+    assert!(!has_sand, "a later send has passed it");
+}
+
+#[test]
+fn a_call_that_is_sent_once_and_refused_is_counted_once() {
+    let mut cluster = funded(|_| {});
+    assert!(!cluster.is_served_on_sack(0, "fill", &"no number", SECOND));
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.lane_statuses().iter().map(|it| it.counters.refused).sum::<u64>(), 1);
 }
 
 #[test]
