@@ -64,3 +64,4 @@ The same run then had 2 such reports, and all three were quarantined. At 1% in t
 **An analysis could replay for ever.** If one of two witnesses died, no evidence could pass its check, and the wrong outcomes kept the analysis open. It now ends undecided.
 
 The test of a bad batch no longer expects stuck machines past the cap to be quarantined, as that would contradict the rule above. It requires instead that no crew diverges once they are found.
+`known_issue_stuck_machines_past_a_fifth_are_quarantined` keeps the first demand, and is expected to fail.

@@ -20,4 +20,4 @@ Adding long timers and other sends together was rejected. A periodic timer that 
 They held 3.2 GB with 14,000 waiting in each shard, and the brake had yet to act. So in 0.5 a send counts once for each 512 bytes, with no rounding. A batch of large sends that makes more than it ends is slowed that much sooner.
 
 **Open.** No further fix was tried. A brake that stops a shard's background sends outright would also stop its timers and refunds, and a large tree of sends that does end. Stopping only the handler at fault needs
-its offspring counted by handler, which replicas do not report. Both forms have an expected failure in `testing/sim/tests/cases/known_issues.rs`.
+its offspring counted by handler, which replicas do not report. Release 0.6 [does that](multiplying-sends-fill-the-memory.md).

@@ -9,3 +9,5 @@ A new cluster hands its shards over at about the time of this test's calls, and 
 
 The first idea was to expect one refusal in the counter for each try. But a keeper sends a call in doubt again every 2 s, and two tries were counted 32 or 33 times.
 So the test allows one more for each election and each 500 ms that the call took. In 15 of 15 runs with no pause, that allowed exactly 1.
+
+A busy host can cause a resend at any time, so that test cannot be narrower. `a_call_that_is_sent_once_and_refused_is_counted_once` demands exactly 1 in the simulator, where nothing is resent.

@@ -10,7 +10,10 @@
 
 **Cost.** The sample reads a state row for each value that is no state.
 
-**What is left.** Outside the corrected build's share, the active build must still send the first trial's open effects, and read its timers for entities of other shards.
+**Its effects.** Outside the corrected build's share, only the active build was given the first trial's open effects, although it might lack their service. A trial may now also send those of any build that joined after the active one.
+The check leaves a migrated entity's requests to the trial. The cost is that a faulty trial can slow those effects too.
+
+**What is left.** The active build must still read the first trial's timers for entities of other shards, and its requests for entities that it has not migrated.
 
 **Tests.** `the_active_build_need_not_read_the_inputs_of_an_entity_that_a_trial_has_migrated` in the client, and `a_corrected_trial_resumes_a_paid_call_on_a_state_that_the_active_build_cannot_read` in the simulator.
-`known_issue_a_corrected_trial_sends_what_the_first_has_issued_outside_its_share` in the scheduler is expected to fail.
+`a_corrected_trial_sends_what_the_first_has_issued_outside_its_share` in the scheduler shows the effects.

@@ -1,0 +1,31 @@
+# Sends that multiplied could fill the memory of all three replicas
+
+**Found by** an independent tester (a model), by reading and on real processes.
+
+**How it showed.** A handler made two sends for each that it got. The brake slowed it to one at a time, which was still 15,801 a second on 9 shards of one host, and it never stopped.
+A handler that sent to itself both at once and after a second was not even slowed.
+
+**Cause.** The brake knew only the shard's totals. It could not stop the one handler at fault, and one at a time is slow only where a round trip is.
+
+**Fix.** Replicas tell their leader which handler made each background send, and for which. The leader counts how many more come back to a handler than it has run (`keeper/src/leader/budget/multipliers.rs`).
+A handler with such a surplus keeps to about 640 sends a second once the brake is fully on, and is stopped once 262,144 wait in the shard. `status` names it, and the alert `SendsMultiply` fires.
+To pause and resume it lets twice as many wait. Sends that a handler makes for itself are now added up, whenever they are due.
+
+**Rejected.**
+
+| Option | Why |
+| --- | --- |
+| Stop every handler that makes more sends than it ends | A sound billing run of over 262,144 timers would never end. |
+| Stop every handler on a cycle that does so | A payment that seldom sets its timer again would stop all periodic timers. So each detour counts by the share of its sends that come back. |
+| Have the leader pause the handler in the directory | One keeper could then refuse all of a handler's callers. |
+| Go on at a trickle | It only puts the crash off. |
+
+**Cost.** A tree of sends to one handler that does end is slowed further, and waits for an operator at the cap. Each replica hashes two more names for each send that a background send makes.
+A new leader lets 32,768 more through, and forgets that an operator has raised the cap. A shard's status has a new field.
+
+**What is left.** A cycle is seen only by a shard that runs all of its handlers. Two handlers that each live on a few entities of different shards are slowed at most. Sharing the counts would take a message from every shard to every other.
+Timers count only once they are overdue, so those that are set far ahead still gather.
+
+**Tests.** `sends_that_double_stop_growing` and the five around it in `testing/sim/tests/cases/rooms.rs`, and those of `multipliers.rs`.
+The first was an expected failure that wanted a stop one second after the slowing. It now waits for the cap, and tries five handlers on one shard and on three.
+`known_issue_sends_that_double_between_two_entities_of_different_shards_stop_growing` is expected to fail.
