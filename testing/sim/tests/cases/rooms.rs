@@ -285,7 +285,8 @@ fn comes_to_rest(cluster: &mut Cluster, within_seconds: usize) -> bool {
 
 #[test]
 fn sends_that_double_stop_growing() {
-    let starts: [(fn(&mut Cluster), &[&str]); 5] = [
+    type Start = fn(&mut Cluster);
+    let starts: [(Start, &[&str]); 5] = [
         (Cluster::spark, &["sack/double"]),
         (Cluster::spark_timers, &["sack/rearm"]),
         (|it| it.start_on_sack(0, "echo", &1), &["sack/echo"]),
