@@ -33,7 +33,7 @@ function committed({ result, version, copies, sends = 'committed', bounced }) {
   return facts([['Outcome', `committed as version ${version}`], ['Result', json(result)], ['Sends', delivery], ['Copies', copies.join(', ')]]);
 }
 
-/** @param {string} path @param {Record<string, string>} query @returns {Promise<{commits: Commit[], next: string | null}>} */
+/** @param {string} path @param {Record<string, string>} query @returns {Promise<{commits: Commit[], next: string | null, missing_through?: number}>} */
 const historyPage = (path, query) => call(`${path}/history?${new URLSearchParams(query)}`);
 
 /** @param {string} path @param {Record<string, string>} query */
@@ -44,7 +44,7 @@ async function searchHistory(path, query) {
     page = await historyPage(path, { cursor: page.next, limit: '1000' });
     searched.push(...page.commits);
   }
-  return { searched, hasMore: Boolean(page.next) };
+  return { searched, hasMore: Boolean(page.next), isCut: Boolean(page.missing_through) };
 }
 
 /** A time shortly before a commit. It is found by bisection, as a history is selected by time and an outcome has only a version.
@@ -66,6 +66,8 @@ async function timeBefore(path, version) {
  * @param {string} path @param {string} entity @param {string} key @param {number} version */
 async function sequel(path, entity, key, version) {
   const { searched, hasMore } = await searchHistory(path, { order: 'oldest', after: await timeBefore(path, version) });
+  // Versions have no gaps, so the search has missed nothing only if it begins by the next one.
+  const isCut = !(searched[0]?.version <= version + 1);
   const later = searched.filter((it) => it.version > version && it.origin === entity && it.idempotency_key === key);
   const handlers = (/** @type {Commit[]} */ commits) => joined([...new Set(commits.map((it) => it.handler))]);
   const emitting = later.filter((it) => it.events.length > 0);
@@ -73,26 +75,29 @@ async function sequel(path, entity, key, version) {
     ? tag('p', { className: 'slow' }, `The result above is not the last word: ${handlers(emitting)} followed it, with the events below.`)
     : tag('p', {}, `${handlers(later)} followed it, with no events.`);
   return [
-    ...(later.length > 0 ? [summary, commitTable(later)] : [note('No later commit of this entity was found under this key.')]),
+    ...(later.length > 0 ? [summary, commitTable(later)] : isCut ? [] : [note('No later commit of this entity was found under this key.')]),
+    ...(isCut ? [tag('p', { className: 'slow' }, 'The history no longer reaches back to this commit, so a refund or another commit may have followed that is not shown.')] : []),
     ...(hasMore ? [note(`Only ${whole(searched.length)} commits were searched, up to `, time(searched[searched.length - 1].at), '. More may have followed.')] : []),
   ];
 }
 
-/** A payment's key is its payer's. The payee has only commits that name it.
- * @param {string} path @param {string} entity @param {string} key @param {string} unused */
-async function fromOthers(path, entity, key, unused) {
-  const { searched, hasMore } = await searchHistory(path, {});
-  const found = searched.filter((it) => it.idempotency_key === key && it.origin !== entity);
-  if (found.length === 0) {
-    const reach = hasMore ? `Its latest ${whole(searched.length)} commits have` : 'Its history has';
-    return tag('div', {}, note(`${unused}.`), note(`${reach} nothing under that key from another entity either. Look a payment up at its payer.`));
-  }
+/** A payment's key is its payer's. The payee has only commits that name it, and may have a key of its own by that name.
+ * @param {string} path @param {string} entity @param {string} key */
+async function searchOthers(path, entity, key) {
+  const { searched, hasMore, isCut } = await searchHistory(path, {});
+  const reach = hasMore ? `Its latest ${whole(searched.length)} commits have` : isCut ? 'What is still kept of its history has' : 'Its history has';
+  return { found: searched.filter((it) => it.idempotency_key === key && it.origin !== entity), reach };
+}
+
+/** @param {Awaited<ReturnType<typeof searchOthers>>} others @param {string} key */
+function fromOthers({ found, reach }, key) {
+  if (found.length === 0) return note(`${reach} nothing under that key from another entity. Look a payment up at its payer.`);
   const origins = [...new Set(found.flatMap((it) => it.origin ?? []))].flatMap((it) => [' ', entityLink(it, key)]);
   return tag('div', { id: 'from-others' }, tag('p', {}, "Another entity's invocation with this key has committed here:", ...origins), commitTable(found));
 }
 
-/** @param {string} path @param {string} entity @param {string} key */
-async function invocation(path, entity, key) {
+/** @param {string} path @param {string} entity @param {string} key @param {ReturnType<typeof searchOthers>} others */
+async function invocation(path, entity, key, others) {
   /** @param {Committed} commit */
   const withSequel = (commit) => {
     const later = sequel(path, entity, key, commit.version).then((content) => tag('div', { id: 'sequel' }, ...content));
@@ -102,7 +107,8 @@ async function invocation(path, entity, key) {
     return withSequel(await call(`${path}/invocations/${encodeURIComponent(key)}`));
   } catch (thrown) {
     const { code: ending, message, document } = /** @type {import('./api.js').Problem} */ (thrown);
-    if (ending === 'not_found') return fromOthers(path, entity, key, message).catch((problem) => Promise.reject(problem.code === ending ? thrown : problem));
+    // The API's message says that a call may still arrive, which would read as if the credit had not.
+    if (ending === 'not_found' && (await others.then(({ found }) => found.length > 0, () => false))) return note('This entity has not been called under that key itself.');
     if (ending === 'bounced') return withSequel(/** @type {Committed & typeof document} */ (document));
     if (!['declined', 'diverged', 'handler_failed', 'cancelled'].includes(ending)) throw thrown;
     return facts([['Outcome', `${ending}: ${message}`], ['Effects', document.effects?.length ? code(document.effects.join(', ')) : 'none']]);
@@ -113,7 +119,12 @@ async function invocation(path, entity, key) {
 async function effects(entity, key) {
   /** @type {Listed<Effect>[]} */
   const lists = await Promise.all(EFFECT_STATES.map((state) => list('effects', state, EFFECTS_SEARCHED)));
-  const own = lists.flatMap((it) => it.items).filter((it) => it.entity === entity && it.idempotency_key === key);
+  const all = lists.flatMap((it) => it.items);
+  const own = all.filter((it) => it.entity === entity && it.idempotency_key === key);
+  // An effect has no key if a timer, a send or a callee issued it, and that can be on any entity.
+  const keyless = all.filter((it) => it.idempotency_key === null);
+  const near = keyless.filter((it) => it.entity === entity);
+  const far = keyless.filter((it) => it.entity !== entity && it.state !== 'settled').length;
   /** @param {Effect} effect */
   const row = (effect) => {
     const { service, state, detail, settlement } = effect;
@@ -124,7 +135,14 @@ async function effects(entity, key) {
   const rest = lists.some((it) => it.hasMore)
     ? 'The cluster has too many open effects to search them all, so this invocation may have others.'
     : 'An effect that its service has performed or refused is not listed, and the answer is not kept. Only what a handler then returned or emitted shows which it was.';
-  return tag('div', {}, own.length > 0 ? table(['Service', 'Key', 'Outcome', ''], own.map(row)) : note('None is open or settled.'), note(rest));
+  const tableOf = (/** @type {Effect[]} */ listed) => table(['Service', 'Key', 'Outcome', ''], listed.map(row));
+  const doubt = (/** @type {string} */ which) => tag('p', { className: 'slow' }, `${which} Timers, sends or callees issued them, and this invocation may have led to any of them.`);
+  const found = [
+    ...(own.length > 0 ? [tableOf(own)] : []),
+    ...(near.length > 0 ? [doubt('This entity has the effects below under no key.'), tableOf(near)] : []),
+    ...(far > 0 ? [doubt(`Other entities have open effects under no key: ${whole(far)}.`)] : []),
+  ];
+  return tag('div', {}, ...(found.length > 0 ? found : [note('None is open, and this entity has none that was settled.')]), note(rest));
 }
 
 /** @param {Commit[]} commits */
@@ -139,8 +157,9 @@ async function history(path, newer = [], cursor = '') {
   const page = await historyPage(path, { cursor, limit: `${HISTORY_ROWS}` });
   const commits = [...newer, ...page.commits];
   const failure = tag('div', {});
+  const cut = page.missing_through ? note(`The commits up to version ${page.missing_through} are no longer kept.`) : '';
   const showOlder = () => history(path, commits, page.next ?? '').then((longer) => shown.replaceWith(longer), (problem) => failure.replaceChildren(unavailable(problem)));
-  const shown = tag('div', {}, commitTable(commits), page.next ? link('Older commits', showOlder) : '', failure);
+  const shown = tag('div', {}, commitTable(commits), page.next ? link('Older commits', showOlder) : '', cut, failure);
   return shown;
 }
 
@@ -149,6 +168,16 @@ function part(title, content) {
   const body = tag('div', {}, note('Loading…'));
   content.catch((problem) => (['not_found', 'unknown_type'].includes(problem.code) ? note(`${problem.message}.`) : unavailable(problem))).then((it) => body.replaceChildren(it));
   return [tag('h3', {}, title), body];
+}
+
+/** @param {string} path @param {string} entity @param {string} key */
+function aboutKey(path, entity, key) {
+  const others = searchOthers(path, entity, key);
+  return [
+    ...part('Invocation', invocation(path, entity, key, others)),
+    ...part('Its effects', effects(entity, key)),
+    ...part('From other entities', others.then((it) => fromOthers(it, key))),
+  ];
 }
 
 /** @param {string} entity */
@@ -181,7 +210,7 @@ export async function lookUp() {
   showAge(at, false);
   byId('found').replaceChildren(
     ...part('Entity', state(path)),
-    ...(key ? [...part('Invocation', invocation(path, entity, key)), ...part('Its effects', effects(entity, key))] : []),
+    ...(key ? aboutKey(path, entity, key) : []),
     ...part('History', history(path)),
   );
 }

@@ -1,11 +1,14 @@
-# The dashboard's look-up denies open payouts and refunds
+# The dashboard's look-up denied open payouts, refunds and credits
 
-**Open,** with no test yet.
+**Found by** an independent tester (a model), on real processes. A model found the credits by reading.
 
-**Found by** an independent tester (a model), on real processes.
+**How it showed.** It said that no effect was open, if a timer or a callee of the call had issued the payout. Once history had expired, it said that no commit followed a refunded payout.
+At a payee it missed a credit, if the payee had used or cancelled a key of the same name.
 
-**How it shows.** It says that no effect is open, if a timer or a callee of the call issued the payout. Once history has expired, it says that no commit followed a refunded payout.
+**Cause.** The API gives such effects no idempotency key, and the page ignored `missing_through`. It looked for other entities' commits only if the key was unused.
 
-**Cause.** The API gives such effects no idempotency key, and the page ignores `missing_through`.
+**Fix.** The page shows the entity's effects that have no key, and counts the open ones of other entities. It says when the history is cut, and always looks for other entities' commits.
 
-**Tried.** Showing the entity's effects that have no key, and saying when the history is cut, passed the tester's script. One new browser test failed, so it was not merged.
+**Cost.** Each look-up of a key reads up to 10,000 of the entity's latest commits.
+
+**Tests.** `an open payout that has no key is not denied`, `a refund that the history has dropped is not denied` and `a payee's own key of the same name hides no credit`, in `crates/http/dashboard/test/dashboard.test.js`.

@@ -150,6 +150,19 @@ scenario("a payee's lookup finds the payment under its payer's key", async () =>
   }
 });
 
+scenario("a payee's own key of the same name hides no credit", async () => {
+  await cluster.invoke('giver', 'deposit', { amount: 3 });
+  await cluster.call('entities/account/taker/invocations/cancelled/cancel', undefined, { method: 'POST' });
+  await cluster.invoke('taker', 'withdraw', DEPOSIT, 'declined');
+  await cluster.invoke('taker', 'deposit', DEPOSIT, 'committed');
+  for (const key of ['cancelled', 'declined', 'committed']) {
+    await cluster.invoke('giver', 'transfer', { to: 'taker', amount: 1 }, key);
+    await lookUp('account/taker', key);
+    await shows('#found', new RegExp(`Outcome${key}`));
+    await shows('#from-others', new RegExp(`has committed here: account/giver.*${key}`));
+  }
+});
+
 scenario('transfers that all bounce are no success', async () => {
   await cluster.invoke('bouncer', 'deposit', { amount: 1_000_000 });
   await cluster.invoke('gone', 'close', {});
@@ -321,6 +334,26 @@ scenario('a dead service explains the 503s and the stuck payouts', async () => {
   await shows('#waiting', 'None.');
 });
 
+scenario('an open payout that has no key is not denied', async () => {
+  await cluster.order('services/bank', { paused: true });
+  await cluster.invoke('payer', 'payout', PAYOUT, 'indirect');
+  // The ledger pays from no timer, send or callee, so the list is made to show this payout as one of theirs.
+  await page.route(/\/effects\?state=pending/, async (route) => {
+    const json = await cluster.call('effects?state=pending');
+    for (const effect of json.effects) effect.idempotency_key = null;
+    await route.fulfill({ json });
+  });
+  try {
+    await lookUp('account/payer', 'indirect');
+    await shows('#found', /This entity has the effects below under no key.*bank[0-9a-f]{36}pending/);
+    await lookUp('account/sender', 'by-pay');
+    await shows('#found', 'Other entities have open effects under no key: 1.');
+  } finally {
+    await cluster.order('services/bank', { paused: false });
+  }
+  await until(async () => (await cluster.call('effects?state=pending')).effects?.length === 0);
+});
+
 scenario('requests that hang are noticed before any has failed', async () => {
   cluster.service.holdAll();
   await cluster.call('entities/account/payer/payout_now', PAYOUT, { key: 'hangs' });
@@ -485,6 +518,25 @@ scenario('a parked send is listed', async () => {
   await shows('#findings', /have not arrived.*1 send/);
   await cluster.call('faults', undefined, { method: 'DELETE' });
   await shows('#sends', 'None.');
+});
+
+scenario('a refund that the history has dropped is not denied', async () => {
+  await cluster.order('retention', { keep_history_s: 2 });
+  await until(async () => {
+    await cluster.invoke('mixed', 'deposit', DEPOSIT);
+    const { commits } = await cluster.call('entities/account/mixed/history?order=oldest&limit=1000');
+    return commits?.every((/** @type {Commit} */ it) => it.idempotency_key !== 'first');
+  });
+  await cluster.order('retention', { keep_history_s: 0 });
+  await lookUp('account/mixed', 'first');
+  assert.match(await page.innerText('#sequel'), /^The history no longer reaches back to this commit/);
+  await shows('#found', 'What is still kept of its history has nothing under that key');
+  // Only the page that reaches the cut knows of it.
+  const older = page.locator('#found button', { hasText: 'Older commits' });
+  await until(async () => {
+    await older.evaluateAll((buttons) => buttons.forEach((button) => /** @type {HTMLElement} */ (button).click()));
+    return /The commits up to version \d+ are no longer kept/.test(await page.innerText('#found'));
+  });
 });
 
 scenario('slow disks are named, and the network is not blamed', async () => {
