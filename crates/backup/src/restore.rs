@@ -168,11 +168,14 @@ impl Backup {
                 BTreeSet::from_iter(&held.effects).into_iter().copied().map(AfterCut::MayBeTold),
             );
         }
-        // No handler resumes on a deleted entity, so its inline effects would never be put in doubt.
-        let is_ended =
-            |it: &&Entity| kind == RestoreKind::Copy || self.deleted_later.contains_key(it);
-        let ended = BTreeSet::from_iter(held.suspended.iter().filter(is_ended));
-        later.extend(ended.into_iter().cloned().map(AfterCut::Resumed));
+        for entity in BTreeSet::from_iter(held.suspended.iter().cloned()) {
+            // No handler resumes on a deleted entity, so its inline effects would never be put in doubt.
+            if self.deleted_later.contains_key(&entity) {
+                later.push(AfterCut::ResumedAndDeleted(entity));
+            } else if kind == RestoreKind::Copy {
+                later.push(AfterCut::Resumed(entity));
+            }
+        }
         for (entity, cause) in self.deleted_later.iter().filter(|(it, _)| is_held(it)) {
             later.push(AfterCut::Deletion(entity.clone()));
             later.push(AfterCut::DeletionHandler { entity: entity.clone(), cause: cause.clone() });

@@ -228,7 +228,12 @@ impl<'e> Parts<'_, 'e> {
                 AfterCut::UnlistedEffects => lost_time::begin(cx, true)?,
                 AfterCut::MayBeTold(key) => Effects { cx, outbox }.may_be_told(key)?,
                 AfterCut::UnendedSend(it) => sends::reopen(cx, *it)?,
-                AfterCut::Resumed(entity) => Turns { cx, inbox, outbox, arena }.abandon(&entity)?,
+                AfterCut::Resumed(entity) => {
+                    Turns { cx, inbox, outbox, arena }.abandon(&entity, false)?
+                }
+                AfterCut::ResumedAndDeleted(entity) => {
+                    Turns { cx, inbox, outbox, arena }.abandon(&entity, true)?
+                }
             },
             Item::Withhold(key) => answer(cx, |cx| Effects { cx, outbox }.withhold(key))?,
             Item::WithholdAt { key, time } => {

@@ -4,6 +4,7 @@
 //! carries the workers' own statements against the request, and every replica checks them.
 
 use twinrun_proto::atomic::Hosted;
+use twinrun_proto::deletion;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::{Incident, Suspect};
@@ -142,13 +143,28 @@ impl<'e> Turns<'_, 'e> {
         self.reject(admitted, end)
     }
 
-    /// Ends the invocation that was suspended on this entity when a copy was made of its cluster.
-    pub fn abandon(&mut self, entity: &twinrun_proto::Entity) -> Result<(), Halt> {
+    /// Ends the invocation that was suspended on this entity at the cut that this cluster was restored to.
+    pub fn abandon(
+        &mut self,
+        entity: &twinrun_proto::Entity,
+        is_deleted_later: bool,
+    ) -> Result<(), Halt> {
         let suspended = self.cx.tables.hold(entity)?.and_then(|hold| hold.suspended);
         let suspended = suspended.ok_or(Halt::Void("the end of no suspended invocation"))?;
         let admitted = self.admit(self.borrow(&suspended.request.subject), true)?;
-        let message = "it was waiting for an inline effect when this cluster was copied".into();
-        Ok(self.reject(&admitted, End::Failed { message })?)
+        let is_clients_deletion =
+            suspended.request.handler == deletion::HANDLER && admitted.send.is_none();
+        let end = if is_deleted_later && is_clients_deletion {
+            // The restore repeats the deletion by a send, which leaves nothing under the key. This one held its
+            // entity, so its commit in the old cluster had the next version.
+            let version = self.cx.tables.record(entity)?.map_or(0, |it| it.version) + 1;
+            let (copies, sends) = Default::default();
+            End::Committed { result: deletion::RESULT.into(), version, copies, sends }
+        } else {
+            let message = "it was waiting for an inline effect when this cluster was copied".into();
+            End::Failed { message }
+        };
+        Ok(self.reject(&admitted, end)?)
     }
 
     pub fn borrow(&self, subject: &Subject) -> &'e SubjectRef<'e> {

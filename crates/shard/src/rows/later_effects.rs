@@ -15,7 +15,6 @@ pub enum AfterCut {
     Effect(Box<IssuedEffect>),
     /// The old cluster goes on with the invocation that is suspended on this entity. A copy ends it, as
     /// under the copy's salt it would be given other IDs for the effects that it has issued.
-    /// Any restore ends it if the entity was deleted later.
     Resumed(Entity),
     /// This entity was deleted after the cut, so it is closed.
     Deletion(Entity),
@@ -31,6 +30,8 @@ pub enum AfterCut {
     Began,
     /// No archive lists the effects that were sent in it.
     UnlistedEffects,
+    /// Any restore ends the invocation that is suspended on this entity, as the entity was deleted later.
+    ResumedAndDeleted(Entity),
 }
 
 /// The last time that a leader has logged as proven. A forced recovery counts the lost time from it.

@@ -5,9 +5,11 @@ use std::time::Duration;
 use twinrun_proto::admin::EffectState::{self, Conflict, Pending, Settled, Unknown};
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::commits::Rerun;
+use twinrun_proto::deletion;
 use twinrun_proto::effect::{Effect, EffectKey, Findings, Settlement};
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
-use twinrun_proto::request::Subject;
+use twinrun_proto::proof::End;
+use twinrun_proto::request::{Origin, Request, Subject};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
@@ -300,4 +302,29 @@ fn a_backup_that_a_fast_clock_has_dated_hides_no_lost_time() {
     take_over(&mut rig);
     let cause = rig.state.tables.all::<TimerKey>().unwrap().next().unwrap().cause.unwrap();
     assert!(Rerun::split_off(&cause).0.unwrap().after(3 * HOUR).is_some());
+}
+
+#[test]
+fn a_suspended_deletion_succeeds_only_if_the_restore_repeats_it() {
+    let ann = account("ann");
+    for (handler, ending, succeeds) in [
+        (deletion::HANDLER, AfterCut::ResumedAndDeleted(ann.clone()), true),
+        (deletion::HANDLER, AfterCut::Resumed(ann.clone()), false),
+        ("pay", AfterCut::ResumedAndDeleted(ann.clone()), false),
+    ] {
+        let (mut rig, origin) = (start(true), Origin::Client { key: "k".into() });
+        commit(&mut rig, &call("fund"), |_| {});
+        let request = Request::new(ann.clone(), origin, handler.into(), "null".into());
+        let key = request.subject.key_id();
+        pay_inline(&mut rig, request);
+        assert_eq!(rig.apply(vec![later(ending)]).voided, 0);
+        let conclusion = rig.state.tables.conclusion(&ann, key).unwrap().unwrap();
+        match conclusion.end {
+            End::Committed { result, version: 2, .. } if succeeds => {
+                assert_eq!(result, deletion::RESULT)
+            }
+            end => assert!(!succeeds && matches!(end, End::Failed { .. }), "{end:?}"),
+        }
+        assert_eq!(states(&mut rig, [conclusion.orphans[0]]), [EffectState::Orphaned]);
+    }
 }

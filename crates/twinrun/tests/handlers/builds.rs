@@ -1,7 +1,6 @@
 //! A build with a new schema is tried, activated and rolled back, under load.
 
 use std::cell::Cell;
-use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -18,21 +17,13 @@ use twinrun_proto::admin::Health;
 use twinrun_proto::view::Role;
 use twinrun_specimens::evolving::{Counted, Purse};
 
+pub use crate::another_build::another_build;
 use crate::lab::{Lab, committed};
 use crate::rollback::refusal;
 
 const TWINRUN: &str = env!("CARGO_BIN_EXE_twinrun");
 const CALLERS: usize = 32;
 pub const WORKERS: usize = 6;
-
-/// A copy of the program that is one byte longer.
-pub fn another_build(dir: &Path) -> PathBuf {
-    let program = dir.join("next");
-    // A file that this process wrote could be open in another test's fork, and refuse to run.
-    let copy = ["-c", r#"cp "$0" "$1" && echo >> "$1""#, TWINRUN];
-    assert!(Command::new("sh").args(copy).arg(&program).status().unwrap().success());
-    program
-}
 
 /// Workers that run [`another_build`].
 pub struct NewWorkers {

@@ -1,6 +1,7 @@
 //! What handlers can do, on a real cluster of separate processes.
 
 mod admin;
+mod another_build;
 mod builds;
 mod calls;
 mod carried;

@@ -70,9 +70,8 @@ pub fn assert_arrived(export: &Export, site: &Site, journeys: &[Journey], unpaid
     assert!(astray.is_empty(), "{} are astray: {}", astray.len(), astray.join(", "));
 }
 
-/// Each call has committed once, and a repeat says so. One answer is a known issue: a restore that
-/// `repeats_deletions` fails one that was suspended at its cut, and then commits it under the same key.
-pub fn assert_true_answers(site: &Site, journeys: &[Journey], repeats_deletions: bool) {
+/// Each call has committed once, and a repeat says so.
+pub fn assert_true_answers(site: &Site, journeys: &[Journey]) {
     let repeat = async |journey: &Journey| {
         let calls = journey.calls();
         for (version, call) in (1..).zip(&calls) {
@@ -84,10 +83,6 @@ pub fn assert_true_answers(site: &Site, journeys: &[Journey], repeats_deletions:
                 Ok(Ended::Committed(it)) => it.version == version && !bounces && !is_erased,
                 Err(Error::Bounced(it)) => it.version == version && bounces,
                 Err(Error::ReplyErased { has_committed: true }) => is_erased,
-                Err(Error::ReplyErased { has_committed: false }) => {
-                    let is_suspended = is_last && journey.coin.route == [Hop::InlinePayout];
-                    repeats_deletions && is_suspended && journey.start == Start::Deletion
-                }
                 _ => false,
             };
             assert!(is_true, "call {version} of {} gets {answer:?}", journey.coin.name);

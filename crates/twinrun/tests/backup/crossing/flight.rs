@@ -25,13 +25,14 @@ pub struct Flight {
     /// It outlives each cluster, and does not deduplicate.
     bank: Server,
     journeys: Vec<Journey>,
-    pub is_from_an_archive: bool,
+    /// The keys of the effects that the operator has withheld. To settle one as not performed lists a conflict.
+    withheld: BTreeSet<String>,
 }
 
 impl Flight {
     pub fn new() -> Self {
         let bank = bank::start(([127, 0, 0, 1], 0).into(), Duration::ZERO).unwrap();
-        Self { dir: TempDir::new().unwrap(), bank, journeys: Vec::new(), is_from_an_archive: false }
+        Self { dir: TempDir::new().unwrap(), bank, journeys: Vec::new(), withheld: BTreeSet::new() }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -86,6 +87,7 @@ impl Flight {
                     site.runtime.block_on(settle(site, key, false, false))
                 });
             }
+            self.withheld.extend(keys);
         }
         // A call that waits for a paused service is given up after a time, and has then never run.
         let mut held = Journey::all("held", 2);
@@ -133,17 +135,18 @@ impl Flight {
     }
 
     /// Ends all pauses, settles by the bank's log, and audits. It withholds nothing.
-    /// Gives the coins that had yet to reach the bank, and whose payouts became unknown all the same.
+    /// Gives the coins that had yet to reach the bank, and whose payouts became unknown all the same,
+    /// and the key of each effect that was in conflict and had not been withheld.
     pub fn land(&self, site: &Site) -> Vec<String> {
         self.assert_whole(site);
         for handler in RECEIVING_HANDLERS.iter().chain([&OUTCOME_HANDLER]) {
             site.run(&format!("handler resume {handler}"));
         }
-        let mut unpaid = Vec::new();
-        eventually("all work has ended", || !attend(site, &mut unpaid));
+        let (mut unpaid, mut conflicts) = (Vec::new(), BTreeSet::new());
+        eventually("all work has ended", || !attend(site, &mut unpaid, &mut conflicts));
         books::assert_arrived(&site.export(), site, &self.journeys, &unpaid);
 
-        books::assert_true_answers(site, &self.journeys, self.is_from_an_archive);
+        books::assert_true_answers(site, &self.journeys);
         let dir = TempDir::new().unwrap();
         let backup = dir.path().join("backup");
         site.backup(&backup);
@@ -151,17 +154,24 @@ impl Flight {
         books::assert_arrived(&export, site, &self.journeys, &unpaid);
         balanced_tokens(&export);
 
-        let (sent, name) = (site.payouts(), format!("new{}", site.payouts()));
+        let open =
+            Vec::from_iter(export.all("effect").into_iter().filter(|it| it["state"] != "settled"));
+        assert!(open.is_empty(), "conflicts or other effects are left: {open:?}");
+
+        let name = format!("new{}", site.payouts());
         let coin = Coin { name: name.clone(), route: vec![Hop::Payout] };
         site.invoke(&format!("pouch/{name} forward"), "new", json!(coin));
-        eventually("a new payout is made", || site.payouts() > sent);
+        eventually("a new payout is made", || {
+            site.payout_references().iter().any(|(_, reference)| coin_of(reference) == name)
+        });
         unpaid.retain(|coin| coin.starts_with("held."));
+        unpaid.extend(conflicts.difference(&self.withheld).cloned());
         unpaid
     }
 }
 
 /// Makes one round of an operator's work. Returns whether anything was still open.
-fn attend(site: &Site, unpaid: &mut Vec<String>) -> bool {
+fn attend(site: &Site, unpaid: &mut Vec<String>, conflicts: &mut BTreeSet<String>) -> bool {
     let export = site.export();
     let paid = BTreeSet::from_iter(site.payout_references().into_iter().map(|it| it.1));
     let mut settlements = Vec::new();
@@ -171,6 +181,7 @@ fn attend(site: &Site, unpaid: &mut Vec<String>) -> bool {
         if matches!(state, "unknown" | "orphaned" | "conflict") {
             let is_paid = paid.contains(reference);
             unpaid.extend((!is_paid).then(|| coin_of(reference)));
+            conflicts.extend((state == "conflict").then(|| key.to_owned()));
             settlements.push(settle(site, key, is_paid, state == "conflict"));
         }
     }

@@ -4,15 +4,17 @@
 //! deletions and payouts. After the operation, each must end in exactly one place, every key must
 //! get a true answer, and a backup and an export must work.
 
+#[path = "../../handlers/another_build.rs"]
+mod another_build;
 mod books;
 mod flight;
 mod journeys;
 
 use std::fs;
-use std::process::Command;
 
 use serde_json::json;
 
+use self::another_build::another_build;
 use self::flight::Flight;
 use crate::archive::{archived, await_archive, restore};
 use crate::calls::keep_giving;
@@ -60,13 +62,12 @@ fn a_restore_from_a_backup_whose_work_the_old_cluster_has_done() {
 
 #[test]
 fn a_restore_to_a_time_before_the_old_cluster_did_the_work() {
-    let (mut flight, old) = in_flight_with_an_archive();
+    let (flight, old) = in_flight_with_an_archive();
     let calls = keep_giving(&old, 2);
     let time = await_archive(&old);
     drop(calls);
     flight.land(&old);
     drop(old);
-    flight.is_from_an_archive = true;
     restore(&flight.path("archive"), &flight.path("new"), &["--replaces", "--until", &time])
         .unwrap();
     flight.land(&flight.start("new", |_| {}));
@@ -102,15 +103,18 @@ fn an_erasure() {
 #[test]
 fn a_change_of_builds() {
     let (flight, mut site) = in_flight();
-    let (calls, program) = (keep_giving(&site, 2), flight.path("next"));
-    let copy = ["-c", r#"cp "$0" "$1" && echo >> "$1""#, env!("CARGO_BIN_EXE_twinrun")];
-    assert!(Command::new("sh").args(copy).arg(&program).status().unwrap().success());
+    let active = |site: &Site| {
+        site.runtime.block_on(site.client.admin().directory_view()).unwrap().builds.active.unwrap()
+    };
+    let (calls, program, old) =
+        (keep_giving(&site, 2), another_build(&flight.path("")), active(&site));
     for mut worker in Vec::from_iter(site.cluster.manifest().workers().cloned()) {
         worker.argv[0] = program.display().to_string();
         site.cluster.set_command(&worker.name, &worker.argv);
         site.cluster.restart(&worker.name).unwrap();
     }
     site.cluster.wait_until_ready().unwrap();
+    eventually("the new build is active", || active(&site) != old);
     drop(calls);
     assert_eq!(flight.land(&site), NONE_IN_DOUBT);
 }
