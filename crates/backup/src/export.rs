@@ -134,7 +134,9 @@ impl Backup {
                 let due = rfc3339(Timestamp(key.due));
                 Line::Timer { due, from, to, handler, input: Json(body), token: token_in(&cause) }
             }
-            Content::Effect(row) => effect_line(token_in(&row.cause), row.describe()),
+            Content::Effect(row) => {
+                effect_line(token_in(&row.cause), self.cut.settled(*row).describe())
+            }
             Content::Id(_)
             | Content::Outbound { .. }
             | Content::Inbound { .. }

@@ -19,7 +19,7 @@ use twinrun_proto::request::Record;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::{Entity, ShardId};
-use twinrun_shard::rows::{Timer, TimerName};
+use twinrun_shard::rows::{EffectRow, Timer, TimerName};
 
 use crate::parts::{self, Decided};
 use crate::survey::{Holdings, Received, Sent, Survey};
@@ -124,6 +124,14 @@ impl Cut {
     /// Whether a timer that has yet to fire is in the cut. It is not if a part has cancelled it.
     pub fn has_timer(&self, timer: &Timer) -> bool {
         timer.name().is_none_or(|name| !self.cancelled.contains(&name))
+    }
+
+    /// The effect as the decided parts leave it.
+    pub fn settled(&self, mut effect: EffectRow) -> EffectRow {
+        let mut parts = Vec::from_iter(self.decided().filter(|it| *it.entity() == effect.entity));
+        parts.sort_by_key(|part| part.version());
+        parts.into_iter().for_each(|part| part.settle(&mut effect));
+        effect
     }
 
     /// How many of the timers that have rows are in the cut.

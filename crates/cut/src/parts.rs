@@ -53,7 +53,7 @@ impl Decided {
     /// A later part may cancel such a timer.
     pub fn issues(&self, salt: Salt, roots: u16) -> impl Iterator<Item = Content> {
         // Every field is named, so that the compiler asks about a new one. A cut shows no history or
-        // reply, and lists an effect that a handler has settled as it does before that takes effect.
+        // reply, and `settle` takes the findings.
         let Commit { record, sends, effects: _, handler: _, events: _, result: _, findings: _ } =
             &self.commit;
         let (from, at) = (&self.subject.entity, record.at);
@@ -89,6 +89,19 @@ impl Decided {
                 EffectRow::new(key.salted(salt), issuer, effect, Stage::Open, commit.record.at);
             EffectRow { cause: cause.clone().or(row.cause), ..row }
         })
+    }
+
+    /// Applies its handler's settlements of this effect.
+    pub(crate) fn settle(&self, row: &mut EffectRow) {
+        for &(id, performed) in &self.commit.findings.settled {
+            if id == row.key.id {
+                row.anticipate_settlement(performed, self.commit.record.at);
+            }
+        }
+    }
+
+    pub(crate) fn version(&self) -> u64 {
+        self.commit.record.version
     }
 
     /// The same effects, as a restore names them to their shard.

@@ -1,11 +1,13 @@
 //! Cuts of one shard, with rows that a real cluster has only for a moment or after a loss.
 
 use bytes::Bytes;
-use twinrun_keeper::image::{Content, Head};
+use twinrun_keeper::image::{Content, EffectRow, Head, Stage};
+use twinrun_proto::admin::EffectState;
 use twinrun_proto::atomic::Part;
 use twinrun_proto::atomic::loan::{Decided, LoanId, LoanStep};
 use twinrun_proto::atomic::search::Decision;
 use twinrun_proto::disk::Row;
+use twinrun_proto::effect::{Effect, EffectKey, Findings};
 use twinrun_proto::outcome::{Commit, Ending, Outcome, Outgoing};
 use twinrun_proto::request::{Purpose, Record};
 use twinrun_proto::slots::SlotMap;
@@ -64,9 +66,13 @@ fn a_half_done_call_that_release_0_5_listed_is_a_parked_part() {
 
 /// A part that waits in Ann's queue, and that does only this.
 fn part_with(send: Outgoing) -> Row {
-    let (at, handler, events, result, effects, findings) = Default::default();
+    part_that_settles(vec![send], Findings::default())
+}
+
+fn part_that_settles(sends: Vec<Outgoing>, findings: Findings) -> Row {
+    let (at, handler, events, result, effects) = Default::default();
     let record = Record::new(&ann(), 2, 1, at, "{}".into());
-    let commit = Commit { record, handler, events, result, sends: vec![send], effects, findings };
+    let commit = Commit { record, handler, events, result, sends, effects, findings };
     let outcome = codec::encode(&Outcome { ending: Ending::Commit(commit), calls: Seal(0) });
     let subject = Part::request(InvocationId([1; 16]), 1, (ann(), "capture"), "1".into()).subject;
     let decision = Decision { at, parts: 2, send: None };
@@ -90,5 +96,23 @@ fn a_fired_timer_is_in_flight_unless_a_stored_commit_or_a_part_has_cancelled_it(
         let cut = cut_of(&[others, vec![fired.clone()]].concat());
         let listed = cut.sends_in(Content::of(&fired).unwrap()).unwrap().len() as u64;
         assert_eq!([listed, cut.sends_in_flight()], [in_flight; 2]);
+    }
+}
+
+#[test]
+fn an_effect_is_settled_once_a_part_that_settles_it_is_decided() {
+    let [key, other] = [0, 1].map(|it| EffectKey::new(SHARD, InvocationId([2; 16]), it));
+    for (settled, state) in [
+        (vec![(other.id, true)], EffectState::Pending),
+        (vec![(key.id, true)], EffectState::Settled),
+        (vec![(key.id, true), (key.id, false)], EffectState::Conflict),
+    ] {
+        let (ordinal, service, request, timeout, on_outcome, on_orphan, memo, trace) =
+            Default::default();
+        let effect =
+            Effect { ordinal, service, request, timeout, on_outcome, on_orphan, memo, trace };
+        let open = EffectRow::new(key, (ann(), None), effect, Stage::Open, Default::default());
+        let part = part_that_settles(Vec::new(), Findings { settled, ..Findings::default() });
+        assert_eq!(cut_of(&[part]).settled(open).state(), state);
     }
 }

@@ -18,6 +18,12 @@ use super::{EffectRow, Effects, Row, Stage, start_judging};
 use crate::output::{AttemptResult, Note, SendNote};
 use crate::rows::{BY_HANDLER, EffectExtra, EffectStage, Kind, reporter_of};
 
+const CONTRADICTED: &str = "an effect contradicts its settlement";
+
+fn by_handler(performed: bool, at: Timestamp) -> Settlement {
+    Settlement { performed, by: BY_HANDLER.into(), note: String::new(), at }
+}
+
 fn damaged() -> AdminAnswer {
     AdminAnswer::Refused("the settlement was damaged on its way; try again".into())
 }
@@ -169,12 +175,7 @@ impl Effects<'_, '_> {
         key: EffectKey,
         performed: bool,
     ) -> Result<(), Damaged> {
-        let settlement = Settlement {
-            performed,
-            by: BY_HANDLER.into(),
-            note: String::new(),
-            at: self.cx.entry.at,
-        };
+        let settlement = by_handler(performed, self.cx.entry.at);
         let displaced = self.displaced_from(key)?;
         [key].into_iter().chain(displaced).try_for_each(|key| {
             self.change_effect(key, |this, row| {
@@ -188,31 +189,19 @@ impl Effects<'_, '_> {
 
     /// Takes a settlement that a handler or a lookup has made on what the service said.
     pub(super) fn take_services_word(&mut self, row: &mut EffectRow, settlement: Settlement) {
-        let performed = settlement.performed;
         // Otherwise a service whose answers all prove nothing would keep its circuit breaker open.
         if let Some(sender) = row.last_sender {
             self.note_attempt(row, sender, AttemptResult::Reported);
         }
-        match row.stage.clone() {
-            Stage::Settled(earlier) | Stage::Unheard(earlier) if earlier.performed != performed => {
-                let why = format!("{} contradicts the settlement", reporter_of(&settlement));
-                self.list_conflict(row, earlier, &why);
-            }
-            Stage::Unheard(earlier) => row.stage = Stage::Settled(earlier),
-            _ if row.awaits_booking() => self.keep_word_on_unbooked(row, settlement),
-            Stage::Settled(_) | Stage::Conflict(_) => {}
-            // The service's report names only the key, and may be about a different request.
-            _ if matches!(row.origin.kind, Kind::KeyInDoubt { .. }) => {}
-            // Of two handlers that disagree, the one that causes no refund is believed.
-            _ if row.deferred.as_ref().is_some_and(|earlier| earlier.performed) => {}
-            _ => (row.deferred, row.is_stopped) = (Some(settlement), true),
+        if row.awaits_booking() {
+            self.keep_word_on_unbooked(row, settlement);
+        } else if !row.take_word(settlement) {
+            self.cx.output.note(Note::Notable(row.key, CONTRADICTED));
         }
     }
 
     pub(super) fn apply_deferred_settlement(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
-        let is_quiet = !row.is_busy() && row.fenced_at() <= row.witnessed;
-        let is_open = row.stage == Stage::Open;
-        match row.deferred.take_if(|it| is_open && (it.performed || is_quiet)) {
+        match row.take_due_settlement() {
             Some(settlement) => self.record_settlement(row, settlement),
             None => Ok(()),
         }
@@ -288,7 +277,7 @@ impl Effects<'_, '_> {
     }
 
     pub(super) fn list_conflict(&mut self, row: &mut EffectRow, settlement: Settlement, why: &str) {
-        self.cx.output.note(Note::Notable(row.key, "an effect contradicts its settlement"));
+        self.cx.output.note(Note::Notable(row.key, CONTRADICTED));
         (row.stage, row.detail) = (Stage::Conflict(settlement), why.into());
     }
 
@@ -319,5 +308,44 @@ impl Effects<'_, '_> {
             // The outcome handler has had its one turn. This records that someone has looked.
             _ => Ok(()),
         }
+    }
+}
+
+impl EffectRow {
+    /// Gives it the state that it will have once a commit that settles it is stored.
+    pub fn anticipate_settlement(&mut self, performed: bool, at: Timestamp) {
+        self.take_word(by_handler(performed, at));
+        if !self.is_judging
+            && let Some(settlement) = self.take_due_settlement()
+        {
+            self.stage = Stage::Settled(settlement);
+        }
+    }
+
+    /// Returns false if the service's word contradicts an earlier settlement.
+    fn take_word(&mut self, settlement: Settlement) -> bool {
+        match self.stage.clone() {
+            Stage::Settled(earlier) | Stage::Unheard(earlier)
+                if earlier.performed != settlement.performed =>
+            {
+                let why = format!("{} contradicts the settlement", reporter_of(&settlement));
+                (self.stage, self.detail) = (Stage::Conflict(earlier), why);
+                return false;
+            }
+            Stage::Unheard(earlier) => self.stage = Stage::Settled(earlier),
+            Stage::Settled(_) | Stage::Conflict(_) => {}
+            // The service's report names only the key, and may be about a different request.
+            _ if matches!(self.origin.kind, Kind::KeyInDoubt { .. }) => {}
+            // Of two handlers that disagree, the one that causes no refund is believed.
+            _ if self.deferred.as_ref().is_some_and(|earlier| earlier.performed) => {}
+            _ => (self.deferred, self.is_stopped) = (Some(settlement), true),
+        }
+        true
+    }
+
+    fn take_due_settlement(&mut self) -> Option<Settlement> {
+        let is_quiet = !self.is_busy() && self.fenced_at() <= self.witnessed;
+        let is_open = self.stage == Stage::Open;
+        self.deferred.take_if(|it| is_open && (it.performed || is_quiet))
     }
 }
