@@ -87,6 +87,10 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    pub(crate) fn cancelled() -> Self {
+        Self { conclusion: Conclusion::cancelled(0), sends: Sends::Committed }
+    }
+
     /// The workers that this outcome names.
     pub(crate) fn workers(&self) -> impl Iterator<Item = NodeId> {
         let (copies, crews): (&[_], &[_]) = match &self.conclusion.end {

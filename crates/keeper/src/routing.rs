@@ -70,7 +70,7 @@ impl Router {
             Ask::Invoke(request) => Some(view.shard_of(request.entity())),
             Ask::Read { entity, .. } | Ask::Recall { entity, .. } => Some(view.shard_of(entity)),
             Ask::ReadAll { first, .. } => Some(view.shard_of(first)),
-            Ask::Cancel(cancellation, _) => Some(view.shard_of(&cancellation.entity)),
+            Ask::Cancel(cancellation, ..) => Some(view.shard_of(&cancellation.entity)),
             Ask::Distrust(shard) | Ask::Doubt(shard) => Some(*shard),
             Ask::Subscribe | Ask::Introduce(_) => None,
             Ask::Admin(ask, ..) => match &**ask {

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::lists::Listed;
 use crate::proof::{
-    Concluded, EntryProof, Expired, Proof, Proven, Reading, Readings, Statement, Taken, Underway,
-    Unused,
+    Barred, Concluded, EntryProof, Expired, Proof, Proven, Reading, Readings, Statement, Taken,
+    Underway, Unused,
 };
 use crate::stream::Receipt;
 use crate::{Seal, codec};
@@ -42,6 +42,7 @@ pub enum ClientStatement {
     Underway(Underway),
     Expired(Expired),
     Taken(Taken),
+    Barred(Barred),
     Listed(Listed),
     /// Shows that a send of each of its calls has committed. It may come from any keeper.
     Receipt(Receipt),
@@ -89,6 +90,7 @@ impl ClientStatement {
             Underway::TAG => codec::decode(fields).map(Self::Underway).ok(),
             Expired::TAG => codec::decode(fields).map(Self::Expired).ok(),
             Taken::TAG => codec::decode(fields).map(Self::Taken).ok(),
+            Barred::TAG => codec::decode(fields).map(Self::Barred).ok(),
             Listed::TAG => codec::decode(fields).map(Self::Listed).ok(),
             Receipt::TAG => codec::decode(fields).map(Self::Receipt).ok(),
             _ => None,

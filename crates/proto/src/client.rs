@@ -42,7 +42,8 @@ pub enum Ask {
         reach: Option<Box<Reach>>,
     },
     /// Answered with how the key has ended, which may be by this, or else with `Underway`.
-    Cancel(Cancellation, Option<Box<Reach>>),
+    /// It ends with a nonce.
+    Cancel(Cancellation, Option<Box<Reach>>, Seal),
     /// Any keeper answers with [`Reply::View`], and from then on sends this link
     /// [`ToClient::Leader`] for each shard, at once and at every change.
     Subscribe,

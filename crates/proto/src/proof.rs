@@ -152,6 +152,13 @@ pub struct Conclusion {
     pub orphans: Vec<EffectKey>,
 }
 
+impl Conclusion {
+    /// Of a key that was given up after so many divergences.
+    pub fn cancelled(attempts: u8) -> Self {
+        Self { request: Seal::default(), attempts, end: End::Cancelled, orphans: Vec::new() }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum End {
     /// For a query, this means that it has answered from the state of this version.
@@ -201,6 +208,20 @@ pub struct Taken {
     pub handler: crate::reach::HandlerId,
 }
 
+/// An ID is cancelled for the handlers of one question. Other handlers may still use it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Barred {
+    pub id: InvocationId,
+    /// The nonce of a recall or a cancellation. Its caller does not know which handlers its token reaches.
+    pub question: Seal,
+}
+
+impl Barred {
+    pub fn of_request(id: InvocationId, request: Seal, handler: crate::reach::HandlerId) -> Self {
+        Self { id, question: Seal::of(&(request, handler)) }
+    }
+}
+
 /// A dated key is too old to run, now or later. If it has ever run, its outcome is forgotten.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expired {
@@ -231,5 +252,5 @@ macro_rules! statements {
 statements! {
     1 => Concluded, 2 => Unused, 3 => Reading, 4 => Batch, 5 => Receipt, 6 => Claim,
     7 => crate::view::View, 8 => Report, 9 => Underway, 20 => Expired, 21 => Readings,
-    22 => crate::lists::Listed, 23 => Taken,
+    22 => crate::lists::Listed, 23 => Taken, 24 => Barred,
 }

@@ -54,7 +54,7 @@ pub(crate) fn attribute(caller: &Peer, ask: &mut Ask) {
     };
     let token = rights.map(|it| it.token);
     match ask {
-        Ask::Recall { entity, reach, .. } | Ask::Cancel(Cancellation { entity, .. }, reach) => {
+        Ask::Recall { entity, reach, .. } | Ask::Cancel(Cancellation { entity, .. }, reach, _) => {
             *reach = rights.and_then(|it| it.reach(entity))
         }
         Ask::Invoke(request) => request.set_token(token),
@@ -77,7 +77,7 @@ fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {
         _ if rights.handlers.is_none() => Resource::Other,
         Ask::Invoke(request) => Resource::Handler(request.entity(), request.handler()),
         Ask::Recall { entity, .. } => Resource::Key(entity),
-        Ask::Cancel(cancellation, _) => Resource::Key(&cancellation.entity),
+        Ask::Cancel(cancellation, ..) => Resource::Key(&cancellation.entity),
         Ask::Subscribe | Ask::Introduce(_) | Ask::Doubt(_) => Resource::Discovery,
         Ask::Admin(admin, ..) => match **admin {
             AdminAsk::Directory(Change::Nothing) | AdminAsk::Node(_, NodeAsk::Catalog) => {

@@ -162,7 +162,9 @@ impl<'e> Parts<'_, 'e> {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
                 keys::repeat(cx, (entity, key), request, handler)?
             }
-            Item::Keys(KeyStep::CancelWithin(it, reach)) => keys::cancel(cx, it, Some(&reach))?,
+            Item::Keys(KeyStep::CancelWithin { cancellation, nonce, reach }) => {
+                keys::cancel(cx, cancellation, Some((nonce, &reach)))?
+            }
             Item::Keys(KeyStep::Exempt(request)) => keys::exempt(cx, &request)?,
             Item::Keys(KeyStep::Handler(handler)) => cx.handler = Some(handler),
             Item::Keys(KeyStep::Expire { floor, time }) => keys::expire(cx, floor, time)?,

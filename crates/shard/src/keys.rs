@@ -3,7 +3,7 @@
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::limits::{CLOCK_SKEW, KEY_LEAD};
-use twinrun_proto::proof::{Concluded, Conclusion, End, Expired, Taken, Underway, Unused};
+use twinrun_proto::proof::{Barred, Concluded, Conclusion, End, Expired, Taken, Underway, Unused};
 use twinrun_proto::reach::{HandlerId, Reach};
 use twinrun_proto::request::{Cancellation, Origin, Request};
 use twinrun_proto::time::{Date, WitnessedTime};
@@ -71,7 +71,9 @@ pub fn recall_within(
 ) -> Result<(), Halt> {
     ensure(reach.is_intact(), DAMAGED_REACH)?;
     let answer = match cx.tables.key_row(&entity, key)? {
-        Some(row) if row.bars(&reach.handlers) => concluded(cx, entity, key, cancelled(0))?,
+        Some(row) if row.bars(&reach.handlers) => {
+            Answer::Barred(Barred { id: key.id, question: nonce })
+        }
         Some(KeyRow::Ended(conclusion, handler, _))
             if conclusion.end != End::Cancelled
                 && !handler.is_some_and(|it| reach.handlers.contains(&it)) =>
@@ -92,7 +94,9 @@ pub fn repeat(
     handler: HandlerId,
 ) -> Result<(), Damaged> {
     let answer = match cx.tables.key_row(&entity, key)? {
-        Some(row) if row.bars(&[handler]) => concluded(cx, entity, key, cancelled(0))?,
+        Some(row) if row.bars(&[handler]) => {
+            Answer::Barred(Barred::of_request(key.id, request, handler))
+        }
         Some(KeyRow::Ended(conclusion, used_by, _)) => {
             let is_own = conclusion.request == request && used_by.is_none_or(|it| it == handler);
             match is_own || conclusion.end == End::Cancelled {
@@ -147,21 +151,23 @@ fn concluded(
 
 /// A cancelled key has an ID row like any other, so whatever keeps an ID from running twice keeps
 /// this one from running at all: through failovers, splits, backups and restores.
+///
+/// That of a limited token comes with its nonce and its handlers.
 pub fn cancel(
     cx: &mut Context,
     cancellation: Cancellation,
-    reach: Option<&Reach>,
+    limited: Option<(Seal, &Reach)>,
 ) -> Result<(), Halt> {
-    ensure(reach.is_none_or(Reach::is_intact), DAMAGED_REACH)?;
+    ensure(limited.is_none_or(|(_, reach)| reach.is_intact()), DAMAGED_REACH)?;
     ensure(cancellation.is_intact(), "a damaged cancellation")?;
     let (key @ KeyId { id, .. }, entity) = (cancellation.key_id(), cancellation.entity);
     ensure(cx.layout().owns(&entity), "another shard's entity")?;
-    if let Some(reach) = reach
+    if let Some((nonce, reach)) = limited
         && cx.tables.key_row(&entity, key)?.is_some_and(|it| it.bars(&reach.handlers))
     {
-        return recall_within(cx, (entity, key), Seal::default(), reach);
+        return recall_within(cx, (entity, key), nonce, reach);
     }
-    if let Some(reach) = reach
+    if let Some((_, reach)) = limited
         && handler_underway(cx, &entity, id)?.is_some_and(|it| !reach.covers(&it))
     {
         cx.output.answer(Answer::OutOfReach(id));
@@ -181,19 +187,15 @@ pub fn cancel(
         return Ok(());
     }
 
-    if let Some(reach) = reach {
+    if let Some((nonce, reach)) = limited {
         bar(cx, (&entity, key), reach)?;
-        return recall_within(cx, (entity, key), Seal::default(), reach);
+        return recall_within(cx, (entity, key), nonce, reach);
     }
     if cx.tables.conclusion(&entity, key)?.is_none() && !cx.tables.has_expired(key)? {
-        let conclusion = cancelled(cx.tables.clear_strikes(id)?);
+        let conclusion = Conclusion::cancelled(cx.tables.clear_strikes(id)?);
         cx.tables.insert_conclusion(cx.entry.version, (&entity, key), None, &conclusion)?;
     }
     Ok(recall(cx, entity, key, Seal::default())?)
-}
-
-fn cancelled(attempts: u8) -> Conclusion {
-    Conclusion { request: Seal::default(), attempts, end: End::Cancelled, orphans: Vec::new() }
 }
 
 /// Keeps these handlers from a key, unless it has ended or expired.

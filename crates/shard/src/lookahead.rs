@@ -76,7 +76,7 @@ fn key_of(item: &Item) -> Option<KeyId> {
             | KeyStep::RecallWithin { key, .. }
             | KeyStep::Repeat { key, .. },
         ) => Some(*key),
-        Item::Cancel(cancellation) | Item::Keys(KeyStep::CancelWithin(cancellation, _)) => {
+        Item::Cancel(cancellation) | Item::Keys(KeyStep::CancelWithin { cancellation, .. }) => {
             Some(cancellation.key_id())
         }
         Item::Atomic(Atomic::Delegate { hosted, .. }) => Some(hosted.request.subject.key_id()),

@@ -8,7 +8,7 @@ use twinrun_proto::lists::Listed;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{
-    Concluded, Expired, Reading, Readings, Statement, Taken, Underway, Unused,
+    Barred, Concluded, Expired, Reading, Readings, Statement, Taken, Underway, Unused,
 };
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId};
 use twinrun_proto::time::Date;
@@ -102,6 +102,7 @@ pub enum Answer {
     Underway(Underway),
     Expired(Expired),
     Taken(Taken),
+    Barred(Barred),
     /// A limited token has asked about a key that is not its own.
     OutOfReach(InvocationId),
     /// A request was taken for a repeat, but its key is cancelled only for other handlers.
@@ -235,6 +236,7 @@ impl AnyStatement {
             Self::Answer(Answer::Underway(underway)) => underway.seal(),
             Self::Answer(Answer::Expired(expired)) => expired.seal(),
             Self::Answer(Answer::Taken(taken)) => taken.seal(),
+            Self::Answer(Answer::Barred(barred)) => barred.seal(),
             Self::Answer(Answer::OutOfReach(id) | Answer::NoRepeat(id)) => Seal::of(id),
             Self::Answer(Answer::Listed(listed)) => listed.seal(),
             Self::Answer(Answer::Admin(answer)) => Seal::of(answer),

@@ -234,7 +234,11 @@ mod tests {
         }
         let cancellation = Cancellation::new(account("ann"), "k".into());
         rig.apply(vec![
-            Item::Keys(KeyStep::CancelWithin(cancellation, Reach::of(["another"]))),
+            Item::Keys(KeyStep::CancelWithin {
+                cancellation,
+                nonce: Seal(1),
+                reach: Reach::of(["another"]),
+            }),
             Item::Keys(KeyStep::Exempt(request(&account("ann"), "k").into())),
             diverged([4, 5, 6], [7, 7, 8], "k"),
         ]);

@@ -141,6 +141,7 @@ impl Vouched {
             Some(ClientStatement::Concluded(it)) => self.outcome(it).map(Answer::Concluded),
             Some(ClientStatement::Reading(it)) => Ok(Answer::State(it.record)),
             Some(ClientStatement::Readings(it)) => Ok(Answer::States(it.states)),
+            Some(ClientStatement::Barred(_)) => Ok(Answer::Concluded(Outcome::cancelled())),
             Some(ClientStatement::Unused(_)) => Ok(Answer::Unused),
             Some(ClientStatement::Underway(_)) => Ok(Answer::Underway),
             Some(ClientStatement::Taken(_)) => Err(Error::KeyReused),

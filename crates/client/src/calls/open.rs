@@ -102,7 +102,7 @@ impl<T> Open<T> {
                 (leader(&entity), Ask::Recall { entity, key, nonce: nonce(), reach })
             }
             Question::Cancel { entity, key, reach } => {
-                (leader(&entity), Ask::Cancel(Cancellation::new(entity, key), reach))
+                (leader(&entity), Ask::Cancel(Cancellation::new(entity, key), reach, nonce()))
             }
             Question::View(destination) => (destination, Ask::Subscribe),
             Question::Admin(destination, ask) => {
@@ -141,7 +141,7 @@ impl<T> Open<T> {
             Ask::Invoke(request) => Destination::Leader(view.shard_of(request.entity())),
             Ask::Read { entity, .. }
             | Ask::ReadAll { first: entity, .. }
-            | Ask::Cancel(Cancellation { entity, .. }, _)
+            | Ask::Cancel(Cancellation { entity, .. }, ..)
             | Ask::Recall { entity, .. } => Destination::Leader(view.shard_of(entity)),
             _ => self.destination,
         }
@@ -194,6 +194,7 @@ impl<T> Open<T> {
             }
             ClientStatement::Reading(it) => Answer::State(it.record),
             ClientStatement::Readings(it) => Answer::States(it.states),
+            ClientStatement::Barred(_) => Answer::Concluded(Outcome::cancelled()),
             ClientStatement::Unused(_) => Answer::Unused,
             ClientStatement::Underway(_) => Answer::Underway,
             ClientStatement::Expired(_) => return Next::Finish(Err(Error::KeyExpired)),
@@ -363,6 +364,6 @@ fn may_write(ask: &Ask) -> bool {
 /// Only its entity's name can be wrong with a read, a recall or a cancellation.
 fn cannot_be_refused(ask: &Ask) -> bool {
     use Ask::{Cancel, Read, Recall};
-    matches!(ask, Read { entity, .. } | Recall { entity, .. } | Cancel(Cancellation { entity, .. }, _)
+    matches!(ask, Read { entity, .. } | Recall { entity, .. } | Cancel(Cancellation { entity, .. }, ..)
         if entity.check().is_ok())
 }

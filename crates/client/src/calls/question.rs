@@ -125,7 +125,7 @@ impl Topic {
             Ask::Read { entity, .. } => Self::new("read", entity, None),
             Ask::ReadAll { first, others, .. } => Self(Seal::of(&(first, others))),
             Ask::Recall { entity, key, .. } => Self::new("recall", entity, Some(key)),
-            Ask::Cancel(it, _) => Self::new("cancel", &it.entity, Some(&it.key)),
+            Ask::Cancel(it, ..) => Self::new("cancel", &it.entity, Some(&it.key)),
             _ => return false,
         }
     }

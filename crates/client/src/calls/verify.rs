@@ -6,7 +6,7 @@ use twinrun_proto::bundle::ClientStatement;
 use twinrun_proto::client::Ask;
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::proof::{
-    Concluded, Conclusion, End, Reading, Readings, Taken, Underway, Unused,
+    Barred, Concluded, Conclusion, End, Reading, Readings, Taken, Underway, Unused,
 };
 use twinrun_proto::reach::HandlerId;
 use twinrun_proto::stream::Receipt;
@@ -22,6 +22,7 @@ pub(super) fn statement(ask: &Ask, statement: &ClientStatement) -> bool {
         ClientStatement::Underway(it) => underway(ask, it),
         ClientStatement::Expired(it) => key_of(ask) == Some(it.key),
         ClientStatement::Taken(it) => taken(ask, it),
+        ClientStatement::Barred(it) => barred(ask, it),
         ClientStatement::Listed(it) => list_of(ask) == Some(it.question),
         ClientStatement::Receipt(_) => false,
     }
@@ -49,7 +50,7 @@ fn conclusion(ask: &Ask, concluded: &Concluded) -> bool {
     match ask {
         Ask::Invoke(request) => concluded.id == request.id(),
         Ask::Recall { entity, key, .. } => concluded.id == InvocationId::of(entity, key),
-        Ask::Cancel(cancellation, _) => concluded.id == cancellation.id(),
+        Ask::Cancel(cancellation, ..) => concluded.id == cancellation.id(),
         _ => false,
     }
 }
@@ -79,7 +80,7 @@ fn key_of(ask: &Ask) -> Option<KeyId> {
     match ask {
         Ask::Invoke(request) => Some(request.key_id()),
         Ask::Recall { entity, key, .. } => Some(KeyId::of(entity, key)),
-        Ask::Cancel(cancellation, _) => Some(cancellation.key_id()),
+        Ask::Cancel(cancellation, ..) => Some(cancellation.key_id()),
         _ => None,
     }
 }
@@ -89,6 +90,47 @@ fn taken(ask: &Ask, taken: &Taken) -> bool {
     *taken == Taken { id: it.id(), request: it.seal(), handler: HandlerId::of(it.handler()) }
 }
 
+/// The key may be unused for another caller, so this must have been stated for this very question.
+fn barred(ask: &Ask, barred: &Barred) -> bool {
+    match ask {
+        Ask::Invoke(it) => {
+            *barred == Barred::of_request(it.id(), it.seal(), HandlerId::of(it.handler()))
+        }
+        Ask::Recall { nonce, .. } | Ask::Cancel(_, _, nonce) => {
+            barred.question == *nonce && key_of(ask).is_some_and(|key| key.id == barred.id)
+        }
+        _ => false,
+    }
+}
+
 fn underway(ask: &Ask, underway: &Underway) -> bool {
-    matches!(ask, Ask::Cancel(it, _) if it.id() == underway.id)
+    matches!(ask, Ask::Cancel(it, ..) if it.id() == underway.id)
+}
+
+#[test]
+fn a_limited_cancellation_answers_only_the_question_that_it_was_stated_for() {
+    let entity: twinrun_proto::Entity = "account/ann".parse().unwrap();
+    let request = |handler| {
+        crate::Invocation::new(entity.clone(), handler, "k", &1).unwrap().request().clone()
+    };
+    let cancellation = twinrun_proto::request::Cancellation::new(entity.clone(), "k".into());
+    let (id, pay) = (cancellation.id(), request("pay"));
+    let asks = [
+        Ask::Invoke(pay.clone()),
+        Ask::Cancel(cancellation.clone(), None, Seal(1)),
+        Ask::Recall { entity: entity.clone(), key: "k".into(), nonce: Seal(2), reach: None },
+        Ask::Invoke(request("fund")),
+        Ask::Cancel(cancellation, None, Seal(3)),
+        Ask::Recall { entity: entity.clone(), key: "another".into(), nonce: Seal(2), reach: None },
+    ];
+    let stated = [
+        Barred::of_request(id, pay.seal(), HandlerId::of("pay")),
+        Barred { id, question: Seal(1) },
+        Barred { id, question: Seal(2) },
+    ];
+    for (own, barred) in stated.map(ClientStatement::Barred).iter().enumerate() {
+        for (nth, ask) in asks.iter().enumerate() {
+            assert_eq!(statement(ask, barred), nth == own, "{barred:?} for {ask:?}");
+        }
+    }
 }

@@ -30,14 +30,18 @@ impl Lane {
                 let entities = [first].into_iter().chain(others).collect();
                 self.ask_about_entity(asker, EntityAsk::ReadAll { entities, nonce })
             }
-            Ask::Recall { reach: Some(it), .. } | Ask::Cancel(_, Some(it)) if !it.is_intact() => {
+            Ask::Recall { reach: Some(it), .. } | Ask::Cancel(_, Some(it), _)
+                if !it.is_intact() =>
+            {
                 self.out.reply(asker, Reply::Garbled)
             }
             Ask::Recall { entity, key, nonce, reach } => {
                 self.ask_about_entity(asker, EntityAsk::Recall { entity, key, nonce, reach })
             }
-            Ask::Cancel(it, _) if !it.is_intact() => self.out.reply(asker, Reply::Garbled),
-            Ask::Cancel(it, reach) => self.ask_about_entity(asker, EntityAsk::Cancel(it, reach)),
+            Ask::Cancel(it, ..) if !it.is_intact() => self.out.reply(asker, Reply::Garbled),
+            Ask::Cancel(it, reach, nonce) => {
+                self.ask_about_entity(asker, EntityAsk::Cancel(it, reach, nonce))
+            }
             Ask::Subscribe => self.out.subscribe(client, number),
             Ask::Introduce(name) => self.out.callers.introduce(client, name),
             Ask::Distrust(shard) => self.distrust_self(shard),

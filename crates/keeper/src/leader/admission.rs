@@ -44,7 +44,7 @@ pub enum EntityAsk {
     Read { entity: Entity, nonce: Seal },
     ReadAll { entities: Vec<Entity>, nonce: Seal },
     Recall { entity: Entity, key: Name, nonce: Seal, reach: Option<Box<Reach>> },
-    Cancel(Cancellation, Option<Box<Reach>>),
+    Cancel(Cancellation, Option<Box<Reach>>, Seal),
 }
 
 impl EntityAsk {
@@ -53,7 +53,7 @@ impl EntityAsk {
             Self::Invoke(request) => request.entity(),
             Self::Read { entity, .. } | Self::Recall { entity, .. } => entity,
             Self::ReadAll { entities, .. } => &entities[0],
-            Self::Cancel(cancellation, _) => &cancellation.entity,
+            Self::Cancel(cancellation, ..) => &cancellation.entity,
         }
     }
 }
@@ -89,7 +89,7 @@ impl Admission {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         if let EntityAsk::Recall { entity, key, reach, .. }
-        | EntityAsk::Cancel(Cancellation { entity, key, .. }, reach) = &ask
+        | EntityAsk::Cancel(Cancellation { entity, key, .. }, reach, _) = &ask
         {
             if let Some(reach) = reach
                 && let Some(slot) = queues.open.find(InvocationId::of(entity, key))
@@ -158,7 +158,7 @@ impl Admission {
                     proposal.ask(env, (asker, recall_bytes(tables, key)?), item, out);
                 }
             }
-            EntityAsk::Cancel(cancellation, reach) => {
+            EntityAsk::Cancel(cancellation, reach, nonce) => {
                 let key = cancellation.key_id();
                 if let Some(reply) =
                     too_early(env, key.date).or_else(|| queues.loans.refusal_of_new_key())
@@ -169,7 +169,9 @@ impl Admission {
                 } else if proposal.questions.admit(env, asker, recall_bytes(tables, key)?, out) {
                     let is_for_all = reach.is_none();
                     proposal.push(match reach {
-                        Some(reach) => Item::Keys(KeyStep::CancelWithin(cancellation, reach)),
+                        Some(reach) => {
+                            Item::Keys(KeyStep::CancelWithin { cancellation, nonce, reach })
+                        }
                         None => Item::Cancel(cancellation),
                     });
                     proposal.note_ending(key.id);

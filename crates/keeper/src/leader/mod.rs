@@ -639,6 +639,10 @@ impl Leader {
                         self.proposal.note_answer_about(statement.id);
                         sends.replies.answer(asker.call(), &statement, seal)
                     }
+                    Answer::Barred(statement) => {
+                        self.proposal.note_answer_about(statement.id);
+                        sends.replies.answer(asker.call(), &statement, seal)
+                    }
                     Answer::OutOfReach(id) => {
                         self.proposal.note_answer_about(id);
                         out.reply(asker, questions::out_of_reach())

@@ -218,7 +218,11 @@ pub enum KeyStep {
         nonce: Seal,
         reach: Box<Reach>,
     },
-    CancelWithin(Cancellation, Box<Reach>),
+    CancelWithin {
+        cancellation: Cancellation,
+        nonce: Seal,
+        reach: Box<Reach>,
+    },
     /// Lets a request run under a key that is cancelled only for other handlers.
     Exempt(Box<Request>),
 }

@@ -23,7 +23,7 @@ fn call(handler: &str) -> Request {
 
 fn cancel_for(handler: &str) -> Item {
     let cancellation = Cancellation::new(account("ann"), "k".into());
-    Item::Keys(KeyStep::CancelWithin(cancellation, Reach::of([handler])))
+    Item::Keys(KeyStep::CancelWithin { cancellation, nonce: Seal(1), reach: Reach::of([handler]) })
 }
 
 /// Whether replicas let a leader end this handler's call, after these items.
@@ -111,18 +111,22 @@ fn a_cancellation_outlasts_another_handlers_use_of_its_key() {
                 Item::Keys(KeyStep::Repeat { entity: account("ann"), key, request, handler }),
             ] {
                 let answer = rig.apply(vec![item]).statements.pop().unwrap();
-                let is_cancelled = matches!(&answer, AnyStatement::Answer(Answer::Concluded(.., it))
-                    if it.conclusion.end == End::Cancelled);
+                let is_cancelled = match &answer {
+                    AnyStatement::Answer(Answer::Concluded(.., it)) => {
+                        assert_ne!(it.conclusion.end, End::Cancelled, "it is cancelled for all");
+                        false
+                    }
+                    other => matches!(other, AnyStatement::Answer(Answer::Barred(_))),
+                };
                 assert_eq!(is_cancelled, name == "pay", "{name}: {answer:?}");
             }
         }
     }
 }
 
-/// A corrupt leader could pass the first proof to a caller for whom the key is not cancelled.
+/// Otherwise a corrupt leader could pass the first proof to a caller for whom the key is not cancelled.
 #[test]
-#[should_panic(expected = "one proof serves for both")]
-fn known_issue_the_proof_of_a_limited_cancellation_is_not_that_of_a_full_one() {
+fn the_proof_of_a_limited_cancellation_is_not_that_of_a_full_one() {
     let for_all = Item::Cancel(Cancellation::new(account("ann"), "k".into()));
     let [limited, full] =
         [cancel_for("pay"), for_all].map(|it| rig().apply(vec![it]).statements[0].seal());
