@@ -12,9 +12,9 @@ use crate::timeline::{Flaw, Timeline};
 
 /// The pause between two passes is as long as the scrub has run, within these bounds. So while the log
 /// grows, its first hours are not read over and over.
-const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+pub const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An object that fails so often, while the rest of the storage works, would fail a restore too.
 const FAILED_READS: u32 = 10;
 
@@ -65,11 +65,7 @@ impl Scrub {
         while failures < FAILED_READS {
             match self.timeline.examine(&name).await {
                 Ok(Ok((content, bytes))) => {
-                    sleep(
-                        Duration::from_secs(bytes as u64)
-                            .div_f64(self.bytes_per_second.get() as f64),
-                    )
-                    .await;
+                    sleep(time_to_read(bytes, self.bytes_per_second)).await;
                     return Ok(content);
                 }
                 Ok(Err(Flaw::Missing | Flaw::Damaged)) => return Err(name),
@@ -82,4 +78,8 @@ impl Scrub {
         }
         Err(name)
     }
+}
+
+pub fn time_to_read(bytes: usize, bytes_per_second: NonZeroU64) -> Duration {
+    Duration::from_secs(bytes as u64).div_f64(bytes_per_second.get() as f64)
 }

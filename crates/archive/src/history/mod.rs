@@ -9,13 +9,16 @@
 //! | `objects` | Names, writes and checks the objects. |
 //! | `moving` | Takes old spans from the shards that this keeper leads. |
 //! | `merging` | Sorts them by entity, in ever larger spans. |
+//! | `scrub` | Reads them back. |
 //! | `serving` | Answers questions about them. |
 
 mod merging;
 mod moving;
 mod objects;
+mod scrub;
 mod serving;
 
 pub use self::moving::tend_led_shards;
 pub use self::objects::delete_before;
+pub use self::scrub::scrub;
 pub use self::serving::serve;

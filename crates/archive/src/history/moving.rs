@@ -97,7 +97,7 @@ impl Mover {
                 let on_disk_s = self.keeper.retention().keep_history_on_disk_s;
                 let is_due =
                     |span: &Span| (wall_clock() - span.newest).as_secs() >= on_disk_s.into();
-                let spans = self.spans(extent.origin, page).await?;
+                let spans = self.keeper.spans(self.shard, extent.origin, page).await?;
                 let due =
                     Vec::from_iter(spans.into_iter().take(SPANS_AT_A_TIME).take_while(is_due));
                 let Some(last) = due.last() else { return Ok(()) };
@@ -140,12 +140,7 @@ impl Mover {
     async fn merge_spans(&self) -> anyhow::Result<()> {
         let mut outcome = Ok(());
         for extent in self.keeper.client.admin().extents(self.shard).await? {
-            let (mut spans, mut page) = (Vec::new(), extent.kept_from);
-            while page < extent.local_from {
-                let more = self.spans(extent.origin, page).await?;
-                page = more.last().map_or(u64::MAX, |last| last.end);
-                spans.extend(more);
-            }
+            let spans = self.keeper.spans_off_the_disks(self.shard, &extent).await?;
             // A group with a damaged object must not hold up the others.
             for parts in due_groups(&spans, self.keeper.retention(), self.keeper.timeline.id) {
                 outcome = outcome.and(self.merge_group(parts.into()).await);
@@ -216,10 +211,5 @@ impl Mover {
     async fn relocate(&self, relocation: Relocation) -> anyhow::Result<()> {
         let ask = ShardAsk::Relocate(Sealed::new(relocation));
         Ok(self.keeper.client.admin().ask_shard(self.shard, ask).await.map(drop)?)
-    }
-
-    async fn spans(&self, origin: ShardId, page: u64) -> Result<Vec<Span>, Error> {
-        let ask = SpansAsk { origin, page, limit: u8::MAX };
-        Ok(self.keeper.client.admin().spans(self.shard, ask).await?.spans)
     }
 }

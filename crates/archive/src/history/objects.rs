@@ -103,7 +103,7 @@ impl Objects {
         Ok(self.checked_content().await?.0)
     }
 
-    async fn checked_content(&self) -> anyhow::Result<(Bytes, SpanContent)> {
+    pub async fn checked_content(&self) -> anyhow::Result<(Bytes, SpanContent)> {
         let name = self.own_name();
         let content = self.unpack(&name, self.timeline.read(&name).await?).await?;
         let decoded =

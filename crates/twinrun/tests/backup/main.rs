@@ -23,6 +23,7 @@ mod outcomes_effects;
 mod refusals;
 mod reruns;
 mod scrub;
+mod scrubbed_history;
 mod site;
 mod splits;
 mod strained;
