@@ -26,7 +26,7 @@ use crate::keeper::Keeper;
 use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_name};
 use crate::scrub::Scrub;
 use crate::timeline::{NotIntact, Timeline};
-use crate::{Location, base, expiry, fencing, freshness, history, identity, policy};
+use crate::{Location, base, endings, expiry, fencing, freshness, history, identity, policy};
 
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
 /// How late a cut may be before the first of the other keepers tries.
@@ -88,6 +88,7 @@ impl Archiver {
         history::serve(&node, client.clone(), timeline.location.clone());
         let tending = Keeper { id: keeper, client: client.clone(), timeline: timeline.clone() };
         spawn_local(history::tend_led_shards(tending.clone()));
+        spawn_local(endings::keep(tending.clone()));
         spawn_local(expiry::run(tending.clone()));
         let megabyte = NonZeroU64::new(1_000_000).expect("it is not zero");
         let bytes_per_second = settings.archive_base_rate.saturating_mul(megabyte);

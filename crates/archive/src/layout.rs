@@ -8,6 +8,7 @@
 //! | `bases/CUT-ID/SHARD/PART` | A [`BasePart`] |
 //! | `keepers/ID` | Nothing. That keeper reached this place before its first cut |
 //! | `identity/ID` | Nothing. See [`identity`](crate::identity) |
+//! | `endings/TIMELINE` | The last [`Cut`] of another timeline. See [`endings`](crate::endings) |
 //! | `heartbeat` | A slow cut's number, and one that changes while its log is being uploaded |
 //! | `oldest-cut` | The number of the first cut that has not expired, once any has |
 //! | `history/` | See [`history`](crate::history) |
@@ -25,7 +26,7 @@ use twinrun_proto::admin::CutId;
 use twinrun_proto::archive::CutMark;
 use twinrun_proto::disk::LogId;
 use twinrun_proto::timeline::Beginning;
-use twinrun_proto::{NodeId, Seal, ShardId, Timestamp};
+use twinrun_proto::{NodeId, Seal, ShardId, TimelineId, Timestamp};
 use twinrun_replication::Lineage;
 
 pub const CUTS: &str = "cuts";
@@ -42,6 +43,10 @@ pub const OBJECT_BYTES: usize = 8 << 20;
 
 pub fn identity_name(id: u32) -> String {
     format!("identity/{id}")
+}
+
+pub fn ending_name(id: TimelineId) -> String {
+    format!("endings/{id}")
 }
 
 pub fn record_name(number: u64) -> String {

@@ -20,6 +20,7 @@
 //! | `choosing` | Finds the cut for a time. |
 //! | `replay` | Applies the log to a base. |
 //! | `fencing` | Stops a timeline for good. |
+//! | `endings` | Remembers when the other timelines ended. |
 //! | `recovery` | Chooses a cut, and finds what came later. |
 //! | `forgotten` | Finds the effects that disks forgot, when they were rolled back or lost. |
 
@@ -27,6 +28,7 @@ mod archiver;
 mod base;
 mod choosing;
 mod cutting;
+mod endings;
 mod expiry;
 mod fencing;
 mod forgotten;

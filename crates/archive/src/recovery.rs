@@ -11,13 +11,13 @@ use twinrun_keeper::image::EffectRow;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
-use twinrun_proto::{Entity, Name, TimelineId, Timestamp};
+use twinrun_proto::{Entity, Name, Timestamp};
 
 use crate::fencing::{fence, is_fenced};
 use crate::layout::{Cut, Record};
 use crate::replay::{Deletions, Findings, Reader, Replay, effects_of_damaged_cut};
-use crate::timeline::Timeline;
-use crate::{Location, choosing, forgotten};
+use crate::timeline::{Timeline, timeline_named, timelines};
+use crate::{Location, choosing, endings, forgotten};
 
 const END_OF_TIME: &str = "2200-01-01T00:00:00Z";
 const CANNOT_LIST: &str =
@@ -113,7 +113,6 @@ impl Recovery {
         Ok((backup, effects))
     }
 
-    /// A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.
     async fn successors(&self, later: Later) -> anyhow::Result<Vec<(Timeline, Cut)>> {
         let mut found = Vec::new();
         for timeline in timelines(&self.timeline.location, |id| id != self.timeline.id).await? {
@@ -121,6 +120,10 @@ impl Recovery {
                 Ok(last) => found.extend(last.map(|cut| (timeline, cut))),
                 Err(error) => {
                     let id = timeline.id;
+                    let ending = endings::noted(&self.timeline, id).await;
+                    if ending.is_some_and(|last| !self.is_of_successor(&last)) {
+                        continue;
+                    }
                     ensure!(
                         matches!(timeline.last_record().await, Ok(Some((_, Record::Fence)))),
                         "cannot tell whether timeline {id} carries on these books; once its cluster \
@@ -135,15 +138,18 @@ impl Recovery {
                 }
             }
         }
-        found.retain(|(_, last)| {
-            matches!(last.beginning, Beginning::Restore { kind: RestoreKind::Replacement, .. })
-                && last.manifest.salt == self.target.manifest.salt
-                && last.time() > self.target.time()
-        });
+        found.retain(|(_, last)| self.is_of_successor(last));
         Ok(found)
     }
 
-    /// The same, if all of them are fenced.
+    /// A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.
+    fn is_of_successor(&self, last: &Cut) -> bool {
+        matches!(last.beginning, Beginning::Restore { kind: RestoreKind::Replacement, .. })
+            && last.manifest.salt == self.target.manifest.salt
+            && last.time() > self.target.time()
+    }
+
+    /// The successors, if all of them are fenced.
     async fn find_successors(&self, later: Later) -> anyhow::Result<Vec<(Timeline, Cut)>> {
         let found = self.successors(later).await?;
         for (timeline, last) in &found {
@@ -280,21 +286,6 @@ impl Recovery {
     fn reader(&self) -> Reader<'_> {
         Reader { timeline: &self.timeline, runtime: &self.runtime }
     }
-}
-
-fn timeline_named(name: &str) -> Option<TimelineId> {
-    u64::from_str_radix(name, 16).ok().map(TimelineId).filter(|id| id.to_string() == name)
-}
-
-async fn timelines(
-    location: &Location,
-    is_wanted: impl Fn(TimelineId) -> bool,
-) -> anyhow::Result<Vec<Timeline>> {
-    let mut names = location.list("").await?;
-    // Keepers that restore on their own must come to the same findings.
-    names.sort_unstable();
-    let ids = names.iter().filter_map(|name| timeline_named(name)).filter(|id| is_wanted(*id));
-    Ok(ids.map(|id| Timeline { location: location.clone(), id }).collect())
 }
 
 /// With its last cut. It never guesses, as the newest timeline may be that of a staging copy.

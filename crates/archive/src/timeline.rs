@@ -235,6 +235,21 @@ impl Timeline {
     }
 }
 
+pub fn timeline_named(name: &str) -> Option<TimelineId> {
+    u64::from_str_radix(name, 16).ok().map(TimelineId).filter(|id| id.to_string() == name)
+}
+
+pub async fn timelines(
+    location: &Location,
+    is_wanted: impl Fn(TimelineId) -> bool,
+) -> anyhow::Result<Vec<Timeline>> {
+    let mut names = location.list("").await?;
+    // Keepers that restore on their own must come to the same findings.
+    names.sort_unstable();
+    let ids = names.iter().filter_map(|name| timeline_named(name)).filter(|id| is_wanted(*id));
+    Ok(ids.map(|id| Timeline { location: location.clone(), id }).collect())
+}
+
 #[tokio::test]
 async fn the_last_record_is_found_past_gaps_and_before_empty_folders() {
     let dir = tempfile::tempdir().unwrap();

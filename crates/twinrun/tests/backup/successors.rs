@@ -50,6 +50,15 @@ impl Family {
         site
     }
 
+    fn start_last_and_await_endings(&mut self) -> Site {
+        let site = self.start_last();
+        let (own, earlier) = self.timelines.split_last().unwrap();
+        let endings = self.archive.join(own).join("endings");
+        let is_noted = |id| twinrun_files::exists(&endings.join(id)).unwrap();
+        eventually("it has noted how the others ended", || earlier.iter().all(is_noted));
+        site
+    }
+
     fn delete_cuts_but_the_fence(&self, nth: usize) {
         let mut cuts =
             sorted_files(&self.archive.join(&self.timelines[nth]).join("cuts/000000/000"));
@@ -263,18 +272,19 @@ fn no_flag_gets_past_a_successor_that_is_not_fenced() {
     family.replace(0, &flags).unwrap();
 }
 
-/// A known issue. A fence does not say when its timeline ended, so it could be a damaged successor's.
 #[test]
-#[should_panic(expected = "the restore waits until the deletion is finished")]
-fn a_half_deleted_predecessor_does_not_stop_a_restore() {
+fn a_half_deleted_timeline_stops_a_restore_only_if_it_may_have_carried_on_the_books() {
     let (mut family, first) = Family::found();
     drop(first);
     family.replace(0, &[]).unwrap();
-    drop(family.start_last());
-    family.delete_cuts_but_the_fence(0);
-    let Err(refused) = family.replace(1, &[]) else { return };
-    assert!(refused.contains("delete the rest of its folder `cuts`"), "{refused}");
-    fs::remove_dir_all(family.archive.join(&family.timelines[0]).join("cuts")).unwrap();
+    drop(family.start_last_and_await_endings());
     family.replace(1, &[]).unwrap();
-    panic!("the restore waits until the deletion is finished");
+    drop(family.start_last_and_await_endings());
+
+    family.delete_cuts_but_the_fence(1);
+    family.replace(2, &[]).unwrap();
+    let refused = family.replace(0, &[]).unwrap_err();
+    assert!(refused.contains("delete the rest of its folder `cuts`"), "{refused}");
+    family.delete_cuts_but_the_fence(0);
+    family.replace(2, &[]).unwrap();
 }
