@@ -140,6 +140,7 @@ impl Lane {
         {
             tracing::info!(%shard, "a replica has moved to another keeper");
             held.remove().delete(discharge, &mut self.local, &mut self.out);
+            self.erasures.may_have_left_entries = true;
         }
     }
 

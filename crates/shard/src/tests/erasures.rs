@@ -14,7 +14,11 @@ const SECRET: &str = "a secret";
 
 /// Its one event fills a page of history.
 fn with_a_deleted_entity() -> Rig {
-    let (mut rig, ann) = (Rig::new(), account("ann"));
+    delete_ann(Rig::new())
+}
+
+fn delete_ann(mut rig: Rig) -> Rig {
+    let ann = account("ann");
     rig.version = Version::DELETIONS;
     let events = format!("[{:?}]", SECRET.repeat(1000)).into();
     let written = Commit { events, ..rig.commit(&ann) };
@@ -58,4 +62,36 @@ fn a_page_that_the_leader_has_lost_is_still_erased_on_the_other_replicas() {
     apply(&mut follower, &mut log);
     assert!(row_with_the_secret(&follower).is_none(), "the next leader has left the secret");
     assert!(damaged.is_err());
+}
+
+/// Such a row has only a hash of the entity's name and the key, and no commit leads to it.
+#[test]
+#[should_panic(expected = "the reason is left")]
+fn known_issue_a_decline_of_release_0_4_is_erased() {
+    let mut rig = Rig::new();
+    rig.version = Version::RELEASE_0_4;
+    let decline = Ending::Decline { reason: SECRET.into() };
+    let turn = rig.turn(&request(&account("ann"), "old").subject, decline);
+    rig.apply(vec![turn]);
+    let (mut rig, mut log) = (delete_ann(rig), Vec::new());
+    search(&mut rig, &mut log).unwrap();
+    apply(&mut rig, &mut log);
+    assert_eq!(row_with_the_secret(&rig).map(|row| row.table), None, "the reason is left");
+}
+
+/// A search is believed only if the rows of one whole pass add up, so no leader can go on with another's.
+#[test]
+#[should_panic(expected = "the new leader begins again")]
+fn known_issue_an_erasure_ends_although_no_leader_lasts_for_a_whole_search() {
+    let steps_of = |rig: &mut Rig, most: usize| {
+        let mut search = Search::start(&mut rig.state.tables, rig.now).unwrap().unwrap();
+        (1..=most).find(|_| {
+            let mut log = Vec::from_iter(search.step(&mut rig.state.tables).unwrap());
+            apply(rig, &mut log);
+            search.is_over()
+        })
+    };
+    let term = steps_of(&mut with_a_deleted_entity(), usize::MAX).unwrap() - 1;
+    let mut rig = with_a_deleted_entity();
+    assert!((0..10).any(|_| steps_of(&mut rig, term).is_some()), "the new leader begins again");
 }

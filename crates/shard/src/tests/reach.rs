@@ -132,3 +132,13 @@ fn the_proof_of_a_limited_cancellation_is_not_that_of_a_full_one() {
         [cancel_for("pay"), for_all].map(|it| rig().apply(vec![it]).statements[0].seal());
     assert_ne!(limited, full, "one proof serves for both");
 }
+
+/// An entity runs each key once, whichever handler it comes with, and replicas cannot tell whose it is.
+#[test]
+#[should_panic(expected = "the key is used up")]
+fn known_issue_a_limited_tokens_call_leaves_its_key_to_the_other_handlers() {
+    let mut rig = rig();
+    assert!(runs(&mut rig, "pay", Vec::new()));
+    let exempt = Item::Keys(KeyStep::Exempt(call("fund").into()));
+    assert!(runs(&mut rig, "fund", vec![exempt]), "the key is used up");
+}

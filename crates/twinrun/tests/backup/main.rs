@@ -17,6 +17,7 @@ mod histories;
 mod keys;
 mod late_senders;
 mod later_deletions;
+mod leftovers;
 mod lost_commits;
 mod lost_site;
 mod outcomes_effects;

@@ -1,18 +1,26 @@
-//! Archived history that is damaged while nobody asks for it.
+//! Archived history that is damaged or lost.
 
 use std::fs;
+use std::path::PathBuf;
+
+use tempfile::TempDir;
 
 use crate::archive::{archived, await_archive, restore, sorted_files, start};
 use crate::cold_history::await_all;
 use crate::deletion::{by_entity, files_with, lines};
 use crate::site::{Site, eventually};
 
+fn with_archived_history() -> (TempDir, PathBuf, Site) {
+    let (dir, archive, site) = start("24h");
+    site.run("retention --keep-history-on-disk 1s");
+    site.fund("ann", 5);
+    await_all(&site, &by_entity(&lines(&site.run("changes"))), |extent| extent.newest_dropped);
+    (dir, archive, site)
+}
+
 #[test]
 fn a_replacement_finds_damage_in_its_predecessors_history() {
-    let (dir, archive, old) = start("24h");
-    old.run("retention --keep-history-on-disk 1s");
-    old.fund("ann", 5);
-    await_all(&old, &by_entity(&lines(&old.run("changes"))), |extent| extent.newest_dropped);
+    let (dir, archive, old) = with_archived_history();
     await_archive(&old);
     let shard = old.client.view().shard_of(&"account/ann".parse().unwrap());
     drop(old);
@@ -28,4 +36,15 @@ fn a_replacement_finds_damage_in_its_predecessors_history() {
             files_with(&new.join("logs"), "the scrub finds archived history").into_iter();
         logs.any(|log| !files_with(&log, pages.file_name().unwrap().to_str().unwrap()).is_empty())
     });
+}
+
+/// The command cannot tell that history from some that is only out of reach, so it takes a flag.
+#[test]
+#[should_panic(expected = "--without-lost-history")]
+fn known_issue_a_backup_needs_no_flag_once_a_lost_archive_has_been_given_up() {
+    let (dir, archive, site) = with_archived_history();
+    fs::rename(&sorted_files(&archive)[0], dir.path().join("lost")).unwrap();
+    site.run("retention --no-archive");
+    await_archive(&site);
+    site.backup(&dir.path().join("backup"));
 }

@@ -1,0 +1,45 @@
+//! Erases what a lane still has of the shards that it has held. Each replica sees to its own files.
+
+use twinrun_proto::{ShardId, Timestamp};
+
+use super::Lane;
+
+pub struct Erasures {
+    /// Users' data up to this time is out of the lane's reports and errors.
+    through: Timestamp,
+    /// The log's files may have the entries of a replica that is gone.
+    pub may_have_left_entries: bool,
+}
+
+impl Erasures {
+    /// All lanes share the log, so the first answers for what an earlier process has left in it.
+    pub fn new(lane: u16) -> Self {
+        Self { through: Timestamp::default(), may_have_left_entries: lane == 0 }
+    }
+}
+
+impl Lane {
+    pub(super) fn follow_erasures(&mut self) {
+        // Only shards are told of deletions, so a keeper that has none takes every entity for deleted.
+        if self.has_no_entities() {
+            let env = &self.env;
+            env.config.last_erasure.note(env.view.retention.erasable_at(env.now.wall));
+            if std::mem::take(&mut self.erasures.may_have_left_entries) {
+                self.local.disk.purge_log();
+            }
+        }
+        let through = self.env.config.last_erasure.through();
+        if std::mem::replace(&mut self.erasures.through, through) != through {
+            self.scheduler.reports().erase_through(through);
+            self.out.meter.erase_through(through);
+        }
+    }
+
+    /// Whether this lane has no shard of entities, and no other lane is to have one.
+    fn has_no_entities(&self) -> bool {
+        let (view, node) = (&self.env.view, self.env.config.node);
+        self.replicas.keys().all(|shard| *shard == ShardId::DIRECTORY)
+            && self.env.view_trust.is_proven()
+            && !view.slots.shards().any(|shard| view.gives(shard, node))
+    }
+}

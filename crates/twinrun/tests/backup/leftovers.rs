@@ -1,0 +1,60 @@
+//! A deleted entity's data in files that belong to no replica.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::deletion::{ANN, files_with};
+use crate::site::{Site, eventually};
+
+/// Gives the name and the folder of a keeper that has the text.
+fn register_ann(site: &Site) -> (String, PathBuf) {
+    site.invoke("person/ann register", "a", json!(ANN));
+    let view = site.client.view();
+    let holder = view.replicas(view.shard_of(&"person/ann".parse().unwrap())).next();
+    let name = view.name_of(holder.unwrap()).to_string();
+    let folder = site.cluster.manifest().node(&name).unwrap().data_dir.clone().unwrap();
+    eventually("it has the text", || !files_with(&folder, ANN).is_empty());
+    (name, folder)
+}
+
+fn erase_ann(site: &Site) {
+    site.run("delete person/ann");
+    site.run("retention --erase-within 4s");
+}
+
+#[test]
+fn an_erasure_reaches_a_keeper_that_holds_no_shard() {
+    let dir = TempDir::new().unwrap();
+    let site = Site::start(dir.path(), |options| (options.keepers, options.shards) = (4, Some(1)));
+    let (keeper, _) = register_ann(&site);
+    site.run(&format!("node drain {keeper}"));
+    erase_ann(&site);
+    eventually("no file has the text", || files_with(dir.path(), ANN).is_empty());
+}
+
+/// Those shards may be the last copy of another timeline, so no keeper opens or deletes them.
+#[test]
+#[should_panic(expected = "the text is left in shards that were set aside")]
+fn known_issue_an_erasure_reaches_the_shards_that_a_keeper_has_set_aside() {
+    let dir = TempDir::new().unwrap();
+    let mut site = Site::start(dir.path(), |options| options.shards = Some(1));
+    let (keeper, folder) = register_ann(&site);
+    site.cluster.kill(&keeper).unwrap();
+    let entries = twinrun_files::list(&folder).unwrap().into_iter();
+    entries
+        .filter(|it| !twinrun_files::is_dir(it).unwrap())
+        .for_each(|it| fs::remove_file(it).unwrap());
+    site.cluster.restart(&keeper).unwrap();
+    site.cluster.wait_until_ready().unwrap();
+
+    erase_ann(&site);
+    let is_set_aside = |file: &PathBuf| file.to_str().unwrap().contains("/unowned-");
+    eventually("the replicas are purged", || files_with(dir.path(), ANN).iter().all(is_set_aside));
+    assert!(
+        files_with(dir.path(), ANN).is_empty(),
+        "the text is left in shards that were set aside"
+    );
+}
