@@ -212,6 +212,10 @@ impl<'e> Turns<'_, 'e> {
         let mut made = Offspring::default();
         let relayed = by.send.as_ref().filter(|it| !it.send.is_direct && !commit.sends.is_empty());
         let relay = relayed.map(|it| EncodedRequest::kind_by_name(it.send.to, it.send.handler));
+        let cause = match cause {
+            Some(it) if it.rerun.is_some() && acts(by, commit) => Some(it.after_acting()),
+            _ => cause,
+        };
         for (place, send) in commit.sends.iter().enumerate() {
             if send.delay.is_some() {
                 let send: Outgoing = decode(send.encoded)?;
@@ -362,6 +366,15 @@ impl<'e> Turns<'_, 'e> {
     fn effects(&mut self) -> Effects<'_, 'e> {
         Effects { cx: self.cx, outbox: self.outbox }
     }
+}
+
+/// Whether an invocation does more than pass its work to one send or timer.
+#[cold]
+fn acts(by: &Admitted, commit: &CommitRef) -> bool {
+    commit.effects_and_findings.as_ref().is_some_and(|it| !it.0.is_empty())
+        || by.suspended().is_some()
+        || commit.call.is_some()
+        || commit.sends.len() > 1
 }
 
 /// Checks that a crew is full, and that each of its copies has a machine of its own.

@@ -70,6 +70,12 @@ impl<'a> Cause<'a> {
         }
     }
 
+    /// See [`Rerun::after_acting`].
+    #[must_use]
+    pub fn after_acting(self) -> Self {
+        Self { rerun: self.rerun.map(Rerun::after_acting), ..self }
+    }
+
     /// What a send carries of it.
     #[inline]
     #[must_use]
@@ -156,7 +162,9 @@ impl<'a> Cause<'a> {
 fn a_cause_is_read_as_it_was_written() {
     // The first ID's length is the separator's byte.
     for token in [Some("pay:3fa9c1"), Some("checkout:3fa9c1"), None] {
-        let reruns = [None, Some(Rerun::within(std::time::Duration::from_secs(9)))];
+        let lost = std::time::Duration::from_secs(9);
+        let spent = Rerun::on_one_shard(lost).after(2 * lost);
+        let reruns = [None, Some(Rerun::within(lost)), spent, spent.map(Rerun::after_acting)];
         let origins = [Some("account/ann"), Some("account/bob"), None];
         for (origin, rerun) in origins.into_iter().flat_map(|it| reruns.map(|rerun| (it, rerun))) {
             let (cause, mut put) =

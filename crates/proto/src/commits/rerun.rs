@@ -9,20 +9,34 @@ use crate::Name;
 /// It is part of the work's [`Cause`](super::Cause), and so passes to all that the work leads to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rerun {
-    /// The most time that the first run can have had before the recovery.
-    micros: u64,
+    reach: Reach,
     /// A restore takes all shards back to one cut, whereas a recovery takes back only its own.
     may_survive_elsewhere: bool,
+}
+
+/// How far a mark still goes. Each variant goes further than those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Reach {
+    NextTimer,
+    /// The delays have used up the lost time. But the first run read another time and found another
+    /// state, so it may have paid at once what this run has left to a timer.
+    NextAct,
+    /// The most time that the first run can have had before the recovery.
+    Micros(u64),
 }
 
 impl Rerun {
     const MARK: char = '\r';
     const DIGITS: usize = 16;
+    /// The bits of the digit that follows those.
+    const SURVIVES: u8 = 1;
+    const UNTIL_TIMER: u8 = 2;
+    const UNTIL_ACT: u8 = 4;
     pub(super) const TEXT_BYTES: usize = 2 + Self::DIGITS;
 
     /// For work whose first run, if it had one, was at most this long before the recovery.
     pub fn within(time: Duration) -> Self {
-        Self { micros: time.as_micros() as u64, may_survive_elsewhere: false }
+        Self { reach: Reach::Micros(time.as_micros() as u64), may_survive_elsewhere: false }
     }
 
     /// The same, where other shards may have kept what the first run sent them.
@@ -34,23 +48,38 @@ impl Rerun {
     /// run's timers, which will fire however long their delays are. So no delay uses this one up.
     #[inline]
     pub fn elsewhere(self) -> Option<Self> {
-        self.may_survive_elsewhere.then_some(Self { micros: u64::MAX, ..self })
+        (self.may_survive_elsewhere && matches!(self.reach, Reach::Micros(_)))
+            .then_some(Self { reach: Reach::Micros(u64::MAX), ..self })
     }
 
     /// A mark that reaches as far as each of the two.
     #[must_use]
     pub fn and(self, other: Option<Self>) -> Self {
         other.map_or(self, |other| Self {
-            micros: self.micros.max(other.micros),
+            reach: self.reach.max(other.reach),
             may_survive_elsewhere: self.may_survive_elsewhere || other.may_survive_elsewhere,
         })
     }
 
-    /// The mark of a timer that this work sets. It has none if the first run's timer cannot have fired,
-    /// so a standing order goes on paying once it has caught up.
+    /// The mark of a timer that this work sets. It has none if the work has [acted](Self::after_acting)
+    /// since its delays used up the lost time, so a standing order goes on paying once it has caught up.
     pub fn after(self, delay: Duration) -> Option<Self> {
-        let left = Duration::from_micros(self.micros).checked_sub(delay)?;
-        Some(Self { micros: left.as_micros() as u64, ..self })
+        let reach = match self.reach {
+            Reach::NextTimer => return None,
+            Reach::NextAct => Reach::NextAct,
+            Reach::Micros(left) => Duration::from_micros(left)
+                .checked_sub(delay)
+                .map_or(Reach::NextAct, |left| Reach::Micros(left.as_micros() as u64)),
+        };
+        Some(Self { reach, ..self })
+    }
+
+    /// The mark on all that an invocation leads to, if it does more than pass its work to one send or
+    /// timer. A branch counts like a payout, or a timer that only tells others to pay would keep its
+    /// mark for ever.
+    #[must_use]
+    pub fn after_acting(self) -> Self {
+        if self.reach == Reach::NextAct { Self { reach: Reach::NextTimer, ..self } } else { self }
     }
 
     /// Marks the text of a cause, which may have an earlier mark.
@@ -65,16 +94,28 @@ impl Rerun {
         if let Some(marked) = cause.strip_prefix(Self::MARK)
             && let Some((digits, rest)) = marked.split_at_checked(Self::DIGITS)
             && let Ok(micros) = u64::from_str_radix(digits, 16)
-            && let Some((flag, rest)) = rest.split_at_checked(1)
+            && let Some((flags, rest)) = rest.split_at_checked(1)
+            && let Ok(flags) = u8::from_str_radix(flags, 16)
         {
-            return (Some(Self { micros, may_survive_elsewhere: flag == "1" }), rest);
+            let has = |flag| flags & flag != 0;
+            let reach = match (has(Self::UNTIL_TIMER), has(Self::UNTIL_ACT)) {
+                (true, _) => Reach::NextTimer,
+                (_, true) => Reach::NextAct,
+                _ => Reach::Micros(micros),
+            };
+            return (Some(Self { reach, may_survive_elsewhere: has(Self::SURVIVES) }), rest);
         }
         (None, cause)
     }
 
     #[cold]
     pub(super) fn text(self) -> String {
-        let flag = u8::from(self.may_survive_elsewhere);
-        format!("{}{:02$x}{flag}", Self::MARK, self.micros, Self::DIGITS)
+        let (micros, mut flags) = match self.reach {
+            Reach::NextTimer => (0, Self::UNTIL_TIMER),
+            Reach::NextAct => (0, Self::UNTIL_ACT),
+            Reach::Micros(micros) => (micros, 0),
+        };
+        flags |= u8::from(self.may_survive_elsewhere) * Self::SURVIVES;
+        format!("{}{micros:01$x}{flags:x}", Self::MARK, Self::DIGITS)
     }
 }

@@ -82,7 +82,8 @@ impl Effects<'_, '_> {
         let issuer = (by.entity(), by.subject.idempotency_key().map(Name::from));
         let mut row = EffectRow::new(key, issuer, effect, stage, self.cx.entry.at);
         row.origin.build = Some(build).filter(|_| !self.replays_earlier_release());
-        row.cause = by.cause(self.cx.entry.version).map(|it| it.text(by.subject.entity.name));
+        let cause = by.cause(self.cx.entry.version);
+        row.cause = cause.map(|it| it.after_acting().text(by.subject.entity.name));
         if let Some(DecidedEffect { key, issued, .. }) = self.take_decided(by, &row)? {
             return self.store_decided(EffectRow { key, issued, ..row }).map(|()| (key, true));
         }

@@ -215,7 +215,7 @@ fn a_standing_order_that_outcome_handlers_renew_pays_again_once_it_has_caught_up
     let [mut last] = pay(&mut rig, &call("order"), ["rent"]);
     rig.apply(vec![Item::Restored(last), later(AfterCut::MayBeTold(last))]);
     rig.now = rig.now + 2 * HOUR;
-    for state in [Unknown, Unknown, Pending] {
+    for state in [Unknown, Unknown, Unknown, Pending] {
         last = settle_and_pay_an_hour_later(&mut rig, last);
         assert_eq!(states(&mut rig, [last]), [state]);
     }
@@ -243,7 +243,7 @@ fn a_withheld_effects_timers_are_in_doubt_for_as_long_as_the_old_cluster_may_hav
         rig.now = rig.now + withheld_after;
         let [mut last] = pay(&mut rig, &call("order"), ["rent"]);
         rig.apply(vec![Item::Withhold(last)]);
-        for state in [Unknown, Unknown, Pending] {
+        for state in [Unknown, Unknown, Unknown, Pending] {
             last = settle_and_pay_an_hour_later(&mut rig, last);
             assert_eq!(states(&mut rig, [last]), [state]);
         }
@@ -262,6 +262,8 @@ fn a_second_restore_keeps_the_time_that_the_first_one_lost() {
     rig.apply(vec![Item::Withhold(first)]);
     let second = settle_and_pay_an_hour_later(&mut rig, first);
     assert_eq!(states(&mut rig, [second]), [Unknown]);
+    let third = settle_and_pay_an_hour_later(&mut rig, second);
+    assert_eq!(states(&mut rig, [third]), [Unknown]);
 }
 
 /// The cause of a send from the cut, which the shard takes in the same entry as `item`, and before it.
@@ -301,7 +303,8 @@ fn a_backup_that_a_fast_clock_has_dated_hides_no_lost_time() {
     rig.apply(vec![later(AfterCut::Began), later(AfterCut::UnlistedEffects)]);
     take_over(&mut rig);
     let cause = rig.state.tables.all::<TimerKey>().unwrap().next().unwrap().cause.unwrap();
-    assert!(Rerun::split_off(&cause).0.unwrap().after(3 * HOUR).is_some());
+    let later = Rerun::split_off(&cause).0.unwrap().after(3 * HOUR).unwrap();
+    assert!(later.after_acting().after(Duration::ZERO).is_some());
 }
 
 #[test]

@@ -46,11 +46,29 @@ impl Shards {
         self.rig(shard).state.tables.get(&EffectKey::new(shard, subject.id(), 0)).unwrap().unwrap()
     }
 
-    /// The shard's first queued send pays, and makes these sends.
-    fn pay_for_send(&mut self, shard: ShardId, sends: Vec<Outgoing>) -> EffectState {
+    fn first_send(&mut self, shard: ShardId) -> Subject {
         self.deliver_but(None);
         let queued = self.rig(shard).state.tables.all::<QueuedKey>().unwrap().next().unwrap();
-        self.pay(shard, &queued.send.into_request(queued.id).subject, sends).state()
+        queued.send.into_request(queued.id).subject
+    }
+
+    /// The shard's first queued send pays, and makes these sends.
+    fn pay_for_send(&mut self, shard: ShardId, sends: Vec<Outgoing>) -> EffectState {
+        let subject = self.first_send(shard);
+        self.pay(shard, &subject, sends).state()
+    }
+
+    /// The same with no payout.
+    fn pass_send_on(&mut self, shard: ShardId, sends: Vec<Outgoing>) {
+        let (subject, rig) = (self.first_send(shard), self.rig(shard));
+        let commit = Commit { sends, ..rig.commit(&subject.entity) };
+        let turn = rig.turn(&subject, Ending::Commit(commit));
+        assert!(self.apply(shard, turn));
+    }
+
+    fn fire_after(&mut self, shard: ShardId, time: Duration) {
+        self.rig(shard).now = self.rig(shard).now + time;
+        self.fire_all(shard);
     }
 }
 
@@ -61,7 +79,7 @@ fn a_standing_order_pays_again_only_once_it_is_past_the_lost_time() {
     assert!(shards.commit(PARENT, &ann, "order", next()));
     shards.rig(PARENT).now = shards.rig(PARENT).now + MINUTE * 5 / 2;
     shards.recover(PARENT);
-    for state in [Unknown, Unknown, Pending, Pending] {
+    for state in [Unknown, Unknown, Unknown, Pending, Pending] {
         shards.fire_all(PARENT);
         assert_eq!(shards.pay_for_send(PARENT, next()), state);
         shards.rig(PARENT).now = shards.rig(PARENT).now + MINUTE;
@@ -77,7 +95,7 @@ fn a_standing_order_that_a_thawed_leader_has_set_does_not_pay_for_the_time_of_th
     shards.rig(PARENT).now = shards.rig(PARENT).now + 5 * MINUTE;
     assert!(shards.commit(PARENT, &ann, "order", next()));
     shards.recover(PARENT);
-    for state in [Unknown, Unknown, Unknown, Unknown, Unknown, Pending] {
+    for state in [Unknown, Unknown, Unknown, Unknown, Unknown, Unknown, Pending] {
         shards.rig(PARENT).now = shards.rig(PARENT).now + MINUTE;
         shards.fire_all(PARENT);
         assert_eq!(shards.pay_for_send(PARENT, next()), state);
@@ -104,11 +122,64 @@ fn a_restored_standing_order_pays_again_once_it_is_past_the_lost_time() {
     // The order is still on its way at the cut.
     assert!(shards.commit(OTHER, &entity_of(OTHER), "order", vec![send(&ann, 1, None)]));
     shards.restore(MINUTE * 5 / 2);
-    for state in [Unknown, Unknown, Unknown, Pending, Pending] {
+    for state in [Unknown, Unknown, Unknown, Unknown, Pending, Pending] {
         assert_eq!(shards.pay_for_send(PARENT, vec![send(&ann, 1, Some(MINUTE))]), state);
         shards.rig(PARENT).now = shards.rig(PARENT).now + MINUTE;
         shards.fire_all(PARENT);
     }
+}
+
+/// A send to the parent's entity is open as a minute is lost, by a restore or by a recovery.
+fn with_open_send(is_restored: bool) -> Shards {
+    let (mut shards, ann) = (Shards::new().at(Version::MARKED_RERUNS), entity_of(PARENT));
+    shards.log_time();
+    assert!(shards.commit(PARENT, &ann, "order", vec![send(&ann, 1, None)]));
+    if is_restored {
+        shards.restore(MINUTE);
+    } else {
+        shards.rig(PARENT).now = shards.rig(PARENT).now + MINUTE;
+        shards.recover(PARENT);
+    }
+    shards
+}
+
+/// The first run paid at once, as it came just before a cut-off or found a credit in the state.
+#[test]
+fn a_payout_that_a_rerun_leaves_to_later_timers_is_not_sent() {
+    for (is_restored, timers) in [(true, 1), (true, 3), (false, 1), (false, 3)] {
+        let mut shards = with_open_send(is_restored);
+        let next = || vec![send(&entity_of(PARENT), 2, Some(1000 * MINUTE))];
+        for _ in 0..timers {
+            shards.pass_send_on(PARENT, next());
+            shards.fire_after(PARENT, 1000 * MINUTE);
+        }
+        assert_eq!(shards.pay_for_send(PARENT, next()), Unknown, "it is paid again");
+        shards.fire_after(PARENT, 1000 * MINUTE);
+        assert_eq!(shards.pay_for_send(PARENT, vec![]), Pending);
+    }
+}
+
+#[test]
+fn a_timer_that_only_tells_another_entity_to_pay_catches_up_too() {
+    for is_restored in [true, false] {
+        let mut shards = with_open_send(is_restored);
+        for state in [Unknown, Unknown, Pending] {
+            let next = send(&entity_of(PARENT), 2, Some(1000 * MINUTE));
+            shards.pass_send_on(PARENT, vec![send(&entity_of(OTHER), 3, None), next]);
+            assert_eq!(shards.pay_for_send(OTHER, vec![]), state);
+            shards.fire_after(PARENT, 1000 * MINUTE);
+        }
+    }
+}
+
+/// The lost commits had paid this credit out. Nothing tells the new call from one that is owed.
+#[test]
+#[should_panic(expected = "it is paid again")]
+fn known_issue_a_new_call_does_not_pay_out_what_a_rerun_has_left_in_the_state() {
+    let mut shards = with_open_send(true);
+    shards.pass_send_on(PARENT, vec![]);
+    let withdrawal = request(&entity_of(PARENT), "withdraw").subject;
+    assert_eq!(shards.pay(PARENT, &withdrawal, vec![]).state(), Unknown, "it is paid again");
 }
 
 #[test]
@@ -158,8 +229,9 @@ fn no_delay_ends_the_doubt_on_a_shard_that_may_have_the_first_runs_timer() {
         shards.recover(PARENT);
         shards.pay_for_send(PARENT, vec![send(&payer, 2, None)]);
         shards.pay_for_send(shard, vec![send(&payer, 3, Some(60 * MINUTE))]);
-        shards.rig(shard).now = shards.rig(shard).now + 61 * MINUTE;
-        shards.fire_all(shard);
+        shards.fire_after(shard, 61 * MINUTE);
+        assert_eq!(shards.pay_for_send(shard, vec![send(&payer, 4, Some(MINUTE))]), Unknown);
+        shards.fire_after(shard, MINUTE);
         assert_eq!(shards.pay_for_send(shard, vec![]), state);
     }
 }
@@ -195,30 +267,31 @@ fn known_issue_a_clients_repeat_of_a_lost_call_sends_no_effect_again() {
     assert_eq!(kept.pay(PARENT, &call, vec![]).state(), Unknown, "the repeat is sent");
 }
 
-/// The second payout of a standing order, which a send starts on a shard that was recovered after a long
+/// The third payout of a standing order, which a send starts on a shard that was recovered after a long
 /// time with no commit.
-fn second_payout_after_idling(before_the_marks: impl FnOnce(&mut Shards)) -> EffectState {
+fn third_payout_after_idling(before_the_marks: impl FnOnce(&mut Shards)) -> EffectState {
     let mut shards = Shards::new().at(Version::MARKED_RERUNS);
     let (ann, bob) = (entity_of(PARENT), entity_of(OTHER));
     shards.rigs.iter_mut().for_each(|rig| rig.now = rig.now + 1000 * MINUTE);
     before_the_marks(&mut shards);
     assert!(shards.commit(OTHER, &bob, "order", vec![send(&ann, 1, None)]));
     shards.recover(PARENT);
-    assert_eq!(shards.pay_for_send(PARENT, vec![send(&ann, 2, Some(MINUTE))]), Unknown);
-    shards.rig(PARENT).now = shards.rig(PARENT).now + 2 * MINUTE;
-    shards.fire_all(PARENT);
+    for _ in 0..2 {
+        assert_eq!(shards.pay_for_send(PARENT, vec![send(&ann, 2, Some(MINUTE))]), Unknown);
+        shards.fire_after(PARENT, 2 * MINUTE);
+    }
     shards.pay_for_send(PARENT, vec![])
 }
 
 #[test]
 fn the_time_for_which_a_shard_was_idle_does_not_count_as_lost() {
-    assert_eq!(second_payout_after_idling(Shards::log_time), Pending, "it is still withheld");
+    assert_eq!(third_payout_after_idling(Shards::log_time), Pending, "it is still withheld");
 }
 
 #[test]
 fn a_time_that_one_clock_gives_or_that_follows_the_loss_does_not_shorten_the_lost_time() {
-    let unwitnessed = second_payout_after_idling(|it| assert!(it.apply(PARENT, Item::Barrier)));
-    let late = second_payout_after_idling(|it| {
+    let unwitnessed = third_payout_after_idling(|it| assert!(it.apply(PARENT, Item::Barrier)));
+    let late = third_payout_after_idling(|it| {
         it.rig(PARENT).term += TERMS_PER_RECOVERY;
         it.log_time();
     });
@@ -229,5 +302,5 @@ fn a_time_that_one_clock_gives_or_that_follows_the_loss_does_not_shorten_the_los
 #[test]
 #[should_panic(expected = "it is still withheld")]
 fn known_issue_the_time_before_a_shard_with_no_logged_time_began_does_not_count_as_lost() {
-    assert_eq!(second_payout_after_idling(|_| {}), Pending, "it is still withheld");
+    assert_eq!(third_payout_after_idling(|_| {}), Pending, "it is still withheld");
 }
