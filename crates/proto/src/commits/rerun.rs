@@ -12,6 +12,9 @@ pub struct Rerun {
     reach: Reach,
     /// A restore takes all shards back to one cut, whereas a recovery takes back only its own.
     may_survive_elsewhere: bool,
+    /// It is on a send that was in a recovered log's stream, where a replaced leader may have put it.
+    /// The receiver takes this off.
+    may_be_stale: bool,
 }
 
 /// How far a mark still goes. Each variant goes further than those before it.
@@ -32,11 +35,16 @@ impl Rerun {
     const SURVIVES: u8 = 1;
     const UNTIL_TIMER: u8 = 2;
     const UNTIL_ACT: u8 = 4;
+    const STALE: u8 = 8;
     pub(super) const TEXT_BYTES: usize = 2 + Self::DIGITS;
 
     /// For work whose first run, if it had one, was at most this long before the recovery.
     pub fn within(time: Duration) -> Self {
-        Self { reach: Reach::Micros(time.as_micros() as u64), may_survive_elsewhere: false }
+        Self {
+            reach: Reach::Micros(time.as_micros() as u64),
+            may_survive_elsewhere: false,
+            may_be_stale: false,
+        }
     }
 
     /// The same, where other shards may have kept what the first run sent them.
@@ -58,6 +66,7 @@ impl Rerun {
         other.map_or(self, |other| Self {
             reach: self.reach.max(other.reach),
             may_survive_elsewhere: self.may_survive_elsewhere || other.may_survive_elsewhere,
+            ..self
         })
     }
 
@@ -82,6 +91,17 @@ impl Rerun {
         if self.reach == Reach::NextAct { Self { reach: Reach::NextTimer, ..self } } else { self }
     }
 
+    #[must_use]
+    pub fn with_staleness(self, may_be_stale: bool) -> Self {
+        Self { may_be_stale, ..self }
+    }
+
+    /// The mark that begins this text, if its send may be that of a replaced leader.
+    #[inline]
+    pub fn if_stale(cause: Option<&str>) -> Option<Self> {
+        Self::split_off(cause?).0.filter(|it| it.may_be_stale)
+    }
+
     /// Marks the text of a cause, which may have an earlier mark.
     pub fn mark(self, cause: &mut Option<Name>) {
         let (earlier, rest) = Self::split_off(cause.as_deref().unwrap_or_default());
@@ -103,7 +123,14 @@ impl Rerun {
                 (_, true) => Reach::NextAct,
                 _ => Reach::Micros(micros),
             };
-            return (Some(Self { reach, may_survive_elsewhere: has(Self::SURVIVES) }), rest);
+            return (
+                Some(Self {
+                    reach,
+                    may_survive_elsewhere: has(Self::SURVIVES),
+                    may_be_stale: has(Self::STALE),
+                }),
+                rest,
+            );
         }
         (None, cause)
     }
@@ -116,6 +143,7 @@ impl Rerun {
             Reach::Micros(micros) => (micros, 0),
         };
         flags |= u8::from(self.may_survive_elsewhere) * Self::SURVIVES;
+        flags |= u8::from(self.may_be_stale) * Self::STALE;
         format!("{}{micros:01$x}{flags:x}", Self::MARK, Self::DIGITS)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The recovery may have committed the last entries of a leader that was cut off. The next leader may have
 //! done the same work in the commits that are lost, so each of these sends is a [rerun](crate::reruns).
+//! Its receiver [parks it](follows_lost_sends) if it has taken a later leader's sends.
 //!
 //! Those of entities which a child may have taken over are also *disowned*. The child keeps its own rows, so
 //! they would be credits with no debit. Their positions may be taken already, so they stay in their streams,
@@ -11,12 +12,12 @@ use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::slots::SlotRange;
-use twinrun_proto::stream::{Content, PendingSend};
+use twinrun_proto::stream::{Content, PendingSend, StreamId};
 use twinrun_proto::{Sealed, codec};
 
 use crate::context::{Context, Halt};
 use crate::in_place::SendRef;
-use crate::rows::{BatchKey, Phase, SplittingKey, Unacknowledged};
+use crate::rows::{BatchKey, Losses, LossesKey, Phase, Side, SplittingKey, Unacknowledged};
 
 /// `staying` has the slots that the leader's view leaves to this shard once its splits have ended.
 pub fn mark(cx: &mut Context, staying: Sealed<SlotRange>, rerun: Rerun) -> Result<(), Halt> {
@@ -26,7 +27,7 @@ pub fn mark(cx: &mut Context, staying: Sealed<SlotRange>, rerun: Rerun) -> Resul
     let moving = cx.tables.get(&SplittingKey)?;
     let moving = moving.filter(|it| !matches!(it.phase, Phase::Forking(_))).map(|it| it.moving);
     let has_moved = |PendingSend { from, purpose, .. }: &PendingSend| {
-        (purpose.is_from_handler() || *purpose == Purpose::Bounce)
+        can_be_parked(*purpose)
             && layout.owns(from)
             && (!staying.holds(from, roots) || moving.is_some_and(|it| it.holds(from, roots)))
     };
@@ -35,7 +36,8 @@ pub fn mark(cx: &mut Context, staying: Sealed<SlotRange>, rerun: Rerun) -> Resul
         for send in batch.sends() {
             let (id, send) = send.map_err(|it| Damaged(format!("a stored batch: {it}")))?;
             let (is_disowned, mut send) = (is_disowned(&send) || has_moved(&send), unmarked(send));
-            rerun.mark(&mut send.cause);
+            let may_be_stale = can_be_parked(send.purpose) && id.stream.to != id.stream.from;
+            rerun.with_staleness(may_be_stale && !is_disowned).mark(&mut send.cause);
             if is_disowned {
                 send.cause = send.cause.map(|it| format!("{}{it}", SendRef::DISOWNED).into());
             }
@@ -49,6 +51,20 @@ pub fn mark(cx: &mut Context, staying: Sealed<SlotRange>, rerun: Rerun) -> Resul
         }
     }
     Ok(())
+}
+
+/// The steps of atomic calls and the calls about effects have checks of their own.
+fn can_be_parked(purpose: Purpose) -> bool {
+    purpose.is_from_handler() || purpose == Purpose::Bounce
+}
+
+/// Whether this stream has come to positions that the receiver had taken from another leader of its shard.
+///
+/// If a log that was merely behind has a batch, so had every later leader, and the receiver has taken
+/// it before any of theirs. So this stream's leader had been replaced, and none of these sends was confirmed.
+pub(super) fn follows_lost_sends(cx: &mut Context, stream: StreamId) -> Result<bool, Damaged> {
+    let Losses(losses) = cx.tables.get(&LossesKey(stream.from))?.unwrap_or_default();
+    Ok(losses.iter().any(|it| it.side == Side::Sender && it.found_at.stream == stream))
 }
 
 pub(super) fn is_disowned(send: &PendingSend) -> bool {

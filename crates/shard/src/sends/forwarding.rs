@@ -21,14 +21,16 @@ use crate::rows::{Parked, Queued, QueuedKey, Retry};
 
 const MAY_HAVE_RUN: &str = "it may have run already, as the shard that held its entity before a split \
     has lost commits: look at the entity's history, and then retry or discard it";
-const MAY_LACK_COMMIT: &str = "its sender may lack the commit that made it, as a forced recovery has \
+pub(super) const MAY_REPEAT: &str = "it may have run already, as a replaced leader made it, and the next \
+    one's commits are lost: look at the entity's history, and then retry or discard it";
+pub(super) const MAY_LACK_COMMIT: &str = "its sender may lack the commit that made it, as a forced recovery has \
     undone a split: retry it if the sender's history has it and the receiver's does not, and else discard it";
 /// The sender asks again and again, which must not fill the stream to a shard that is down.
 const UNTAKEN_BEFORE_TRACE: u64 = 1 << 14;
 
 /// Whether a send is parked because a forced recovery may have repeated it, or lost the commit that made it.
 pub fn may_have_run(parked: &Parked) -> bool {
-    [MAY_HAVE_RUN, MAY_LACK_COMMIT].contains(&&*parked.reason)
+    [MAY_HAVE_RUN, MAY_REPEAT, MAY_LACK_COMMIT].contains(&&*parked.reason)
 }
 
 /// Whether a send is parked only because the child of a split may have run it.
@@ -41,13 +43,13 @@ pub fn may_lack_commit(parked: &Parked) -> bool {
 }
 
 /// Has the owner of its receiver, which may be this shard, keep a send for an operator.
-pub fn park_disowned(
+pub fn park_for_operator(
     cx: &mut Context,
     outbox: &mut Outbox,
-    id: SendId,
-    send: PendingSend,
+    (id, send): (SendId, PendingSend),
+    reason: &str,
 ) -> Result<(), Damaged> {
-    let parked = Some(Parked::new(MAY_LACK_COMMIT.into(), Retry::OnRequest));
+    let parked = Some(Parked::new(reason.into(), Retry::OnRequest));
     let queued = Box::new(Queued { id, send, since: cx.entry.at, parked });
     if cx.layout().owned.is_some() && !cx.layout().owns(&queued.send.to) {
         return pass_on(cx, outbox, queued);

@@ -2,6 +2,7 @@
 
 use bumpalo::Bump;
 use twinrun_proto::admin::Mark;
+use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Conclusion, End, Statement};
@@ -11,11 +12,11 @@ use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal, ShardId, codec, deletion};
 
 use super::by_shard::ByShard;
-use super::forwarding;
 use super::intake::{Intake, intake};
 use super::outbox::{Outbox, first_position};
 use super::progress::refusal;
 use super::queue::{Queue, Received};
+use super::{disowned, forwarding};
 use crate::context::{Context, Halt, ensure};
 use crate::in_place::{BatchRef, ContentRef, ProvenBatchRef, SubjectRef};
 use crate::output::{AnyStatement, Lost, Note, SendNote};
@@ -221,16 +222,25 @@ impl<'e> Inbox<'e> {
         for send in batch.sends() {
             let (id, mut send) = send?;
             if send.is_disowned() {
-                let mut send = super::disowned::unmarked(send.to_pending());
+                let mut send = disowned::unmarked(send.to_pending());
                 rerun.inspect(|it| it.mark(&mut send.cause));
-                forwarding::park_disowned(cx, outbox, id, send)?;
+                forwarding::park_for_operator(cx, outbox, (id, send), forwarding::MAY_LACK_COMMIT)?;
                 continue;
+            }
+            let stale = Rerun::if_stale(send.cause);
+            if let Some(mark) = stale {
+                send = send.marked(mark.with_staleness(false), self.queue.arena());
             }
             if let Some(lasting) = send.rerun_elsewhere().filter(|_| stream.from != stream.to) {
                 send = send.marked(lasting, self.queue.arena());
             }
             if let Some(rerun) = rerun {
                 send = send.marked(rerun, self.queue.arena());
+            }
+            if stale.is_some() && disowned::follows_lost_sends(cx, stream)? {
+                let repeat = (id, send.to_pending());
+                forwarding::park_for_operator(cx, outbox, repeat, forwarding::MAY_REPEAT)?;
+                continue;
             }
             if used.is_some() {
                 // The release may have suspended it on an inline effect, and it can now resume.

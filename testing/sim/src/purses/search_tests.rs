@@ -286,14 +286,20 @@ fn a_thawed_leaders_last_commit_hides_no_lost_call() {
     assert_eq!(cluster.read_purse(&buyer).lines.len(), 1, "its send has run twice");
 }
 
-/// The key has an outcome, and a send does not name the run that has made it.
+/// The key has an outcome, so the search does not list it.
 #[test]
-#[should_panic(expected = "no line names the key")]
-fn known_issue_a_call_that_a_thawed_leader_and_its_successor_both_ran_sends_once_or_is_listed() {
+fn a_call_that_a_thawed_leader_and_its_successor_both_ran_sends_once() {
     let mut cluster = start_on_four_keepers();
     let ([sender], [buyer, shop]) = (cluster.purses_on(1), cluster.purses_on(0));
     let post = Invocation::new(purse(&sender), "post", "both", &call(&buyer, &shop)).unwrap();
     cluster.recover_from_thawed_leader(&sender, post, |_| {});
-    let is_listed = cluster.parked_sends().unwrap().iter().any(|it| it.reason.contains("\"both\""));
-    assert!(cluster.read_purse(&buyer).lines.len() == 1 || is_listed, "no line names the key");
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.read_purse(&buyer).lines.len(), 1, "its send has run twice");
+    let mut parked = cluster.parked_sends().unwrap();
+    parked.retain(|it| it.reason.starts_with("it may have run already"));
+    assert_eq!(parked.len(), 1);
+
+    cluster.intervene(parked[0].id, SendAction::Retry);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.read_purse(&buyer).lines.len(), 2, "an operator cannot run it");
 }

@@ -1,5 +1,6 @@
 //! How sends join their entities' queues, and how a guess leaves again.
 
+use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::stream::{Batch, Epoch, SendId};
 use twinrun_proto::{Entity, Moment};
@@ -91,6 +92,8 @@ impl Queues {
     fn would_run_soon(&self, send: &ArrivingSend) -> bool {
         let queue = || self.entities.find((&send.to).into());
         !send.sender.is_repair
+            // The replicas may park it as they take it.
+            && Rerun::if_stale(send.cause).is_none()
             && (self.lines.is_empty() || !self.lines.has_line(send.sender.class.of(send.kind())))
             && queue().is_none_or(|queue| self.entities[queue].sends.len() < FRESH_SENDS)
     }
