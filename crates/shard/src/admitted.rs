@@ -27,8 +27,9 @@ pub struct Admitted<'e> {
     pub handler: Option<HandlerId>,
     /// False if its key is known to have no row.
     pub may_be_barred: bool,
-    /// That of the send which has brought a delegated invocation's end.
-    pub hosts_rerun: Option<Rerun>,
+    /// That of the send which has brought a delegated invocation's end, or one that an earlier release
+    /// has left off its own send.
+    pub added_rerun: Option<Rerun>,
 }
 
 impl<'e> Admitted<'e> {
@@ -45,7 +46,7 @@ impl<'e> Admitted<'e> {
             token: None,
             handler: None,
             may_be_barred: true,
-            hosts_rerun: None,
+            added_rerun: None,
         }
     }
 
@@ -63,13 +64,18 @@ impl<'e> Admitted<'e> {
     pub fn cause(&self, version: Version) -> Option<Cause<'e>> {
         match self.subject.idempotency_key() {
             Some(key) => {
-                let rerun = self.hosts_rerun.or_else(|| self.hold.as_ref()?.rerun());
+                let rerun = self.added_rerun.or_else(|| self.hold.as_ref()?.rerun());
                 Some(Cause {
                     rerun,
                     ..Cause::new(self.token, key, self.subject.entity.name, version)
                 })
             }
-            None => self.send.as_ref()?.send.cause(version),
+            None => {
+                let cause = self.send.as_ref()?.send.cause(version);
+                let Some(rerun) = self.added_rerun else { return cause };
+                let cause = cause.unwrap_or_else(|| Cause::parse("", ""));
+                Some(Cause { rerun: Some(rerun.and(cause.rerun)), ..cause })
+            }
         }
     }
 

@@ -107,7 +107,13 @@ impl<'e> Turns<'_, 'e> {
         ensure(cx.owns(entity), "another shard's entity")?;
         let mut admitted = Admitted::new(subject, retried, None);
         match subject.send_id() {
-            Some(id) => admitted.send = Some(self.inbox.find_send(cx, id, subject)?),
+            Some(id) => {
+                admitted.send = Some(self.inbox.find_send(cx, id, subject)?);
+                if let Some(Purpose::Outcome(key) | Purpose::Repair(key)) = subject.purpose() {
+                    admitted.added_rerun =
+                        Effects { cx, outbox: self.outbox }.mark_of_old_call(key)?;
+                }
+            }
             None => {
                 match cx.tables.key_row_in_place(entity, &subject.id)? {
                     None => admitted.may_be_barred = false,

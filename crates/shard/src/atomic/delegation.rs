@@ -105,7 +105,7 @@ impl<'e> Turns<'_, 'e> {
         logs: &mut CommitLogs,
         id: InvocationId,
         diverged: Vec<Crew>,
-        (end, hosts_rerun): (HostedEnd, Option<Rerun>),
+        (end, added_rerun): (HostedEnd, Option<Rerun>),
     ) -> Result<(), Halt> {
         let mut slot = self.cx.tables.open(&DelegationKey(id))?;
         // The invocation may have been withdrawn and delegated again since the inquiry.
@@ -123,7 +123,7 @@ impl<'e> Turns<'_, 'e> {
                 let token = delegation.and_then(|it| it.token);
                 let token = token.map(|it| &*self.arena.alloc_str(it.as_str()));
                 let admitted =
-                    Admitted { token, hosts_rerun, ..self.readmit(&part.subject, diverged)? };
+                    Admitted { token, added_rerun, ..self.readmit(&part.subject, diverged)? };
                 let call = Identity::in_step(decided, &extras);
                 self.commit_part(logs, &admitted, (&part, &call), (build, &crew))?;
             }

@@ -22,7 +22,7 @@ use super::{EffectRow, Effects, Row, Stage};
 use crate::admitted::Admitted;
 use crate::rows::{EffectExtra, Kind, LostSinceKey, LostTimeKey};
 
-const MAY_BE_REPEAT: &str = "it is not sent, as commits that a forced recovery or a restore has lost \
+pub(super) const MAY_BE_REPEAT: &str = "it is not sent, as commits that a forced recovery or a restore has lost \
     may have sent it under this key or another, so look for its request in the service's records";
 
 impl Effects<'_, '_> {
@@ -56,7 +56,7 @@ impl Effects<'_, '_> {
 
     /// Restores of release 0.5 and earlier marked no handlers. Their effects are known only by being
     /// stopped, with no lookups or with a key in doubt.
-    fn may_be_left_by_old_restore(&self, row: &EffectRow) -> bool {
+    pub(super) fn may_be_left_by_old_restore(&self, row: &EffectRow) -> bool {
         self.cx.entry.is_restored
             && self.cx.entry.version >= Version::GUARDED_REPEATS
             && row.is_stopped
@@ -81,9 +81,13 @@ impl Effects<'_, '_> {
         let mut cause = row.cause.clone();
         let unchecked = self.may_be_left_by_old_restore(row).then_some(row.issued);
         if let Some(since) = row.may_be_told_since().or(unchecked) {
-            Rerun::within(self.cx.entry.at + MISDATED_BY - since).mark(&mut cause);
+            self.rerun_since(since).mark(&mut cause);
         }
         cause
+    }
+
+    pub(super) fn rerun_since(&self, first_run: Timestamp) -> Rerun {
+        Rerun::within(self.cx.entry.at + MISDATED_BY - first_run)
     }
 
     pub(super) fn stop_if_key_is_in_doubt(

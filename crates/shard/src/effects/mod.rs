@@ -21,6 +21,7 @@ mod discards;
 mod holds;
 mod inherited;
 mod lookups;
+mod old_calls;
 mod recovery;
 mod settlement;
 #[cfg(test)]
@@ -121,6 +122,7 @@ impl Effects<'_, '_> {
                 row.witnessed = now;
                 match step {
                     EffectStep::Claim { token, deduplication, .. } => {
+                        this.stop_if_of_old_call(row)?;
                         this.claim(row, token, deduplication)
                     }
                     EffectStep::Report(report) => this.take_report(row, report),

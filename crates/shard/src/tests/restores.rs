@@ -14,7 +14,9 @@ use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
 
-use super::sends::{accept, batch_in, order, pay_inline, prove};
+use super::sends::{
+    accept, batch_in, order, pay_inline, prove, send_inline_payout, suspend_on_payout,
+};
 use crate::entry::Item;
 use crate::rig::{Rig, SHARD, account, attestors, payout, request, turn};
 use crate::rows::{AfterCut, EffectRow, QueuedKey, TimerKey};
@@ -184,21 +186,66 @@ fn an_outcome_handler_sends_nothing_after_a_restore_by_an_earlier_release() {
 }
 
 #[test]
+fn an_outcome_handler_that_an_earlier_release_queued_after_a_restore_sends_nothing() {
+    for version in [Version::RELEASE_0_4, Version::RELEASE_0_5] {
+        for (is_restored, state) in [(true, Unknown), (false, Pending)] {
+            let mut rig = start_at(version, is_restored);
+            let [rent] = pay(&mut rig, &call("order"), ["rent"]);
+            rig.apply(vec![if is_restored { Item::Restored(rent) } else { Item::Withhold(rent) }]);
+            let outcome = deliver(&mut rig, settle(rent, true));
+            rig.version = Version::RELEASE_0_6;
+            let fee = pay(&mut rig, &outcome, ["fee"]);
+            assert_eq!(states(&mut rig, fee), [state], "{version}");
+        }
+    }
+}
+
+fn queued_request(rig: &mut Rig) -> Request {
+    let queued = rig.state.tables.all::<QueuedKey>().unwrap().next().unwrap();
+    queued.send.into_request(queued.id)
+}
+
+/// The rent's outcome handler has paid and failed, and is discarded. Its second call is then queued.
+fn discarded_and_queued_again(version: Version) -> (Rig, EffectKey, Subject) {
+    let mut rig = start_at(version, false);
+    let [rent] = pay(&mut rig, &call("order"), ["rent"]);
+    rig.apply(vec![Item::Withhold(rent)]);
+    let first = deliver(&mut rig, settle(rent, true));
+    let request = queued_request(&mut rig);
+    let resumed = pay_inline(&mut rig, request);
+    let turns = vec![turn(&first, resumed, Ending::Fail { message: "a bug".into() })];
+    let repair = deliver(&mut rig, Item::Turns { attestors: attestors(), turns });
+    commit(&mut rig, &repair, |_| {});
+    rig.apply(vec![order(first.send_id().unwrap(), SendAction::Discard, "")]);
+    assert_eq!(states(&mut rig, [rent]), [Unknown]);
+    let second = deliver(&mut rig, settle(rent, true));
+    (rig, rent, second)
+}
+
+#[test]
+fn a_discarded_outcome_handler_that_an_earlier_release_began_again_sends_nothing() {
+    for version in [Version::RELEASE_0_4, Version::RELEASE_0_5] {
+        let (mut rig, _, second) = discarded_and_queued_again(version);
+        let request = queued_request(&mut rig);
+        suspend_on_payout(&mut rig, request);
+
+        rig.version = Version::RELEASE_0_6;
+        let resumed = send_inline_payout(&mut rig, &second.entity);
+        let [inline, fee] = [0, 1].map(|ordinal| EffectKey::new(SHARD, second.id(), ordinal));
+        assert_eq!(row(&mut rig, inline).attempts, 0, "the inline payout is sent again");
+        let effects = vec![Effect { ordinal: 1, ..payout() }];
+        let findings = Findings { unknown: [0].into(), ..Findings::default() };
+        let ending = Ending::Commit(Commit { effects, findings, ..rig.commit(&second.entity) });
+        let turns = vec![turn(&second, resumed, ending)];
+        assert_eq!(rig.apply(vec![Item::Turns { attestors: attestors(), turns }]).voided, 0);
+        assert_eq!(states(&mut rig, [inline, fee]), [Unknown; 2]);
+    }
+}
+
+#[test]
 fn a_discarded_outcome_handler_that_an_earlier_release_queued_again_pays_nothing() {
     for version in [Version::RELEASE_0_4, Version::RELEASE_0_5] {
-        let mut rig = start_at(version, false);
-        let [rent] = pay(&mut rig, &call("order"), ["rent"]);
-        rig.apply(vec![Item::Withhold(rent)]);
-        let first = deliver(&mut rig, settle(rent, true));
-        let queued = rig.state.tables.all::<QueuedKey>().unwrap().next().unwrap();
-        let resumed = pay_inline(&mut rig, queued.send.into_request(queued.id));
-        let turns = vec![turn(&first, resumed, Ending::Fail { message: "a bug".into() })];
-        let repair = deliver(&mut rig, Item::Turns { attestors: attestors(), turns });
-        commit(&mut rig, &repair, |_| {});
-        rig.apply(vec![order(queued.id, SendAction::Discard, "")]);
-        assert_eq!(states(&mut rig, [rent]), [Unknown]);
-        let second = deliver(&mut rig, settle(rent, true));
-
+        let (mut rig, rent, second) = discarded_and_queued_again(version);
         rig.version = Version::RELEASE_0_6;
         let before = rig.record(&second.entity);
         let [fee] = pay(&mut rig, &second, ["fee"]);

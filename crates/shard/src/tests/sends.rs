@@ -251,6 +251,12 @@ fn a_declined_send_bounces_with_the_key_that_led_to_it() {
 
 /// Suspends a request on an inline effect, which the bank answers. Gives the input that it resumes on.
 pub(super) fn pay_inline(rig: &mut Rig, request: Request) -> Seal {
+    let entity = request.subject.entity.clone();
+    suspend_on_payout(rig, request);
+    send_inline_payout(rig, &entity)
+}
+
+pub(super) fn suspend_on_payout(rig: &mut Rig, request: Request) {
     let (now, entity) = (rig.now, request.subject.entity.clone());
     let tape = Tape { began: now, turn: now, seed: [0; 16], prelude: None, events: Vec::new() };
     let (effect, tape) = (Box::new(payout()), Box::new(tape));
@@ -259,8 +265,13 @@ pub(super) fn pay_inline(rig: &mut Rig, request: Request) -> Seal {
     let mut turn = turn(&request.subject, state, suspend);
     turn.request = Some(Box::new(request));
     rig.apply(vec![Item::Turns { attestors: attestors(), turns: vec![turn] }]);
-    let suspended = |rig: &mut Rig| rig.state.tables.hold(&entity).unwrap()?.suspended;
+}
 
+/// Returns the input seal with which its invocation resumes.
+pub(super) fn send_inline_payout(rig: &mut Rig, entity: &twinrun_proto::Entity) -> Seal {
+    let now = rig.now;
+    let state = twinrun_proto::request::Record::seal_of(rig.record(entity).as_ref());
+    let suspended = |rig: &mut Rig| rig.state.tables.hold(entity).unwrap()?.suspended;
     let (_, key) = suspended(rig).unwrap().effects[0];
     let (worker, incarnation) = (NodeId(9), Incarnation(1));
     let token = Token { worker, incarnation, shard: SHARD, term: 1, number: 0 };
