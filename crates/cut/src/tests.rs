@@ -86,7 +86,7 @@ fn a_fired_timer_is_in_flight_unless_a_stored_commit_or_a_part_has_cancelled_it(
     let [id, other] = [0, 1].map(|place| TimerId::new(Seal(7), place));
     let fired = queued(Purpose::Timer(id), ("expire", "30".into()), None);
     let key = TimerKey { due: 0, set: (0, 0) };
-    let live = row(&LiveTimerKey(&ann(), id), &LiveTimer { entity: ann(), key });
+    let live = row(&LiveTimerKey(&ann(), id), &LiveTimer::new(ann(), key));
     for (others, in_flight) in [
         (vec![], 0),
         (vec![live.clone()], 1),

@@ -55,6 +55,8 @@ impl Version {
     pub const DISCARDED_POSTINGS: Self = Self::RELEASE_0_6;
     /// An entity's own timer that was set with no ID gets one as it fires.
     pub const NAMED_OLD_TIMERS: Self = Self::RELEASE_0_6;
+    /// A timer that is parked with no further try ends as it is cancelled.
+    pub const CANCELLED_PARKED_TIMERS: Self = Self::RELEASE_0_6;
     /// Each part of an atomic call is stored with the call's ID.
     pub const CALL_IDS: Self = Self::RELEASE_0_6;
     /// A shard with no slots records the recoveries that need no more search for half-done calls.

@@ -87,7 +87,9 @@ fn carry_out(
             match received.send.purpose {
                 Purpose::Outcome(key) => Effects { cx, outbox }.outcome_discarded(key),
                 Purpose::Lookup(key) => Effects { cx, outbox }.looked_up(key, None),
-                Purpose::Timer(id) => timers::end(cx, &Entity::decoded(received.send.to), id),
+                Purpose::Timer(id) => {
+                    timers::end(cx, &Entity::decoded(received.send.to), id).map(drop)
+                }
                 _ => Ok(()),
             }
         }

@@ -5,8 +5,6 @@
 //! as usual, which brings the books back. The mark passes to its sends, timers, calls and outcome
 //! handlers, on any shard, and an effect that is issued under it is unknown from the start.
 
-use std::time::Duration;
-
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::{Damaged, Row, TERMS_PER_RECOVERY};
 use twinrun_proto::limits::MISDATED_BY;
@@ -58,10 +56,7 @@ fn mark_open_work(
     let rerun = Rerun::on_one_shard(lost_until - lost_from);
     // A thawed leader dates its rows later than the lost commits did the same work. So the work may have
     // run at any time since the loss, and a timer may have been due earlier by the length of the freeze.
-    let frozen_for = match lost_from {
-        Timestamp(0) => Duration::ZERO,
-        _ => latest_time(cx)? - lost_from,
-    };
+    let frozen_for = latest_time(cx)? - lost_from;
     let not_due = lost_until + frozen_for;
     let of_timer = |due: Timestamp| Rerun::on_one_shard(not_due - due.max(lost_from + frozen_for));
 

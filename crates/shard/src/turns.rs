@@ -226,7 +226,7 @@ impl<'e> Turns<'_, 'e> {
             if send.delay.is_some() {
                 let send: Outgoing = decode(send.encoded)?;
                 if let Some(cancelled) = send.cancelled_timer() {
-                    timers::end(self.cx, &by.entity(), cancelled)?;
+                    self.inbox.cancel_timer(self.cx, &by.entity(), cancelled)?;
                     relay
                         .into_iter()
                         .for_each(|by| self.cx.output.note(SendNote::Cancelled { by }));

@@ -47,7 +47,7 @@ pub use self::loans::{
 pub use self::sends::*;
 pub use self::split::*;
 pub use self::timers::{
-    LiveTimer, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey, TimerName,
+    LiveTimer, LiveTimerExtra, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey, TimerName,
 };
 
 /// Each kind of row must say what a split does with it.

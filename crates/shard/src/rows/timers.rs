@@ -3,9 +3,9 @@
 use serde::{Deserialize, Deserializer, Serialize};
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::request::Purpose;
-use twinrun_proto::stream::PendingSend;
+use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::timer::TimerId;
-use twinrun_proto::{Entity, Name, Seal, Timestamp, codec};
+use twinrun_proto::{Entity, Extras, Name, Seal, Timestamp, codec};
 
 /// Sorts by due time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -83,6 +83,19 @@ pub struct LiveTimerKey<'a>(pub &'a Entity, pub TimerId);
 pub struct LiveTimer {
     pub entity: Entity,
     pub key: TimerKey,
+    pub extras: Extras<LiveTimerExtra>,
+}
+
+impl LiveTimer {
+    pub fn new(entity: Entity, key: TimerKey) -> Self {
+        Self { entity, key, extras: Extras::default() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum LiveTimerExtra {
+    /// It has fired, and this send was then parked with no further try.
+    Parked(SendId),
 }
 
 #[derive(Serialize)]

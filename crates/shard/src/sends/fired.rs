@@ -48,7 +48,7 @@ impl FiredTimers {
     pub fn rows_for_streams(&self) -> impl Iterator<Item = Row> {
         self.in_streams.iter().filter_map(|(entity, id)| {
             let key = *self.live.get(&TimerName::new(entity, *id))?;
-            let value = codec::encode(&LiveTimer { entity: entity.clone(), key });
+            let value = codec::encode(&LiveTimer::new(entity.clone(), key));
             let key = Bytes::copy_from_slice(&LiveTimerKey(entity, *id).raw());
             Some(Row { table: Table::Metadata, key, value })
         })

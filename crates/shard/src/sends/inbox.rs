@@ -8,6 +8,7 @@ use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Conclusion, End, Statement};
 use twinrun_proto::request::{Bounce, Purpose};
 use twinrun_proto::stream::{Epoch, PendingSend, Receipt, Report, SendId, StreamId, TrackedSend};
+use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal, ShardId, codec, deletion};
 
@@ -16,6 +17,7 @@ use super::intake::{Intake, intake};
 use super::outbox::{Outbox, first_position};
 use super::progress::refusal;
 use super::queue::{Queue, Received};
+use super::timers;
 use super::{disowned, forwarding};
 use crate::context::{Context, Halt, ensure};
 use crate::in_place::{BatchRef, ContentRef, ProvenBatchRef, SubjectRef};
@@ -151,6 +153,24 @@ impl<'e> Inbox<'e> {
                 &received,
                 Parked { retry: Retry::OnRequest, ..parked.clone() },
             );
+            timers::note_parked(cx, &received)?;
+        }
+        Ok(())
+    }
+
+    pub fn cancel_timer(
+        &mut self,
+        cx: &mut Context,
+        of: &Entity,
+        id: TimerId,
+    ) -> Result<(), Damaged> {
+        // An operator may have retried it since, and its leader may then be running it.
+        if let Some(send) = timers::end(cx, of, id)?
+            && let Some(received) = self.queue.find(cx, send)?
+            && received.parked().is_some_and(|it| it.retry != Retry::Automatic)
+        {
+            cx.tables.clear_strikes(send.invocation())?;
+            self.end_committed(cx, &received)?;
         }
         Ok(())
     }
@@ -320,7 +340,7 @@ impl<'e> Inbox<'e> {
             received.send.to_pending()
         else {
             self.set_aside(cx, received, Parked::new(reason, Retry::Never));
-            return Ok(());
+            return timers::note_parked(cx, received);
         };
         self.end_undelivered(cx, received, reason.clone());
         let cause = received.send.cause(cx.entry.version).map(|it| it.text(to.as_str()));

@@ -14,9 +14,12 @@ use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal, Timestamp};
 
 use super::outbox::{Outbox, first_position};
+use super::queue::Received;
 use crate::context::{Context, Halt, ensure};
 use crate::output::Note;
-use crate::rows::{LiveTimer, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey};
+use crate::rows::{
+    LiveTimer, LiveTimerExtra, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey,
+};
 use crate::tables::Tables;
 
 /// Numbers the timers that one entry sets.
@@ -57,7 +60,7 @@ impl Timers {
 
 fn begin(cx: &mut Context, entity: &Entity, id: TimerId, key: TimerKey) -> Result<(), Damaged> {
     let slot = cx.tables.open(&LiveTimerKey(entity, id))?;
-    cx.tables.replace(&slot, Some(&LiveTimer { entity: entity.clone(), key }));
+    cx.tables.replace(&slot, Some(&LiveTimer::new(entity.clone(), key)));
     Ok(())
 }
 
@@ -99,11 +102,29 @@ pub fn post_as_timer(
     Ok(is_turned_away)
 }
 
-/// Forgets one of the entity's timers, whether or not it has fired.
-pub fn end(cx: &mut Context, entity: &Entity, id: TimerId) -> Result<(), Damaged> {
+/// Forgets one of the entity's timers, whether or not it has fired. Returns what [`note_parked`] kept.
+pub fn end(cx: &mut Context, entity: &Entity, id: TimerId) -> Result<Option<SendId>, Damaged> {
     let slot = cx.tables.open(&LiveTimerKey(entity, id))?;
     cx.tables.delete(&slot);
-    slot.row.map_or(Ok(()), |timer| cx.tables.remove(&timer.key))
+    let Some(timer) = slot.row else { return Ok(None) };
+    cx.tables.remove(&timer.key)?;
+    Ok(timer.extras.get(|LiveTimerExtra::Parked(send)| Some(*send)))
+}
+
+/// A cancelled timer ends at its next try. If this send is a timer, it has none, so its cancellation
+/// must be able to find it.
+pub(super) fn note_parked(
+    cx: &mut Context,
+    Received { id, send, .. }: &Received,
+) -> Result<(), Damaged> {
+    if let Purpose::Timer(timer) = send.purpose
+        && cx.entry.version >= Version::CANCELLED_PARKED_TIMERS
+    {
+        let mut slot = cx.tables.open(&LiveTimerKey(&Entity::decoded(send.to), timer))?;
+        slot.row.iter_mut().for_each(|it| it.extras.set(LiveTimerExtra::Parked(*id)));
+        cx.tables.save(&slot);
+    }
+    Ok(())
 }
 
 impl Tables {

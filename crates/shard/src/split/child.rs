@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::output::{Lost, Note};
 use crate::rows::{
     BookKey, BucketKey, ExtentKey, Home, Inheritance, InheritanceKey, KeptKey, Layout, LossesKey,
-    Queued, QueuedKey, STAYING_PREFIXES, SearchedKey, SpanKey, decode,
+    Queued, QueuedKey, ReachedKey, STAYING_PREFIXES, SearchedKey, SpanKey, decode,
 };
 use crate::tables::Tables;
 
@@ -22,7 +22,9 @@ pub(crate) fn leave_parent(tables: &mut Tables) -> Result<(), Damaged> {
     // The files that the child shares may still hold rows that the parent has shed. They hold all its
     // dated rows and its history, too.
     let of_files = [KeptKey::PREFIX, BucketKey::PREFIX, ExtentKey::PREFIX, SpanKey::PREFIX];
-    for &prefix in STAYING_PREFIXES.iter().filter(|prefix| !of_files.contains(prefix)) {
+    // The time that the parent had reached before the fork comes before all of the child's commits.
+    let is_kept = |prefix: u8| of_files.contains(&prefix) || prefix == ReachedKey::PREFIX;
+    for &prefix in STAYING_PREFIXES.iter().filter(|prefix| !is_kept(**prefix)) {
         let rows = tables.store.book(&[prefix][..]..&[prefix + 1][..], usize::MAX)?;
         for Row { table, key, value } in rows {
             tables.replace_bytes(table, &key, Some(&value), None);

@@ -11,9 +11,9 @@ use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
 
-use super::sends::{accept, batch_in, credit, order, prove};
+use super::sends::{accept, batch_in, credit, order, pay_inline, prove};
 use crate::entry::Item;
-use crate::rig::{Rig, account, request};
+use crate::rig::{Rig, account, attestors, request, turn};
 use crate::rows::{BookKey, LiveTimerKey, QueuedKey, TimerKey};
 use crate::sends::{Receiving, Sending};
 
@@ -92,6 +92,27 @@ fn a_cancelled_timer_that_no_build_can_run_ends_and_is_not_parked() {
     let park =
         |it: &Subject| Receiving::Park { send: it.send_id().unwrap(), reason: String::new() };
     rig.apply(fired.iter().map(park).map(Item::Receiving).collect());
+    assert_eq!(rows(&mut rig), [0, 1, 1]);
+}
+
+#[test]
+fn a_timer_that_is_parked_after_an_inline_effect_ends_as_it_is_cancelled() {
+    let (mut rig, [first, _]) = start(Version::CANCELLABLE_TIMERS);
+    rig.version = Version::CANCELLED_PARKED_TIMERS;
+    let fired = fire(&mut rig);
+    let queued = rig.state.tables.get(&QueuedKey(fired[0].send_id().unwrap())).unwrap().unwrap();
+    let resumed = pay_inline(&mut rig, queued.send.into_request(queued.id));
+    let turns = vec![turn(&fired[0], resumed, Ending::Decline { reason: "no".into() })];
+    let batch = batch_in(rig.apply(vec![Item::Turns { attestors: attestors(), turns }]).statements);
+    assert_eq!(rows(&mut rig), [0, 2, 2]);
+
+    // The effect's repair cancels it.
+    rig.apply(vec![accept(prove(batch.clone()))]);
+    let (id, repair) = batch.sends().next().unwrap().unwrap();
+    let sends = vec![first.cancellation(account("ann"))];
+    let commit = Ending::Commit(Commit { sends, ..rig.commit(&account("ann")) });
+    let repair = rig.turn(&repair.into_request(id).subject, commit);
+    assert_eq!(rig.apply(vec![repair]).voided, 0);
     assert_eq!(rows(&mut rig), [0, 1, 1]);
 }
 

@@ -76,7 +76,7 @@ fn a_key_with_many_spaces_does_not_run_again_if_its_request_counts_them() {
 /// A known issue, which the manual lists.
 #[test]
 #[should_panic(expected = "it ran again")]
-fn a_key_that_the_first_release_stored_with_many_spaces_does_not_run_again_over_http() {
+fn known_issue_a_key_that_the_first_release_stored_with_many_spaces_does_not_run_again_over_http() {
     let dir = TempDir::new().unwrap();
     let site = restored("wide-keys", &dir);
     assert_eq!(deposit_by_http(&site, &format!("{:32}", "column"))["version"], 2, "it ran again");

@@ -43,7 +43,8 @@ impl Shards {
         let commit = Commit { effects: vec![payout()], sends, ..rig.commit(&subject.entity) };
         let turn = rig.turn(subject, Ending::Commit(commit));
         assert!(self.apply(shard, turn));
-        self.rig(shard).state.tables.get(&EffectKey::new(shard, subject.id(), 0)).unwrap().unwrap()
+        let key = EffectKey::new(subject.entity.shard(SHAPE.shards), subject.id(), 0);
+        self.rig(shard).state.tables.get(&key).unwrap().unwrap()
     }
 
     fn first_send(&mut self, shard: ShardId) -> Subject {
@@ -100,6 +101,17 @@ fn a_standing_order_that_a_thawed_leader_has_set_does_not_pay_for_the_time_of_th
         shards.fire_all(PARENT);
         assert_eq!(shards.pay_for_send(PARENT, next()), state);
     }
+}
+
+#[test]
+fn a_thawed_leaders_timer_does_not_pay_if_its_log_has_no_logged_time() {
+    let (mut shards, ann) = (Shards::new().at(Version::RELEASE_0_5), entity_of(PARENT));
+    shards.rig(PARENT).now = shards.rig(PARENT).now + 5 * MINUTE;
+    assert!(shards.commit(PARENT, &ann, "order", vec![send(&ann, 1, Some(MINUTE))]));
+    let mut shards = shards.at(Version::MARKED_RERUNS);
+    shards.recover(PARENT);
+    shards.fire_after(PARENT, MINUTE);
+    assert_eq!(shards.pay_for_send(PARENT, vec![]), Unknown);
 }
 
 impl Shards {
@@ -303,4 +315,21 @@ fn a_time_that_one_clock_gives_or_that_follows_the_loss_does_not_shorten_the_los
 #[should_panic(expected = "it is still withheld")]
 fn known_issue_the_time_before_a_shard_with_no_logged_time_began_does_not_count_as_lost() {
     assert_eq!(third_payout_after_idling(|_| {}), Pending, "it is still withheld");
+}
+
+#[test]
+fn a_child_with_no_logged_time_counts_the_lost_time_from_its_parents() {
+    let (mut shards, moves) = (Shards::new().at(Version::MARKED_RERUNS), entity_of(CHILD));
+    let now = shards.rig(PARENT).now + 1000 * MINUTE;
+    shards.rig(PARENT).now = now;
+    shards.log_time();
+    assert!(shards.commit(PARENT, &moves, "order", vec![send(&moves, 1, Some(10 * MINUTE))]));
+    shards.begin();
+    shards.finish();
+    let mut shards = shards.at(Version::MARKED_RERUNS);
+    shards.rig(CHILD).now = now;
+    assert!(shards.commit(CHILD, &moves, "first", vec![]));
+    shards.recover(CHILD);
+    shards.fire_after(CHILD, 10 * MINUTE);
+    assert_eq!(shards.pay_for_send(CHILD, vec![]), Pending, "a timer that was not due is withheld");
 }
