@@ -13,7 +13,7 @@
 
 **What no code can know.** Take two runs in which the survivor is cut off at the same entry. In one, a client then calls with an undated key, and the call pays and sends nothing to a shard that keeps it.
 In the other, that request never arrives. After the loss, every disk is the same in both, and so is the client's next request. It must pay in the second run and must not in the first.
-Only the service's records tell them apart. So an operator who resumes a service without cancelling such keys still lets a repeat pay again.
+Only the service's records tell them apart. So an operator who resumes a service without cancelling such keys still lets a repeat pay again. [No mark on reruns can cover it](later-work-pays-a-reruns-money.md#why-no-rule-ends-all-such-cases).
 
 | Option | Result |
 | --- | --- |

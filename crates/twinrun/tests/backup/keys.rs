@@ -73,7 +73,7 @@ fn a_key_with_many_spaces_does_not_run_again_if_its_request_counts_them() {
     assert_eq!(site.balance("alice"), 3);
 }
 
-/// A known issue, which the manual lists.
+/// The store has only the key's hash, and trying every spelling would stall the leader.
 #[test]
 #[should_panic(expected = "it ran again")]
 fn known_issue_a_key_that_the_first_release_stored_with_many_spaces_does_not_run_again_over_http() {
