@@ -12,6 +12,7 @@ use twinrun_proto::fence::Fence;
 use twinrun_proto::{NodeId, Seal, codec};
 
 use crate::consensus::TERMS_PER_RECOVERY;
+use crate::membership::ReplicaId;
 use crate::{Log, Membership};
 
 /// Each takes a restart of most of a shard's keepers at once, so this covers a cluster's life.
@@ -27,7 +28,8 @@ pub(crate) struct Generation {
     pub begins: LogId,
     /// Of the entry's membership.
     seal: Seal,
-    /// The electors that voted, each of which had stored the term.
+    /// The nodes whose word joins it to the log before it: one that voted as the very process which that
+    /// log lists, or else all the electors. Release 0.5 and earlier always stored all.
     supporters: Vec<NodeId>,
     /// Voters were promoted in that term. Two disks had the entry by then, so every later leader
     /// has it too, whether or not this replica has seen a proof.
@@ -37,6 +39,15 @@ pub(crate) struct Generation {
 impl Generation {
     fn name(&self) -> Seal {
         self.seal + Seal(self.begins.term)
+    }
+
+    /// Whether it rests on disks alone, as no process from before it is known to have voted.
+    pub fn is_cold_start(&self) -> bool {
+        self.supporters.len() != 1
+    }
+
+    pub fn rests_on(&self, node: NodeId) -> bool {
+        self.supporters.contains(&node)
     }
 
     /// Whether nothing can have committed in its term, and no keeper was done without.
@@ -150,7 +161,12 @@ impl Lineage {
                 && !has_voters(begins.index)
             {
                 let (seal, is_established) = (members.seal(), has_voters(end.index));
-                let supporters = members.electors().map(|it| it.node).collect();
+                let listed = log.membership_at(before.index);
+                let is_listed = |it: &ReplicaId| listed.is_some_and(|all| all.is_elector(*it));
+                let supporters = match members.electors().find(is_listed) {
+                    Some(process) => vec![process.node],
+                    None => members.electors().map(|it| it.node).collect(),
+                };
                 self.generations.push(Generation { begins, seal, supporters, is_established });
             }
             if begins.term.is_multiple_of(TERMS_PER_RECOVERY) {
@@ -208,6 +224,10 @@ impl Lineage {
 
     pub(crate) fn elections_after(&self, term: u64) -> &[Generation] {
         &self.generations[self.generations.partition_point(|it| it.begins.term <= term)..]
+    }
+
+    pub(crate) fn last_cold_start(&self, through_term: u64) -> Option<&Generation> {
+        self.generations.iter().rfind(|it| it.begins.term <= through_term && it.is_cold_start())
     }
 
     pub(crate) fn last_established(&self) -> Option<&Generation> {

@@ -19,7 +19,7 @@ pub struct Packet {
     message: Message,
     piggyback: Piggyback,
     descent: Descent,
-    /// An abstention has none, as it is no replica's.
+    /// An abstention has none, as it is no replica's. Nor has a question for a lineage, which needs no vote.
     ages: Option<Ages>,
     /// Over all but the entries, which have their own.
     seal: Seal,

@@ -3,6 +3,7 @@
 //! Every packet passes through here before the consensus sees even its term. Dropping a packet is
 //! always safe. `docs/internals/replication.md` gives the rules under "Forks".
 
+mod hearsay;
 mod landmarks;
 mod witnesses;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 use twinrun_proto::disk::LogId;
 use twinrun_proto::{Moment, NodeId, Seal};
 
+use self::hearsay::Hearsay;
 pub use self::landmarks::Landmarks;
 use self::witnesses::{Witnesses, is_first_voter};
 use crate::consensus::Consensus;
@@ -61,6 +63,7 @@ pub struct Forks {
     read_at: Shape,
     peers: BTreeMap<NodeId, Peer>,
     witnesses: Witnesses,
+    hearsay: Hearsay,
     /// As the leader showed it with its latest append, unless it had this replica's tip. What that
     /// node shows in other packets will not do: it may have restarted on a disk from a rehearsal.
     leaders: Option<Box<Lineage>>,
@@ -70,8 +73,8 @@ impl Forks {
     /// `stored` is the lineage of the checkpoint that the log continues.
     pub fn new(mut stored: Lineage, log: &Log) -> Self {
         stored.follow(log);
-        let (peers, witnesses, leaders) = Default::default();
-        Self { ours: stored, read_at: shape(log), peers, witnesses, leaders }
+        let (peers, witnesses, hearsay, leaders) = Default::default();
+        Self { ours: stored, read_at: shape(log), peers, witnesses, hearsay, leaders }
     }
 
     /// It must follow each change to the log, before that change is compacted.
@@ -137,6 +140,9 @@ impl Forks {
         let peer = self.peers.entry(from).or_default();
         let is_answer = matches!(message.body, Body::Lineage);
         (peer.tip, peer.heard_at) = (tip, Some(now));
+        if has_lost_log || is_cut_short {
+            self.hearsay.note_faulty(now, from);
+        }
         if tip == self.ours.tip() {
             (peer.lineage, peer.conflict_at) = (None, None);
             self.witnesses.note_same_lineage();
@@ -180,7 +186,8 @@ impl Forks {
     }
 
     /// Whether to count the vote of a peer that stands in for an empty disk.
-    pub fn takes_abstention(&mut self, consensus: &Consensus, from: NodeId) -> bool {
+    pub fn takes_abstention(&mut self, now: Moment, consensus: &Consensus, from: NodeId) -> bool {
+        self.hearsay.note_faulty(now, from);
         self.witnesses.note_emptied(from, true);
         // The winner must be able to promote two voters without that peer.
         let electors = consensus.log().membership().into_iter().flat_map(Membership::electors);

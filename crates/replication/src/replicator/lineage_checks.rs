@@ -4,12 +4,12 @@ use rand::Rng;
 use twinrun_proto::disk::LogId;
 use twinrun_proto::{Incarnation, Moment, NodeId};
 
-use super::{Host, Replicator};
+use super::{Action, Host, Replicator};
 use crate::Lineage;
 use crate::forks::{Fork, Forks};
 use crate::log::Reader;
 use crate::membership::QUORUM;
-use crate::message::{Body, Descent, Message, Piggyback};
+use crate::message::{Body, Descent, Message, Packet, Piggyback};
 use crate::timing::LEADERLESS_GRACE;
 
 impl Replicator {
@@ -99,7 +99,25 @@ impl Replicator {
         // A forced candidate needs no witness. A replica that has a leader would have refused its
         // pre-vote, so no rightful candidate counts on this one.
         let is_forced = matches!(message.body, Body::RequestVote(it) if it.is_forced);
-        ruling.is_admitted && !(is_forced && self.has_leader(now))
+        ruling.is_admitted
+            && !(is_forced && self.has_leader(now))
+            && self.believes(now, from, message)
+    }
+
+    /// See [`Forks::believes`].
+    fn believes(&mut self, now: Moment, from: NodeId, message: &Message) -> bool {
+        if self.forks.believes(now, &self.consensus, (from, message)) {
+            return true;
+        }
+        let (shard, me) = (self.log().shard(), self.me().node);
+        for peer in self.peers().into_iter().filter(|it| *it != from) {
+            // A peer with another tip answers a packet that lacks the lineage which it needs.
+            let question = Message { term: self.term, body: Body::Lineage, entries: Vec::new() };
+            let descent = Descent { tip: self.forks.tip(), ..Descent::default() };
+            let packet = Packet::new(shard, (me, None), question, Piggyback::None, descent);
+            self.actions.push_back(Action::Send(peer, packet));
+        }
+        false
     }
 
     /// Drops the log from the first entry, up to `through`, that begins a term and whose votes do not

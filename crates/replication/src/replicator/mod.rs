@@ -307,7 +307,7 @@ impl Replicator {
             return;
         }
         let is_of_this_log = match piggyback {
-            Piggyback::Abstention => self.forks.takes_abstention(&self.consensus, from),
+            Piggyback::Abstention => self.forks.takes_abstention(now, &self.consensus, from),
             _ => self.compare_lineages(now, (from, descent), &mut message),
         };
         if !is_of_this_log || self.abstains || !self.admits(host, from, &message) {

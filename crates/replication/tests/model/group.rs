@@ -153,6 +153,9 @@ pub struct Group {
     proven: (Vec<Seal>, LogId),
     pub has_contradiction: bool,
     checks_lineages: bool,
+    /// Whether a process wants a second peer to show a cold start. No search relies on that, as the other
+    /// checks must be enough against a rehearsal's disk.
+    pub doubts_hearsay: bool,
     origin: Origin,
 }
 
@@ -169,6 +172,7 @@ impl Group {
             proven,
             has_contradiction,
             checks_lineages,
+            doubts_hearsay: true,
             origin: Origin::Election,
         };
         for (node, count) in (0..).zip(inherited) {
@@ -498,6 +502,10 @@ impl Group {
         if ruling.needs_answer {
             receiver.consensus.send(sender, Body::Lineage);
         }
-        ruling.is_admitted && receiver.consensus.handle(sender, message)
+        let is_doubted =
+            |it: &mut Forks| !it.believes(Moment(0), &receiver.consensus, (sender, &message));
+        ruling.is_admitted
+            && !(self.doubts_hearsay && receiver.forks.as_mut().is_some_and(is_doubted))
+            && receiver.consensus.handle(sender, message)
     }
 }

@@ -220,6 +220,7 @@ impl Model for Rules {
                 }
             }
         }
+        group.doubts_hearsay = false;
         let with_faulty = |faulty: usize| {
             let mut group = group.clone();
             group.processes[faulty].consensus.misjudges_logs = self.misjudges;
@@ -607,6 +608,7 @@ fn a_disk_from_a_rehearsal() {
 #[test]
 fn two_copies_of_a_rehearsals_disk() {
     let mut group = Group::founded(3, true);
+    group.doubts_hearsay = false;
     let last = group.rehearse(0, &[1]).unwrap().disk;
     let election = group.processes[0].disk.entries.len() + 1;
     group.start_like(0, 0, last.rolled_back(election));
@@ -621,6 +623,7 @@ fn two_copies_of_a_rehearsals_disk() {
 #[test]
 fn a_rehearsals_keeper_that_still_runs() {
     let mut group = Group::founded(3, true);
+    group.doubts_hearsay = false;
     group.processes[0] = group.rehearse(0, &[1, 2]).unwrap();
     group.elect(0, &[1, 2]);
     group.settle(&[1, 2]);
@@ -763,4 +766,10 @@ fn a_voter_that_never_had_the_charter_helps_to_outlast_an_old_or_empty_disk() {
         disks.into_iter().enumerate().for_each(|(at, disk)| group.start_like(at, at, disk));
         assert!(group.elect(1, &[0, 2]));
     }
+}
+
+#[test]
+#[ignore = "searches tens of millions of states"]
+fn a_rehearsals_disk_in_the_child_of_a_split_in_depth() {
+    search(rules(Start::Forking, [2, 0, 1]).with_rehearsal());
 }

@@ -56,24 +56,21 @@ fn joined_by_a_rehearsal(partners: &[usize]) -> Group {
 }
 
 #[test]
-#[should_panic(expected = "a rehearsal is adopted")]
-fn known_issue_a_rehearsals_leader_that_still_runs() {
+fn a_rehearsals_leader_that_still_runs() {
     let mut group = joined_by_a_rehearsal(&[1, 2]);
     (0..20).for_each(|turn| _ = group.replicate(0, 1 + turn % 2));
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
 }
 
 #[test]
-#[should_panic(expected = "a rehearsal is elected")]
-fn known_issue_a_rehearsals_candidate_that_still_runs_with_two_voters() {
+fn a_rehearsals_candidate_that_still_runs_with_two_voters() {
     let mut group = joined_by_a_rehearsal(&[1]);
     assert!(!group.elect(0, &[1]), "a rehearsal is elected");
 }
 
 /// The second node cannot tell itself from a real fellow voter on an old disk.
 #[test]
-#[should_panic(expected = "a rehearsal is adopted")]
-fn known_issue_a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_shard() {
+fn a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_shard() {
     let mut group = joined_by_a_rehearsal(&[1]);
     group.start_like(1, 1, group.processes[1].disk.clone());
     (0..10).for_each(|_| _ = group.replicate(0, 1));
@@ -82,8 +79,7 @@ fn known_issue_a_rehearsals_leader_that_meets_a_restarted_keeper_of_a_stopped_sh
 
 /// A keeper that has healed is no longer the one that is faulty.
 #[test]
-#[should_panic(expected = "a rehearsal is adopted")]
-fn known_issue_a_rehearsals_leader_that_meets_a_keeper_which_once_saw_a_disk_replaced() {
+fn a_rehearsals_leader_that_meets_a_keeper_which_once_saw_a_disk_replaced() {
     let mut group = Group::founded(3, true);
     for disk in [Disk::default(), group.processes[2].disk.clone()] {
         group.start_like(2, 2, disk);
@@ -96,8 +92,7 @@ fn known_issue_a_rehearsals_leader_that_meets_a_keeper_which_once_saw_a_disk_rep
 
 /// Two followers say nothing to each other, so this one never hears that the other has healed.
 #[test]
-#[should_panic(expected = "a rehearsal is adopted")]
-fn known_issue_a_rehearsals_leader_that_meets_a_keeper_which_last_saw_a_peer_with_an_empty_disk() {
+fn a_rehearsals_leader_that_meets_a_keeper_which_last_saw_a_peer_with_an_empty_disk() {
     let mut group = Group::founded(3, true);
     let healed = group.processes[2].disk.clone();
     group.start_like(2, 2, Disk::default());
@@ -108,15 +103,43 @@ fn known_issue_a_rehearsals_leader_that_meets_a_keeper_which_last_saw_a_peer_wit
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
 }
 
-#[test]
-#[should_panic(expected = "a rehearsal is adopted")]
-fn known_issue_two_disks_of_one_rehearsal() {
+/// `meanwhile` happens to the third keeper, which is sound.
+fn boot_two_disks_of_one_rehearsal(meanwhile: fn(&mut Group)) {
     let production = Group::founded(3, true);
     let mut group = production.rehearsal(0, &[1, 2]).unwrap();
     group.processes[2] = production.processes[2].clone();
     (0..2).for_each(|at| group.start_like(at, at, group.processes[at].disk.clone()));
+    meanwhile(&mut group);
+    // The second keeper shows its lineage by standing for election.
+    group.elect(1, &[2]);
     group.elect(0, &[1, 2]);
     group.settle(&[1, 2]);
+    group.processes[1] = production.processes[1].clone();
+    assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
+}
+
+#[test]
+fn two_disks_of_one_rehearsal_beside_a_voter_that_still_runs() {
+    boot_two_disks_of_one_rehearsal(|_| {});
+}
+
+/// These are the very disks of a full stop after which one keeper has an old disk.
+#[test]
+#[should_panic(expected = "a rehearsal is adopted")]
+fn known_issue_two_disks_of_one_rehearsal_beside_a_keeper_that_has_restarted() {
+    boot_two_disks_of_one_rehearsal(|it| it.start_like(2, 2, it.processes[2].disk.clone()));
+}
+
+/// To the third keeper, it is a clone that was paused while its twin voted.
+#[test]
+#[should_panic(expected = "a rehearsal is adopted")]
+fn known_issue_two_keepers_of_a_rehearsal_that_still_run() {
+    let production = Group::founded(3, true);
+    let mut group = production.rehearsal(0, &[1, 2]).unwrap();
+    group.processes[2] = production.processes[2].clone();
+    // The second keeper shows its lineage by standing for election.
+    group.elect(1, &[2]);
+    (0..10).for_each(|_| _ = group.replicate(0, 2));
     group.processes[1] = production.processes[1].clone();
     assert!(!group.has_adopted_rehearsal(NodeId(0)), "a rehearsal is adopted");
 }
