@@ -76,6 +76,11 @@ class Kubelet:
             return self._api.call("GET", path)
 
         group = pod["spec"]["securityContext"]["fsGroup"]
+        folder = SCRATCH.joinpath("files", pod["metadata"]["uid"], volume["name"])
+        if "emptyDir" in volume:
+            folder.mkdir(parents=True)
+            folder.chmod(0o777)
+            return folder
         if source := volume.get("persistentVolumeClaim"):
             folder = VOLUMES.joinpath(pod["metadata"]["namespace"], source["claimName"])
             (folder / "lost+found").mkdir(0o700, parents=True, exist_ok=True)
@@ -89,7 +94,6 @@ class Kubelet:
             source = volume["configMap"]
             data = fetch("configmaps", source["name"])["data"]
             files = {name: text.encode() for name, text in data.items()}
-        folder = SCRATCH.joinpath("files", pod["metadata"]["uid"], volume["name"])
         folder.mkdir(parents=True)
         for name, content in files.items():
             _replace(folder / name, content, source["defaultMode"], group)

@@ -186,6 +186,7 @@ impl Worker {
                     self.threads.push(task);
                 }
                 Output::Cancel(task) => self.cancelled.push(task),
+                Output::SaveFences(_) => unreachable!("no test here shows a fence"),
                 Output::Stall(ms) => self.stalls.push(ms),
             }
         }

@@ -1,7 +1,7 @@
 //! What keeps a shard's former disks from serving once an operator has put others in their place.
 //!
 //! The former disks have no record of that, and may start while their successors are down. Workers
-//! outlive both, so each remembers the fences that it is shown, and shows them to every keeper.
+//! outlive both, so each saves the fences that it is shown, and shows them to every keeper.
 
 use std::collections::BTreeMap;
 
@@ -38,12 +38,6 @@ impl Fences {
             self.0.insert(key, sealed);
         }
         is_news
-    }
-
-    /// Whether the leader of this term may be from before one of them.
-    pub fn shut_out(&self, shard: ShardId, term: u64) -> bool {
-        let of_shard = self.0.iter().filter(|((_, fenced, _), _)| *fenced == shard);
-        of_shard.filter_map(|(_, it)| it.clone().open()).any(|it| term < it.election.term)
     }
 
     /// `None` if there are none, as in most clusters.

@@ -3,10 +3,12 @@
 {{- range $settings := list $.Values.workers $own }}
 {{- range $key, $value := $settings }}{{ $_ := set $group $key $value }}{{ end }}
 {{- end }}
+{{- $_ := set $group "volumes" (append ($group.volumes | default list) (dict "name" "fences" "emptyDir" dict)) }}
+{{- $_ := set $group "volumeMounts" (append ($group.volumeMounts | default list) (dict "name" "fences" "mountPath" "/var/lib/twinrun-worker")) }}
 ---
 {{ include "twinrun.serviceAndBudget" $group }}
 ---
-# Workers store nothing. They are a StatefulSet for the sake of its names, by which each finds its
+# Workers store no data. They are a StatefulSet for the sake of its names, by which each finds its
 # credentials, and a restart with a new image counts as a deployment.
 apiVersion: apps/v1
 kind: StatefulSet
@@ -29,5 +31,7 @@ spec:
             timeoutSeconds: 3
           volumeMounts: {{- include "twinrun.mounts" $group | nindent 12 }}
           {{- include "twinrun.container" $group | nindent 10 }}
+            # Here it notes which of the keepers' disks have been replaced.
+            - {name: STATE_DIRECTORY, value: /var/lib/twinrun-worker}
             - {name: TWINRUN_WORKER_HTTP, value: "0.0.0.0:7480"}
 {{- end }}

@@ -49,6 +49,13 @@ impl Cluster {
         }
     }
 
+    /// Kills a worker, and starts it without the file that it has saved.
+    pub fn renew_worker(&mut self, host: Host) {
+        self.kill(host);
+        self.workers.iter_mut().filter(|it| it.host == host).for_each(|it| it.saved_fences.clear());
+        self.restart(host);
+    }
+
     /// Ends the process, and nobody is told.
     pub fn cut_power(&mut self, host: Host) {
         if self.stop(host, Status::PoweredOff) {

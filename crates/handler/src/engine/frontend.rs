@@ -1,11 +1,11 @@
 //! Speaks with keepers for all of a worker's executors.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::fault::{FaultKind, Faults};
-use twinrun_proto::fence::Fences;
+use twinrun_proto::fence::{Fence, Fences};
 use twinrun_proto::incident::{Harm, Incident, Suspect};
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::AttemptId;
@@ -13,7 +13,7 @@ use twinrun_proto::time::ClockReading;
 use twinrun_proto::worker::{
     Dispatch, Events, FromWorker, Pong, Predecessor, Preludes, Replay, ToWorker,
 };
-use twinrun_proto::{Entity, Moment, Now, Seal};
+use twinrun_proto::{Entity, Moment, Now, Seal, Sealed};
 
 use super::attempt::{Attempt, RunState};
 use super::dispatched;
@@ -37,6 +37,8 @@ pub struct Frontend {
     cores: u16,
     faults: Faults,
     fences: Fences,
+    /// The links that have been shown the fences as they now are.
+    fenced_links: BTreeSet<LinkId>,
     draining: bool,
     incident: Option<Incident>,
     attempts: BTreeMap<Key, Box<Attempt>>,
@@ -71,6 +73,7 @@ impl Frontend {
             cores,
             faults,
             fences: Fences::default(),
+            fenced_links: BTreeSet::new(),
             draining,
             incident,
             attempts,
@@ -84,12 +87,20 @@ impl Frontend {
         }
     }
 
+    /// Takes what an earlier process gave with [`Output::SaveFences`].
+    pub fn recall_fences(&mut self, saved: Vec<Sealed<Fence>>) {
+        saved.into_iter().for_each(|it| _ = self.fences.insert(it));
+    }
+
     /// Messages about claims are not the frontend's, and are ignored.
     pub fn handle(&mut self, now: Now, link: LinkId, message: ToWorker) {
         match message {
             ToWorker::Ping(number) => self.answer_ping(now, link, number),
             ToWorker::Fences(fences) => {
-                fences.into_iter().for_each(|it| _ = self.fences.insert(it))
+                if fences.into_iter().filter(|it| self.fences.insert(it.clone())).count() > 0 {
+                    self.fenced_links.clear();
+                    self.outputs.extend(self.fences.to_send().map(Output::SaveFences));
+                }
             }
             ToWorker::Dispatch(it) => self.handle_dispatch(now, link, &it),
             ToWorker::Events(it) => _ = it.open().map(|it| self.handle_events(now, link, it)),
@@ -130,6 +141,7 @@ impl Frontend {
 
     /// Drops all the work that came by this link.
     pub fn link_closed(&mut self, link: LinkId) {
+        self.fenced_links.remove(&link);
         let keys: Vec<_> = self.attempts.keys().copied().filter(|key| key.0 == link).collect();
         keys.into_iter().for_each(|key| self.cancel(key));
     }
@@ -221,6 +233,7 @@ impl Frontend {
     }
 
     fn show_fences(&mut self, link: LinkId) {
+        self.fenced_links.insert(link);
         if let Some(fences) = self.fences.to_send() {
             self.send(link, FromWorker::Fences(fences));
         }
@@ -229,7 +242,7 @@ impl Frontend {
     fn handle_dispatch(&mut self, now: Now, link: LinkId, dispatch: &Arc<Dispatch>) {
         if let Some(number) = dispatch.ping {
             self.answer_ping(now, link, number);
-        } else if self.fences.shut_out(dispatch.attempt.shard, dispatch.attempt.term) {
+        } else if !self.fenced_links.contains(&link) {
             self.show_fences(link);
         }
         let is_intact = dispatch.is_intact_for(self.identity.build);

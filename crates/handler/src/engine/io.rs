@@ -1,6 +1,8 @@
 //! What the engine is told about its surroundings, and what it asks of them.
 
 use bytes::Bytes;
+use twinrun_proto::Sealed;
+use twinrun_proto::fence::Fence;
 use twinrun_proto::incident::Suspect;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::worker::FromWorker;
@@ -58,6 +60,8 @@ pub enum Output {
     },
     /// Nothing waits for this task any more. Finishing it anyway does no harm.
     Cancel(TaskId),
+    /// Keep these in place of any earlier ones, for the next process to recall.
+    SaveFences(Vec<Sealed<Fence>>),
     /// An injected fault: do nothing at all for so many milliseconds.
     Stall(u64),
 }

@@ -25,10 +25,11 @@ pub use executor::Executor;
 pub use frontend::Frontend;
 pub use io::{ExecutorId, Identity, LinkId, Output};
 use twinrun_proto::fault::Faults;
+use twinrun_proto::fence::Fence;
 use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{Pong, ToWorker};
-use twinrun_proto::{Moment, Now};
+use twinrun_proto::{Moment, Now, Sealed};
 pub use work::{Batch, Command, Notice, Ran, RunId, Update, Work};
 
 use crate::App;
@@ -85,6 +86,11 @@ impl Engine {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.frontend.poll_output()
+    }
+
+    /// See [`Frontend::recall_fences`].
+    pub fn recall_fences(&mut self, saved: Vec<Sealed<Fence>>) {
+        self.frontend.recall_fences(saved);
     }
 
     /// See [`Frontend::drain`].

@@ -217,6 +217,7 @@ impl Crew {
                     }
                     Output::Send(_, FromWorker::Waiting { .. } | FromWorker::Overdue { .. })
                     | Output::Cancel(_)
+                    | Output::SaveFences(_)
                     | Output::Stall(_) => {}
                     Output::Send(_, answer) => {
                         answers.insert(copy, answer);

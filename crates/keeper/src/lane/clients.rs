@@ -74,6 +74,10 @@ impl Lane {
     }
 
     fn ask_about_entity(&mut self, asker: Asker, ask: EntityAsk) {
+        let leads = |shard| self.replicas.get(&shard).is_some_and(Replica::is_leader);
+        if self.awaits_fences() && leads(self.env.view.shard_of(ask.entity())) {
+            return self.out.reply(asker, Reply::NotLeader(None));
+        }
         match (ask.entity().check(), &ask) {
             (Ok(()), _) => self.ask_leader(
                 asker,

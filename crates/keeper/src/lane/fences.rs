@@ -7,6 +7,12 @@ use twinrun_proto::{NodeId, Sealed};
 use super::Lane;
 
 impl Lane {
+    /// Whether some worker may be running that has yet to say whether this disk was replaced. A write waits
+    /// for that anyway, but a read or a cancellation needs no worker.
+    pub(super) fn awaits_fences(&self) -> bool {
+        self.unheard_workers.iter().any(|worker| self.env.view.nodes.contains_key(worker))
+    }
+
     /// Must follow the replicas' flush, so that a new fence leaves with the first answers behind it.
     pub(super) fn poll_fences(&mut self) {
         let mut has_news = false;

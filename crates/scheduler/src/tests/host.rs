@@ -197,7 +197,10 @@ impl Host {
                     let deadly = request == format!("{{\"n\":{ABORTS_LATER}}}");
                     self.answers.push_back((now.moment + self.lookup_time, task, deadly));
                 }
-                Output::Thread { .. } | Output::Cancel(_) | Output::Stall(_) => {}
+                Output::Thread { .. }
+                | Output::Cancel(_)
+                | Output::SaveFences(_)
+                | Output::Stall(_) => {}
             }
         }
     }

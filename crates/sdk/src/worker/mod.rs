@@ -6,6 +6,7 @@
 //! | main | lookups, and the links while handlers run long (see [`runner`]); joining, signals, [`health`] and the [`watchdog`] |
 //! | work | the closures of `cx.thread`, confined in the same way |
 //! | effects | claimed effects, so that a handler that hangs cannot lose a bank's answer |
+//! | fences | the writes of the [`fence_file`] |
 
 mod args;
 mod backtraces;
@@ -13,6 +14,7 @@ mod bequest;
 mod cost;
 mod crashes;
 mod effects;
+mod fence_file;
 mod front;
 #[cfg(target_os = "linux")]
 mod halt;

@@ -16,6 +16,7 @@ use twinrun_proto::view::Role;
 use super::args::{MOST_THREADS, WorkerArgs};
 use super::bequest::FilesOf;
 use super::effects::Effects;
+use super::fence_file::FenceFile;
 use super::health::Health;
 use super::join::{await_another_history, join};
 use super::program::Program;
@@ -63,6 +64,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
     runtime()?.block_on(async {
         backtraces::prepare();
         let mut stop = pin!(shutdown_signal());
+        let credentials = args.node.credentials.clone();
         let node = Node::start_or_resume(args.node, Role::Worker, &FilesOf::Node)?;
         let exporting = twinrun_telemetry::start(&args.traces, &node)?;
         let http = args.http.map(twinrun_net::bind).transpose()?;
@@ -87,7 +89,7 @@ pub fn run(app: App, services: Services, args: WorkerArgs) -> anyhow::Result<()>
             cores: threads,
             hang_limit: Duration::from_millis(args.hang_limit_ms.into()),
         };
-        let runner = Runner::start(setting)?;
+        let runner = Runner::start(setting, FenceFile::of(node.name(), &credentials))?;
         runner.name_culprit(Program::culprit());
         tracing::info!(name = %node.name(), address = %description.address, build = %program.build, "serving");
 

@@ -18,11 +18,14 @@ use tokio::time::{Instant, sleep};
 use twinrun_handler::boundary::{Boundary, Links};
 use twinrun_handler::engine::{Notice, Output, TaskId};
 use twinrun_net::{Connection, LINK_FLAGS, outbox};
+use twinrun_proto::Sealed;
+use twinrun_proto::fence::Fence;
 use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Moment, limits};
 
+use super::fence_file::FenceFile;
 use super::front::{Calls, Front, HELD};
 use super::pool::Pool;
 use super::serving::{KeeperLink, Setting, Shared};
@@ -48,16 +51,20 @@ pub struct Runner {
     notices: RefCell<Vec<(TaskId, Notice)>>,
     work: WorkPool,
     hang_up: Arc<Notify>,
+    fences: std::sync::mpsc::Sender<Vec<Sealed<Fence>>>,
 }
 
 impl Runner {
     /// Runs on the caller's runtime.
-    pub fn start(setting: Setting) -> std::io::Result<Rc<Self>> {
+    pub fn start(setting: Setting, fence_file: FenceFile) -> std::io::Result<Rc<Self>> {
         let shared = Arc::new(Shared::new(setting)?);
+        shared.front.lock().frontend.recall_fences(fence_file.load());
+        let fences = fence_file.save_in_background()?;
         let links = Links { poller: shared.links.descriptor(), flags: LINK_FLAGS };
         let (work, boundary) = (WorkPool::new(boundary(None)?)?, boundary(Some(links))?);
         let (connections, tasks, notices, hang_up) = Default::default();
-        let runner = Rc::new(Self { shared, boundary, connections, tasks, notices, work, hang_up });
+        let runner =
+            Rc::new(Self { shared, boundary, connections, tasks, notices, work, hang_up, fences });
         spawn_local(or_abort(runner.clone().watch()));
         Ok(runner)
     }
@@ -207,6 +214,7 @@ impl Runner {
                 });
             }
             Output::Cancel(task) => _ = self.tasks.borrow_mut().remove(&task).map(|it| it.abort()),
+            Output::SaveFences(fences) => _ = self.fences.send(fences),
             Output::Send(..) | Output::Stall(_) => unreachable!("the front does these itself"),
         }
     }

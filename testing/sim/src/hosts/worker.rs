@@ -10,12 +10,13 @@ use twinrun_handler::engine::{Identity, LinkId, Output};
 use twinrun_handler::{App, Engine};
 use twinrun_proto::effect::{ClaimReport, Fate, Setback, Token};
 use twinrun_proto::fault::Faults;
+use twinrun_proto::fence::Fence;
 use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::outcome::Member;
 use twinrun_proto::tape::Observed;
 use twinrun_proto::view::Node;
 use twinrun_proto::worker::{FromWorker, ToWorker};
-use twinrun_proto::{BuildId, Incarnation};
+use twinrun_proto::{BuildId, Incarnation, Sealed};
 
 use super::Chore;
 use crate::network::Message;
@@ -38,6 +39,8 @@ pub struct Worker {
     pub was_corrupt: bool,
     /// Gives each build's handlers, if a script has replaced the usual ones.
     pub program: Option<fn(BuildId) -> App>,
+    /// Its file of fences, as its last process left it.
+    pub saved_fences: Vec<Sealed<Fence>>,
     /// The request that hung its last process.
     culprit: Option<Suspect>,
     /// Its processes that were ended, each with the claims whose reports a shard had committed.
@@ -57,12 +60,13 @@ struct Running {
     /// Set during a stall: what came meanwhile.
     stalled: Option<Vec<Mail>>,
     hung_by: Option<Suspect>,
+    saved_fences: Vec<Sealed<Fence>>,
 }
 
 impl Worker {
     pub fn new(host: Host, node: Node, faults: Faults) -> Self {
-        let (was_corrupt, program, culprit, ended, running) = Default::default();
-        Self { host, node, faults, was_corrupt, program, culprit, ended, running }
+        let (was_corrupt, program, saved_fences, culprit, ended, running) = Default::default();
+        Self { host, node, faults, was_corrupt, program, saved_fences, culprit, ended, running }
     }
 
     pub fn start(&mut self, world: &mut World, app: App) {
@@ -72,6 +76,7 @@ impl Worker {
         let app = self.program.map_or(app, |program| program(build));
         let mut engine =
             Engine::new(app, Identity { member, incarnation, build }, self.faults.clone());
+        engine.recall_fences(self.saved_fences.clone());
         if let Some(culprit) = self.culprit.take() {
             engine.report_incident(culprit, Harm::Hung);
         }
@@ -86,6 +91,7 @@ impl Worker {
             links: BTreeSet::new(),
             stalled: None,
             hung_by: None,
+            saved_fences: self.saved_fences.clone(),
         });
     }
 
@@ -95,7 +101,10 @@ impl Worker {
 
     pub fn stop(&mut self) {
         self.culprit = self.hung_by();
-        self.ended.extend(self.running.take().map(|it| (it.incarnation, it.forgotten)));
+        if let Some(running) = self.running.take() {
+            self.saved_fences = running.saved_fences;
+            self.ended.insert(running.incarnation, running.forgotten);
+        }
     }
 
     /// Whether this claim's process was ended before it knew that its report was committed.
@@ -245,6 +254,7 @@ impl Running {
                     world.remind(takes, port, Chore::TaskEnded(task, Observed::Done));
                 }
                 Some(Output::Cancel(_)) => {}
+                Some(Output::SaveFences(fences)) => self.saved_fences = fences,
                 Some(Output::Stall(ms)) => {
                     self.stalled = Some(Vec::new());
                     world.remind(Duration::from_millis(ms), port, Chore::StallEnded);

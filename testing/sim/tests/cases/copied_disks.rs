@@ -122,20 +122,23 @@ fn the_originals_of_disks_that_an_operator_calls_moved_answer_nobody() {
     deposit_on_copies_and_go_back(Image::copied, |_, _| ());
 }
 
-/// Only the workers' memory has the fence.
 #[test]
-#[should_panic(expected = "a confirmed deposit is lost")]
-fn known_issue_the_originals_of_moved_disks_answer_nobody_after_the_workers_restart() {
+fn the_originals_of_moved_disks_answer_nobody_after_the_workers_restart() {
     deposit_on_copies_and_go_back(Image::copied, |cluster, worker| {
         cluster.kill(worker);
         cluster.restart(worker);
     });
 }
 
-/// A read needs no worker, and the originals cannot know that they should wait for one.
+/// No process that runs, and no disk that is mounted, has seen the move.
 #[test]
 #[should_panic(expected = "a confirmed deposit is lost")]
-fn known_issue_the_originals_of_moved_disks_answer_no_read_before_they_hear_a_worker() {
+fn known_issue_the_originals_of_moved_disks_answer_nobody_with_new_workers() {
+    deposit_on_copies_and_go_back(Image::copied, Cluster::renew_worker);
+}
+
+#[test]
+fn the_originals_of_moved_disks_answer_no_read_before_they_hear_a_worker() {
     deposit_on_copies_and_go_back(Image::copied, Cluster::pause);
 }
 

@@ -70,10 +70,7 @@ const STORIES: [fn() -> Cluster; 2] =
 
 /// The workers forget the recovery before any keeper has heard of it from them.
 fn with_new_workers(mut cluster: Cluster) -> Cluster {
-    for worker in cluster.workers() {
-        cluster.kill(worker);
-        cluster.restart(worker);
-    }
+    cluster.workers().into_iter().for_each(|worker| cluster.renew_worker(worker));
     cluster
 }
 
@@ -111,6 +108,15 @@ fn replaced_keepers_serve_nothing_once_a_worker_has_seen_the_recovery() {
         assert_they_do_not_serve(&mut cluster);
         assert!(format!("{:?}", cluster.lane_statuses()).contains("went on without this disk"));
         assert_they_do_not_serve(&mut with_new_workers(cluster));
+    }
+}
+
+#[test]
+fn replaced_keepers_serve_nothing_after_all_workers_have_restarted() {
+    for mut cluster in STORIES.map(|story| story()) {
+        cluster.workers().into_iter().for_each(|worker| cluster.kill(worker));
+        cluster.workers().into_iter().for_each(|worker| cluster.restart(worker));
+        assert_they_do_not_serve(&mut cluster);
     }
 }
 
