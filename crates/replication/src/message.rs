@@ -231,6 +231,8 @@ pub enum Piggyback {
         verdicts: Verdicts,
         applied: u64,
         health: Health,
+        /// See [`Host::run`](crate::Host::run).
+        run: Option<Seal>,
     },
     /// With the vote of a keeper whose disk has forked, and which votes as an empty disk would.
     Abstention,

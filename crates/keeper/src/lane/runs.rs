@@ -11,6 +11,7 @@
 //!
 //! A rehearsal's keeper can find two witnesses in production, and its shards' sends would then pass for
 //! production's. So the directory's answers list its past lineages, and a lane whose own is missing stays out.
+//! One that has just started has no lineage yet. Its followers do, and its shards send nothing against their word.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use twinrun_proto::{Moment, NodeId, Seal, Sealed, ShardId};
 
 use super::Lane;
 use crate::peer::Peer;
+use crate::replica::Replica;
 use crate::view_trust::ViewTrust;
 
 /// A keeper that has missed more elections than this waits to hear from the directory.
@@ -77,6 +79,19 @@ impl Runs {
 impl Lane {
     pub(super) fn is_own_run(&self, run: Seal) -> bool {
         run == self.out.run() || self.runs.lineages.contains(&run)
+    }
+
+    /// A shard's proofs are its followers' as much as its leader's. If they all name another run, this lane
+    /// must not send those proofs out under its own.
+    pub(super) fn hold_streams_of_other_runs(&mut self) {
+        let is_of_another_run = |replica: &Replica| {
+            let mut runs = replica.followers_runs().peekable();
+            self.env.view_trust.is_proven()
+                && runs.peek().is_some()
+                && runs.all(|run| !self.is_own_run(run))
+        };
+        let held = self.replicas.iter().filter(|(_, replica)| is_of_another_run(replica));
+        self.out.held_streams = held.map(|(shard, _)| *shard).collect();
     }
 
     /// A stream's message or a change has been dropped, as it may be a rehearsal's. If its sender is a sound

@@ -180,6 +180,7 @@ impl Lane {
             self.forget_rumour();
         }
         self.follow_placements();
+        self.hold_streams_of_other_runs();
         true
     }
 

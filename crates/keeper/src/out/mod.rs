@@ -34,6 +34,8 @@ pub struct Out {
     pub traced_calls: Option<Vec<TracedCall>>,
     pub callers: Callers,
     pub detours: Detours,
+    /// The shards whose streams may send nothing for now. They repeat what is not answered.
+    pub held_streams: BTreeSet<ShardId>,
     outputs: Vec<Output>,
     news: News,
     node: NodeId,
@@ -68,6 +70,7 @@ impl Out {
             traced_calls: None,
             callers,
             detours,
+            held_streams: BTreeSet::new(),
             outputs,
             news,
             node,
@@ -209,6 +212,9 @@ impl Out {
 
     /// To `keeper` or else to the receiving shard's leader, round a broken link if a way is known.
     pub fn send_stream(&mut self, keeper: Option<NodeId>, silences: u32, envelope: Envelope) {
+        if self.held_streams.contains(&envelope.from) {
+            return;
+        }
         let target = keeper.or_else(|| Some(self.leaders.of(envelope.to)?.leader));
         let Some(target) = target.filter(|_| silences.is_multiple_of(2)) else {
             target.into_iter().for_each(|silent| self.detours.forget(silent));

@@ -83,6 +83,11 @@ impl Replica {
             .then_some(ShardEpoch { shard: self.shard, epoch: placement.epoch })
     }
 
+    /// See [`Replicator::followers_runs`](twinrun_replication::Replicator::followers_runs).
+    pub fn followers_runs(&self) -> impl Iterator<Item = twinrun_proto::Seal> {
+        self.replicator.followers_runs()
+    }
+
     /// See [`Replicator::fence`](twinrun_replication::Replicator::fence).
     pub fn fence(&self, env: &Env) -> Option<Fence> {
         self.replicator.fence(env.now.moment, env.config.was_called_moved)

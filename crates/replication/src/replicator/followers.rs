@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinrun_proto::{Moment, NodeId};
+use twinrun_proto::{Moment, NodeId, Seal};
 
 use super::Host;
 use crate::Log;
@@ -61,6 +61,8 @@ pub struct FollowerWatch {
     pub was_sent_entries: bool,
     /// As of the last [`FollowerWatch::sight`].
     pub is_level: bool,
+    /// The last [`Host::run`] that it has named.
+    pub run: Option<Seal>,
 }
 
 impl FollowerWatch {
@@ -77,6 +79,7 @@ impl FollowerWatch {
             advanced: (0, now),
             was_sent_entries: false,
             is_level: false,
+            run: None,
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinrun_proto::view::Placement;
-use twinrun_proto::{Moment, NodeId, limits};
+use twinrun_proto::{Moment, NodeId, Seal, limits};
 
 use super::allowance::Allowance;
 use super::followers::{FollowerWatch, ReplicaState};
@@ -87,6 +87,10 @@ impl Leading {
         self.misses_elector
     }
 
+    pub fn followers_runs(&self) -> impl Iterator<Item = Seal> {
+        self.followers.values().filter_map(|watch| watch.run)
+    }
+
     pub fn cannot_reach(&self, node: NodeId) -> bool {
         self.followers.get(&node).is_some_and(FollowerWatch::is_out_of_reach)
     }
@@ -141,12 +145,14 @@ impl Leading {
         from: ReplicaId,
         piggyback: Piggyback,
     ) {
-        let (Piggyback::Follower { verdicts, applied, health }, Some(progress)) =
+        let (Piggyback::Follower { verdicts, applied, health, run }, Some(progress)) =
             (piggyback, consensus.progress(from.node))
         else {
             return;
         };
-        self.watch(now, from.node).note_ack(now, progress.durable, applied, health);
+        let watch = self.watch(now, from.node);
+        watch.note_ack(now, progress.durable, applied, health);
+        watch.run = run;
         let log = consensus.log();
         for verdict in verdicts.into_iter().filter(|verdict| verdict.index <= log.last().index) {
             if log.membership_at(verdict.index).is_some_and(|members| members.is_voter(from)) {

@@ -50,6 +50,8 @@ pub struct Host {
     pub health: Health,
     /// Only this keeper's disk speaks for the placement, which may be a rehearsal's.
     pub doubts_placement: bool,
+    /// Names the run of the cluster that this keeper takes itself to be in, once a directory has told it.
+    pub run: Option<Seal>,
 }
 
 #[derive(Debug)]
@@ -202,6 +204,11 @@ impl Replicator {
     pub fn unreachable_newcomers(&self) -> impl Iterator<Item = NodeId> {
         let joining = self.placement.joining.iter().copied();
         joining.filter(|node| self.leading.as_ref().is_some_and(|it| it.cannot_reach(*node)))
+    }
+
+    /// As the leader: the [run](Host::run) that each follower has last named.
+    pub fn followers_runs(&self) -> impl Iterator<Item = Seal> {
+        self.leading.iter().flat_map(Leading::followers_runs)
     }
 
     pub fn log(&self) -> &Log {
@@ -685,7 +692,8 @@ impl Replicator {
         (self.ack_at, self.acked) = (Moment::NEVER, durable);
         if let Some((leader, message)) = self.consensus.acknowledgement() {
             let (applied, health) = (self.results.applied, host.health);
-            self.send(host.now, leader, message, Piggyback::Follower { verdicts, applied, health });
+            let piggyback = Piggyback::Follower { verdicts, applied, health, run: host.run };
+            self.send(host.now, leader, message, piggyback);
         }
     }
 
@@ -717,7 +725,12 @@ impl Replicator {
                         }
                         (Body::Ack(..), _) => {
                             let (applied, health) = (self.results.applied, host.health);
-                            Piggyback::Follower { verdicts: Verdicts::new(), applied, health }
+                            Piggyback::Follower {
+                                verdicts: Verdicts::new(),
+                                applied,
+                                health,
+                                run: host.run,
+                            }
                         }
                         _ => Piggyback::None,
                     };

@@ -142,8 +142,7 @@ fn a_rehearsals_keeper_that_reaches_two_keepers_credits_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "production has committed the rehearsal's credit")]
-fn known_issue_a_rehearsals_keeper_that_starts_within_reach_of_production_credits_nobody() {
+fn a_rehearsals_keeper_that_starts_within_reach_of_production_credits_nobody() {
     assert_not_credited(balance_beside_a_stray(2, true));
 }
 
