@@ -41,6 +41,8 @@ pub(crate) struct Record {
     pub stranded_retries: u64,
     /// An operator has given the keeper on the wrong disk an empty one.
     pub has_emptied_disk: bool,
+    /// A keeper has booted on the disk of a rehearsal that had run `recover`, and may apply that log again.
+    pub replays_recovery: bool,
     /// Of the feed, as they stood before a shard lost commits.
     pub consumers: Vec<crate::past_commits::Consumer>,
     /// The keys of the calls that were sent while the keeper that survived was behind.

@@ -99,9 +99,9 @@ impl Cluster {
     /// A send that the parent of a split must pass on can be overtaken by one that goes straight to the
     /// child. That is seldom seen, so any such send fails, unless a shard has gone back or computed wrongly.
     fn check_routes(&self) -> Result<(), Failure> {
-        let excuses =
-            [Trouble::Restore, Trouble::Rehearsal, Trouble::KeeperCorruption, Trouble::Scribbling];
+        let excuses = [Trouble::Restore, Trouble::KeeperCorruption, Trouble::Scribbling];
         let is_excused = marks::count_of(crate::runbook::FORCED_ELECTION) > 0
+            || self.record.replays_recovery
             || self.plan.troubles.iter().any(|it| excuses.contains(it));
         let late = "a send comes to a shard that its entity has left";
         match marks::count_of(late) == 0 || is_excused {

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use super::{Nemesis, SECOND};
+use twinrun_proto::disk::TERMS_PER_RECOVERY;
+
 use crate::{Cluster, Host, Image, Rehearsal, Trouble};
 
 impl Nemesis<'_> {
@@ -78,6 +80,8 @@ impl Nemesis<'_> {
         let loses = (other != keeper && self.cluster.world.happens(0.5)).then_some(other);
         let rehearsal = Rehearsal { starts, deposits, recovers, loses };
         let copy = self.cluster.rehearse(rehearsal).swap_remove(keeper.index());
+        self.cluster.record.replays_recovery |=
+            copy.shards().into_iter().any(|shard| copy.term(shard) >= TERMS_PER_RECOVERY);
         for _ in 0..self.pick(&[0, 1, 1, 3]) {
             self.disturb_keepers();
         }

@@ -220,3 +220,15 @@ fn known_issue_replaced_keepers_serve_nothing_with_new_workers_beside_an_old_dis
     let cluster = both_start_beside(ThirdDisk::FromBeforeTheRecovery);
     assert_they_do_not_serve(&mut with_new_workers(cluster));
 }
+
+/// The price of `replaced_keepers_that_restart_by_themselves_serve_nothing`: these two see just what those do.
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn known_issue_two_keepers_that_restart_together_go_on_while_the_third_is_down() {
+    let (mut cluster, third, survivors) = with_a_demoted_keeper();
+    cluster.cut_power(third);
+    survivors.into_iter().for_each(|keeper| cluster.kill(keeper));
+    survivors.into_iter().for_each(|keeper| cluster.restart(keeper));
+    cluster.run_for(15 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(1000), "the shard has stopped");
+}
