@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::{Nemesis, SECOND};
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 
+use super::{Nemesis, SECOND};
 use crate::{Cluster, Host, Image, Rehearsal, Trouble};
 
 impl Nemesis<'_> {
