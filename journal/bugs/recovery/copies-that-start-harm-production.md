@@ -39,5 +39,6 @@ The test of a rehearsal's change to the view and the client's three are not back
 
 - Perfect copies confirm writes, and the originals later serve without them. They are now only those of release 0.4, clones that keep their serial number, and those that share a `--machine-id-file`. To the originals that is a plain restart.
   Workers could fence every election, which is not tried. Each rollback of all disks would then need `recover`.
-- The rehearsal's keeper above.
-- The six cases of the model. The check that ended five of them in release 0.4 is not back. Nor is the one by which a keeper's HTTP port shunned a rehearsal's keeper, which has no test.
+- [Two keepers or disks of one rehearsal](running-rehearsal-is-followed-again.md) in one shard.
+
+One keeper alone is no longer followed, and [its sends are held](restarted-rehearsal-keeper-credits-production.md). The check by which a keeper's HTTP port shunned a rehearsal's keeper is not back, and has no test.

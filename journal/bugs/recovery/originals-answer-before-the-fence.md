@@ -1,6 +1,6 @@
 # The originals of moved disks answer reads until they hear from a worker
 
-**Open.**
+**Fixed for entities, unless every worker is stopped.**
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -9,7 +9,13 @@ With the workers paused, they give it for the whole pause. They confirm no write
 
 **Cause.** Only workers have the [fence](../../../docs/internals/replication.md#fences), and a read needs no worker.
 
-**Why it is not fixed.** Until a worker answers, the originals see exactly what they would after a full stop of a cluster that never moved. So any rule that holds back their reads makes every cluster's reads wait for a worker after a full stop.
-A wait with a time limit would only shorten the gap. No fix was tried. The manual promised too much, and now names the gap.
+**Fix.** A lane that starts answers for no entity until some worker has answered it, or the machine of each worker in its saved view has refused the connection (`awaits_fences` in `crates/keeper/src/lane/fences.rs`). There is no time limit.
 
-**Test.** `known_issue_the_originals_of_moved_disks_answer_no_read_before_they_hear_a_worker` in `testing/sim/tests/cases/copied_disks.rs`, which is expected to fail.
+**Cost.** After a keeper's restart, the shards that it leads give no reads or cancellations while all workers are paused or their machines are out of reach. No write could commit then either.
+
+**Tried, and not kept.** The first form also waited for workers that had joined since the start. The first calls to a new cluster were then turned away once, and `no_call_waits_long_for_a_split` failed.
+
+**What remains, and why.** If every worker is stopped, nothing that runs or is mounted on a keeper knows of the move. The originals see a full stop after which the keepers start first, as every upgrade does, and they answer reads until a worker starts.
+Operators' commands and the feed do not wait, as `recover` and a backup must work with no worker.
+
+**Tests.** `the_originals_of_moved_disks_answer_no_read_before_they_hear_a_worker` in `testing/sim/tests/cases/copied_disks.rs` was expected to fail, and passes unchanged. `known_issue_the_originals_of_moved_disks_answer_no_read_while_all_workers_are_stopped` shows what remains.

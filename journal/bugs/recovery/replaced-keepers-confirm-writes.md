@@ -1,6 +1,6 @@
 # Two keepers that `recover` replaced serve their old data, and confirm writes
 
-**Fixed wherever some running process or mounted disk has seen the recovery,** except for [the first reads](originals-answer-before-the-fence.md).
+**Fixed wherever some running process or mounted disk has seen the recovery.** Later fixes cover [the first reads](originals-answer-before-the-fence.md) and [workers that restart](restarted-workers-forget-replaced-disks.md).
 
 **Found by** an independent tester (a model), by reading. [The design](../../design/replaced-keepers.md#what-remains) had named the cases, and none had a test.
 
@@ -31,7 +31,7 @@ A second `recover` from the replaced disks takes a term above the fence, and so 
 A rehearsal that runs `recover` within reach of production's workers stops production, until `recover` is run there too. After a recovery, each ping and pong carries about 30 bytes for each recovered shard.
 If an operator goes back past two recoveries after all workers have restarted, Rust clients that saw the later one must restart too. One recovery is enough if the way back is the plain election beside an empty disk. That election also puts none of the abandoned run's effects in doubt, as no node knows of that run.
 
-**What remains, and why.** Suppose that the recovered keepers are down and all workers have restarted since. Then no process and no mounted disk has seen the recovery. The originals still serve a new client if:
+**What remains, and why.** Suppose that the recovered keepers are down and all workers have lost their files since. Then no process and no mounted disk has seen the recovery. The originals still serve a new client if:
 
 - One was only frozen. They see exactly what they would if C had died and the other had rebooted.
 - C starts on a disk from before the recovery. That is, bit for bit, a restart of all three. A rehearsal's disk for C counts like an old one.
@@ -40,4 +40,4 @@ If an operator goes back past two recoveries after all workers have restarted, R
 Each twin run is promised to serve. Revoked certificates would not help: the originals, and the HTTP callers that trust them, need not have the list.
 Replaced keepers that never stopped at all can also answer a new client's reads until their next ping of a worker, which takes up to 4 s.
 
-**Tests.** `testing/sim/tests/cases/replaced_keepers.rs`. Three of them show what remains, and are expected to fail.
+**Tests.** `testing/sim/tests/cases/replaced_keepers.rs`. Three of them show what remains, and are expected to fail. So is `known_issue_two_keepers_that_restart_together_go_on_while_the_third_is_down`, which shows the cost of the third vote.

@@ -142,6 +142,13 @@ fn the_originals_of_moved_disks_answer_no_read_before_they_hear_a_worker() {
     deposit_on_copies_and_go_back(Image::copied, Cluster::pause);
 }
 
+/// The originals see a full stop after which the keepers start first.
+#[test]
+#[should_panic(expected = "a confirmed deposit is lost")]
+fn known_issue_the_originals_of_moved_disks_answer_no_read_while_all_workers_are_stopped() {
+    deposit_on_copies_and_go_back(Image::copied, Cluster::kill);
+}
+
 #[test]
 fn a_move_is_undone_with_no_operator_even_across_a_full_stop() -> Result<(), Failure> {
     script(|cluster, keeper, _| {

@@ -1,0 +1,23 @@
+# Replaced disks serve again once all workers have restarted
+
+**Fixed, unless every worker has also lost its file.**
+
+**Found by** a model, as the remainder of [the fix for replaced keepers](replaced-keepers-confirm-writes.md).
+
+**How it shows.** `recover` or `disk moved` replaces some disks, and a deposit is confirmed. The keepers stop, every worker restarts, and the former disks start. They give the old balance, and confirm writes on top of it.
+
+**Cause.** The workers kept their fences only in memory.
+
+**Fix.** A worker saves them in [a file](../../../docs/operations/disks.md#what-workers-remember), and reads it before it takes a link. It shows them once on each link before its first report there.
+It used to do so at each dispatch of an earlier term, which a fence that outlives a restore would have made every dispatch.
+
+**Cost.** Workers now write one small file, after a recovery or a move only. The systemd unit gains a `StateDirectory`, and the chart an `emptyDir`.
+A restart of the workers no longer ends the stop that a rehearsal's `recover` causes within their reach. Only `recover` does.
+
+**What remains, and why.** Every worker may be new, as after a rollout of the chart, while the keepers that took over are down. Then no process and no mounted disk has seen the replacement.
+The former disks see, bit for bit, a power cut after which the workers were replaced. No rule can stop one of those runs and serve the other, and the second must serve with no operator.
+A volume for each of the chart's workers would narrow that, but Kubernetes refuses to add one to a StatefulSet that exists.
+The file is written just after the fence arrives, so a worker that dies in that moment lacks it too.
+
+**Tests.** `replaced_keepers_serve_nothing_after_all_workers_have_restarted` and `the_originals_of_moved_disks_answer_nobody_after_the_workers_restart` in the simulator. The second was expected to fail, and passes unchanged.
+Three tests with `new_workers` in their names show what remains. They now take the workers' files away.
