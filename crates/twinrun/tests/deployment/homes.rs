@@ -64,6 +64,38 @@ fn copies_of_every_disk_answer_nobody_until_an_operator_says_that_they_have_move
     deposit_everywhere(&http, "after", 2);
 }
 
+#[test]
+fn workers_that_have_all_restarted_still_shut_out_the_originals_of_moved_disks() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = small_cluster(dir.path());
+    let run = |args: &[&str]| twinrun(dir.path(), &[args, &["--cluster", "."]].concat());
+    let originals = KEEPERS.map(|keeper| swap_for_copy(&mut cluster, keeper));
+    restart_keepers(&mut cluster);
+    assert_none_starts(&cluster, "another folder");
+    run(&["disk", "moved", "keeper-0", "keeper-1"]).unwrap();
+    cluster.wait_until_ready().unwrap();
+
+    let workers = Vec::from_iter(cluster.manifest().workers().map(|it| it.name.clone()));
+    for worker in &workers {
+        let credentials = cluster.manifest().node(worker).unwrap().argv.iter();
+        let credentials = credentials.skip_while(|it| *it != "--credentials").nth(1).unwrap();
+        let file = Path::new(credentials).with_file_name(format!("{worker}.fences"));
+        eventually("the worker saves its fences", || file.exists());
+    }
+    for (keeper, original) in KEEPERS.iter().zip(originals) {
+        cluster.kill(keeper).unwrap();
+        let disk = data_dir(&cluster, keeper);
+        fs::remove_dir_all(&disk).unwrap();
+        fs::rename(original, disk).unwrap();
+    }
+    workers.iter().for_each(|worker| cluster.kill(worker).unwrap());
+    workers.iter().for_each(|worker| cluster.restart(worker).unwrap());
+    restart_keepers(&mut cluster);
+    eventually("the originals are shut out", || {
+        run(&["status"]).unwrap_or_else(|it| it).contains("went on without this disk")
+    });
+}
+
 fn damage_home(cluster: &Cluster, keeper: &str) {
     fs::write(data_dir(cluster, keeper).join("home"), "damaged").unwrap();
 }
