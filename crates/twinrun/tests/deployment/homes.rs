@@ -80,7 +80,7 @@ fn workers_that_have_all_restarted_still_shut_out_the_originals_of_moved_disks()
         let credentials = cluster.manifest().node(worker).unwrap().argv.iter();
         let credentials = credentials.skip_while(|it| *it != "--credentials").nth(1).unwrap();
         let file = Path::new(credentials).with_file_name(format!("{worker}.fences"));
-        eventually("the worker saves its fences", || file.exists());
+        eventually("the worker saves its fences", || fs::read(&file).is_ok());
     }
     for (keeper, original) in KEEPERS.iter().zip(originals) {
         cluster.kill(keeper).unwrap();
