@@ -18,6 +18,9 @@ use twinrun_cut::manifest::Manifest;
 use twinrun_keeper::image::{AfterCut, EffectRow, Head, restored_log};
 use twinrun_net::Identity;
 use twinrun_net::config::Config;
+use twinrun_proto::InvocationId;
+use twinrun_proto::commits::Cause;
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::{Disk, LogWrite, Store};
 use twinrun_proto::slots::Slot;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
@@ -160,7 +163,10 @@ impl Backup {
         let services = self.later_services(kind).into_iter().map(AfterCut::Service);
         let effects = self.later_for(kind).iter().filter(|it| is_held(&it.entity));
         let mut later: Vec<_> = services.chain(effects.cloned().map(AfterCut::from)).collect();
-        if kind == RestoreKind::Replacement && self.later.is_none() {
+        let calls = BTreeSet::from_iter(self.later_for(kind).iter().filter_map(call_behind));
+        let calls = calls.into_iter().filter(|(entity, _)| is_held(entity));
+        later.extend(calls.map(|(entity, id)| AfterCut::Call { entity, id }));
+        if kind == RestoreKind::Replacement && !self.has_all_effects(kind) {
             later.push(AfterCut::UnlistedEffects);
         }
         if !self.has_all_effects(kind) {
@@ -183,6 +189,14 @@ impl Backup {
         later.splice(..0, self.cut.loose_ends(shard, self.manifest.salt.unwrap_or_default()));
         restored_log(shard, head, &held.effects, &later, self.manifest.taken)
     }
+}
+
+/// The client's call that led to an effect.
+fn call_behind(effect: &EffectRow) -> Option<(Entity, InvocationId)> {
+    let cause = Cause::parse(effect.cause.as_deref()?, effect.entity.as_str());
+    let entity = cause.origin.map_or(Ok(effect.entity.clone()), str::parse).ok()?;
+    let id = KeyId::of(&entity, cause.idempotency_key).id;
+    Some((entity, id))
 }
 
 fn check_empty(data_dir: &Path) -> anyhow::Result<()> {

@@ -122,7 +122,9 @@ impl Content {
             EpochKey | PastStreamKey | InLineKey | LossesKey | InterventionKey | StrikesKey
             | TimerBaseKey | BackoffsKey | UncancelledKey => Self::Other,
             // An earlier restore has left these, and they hold for the next too.
-            UnbookedKey | LaterEffectsKey | DecidedEffectKey | ClosureKey => Self::Other,
+            UnbookedKey | LaterEffectsKey | LaterCallKey | DecidedEffectKey | ClosureKey => {
+                Self::Other
+            }
             // The next restore adds to these.
             LostSinceKey | LostTimeKey => Self::Other,
             // The restored shard's leaders replace it.

@@ -27,8 +27,8 @@ pub struct Admitted<'e> {
     pub handler: Option<HandlerId>,
     /// False if its key is known to have no row.
     pub may_be_barred: bool,
-    /// That of the send which has brought a delegated invocation's end, or one that an earlier release
-    /// has left off its own send.
+    /// That which a restore has left on its key, that of the send which has brought a delegated
+    /// invocation's end, or one that an earlier release has left off its own send.
     pub added_rerun: Option<Rerun>,
 }
 
@@ -64,7 +64,8 @@ impl<'e> Admitted<'e> {
     pub fn cause(&self, version: Version) -> Option<Cause<'e>> {
         match self.subject.idempotency_key() {
             Some(key) => {
-                let rerun = self.added_rerun.or_else(|| self.hold.as_ref()?.rerun());
+                let held = self.hold.as_ref().and_then(|it| it.rerun());
+                let rerun = self.added_rerun.map(|it| it.and(held)).or(held);
                 Some(Cause {
                     rerun,
                     ..Cause::new(self.token, key, self.subject.entity.name, version)

@@ -228,6 +228,7 @@ impl<'e> Parts<'_, 'e> {
                 AfterCut::DecidedEffect(it) => Effects { cx, outbox }.expect_decided(*it)?,
                 AfterCut::Began => lost_time::begin(cx, false)?,
                 AfterCut::UnlistedEffects => lost_time::begin(cx, true)?,
+                AfterCut::Call { entity, id } => lost_time::expect_repeat(cx, entity, id)?,
                 AfterCut::MayBeTold(key) => Effects { cx, outbox }.may_be_told(key)?,
                 AfterCut::UnendedSend(it) => sends::reopen(cx, *it)?,
                 AfterCut::Resumed(entity) => {

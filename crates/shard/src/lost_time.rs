@@ -2,17 +2,15 @@
 //!
 //! A restore knows when that time began. The shard's first leader ends it, before it runs any handler.
 
-use std::time::Duration;
-
-use twinrun_proto::Timestamp;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::{Entity, InvocationId, Timestamp};
 
 use crate::context::{Context, Halt};
-use crate::reruns::{latest_time, mark_waiting_work};
-use crate::rows::{LostSince, LostSinceKey, LostTimeKey};
+use crate::reruns::{add_lost_time, latest_time, mark_waiting_work};
+use crate::rows::{LaterCall, LaterCallKey, LostSince, LostSinceKey, LostTimeKey};
 use crate::sends::Outbox;
 
 /// A restore's own entries have the time of its cut. An earlier restore's time may not have ended yet.
@@ -29,7 +27,7 @@ pub fn begin(cx: &mut Context, has_unlisted_effects: bool) -> Result<(), Damaged
 }
 
 /// A replaced cluster has stopped before this one starts. Until then it may have done any of the cut's
-/// open work, so that is a rerun here, unless an archive has listed the effects that it led to.
+/// open work, so that is a rerun here, unless an archive shows that it has sent no later effect.
 pub fn end(
     cx: &mut Context,
     outbox: &mut Outbox,
@@ -42,9 +40,7 @@ pub fn end(
     cx.tables.remove(&LostSinceKey)?;
 
     // The cluster that an earlier restore replaced may have done this cut's open work too.
-    let mut total = cx.tables.open(&LostTimeKey)?;
-    *total.row.get_or_insert(Duration::ZERO) += now - cut;
-    cx.tables.save(&total);
+    add_lost_time(cx, now - cut)?;
 
     if has_unlisted_effects {
         let until = now + MISDATED_BY;
@@ -52,4 +48,20 @@ pub fn end(
         mark_waiting_work(cx, outbox, shards, (until, rerun), rerun)?;
     }
     Ok(())
+}
+
+pub fn expect_repeat(cx: &mut Context, entity: Entity, id: InvocationId) -> Result<(), Damaged> {
+    let slot = cx.tables.open(&LaterCallKey(id))?;
+    cx.tables.replace(&slot, Some(&LaterCall { entity }));
+    Ok(())
+}
+
+/// The mark of a client's call, if it led the replaced cluster to an effect that the cut lacks.
+#[cold]
+pub fn rerun_of_call(cx: &mut Context, id: InvocationId) -> Result<Option<Rerun>, Damaged> {
+    if cx.tables.size_of(&LaterCallKey(id))? == 0 {
+        return Ok(None);
+    }
+    let lost = cx.tables.get(&LostTimeKey)?.unwrap_or_default();
+    Ok(Some(Rerun::within(lost + MISDATED_BY)))
 }

@@ -17,8 +17,8 @@ use crate::context::{Context, Halt};
 use crate::effects::Effects;
 use crate::history;
 use crate::rows::{
-    BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, PoliciesKey, QueuedKey, ReachedKey, SalvageKey,
-    TimerKey,
+    BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, LostTimeKey, PoliciesKey, QueuedKey,
+    ReachedKey, SalvageKey, TimerKey,
 };
 use crate::sends::{Outbox, catch_up, disowned};
 
@@ -54,6 +54,7 @@ fn mark_open_work(
     let lost_from = lost_from(cx)?;
     let lost_until = cx.entry.at + MISDATED_BY;
     let rerun = Rerun::on_one_shard(lost_until - lost_from);
+    add_lost_time(cx, lost_until - lost_from)?;
     // A thawed leader dates its rows later than the lost commits did the same work. So the work may have
     // run at any time since the loss, and a timer may have been due earlier by the length of the freeze.
     let frozen_for = latest_time(cx)? - lost_from;
@@ -63,6 +64,13 @@ fn mark_open_work(
     // This comes first, so that what the effects post is not taken for older than it is.
     mark_waiting_work(cx, outbox, shards, (not_due, of_timer), |_| rerun)?;
     Effects { cx, outbox }.recovered(rerun, has_all_claims)
+}
+
+pub fn add_lost_time(cx: &mut Context, time: std::time::Duration) -> Result<(), Damaged> {
+    let mut total = cx.tables.open(&LostTimeKey)?;
+    *total.row.get_or_insert_default() += time;
+    cx.tables.save(&total);
+    Ok(())
 }
 
 /// This comes before all else, as the sends must have their marks when they are stated again.

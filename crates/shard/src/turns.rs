@@ -121,6 +121,9 @@ impl<'e> Turns<'_, 'e> {
                     Some(_) => return Err(Halt::Void("the ID is used")),
                 }
                 admitted.token = cx.caller;
+                if cx.entry.is_restored {
+                    admitted.added_rerun = crate::lost_time::rerun_of_call(cx, subject.id.id)?;
+                }
             }
         }
         if cx.tables.may_have_locks()? {

@@ -50,7 +50,7 @@ impl<'e> Turns<'_, 'e> {
             body: codec::encode(hosted),
             purpose: Purpose::Hosted,
             bounce: None,
-            cause: Some(cause.text(from)),
+            cause: Some(Cause { rerun: admitted.added_rerun, ..cause }.text(from)),
             is_direct: false,
         };
         let send = self.outbox.post(self.cx, &send)?;

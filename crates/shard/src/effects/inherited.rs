@@ -27,11 +27,17 @@ pub(super) const MAY_BE_REPEAT: &str = "it is not sent, as commits that a forced
 
 impl Effects<'_, '_> {
     /// A restore or an operator is taking over this effect, which its invocation may still await.
-    pub(super) fn mark_as_inherited(&self, row: &mut EffectRow) {
+    pub(super) fn mark_as_inherited(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
         let is_awaited = row.stage == Stage::Inline && row.origin.kind == Kind::Inline;
-        if is_awaited && self.cx.entry.is_restored && !self.replays_earlier_release() {
+        if is_awaited && self.has_lost_commits()? && !self.replays_earlier_release() {
             row.origin.kind = Kind::Inherited;
         }
+        Ok(())
+    }
+
+    /// The commits that a forced recovery has lost are to this shard what the old cluster is to a restore.
+    fn has_lost_commits(&mut self) -> Result<bool, Damaged> {
+        Ok(self.cx.entry.is_restored || self.cx.tables.size_of(&LostTimeKey)? > 0)
     }
 
     pub fn may_be_told(&mut self, key: EffectKey) -> Result<(), Damaged> {
@@ -44,7 +50,7 @@ impl Effects<'_, '_> {
     /// The old cluster is ahead of this one by at most the time that the restore has lost.
     pub(super) fn doubt_outcomes_handlers(&mut self, row: &mut EffectRow) -> Result<(), Damaged> {
         let entry = self.cx.entry;
-        if entry.is_restored && entry.version >= Version::GUARDED_REPEATS {
+        if self.has_lost_commits()? && entry.version >= Version::GUARDED_REPEATS {
             let cut = self.cx.tables.get(&LostSinceKey)?.map_or(entry.at, |it| it.cut);
             let lead = self.cx.tables.get(&LostTimeKey)?.unwrap_or_default();
             let earliest = Timestamp(cut.0.saturating_sub(lead.as_micros() as u64));

@@ -48,7 +48,7 @@ impl Effects<'_, '_> {
             if matches!(row.state(), EffectState::Pending) {
                 row.detail = "it was open in the backup that this cluster was restored from".into();
             }
-            this.mark_as_inherited(row);
+            this.mark_as_inherited(row)?;
             this.mark_as_checked(row);
             row.leave_to_operator();
             Ok(Row::Keep)
@@ -68,7 +68,7 @@ impl Effects<'_, '_> {
                     if !row.is_stopped {
                         row.detail = "an operator withheld it".into();
                     }
-                    this.mark_as_inherited(row);
+                    this.mark_as_inherited(row)?;
                     this.doubt_outcomes_handlers(row)?;
                     row.leave_to_operator();
                     AdminAnswer::Done

@@ -28,17 +28,19 @@ pub enum AfterCut {
     MayBeTold(EffectKey),
     /// That life began at the time of this entry.
     Began,
-    /// No archive lists the effects that were sent in it.
+    /// It may have sent effects that the cut lacks.
     UnlistedEffects,
     /// Any restore ends the invocation that is suspended on this entity, as the entity was deleted later.
     ResumedAndDeleted(Entity),
+    /// A client's call of this entity led to such an effect.
+    Call { entity: Entity, id: InvocationId },
 }
 
 /// The last time that a leader has logged as proven. A forced recovery counts the lost time from it.
 #[derive(Serialize)]
 pub struct ReachedKey;
 
-/// Its row has the sum of the times that restores have lost, once those have ended.
+/// Its row has the sum of the times that restores and forced recoveries have lost, once those have ended.
 #[derive(Serialize)]
 pub struct LostTimeKey;
 
@@ -90,6 +92,15 @@ impl From<EffectRow> for AfterCut {
 /// Its row has the services that had such effects, and have not been resumed since.
 #[derive(Serialize)]
 pub struct UnbookedKey;
+
+/// A repeat of this call is a rerun, as it can pay on any entity and through any service.
+#[derive(Serialize)]
+pub struct LaterCallKey(pub InvocationId);
+
+#[derive(Serialize, Deserialize)]
+pub struct LaterCall {
+    pub entity: Entity,
+}
 
 /// What an effect has in common with its repeat. Its key is not that, as the sends and timers that run
 /// again after a restore get new IDs.

@@ -37,8 +37,8 @@ pub use self::ids::{Bar, Bucket, BucketKey, IdRow, KeyRow, KeyWindow, KeyWindowK
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::later_effects::{
-    AfterCut, DecidedEffect, DecidedEffectKey, IssuedEffect, LaterEffects, LaterEffectsKey,
-    LostSince, LostSinceKey, LostTimeKey, ReachedKey, UnbookedKey,
+    AfterCut, DecidedEffect, DecidedEffectKey, IssuedEffect, LaterCall, LaterCallKey, LaterEffects,
+    LaterEffectsKey, LostSince, LostSinceKey, LostTimeKey, ReachedKey, UnbookedKey,
 };
 pub use self::loans::{
     Borrowed, BorrowedKey, CallPause, CallPauseKey, Delegation, DelegationKey, Loan, LoanKey,
@@ -157,6 +157,7 @@ book! {
         b'c' UncancelledKey<'_> => Uncancelled: entity,
         b'e' EffectKey => EffectRow: entity,
         b'f' LaterEffectsKey<'_> => LaterEffects: entity,
+        b'g' LaterCallKey => LaterCall: entity,
         b'i' DecidedEffectKey => DecidedEffect: entity,
         b'h' HoldKey<'_> => Hold: entity,
         b'r' BackoffsKey<'_> => Backoffs: entity,

@@ -118,6 +118,34 @@ fn a_payout_that_is_repeated_under_another_key_stays_listed_under_its_own() {
 }
 
 #[test]
+fn the_repeat_of_a_call_that_led_to_a_later_effect_pays_on_no_entity() {
+    for (key, state) in [("order", Unknown), ("another", Pending)] {
+        let mut rig = start(true);
+        let id = call("order").id();
+        rig.apply(vec![later(AfterCut::Call { entity: account("ann"), id })]);
+        let (handler, body) = ("pay".into(), "5".into());
+        let sends = vec![Outgoing { to: account("bob"), handler, body, delay: None, bounce: None }];
+        let commit = Ending::Commit(Commit { sends, ..rig.commit(&account("ann")) });
+        let turn = rig.turn(&call(key), commit);
+        let send = deliver(&mut rig, turn);
+        let payouts = pay(&mut rig, &send, ["rent"]);
+        assert_eq!(states(&mut rig, payouts), [state]);
+    }
+}
+
+#[test]
+fn the_outcome_handler_of_a_repeat_that_is_withheld_after_a_recovery_sends_nothing() {
+    let mut rig = start(false);
+    let recovered = rig.apply(vec![Item::Recovered { shards: 1, has_archiver: false }]);
+    rig.apply(vec![accept(prove(batch_in(recovered.statements)))]);
+    let [rent] = pay(&mut rig, &call("order"), ["rent"]);
+    rig.apply(vec![Item::Withhold(rent)]);
+    let outcome = deliver(&mut rig, settle(rent, true));
+    let fee = pay(&mut rig, &outcome, ["fee"]);
+    assert_eq!(states(&mut rig, fee), [Unknown]);
+}
+
+#[test]
 fn no_operator_overrules_a_report_that_an_unbooked_payout_was_made() {
     for is_repeated in [false, true] {
         let (mut rig, rent) = lacking_the_rent();

@@ -190,6 +190,27 @@ fn resume_bank(site: &Site) -> Result<String, String> {
     site.try_run(&[&"service", &"resume", &"bank"])
 }
 
+/// The other input stands for a handler that picks its payee by a state which the restore has changed.
+#[test]
+fn a_later_payout_is_not_sent_again_when_its_calls_repeat_makes_it_on_another_entity() {
+    let (dir, archive, old) = start("24h");
+    let time = await_archive(&old);
+    old.invoke("specimen/payer give", "rent", json!([["first", "everything"]]));
+    eventually("it is paid", || old.payouts() == 1);
+    let paid = old.payout_keys().remove(0);
+    drop(old);
+    restore(&archive, &dir.path().join("new"), &["--replaces", "--until", &time]).unwrap();
+
+    let new = Site::start(&dir.path().join("new"), |_| {});
+    new.run(&format!("effects settle {paid} --performed true --close --by test"));
+    resume_bank(&new).unwrap();
+    new.invoke("specimen/payer give", "rent", json!([["second", "everything"]]));
+    eventually("it is sent or listed", || new.payouts() + new.effect_keys("unknown").len() > 0);
+    assert_eq!(new.payouts(), 0);
+    new.invoke("specimen/payer give", "tax", json!([["second", "everything"]]));
+    eventually("a new one is paid", || new.payouts() == 1);
+}
+
 #[test]
 fn a_later_payout_is_not_sent_again_when_another_call_leads_to_it() {
     let (dir, archive, old) = start("24h");
