@@ -116,3 +116,34 @@ fn a_child_that_is_filled_again_by_its_parent_sends_no_effect_again() {
     cluster.set_bank_paused(false);
     assert!(cluster.settle_without_a_second_payout() > 0);
 }
+
+/// The abandoned run has listed the payouts as unknown, so an operator may have made them by hand.
+/// The workers are down throughout it, as a worker that had seen it would force the second election too.
+#[test]
+#[should_panic(expected = "they will be sent")]
+fn known_issue_a_recovery_that_goes_back_beside_an_empty_disk_puts_effects_in_doubt() {
+    let mut cluster = Cluster::with_shards(0, 1);
+    let [survivor, replaced @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    cluster.start_payouts();
+    cluster.run_for(SECOND);
+    replaced.into_iter().for_each(|keeper| cluster.sever([survivor, keeper]));
+    cluster.run_for(5 * SECOND);
+    cluster.workers().into_iter().for_each(|worker| cluster.kill(worker));
+
+    let empty = cluster.rejoined_disk();
+    let mut originals = Vec::from_iter(replaced.map(|keeper| (keeper, cluster.image(keeper))));
+    originals.push((survivor, empty.clone()));
+    for disks in [Vec::from_iter(replaced.map(|keeper| (keeper, empty.clone()))), originals] {
+        disks.iter().for_each(|(keeper, disk)| cluster.swap_disk(*keeper, disk.clone()));
+        disks.iter().for_each(|(keeper, _)| cluster.restart(*keeper));
+        cluster.heal();
+        cluster.run_for(5 * SECOND);
+        cluster.recover_all().unwrap();
+        cluster.run_for(5 * SECOND);
+    }
+    cluster.workers().into_iter().for_each(|worker| cluster.restart(worker));
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.effects(EffectState::Pending).unwrap().is_empty(), "they will be sent");
+}
