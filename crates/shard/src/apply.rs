@@ -100,6 +100,7 @@ impl<'e> Parts<'_, 'e> {
                             proven.batch.stream.from,
                             term,
                         )?,
+                        Control::Unended(sends) => sends::reopening::reopen_own(self.cx, sends)?,
                         Control::CaughtUp(term) => {
                             sends::catch_up::note_answer(self.cx, proven.batch.stream.from, term)?
                         }
@@ -230,7 +231,7 @@ impl<'e> Parts<'_, 'e> {
                 AfterCut::UnlistedEffects => lost_time::begin(cx, true)?,
                 AfterCut::Call { entity, id } => lost_time::expect_repeat(cx, entity, id)?,
                 AfterCut::MayBeTold(key) => Effects { cx, outbox }.may_be_told(key)?,
-                AfterCut::UnendedSend(it) => sends::reopen(cx, *it)?,
+                AfterCut::UnendedSend(it) => sends::reopening::reopen(cx, *it)?,
                 AfterCut::Resumed(entity) => {
                     Turns { cx, inbox, outbox, arena }.abandon(&entity, false)?
                 }

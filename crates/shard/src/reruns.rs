@@ -20,7 +20,7 @@ use crate::rows::{
     BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, LostTimeKey, PoliciesKey, QueuedKey,
     ReachedKey, SalvageKey, TimerKey,
 };
-use crate::sends::{Outbox, catch_up, disowned};
+use crate::sends::{Outbox, catch_up, disowned, reopening};
 
 /// An archive that was on before the loss has the claim of every effect that was sent, and lets none go
 /// if the log has lost any of those. So the open effects themselves are not in doubt then. But it knows
@@ -61,6 +61,7 @@ fn mark_open_work(
     let not_due = lost_until + frozen_for;
     let of_timer = |due: Timestamp| Rerun::on_one_shard(not_due - due.max(lost_from + frozen_for));
 
+    reopening::announce(cx, outbox, shards)?;
     // This comes first, so that what the effects post is not taken for older than it is.
     mark_waiting_work(cx, outbox, shards, (not_due, of_timer), |_| rerun)?;
     Effects { cx, outbox }.recovered(rerun, has_all_claims)

@@ -70,7 +70,7 @@ pub struct Outstanding {
     pub handler: Name,
 }
 
-/// A direct send that is in its receiver's queue, as a restore names it to its sender.
+/// A direct send that is in its receiver's queue, as a restore or a recovery names it to its sender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnendedSend {
     pub send: TrackedSend,

@@ -10,7 +10,7 @@ use twinrun_proto::{Entity, ShardId, codec};
 
 use super::Outbox;
 use crate::context::Context;
-use crate::rows::{Attempt, Deletion, Queued};
+use crate::rows::{Attempt, Deletion, Queued, UnendedSend};
 
 /// What shards tell each other, in order with their sends.
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,6 +57,8 @@ pub enum Control {
     OwnStreamEnded(u64),
     /// To the parent, behind `KeepsRows`: that position.
     YourStreamEnded(u64),
+    /// To every shard: these direct sends are in the queue of a shard that has lost commits.
+    Unended(Vec<UnendedSend>),
 }
 
 /// Takes the place of the child's spans of one origin, from the page `first` on.

@@ -21,7 +21,7 @@ mod order;
 mod outbox;
 mod progress;
 mod queue;
-mod reopening;
+pub(crate) mod reopening;
 mod sequels;
 pub(crate) mod timers;
 
@@ -36,7 +36,6 @@ pub use self::outbox::first_position;
 pub use self::progress::{is_pending, recall_bytes, sends_of};
 pub(crate) use self::progress::{progress, refusal};
 pub(crate) use self::queue::Received;
-pub(crate) use self::reopening::reopen;
 pub(crate) use self::sequels::waiting_sequels;
 pub(crate) use self::timers::{Timers, fire};
 pub use crate::entry::{Receiving, Sending};

@@ -121,6 +121,7 @@ pub(crate) fn receive(
         Control::Erase(_)
         | Control::DeleteAgain(_)
         | Control::Recovered(_)
+        | Control::Unended(_)
         | Control::CaughtUp(_) => unreachable!("it is not about a split"),
         Control::Forget => salvage::forget(cx),
         Control::AdoptSalvaged(routes) => salvage::adopt(cx, routes),

@@ -333,3 +333,24 @@ fn a_child_with_no_logged_time_counts_the_lost_time_from_its_parents() {
     shards.fire_after(CHILD, 10 * MINUTE);
     assert_eq!(shards.pay_for_send(CHILD, vec![]), Pending, "a timer that was not due is withheld");
 }
+
+#[test]
+fn a_sender_forgets_how_a_send_ended_once_its_receiver_has_lost_that() {
+    let (mut shards, payer) = (Shards::new().at(Version::MARKED_RERUNS), entity_of(PARENT));
+    let to = entity_of(OTHER);
+    assert!(shards.commit(PARENT, &payer, "rent", vec![send(&to, 1, None)]));
+    shards.deliver_but(None);
+    let id = shards.rig(OTHER).state.tables.all::<QueuedKey>().unwrap().next().unwrap().id;
+    let is_pending = |shards: &mut Shards| {
+        crate::sends::is_pending(&mut shards.rig(PARENT).state.tables, id.into()).unwrap()
+    };
+    // The commit that this reports is then lost.
+    let send = TrackedSend { id, from: payer, to };
+    let report = proven(OTHER, twinrun_proto::stream::Report { send, refusal: None });
+    assert!(shards.apply(PARENT, Item::Sending(Sending::Settle(Box::new(report)))));
+    assert!(!is_pending(&mut shards));
+
+    shards.recover(OTHER);
+    shards.deliver_but(None);
+    assert!(is_pending(&mut shards));
+}
