@@ -288,3 +288,19 @@ fn a_half_deleted_timeline_stops_a_restore_only_if_it_may_have_carried_on_the_bo
     family.delete_cuts_but_the_fence(0);
     family.replace(2, &[]).unwrap();
 }
+
+/// Nothing that is left in the archive says when that timeline ended, so it could be a damaged successor.
+#[test]
+#[should_panic(expected = "the restore waits until the deletion is finished")]
+fn known_issue_a_predecessor_that_no_keeper_saw_whole_does_not_stop_a_restore() {
+    let (mut family, first) = Family::found();
+    drop(first);
+    family.replace(0, &[]).unwrap();
+    family.delete_cuts_but_the_fence(0);
+    drop(family.start_last());
+    let Err(refused) = family.replace(1, &[]) else { return };
+    assert!(refused.contains("delete the rest of its folder `cuts`"), "{refused}");
+    fs::remove_dir_all(family.archive.join(&family.timelines[0]).join("cuts")).unwrap();
+    family.replace(1, &[]).unwrap();
+    panic!("the restore waits until the deletion is finished");
+}
