@@ -12,4 +12,7 @@ Handing the destroyed tokens to the new process would need no wait at all. It wa
 
 **What is left.** A stop still waits 90 s for a shard that is down or behind a broken link. It took the tester 11 s when all nodes were stopped at once.
 
+Two more cures were weighed later, on reading, and neither was built. The new process could inherit the destroyed tokens under a seal, but a leader logs the loss of a replaced process before it has an answer, and a stop leaves no process to inherit them.
+A keeper that stops could withdraw the claims that it has not delivered. But its followers may stop first, and a log without that withdrawal can then win the election.
+
 **Tests.** `a_crashed_worker_restarts_while_a_shard_is_down` in `crates/twinrun/tests/worker`. Two expected failures beside it show the claims that become unknown.

@@ -28,4 +28,4 @@ Timers count only once they are overdue, so those that are set far ahead still g
 
 **Tests.** `sends_that_double_stop_growing` and the five around it in `testing/sim/tests/cases/rooms.rs`, and those of `multipliers.rs`.
 The first was an expected failure that wanted a stop one second after the slowing. It now waits for the cap, and tries five handlers on one shard and on three.
-`known_issue_sends_that_double_between_two_entities_of_different_shards_stop_growing` is expected to fail.
+`known_issue_sends_that_double_between_two_entities_of_different_shards_stop_growing` and the test after it are expected to fail.

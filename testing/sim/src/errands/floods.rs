@@ -41,6 +41,7 @@ pub(super) fn register(app: App) -> App {
         .internal("pong", pong)
         .public("swell", swell)
         .public("echo", echo)
+        .public("hoard", hoard)
         .public("branch", branch)
         .public("serve", serve)
         .internal("volley", volley)
@@ -106,6 +107,13 @@ async fn echo(cx: Context<Sack>, number: u32) -> Result<()> {
     let [now, later] = [2 * number % 1009, (2 * number + 1) % 1009];
     cx.send(&now.to_string(), echo, now);
     cx.send(&later.to_string(), echo, later).after(Duration::from_secs(1));
+    Ok(())
+}
+
+/// Like [`echo`], but its timers are set far ahead.
+async fn hoard(cx: Context<Sack>, (): ()) -> Result<()> {
+    cx.send(cx.key(), hoard, ());
+    cx.send(cx.key(), hoard, ()).after(Duration::from_secs(3600));
     Ok(())
 }
 

@@ -349,6 +349,18 @@ fn known_issue_sends_that_double_between_two_entities_of_different_shards_stop_g
     assert!(comes_to_rest(&mut cluster, 5), "the backlog still grows");
 }
 
+/// The cap is 256 here.
+#[test]
+#[should_panic(expected = "its timers still gather")]
+fn known_issue_a_handler_that_sends_to_itself_both_at_once_and_far_ahead_is_stopped() {
+    let mut cluster = funded(|plan| plan.tuning.open_invocations = 16);
+    let before = cluster.executions();
+    cluster.start_on_sack(0, "hoard", &());
+    let has_stopped = comes_to_rest(&mut cluster, 5);
+    assert!(cluster.executions() - before > 3 * 256);
+    assert!(has_stopped, "its timers still gather");
+}
+
 /// The first send is put off for 100 ms, as by a lookup that fails.
 #[test]
 #[should_panic(expected = "a later send has passed it")]
