@@ -11,6 +11,8 @@ A handler that sent to itself both at once and after a second was not even slowe
 A handler with such a surplus keeps to about 640 sends a second once the brake is fully on, and is stopped once 262,144 wait in the shard. `status` names it, and the alert `SendsMultiply` fires.
 To pause and resume it lets twice as many wait. Sends that a handler makes for itself are now added up, whenever they are due.
 
+At first only the surplus was weighed by the size of its sends. On real processes, sends of 64 KB moved the leaders, and each new one let a whole cap more through. The whole backlog is now weighed.
+
 **Rejected.**
 
 | Option | Why |

@@ -39,7 +39,7 @@ struct Handler {
     total: Tally,
     window: Tally,
     surplus: f64,
-    /// How many sends wait by the last count, with its large ones counted for more.
+    /// How many sends wait by the last count, if each is as large as its own.
     waiting: f64,
     /// The cap that an operator has given it.
     raised_cap: f64,
@@ -168,7 +168,8 @@ impl Handler {
             self.surplus = self.surplus.min(backlog as f64);
         }
         let weight = self.total.weight();
-        self.waiting = (backlog as f64 - self.surplus).max(0.) + self.surplus * weight;
+        // Much of the backlog may be what this handler made under an earlier leader.
+        self.waiting = self.surplus.max(backlog as f64) * weight;
         let is_over = self.surplus * weight > threshold && self.waiting > cap.max(self.raised_cap);
         if is_over && self.pace != Pace::Stopped {
             let handler = self.name.as_str();
@@ -269,6 +270,14 @@ mod tests {
             let pressure = Pressure { backlog, is_warned, ..HUGE };
             assert_eq!(stopped_after("100a>aa", bytes, pressure), stopped, "{backlog} waiting");
         }
+    }
+
+    #[test]
+    fn a_backlog_from_before_this_leader_weighs_as_much_as_the_sends_that_it_sees() {
+        let mut it = Multipliers::new(1000, 8000);
+        run(&mut it, "11a>aa", 100 * BYTES_PER_SEND);
+        it.end_window(Pressure { backlog: 81, ..HUGE });
+        assert!(it.holds_back(kind('a')));
     }
 
     #[test]
