@@ -47,6 +47,22 @@ fn a_payroll_that_is_run_again_pays_each_row_once() {
 }
 
 #[test]
+fn a_row_that_stays_open_holds_up_no_other_entitys_later_rows() {
+    let rig = Rig::start(|_| {});
+    rig.fund("ann", 5);
+    run(&rig, 0, "handler pause account/credit");
+    let rows = "key,entity,handler,to,amount\n1,account/ann,transfer,cy,4\n2,account/ann,withdraw,,1\n\
+                3,account/bob,deposit,,3\n4,account/bob,withdraw,,2";
+    std::fs::write(rig.dir().join("rows.csv"), rows).unwrap();
+    // On a busy host, Bob's rows can outlast the wait too.
+    eventually("only Ann's second row is left", || {
+        let shown = run(&rig, 75, "invoke --file rows.csv --wait 2");
+        shown.contains("2 committed, 1 pending, 1 not sent").then_some(())
+    });
+    assert_eq!([rig.balance("ann"), rig.balance("bob")], [1, 1]);
+}
+
+#[test]
 fn a_row_that_has_committed_is_not_called_refused_when_its_repeat_is() {
     let rig = Rig::start(|_| {});
     let token = rig.new_token("invoke");

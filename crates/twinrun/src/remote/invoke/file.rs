@@ -42,8 +42,10 @@ struct Run {
     client: Client,
     output: Output,
     in_order: bool,
-    /// When the cluster last answered a row, or else when the run began.
+    /// When the cluster last answered a row, or else when the round began.
     answered_at: Cell<Instant>,
+    /// This ends only a round, as its last rows may be those of entities that are held up.
+    is_silent: Cell<bool>,
     is_stopped: Cell<bool>,
     /// Those with a row that a later run may yet commit. A row that needs it would be declined for good.
     unsettled: RefCell<HashSet<Entity>>,
@@ -59,12 +61,13 @@ pub async fn run(
     output: Output,
 ) -> anyhow::Result<()> {
     let answered_at = Instant::now().into();
-    let (is_stopped, unsettled, outcomes, first_failure) = Default::default();
+    let (is_silent, is_stopped, unsettled, outcomes, first_failure) = Default::default();
     let run = Run {
         client,
         output,
         in_order,
         answered_at,
+        is_silent,
         is_stopped,
         unsettled,
         outcomes,
@@ -111,7 +114,15 @@ impl Run {
         for mut round in rounds {
             round
                 .retain(|row| !self.unsettled.borrow().contains(row.invocation.request().entity()));
-            let rows = stream::iter(round.into_iter().take_while(|_| !self.is_stopped.get()));
+            self.answered_at.set(Instant::now());
+            self.is_silent.set(false);
+            let rows = stream::iter(round.into_iter().filter(|row| {
+                let is_sent = !self.is_stopped.get() && !self.is_silent.get();
+                if !is_sent {
+                    self.unsettled.borrow_mut().insert(row.invocation.request().entity().clone());
+                }
+                is_sent
+            }));
             let all = rows
                 .for_each_concurrent(at_once, async |row| self.note(row, self.invoke(row).await));
             // Tokio's own budget would make the rows that have ended look unready, again and again.
@@ -130,7 +141,7 @@ impl Run {
             match &ended {
                 Err(Error::Forbidden(_)) => self.is_stopped.set(true),
                 _ if !is_open => self.answered_at.set(Instant::now()),
-                _ if is_silent => self.is_stopped.set(true),
+                _ if is_silent => self.is_silent.set(true),
                 _ => {}
             }
             if let Some(earlier) = doubt {
