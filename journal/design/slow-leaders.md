@@ -33,3 +33,7 @@ A keeper whose lanes all lead shows a slow processor only by its stalls.
 
 Probes first drew their latency from the simulator's dice, and three scripts failed that rest on their luck: `a_holder_stays_if_a_peer_dies_just_as_its_successor_is_ready`,
 `a_snapshot_takes_far_fewer_round_trips_than_it_has_chunks` and `sends_that_double_are_slowed_leave_room_for_clients_and_stop_when_paused`. Probes now take the typical latency, and those scripts are unchanged.
+
+They were later run on 40 other sets of seeds. The last two passed on all. The first failed on one set, and then on 2 of 405 single seeds.
+It kills its peer at the second demotion, as it expects the directory to move first. In the failure that we traced, the shard's snapshot was installed before the directory's, so the shard had finished its move and had no demotion to take back.
+The shard went on with two voters, as it should. So the script rests on that order, and the product was not at fault.

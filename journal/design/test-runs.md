@@ -327,3 +327,13 @@ All testers were models that had not written the code. The first three had `f25e
 The record did not check E17, F4, F8, the time limits, forced recoveries or changes of schema.
 
 10,000 fresh seeds from 881000000 ran at `19d22550`, in ten modes. [Nine failed](../bugs/recovery/whole-call-is-listed-after-a-lost-split.md), all of `--lost-split --purses`.
+
+## Three leads before release 0.6
+
+| Lead | What we found |
+| --- | --- |
+| `a_rehearsals_bare_election_does_not_undo_a_commit_after_failed_elections` stops if a further entry is in flight at the power cut | It repeats with a deposit 2 to 4 ms before the cut. Only one sound keeper then conflicts with the rehearsal's disk. That is one against one, which [stops a shard](../../docs/internals/replication.md#forks) until the disk is set aside. No wrong balance was given. |
+| `a_rehearsal_that_restarted_with_two_voters_does_not_undo_the_last_commit` then fails for a false alarm of a fork | The alarm is true. The script makes its rehearsal by hand, so the audit does not know of it. Its balances were right. |
+| One of two restarted voters does not say that the third keeper has no log | Both said so in 659 of 660 samples of that stop. In the other only one did, for one sample. We did not find why. |
+
+`check_routes` excused every plan that could have a rehearsal. It now excuses one only once a keeper has booted on a disk that was through that rehearsal's `recover`.

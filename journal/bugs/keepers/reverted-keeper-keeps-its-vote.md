@@ -27,4 +27,8 @@ After a pause of over 0.5 s, the packets that waited are dropped and sent again.
 No rule between those two can serve in one run and wait in the other. A revert by under 0.5 s passes too.
 By reading, so do the entries of a reverted leader that is restarted before it has heard any peer. No test shows that.
 
+**Tried, and not kept.** We had each replica give up its vote once its process had stood still for over 0.5 s, which is how a hidden revert looks from inside. That cured the script.
+But `a_leader_that_is_only_busy_keeps_its_place` failed, and so did `a_dead_keeper_is_given_up_although_the_directory_keeps_changing_leaders`, where the dead keeper was never replaced.
+One pause beside one dead keeper would stop a shard, and a revert by under 0.5 s would still pass. To wait only until the third keeper has been heard stops in the same runs.
+
 **Tests.** `testing/sim/tests/cases/reverted_machines.rs`, of which the last shows what remains and is expected to fail. The rule's own tests are in `crates/replication/src/replicator/reverts.rs`.

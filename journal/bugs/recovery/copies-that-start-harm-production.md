@@ -38,7 +38,9 @@ The test of a rehearsal's change to the view and the client's three are not back
 **What remains.** These have tests that are expected to fail:
 
 - Perfect copies confirm writes, and the originals later serve without them. They are now only those of release 0.4, clones that keep their serial number, and those that share a `--machine-id-file`. To the originals that is a plain restart.
-  Workers could fence every election, which is not tried. Each rollback of all disks would then need `recover`.
+  We had the workers fence every unanimous election, and then only each cold start. Both cured the script, and neither is kept.
+  A rollback of all disks then stops the cluster, which breaks [the archive's procedure for one](../../../docs/operations/archive.md#when-disks-forget): three tests of `backup/forgotten.rs` never served again.
+  Two scripts of `rehearsals.rs` failed too, as they rewind disks past an election that the workers have seen. It could be tried again together with a procedure that begins with `recover`.
 - [Two keepers or disks of one rehearsal](running-rehearsal-is-followed-again.md) in one shard.
 
 One keeper alone is no longer followed, and [its sends are held](restarted-rehearsal-keeper-credits-production.md). The check by which a keeper's HTTP port shunned a rehearsal's keeper is not back, and has no test.

@@ -19,3 +19,4 @@ With the workers paused, they give it for the whole pause. They confirm no write
 Operators' commands and the feed do not wait, as `recover` and a backup must work with no worker.
 
 **Tests.** `the_originals_of_moved_disks_answer_no_read_before_they_hear_a_worker` in `testing/sim/tests/cases/copied_disks.rs` was expected to fail, and passes unchanged. `known_issue_the_originals_of_moved_disks_answer_no_read_while_all_workers_are_stopped` shows what remains.
+On real processes with paused workers, the finder's script got 679 to 1,476 stale reads at each of eight starts before the fix, and none after it.

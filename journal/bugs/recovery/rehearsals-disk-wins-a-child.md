@@ -31,4 +31,5 @@ Each search below has two elections, one restart, one rehearsal and no change of
 **Cost.** None is known. The directory says that a child has started only once all three keepers are listed, so the rule binds only a candidate whose log is outdated.
 
 **Tests.** `a_rehearsals_disk_beside_a_keeper_that_a_childs_charter_left_out` replays the trace. `a_rehearsals_disk_in_a_child_that_began_with_two_voters` starts from that charter, and searches every order of two elections and a rehearsal.
-The whole search from `Forking` at that depth is too large for the tests, and was not run to its end.
+The whole search from `Forking` at the depth of the failure is `a_rehearsals_disk_in_the_child_of_a_split_in_depth`, which is ignored for its size. With the fix, every property held in all of its 39,422,336 states.
+It took 30 minutes of processor time in a debug build, and under 1 GB. It does not use [the doubt of cold starts](running-rehearsal-is-followed-again.md).

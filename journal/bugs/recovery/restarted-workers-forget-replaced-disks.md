@@ -20,4 +20,5 @@ A volume for each of the chart's workers would narrow that, but Kubernetes refus
 The file is written just after the fence arrives, so a worker that dies in that moment lacks it too.
 
 **Tests.** `replaced_keepers_serve_nothing_after_all_workers_have_restarted` and `the_originals_of_moved_disks_answer_nobody_after_the_workers_restart` in the simulator. The second was expected to fail, and passes unchanged.
+`workers_that_have_all_restarted_still_shut_out_the_originals_of_moved_disks` runs it on real processes.
 Three tests with `new_workers` in their names show what remains. They now take the workers' files away.

@@ -769,7 +769,7 @@ fn a_voter_that_never_had_the_charter_helps_to_outlast_an_old_or_empty_disk() {
 }
 
 #[test]
-#[ignore = "searches tens of millions of states"]
+#[ignore = "searches 39 million states"]
 fn a_rehearsals_disk_in_the_child_of_a_split_in_depth() {
     search(rules(Start::Forking, [2, 0, 1]).with_rehearsal());
 }
