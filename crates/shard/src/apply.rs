@@ -204,9 +204,9 @@ impl<'e> Parts<'_, 'e> {
                     Turns { cx, inbox, outbox, arena }.withdrawn(it)
                 })?
             }
-            Item::Recovered { shards, has_archiver } => {
+            Item::Recovered { shards } => {
                 inbox.store_fresh_sends(cx)?;
-                reruns::note_recovery(cx, outbox, shards, has_archiver)?
+                reruns::note_recovery(cx, outbox, shards)?
             }
             Item::Reached(time) => reruns::note_time_reached(cx, time)?,
             Item::Disown(staying) => reruns::mark_held_sends(cx, staying)?,

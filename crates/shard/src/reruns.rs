@@ -17,37 +17,24 @@ use crate::context::{Context, Halt};
 use crate::effects::Effects;
 use crate::history;
 use crate::rows::{
-    BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, LostTimeKey, PoliciesKey, QueuedKey,
-    ReachedKey, SalvageKey, TimerKey,
+    BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, LostTimeKey, QueuedKey, ReachedKey, SalvageKey,
+    TimerKey,
 };
 use crate::sends::{Outbox, catch_up, disowned, reopening};
 
-/// An archive that was on before the loss has the claim of every effect that was sent, and lets none go
-/// if the log has lost any of those. So the open effects themselves are not in doubt then. But it knows
-/// nothing of an effect that the lost commits led to on another shard, and that has yet to be sent.
-pub fn note_recovery(
-    cx: &mut Context,
-    outbox: &mut Outbox,
-    shards: u16,
-    has_archiver: bool,
-) -> Result<(), Damaged> {
+/// An archive spares no effect. It may have been lost with the disks, or be a copy that is as far behind
+/// as the recovered log, and that log has forgotten the cuts that would show it.
+pub fn note_recovery(cx: &mut Context, outbox: &mut Outbox, shards: u16) -> Result<(), Damaged> {
     // A parent hands over only once its claim is acknowledged, so the lost commits were those of a spare.
     let recoveries = cx.entry.term / TERMS_PER_RECOVERY;
     if cx.tables.get(&ClaimedInKey)?.is_some_and(|term| term / TERMS_PER_RECOVERY == recoveries) {
         return Ok(());
     }
-    let has_all_claims =
-        has_archiver && cx.tables.get(&PoliciesKey)?.is_some_and(|it| it.retention.archive);
-    mark_open_work(cx, outbox, shards, has_all_claims)
+    mark_open_work(cx, outbox, shards)
 }
 
 /// A child that has no slots does this once it has them.
-fn mark_open_work(
-    cx: &mut Context,
-    outbox: &mut Outbox,
-    shards: u16,
-    has_all_claims: bool,
-) -> Result<(), Damaged> {
+fn mark_open_work(cx: &mut Context, outbox: &mut Outbox, shards: u16) -> Result<(), Damaged> {
     if cx.layout().owned.is_none() {
         return Ok(());
     }
@@ -64,7 +51,7 @@ fn mark_open_work(
     reopening::announce(cx, outbox, shards)?;
     // This comes first, so that what the effects post is not taken for older than it is.
     mark_waiting_work(cx, outbox, shards, (not_due, of_timer), |_| rerun)?;
-    Effects { cx, outbox }.recovered(rerun, has_all_claims)
+    Effects { cx, outbox }.recovered(rerun)
 }
 
 pub fn add_lost_time(cx: &mut Context, time: std::time::Duration) -> Result<(), Damaged> {

@@ -208,9 +208,8 @@ impl Leader {
                 self.queues.loans.await_search(&mut self.proposal);
                 self.admission.expiry.note_recovery();
             }
-            let (view, has_archiver) = (&env.view, env.config.has_archiver);
-            self.proposal.push(Item::Recovered { shards: view.started_shards(), has_archiver });
-            if let Some(staying) = self.splitter.staying_slots(view) {
+            self.proposal.push(Item::Recovered { shards: env.view.started_shards() });
+            if let Some(staying) = self.splitter.staying_slots(&env.view) {
                 // It must come before any batch is stated again.
                 self.proposal.push_first(Item::Disown(twinrun_proto::Sealed::new(staying)), 0);
             }

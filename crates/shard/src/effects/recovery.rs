@@ -8,14 +8,12 @@ use super::{EffectRow, Effects, Row};
 
 impl Effects<'_, '_> {
     /// The claims stay, as their workers may yet report.
-    pub fn recovered(&mut self, rerun: Rerun, has_all_claims: bool) -> Result<(), Damaged> {
+    pub fn recovered(&mut self, rerun: Rerun) -> Result<(), Damaged> {
         // An orphan that is settled may have yet to be told to its outcome handler.
         let is_open = |row: &EffectRow| row.stage.settlement().is_none() || row.repair.is_some();
         self.change_each(is_open, |row| {
             rerun.mark(&mut row.cause);
-            if has_all_claims {
-                row.end_lookups();
-            } else if row.stage.settlement().is_none() {
+            if row.stage.settlement().is_none() {
                 if !row.is_stopped {
                     row.detail =
                         "its shard has lost commits, in which it may have been sent".into();

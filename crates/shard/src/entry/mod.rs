@@ -157,7 +157,6 @@ pub enum Item {
     /// The shard has just been through a forced recovery, in a cluster of at least so many shards.
     Recovered {
         shards: u16,
-        has_archiver: bool,
     },
     List(Box<ListQuestion>),
     /// Marks the sends that a recovered shard holds. Its children may have taken over all its slots but these.

@@ -136,7 +136,7 @@ fn the_repeat_of_a_call_that_led_to_a_later_effect_pays_on_no_entity() {
 #[test]
 fn the_outcome_handler_of_a_repeat_that_is_withheld_after_a_recovery_sends_nothing() {
     let mut rig = start(false);
-    let recovered = rig.apply(vec![Item::Recovered { shards: 1, has_archiver: false }]);
+    let recovered = rig.apply(vec![Item::Recovered { shards: 1 }]);
     rig.apply(vec![accept(prove(batch_in(recovered.statements)))]);
     let [rent] = pay(&mut rig, &call("order"), ["rent"]);
     rig.apply(vec![Item::Withhold(rent)]);
@@ -362,7 +362,7 @@ fn a_send_that_is_taken_in_the_entry_that_marks_the_reruns_is_one_too() {
         cause_if_taken_just_before(&mut rig, vec![later(AfterCut::UnlistedEffects)], takeover);
     assert!(Rerun::split_off(&cause).0.is_some(), "after a restore");
 
-    let recovery = Item::Recovered { shards: 1, has_archiver: false };
+    let recovery = Item::Recovered { shards: 1 };
     let cause = cause_if_taken_just_before(&mut start(false), Vec::new(), recovery);
     assert!(Rerun::split_off(&cause).0.is_some(), "after a recovery");
 }

@@ -337,15 +337,21 @@ fn a_forced_recovery_gets_a_new_base_and_effects_are_listed_across_the_gap() {
     site.fund("a", 100);
     let time = await_archive(&site);
     site.invoke("account/a payout", "before", payout(1));
-    eventually("it is paid", || site.payouts() == 1);
-    // No cut has a claim for this one, so it cannot have been sent.
+    eventually("it is paid", || site.payouts() == 1 && site.export().all("effect").is_empty());
+    // No cut has a claim for this one, but nor would an outdated copy of the archive if it had been sent.
     site.run("service pause bank");
     site.invoke("account/a payout", "open", payout(1));
     force_a_recovery(&mut site, &dir.path().join("old"));
     site.run("service resume bank");
     site.fund("b", 100);
     site.invoke("account/b payout", "after", payout(1));
-    eventually("both are paid", || site.payouts() == 3 && site.export().all("effect").is_empty());
+    eventually("only the new one is paid", || {
+        site.export().all("effect").iter().map(|it| &it["state"]).eq(["unknown"])
+    });
+    assert_eq!(
+        Vec::from_iter(site.payout_references().into_iter().map(|it| it.1)),
+        ["before", "after"]
+    );
     assert!(sorted_files(&sorted_files(&archive)[0].join("bases")).len() > 1);
 
     let report = restore(&archive, &dir.path().join("new"), &["--copy", "--until", &time]).unwrap();

@@ -7,7 +7,7 @@ use std::process::Command;
 use serde_json::json;
 
 use crate::archive::{archived, await_archive, payout, restore, sorted_files, start, status};
-use crate::lost_commits::{accept_the_loss, lose_two_disks};
+use crate::lost_commits::{accept_the_loss, are_services_paused, lose_two_disks};
 use crate::site::{Site, eventually};
 
 const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
@@ -111,6 +111,8 @@ fn a_forced_recovery_repeats_no_archived_payout_and_hides_none() {
     pay_twice(&site);
     lose_two_disks(&mut site, &dir.path().join("old"));
     accept_the_loss(&mut site);
+    assert!(are_services_paused(&site), "the archive might have been lost too");
+    site.run("service resume *");
     assert_nothing_is_repeated_or_hidden(dir.path(), &archive, site);
 }
 

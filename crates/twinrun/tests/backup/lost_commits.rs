@@ -57,7 +57,7 @@ pub fn accept_the_loss(site: &mut Site) {
     });
 }
 
-fn are_services_paused(site: &Site) -> bool {
+pub fn are_services_paused(site: &Site) -> bool {
     site.run("service list").lines().any(|it| it.starts_with('*') && it.contains("paused"))
 }
 

@@ -23,7 +23,7 @@ impl Shards {
 
     fn recover(&mut self, shard: ShardId) {
         self.rig(shard).term += TERMS_PER_RECOVERY;
-        assert!(self.apply(shard, Item::Recovered { shards: 0, has_archiver: false }));
+        assert!(self.apply(shard, Item::Recovered { shards: 0 }));
     }
 
     fn log_time(&mut self) {
@@ -249,7 +249,7 @@ fn no_delay_ends_the_doubt_on_a_shard_that_may_have_the_first_runs_timer() {
 }
 
 #[test]
-fn an_archive_spares_the_open_effects_but_not_the_work_that_runs_again() {
+fn an_archive_spares_neither_the_open_effects_nor_the_work_that_runs_again() {
     let mut shards = Shards::new().at(Version::MARKED_RERUNS);
     let (ann, bob) = (entity_of(PARENT), entity_of(OTHER));
     let mut view = View::founding(SHAPE, vec![Node::named("keeper", Role::Keeper)]);
@@ -259,12 +259,12 @@ fn an_archive_spares_the_open_effects_but_not_the_work_that_runs_again() {
     assert!(shards.apply(PARENT, Item::Policies(Box::new(Sealed::new(policies)))));
     let open = shards.pay(PARENT, &request(&ann, "order").subject, vec![send(&ann, 1, None)]).key;
     shards.rig(PARENT).term += TERMS_PER_RECOVERY;
-    assert!(shards.apply(PARENT, Item::Recovered { shards: 0, has_archiver: true }));
+    assert!(shards.apply(PARENT, Item::Recovered { shards: 0 }));
 
     shards.pay_for_send(PARENT, vec![send(&bob, 2, None)]);
     assert_eq!(shards.pay_for_send(OTHER, vec![]), Unknown);
     let open = shards.rig(PARENT).state.tables.get(&open).unwrap().unwrap();
-    assert_eq!(open.state(), Pending);
+    assert_eq!(open.state(), Unknown, "the archive may be lost too, or outdated");
     assert!(open.is_of_rerun(), "its outcome handler may have run");
 }
 

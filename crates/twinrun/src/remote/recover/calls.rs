@@ -9,7 +9,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::atomic::search::SearchId;
 
-use super::services::pause_if_needed;
+use super::services::pause_all;
 use crate::remote::target::Target;
 
 struct Connection(Client);
@@ -29,8 +29,8 @@ pub async fn is_search_due(target: &Target, plan: &Plan) -> anyhow::Result<bool>
     Ok(begin(target.connect(None).await?, plan).is_due().await.map_err(Error::Unavailable)?)
 }
 
-/// Also returns whether the services had to be paused first, as the search's end lets new keys in.
-pub async fn search(target: &Target, plan: &Plan) -> anyhow::Result<(Findings, bool)> {
+/// Pauses the services first, as the search's end lets new keys in.
+pub async fn search(target: &Target, plan: &Plan) -> anyhow::Result<Findings> {
     let unfinished = |why| {
         Error::Unavailable(format!(
             "the shards have leaders, but their new calls and all atomic calls wait until you recover \
@@ -38,9 +38,8 @@ pub async fn search(target: &Target, plan: &Plan) -> anyhow::Result<(Findings, b
         ))
     };
     let client = target.connect(None).await.map_err(|error| unfinished(error.to_string()))?;
-    let has_paused =
-        pause_if_needed(&client).await.map_err(|error| unfinished(error.to_string()))?;
-    Ok((begin(client, plan).run().await.map_err(unfinished)?, has_paused))
+    pause_all(&client).await.map_err(|error| unfinished(error.to_string()))?;
+    Ok(begin(client, plan).run().await.map_err(unfinished)?)
 }
 
 /// `None` stands for a search that could not be made.

@@ -32,7 +32,7 @@ Each shard will go on from the log of its source.
     and the lost calls whose sends remain, which do not run again while they are listed.
   - Effects that were open become unknown, and so do those that such sends and timers lead to.
     `twinrun effects` lists them. A lost call that runs again would send its effects again, so every
-    service is paused, unless the cluster has an archive.
+    service is paused.
 Do this only if the missing keepers, or two of a shard's disks, are gone for good. If one
 keeper is missing and can be started on its own disk, start it instead. If that disk is lost, start
 it on an empty one first, and recover only the shards that still wait.
@@ -105,8 +105,8 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
     let served = await_service(&keepers, &plan, roll);
     let served = tokio::time::timeout(target.wait.unwrap_or(Duration::MAX), served).await;
     served.map_err(|_| Error::Unavailable(why.into()))??;
-    let ended = while_all_have_leaders(&keepers, &plan, calls::search(target, &plan)).await?;
-    let (findings, has_paused) = (ended.map(|it| it.0), ended.is_some_and(|it| it.1));
+    let findings = while_all_have_leaders(&keepers, &plan, calls::search(target, &plan)).await?;
+    let has_paused = findings.is_some();
     let report = json!({
         "recovered": steps,
         "half_done_calls": findings.map(|it| it.half_done),

@@ -13,13 +13,10 @@ Every service is paused, as the repeat of a lost call with an undated key would 
 services' records for effects that the cluster lacks, and `twinrun cancel` their calls' keys, or withhold
 the effects of those that have been repeated. Then `twinrun service resume` each service.";
 
-/// Returns whether that was needed. An archive holds all effects back by itself if any is forgotten.
-pub async fn pause_if_needed(client: &Client) -> Result<bool, Error> {
+/// An archive does not make this needless, as it may be lost or outdated too.
+pub async fn pause_all(client: &Client) -> Result<(), Error> {
     let admin = client.admin();
     let view = admin.directory_view().await?;
-    if view.retention.archive {
-        return Ok(false);
-    }
     let named = view.services.keys().map(|it| &**it).filter(|it| *it != OTHER_SERVICES);
     for name in named.chain([OTHER_SERVICES]) {
         match admin.set_service(name, ServiceEdit::pause(true)).await {
@@ -28,5 +25,5 @@ pub async fn pause_if_needed(client: &Client) -> Result<bool, Error> {
             Err(error) => return Err(error),
         }
     }
-    Ok(true)
+    Ok(())
 }
