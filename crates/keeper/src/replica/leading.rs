@@ -1,6 +1,7 @@
 //! What a replica does only while it leads: it logs what its leader has gathered, and proves entries.
 
 use rand::Rng;
+use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::{Agreement, EntryProof};
 use twinrun_proto::stream::Epoch;
@@ -13,6 +14,22 @@ use super::local::Local;
 use crate::env::Env;
 use crate::leader::{Leader, Proofs, Suspensions};
 use crate::out::Out;
+
+/// A replica that has been elected is about to take office.
+pub(super) struct Succession {
+    term: u64,
+    /// What it has read for that so far.
+    suspensions: Suspensions,
+    /// Whether its first entry will act on a forced recovery. That entry's time ends the lost time, and
+    /// if one slow clock gave it, the timers that had fired in the lost commits would pay again.
+    ends_lost_time: bool,
+}
+
+impl Succession {
+    pub fn can_go_on(&self, env: &Env) -> bool {
+        !self.ends_lost_time || env.agreed_time().is_some()
+    }
+}
 
 impl Replica {
     /// As the leader, logs all that has gathered.
@@ -79,8 +96,17 @@ impl Replica {
                 }
                 // An entry of this term is proven, so the store holds all that was ever committed.
                 None if self.replicator.may_propose() && self.succession.is_none() => {
-                    self.succession = Some((proof.place.term, Box::new(Suspensions::new(tables)?)));
-                    self.succeed(env, local, out)?;
+                    let (term, suspensions) = (proof.place.term, Suspensions::new(tables)?);
+                    let ends_lost_time = self.shard != ShardId::DIRECTORY
+                        && tables.has_new_recovery(self.replicator.lineage().recoveries())?;
+                    self.succession =
+                        Some(Box::new(Succession { term, suspensions, ends_lost_time }));
+                    // Otherwise it is left to the start of the next pass, which logs that entry at once.
+                    if !ends_lost_time {
+                        self.succeed(env, local, out)?;
+                    } else if env.agreed_time().is_none() {
+                        tracing::warn!(shard = %self.shard, "a recovery waits for two machines to agree on the time");
+                    }
                 }
                 None => {}
             }
@@ -96,17 +122,20 @@ impl Replica {
         local: &mut Local,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        let Some((term, mut suspensions)) = self.succession.take() else { return Ok(()) };
+        let Some(mut succession) = self.succession.take_if(|it| it.can_go_on(env)) else {
+            return Ok(());
+        };
         let tables = &mut self.state.tables;
-        if suspensions.read_portion(env, tables)? {
+        if succession.suspensions.read_portion(env, tables)? {
+            let Succession { term, suspensions, .. } = *succession;
             let office = (self.shard, term, Epoch(local.rng.random_range(1..=u64::MAX)));
-            let mut leader = Leader::take_office(env, office, *suspensions, tables, out)?;
+            let mut leader = Leader::take_office(env, office, suspensions, tables, out)?;
             leader.record_interruptions(env, self.recovered_by.take(), tables)?;
             let recoveries = self.replicator.lineage().recoveries();
             self.leader.insert(Box::new(leader)).note_recoveries(env, recoveries, tables)?;
             self.state.note_leading(term);
         } else {
-            self.succession = Some((term, suspensions));
+            self.succession = Some(succession);
         }
         Ok(())
     }

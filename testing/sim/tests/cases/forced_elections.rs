@@ -409,3 +409,27 @@ fn a_power_cut_and_one_lost_disk_in_a_move_need_no_recovery() {
     cluster.calm_down();
     assert_eq!(balance(&mut cluster), Some(150));
 }
+
+/// Its first entry ends the lost time, so timers that had fired would count as not yet due.
+#[test]
+fn a_recovered_shard_logs_nothing_by_one_slow_clock() {
+    for seed in 0..SEEDS {
+        let mut cluster = funded(seed, 3);
+        let keepers @ [slow, emptied, _]: [_; 3] = cluster.keepers().try_into().unwrap();
+        let (disk, workers) = (cluster.rejoined_disk(), cluster.workers());
+        keepers.iter().chain(&workers).for_each(|host| cluster.cut_power(*host));
+        cluster.swap_disk(emptied, disk);
+        [slow, emptied].into_iter().for_each(|keeper| cluster.restart(keeper));
+        cluster.skew_clocks(&[slow], -3_600_000);
+        cluster.run_for(5 * SECOND);
+        cluster.recover_all().unwrap();
+        cluster.run_for(2 * ORDER_LASTS);
+        assert!(!cluster.catches_up(SHARD, 5 * SECOND), "seed {seed}: it serves by one clock");
+
+        cluster.skew_clocks(&[slow], 0);
+        assert!(cluster.catches_up(SHARD, 10 * SECOND), "seed {seed}: two keepers agree");
+        workers.iter().for_each(|worker| cluster.restart(*worker));
+        cluster.run_for(10 * SECOND);
+        assert_eq!(balance(&mut cluster), Some(100), "seed {seed}");
+    }
+}

@@ -101,6 +101,9 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
             silent.extend(matches!(error, Error::Unavailable(_)).then_some(keeper));
         }
     }
+    remark(
+        "Each shard serves once its keepers have copied it, and two machines agree on the time.",
+    );
     let why = "the wait has ended, and the recovery may go on: see `twinrun status`";
     let served = await_service(&keepers, &plan, roll);
     let served = tokio::time::timeout(target.wait.unwrap_or(Duration::MAX), served).await;
