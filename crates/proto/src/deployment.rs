@@ -45,7 +45,9 @@ impl View {
     /// Whether it counts towards activating another program if this worker joins with that.
     pub fn deploys_by_restart(&self, worker: NodeId) -> bool {
         let is_known = self.nodes.get(&worker).is_some_and(|known| known.build.is_some());
-        !self.builds.pinned && (is_known || self.has_no_active_workers())
+        // A restored cluster has data but no build, so the first to join becomes active.
+        let is_first = self.builds.active.is_none() && self.beginning.is_backup();
+        !self.builds.pinned && (is_known || is_first || self.has_no_active_workers())
     }
 
     /// Whether another build may become active if this worker is removed. Whoever removes any other
@@ -152,6 +154,18 @@ impl Fence {
     fn is_before_change(&self, view: &View) -> bool {
         view.added.revisions.recent.get(&Subject::Builds) <= Some(&self.issued_at)
     }
+}
+
+#[test]
+fn the_first_build_is_a_deployment_only_in_a_restored_cluster() {
+    use crate::timeline::{Beginning, RestoreKind};
+    use crate::view::{Role, Shape};
+
+    let mut view =
+        View::founding(Shape { copies: 3, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
+    assert!(!view.deploys_by_restart(NodeId::of("worker")));
+    view.beginning = Beginning::of_restore(Seal(1), RestoreKind::Replacement, None, false);
+    assert!(view.deploys_by_restart(NodeId::of("worker")));
 }
 
 #[test]
