@@ -37,9 +37,19 @@ pub fn effects(reader: Reader, target: &Cut) -> anyhow::Result<Findings> {
         );
         Ok(())
     };
-    while end > 0 {
+    // The cluster sent effects that no log shows before an archive began, and once one was given up.
+    let began_too_late = || {
+        format!(
+            "the disks went back to before the first base since the archive was last turned on, so it \
+             cannot list all forgotten effects; to keep those in the books, give `--until {}`",
+            rfc3339(abandoned.time())
+        )
+    };
+    loop {
+        ensure!(end > 0, began_too_late());
         check_kept(end)?;
-        let chain = cut(end)?.chain;
+        let Cut { chain, archive_id, .. } = cut(end)?;
+        ensure!(archive_id == abandoned.archive_id, began_too_late());
         let (mut next, mut start, mut is_complete) = (chain.latest_base, None, false);
         while let Some(base) = next.filter(|_| !is_complete) {
             check_kept(base.after_cut)?;
@@ -51,7 +61,9 @@ pub fn effects(reader: Reader, target: &Cut) -> anyhow::Result<Findings> {
         if let Some(base) = start {
             effects.merge(Replay::load(reader, base)?.effects_between(forgotten_after, end)?);
         }
-        end = if is_complete { 0 } else { chain.first_cut - 1 };
+        if is_complete {
+            return Ok(effects);
+        }
+        end = chain.first_cut - 1;
     }
-    Ok(effects)
 }

@@ -217,8 +217,9 @@ impl Recovery {
         for (timeline, last) in
             successors.iter().map(|(timeline, last)| (timeline, last)).chain(own)
         {
-            let cut = self.runtime.block_on(last_with_base(timeline, last))?;
-            if let Some(base) = cut.chain.latest_base {
+            let after = if timeline.id == self.timeline.id { self.target.number } else { 0 };
+            for cut in self.runtime.block_on(ends_of_books(timeline, after, last))? {
+                let Some(base) = cut.chain.latest_base else { continue };
                 let mut replay = Replay::load(Reader { timeline, ..self.reader() }, base)?;
                 replay.advance_to(cut.number)?;
                 deleted.extend(replay.deletions()?.beyond(known));
@@ -321,6 +322,18 @@ async fn last_with_base(timeline: &Timeline, last: &Cut) -> anyhow::Result<Cut> 
         cut = timeline.cut(cut.chain.first_cut - 1).await?;
     }
     Ok(cut)
+}
+
+/// The last cut with a base, and each after the cut `after` whose commits the disks may have forgotten.
+async fn ends_of_books(timeline: &Timeline, after: u64, last: &Cut) -> anyhow::Result<Vec<Cut>> {
+    let mut ends = vec![last_with_base(timeline, last).await?];
+    while let Some(chain) = ends.last().map(|it| it.chain)
+        && chain.abandoned.is_some()
+        && chain.first_cut - 1 > after
+    {
+        ends.push(last_with_base(timeline, &timeline.cut(chain.first_cut - 1).await?).await?);
+    }
+    Ok(ends)
 }
 
 async fn choose_cut(

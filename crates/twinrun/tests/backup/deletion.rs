@@ -153,6 +153,24 @@ fn history_that_has_left_the_disks_gives_nothing_of_a_deleted_entity_and_its_rep
 }
 
 #[test]
+#[should_panic(expected = "the text is back")]
+fn known_issue_an_erased_commit_in_the_archive_stays_erased_if_erasures_are_given_longer() {
+    let (dir, _, site) = crate::archive::start("24h");
+    site.run("retention --keep-history-on-disk 1s --erase-within 4s");
+    site.invoke("person/ann register", "a", json!(ANN));
+    await_all(&site, &by_entity(&lines(&site.run("changes"))), |extent| extent.newest_dropped);
+    site.run("delete person/ann");
+    eventually("no file has the text", || files_with(&dir.path().join("old"), ANN).is_empty());
+    assert!(!site.run("changes").contains(ANN));
+
+    site.run("retention --erase-within 7d");
+    // Keepers serve the archive by their own views, which have the change once they have restarted.
+    drop(site);
+    let site = Site::start(&dir.path().join("old"), archived(&dir.path().join("archive"), "24h"));
+    assert!(!site.run("changes").contains(ANN), "the text is back");
+}
+
+#[test]
 fn a_restore_to_before_a_deletion_does_not_bring_the_entity_back() {
     let dir = TempDir::new().unwrap();
     let [archive, old, new] = ["archive", "old", "new"].map(|name| dir.path().join(name));

@@ -170,3 +170,73 @@ fn disks_from_before_the_oldest_base_leave_one_choice_and_the_restore_names_it()
     let time = refused.split("`--until ").nth(1).unwrap().split('`').next().unwrap();
     assert_eq!(restore_to(time).unwrap()["entities"], 1);
 }
+
+#[test]
+fn disks_from_before_the_archive_began_leave_one_choice_and_the_restore_names_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let [disks, snapshot, archive] = ["old", "snapshot", "archive"].map(|it| dir.path().join(it));
+    fs::create_dir(&archive).unwrap();
+    Site::start(&disks, |_| {}).fund("a", 100);
+    overwrite_disks(&disks, &snapshot);
+    let site = Site::start(&disks, |_| {});
+    site.invoke("account/a payout", "unarchived", payout(10));
+    eventually("it has ended", || site.payouts() == 1 && site.export().all("effect").is_empty());
+    drop(site);
+    await_archive(&Site::start(&disks, archived(&archive, "24h")));
+    overwrite_disks(&snapshot, &disks);
+
+    let _site = Site::start(&disks, archived(&archive, "24h"));
+    let restore_with = |flags: &[&str]| {
+        restore(&archive, tempfile::tempdir().unwrap().path(), &[&["--copy"], flags].concat())
+    };
+    let since = ["--until", "2200-01-01T00:00:00Z", "--ignore-later"];
+    eventually("the loss is seen", || restore_with(&[]).is_err_and(|it| it.contains("forgot")));
+    eventually("the books since have a base", || restore_with(&since).is_ok());
+    let refused = restore_with(&since[..2]).expect_err("the payout is hidden");
+    assert!(refused.contains("before the first base"), "{refused}");
+    let time = refused.split("`--until ").nth(1).unwrap().split('`').next().unwrap();
+    assert_eq!(restore_with(&["--until", time]).unwrap()["entities"], 1);
+}
+
+#[test]
+fn a_restore_to_before_a_deletion_applies_it_although_the_disks_have_forgotten_it() {
+    let (dir, archive, site) = start("24h");
+    let (disks, snapshot) = (dir.path().join("old"), dir.path().join("snapshot"));
+    site.invoke("person/ann register", "a", json!("ann@example.org"));
+    let before = await_archive(&site);
+    drop(site);
+    overwrite_disks(&disks, &snapshot);
+    let site = Site::start(&disks, archived(&archive, "24h"));
+    site.run("delete person/ann");
+    await_archive(&site);
+    drop(site);
+    overwrite_disks(&snapshot, &disks);
+
+    let _site = Site::start(&disks, archived(&archive, "24h"));
+    let restore_with = |flags: &[&str]| {
+        restore(&archive, tempfile::tempdir().unwrap().path(), &[&["--copy"], flags].concat())
+    };
+    let since = ["--until", "2200-01-01T00:00:00Z"];
+    eventually("the loss is seen", || restore_with(&[]).is_err_and(|it| it.contains("forgot")));
+    eventually("the books since have a base", || restore_with(&since).is_ok());
+    let report = restore_with(&["--until", &before]).unwrap();
+    assert_eq!(report["later_deletions"], json!(["person/ann"]));
+}
+
+/// Keepers that have no `--archive` cannot tell the archive that it has been given up.
+#[test]
+#[should_panic(expected = "the payout is hidden")]
+fn known_issue_a_restore_from_an_archive_that_was_turned_off_knows_that_it_lacks_effects() {
+    let (dir, archive, site) = start("24h");
+    site.fund("a", 100);
+    await_archive(&site);
+    drop(site);
+    let site = Site::start(&dir.path().join("old"), |_| {});
+    site.run("retention --no-archive");
+    site.invoke("account/a payout", "unarchived", payout(10));
+    eventually("it is paid", || site.payouts() == 1);
+    drop(site);
+
+    let report = restore(&archive, &dir.path().join("new"), &["--replaces"]);
+    assert!(!report.is_ok_and(|it| it["later_effects"] == json!([])), "the payout is hidden");
+}

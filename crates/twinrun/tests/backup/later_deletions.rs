@@ -133,6 +133,7 @@ fn the_timer_of_a_deletion_that_fell_in_a_gap_does_not_pay_again() {
     let (identity, away) = (sorted_files(&archive)[0].join("identity"), dir.path().join("away"));
     fs::rename(&identity, &away).unwrap();
     force_a_recovery(&mut old, &dir.path().join("old"));
+    old.run("service resume *");
     old.run("delete mandate/ann");
     fs::rename(&away, &identity).unwrap();
     eventually("it is paid", || old.payouts() == 1);
@@ -170,4 +171,18 @@ fn the_later_payout_of_a_deleted_account_can_be_booked() {
     close_the_conflict_and_resume(&new);
     eventually("the deletion is over", || is_gone(&new, "account/ann") && parked(&new).is_empty());
     assert_eq!((new.export().money(), new.payouts()), (0, 0));
+}
+
+/// Keepers whose lists differ refuse each other.
+#[test]
+#[should_panic(expected = "the lists differ")]
+fn known_issue_each_keeper_of_a_copy_of_a_running_cluster_gets_the_same_deletions() {
+    let (dir, archive, old) = start("24h");
+    let until = await_archive(&old);
+    let [first, second] = ["ann", "bob"].map(|name| {
+        old.run(&format!("delete account/{name}"));
+        await_archive(&old);
+        restore(&archive, &dir.path().join(name), &["--copy", "--until", &until]).unwrap()
+    });
+    assert_eq!(first["later_deletions"], second["later_deletions"], "the lists differ");
 }

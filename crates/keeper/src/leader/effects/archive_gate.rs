@@ -52,3 +52,13 @@ impl ArchiveGate {
         self.archived.through.index
     }
 }
+
+#[test]
+fn a_keeper_with_an_archive_holds_claims_while_the_policy_is_off() {
+    use twinrun_proto::view::{Node, Role, Shape};
+
+    let view = View::founding(Shape { copies: 2, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
+    let mut gate = ArchiveGate { has_archiver: true, ..ArchiveGate::default() };
+    gate.review(Moment::default(), &view);
+    assert!(!view.retention.archive && gate.is_required && !gate.holds(1));
+}
