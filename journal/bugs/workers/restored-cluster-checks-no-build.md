@@ -8,6 +8,6 @@
 
 **Fix.** The first build of a restored cluster is checked like any that takes over. Nothing else was tried.
 
-**Test.** `the_first_build_is_a_deployment_only_in_a_restored_cluster`.
+**Tests.** `a_build_that_cannot_read_the_restored_state_does_not_join` and `the_first_build_is_a_deployment_only_in_a_restored_cluster`.
 
 **Cost.** The first workers after a restore wait for that check. A backup names no build, so any that can read the data becomes active if it joins first, even one that was only on trial.

@@ -11,6 +11,7 @@ mod cuts;
 mod deletion;
 mod effects;
 mod fencing;
+mod first_build;
 mod fixture;
 mod forgotten;
 mod histories;
