@@ -14,4 +14,4 @@ No log tells those apart. It is listed, since to leave out a payment by hand wou
 
 **Cost.** One read of a key for each such effect.
 
-**Test.** `a_repeat_that_a_successor_withheld_is_listed_only_if_the_books_lack_its_call`.
+**Tests.** `a_repeat_that_a_successor_withheld_is_listed_only_if_the_books_lack_its_call`. What is left fails `known_issue_a_timers_repeat_that_a_successor_withheld_is_not_listed`.

@@ -196,14 +196,38 @@ fn a_repeat_that_a_successor_withheld_is_listed_only_if_the_books_lack_its_call(
     let second = family.start_last();
     for key in ["rent", "tax"] {
         second.invoke("account/a payout", key, payout(1));
-        let effect = second.effect_keys("pending").remove(0);
-        second.run(&format!("effects withhold {effect}"));
-        second.run(&format!("effects settle {effect} --performed true --by test"));
+        withhold_and_settle_as_performed(&second);
     }
     await_archive(&second);
     drop(second);
     family.replace(1, &[]).unwrap();
     assert_eq!(family.replace(0, &[]).unwrap(), ["tax"]);
+}
+
+#[test]
+#[should_panic(expected = "the books have it")]
+fn known_issue_a_timers_repeat_that_a_successor_withheld_is_not_listed() {
+    let (mut family, first) = Family::found();
+    let before = await_archive(&first);
+    first.invoke("specimen/s wire_later", "rent", json!(3));
+    eventually("it is paid", || first.payouts() == 1 && first.export().all("effect").is_empty());
+    await_archive(&first);
+    drop(first);
+    family.replace(0, &["--until", &before, "--ignore-later"]).unwrap();
+    let second = family.start_last();
+    second.invoke("specimen/s wire_later", "rent", json!(3));
+    eventually("it is repeated", || !second.effect_keys("pending").is_empty());
+    withhold_and_settle_as_performed(&second);
+    await_archive(&second);
+    drop(second);
+    family.replace(1, &[]).unwrap();
+    assert!(family.replace(0, &[]).unwrap().is_empty(), "the books have it");
+}
+
+fn withhold_and_settle_as_performed(site: &Site) {
+    let effect = site.effect_keys("pending").remove(0);
+    site.run(&format!("effects withhold {effect}"));
+    site.run(&format!("effects settle {effect} --performed true --by test"));
 }
 
 #[test]
