@@ -281,6 +281,17 @@ impl<T> Borrower<T> {
         }
     }
 
+    /// Returns a loan that was made to an earlier leader. A lender that has lost commits may send one while
+    /// a later loan is here. It takes over that loan's row, so the later one is gone too.
+    pub fn return_unusable(&mut self, now: Moment, parties: Parties, actions: &mut Actions) {
+        if self.loans.get(&parties).is_some_and(|loan| loan.bytes.is_some()) {
+            return self.give_back(now, parties, actions);
+        }
+        let Parties { entity, host } = parties.clone();
+        actions.items.push(Atomic::Return { entity, host });
+        self.ask_again(parties);
+    }
+
     /// A request was answered with an invitation. Returns the needs that wait for it. It is made again
     /// for those that remain, and takes no second invitation.
     pub fn insist(&mut self, parties: Parties) -> Vec<NeedId> {

@@ -382,9 +382,7 @@ impl Queues {
                     }
                     // An earlier leader may have used and returned it, in commits that are lost.
                     Some(Event::Lent(parties, _)) => {
-                        let Parties { entity, host } = parties.clone();
-                        loans.actions.items.push(Atomic::Return { entity, host });
-                        loans.borrower.ask_again(parties);
+                        loans.borrower.return_unusable(now, parties, &mut loans.actions)
                     }
 
                     Some(Event::Reminded(parties)) => {

@@ -97,6 +97,16 @@ fn a_recalled_loan_is_kept_only_from_the_younger_and_only_for_a_while() {
 }
 
 #[test]
+fn a_loan_to_an_earlier_leader_ends_the_one_whose_row_it_takes() {
+    let ((mut borrower, id), mut actions) = (half_way(), Actions::default());
+    borrower.return_unusable(Moment(0), parties("a", "host"), &mut actions);
+    assert_eq!(describe(actions), "return a");
+    borrower.note_arrival(Moment(0), parties("b", "host"), 1);
+    assert_eq!(borrower.lacking(id), Some(account("a")));
+    assert_eq!(poll_borrower(&mut borrower, Duration::ZERO, false), "borrow a");
+}
+
+#[test]
 fn one_that_has_given_way_asks_again_once_its_other_entities_have_come() {
     let ((mut borrower, id), waited) = (half_way(), KEEP_RECALLED_FOR.first);
     borrower.note_recall(Moment(0), parties("a", "host"), since(6));
