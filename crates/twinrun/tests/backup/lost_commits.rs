@@ -185,6 +185,21 @@ fn a_recovery_pauses_the_services_of_a_cluster_that_refuses_undated_keys() {
 }
 
 #[test]
+fn a_recovery_that_leaves_a_shard_down_does_not_deny_that_it_has_paused_the_services() {
+    let dir = TempDir::new().unwrap();
+    let mut site = Site::start(dir.path(), |options| options.shards = Some(2));
+    lose_two_disks(&mut site, dir.path());
+    let mut report = Value::Null;
+    eventually("the first shard is recovered", || {
+        let shown =
+            site.try_run(&[&"recover", &"--accept-data-loss", &"--shard=0,directory", &"--json"]);
+        shown.map(|it| report = serde_json::from_str(&it).unwrap()).is_ok()
+    });
+    assert_eq!(report["half_done_calls"], Value::Null, "{report}");
+    assert_ne!(report["services_paused"], false, "{report}");
+}
+
+#[test]
 fn a_shard_that_lost_its_first_sends_to_another_lists_them_and_can_be_backed_up() {
     let dir = TempDir::new().unwrap();
     let mut site =

@@ -29,17 +29,21 @@ pub async fn is_search_due(target: &Target, plan: &Plan) -> anyhow::Result<bool>
     Ok(begin(target.connect(None).await?, plan).is_due().await.map_err(Error::Unavailable)?)
 }
 
-/// Pauses the services first, as the search's end lets new keys in.
+pub async fn pause_services(target: &Target) -> anyhow::Result<()> {
+    let client = target.connect(None).await.map_err(unfinished)?;
+    Ok(pause_all(&client).await.map_err(unfinished)?)
+}
+
 pub async fn search(target: &Target, plan: &Plan) -> anyhow::Result<Findings> {
-    let unfinished = |why| {
-        Error::Unavailable(format!(
-            "the shards have leaders, but their new calls and all atomic calls wait until you recover \
-             again: {why}"
-        ))
-    };
-    let client = target.connect(None).await.map_err(|error| unfinished(error.to_string()))?;
-    pause_all(&client).await.map_err(|error| unfinished(error.to_string()))?;
+    let client = target.connect(None).await.map_err(unfinished)?;
     Ok(begin(client, plan).run().await.map_err(unfinished)?)
+}
+
+fn unfinished(why: impl std::fmt::Display) -> Error {
+    Error::Unavailable(format!(
+        "the shards have leaders, but their new calls, their feeds and all atomic calls wait until you \
+         recover again: {why}"
+    ))
 }
 
 /// `None` stands for a search that could not be made.

@@ -108,17 +108,24 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
     let served = await_service(&keepers, &plan, roll);
     let served = tokio::time::timeout(target.wait.unwrap_or(Duration::MAX), served).await;
     served.map_err(|_| Error::Unavailable(why.into()))??;
-    let findings = while_all_have_leaders(&keepers, &plan, calls::search(target, &plan)).await?;
-    let has_paused = findings.is_some();
+    // The search's end lets new keys in, so it must not begin unless the pause has ended.
+    let paused = while_all_have_leaders(&keepers, &plan, calls::pause_services(target)).await?;
+    let findings = match paused {
+        Some(()) => while_all_have_leaders(&keepers, &plan, calls::search(target, &plan)).await?,
+        None => None,
+    };
     let report = json!({
         "recovered": steps,
         "half_done_calls": findings.map(|it| it.half_done),
         "calls_unchecked_through": findings.and_then(|it| it.unchecked_through).map(rfc3339),
-        "services_paused": has_paused,
+        "services_paused": paused.map(|()| true),
     });
     output.show(&report, || {
         let calls = calls::describe(findings);
-        let services = if has_paused { format!("\n{}", services::PAUSED) } else { String::new() };
+        let services = match paused {
+            Some(()) => format!("\n{}", services::PAUSED),
+            None => "\nSome services may have been paused.".into(),
+        };
         format!("Every shard of the plan serves again.\n{calls}{services}")
     })
 }
