@@ -165,14 +165,17 @@ impl<L: Leaders> CallSearch<L> {
         let (mut quiet_rounds, mut looks) = (0, 0);
         loop {
             let shards = self.ask_all(None).await?;
+            let busy = (0..).map(ShardId).zip(&shards).filter(|(_, status)| !status.is_quiet);
+            let busy = Vec::from_iter(busy.map(|(shard, _)| shard));
             let why = if shards.len() > paused {
                 return Ok(None);
             } else if !has_each_slot_one_owner(&shards) {
                 "a split is still handing over its entities".into()
-            } else if let Some(shard) = shards.iter().position(|shard| !shard.is_quiet) {
-                // It may be holding back the very work that the search waits for.
-                let step = SearchAsk::Step(self.id, SearchStep::ConfirmSlots);
-                self.ask(ShardId(shard as u16), step).await?;
+            } else if let Some(shard) = busy.first() {
+                // Each may be holding back the very work that it or another shard waits for.
+                for shard in &busy {
+                    self.ask(*shard, SearchAsk::Step(self.id, SearchStep::ConfirmSlots)).await?;
+                }
                 format!("shard {shard} still has an atomic call or a salvage under way")
             } else if quiet_rounds + 1 == QUIET_ROUNDS {
                 return Ok(Some(shards));
@@ -302,6 +305,18 @@ mod tests {
 
     use super::*;
 
+    fn recovered() -> SearchStatus {
+        SearchStatus {
+            is_paused: true,
+            lost_since: Some(Timestamp(1)),
+            expired_through: None,
+            is_quiet: true,
+            shards: 2,
+            slots: None,
+            parent: None,
+        }
+    }
+
     /// Shard 0 has lost an invocation and half a call, and hands all its slots over to shard 1.
     #[derive(Default)]
     struct Splitting {
@@ -323,13 +338,9 @@ mod tests {
             let at = Timestamp(1);
             let answer = match ask.open().unwrap() {
                 SearchAsk::Status => SearchAnswer::Status(SearchStatus {
-                    is_paused: true,
-                    lost_since: Some(at),
-                    expired_through: None,
-                    is_quiet: true,
-                    shards: 2,
                     slots: is_owner.then_some((SlotRange::whole(ShardId(0)), 1)),
                     parent: shard.0.checked_sub(1).map(ShardId),
+                    ..recovered()
                 }),
                 SearchAsk::Parts { origin: ShardId(0), .. } => {
                     let [origin, entity]: [Entity; 2] =
@@ -338,7 +349,7 @@ mod tests {
                         Call { decision: Decision { at, parts: 2, send: None }, cause: None };
                     let kept = KeptParts { call, parts: vec![(entity.clone(), 2)] };
                     let sequel = Sequel { origin, key: "k".into(), at, entity, version: Some(1) };
-                    let found = vec![FoundCall { id: None, kept }];
+                    let found = vec![FoundCall::new(None, kept)];
                     SearchAnswer::Parts { found, sequels: vec![sequel], next: None }
                 }
                 SearchAsk::Parts { .. } => {
@@ -372,5 +383,36 @@ mod tests {
             assert!(shards.is_lost_listed, "a handover at {handover:?} hides the lost call");
             assert!(shards.is_half_done_listed, "a handover at {handover:?} hides the half");
         }
+    }
+
+    /// Shard 0 waits for work that shard 1 holds back until its slots are confirmed.
+    #[derive(Default)]
+    struct HoldingBack {
+        is_confirmed: bool,
+    }
+
+    impl Leaders for HoldingBack {
+        async fn ask(&mut self, shard: ShardId, ask: ShardAsk) -> Result<AdminAnswer, String> {
+            let ShardAsk::CallSearch(ask) = ask else { unreachable!() };
+            if let Some(SearchAsk::Step(_, step)) = ask.open() {
+                self.is_confirmed |= (shard, step) == (ShardId(1), SearchStep::ConfirmSlots);
+                return Ok(AdminAnswer::Done);
+            }
+            let status = SearchStatus {
+                is_quiet: self.is_confirmed,
+                slots: Some((SlotRange::whole(shard), 2)),
+                ..recovered()
+            };
+            Ok(AdminAnswer::CallSearch(Sealed::new(SearchAnswer::Status(status))))
+        }
+
+        async fn sleep(&mut self, _: Duration) {}
+    }
+
+    #[test]
+    fn a_shard_that_waits_for_a_later_one_does_not_keep_that_from_running() {
+        let mut search = CallSearch::new(HoldingBack::default(), SearchId(1), 2);
+        let ended = pin!(search.await_rest(2)).poll(&mut Context::from_waker(Waker::noop()));
+        assert!(matches!(ended, Poll::Ready(Ok(Some(_)))), "{ended:?}");
     }
 }

@@ -150,9 +150,15 @@ impl Sequel {
 pub struct FoundCall {
     pub id: Option<CallId>,
     pub kept: KeptParts,
+    /// What other half-done runs of the same caller have kept, on entities where this one has nothing.
+    pub of_other_runs: Vec<(Entity, u64)>,
 }
 
 impl FoundCall {
+    pub fn new(id: Option<CallId>, kept: KeptParts) -> Self {
+        Self { id, kept, of_other_runs: Vec::new() }
+    }
+
     /// Names the call in the ID of the line that lists it.
     pub fn line(&self) -> Epoch {
         Epoch(self.id.map_or_else(|| Seal::of(&self.kept.call), |id| id.0).0)

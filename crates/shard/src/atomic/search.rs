@@ -73,7 +73,7 @@ pub(super) fn take_step(
             cx.tables.replace(&slot, Some(&CallPause { lost_since, search: Some(search) }));
         }
         SearchStep::List(calls) if is_followed => {
-            calls.into_iter().try_for_each(|kept| list(cx, &FoundCall { id: None, kept }))?
+            calls.into_iter().try_for_each(|kept| list(cx, &FoundCall::new(None, kept)))?
         }
         SearchStep::ListFound(calls) if is_followed => {
             calls.iter().try_for_each(|it| list(cx, it))?
@@ -105,15 +105,30 @@ fn list(cx: &mut Context, found: &FoundCall) -> Result<(), Damaged> {
         None => None,
     };
     let Some(holder) = holder else { return Ok(()) };
-    let kept = parts.iter().map(|(entity, version)| format!("version {version} of {entity}"));
-    let reason = format!(
+    let mut reason = format!(
         "{}{} is half done, as a shard has lost commits; of its {} parts, these remain: {}",
         name_call(call.cause()),
         if call.decision.send.is_some() { ", which a send or a timer has started," } else { "" },
         call.decision.parts,
-        Vec::from_iter(kept).join(", "),
+        name_commits(parts),
     );
+    if found.id.is_none() && call.decision.send.is_some() && cx.entry.version >= Version::CALL_IDS {
+        reason += "; an earlier release gave it no ID, so these are also the parts of any equal \
+            call of the same instant";
+    }
+    if !found.of_other_runs.is_empty() {
+        reason += &format!(
+            "; it has run more than once, and another run has kept {}, so it may be whole already: \
+             compare the amounts of all these commits before you correct any",
+            name_commits(&found.of_other_runs)
+        );
+    }
     add_line(cx, (holder, found.line()), ("(half done)", call.cause.clone()), reason)
+}
+
+fn name_commits(commits: &[(Entity, u64)]) -> String {
+    let names = commits.iter().map(|(entity, version)| format!("version {version} of {entity}"));
+    Vec::from_iter(names).join(", ")
 }
 
 /// `listed` has the seals of the callers that a line holds up already.

@@ -72,7 +72,7 @@ pub fn parts_in(
         let cause = commit.cause.map(Cause::without_token);
         let cause = cause.map(|text| Cause::parse(text, commit.entity).text(""));
         let parts = vec![(Entity::decoded(commit.entity), commit.version)];
-        Some(FoundCall { id, kept: KeptParts { call: Call { decision, cause }, parts } })
+        Some(FoundCall::new(id, KeptParts { call: Call { decision, cause }, parts }))
     };
     let (mut found, mut sequels) = (Vec::new(), Vec::new());
     for number in numbers {

@@ -273,6 +273,48 @@ fn a_call_that_an_undone_split_leaves_half_done_is_listed() {
     assert!(!cluster.half_done().is_empty(), "it is half done, and not listed");
 }
 
+/// The leader is cut off once it has logged the call, and its successor runs the call too. The recovery
+/// takes the parent back to the first run, and the child keeps its part of the second.
+#[test]
+fn a_call_that_is_made_up_of_two_runs_is_not_listed_as_if_a_part_were_missing() {
+    let mut cluster = start(1, false);
+    let mut purses = cluster.purses_on::<2>(0);
+    let slots = cluster.newest_view().slots.clone();
+    purses.sort_by_key(|it| slots.slot_of(&purse(it)).offset);
+    let [stays, moves] = &purses;
+    cluster.run_for(20 * SECOND);
+    let mut keepers = cluster.keepers();
+    keepers.sort_by_key(|it| Some(*it) != cluster.leader(&purse(stays)));
+    let survivor = keepers[0];
+    // Only the entry that decides the call has a state with a line. JSON shows bytes as numbers.
+    let a_line = br#""lines":[{"#.map(|byte| byte.to_string()).join(",");
+    let mut is_decided = false;
+    cluster.tamper(move |from, to, message| {
+        let Some(log) = message.pointer("/Replica/1/Log") else { return };
+        if message.pointer("/Replica/0") == Some(&0.into()) && [from, to].contains(&survivor) {
+            is_decided |= log.to_string().contains(&a_line);
+            if is_decided {
+                *message = "Pong".into();
+            }
+        }
+    });
+    cluster.pay_by_call("k", stays, moves);
+    cluster.split_off(moves);
+    cluster.cut_power(survivor);
+    cluster.tamper(|_, _, _| {});
+    keepers[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
+    cluster.restart_and_recover(&keepers);
+    cluster.search_for_half_done_calls().unwrap();
+
+    assert_eq!([stays, moves].map(|it| cluster.read_purse(it).lines.len()), [1, 1]);
+    let lines = cluster.half_done();
+    assert_eq!(lines.len(), 2, "{lines:?}");
+    for ParkedSend { reason, .. } in lines {
+        let names = |key| reason.contains(&format!("version 1 of {}", purse(key)));
+        assert!(names(stays) && names(moves) && reason.contains("may be whole"), "{reason}");
+    }
+}
+
 #[test]
 fn a_thawed_leaders_last_commit_hides_no_lost_call() {
     let mut cluster = start_on_four_keepers();

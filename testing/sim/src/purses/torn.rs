@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use twinrun_client::{Answer, Question};
 use twinrun_handler::State;
-use twinrun_proto::admin::SendAction;
+use twinrun_proto::admin::{ParkedSend, SendAction};
 use twinrun_proto::commits::Cause;
 
 use super::handlers::{Line, Purse};
@@ -49,10 +49,15 @@ impl Cluster {
 
     fn check_torn_orders(&mut self) -> Result<(), Failure> {
         let parked = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
-        let sends = parked.into_iter().filter_map(|it| it.send);
-        let causes = sends.filter(|it| it.handler == "(half done)").filter_map(|it| it.cause);
-        let listed: BTreeSet<usize> =
-            causes.filter_map(|it| Cause::parse(&it, "").idempotency_key.parse().ok()).collect();
+        let mut listed = BTreeMap::<usize, Vec<String>>::new();
+        for ParkedSend { send, reason, .. } in parked {
+            let cause = send.filter(|it| it.handler == "(half done)").and_then(|it| it.cause);
+            if let Some(order) =
+                cause.and_then(|it| Cause::parse(&it, "").idempotency_key.parse().ok())
+            {
+                listed.entry(order).or_default().push(reason);
+            }
+        }
         let mut kept = BTreeMap::<_, Vec<Line>>::new();
         for key in self.purse_keys(self.record.purses.generation) {
             let answer = self.ask(PATIENT, [Question::Read(purse(&key))]).remove(0);
@@ -74,9 +79,13 @@ impl Cluster {
             // A lost commit that only made a send makes it again, and that starts the order again.
             let is_posted = self.record.purses.orders[order].is_posted;
             let legs = BTreeSet::from_iter(lines.iter().map(|line| line.leg));
-            let wrong = match (is_whole, listed.contains(&order)) {
+            let wrong = match (is_whole, listed.contains_key(&order)) {
                 _ if legs.len() < lines.len() && !(is_posted && is_whole) => "has run a part twice",
                 (false, false) => "is half done, and not listed",
+                (true, true) if self.is_listed_as_two_runs(order, &listed[&order])? => {
+                    tracing::info!("a call that two runs have made up is listed");
+                    continue;
+                }
                 (true, true) => "is whole, and listed as half done",
                 (false, true) => {
                     tracing::info!("a half-done call is listed");
@@ -87,5 +96,24 @@ impl Cluster {
             return Err(Failure::new("Atomicity", format!("order {order} {wrong}: {lines:?}")));
         }
         Ok(())
+    }
+
+    /// Whether the order's parts are of different runs, and each line warns of that and names them all.
+    /// The parts of one run all have one time.
+    fn is_listed_as_two_runs(&mut self, order: usize, lines: &[String]) -> Result<bool, Failure> {
+        let mut parts = Vec::new();
+        for key in self.purse_keys(self.record.purses.generation) {
+            parts.extend(self.history_of(purse(&key))?.into_iter().filter(|commit| {
+                let key = commit.cause.as_deref().map(|it| Cause::parse(it, "").idempotency_key);
+                commit.handler == "pay" && key == Some(&order.to_string())
+            }));
+        }
+        let names_all = |line: &String| {
+            line.contains("it may be whole already")
+                && parts
+                    .iter()
+                    .all(|it| line.contains(&format!("version {} of {}", it.version, it.entity)))
+        };
+        Ok(parts.iter().any(|it| it.at != parts[0].at) && lines.iter().all(names_all))
     }
 }
