@@ -131,9 +131,8 @@ impl Content {
             LostKeysKey | ReachedKey => Self::Other,
             // A restored split goes on from these as after a restart.
             CharterKey | KeptKey | UnsettledReleaseKey | SalvageKey | InheritanceKey
-            | CancellationKey | ClaimedInKey | ForcedInKey | ParentsEndKey | TornSendsKey => {
-                Self::Other
-            }
+            | CancellationKey | ClaimedInKey | ForcedInKey | ParentsEndsKey | LostReleaseKey
+            | RecoveredEndsKey | UndoneKey => Self::Other,
             // The answers that it waits for are in the streams.
             CatchUpKey => Self::Other,
             // The shard's own records and upkeep.

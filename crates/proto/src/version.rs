@@ -137,6 +137,8 @@ impl Version {
     pub const MARKED_RERUNS: Self = Self::RELEASE_0_6;
     /// A child can tell its recovered parent how many sends between their entities may be torn.
     pub const COUNTED_TORN_SENDS: Self = Self::RELEASE_0_6;
+    /// A recovered shard's feed waits for the search, and gives no commit that a child has undone.
+    pub const UNFED_UNDONE_COMMITS: Self = Self::RELEASE_0_6;
 }
 
 impl Default for Version {

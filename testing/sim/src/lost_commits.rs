@@ -198,7 +198,6 @@ impl Cluster {
         for nth in 0..self.record.history.calls.len() {
             let call = self.record.history.calls[nth].clone();
             let Operation::Transfer { to, .. } = &call.operation else { continue };
-            self.record.exposed_keys.extend(exposure.spans(&call).then(|| call.key.clone()));
             let accounts = [&call.account, to];
             let [may_lose_debit, may_lose_credit] = accounts.map(|it| exposure.may_lose(&call, it));
             let families = accounts.map(|account| self.root_of(self.shard_of(account)));
@@ -273,9 +272,13 @@ impl Cluster {
         let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
         for range in listed.into_iter().filter(|it| it.send.is_none()) {
             let (from, to) = (range.id.stream.from, range.id.stream.to);
-            let loser = if range.reason.contains("which then lost") { from } else { to };
             let is_of_split = range.reason.contains(UNDONE_SPLIT);
-            if !exposure.shards.contains(&loser) || is_of_split && !self.has_undone_split(loser) {
+            let is_senders = range.reason.contains("which then lost")
+                || range.reason.starts_with(&format!("shard {from} lost"));
+            let loser = if is_senders { from } else { to };
+            let is_true_of_split = self.has_undone_split(loser)
+                && [from, to].iter().all(|it| exposure.shards.contains(it));
+            if !exposure.shards.contains(&loser) || is_of_split && !is_true_of_split {
                 return Err(Failure::new(
                     "Losses",
                     format!("{loser} had no such loss as {range:?}"),

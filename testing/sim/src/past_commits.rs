@@ -12,7 +12,7 @@ use crate::{Cluster, Failure};
 /// All that one shard feeds.
 struct Feed {
     commits: Vec<PastCommit>,
-    /// How many commits come before its gap, if it has one.
+    /// How many commits come before the first place where a reader is refused, if it has a gap.
     gap: Option<usize>,
 }
 
@@ -65,7 +65,9 @@ impl Cluster {
             }
             let oldest_first: Vec<_> = history.iter().rev().collect();
             let is_sound = match before_gap {
-                Some(at) => self.differs_only_at_gap(fed.split_at(at), &oldest_first),
+                // Commits may be missing only at the very place where a reader is refused.
+                Some(at) => (oldest_first.strip_suffix(&fed[at..]))
+                    .is_some_and(|earlier| earlier.starts_with(&fed[..at])),
                 None => fed == oldest_first,
             };
             if !is_sound {
@@ -77,21 +79,6 @@ impl Cluster {
         Ok(())
     }
 
-    /// Commits may be missing only at the very place where a reader is refused. The last ones before it
-    /// may be those that the recovery committed in the parent, and then lost to the child's rows.
-    fn differs_only_at_gap(
-        &self,
-        (before, after): (&[&PastCommit], &[&PastCommit]),
-        history: &[&PastCommit],
-    ) -> bool {
-        let Some(earlier) = history.strip_suffix(after) else { return false };
-        let kept = before.iter().zip(earlier).take_while(|(fed, it)| fed == it).count();
-        before[kept..].iter().all(|lost| {
-            let mut causes = lost.cause.iter().flat_map(|it| it.lines());
-            causes.any(|key| self.record.exposed_keys.contains(key))
-        })
-    }
-
     /// Whether the cursor of a reader who starts at the shard's oldest commit expires on the way.
     pub fn feed_has_gap(&mut self, shard: ShardId) -> Result<bool, Failure> {
         Ok(self.read_feed(shard)?.gap.is_some())
@@ -101,22 +88,29 @@ impl Cluster {
         Ok(self.read_feed(shard)?.commits)
     }
 
-    /// Steps over a gap, as no client can. A run loses commits once, so a feed has at most one.
+    /// Steps over a gap and the undone commits before it, as no client can. A run loses commits once, so
+    /// nothing is refused after the first gap.
     fn read_feed(&mut self, shard: ShardId) -> Result<Feed, Failure> {
-        let (mut consumer, mut gap) = (Consumer::of(shard), None);
+        let (mut consumer, mut gap, mut is_past_gap) = (Consumer::of(shard), None, false);
         loop {
             match self.consume(&mut consumer, 50)? {
                 Some(true) => break,
                 Some(false) => {}
-                None if gap.is_some() || !self.has_undone_split(shard) => {
+                None if is_past_gap || !self.has_undone_split(shard) => {
                     return Err(expired(&consumer));
                 }
                 None => {
-                    let from = FeedPosition { page: consumer.position.page + 1, read: 0 };
+                    let FeedPosition { page, read } = consumer.position;
+                    // Only the gap itself stops a reader that wants no commit.
+                    let filter =
+                        FeedFilter { entity_type: Some("none".into()), ..Default::default() };
+                    let ask = FeedAsk { from: consumer.position, filter, limit: 1 };
+                    is_past_gap = self.feed_part(shard, ask)?.is_none();
+                    let from = FeedPosition { page, read: read + 1 };
                     let ask = FeedAsk { from, filter: FeedFilter::default(), limit: 0 };
                     let part = self.feed_part(shard, ask)?.ok_or_else(|| expired(&consumer))?;
                     (consumer.position, consumer.mark) = (from, part.from_mark);
-                    gap = Some(consumer.commits.len());
+                    gap.get_or_insert(consumer.commits.len());
                 }
             }
         }

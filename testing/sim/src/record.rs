@@ -45,8 +45,6 @@ pub(crate) struct Record {
     pub replays_recovery: bool,
     /// Of the feed, as they stood before a shard lost commits.
     pub consumers: Vec<crate::past_commits::Consumer>,
-    /// The keys of the calls that were sent while the keeper that survived was behind.
-    pub exposed_keys: BTreeSet<Name>,
     /// Each shard that a recovery took back to before a split, with a child that already had its slots.
     pub undone_splits: BTreeSet<[twinrun_proto::ShardId; 2]>,
     /// How many shards the last recovery knew of, until a search for half-done calls has followed it.

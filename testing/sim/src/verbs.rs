@@ -169,7 +169,7 @@ impl Cluster {
         self.withhold_logs(vec![shard], keeper);
     }
 
-    pub(crate) fn withhold_logs(&mut self, shards: Vec<ShardId>, keeper: Host) {
+    pub fn withhold_logs(&mut self, shards: Vec<ShardId>, keeper: Host) {
         self.tamper(move |from, to, message| {
             let is_its_log =
                 shards.iter().any(|it| message.pointer("/Replica/0") == Some(&it.0.into()))

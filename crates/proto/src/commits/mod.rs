@@ -107,7 +107,9 @@ pub struct FeedPart {
     pub owned: Option<SlotRange>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct FeedPosition {
     pub page: u64,
     /// How many of the page's commits have been read.
@@ -116,6 +118,21 @@ pub struct FeedPosition {
 
 impl FeedPosition {
     pub const START: Self = Self { page: 0, read: 0 };
+}
+
+/// The commits that a recovered shard made to entities which a child had taken over without them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undone {
+    pub places: std::ops::Range<FeedPosition>,
+    /// The slots whose commits stand, and how many shards the cluster was founded with.
+    pub staying: (SlotRange, u16),
+}
+
+impl Undone {
+    pub fn has(&self, place: FeedPosition, entity: &str) -> bool {
+        let (staying, roots) = self.staying;
+        self.places.contains(&place) && !staying.holds(&Entity::decoded(entity), roots)
+    }
 }
 
 /// What a reader has seen of a shard that it has read to its end. A change in either is news.

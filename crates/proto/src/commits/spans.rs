@@ -102,15 +102,20 @@ impl ColdAsk {
 pub enum Scan {
     Feed { asked: FeedAsk, owned: Option<SlotRange> },
     PartsOfCalls { since: Timestamp },
+    FeedBesideUndone { asked: FeedAsk, owned: Option<SlotRange>, undone: Vec<super::Undone> },
 }
 
 impl Scan {
     /// It may skip the spans whose commits are all before this time.
     pub fn wants_since(&self) -> Timestamp {
         match self {
-            Self::Feed { asked, .. } if asked.from == FeedPosition::START => asked.filter.since,
+            Self::Feed { asked, .. } | Self::FeedBesideUndone { asked, .. }
+                if asked.from == FeedPosition::START =>
+            {
+                asked.filter.since
+            }
             // Any other place needs its own page, for its mark.
-            Self::Feed { .. } => Timestamp::default(),
+            Self::Feed { .. } | Self::FeedBesideUndone { .. } => Timestamp::default(),
             Self::PartsOfCalls { since } => *since,
         }
     }

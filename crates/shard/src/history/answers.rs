@@ -13,15 +13,20 @@ use super::gathered::Gathered;
 use super::page::Commit;
 use super::reader::{Position, latest};
 use super::retention::settled_extents;
-use super::{feed, protocol_5, time_index};
+use super::{feed, protocol_5, time_index, undone};
 use crate::context::Context;
-use crate::rows::PageId;
+use crate::rows::{PageId, UndoneKey};
 use crate::tables::Tables;
 
 pub fn past_commits(cx: &mut Context, asked: PastAsk) -> Result<AdminAnswer, Damaged> {
     match asked {
         PastAsk::History(asked) if !cx.layout().owns(&asked.entity) => Ok(moving()),
         PastAsk::History(asked) => history_part(cx, asked),
+        PastAsk::Feed(_) if undone::may_be_unmarked(cx)? => Ok(AdminAnswer::Refused(
+            "the feed waits until `twinrun recover` has found which commits stand; if that command \
+             has ended, run it again"
+                .into(),
+        )),
         PastAsk::Feed(asked) => feed_part(cx, asked),
         PastAsk::Deleted(asked) => deleted_among(cx, asked),
         PastAsk::Spans(asked @ SpansAsk { origin, page, limit }) => {
@@ -86,13 +91,19 @@ fn feed_part(cx: &mut Context, asked: FeedAsk) -> Result<AdminAnswer, Damaged> {
         from => from,
     };
     let owned = feed::slots(tables)?;
+    let mut undone = tables.get(&UndoneKey)?.unwrap_or_default();
+    undone.retain(|it| start < it.places.end);
     if start.page >= extent.local_from {
-        let part = feed::part(tables, shard, (asked, start), owned)?;
+        let part = feed::part(tables, shard, (asked, start), owned, &undone)?;
         return Ok(part.map_or_else(not_kept, |part| AdminAnswer::Feed(Sealed::new(part))));
     }
     Ok(match tables.span_at(PageId { shard, number: start.page })? {
         Some(span) if span.first <= start.page => {
-            cold(ColdAsk::Scan { span, start, scan: Scan::Feed { asked, owned } })
+            let scan = match undone.is_empty() {
+                true => Scan::Feed { asked, owned },
+                false => Scan::FeedBesideUndone { asked, owned, undone },
+            };
+            cold(ColdAsk::Scan { span, start, scan })
         }
         _ => AdminAnswer::NotFound(
             "the retention policy has expired commits that were asked for".into(),

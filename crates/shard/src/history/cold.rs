@@ -92,19 +92,17 @@ impl SpanPages {
 
     pub fn scan(mut self: &Self, start: FeedPosition, scan: Scan) -> Result<AdminAnswer, Damaged> {
         let Span { origin, end, .. } = self.span;
-        Ok(match scan {
-            Scan::Feed { asked, owned } => {
-                match feed::part(&mut self, origin, (asked, start), owned)? {
-                    Some(part) => {
-                        AdminAnswer::Feed(Sealed::new(FeedPart { is_at_end: false, ..part }))
-                    }
-                    None => not_kept(),
-                }
-            }
+        let (asked, owned, undone) = match scan {
+            Scan::Feed { asked, owned } => (asked, owned, Vec::new()),
+            Scan::FeedBesideUndone { asked, owned, undone } => (asked, owned, undone),
             Scan::PartsOfCalls { since } => {
                 let found = parts_in(&mut self, origin, start.page..end, (since, None), Some(end))?;
-                AdminAnswer::CallSearch(Sealed::new(found))
+                return Ok(AdminAnswer::CallSearch(Sealed::new(found)));
             }
+        };
+        Ok(match feed::part(&mut self, origin, (asked, start), owned, &undone)? {
+            Some(part) => AdminAnswer::Feed(Sealed::new(FeedPart { is_at_end: false, ..part })),
+            None => not_kept(),
         })
     }
 }

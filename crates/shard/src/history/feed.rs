@@ -5,9 +5,10 @@
 //! has its time to the microsecond, so a reader whose mark still fits has read this shard's past.
 //!
 //! A split's child may keep commits that its parent has lost, and no shard feeds those. The parent's
-//! pages then have a *gap*, which no reader passes who wants commits from before its time.
+//! pages then have a *gap*, which no reader passes who wants commits from before its time. Nor does any
+//! pass an [undone](super::undone) commit that it wants, and all of those lie before a gap.
 
-use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedPosition};
+use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedPosition, Undone};
 use twinrun_proto::disk::{Damaged, Row, Table};
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Seal, ShardId};
@@ -36,9 +37,11 @@ pub fn part(
     shard: ShardId,
     (asked, start): (FeedAsk, FeedPosition),
     owned: Option<SlotRange>,
+    undone: &[Undone],
 ) -> Result<Option<FeedPart>, Damaged> {
     let mut found = Gathered::with_room(asked.limit);
-    let Some((next, is_at_end)) = scan(pages, shard, start, &asked.filter, &mut found)? else {
+    let Some((next, is_at_end)) = scan(pages, shard, start, (&asked.filter, undone), &mut found)?
+    else {
         return Ok(None);
     };
     let from_mark = mark(pages, shard, asked.from)?;
@@ -48,12 +51,12 @@ pub fn part(
 }
 
 /// Gathers the commits from `from` on. Gives where it stopped, and whether that is the end, or
-/// `None` if the shard has no such place, or has a gap there.
+/// `None` if the shard has no such place, or has a gap or an undone commit there.
 pub fn scan(
     pages: &mut impl Pages,
     shard: ShardId,
     from: FeedPosition,
-    filter: &FeedFilter,
+    (filter, undone): (&FeedFilter, &[Undone]),
     found: &mut Gathered,
 ) -> Result<Option<(FeedPosition, bool)>, Damaged> {
     let (open, mut at) = (pages.last()?, from);
@@ -67,6 +70,10 @@ pub fn scan(
                     is_at_gap = true;
                     break;
                 } else if filter.lets_through(commit.entity, commit.at) {
+                    is_at_gap = undone.iter().any(|it| it.has(at, commit.entity));
+                    if is_at_gap {
+                        break;
+                    }
                     found.add(commit);
                 }
                 at.read += 1;

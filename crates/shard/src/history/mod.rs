@@ -26,6 +26,7 @@ mod spans;
 #[cfg(test)]
 mod tests;
 mod time_index;
+pub(crate) mod undone;
 mod writer;
 
 pub(crate) use self::answers::past_commits;

@@ -53,6 +53,6 @@ fn of_entity(
 fn of_shard(cx: &mut Context, from: &[u8], found: &mut Gathered) -> Result<Next, Damaged> {
     let from = if from.is_empty() { Ok(FeedPosition::START) } else { codec::decode(from) };
     let Ok(from) = from else { return Ok(None) };
-    let stop = feed::scan(cx.tables, cx.entry.shard, from, &FeedFilter::default(), found)?;
+    let stop = feed::scan(cx.tables, cx.entry.shard, from, (&FeedFilter::default(), &[]), found)?;
     Ok(stop.map(|(next, is_at_end)| (codec::encode(&next), is_at_end)))
 }

@@ -271,6 +271,8 @@ pub enum Side {
     /// The shard has gone back to before a split, and the child has kept its own rows. Those have their
     /// side of the sends between the halves. A child of release 0.5 or earlier does not know the positions.
     Parent,
+    /// Both shards have lost these positions, and the child of this one has kept its side of them.
+    BothBesideChildOf(ShardId),
 }
 
 impl Loss {
@@ -290,6 +292,10 @@ impl Loss {
                 format!("shard {to} took {sends}, which then lost the commits that made them")
             }
             Side::Receiver => format!("shard {to} lost commits, and with them {sends}"),
+            Side::BothBesideChildOf(parent) => format!(
+                "shard {parent} lost commits that a child of its split has kept, and the other end \
+                 lost them too, so {sends} to shard {to} may have only one half"
+            ),
             Side::Parent if start < end => format!(
                 "shard {to} lost commits that a child of its split has kept, so {sends} \
                  to itself may have only one half"

@@ -207,14 +207,51 @@ pub struct UnsettledRelease {
 #[derive(Serialize)]
 pub struct ClaimedInKey;
 
-/// Where the stream from this shard's parent to itself ended when it released this shard's slots.
-#[derive(Serialize)]
-pub struct ParentsEndKey;
+/// How far a shard's two streams with another had come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamEnds {
+    pub peer: ShardId,
+    pub sent: u64,
+    pub taken: u64,
+}
 
-/// Beside an [`UnsettledRelease`]: the positions in the shard's stream to itself of which a child may have
-/// kept one end, and this shard lost the other.
+/// Where the streams of this shard's parent ended when it released this shard's slots.
 #[derive(Serialize)]
-pub struct TornSendsKey;
+pub struct ParentsEndsKey;
+
+/// By peer.
+#[derive(Serialize)]
+pub struct RecoveredEndsKey(pub ShardId);
+
+/// Where this shard's last forced recovery left its streams with a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveredEnds {
+    pub ends: StreamEnds,
+    /// If the peer has lost commits at the same time: how many recoveries it had then been through.
+    pub peers_recoveries: Option<u64>,
+}
+
+#[derive(Serialize)]
+pub struct LostReleaseKey;
+
+/// Beside an [`UnsettledRelease`]: what the children know of the release that this shard may have lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostRelease {
+    /// How many recoveries this shard had been through when the salvage began.
+    pub recoveries: u64,
+    /// How far its stream to itself was acknowledged by then.
+    pub own_acknowledged: u64,
+    /// The furthest that any child knows its streams to have come.
+    pub ends: Vec<StreamEnds>,
+    /// Its first page that can have no commit to the released entities.
+    pub next_page: u64,
+    /// A child has all its commits before this place.
+    pub shared_until: twinrun_proto::commits::FeedPosition,
+}
+
+/// The commits that this shard's feed must not give.
+#[derive(Serialize)]
+pub struct UndoneKey;
 
 #[derive(Serialize)]
 pub struct InheritanceKey;

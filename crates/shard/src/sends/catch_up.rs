@@ -8,7 +8,7 @@ use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::limits::MISDATED_BY;
 
-use super::{Control, Outbox};
+use super::{Control, Outbox, torn};
 use crate::context::Context;
 use crate::rows::{CatchUp, CatchUpKey, LostSinceKey};
 
@@ -23,6 +23,10 @@ pub fn begin(
     let awaited = Vec::from_iter((0..shards.max(cx.layout().routes.count())).map(ShardId));
     for &to in &awaited {
         let is_own = to == cx.entry.shard;
+        // If the last recovery has yet to be answered, its ends are the earlier ones.
+        if !is_own && slot.row.as_ref().is_none_or(|earlier| !earlier.awaited.contains(&to)) {
+            torn::note_recovery(cx, outbox, to)?;
+        }
         let message = if is_own { Control::CaughtUp(term) } else { Control::Recovered(term) };
         message.send(cx, outbox, to)?;
     }
@@ -55,6 +59,9 @@ pub fn answer(
     to: ShardId,
     term: u64,
 ) -> Result<(), Damaged> {
+    if awaiting(cx, to)?.is_some() {
+        torn::note_joint_recovery(cx, to, term)?;
+    }
     Control::CaughtUp(term).send(cx, outbox, to)?;
     // That shard may have lost this one's question along with its commits.
     ask_again(cx, outbox, to)

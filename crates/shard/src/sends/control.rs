@@ -1,16 +1,18 @@
 //! The messages of splits, deletions and recoveries, which travel on the streams.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinrun_proto::commits::{Extent, Span};
+use twinrun_proto::commits::{Extent, FeedPosition, Span};
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::stream::TrackedSend;
-use twinrun_proto::{Entity, ShardId, codec};
+use twinrun_proto::{Entity, Seal, ShardId, codec};
 
 use super::Outbox;
 use crate::context::Context;
-use crate::rows::{Attempt, Deletion, Queued, UnendedSend};
+use crate::rows::{Attempt, Deletion, Queued, StreamEnds, UnendedSend};
 
 /// What shards tell each other, in order with their sends.
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,12 +55,20 @@ pub enum Control {
     Recovered(u64),
     /// The answer to that. The lost commits cannot have taken the sends that follow it.
     CaughtUp(u64),
-    /// To the child, ahead of `Adopt`: where the sender's stream to itself ended at the release.
-    OwnStreamEnded(u64),
-    /// To the parent, behind `KeepsRows`: that position.
-    YourStreamEnded(u64),
+    /// To the child, ahead of `Adopt`: where the sender's streams ended at the release.
+    StreamsEnded(Vec<StreamEnds>),
+    /// To the parent, behind `KeepsRows`: those positions.
+    YourStreamsEnded(Vec<StreamEnds>),
     /// To every shard: these direct sends are in the queue of a shard that has lost commits.
     Unended(Vec<UnendedSend>),
+    /// To the child, ahead of `Clear`. One that has its slots answers.
+    LastCommits(Vec<(u64, Vec<Seal>)>),
+    /// To the parent: the sender has your commits before this place.
+    SharedUntil(FeedPosition),
+    /// To every shard: the positions that the sender lost in this recovery, and its child has kept.
+    KeptByChild { recoveries: u64, sent: Range<u64>, taken: Range<u64> },
+    /// The answer to that: those of the taken positions that the sender has lost too.
+    LostHereToo(Range<u64>),
 }
 
 /// Takes the place of the child's spans of one origin, from the page `first` on.

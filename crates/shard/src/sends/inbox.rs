@@ -500,18 +500,7 @@ fn list_loss(
     keep_loss(cx, Loss { found_at, positions, side, is_listed: true, since: cx.entry.at })
 }
 
-/// No comparison of streams can show these, as the shard has lost both ends of its stream to itself.
-pub fn list_sends_lost_between_halves(
-    cx: &mut Context,
-    positions: std::ops::Range<u64>,
-) -> Result<(), Damaged> {
-    let (shard, epoch) = (cx.entry.shard, twinrun_proto::stream::Epoch(cx.entry.term));
-    let found_at = StreamId { from: shard, to: shard, epoch }.at(cx.entry.index);
-    let side = Side::Parent;
-    keep_loss(cx, Loss { found_at, positions, side, is_listed: true, since: cx.entry.at })
-}
-
-fn keep_loss(cx: &mut Context, loss: Loss) -> Result<(), Damaged> {
+pub(super) fn keep_loss(cx: &mut Context, loss: Loss) -> Result<(), Damaged> {
     cx.output.note(Note::Lost(Lost::Sends(loss.describe())));
     let mut slot = cx.tables.open(&LossesKey(loss.found_at.stream.from))?;
     slot.row.get_or_insert_default().0.push(loss);

@@ -24,11 +24,12 @@ mod queue;
 pub(crate) mod reopening;
 mod sequels;
 pub(crate) mod timers;
+pub(crate) mod torn;
 
 pub(crate) use self::control::{ArchivedSpans, Control};
 pub(crate) use self::fired::FiredTimers;
 pub use self::firing_order::{FiringOrder, NextTimers};
-pub(crate) use self::inbox::{Cursors, Inbox, list_sends_lost_between_halves};
+pub(crate) use self::inbox::{Cursors, Inbox};
 pub use self::intake::{Intake, intake, taken_of};
 pub(crate) use self::order::link_early_sends;
 pub(crate) use self::outbox::Outbox;

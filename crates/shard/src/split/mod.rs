@@ -59,12 +59,12 @@ use crate::context::{Context, Halt};
 pub use crate::entry::split::{ChildReport, Listed, SalvageStep, ShedReport, Step, Surplus};
 use crate::history;
 use crate::output::Note;
-use crate::rows::ParentsEndKey;
 pub use crate::rows::{
     Attempt, CancellationKey, Charter, CharterKey, ChildReplica, ForkId, Home, IdRow, Inheritance,
     InheritanceKey, KeptKey, Layout, LayoutKey, Phase, SalvageKey, Splitting, SplittingKey,
 };
-use crate::sends::{Control, Inbox, Outbox};
+use crate::rows::{ParentsEndsKey, Side};
+use crate::sends::{Control, Inbox, Outbox, torn};
 
 /// Acts on a message in a batch that this entry has taken.
 pub(crate) fn receive(
@@ -107,16 +107,28 @@ pub(crate) fn receive(
             if cx.entry.version >= Version::FEED_GAPS {
                 Control::KeepsRows.send(cx, outbox, from)?;
             }
-            if let Some(end) = cx.tables.get(&ParentsEndKey)? {
-                Control::YourStreamEnded(end).send(cx, outbox, from)?;
+            if let Some(ends) = cx.tables.get(&ParentsEndsKey)? {
+                Control::YourStreamsEnded(ends).send(cx, outbox, from)?;
             }
             Control::Claimed(attempt).send(cx, outbox, from)
         }
         Control::Clear(attempt) => copy::start_clearing(cx, Some((from, attempt))),
-        Control::OwnStreamEnded(end) => {
-            cx.tables.open(&ParentsEndKey).map(|slot| cx.tables.replace(&slot, Some(&end)))
+        Control::StreamsEnded(ends) => {
+            cx.tables.open(&ParentsEndsKey).map(|slot| cx.tables.replace(&slot, Some(&ends)))
         }
-        Control::YourStreamEnded(end) => salvage::note_end_of_lost_stream(cx, end),
+        Control::YourStreamsEnded(ends) => salvage::note_ends_of_lost_streams(cx, ends),
+        Control::LastCommits(_) if cx.layout().owned.is_none() => Ok(()),
+        Control::LastCommits(theirs) => {
+            let end = history::undone::end_of_shared(cx.tables, from, theirs)?;
+            Control::SharedUntil(end).send(cx, outbox, from)
+        }
+        Control::SharedUntil(end) => salvage::note_shared_commits(cx, end),
+        Control::KeptByChild { recoveries, sent, taken } => {
+            torn::list_if_lost_here_too(cx, outbox, (from, recoveries), (sent, taken))
+        }
+        Control::LostHereToo(positions) => {
+            torn::list(cx, from, positions, Side::BothBesideChildOf(cx.entry.shard))
+        }
         Control::KeepsRows => salvage::note_kept_rows(cx, from),
         Control::Erase(_)
         | Control::DeleteAgain(_)

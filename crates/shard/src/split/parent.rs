@@ -105,10 +105,11 @@ impl Parent {
         let next = match &*phase {
             Phase::Draining { ends } if are_acknowledged(cx, outbox, ends)? => {
                 let routes = cx.layout().routes.clone();
-                if cx.entry.version >= Version::COUNTED_TORN_SENDS
-                    && let Some(&(_, end)) = ends.iter().find(|(to, _)| *to == cx.entry.shard)
-                {
-                    Control::OwnStreamEnded(end).send(cx, outbox, *child)?;
+                if cx.entry.version >= Version::COUNTED_TORN_SENDS {
+                    let others = ends.iter().filter(|(peer, _)| peer != child);
+                    let ends = others.map(|&(peer, sent)| crate::sends::torn::ends(cx, peer, sent));
+                    Control::StreamsEnded(ends.collect::<Result<_, _>>()?)
+                        .send(cx, outbox, *child)?;
                 }
                 Control::Adopt(routes).send(cx, outbox, *child)?;
                 Some(Phase::Adopting { end: outbox.unacknowledged(cx, *child)?.end })

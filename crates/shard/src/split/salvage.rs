@@ -6,7 +6,8 @@
 //! rows. Any other first deletes its own, or it could keep the key of a commit that the parent has lost.
 
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, Row};
+use twinrun_proto::commits::FeedPosition;
+use twinrun_proto::disk::{Damaged, Row, TERMS_PER_RECOVERY};
 use twinrun_proto::slots::{SlotMap, SlotRange};
 use twinrun_proto::version::Version;
 
@@ -16,10 +17,10 @@ use crate::context::{Context, Halt};
 use crate::entry::split::SalvageStep;
 use crate::history;
 use crate::rows::{
-    ClaimedInKey, Home, KeptKey, Layout, SalvageKey, SearchedKey, Splitting, TornSendsKey,
-    UnsettledRelease, UnsettledReleaseKey,
+    ClaimedInKey, Home, KeptKey, Layout, LostRelease, LostReleaseKey, SalvageKey, SearchedKey,
+    Splitting, StreamEnds, UnsettledRelease, UnsettledReleaseKey,
 };
-use crate::sends::{Control, Outbox, first_position};
+use crate::sends::{Control, Outbox, first_position, torn};
 
 pub(super) fn step(
     cx: &mut Context,
@@ -56,11 +57,16 @@ pub(super) fn step(
                     cx.tables.save(&release);
                 }
                 if cx.entry.version >= Version::COUNTED_TORN_SENDS {
-                    let mut torn = cx.tables.open(&TornSendsKey)?;
+                    let mut lost = cx.tables.open(&LostReleaseKey)?;
                     let first = first_position(shard, cx.entry.shape.shards);
-                    let kept = outbox.unacknowledged(cx, shard)?.start.max(first);
-                    torn.row.get_or_insert(kept..kept);
-                    cx.tables.save(&torn);
+                    let row = lost.row.get_or_insert(LostRelease {
+                        recoveries: cx.entry.term / TERMS_PER_RECOVERY,
+                        own_acknowledged: outbox.unacknowledged(cx, shard)?.start.max(first),
+                        ..LostRelease::default()
+                    });
+                    history.flush(cx);
+                    row.next_page = history::feed_end(cx.tables)?.page;
+                    cx.tables.save(&lost);
                 }
             }
             if splitting.as_ref().is_some_and(|it| it.child < routes.next_shard()) {
@@ -84,6 +90,10 @@ pub(super) fn step(
         _ if !salvage.is_under_way => return Err(Halt::Void("a step of a salvage out of turn")),
         SalvageStep::Clear(attempt) => {
             for (child, _) in heirs(&routes, shard, kept) {
+                if let Some(lost) = cx.tables.get(&LostReleaseKey)? {
+                    let commits = history::undone::last_commits(cx, lost.next_page)?;
+                    Control::LastCommits(commits).send(cx, outbox, child)?;
+                }
                 Control::Clear(attempt).send(cx, outbox, child)?;
             }
         }
@@ -100,11 +110,15 @@ pub(super) fn step(
             let mut release = cx.tables.open(&UnsettledReleaseKey)?;
             if let Some(UnsettledRelease { is_repeat, .. }) = release.row.take() {
                 cx.tables.save(&release);
-                let torn = cx.tables.open(&TornSendsKey)?;
-                cx.tables.delete(&torn);
+                let lost = cx.tables.open(&LostReleaseKey)?;
+                cx.tables.delete(&lost);
                 if is_repeat {
                     history.mark_gap(cx)?;
-                    crate::sends::list_sends_lost_between_halves(cx, torn.row.unwrap_or(0..0))?;
+                    if let Some(LostRelease { shared_until, next_page, .. }) = lost.row {
+                        let end = FeedPosition { page: next_page, read: 0 };
+                        history::undone::mark(cx, shared_until..end)?;
+                    }
+                    torn::list_with_peers(cx, outbox, &lost.row.unwrap_or_default())?;
                 }
             }
             salvage.is_under_way = false;
@@ -125,9 +139,26 @@ pub(super) fn note_kept_rows(cx: &mut Context, child: ShardId) -> Result<(), Dam
 }
 
 /// A release that this shard has not lost ended before the positions that it has acknowledged.
-pub(super) fn note_end_of_lost_stream(cx: &mut Context, end: u64) -> Result<(), Damaged> {
-    let mut slot = cx.tables.open(&TornSendsKey)?;
-    slot.row.iter_mut().for_each(|torn| torn.end = torn.end.max(end));
+pub(super) fn note_ends_of_lost_streams(
+    cx: &mut Context,
+    ends: Vec<StreamEnds>,
+) -> Result<(), Damaged> {
+    let mut slot = cx.tables.open(&LostReleaseKey)?;
+    let Some(lost) = &mut slot.row else { return Ok(()) };
+    for new in ends {
+        match lost.ends.iter_mut().find(|it| it.peer == new.peer) {
+            Some(it) => (it.sent, it.taken) = (it.sent.max(new.sent), it.taken.max(new.taken)),
+            None => lost.ends.push(new),
+        }
+    }
+    cx.tables.save(&slot);
+    Ok(())
+}
+
+/// A child that split off before the loss has fewer of them, which undoes none.
+pub(super) fn note_shared_commits(cx: &mut Context, end: FeedPosition) -> Result<(), Damaged> {
+    let mut slot = cx.tables.open(&LostReleaseKey)?;
+    slot.row.iter_mut().for_each(|lost| lost.shared_until = lost.shared_until.max(end));
     cx.tables.save(&slot);
     Ok(())
 }

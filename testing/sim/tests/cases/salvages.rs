@@ -201,13 +201,18 @@ fn a_cursor_expires_at_the_commits_that_a_parent_has_lost_and_its_child_has_kept
     assert!(!cluster.feed_has_gap(ShardId(1)).unwrap());
 }
 
+/// Ann's shard, the other of two, and an account on that.
+fn payee_on_other_shard(cluster: &Cluster) -> (ShardId, ShardId, String) {
+    let shard_of = |name: &str| cluster.views().next().unwrap().shard_of(&Cluster::account(name));
+    let mut names = (0..).map(|nth| format!("bob{nth}"));
+    let payee = names.find(|it| shard_of(it) != shard_of("ann")).unwrap();
+    (shard_of("ann"), shard_of(&payee), payee)
+}
+
 /// The survivor is a leader that was cut off. The recovery commits its last debit, which the child never had.
 fn undo_a_debit() -> (Cluster, String) {
     let mut cluster = funded(|plan| plan.shape.shards = 2);
-    let view = cluster.views().next().unwrap().clone();
-    let (parent, survivor) = (view.shard_of(&Cluster::account("ann")), crate::leader(&cluster));
-    let is_elsewhere = |name: &String| view.shard_of(&Cluster::account(name)) != parent;
-    let payee = (0..).map(|nth| format!("bob{nth}")).find(is_elsewhere).unwrap();
+    let ((parent, _, payee), survivor) = (payee_on_other_shard(&cluster), crate::leader(&cluster));
     let mut holders = cluster.keepers();
     holders.sort_by_key(|it| *it != survivor);
 
@@ -220,14 +225,59 @@ fn undo_a_debit() -> (Cluster, String) {
 }
 
 #[test]
-#[should_panic(expected = "the feed gives an undone commit")]
-fn known_issue_the_feed_gives_no_commit_that_only_the_recovered_parent_has() {
+fn the_feed_gives_no_commit_that_only_the_recovered_parent_has() {
     let (mut cluster, _) = undo_a_debit();
     let fed = [0, 1].map(|shard| cluster.fed_commits(ShardId(shard)).unwrap());
     assert!(
         fed.iter().flatten().all(|it| it.handler == "deposit"),
         "the feed gives an undone commit"
     );
+    assert!(fed.iter().any(|it| !it.is_empty()), "it hides a commit that stands");
+}
+
+#[test]
+fn the_feed_of_a_recovered_shard_waits_until_no_child_can_turn_up() {
+    let mut cluster = funded(|_| {});
+    let holders = cluster.keepers();
+    lose_all_disks_but_the_first(&mut cluster, &holders);
+    assert_eq!(cluster.recover_all(), Ok(()));
+    cluster.run_for(6 * SECOND);
+    assert!(cluster.fed_commits(ShardId(0)).is_err());
+    cluster.search_for_half_done_calls().unwrap();
+    assert!(cluster.fed_commits(ShardId(0)).is_ok());
+}
+
+/// Ann's account moves to the child. The survivor misses a payment of hers and one to her, in both shards.
+#[test]
+fn half_transfers_are_listed_if_only_a_child_has_kept_what_both_ends_have_lost() {
+    let mut cluster = funded(|plan| plan.shape.shards = 2);
+    let (parent, other, bob) = payee_on_other_shard(&cluster);
+    let mut holders = cluster.keepers();
+    holders.sort_by_key(|it| *it == crate::leader(&cluster));
+    cluster.run_for(SECOND);
+    cluster.withhold_logs(vec![parent, other], holders[0]);
+    cluster.run_for(5 * SECOND);
+    for (from, to, amount) in [("ann", &*bob, 30), (&bob, "ann", 10)] {
+        cluster.invoke(from, Operation::Transfer { to: to.into(), amount });
+        cluster.await_calls();
+    }
+    cluster.split(parent, 1);
+    assert!(cluster.run_until(60 * SECOND, |it| count(it, SHEDS) >= 5));
+    cluster.cut_power(holders[0]);
+    cluster.tamper(|_, _, _| {});
+    lose_all_disks_but_the_first(&mut cluster, &holders);
+    assert_eq!(cluster.recover_all(), Ok(()));
+    cluster.run_for(6 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(980));
+    cluster.read(&bob);
+    cluster.await_calls();
+    assert_eq!(cluster.history().reads.last().unwrap().state.balance, 0);
+
+    let listed = cluster.parked_sends().unwrap();
+    for ends in [(parent, other), (other, parent)] {
+        let mut ranges = listed.iter().filter(|it| it.send.is_none()).map(|it| it.id.stream);
+        assert!(ranges.any(|it| (it.from, it.to) == ends), "{ends:?} is not among {listed:?}");
+    }
 }
 
 #[test]

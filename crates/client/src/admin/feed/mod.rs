@@ -79,9 +79,12 @@ impl Admin {
     }
 
     async fn ask_feed(&self, shard: ShardId, ask: FeedAsk) -> Result<Sealed<FeedPart>, Error> {
-        match self.ask_past(shard, ShardAsk::Past(PastAsk::Feed(ask))).await? {
-            AdminAnswer::Feed(sealed) => Ok(sealed),
-            other => Err(unexpected(&other)),
+        match self.ask_past(shard, ShardAsk::Past(PastAsk::Feed(ask))).await {
+            Ok(AdminAnswer::Feed(sealed)) => Ok(sealed),
+            Ok(other) => Err(unexpected(&other)),
+            // A shard refuses only until its recovery has ended.
+            Err(Error::Conflict(why)) => Err(Error::Unavailable(why)),
+            Err(error) => Err(error),
         }
     }
 }

@@ -45,7 +45,8 @@ fn reaches_end(shards: &mut Shards, mut from: FeedPosition, since: Timestamp) ->
     let filter = FeedFilter { entity_type: Some("account".into()), since };
     let tables = &mut shards.rig(PARENT).state.tables;
     loop {
-        match feed::scan(tables, PARENT, from, &filter, &mut Gathered::with_room(9)).unwrap() {
+        match feed::scan(tables, PARENT, from, (&filter, &[]), &mut Gathered::with_room(9)).unwrap()
+        {
             Some((next, false)) => from = next,
             stop => return stop.is_some(),
         }

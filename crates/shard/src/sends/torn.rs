@@ -1,0 +1,110 @@
+//! Lists the sends that both ends of a stream have lost, while a split's child has kept one half.
+//!
+//! No comparison of the two ends can show those. So a parent tells its child where its streams ended at the
+//! release, and a salvage compares that with where the recovery has left each end.
+
+use std::ops::Range;
+
+use twinrun_proto::ShardId;
+use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
+use twinrun_proto::stream::{Epoch, StreamId};
+
+use super::inbox::keep_loss;
+use super::outbox::first_position;
+use super::{Control, Outbox};
+use crate::context::Context;
+use crate::rows::{
+    InboundKey, Loss, LostRelease, RecoveredEnds, RecoveredEndsKey, Side, StreamEnds,
+};
+
+/// `sent` is where the stream to the peer ends, or 0 if that has yet to begin.
+pub fn ends(cx: &mut Context, peer: ShardId, sent: u64) -> Result<StreamEnds, Damaged> {
+    let roots = cx.entry.shape.shards;
+    let taken =
+        cx.tables.get(&InboundKey(peer))?.map_or(first_position(peer, roots), |it| it.taken);
+    Ok(StreamEnds { peer, sent: sent.max(first_position(cx.entry.shard, roots)), taken })
+}
+
+/// Comes before the recovered shard uses any position of these streams again.
+pub(super) fn note_recovery(
+    cx: &mut Context,
+    outbox: &Outbox,
+    peer: ShardId,
+) -> Result<(), Damaged> {
+    let sent = outbox.unacknowledged(cx, peer)?.end;
+    let row = RecoveredEnds { ends: ends(cx, peer, sent)?, peers_recoveries: None };
+    let slot = cx.tables.open(&RecoveredEndsKey(peer))?;
+    cx.tables.replace(&slot, Some(&row));
+    Ok(())
+}
+
+/// The peer was recovered in this term, before it had heard of this shard's recovery.
+pub(super) fn note_joint_recovery(
+    cx: &mut Context,
+    peer: ShardId,
+    term: u64,
+) -> Result<(), Damaged> {
+    let mut slot = cx.tables.open(&RecoveredEndsKey(peer))?;
+    slot.row.iter_mut().for_each(|it| it.peers_recoveries = Some(term / TERMS_PER_RECOVERY));
+    cx.tables.save(&slot);
+    Ok(())
+}
+
+/// For a parent whose child has kept its rows. It has lost both ends of its stream to itself, and only the
+/// other shards know whether they have lost theirs.
+pub fn list_with_peers(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    lost: &LostRelease,
+) -> Result<(), Damaged> {
+    let (shard, mut own_end) = (cx.entry.shard, lost.own_acknowledged);
+    for &StreamEnds { peer, sent, taken } in &lost.ends {
+        if peer == shard {
+            own_end = own_end.max(sent);
+            continue;
+        }
+        let kept = match cx.tables.get(&RecoveredEndsKey(peer))? {
+            Some(recovered) => recovered.ends,
+            // Only the lost commits knew of that shard.
+            None => {
+                let first = |of| first_position(of, cx.entry.shape.shards);
+                StreamEnds { peer, sent: first(shard), taken: first(peer) }
+            }
+        };
+        let (recoveries, sent, taken) = (lost.recoveries, kept.sent..sent, kept.taken..taken);
+        if !sent.is_empty() || !taken.is_empty() {
+            Control::KeptByChild { recoveries, sent, taken }.send(cx, outbox, peer)?;
+        }
+    }
+    list(cx, shard, lost.own_acknowledged..own_end, Side::Parent)
+}
+
+/// The positions are those that `parent` has sent and taken in commits which only its child still has.
+pub fn list_if_lost_here_too(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    (parent, recoveries): (ShardId, u64),
+    (sent, taken): (Range<u64>, Range<u64>),
+) -> Result<(), Damaged> {
+    let recovered = cx.tables.get(&RecoveredEndsKey(parent))?;
+    let is_joint = |it: &RecoveredEnds| it.peers_recoveries >= Some(recoveries);
+    let Some(RecoveredEnds { ends, .. }) = recovered.filter(is_joint) else { return Ok(()) };
+    let (sent, taken) =
+        (sent.start.max(ends.taken)..sent.end, taken.start.max(ends.sent)..taken.end);
+    if !taken.is_empty() {
+        Control::LostHereToo(taken).send(cx, outbox, parent)?;
+    }
+    if sent.is_empty() { Ok(()) } else { list(cx, parent, sent, Side::BothBesideChildOf(parent)) }
+}
+
+/// For positions of the stream from that shard to this one.
+pub fn list(
+    cx: &mut Context,
+    from: ShardId,
+    positions: Range<u64>,
+    side: Side,
+) -> Result<(), Damaged> {
+    let stream = StreamId { from, to: cx.entry.shard, epoch: Epoch(cx.entry.term) };
+    let found_at = stream.at(cx.entry.index);
+    keep_loss(cx, Loss { found_at, positions, side, is_listed: true, since: cx.entry.at })
+}
