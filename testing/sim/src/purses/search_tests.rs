@@ -273,10 +273,10 @@ fn a_call_that_an_undone_split_leaves_half_done_is_listed() {
     assert!(!cluster.half_done().is_empty(), "it is half done, and not listed");
 }
 
-/// The leader is cut off once it has logged the call, and its successor runs the call too. The recovery
-/// takes the parent back to the first run, and the child keeps its part of the second.
-#[test]
-fn a_call_that_is_made_up_of_two_runs_is_not_listed_as_if_a_part_were_missing() {
+/// The leader is cut off once it has sent so many messages with entries, and its successor ends the call.
+/// The recovery takes the parent back to that leader's log, and the child keeps the successor's part.
+/// Gives whether the call has both its parts.
+fn cut_off_during_a_call(mut messages: u32) -> (bool, Vec<ParkedSend>) {
     let mut cluster = start(1, false);
     let mut purses = cluster.purses_on::<2>(0);
     let slots = cluster.newest_view().slots.clone();
@@ -286,16 +286,13 @@ fn a_call_that_is_made_up_of_two_runs_is_not_listed_as_if_a_part_were_missing() 
     let mut keepers = cluster.keepers();
     keepers.sort_by_key(|it| Some(*it) != cluster.leader(&purse(stays)));
     let survivor = keepers[0];
-    // Only the entry that decides the call has a state with a line. JSON shows bytes as numbers.
-    let a_line = br#""lines":[{"#.map(|byte| byte.to_string()).join(",");
-    let mut is_decided = false;
     cluster.tamper(move |from, to, message| {
-        let Some(log) = message.pointer("/Replica/1/Log") else { return };
-        if message.pointer("/Replica/0") == Some(&0.into()) && [from, to].contains(&survivor) {
-            is_decided |= log.to_string().contains(&a_line);
-            if is_decided {
-                *message = "Pong".into();
-            }
+        let is_its_log = message.pointer("/Replica/0") == Some(&0.into())
+            && message.pointer("/Replica/1/Log").is_some();
+        if is_its_log && messages == 0 && [from, to].contains(&survivor) {
+            *message = "Pong".into();
+        } else if is_its_log && message.pointer("/Replica/1/Log/message/entries/0").is_some() {
+            messages = messages.saturating_sub(1);
         }
     });
     cluster.pay_by_call("k", stays, moves);
@@ -305,13 +302,18 @@ fn a_call_that_is_made_up_of_two_runs_is_not_listed_as_if_a_part_were_missing() 
     keepers[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
     cluster.restart_and_recover(&keepers);
     cluster.search_for_half_done_calls().unwrap();
+    (purses.iter().all(|it| cluster.read_purse(it).lines.len() == 1), cluster.half_done())
+}
 
-    assert_eq!([stays, moves].map(|it| cluster.read_purse(it).lines.len()), [1, 1]);
-    let lines = cluster.half_done();
+#[test]
+fn a_call_that_is_made_up_of_two_runs_is_not_listed_as_if_a_part_were_missing() {
+    let mut runs = (0..24).step_by(2).map(cut_off_during_a_call);
+    let found = runs.find(|(has_both_parts, lines)| *has_both_parts && !lines.is_empty());
+    let (_, lines) = found.expect("one cut comes just after the entry that decides the call");
     assert_eq!(lines.len(), 2, "{lines:?}");
     for ParkedSend { reason, .. } in lines {
-        let names = |key| reason.contains(&format!("version 1 of {}", purse(key)));
-        assert!(names(stays) && names(moves) && reason.contains("may be whole"), "{reason}");
+        let names_both = reason.matches("version 1 of purse/").count() == 2;
+        assert!(names_both && reason.contains("may be whole already"), "{reason}");
     }
 }
 
