@@ -4,7 +4,7 @@ use twinrun_check::Operation;
 use twinrun_keeper::recovery::Refusal;
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::SendAction;
-use twinrun_sim::{Cluster, Host, Image};
+use twinrun_sim::{Cluster, Host, Image, Plan};
 
 use crate::known_issues::funded;
 use crate::{SECOND, balance, count, deposit};
@@ -233,6 +233,16 @@ fn the_feed_gives_no_commit_that_only_the_recovered_parent_has() {
         "the feed gives an undone commit"
     );
     assert!(fed.iter().any(|it| !it.is_empty()), "it hides a commit that stands");
+}
+
+/// The child cannot compare pages that have moved to the archive, so a cursor expires at commits that stand.
+/// About every second seed shows it.
+#[test]
+#[should_panic(expected = "the feed skips commits")]
+fn known_issue_the_feed_gives_all_that_stands_before_a_gap_although_that_has_been_archived() {
+    for seed in 0..40 {
+        twinrun_sim::run(Plan::random(seed).with_lost_split().with_cold_history()).1.unwrap();
+    }
 }
 
 #[test]
