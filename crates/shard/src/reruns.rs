@@ -48,6 +48,7 @@ fn mark_open_work(cx: &mut Context, outbox: &mut Outbox, shards: u16) -> Result<
     let not_due = lost_until + frozen_for;
     let of_timer = |due: Timestamp| Rerun::on_one_shard(not_due - due.max(lost_from + frozen_for));
 
+    crate::sends::torn::note_recovery(cx, outbox, shards)?;
     reopening::announce(cx, outbox, shards)?;
     // This comes first, so that what the effects post is not taken for older than it is.
     mark_waiting_work(cx, outbox, shards, (not_due, of_timer), |_| rerun)?;

@@ -23,10 +23,6 @@ pub fn begin(
     let awaited = Vec::from_iter((0..shards.max(cx.layout().routes.count())).map(ShardId));
     for &to in &awaited {
         let is_own = to == cx.entry.shard;
-        // If the last recovery has yet to be answered, its ends are the earlier ones.
-        if !is_own && slot.row.as_ref().is_none_or(|earlier| !earlier.awaited.contains(&to)) {
-            torn::note_recovery(cx, outbox, to)?;
-        }
         let message = if is_own { Control::CaughtUp(term) } else { Control::Recovered(term) };
         message.send(cx, outbox, to)?;
     }

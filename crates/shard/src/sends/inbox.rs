@@ -18,10 +18,11 @@ use super::outbox::{Outbox, first_position};
 use super::progress::refusal;
 use super::queue::{Queue, Received};
 use super::timers;
+use super::torn::keep_loss;
 use super::{disowned, forwarding};
 use crate::context::{Context, Halt, ensure};
 use crate::in_place::{BatchRef, ContentRef, ProvenBatchRef, SubjectRef};
-use crate::output::{AnyStatement, Lost, Note, SendNote};
+use crate::output::{AnyStatement, Note, SendNote};
 use crate::rows::{
     BookKey, Inbound, InboundKey, Key, Loss, Losses, LossesKey, Parked, ParkedExtra, PastStreamKey,
     Queued, QueuedKey, ReleasedKey, Retry, Side, StrikesKey,
@@ -498,14 +499,6 @@ fn list_loss(
 ) -> Result<(), Damaged> {
     let found_at = found_in.stream.at(found_in.first);
     keep_loss(cx, Loss { found_at, positions, side, is_listed: true, since: cx.entry.at })
-}
-
-pub(super) fn keep_loss(cx: &mut Context, loss: Loss) -> Result<(), Damaged> {
-    cx.output.note(Note::Lost(Lost::Sends(loss.describe())));
-    let mut slot = cx.tables.open(&LossesKey(loss.found_at.stream.from))?;
-    slot.row.get_or_insert_default().0.push(loss);
-    cx.tables.save(&slot);
-    Ok(())
 }
 
 fn refusal_of(cx: &mut Context, id: SendId) -> Result<Option<String>, Damaged> {

@@ -9,12 +9,13 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::stream::{Epoch, StreamId};
 
-use super::inbox::keep_loss;
 use super::outbox::first_position;
 use super::{Control, Outbox};
 use crate::context::Context;
+use crate::output::{Lost, Note};
 use crate::rows::{
-    InboundKey, Loss, LostRelease, RecoveredEnds, RecoveredEndsKey, Side, StreamEnds,
+    CatchUpKey, InboundKey, Loss, LossesKey, LostRelease, RecoveredEnds, RecoveredEndsKey, Side,
+    StreamEnds,
 };
 
 /// `sent` is where the stream to the peer ends, or 0 if that has yet to begin.
@@ -25,16 +26,19 @@ pub fn ends(cx: &mut Context, peer: ShardId, sent: u64) -> Result<StreamEnds, Da
     Ok(StreamEnds { peer, sent: sent.max(first_position(cx.entry.shard, roots)), taken })
 }
 
-/// Comes before the recovered shard uses any position of these streams again.
-pub(super) fn note_recovery(
-    cx: &mut Context,
-    outbox: &Outbox,
-    peer: ShardId,
-) -> Result<(), Damaged> {
-    let sent = outbox.unacknowledged(cx, peer)?.end;
-    let row = RecoveredEnds { ends: ends(cx, peer, sent)?, peers_recoveries: None };
-    let slot = cx.tables.open(&RecoveredEndsKey(peer))?;
-    cx.tables.replace(&slot, Some(&row));
+/// Comes before the recovered shard sends anything. `shards` is the leader's count, as the log may have
+/// lost the latest splits.
+pub fn note_recovery(cx: &mut Context, outbox: &Outbox, shards: u16) -> Result<(), Damaged> {
+    let awaited = cx.tables.get(&CatchUpKey)?.map(|it| it.awaited).unwrap_or_default();
+    for peer in (0..shards.max(cx.layout().routes.count())).map(ShardId) {
+        // If the last recovery has yet to be answered, its ends are the earlier ones.
+        if peer != cx.entry.shard && !awaited.contains(&peer) {
+            let sent = outbox.unacknowledged(cx, peer)?.end;
+            let row = RecoveredEnds { ends: ends(cx, peer, sent)?, peers_recoveries: None };
+            let slot = cx.tables.open(&RecoveredEndsKey(peer))?;
+            cx.tables.replace(&slot, Some(&row));
+        }
+    }
     Ok(())
 }
 
@@ -107,4 +111,12 @@ pub fn list(
     let stream = StreamId { from, to: cx.entry.shard, epoch: Epoch(cx.entry.term) };
     let found_at = stream.at(cx.entry.index);
     keep_loss(cx, Loss { found_at, positions, side, is_listed: true, since: cx.entry.at })
+}
+
+pub(super) fn keep_loss(cx: &mut Context, loss: Loss) -> Result<(), Damaged> {
+    cx.output.note(Note::Lost(Lost::Sends(loss.describe())));
+    let mut slot = cx.tables.open(&LossesKey(loss.found_at.stream.from))?;
+    slot.row.get_or_insert_default().0.push(loss);
+    cx.tables.save(&slot);
+    Ok(())
 }
