@@ -12,6 +12,6 @@
 
 **What is left.** Repeats that already wait when the sends bounce are answered without being counted. 600 of them caused two elections and a stall of 1.5 s. That has no test.
 
-**Test.** `the_size_of_a_recall_includes_the_reasons_of_its_bounces` in `crates/shard/src/tests/sends.rs`.
+**Test.** `a_recall_is_charged_for_a_bounce_of_each_send_before_any_has_bounced` in `crates/shard/src/tests/sends.rs`.
 
 **Still open** in 0.5. Repeats that wait are now counted by the size of their answers too, and are logged as there is room. In five runs of 600 on a debug build and four cores of a busy host, a deposit to the payer still waited for 0.5 to 1.1 s, and three runs had one new leader. In the two of those whose logs were read, the leader had found its own round trips slow, and handed over. Every repeat got its 424.

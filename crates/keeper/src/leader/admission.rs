@@ -16,7 +16,6 @@ use twinrun_proto::{Entity, InvocationId, Moment, Name, Seal, limits, names};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::{Item, KeyStep};
 use twinrun_shard::rows::KeyRow;
-use twinrun_shard::sends::recall_bytes;
 use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::arrivals::Arrivals;
@@ -155,7 +154,9 @@ impl Admission {
                         }
                         None => Item::recall(entity, key, nonce),
                     };
-                    proposal.ask(env, (asker, recall_bytes(tables, key)?), item, out);
+                    if proposal.questions.admit_recall(env, (asker, key), tables, out)? {
+                        proposal.push(item);
+                    }
                 }
             }
             EntityAsk::Cancel(cancellation, reach, nonce) => {
@@ -166,7 +167,7 @@ impl Admission {
                     && tables.conclusion(&cancellation.entity, key)?.is_none()
                 {
                     out.reply(asker, reply);
-                } else if proposal.questions.admit(env, asker, recall_bytes(tables, key)?, out) {
+                } else if proposal.questions.admit_recall(env, (asker, key), tables, out)? {
                     let is_for_all = reach.is_none();
                     proposal.push(match reach {
                         Some(reach) => {
@@ -321,7 +322,9 @@ fn repeat(
     let (entity, key) = (request.entity().clone(), request.key_id());
     let step =
         KeyStep::Repeat { entity, key, request: seal, handler: HandlerId::of(request.handler()) };
-    proposal.ask(env, (asker, recall_bytes(tables, key)?), Item::Keys(step), out);
+    if proposal.questions.admit_recall(env, (asker, key), tables, out)? {
+        proposal.push(Item::Keys(step));
+    }
     Ok(())
 }
 

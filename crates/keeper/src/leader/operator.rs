@@ -166,8 +166,9 @@ pub fn handle(
             AdminAnswer::NotFound("this names no entity, or no type of entity".into())
         }
         ShardAsk::Past(ask) => {
-            // One commit may fill an answer, so a low limit promises nothing.
-            let bytes = if ask.limit() == 0 { 0 } else { ANSWER_BYTES };
+            // One commit may fill an answer, so a low limit promises nothing. A history always has one.
+            let is_empty = ask.limit() == 0 && !matches!(ask, PastAsk::History(_));
+            let bytes = if is_empty { 0 } else { ANSWER_BYTES };
             match &ask {
                 PastAsk::History(HistoryAsk { entity, .. }) if queues.loans.is_lent(entity) => {
                     let (entity, question) = (entity.clone(), ((asker, bytes), Item::Past(ask)));

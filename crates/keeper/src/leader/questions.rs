@@ -8,7 +8,11 @@ use std::collections::VecDeque;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::audit::Operation;
 use twinrun_proto::client::Reply;
+use twinrun_proto::dated::KeyId;
+use twinrun_proto::disk::Damaged;
+use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
+use twinrun_shard::sends::recall_bytes;
 
 use crate::Tuning;
 use crate::asker::Asker;
@@ -41,6 +45,18 @@ impl Questions {
             self.push(asker, answer_bytes);
             true
         }
+    }
+
+    /// The same for a question about how a key has ended. One that is put off reads no row.
+    pub fn admit_recall(
+        &mut self,
+        env: &Env,
+        (asker, key): (Asker, KeyId),
+        tables: &mut Tables,
+        out: &mut Out,
+    ) -> Result<bool, Damaged> {
+        let bytes = if self.has_room(env) { recall_bytes(tables, key)? } else { 0 };
+        Ok(self.admit(env, asker, bytes, out))
     }
 
     pub fn asked(&self) -> usize {

@@ -293,7 +293,7 @@ fn a_flood_of_reads_of_several_is_refused_while_others_still_have_room() {
     }
 }
 
-/// Even a page of one commit may fill an answer.
+/// Even a page of one commit may fill an answer, and one that asks for none has one too.
 #[test]
 fn questions_about_history_are_limited_by_what_their_answers_may_hold() {
     use twinrun_proto::commits::{HistoryAsk, PastAsk};
@@ -303,15 +303,17 @@ fn questions_about_history_are_limited_by_what_their_answers_may_hold() {
     let (mut queues, mut proposal) = (load(&env, tables).0, Proposal::new(STREAM.to, 1));
     let effects = Effects::load(&env, (STREAM.to, 1), tables).unwrap();
     let out = &mut Out::new(&env.config, env.view.clone());
-    for _ in 0..1000 {
-        let ask = HistoryAsk { entity: account(0), through: u64::MAX, before: None, limit: 1 };
-        let asked = (Asker::Nobody, ShardAsk::Past(PastAsk::History(ask)), Default::default());
-        let (parts, others) = (
-            (&effects, &mut queues, &mut proposal),
-            (&mut Default::default(), &mut Default::default(), &mut Default::default()),
-        );
-        operator::handle(&env, asked, tables, parts, others, out).unwrap();
+    for limit in [0, 1] {
+        for _ in 0..1000 {
+            let ask = HistoryAsk { entity: account(0), through: u64::MAX, before: None, limit };
+            let asked = (Asker::Nobody, ShardAsk::Past(PastAsk::History(ask)), Default::default());
+            let (parts, others) = (
+                (&effects, &mut queues, &mut proposal),
+                (&mut Default::default(), &mut Default::default(), &mut Default::default()),
+            );
+            operator::handle(&env, asked, tables, parts, others, out).unwrap();
+        }
+        let logged = std::iter::from_fn(|| proposal.questions.pop()).count();
+        assert!((1..=128).contains(&logged), "{logged} are logged");
     }
-    let logged = std::iter::from_fn(|| proposal.questions.pop()).count();
-    assert!((1..=128).contains(&logged), "{logged} are logged");
 }

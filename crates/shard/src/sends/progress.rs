@@ -10,6 +10,9 @@ use twinrun_proto::{InvocationId, ShardId};
 use crate::rows::{OutboundKey, OutstandingKey, UndeliveredKey, UndeliveredRow};
 use crate::tables::Tables;
 
+/// A page of the disk for each send's lookups, which is also more than any bounce adds to the answer.
+const SEND_BYTES: usize = 4096;
+
 pub fn sends_of(conclusion: &Conclusion) -> impl Iterator<Item = OutstandingKey> {
     let sends: &[(ShardId, u64)] = match &conclusion.end {
         End::Committed { sends, .. } => sends,
@@ -26,13 +29,11 @@ pub fn is_pending(tables: &mut Tables, send: OutstandingKey) -> Result<bool, Dam
     Ok(is_on_its_way || tables.size_of(&send)? > 0)
 }
 
-/// About how large the answer to a recall is. Its sends' bounces can far outweigh its result.
+/// What a recall is charged. Its sends count alike whether they have bounced or not, as each must be
+/// looked up. To find out which have would take the leader as long as to answer.
 pub fn recall_bytes(tables: &mut Tables, key: KeyId) -> Result<usize, Damaged> {
-    let Some((conclusion, mut bytes)) = tables.sized_conclusion(key)? else { return Ok(0) };
-    for send in sends_of(&conclusion) {
-        bytes += tables.size_of(&UndeliveredKey(send))?;
-    }
-    Ok(bytes)
+    let Some((conclusion, bytes)) = tables.sized_conclusion(key)? else { return Ok(0) };
+    Ok(bytes + sends_of(&conclusion).count() * SEND_BYTES)
 }
 
 /// `root` is the shard that held the invocation's entity when the cluster was founded.

@@ -438,11 +438,12 @@ fn a_repeat_calls_a_send_committed_only_once_the_log_has_proof_of_that() {
 }
 
 #[test]
-fn the_size_of_a_recall_includes_the_reasons_of_its_bounces() {
+fn a_recall_is_charged_for_a_bounce_of_each_send_before_any_has_bounced() {
     let mut rig = Rig::new();
     let (batch, subject) = pay(&mut rig, "one");
     let id = request(&account("ann"), "one").subject.id();
-    assert!(recall_bytes(&mut rig.state.tables, KeyId { id, date: None }).unwrap() < 1000);
+    let charge = recall_bytes(&mut rig.state.tables, KeyId { id, date: None }).unwrap();
+    assert!(charge > twinrun_proto::limits::MESSAGE_BYTES);
     let decline = rig.turn(&subject, Ending::Decline { reason: "x".repeat(1000) });
     for statement in rig.apply(vec![accept(prove(batch)), decline]).statements {
         match statement {
@@ -456,7 +457,7 @@ fn the_size_of_a_recall_includes_the_reasons_of_its_bounces() {
             _ => {}
         }
     }
-    assert!(recall_bytes(&mut rig.state.tables, KeyId { id, date: None }).unwrap() > 1000);
+    assert_eq!(recall_bytes(&mut rig.state.tables, KeyId { id, date: None }).unwrap(), charge);
 }
 
 #[test]

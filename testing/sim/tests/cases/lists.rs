@@ -1,4 +1,4 @@
-//! More lists at once than a leader has time for.
+//! More lists or recalls at once than a leader has time for.
 
 use twinrun_check::Operation;
 use twinrun_client::calls::Destination;
@@ -31,4 +31,19 @@ fn empty_lists_are_put_off_by_the_rows_that_they_look_at() -> Result<(), Failure
         cluster.set_bank_paused(false);
         cluster.audit()
     })
+}
+
+#[test]
+fn repeats_are_put_off_by_the_sends_that_they_look_up() -> Result<(), Failure> {
+    let mut cluster = Cluster::start(Plan::calm(0));
+    assert_eq!(deposit(&mut cluster, 100), Some(100));
+    let legs = Vec::from_iter((0..100).map(|nth| (format!("m{nth}").into(), 1)));
+    cluster.invoke("ann", Operation::Split { legs });
+    cluster.await_calls();
+    assert_eq!(count(&cluster, "a question is put off"), 0);
+
+    (0..200).for_each(|_| cluster.repeat_last());
+    cluster.await_calls();
+    assert!(count(&cluster, "a question is put off") > 0);
+    cluster.audit()
 }
