@@ -27,6 +27,7 @@ use crate::access::Access;
 use crate::config::{Config, KEEPER_PORT, WORKER_PORT, split_address};
 use crate::identity::role_name;
 use crate::listen::reserve;
+use crate::ops::DialTurns;
 use crate::reload::{Files, FilesInForce};
 use crate::{Clock, Dialer, Identity, Listener, Rights, TokenDigest, files, own_address};
 
@@ -93,6 +94,7 @@ struct Shared {
     http_answers: OnceLock<fn() -> BTreeMap<u16, u64>>,
     disk_caveat: OnceLock<&'static str>,
     shuns_workers: AtomicBool,
+    dial_turns: DialTurns,
     faults: Faults,
     clock: Clock,
     access: watch::Receiver<Arc<Access>>,
@@ -195,6 +197,7 @@ impl Node {
             http_answers: OnceLock::new(),
             disk_caveat: OnceLock::new(),
             shuns_workers: AtomicBool::new(false),
+            dial_turns: DialTurns::default(),
             clock: Clock::new(faults.clone()),
             faults,
             access,
@@ -313,6 +316,10 @@ impl Node {
     /// A keeper sets this if an operator should know something about its disk.
     pub fn disk_caveat(&self) -> &OnceLock<&'static str> {
         &self.0.disk_caveat
+    }
+
+    pub(crate) fn dial_turns(&self) -> &DialTurns {
+        &self.0.dial_turns
     }
 
     /// From now on this keeper makes no link for work, so it runs no handler and sends no effect.

@@ -349,6 +349,25 @@ async fn a_cut_drops_messages_but_not_the_command_that_ends_it() {
 }
 
 #[tokio::test]
+async fn only_a_few_questions_for_one_node_shake_hands_at_once() {
+    let cluster = Cluster::new();
+    let (keeper, _at_keeper) = cluster.start(Role::Keeper, "keeper").await;
+    // It ends no handshake, so those that begin are all open at once.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = silent.local_addr().unwrap().to_string();
+    let target = view::Node { address, ..view::Node::named("silent", Role::Worker) };
+    let mut questions = tokio::task::JoinSet::new();
+    for _ in 0..60 {
+        let (keeper, target) = (keeper.clone(), target.clone());
+        questions.spawn(async move { ops::ask(&keeper, &target, NodeAsk::Catalog).await.is_err() });
+    }
+    assert_eq!(questions.join_all().await, [true; 60]);
+    silent.set_nonblocking(true).unwrap();
+    let dialled = silent.incoming().take_while(Result::is_ok).count();
+    assert!(dialled < 20, "{dialled} have dialled");
+}
+
+#[tokio::test]
 async fn a_deleted_token_is_refused_whatever_else_cannot_be_reloaded() {
     type Spoil = fn(&mut Cluster, PathBuf);
     let spoilers: [Spoil; 4] = [
