@@ -5,21 +5,23 @@
 //! so has a token, so that neither can shut other callers out. Requests that wait for different things have
 //! different rooms, so that those for a stopped shard do not either.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use twinrun_client::calls::Question;
 use twinrun_client::{Client, Patience};
 use twinrun_net::Scope;
 use twinrun_proto::admin::ShardAsk;
+use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::limits::{READ_ENTITIES, READ_OVERHEAD};
-use twinrun_proto::{Name, TokenId};
+use twinrun_proto::{Name, ShardId, TokenId};
 
 use crate::listings::export_cursor;
 use crate::request::Request;
 use crate::route::{Command, Route};
-use crate::{Code, Problem};
+use crate::{Code, Problem, relay};
 
 const PORT_BYTES: usize = 128 << 20;
 const TOKEN_BYTES: usize = PORT_BYTES / 2;
@@ -96,13 +98,9 @@ impl Share {
             held: Mutex::default(),
         };
         let take = async {
-            // The other half is kept for shards that have just answered.
-            if let Route::History(entity) = route
-                && is_crowded
-            {
-                let admin = client.with_patience(Patience::insisting(2 * request.wait())).admin();
-                let shard = client.view().slots.shard_of(entity);
-                _ = Box::pin(admin.ask_shard(shard, ShardAsk::Slots)).await;
+            // The other half is kept for requests that have nothing to wait for.
+            if is_crowded {
+                Box::pin(probe(client, route, request)).await;
             }
             charge.take().await
         };
@@ -126,6 +124,33 @@ impl Charge {
         self.held.lock().clear();
         self.take()
     }
+}
+
+/// Waits for what a request would wait for, by questions whose answers are short.
+async fn probe(client: &Client, route: &Route, request: &Request<'_>) {
+    let admin = client.with_patience(Patience::insisting(2 * request.wait())).admin();
+    match route {
+        // It matches no commit, but waits for its entity if that is lent.
+        Route::History(entity) => {
+            let ask = HistoryAsk { entity: entity.clone(), through: 0, before: None, limit: 1 };
+            let shard = client.view().slots.shard_of(entity);
+            _ = admin.ask_shard(shard, ShardAsk::Past(PastAsk::History(ask))).await;
+        }
+        Route::ReadAll => {
+            for shard in shards_to_read(client, request) {
+                _ = admin.ask_shard(shard, ShardAsk::Slots).await;
+            }
+        }
+        _ => {}
+    }
+}
+
+fn shards_to_read(client: &Client, request: &Request) -> BTreeSet<ShardId> {
+    let Ok(Some(Question::ReadAll { first, others })) = relay::read_all(request) else {
+        return BTreeSet::new();
+    };
+    let view = client.view();
+    others.iter().chain([&first]).map(|entity| view.slots.shard_of(entity)).collect()
 }
 
 fn bytes_of(route: &Route, request: &Request) -> usize {

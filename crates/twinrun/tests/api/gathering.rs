@@ -60,8 +60,12 @@ fn a_page_of_an_operators_list_ends_at_its_room() {
     assert!(rig.get("/v1/timers").ok()["next"].is_string());
 }
 
-#[test]
-fn requests_that_wait_for_a_stopped_shard_leave_room_for_the_others() {
+fn history(account: &str) -> String {
+    format!("/v1/entities/account/{account}/history")
+}
+
+/// Also gives an account whose shard serves, and one whose shard has stopped.
+fn with_a_stopped_shard() -> (Rig, String, String) {
     let mut rig = Rig::start(|options| (options.keepers, options.shards) = (4, Some(8)));
     let accounts = Vec::from_iter((0..32).map(|nth| nth.to_string()));
     accounts.iter().for_each(|account| rig.fund(account, 1));
@@ -69,13 +73,30 @@ fn requests_that_wait_for_a_stopped_shard_leave_room_for_the_others() {
         rig.cluster.kill(&keeper).unwrap();
     }
     rig.keepers.truncate(1);
-    let history = |account: &str| format!("/v1/entities/account/{account}/history");
-    let status = |path: &str, wait| rig.request("GET", path).header("prefer", wait).send("").status;
-    let find =
-        |wanted, wait| accounts.iter().map(|it| history(it)).find(|it| status(it, wait) == wanted);
+    let status = |it, wait| rig.request("GET", &history(it)).header("prefer", wait).send("").status;
+    let find = |wanted, wait| accounts.iter().find(|it| status(it, wait) == wanted).cloned();
     let served = eventually("some shard serves", || find(200, "wait=0.2"));
     let stopped = find(503, "wait=3").unwrap();
+    (rig, served, stopped)
+}
 
+#[test]
+fn wide_reads_that_wait_for_a_stopped_shard_leave_room_for_the_others() {
+    let (rig, served, stopped) = with_a_stopped_shard();
+    let names = |account: &str| json!({"entities": vec![format!("account/{account}"); 250]});
+    let call = json!({"method": "POST", "path": "/v1/reads", "body": names(&stopped), "wait": 60});
+    let _waiting = [(); 3].map(|()| stream(&rig, &rig.token(), &vec![call.clone(); 40]));
+    for _ in 0..20 {
+        let read = rig.request("POST", "/v1/reads").header("prefer", "wait=20");
+        assert_eq!(read.send(names(&served).to_string()).status, 200);
+    }
+}
+
+#[test]
+fn requests_that_wait_for_a_stopped_shard_leave_room_for_the_others() {
+    let (rig, served, stopped) = with_a_stopped_shard();
+    let (served, stopped) = (history(&served), history(&stopped));
+    let status = |path: &str, wait| rig.request("GET", path).header("prefer", wait).send("").status;
     let flood = |path: &str| {
         stream(&rig, &rig.token(), &vec![json!({"method": "GET", "path": path, "wait": 60}); 40])
     };
