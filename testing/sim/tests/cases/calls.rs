@@ -54,7 +54,8 @@ fn a_read_has_every_fee_though_the_fee_account_hosts_the_payments() -> Result<()
 
 #[test]
 fn reads_in_any_order_have_every_fee_while_fees_never_stop() -> Result<(), Failure> {
-    (0..SEEDS).try_for_each(|seed| {
+    // On the last seeds, a read waits behind one whose receivers it has borrowed.
+    (0..SEEDS).chain([86, 267, 273, 544, 1104]).try_for_each(|seed| {
         let mut cluster = crowded(seed);
         for ms in 0..600 {
             cluster.post_fee(ms % 20 == 0);
@@ -89,16 +90,18 @@ fn a_read_that_waits_for_a_stalled_fee_account_holds_up_no_payment() -> Result<(
     let stall = Fault { entity: jar, ms: 7000, ..Fault::always(FaultKind::Stall) };
     cluster.workers().into_iter().for_each(|it| cluster.inject(it, stall.clone()));
     cluster.run_for(SECOND);
-    // The fees are drawn by chance, so eight rounds may not make any read wait too long.
     for round in 0..40 {
-        if round >= 8 && count(&cluster, "a read of several entities is refused") > 0 {
-            break;
-        }
+        let has_refused = count(&cluster, "a read of several entities is refused") > 0;
         (0..6).for_each(|_| cluster.pay_in_cycles(1, SECOND / 2));
         cluster.run_for(SECOND);
         cluster.read_purses();
+        // A stall stops a whole worker, and the jar's retries come to stop them all. Calls then wait
+        // for each other's loans, whether anything is read or not.
+        if round < 8 || !has_refused {
+            assert_eq!(count(&cluster, "an invocation has kept a recalled loan too long"), 0);
+        }
     }
-    assert_eq!(count(&cluster, "an invocation has kept a recalled loan too long"), 0);
+    assert_eq!(count(&cluster, "a read has held up others for all its patience"), 0);
     assert!(count(&cluster, "a read of several entities is refused") > 0);
     cluster.audit()
 }

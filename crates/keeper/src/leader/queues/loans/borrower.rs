@@ -63,6 +63,8 @@ pub struct Need<T> {
     pub is_met: bool,
     /// It has been met since it last gave up all its loans.
     was_met: bool,
+    /// When it was last gathered, it came too late for a loan that others of its host had.
+    is_behind: bool,
     /// How often it has had to give way for having kept a loan too long.
     timeouts: u32,
 }
@@ -95,6 +97,7 @@ impl<T> Need<T> {
             awaited,
             is_met,
             was_met,
+            is_behind: false,
             timeouts,
         }
     }
@@ -116,7 +119,8 @@ impl<T> Need<T> {
         // A read that has all its entities waits for postings, and those may wait for one of its loans.
         if self.is_read {
             let length = if self.was_met { READ_LENGTH } else { 1 };
-            return (self.priority < recall).then_some(length * patience);
+            // The read that it is behind may wait for postings to this very entity.
+            return (self.priority < recall && !self.is_behind).then_some(length * patience);
         }
         match self.is_met && can_run {
             true => Some(patience.max(KEEP_RECALLED_IN_LINE_FOR)),
@@ -155,6 +159,7 @@ impl<T> Borrower<T> {
     /// Asks for those of a need's entities that it lacks. It is listed as met once it has them all.
     pub fn gather(&mut self, now: Moment, id: NeedId) {
         let mut awaited = 0;
+        self.needs[id].is_behind = false;
         for nth in 0..self.needs[id].entities.len() {
             let Need { host, entities, .. } = &self.needs[id];
             let parties = Parties { entity: entities[nth].clone(), host: host.clone() };
@@ -176,6 +181,7 @@ impl<T> Borrower<T> {
             && !loan.needs.contains(&(priority, id))
         {
             loan.next.insert((priority, id));
+            self.needs[id].is_behind = true;
             return false;
         }
         if loan.needs.insert((priority, id)) && !has_come {
@@ -375,6 +381,9 @@ impl<T> Borrower<T> {
         tracing::debug!("a loan that is still needed is given back");
         for id in timed_out {
             tracing::debug!("an invocation has kept a recalled loan too long");
+            if self.needs[id].is_read {
+                tracing::debug!("a read has held up others for all its patience");
+            }
             self.needs[id].timeouts += 1;
         }
         self.give_back(now, parties, actions);
