@@ -139,6 +139,8 @@ impl Version {
     pub const COUNTED_TORN_SENDS: Self = Self::RELEASE_0_6;
     /// A recovered shard's feed waits for the search, and gives no commit that a child has undone.
     pub const UNFED_UNDONE_COMMITS: Self = Self::RELEASE_0_6;
+    /// Leaders log for how long they have put a suspended invocation off.
+    pub const LOGGED_PUT_OFFS: Self = Self::RELEASE_0_6;
 }
 
 impl Default for Version {

@@ -214,6 +214,7 @@ impl<'e> Parts<'_, 'e> {
                 inbox.store_fresh_sends(cx)?;
                 lost_time::end(cx, outbox, shards, time)?
             }
+            Item::PutOff(entity, it) => Effects { cx, outbox }.note_put_off(&entity, it)?,
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
             Item::RestoredLater(later) => match *later {
                 AfterCut::Service(service) => Effects { cx, outbox }.doubt_service(service)?,

@@ -10,6 +10,7 @@ use twinrun_proto::view::{Trial, View};
 use twinrun_proto::{Entity, Moment, Seal, Timestamp};
 use twinrun_scheduler::{Past, Recording, TrialSide};
 use twinrun_shard::entry::Candidate;
+use twinrun_shard::rows::PutOff;
 
 use super::arriving::{ArrivingSend, CauseKey, Sender};
 use super::budget::{Budget, Permit};
@@ -62,6 +63,10 @@ pub struct Rare {
     pub past: Past,
     /// The time of the last event on the logged tape that it was last resumed on.
     pub resumable_since: Option<Timestamp>,
+    /// What earlier leaders have logged of their tries to resume it.
+    pub put_off_earlier: Option<PutOff>,
+    /// When this leader last did.
+    pub put_off_logged_at: Option<Moment>,
     /// A suspended invocation that was put off does not run before this, whatever wakes its entity.
     pub resumes_at: Moment,
     /// How many clients were waiting when its refusal was logged. Another leader may have run it

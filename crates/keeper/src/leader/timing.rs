@@ -43,6 +43,8 @@ pub const BRAKE_WINDOW: Duration = ms(50);
 /// The pause before a suspended invocation that asked to be tried again is run. It holds its entity
 /// meanwhile, so the pause does not grow.
 pub const RESUME_AFTER: Duration = ms(250);
+/// How often a leader logs for how long that has gone on. Its successor does not count the rest.
+pub const LOG_PUT_OFF_EVERY: Duration = ms(2000);
 /// How often a leader looks whether the sends that a fence has stopped may run again.
 pub const REVIEW_FENCES_EVERY: Duration = ms(20);
 

@@ -16,7 +16,9 @@ use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
 use crate::in_place::{OriginRef, SubjectRef};
 use crate::output::{Note, SendNote};
-use crate::rows::{Awaited, Hold, HoldExtra, HoldKey, QueuedKey, Suspended, UncancelledKey};
+use crate::rows::{
+    Awaited, Hold, HoldExtra, HoldKey, PutOff, QueuedKey, Suspended, UncancelledKey,
+};
 
 /// A suspended invocation whose only effect is proven not to have happened, which is no answer to give
 /// a handler. It holds its entity no longer.
@@ -83,6 +85,14 @@ impl Effects<'_, '_> {
             suspended.awaits = Some(Awaited { key, call, asked });
         })?;
         Ok(self.ruled(key, ruling)?)
+    }
+
+    /// This is the leader's word. No invocation expires before the witnessed time allows it too.
+    pub fn note_put_off(&mut self, entity: &Entity, put_off: PutOff) -> Result<(), Damaged> {
+        if self.cx.layout().owns(entity) && self.cx.tables.hold(entity)?.is_some() {
+            self.change_hold(entity, |hold| hold.extras.set(HoldExtra::PutOff(put_off)))?;
+        }
+        Ok(())
     }
 
     /// Frees an entity from an inline effect that has kept it too long. For any other effect this

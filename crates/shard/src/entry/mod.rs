@@ -30,7 +30,7 @@ pub use self::list::ListQuestion;
 pub use self::named_handler::NamedHandler;
 pub use self::sends::{Receiving, Sending};
 pub use self::writer::{EncodedTurn, EntryWriter};
-use crate::rows::TimerKey;
+use crate::rows::{PutOff, TimerKey};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Entry {
@@ -168,6 +168,8 @@ pub enum Item {
         shards: u16,
         time: WitnessedTime,
     },
+    /// Tells later leaders for how long this entity's suspended invocation has been unable to go on.
+    PutOff(Entity, PutOff),
 }
 
 /// The items by which history leaves a shard.

@@ -12,6 +12,8 @@ mod sends;
 mod split;
 mod timers;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use twinrun_proto::audit::AuditKey;
 use twinrun_proto::commits::Rerun;
@@ -24,7 +26,7 @@ use twinrun_proto::slots::Slot;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Entity, Extras, InvocationId, Seal, TokenId};
+use twinrun_proto::{BuildId, Entity, Extras, InvocationId, Seal, Timestamp, TokenId};
 
 pub use self::deletions::{Closure, ClosureKey, Deletion, DeletionKey, ErasedKey};
 pub use self::effects::{
@@ -115,7 +117,7 @@ book! {
         b'P' PastStreamKey => u64,
         b'R' ReleasedKey => Positions,
         b'S' BatchKey => Unacknowledged,
-        b'T' RecordedKey => twinrun_proto::Timestamp,
+        b'T' RecordedKey => Timestamp,
         b'U' UnsettledReleaseKey => UnsettledRelease,
         b'V' SalvageKey => Salvage,
         b'X' SplittingKey => Splitting,
@@ -129,7 +131,7 @@ book! {
         b'3' LostReleaseKey => LostRelease,
         b'<' RecoveredEndsKey => RecoveredEnds,
         b'>' UndoneKey => Vec<twinrun_proto::commits::Undone>,
-        b'8' ReachedKey => twinrun_proto::Timestamp,
+        b'8' ReachedKey => Timestamp,
         b'7' SearchedKey => u64,
         b'0' LostSinceKey => LostSince,
         b'v' ViewKey => View,
@@ -146,7 +148,7 @@ book! {
         b'u' UnbookedKey => Vec<twinrun_proto::Name>,
         b'9' LostTimeKey => std::time::Duration,
         b'y' DeletionKey<'_> => Deletion,
-        b'z' ErasedKey => twinrun_proto::Timestamp,
+        b'z' ErasedKey => Timestamp,
     }
     moves {
         b'B' BorrowedKey<'_> => Borrowed: host,
@@ -234,9 +236,22 @@ pub enum HoldExtra {
     Token(TokenId),
     /// The suspended invocation may have gone on in commits that are lost.
     Rerun(Rerun),
+    PutOff(PutOff),
+}
+
+/// For how long leaders have tried to resume an invocation. Time with no leader does not count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PutOff {
+    /// The latest reading on the tape that they tried. It says nothing about any other tape.
+    pub since: Timestamp,
+    pub time: Duration,
 }
 
 impl Hold {
+    pub fn put_off(&self) -> Option<PutOff> {
+        self.extras.get(|it| if let HoldExtra::PutOff(it) = it { Some(*it) } else { None })
+    }
+
     pub fn token(&self) -> Option<TokenId> {
         self.extras.get(|it| if let HoldExtra::Token(it) = it { Some(*it) } else { None })
     }
@@ -276,7 +291,7 @@ pub struct BackoffsKey<'a>(pub &'a Entity);
 #[derive(Serialize, Deserialize)]
 pub struct Backoffs {
     pub entity: Entity,
-    pub not_before: Vec<(EffectKey, twinrun_proto::Timestamp)>,
+    pub not_before: Vec<(EffectKey, Timestamp)>,
 }
 
 #[derive(Serialize)]

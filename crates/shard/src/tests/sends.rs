@@ -498,3 +498,16 @@ fn a_restore_reopens_a_send_only_for_the_invocation_that_made_it() {
         assert_eq!(found.unwrap(), is_pending, "{key}");
     }
 }
+
+#[test]
+fn a_hold_keeps_the_time_that_its_invocation_was_put_off() {
+    let (mut rig, ann) = (Rig::new(), account("ann"));
+    let put_off = crate::rows::PutOff { since: rig.now, time: std::time::Duration::from_secs(7) };
+    let noted = |rig: &mut Rig| {
+        rig.apply(vec![Item::PutOff(ann.clone(), put_off)]);
+        rig.state.tables.hold(&ann).unwrap().map(|hold| hold.put_off())
+    };
+    assert_eq!(noted(&mut rig), None);
+    suspend_on_payout(&mut rig, request(&ann, "one"));
+    assert_eq!(noted(&mut rig), Some(Some(put_off)));
+}

@@ -14,11 +14,13 @@ use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{Ending, Outcome};
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::version::Version;
 use twinrun_proto::{codec, limits};
 use twinrun_scheduler::{
     Agreed, Attestors, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket, TrialSide,
 };
 use twinrun_shard::entry::{EncodedTurn, Item, Turn};
+use twinrun_shard::rows::PutOff;
 
 use self::waits::Guessed;
 pub use self::waits::Waits;
@@ -27,7 +29,7 @@ use super::fences::{FENCED, Fences};
 use super::invocation::{Invocation, Stage};
 use super::proposal::{Proposal, logged};
 use super::queues::{Dependency, Queues, Remainder, RunId, Running, Slot, turn_away};
-use super::timing::{RESUME_AFTER, REVIEW_FENCES_EVERY};
+use super::timing::{LOG_PUT_OFF_EVERY, RESUME_AFTER, REVIEW_FENCES_EVERY};
 use crate::env::Env;
 use crate::out::Out;
 
@@ -466,6 +468,7 @@ impl<G: Guessed> Endings<'_, G> {
             let at = self.env.now.moment + RESUME_AFTER;
             self.queues.open[slot].rare().resumes_at = at;
             self.waits.resumptions.push_back((at, entity));
+            self.log_time_put_off(slot);
         } else {
             let request = &invocation.request;
             if request.send_id().is_none() {
@@ -484,10 +487,33 @@ impl<G: Guessed> Endings<'_, G> {
 
     /// The time, if a suspended invocation has now been unable to go on for too long, or never will.
     fn expiry(&mut self, slot: Slot, ending: &Ending) -> Option<WitnessedTime> {
+        let PutOff { time, .. } = self.time_put_off(slot)?;
+        let is_over = time > limits::RESUME_TIME || matches!(ending, Ending::OffTape { .. });
+        self.env.witnessed.filter(|_| is_over)
+    }
+
+    /// Only time under a leader counts, so that an outage alone fails no call that has paid.
+    fn time_put_off(&self, slot: Slot) -> Option<PutOff> {
         let Invocation { ref rare, arrived, .. } = self.queues.open[slot];
-        let (since, time) = (rare.as_ref()?.resumable_since?, self.env.witnessed?);
-        let waited = (time.at - since).min(self.env.now.moment - arrived);
-        (waited > limits::RESUME_TIME || matches!(ending, Ending::OffTape { .. })).then_some(time)
+        let since = rare.as_ref()?.resumable_since?;
+        let earlier = rare.as_ref()?.put_off_earlier.filter(|it| it.since == since);
+        let led = earlier
+            .map(|it| it.time)
+            .unwrap_or_default()
+            .saturating_add(self.env.now.moment - arrived);
+        Some(PutOff { since, time: led.min(self.env.witnessed?.at - since) })
+    }
+
+    fn log_time_put_off(&mut self, slot: Slot) {
+        let Some(put_off) = self.time_put_off(slot) else { return };
+        let (now, invocation) = (self.env.now.moment, &mut self.queues.open[slot]);
+        if now - invocation.rare().put_off_logged_at.unwrap_or(invocation.arrived)
+            >= LOG_PUT_OFF_EVERY
+            && self.env.view.protocol >= Version::LOGGED_PUT_OFFS
+        {
+            invocation.rare().put_off_logged_at = Some(now);
+            self.proposal.push(Item::PutOff(invocation.request.entity().clone(), put_off));
+        }
     }
 
     /// Returns whether it has a retry left.

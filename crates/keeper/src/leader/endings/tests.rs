@@ -10,10 +10,12 @@ use twinrun_proto::outcome::{AttemptId, Member, Refusal};
 use twinrun_proto::request::{Origin, Purpose, Request, Subject};
 use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
 use twinrun_proto::tape::Tape;
-use twinrun_proto::{BuildId, Entity, InvocationId, MachineId, Moment, NodeId, Seal, ShardId};
+use twinrun_proto::{
+    BuildId, Entity, InvocationId, MachineId, Moment, NodeId, Seal, ShardId, Timestamp,
+};
 use twinrun_shard::ShardState;
 use twinrun_shard::entry::Receiving;
-use twinrun_shard::rows::{FencesKey, Hold, HoldKey, Suspended};
+use twinrun_shard::rows::{FencesKey, Hold, HoldExtra, HoldKey, Suspended};
 
 use super::*;
 use crate::leader::arriving::{ArrivingSend, Guesser};
@@ -104,19 +106,43 @@ fn a_refusal_is_not_counted_before_its_proof() {
     assert_eq!((rig.logged.len(), rig.out.counters.refused), (1, 0));
 }
 
-#[test]
-fn an_invocation_that_is_put_off_waits_however_often_its_entity_is_woken() {
+/// A new leader of a shard in which call 1 can go on after an inline effect.
+fn with_suspended_call(put_off: Option<PutOff>) -> Rig {
     let request =
         Request::new(entity(), Origin::Client { key: "1".into() }, "pay".into(), "".into());
     let (build, tape) = (BuildId(1), Tape::blank(Default::default(), [0; 16]));
     let (awaits, effects, next_ordinal) = Default::default();
     let suspended =
         Some(Box::new(Suspended { request, build, tape, awaits, effects, next_ordinal }));
-    let hold =
+    let mut hold =
         Hold { entity: entity(), suspended, orphans: Vec::new(), extras: Default::default() };
+    put_off.into_iter().for_each(|it| hold.extras.set(HoldExtra::PutOff(it)));
     let mut book = Book::default();
     book.insert(&HoldKey(&hold.entity), &hold);
-    let mut rig = Rig::on(book);
+    Rig::on(book)
+}
+
+#[test]
+fn the_time_that_an_invocation_is_put_off_adds_up_over_leaders_and_leaves_out_outages() {
+    let story = |earlier: Option<(u64, u64)>| {
+        let mut rig = with_suspended_call(earlier.map(|(since, seconds)| PutOff {
+            since: Timestamp(since),
+            time: Duration::from_secs(seconds),
+        }));
+        Arc::make_mut(&mut rig.env.view).protocol = Version::LOGGED_PUT_OFFS;
+        rig.env.witnessed = Some(WitnessedTime::agreed(Timestamp(0) + 10 * limits::RESUME_TIME));
+        "go a:r tick go b:r".split(' ').for_each(|word| rig.play(word));
+        rig.story.join(" ")
+    };
+    assert_eq!(story(None), "a=1 b=1 put-off:15");
+    assert_eq!(story(Some((0, 15))), "a=1 b=1 put-off:30");
+    assert_eq!(story(Some((0, 290))), "a=1 b=1 expire");
+    assert_eq!(story(Some((1, 290))), "a=1 b=1 put-off:15", "that was another tape");
+}
+
+#[test]
+fn an_invocation_that_is_put_off_waits_however_often_its_entity_is_woken() {
+    let mut rig = with_suspended_call(None);
     "call:2 go a:r go call:3 go".split(' ').for_each(|word| rig.play(word));
     assert_eq!(rig.story, ["a=1"]);
     rig.env.now.moment = rig.env.now.moment + RESUME_AFTER;
@@ -285,6 +311,8 @@ impl Rig {
                 Item::Receiving(Receiving::Park { send, .. }) => {
                     self.story.push(format!("park:{}", send.position));
                 }
+                Item::PutOff(_, it) => self.story.push(format!("put-off:{}", it.time.as_secs())),
+                Item::Expired { .. } => self.story.push("expire".into()),
                 Item::Keys(twinrun_shard::entry::KeyStep::Handler(_)) => continue,
                 other => panic!("{other:?}"),
             }

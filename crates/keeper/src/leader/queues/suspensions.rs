@@ -41,7 +41,7 @@ impl Suspensions {
         let limit = env.config.tuning.open_invocations.div_ceil(PORTION_SHARE);
         let portion = tables.portion::<HoldKey>(&self.after, limit.max(1))?;
         for (_, hold) in portion.rows {
-            let token = hold.token();
+            let (token, put_off) = (hold.token(), hold.put_off());
             let Some(suspended) = hold.suspended else { continue };
             // A send must not count as a call. Its hold gives it its turn, so it never joins a queue
             // again, and who sent it no longer matters.
@@ -51,6 +51,9 @@ impl Suspensions {
             request.set_token(token);
             let invocation = Invocation::new(request, sender, env.now.moment);
             let slot = self.open.insert(Invocation { stage: Stage::Suspended, ..invocation });
+            if put_off.is_some() {
+                self.open[slot].rare().put_off_earlier = put_off;
+            }
             if sender.is_none() {
                 self.calls.push(slot);
             }
