@@ -11,7 +11,7 @@ Both wait until the second's patience ends.
 
 **Cost.** Such a read borrows that entity once more.
 
-**Test.** The same, on five fixed seeds.
+**Test.** The same, on five fixed seeds. Of 1,200 seeds, ten had a need that used up its patience, and none has now. On seed 1197 one read is still late, with no such wait. Its cause was not looked for.
 
 **A false lead.** Run for 24 rounds, `a_read_that_waits_for_a_stalled_fee_account_holds_up_no_payment` found a call that kept a recalled loan too long. Its fault stops a whole worker for 7 s, and the fee's retries come to stop them all.
 Calls then wait for each other's loans, on four seeds of four with no read at all. The test now has 40 rounds, in which no read may use up its patience. For calls it keeps its check until the first read is refused.
