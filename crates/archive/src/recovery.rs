@@ -228,13 +228,7 @@ impl Recovery {
         Ok(deleted)
     }
 
-    fn read_later_logs(&self, mut replay: Replay) -> anyhow::Result<Findings> {
-        let mut successors = Findings::default();
-        for (timeline, last) in &self.successors {
-            let mut found = effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?;
-            self.add_chains(&mut found, timeline, 0, last.number)?;
-            successors.merge(found.of_successor(self.last.time(), |it| replay.has_call_of(it))?);
-        }
+    fn read_later_logs(&self, replay: Replay) -> anyhow::Result<Findings> {
         let mut own = Findings::default();
         let end =
             self.add_chains(&mut own, &self.timeline, self.target.number, self.last.number)?;
@@ -244,7 +238,11 @@ impl Recovery {
         own.merge(forgotten::effects(self.reader(), &self.target)?);
         own.merge(effects_of_damaged_cut(self.reader(), &self.last)?);
         let mut all = own.without_notes();
-        all.merge(successors);
+        for (timeline, last) in &self.successors {
+            let mut found = effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?;
+            self.add_chains(&mut found, timeline, 0, last.number)?;
+            all.merge(found.of_successor(self.last.time()));
+        }
         Ok(all)
     }
 

@@ -17,11 +17,10 @@ use tokio::runtime::Runtime;
 use twinrun_backup::{Backup, RowSink, Writer, wait_while};
 use twinrun_keeper::image::{EffectRow, Head, apply, parse};
 use twinrun_proto::audit::AuditKey;
-use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::{Disk, LogEntry, LogId, Row, Store, StoreFork};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::fault::Faults;
-use twinrun_proto::proof::{End, Proven};
+use twinrun_proto::proof::Proven;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{ShardId, codec};
 use twinrun_replication::entry;
@@ -159,19 +158,6 @@ impl<'a> Replay<'a> {
             effects.extend(shard.state.tables.all::<EffectKey>()?);
         }
         Ok(effects)
-    }
-
-    /// Whether the client's call that issued this effect, in any timeline, has committed in the present cut.
-    pub fn has_call_of(&mut self, row: &EffectRow) -> anyhow::Result<bool> {
-        let Some(key) = &row.idempotency_key else { return Ok(false) };
-        for shard in &mut self.shards {
-            let tables = &mut shard.state.tables;
-            if tables.layout()?.owns(&row.entity) {
-                let ended = tables.conclusion(&row.entity, KeyId::of(&row.entity, key))?;
-                return Ok(ended.is_some_and(|it| matches!(it.end, End::Committed { .. })));
-            }
-        }
-        Ok(false)
     }
 
     /// Those of the present cut.

@@ -176,8 +176,8 @@ impl Backup {
         }
         for entity in BTreeSet::from_iter(held.suspended.iter().cloned()) {
             // No handler resumes on a deleted entity, so its inline effects would never be put in doubt.
-            if self.deleted_later.contains_key(&entity) {
-                later.push(AfterCut::ResumedAndDeleted(entity));
+            if let Some(cause) = self.deleted_later.get(&entity).cloned() {
+                later.push(AfterCut::ResumedAndDeleted { entity, cause });
             } else if kind == RestoreKind::Copy {
                 later.push(AfterCut::Resumed(entity));
             }

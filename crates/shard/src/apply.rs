@@ -218,7 +218,10 @@ impl<'e> Parts<'_, 'e> {
             Item::Restored(key) => Effects { cx, outbox }.restored(key)?,
             Item::RestoredLater(later) => match *later {
                 AfterCut::Service(service) => Effects { cx, outbox }.doubt_service(service)?,
-                AfterCut::Effect(row) => Effects { cx, outbox }.list_as_unbooked(*row)?,
+                AfterCut::Effect(row) => Effects { cx, outbox }.list_as_unbooked(*row, false)?,
+                AfterCut::StoppedEffect(row) => {
+                    Effects { cx, outbox }.list_as_unbooked(*row, true)?
+                }
                 AfterCut::Deletion(entity) => {
                     ensure(cx.entry.is_restored, "a deletion that no restore has lost")?;
                     deletion::close_again(cx, outbox, history, &entity)?
@@ -234,10 +237,10 @@ impl<'e> Parts<'_, 'e> {
                 AfterCut::MayBeTold(key) => Effects { cx, outbox }.may_be_told(key)?,
                 AfterCut::UnendedSend(it) => sends::reopening::reopen(cx, *it)?,
                 AfterCut::Resumed(entity) => {
-                    Turns { cx, inbox, outbox, arena }.abandon(&entity, false)?
+                    Turns { cx, inbox, outbox, arena }.abandon(&entity, None)?
                 }
-                AfterCut::ResumedAndDeleted(entity) => {
-                    Turns { cx, inbox, outbox, arena }.abandon(&entity, true)?
+                AfterCut::ResumedAndDeleted { entity, cause } => {
+                    Turns { cx, inbox, outbox, arena }.abandon(&entity, cause.as_deref())?
                 }
             },
             Item::Withhold(key) => answer(cx, |cx| Effects { cx, outbox }.withhold(key))?,

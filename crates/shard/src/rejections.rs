@@ -4,6 +4,7 @@
 //! carries the workers' own statements against the request, and every replica checks them.
 
 use twinrun_proto::atomic::Hosted;
+use twinrun_proto::commits::Cause;
 use twinrun_proto::deletion;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::evidence::Disagreement;
@@ -144,17 +145,20 @@ impl<'e> Turns<'_, 'e> {
     }
 
     /// Ends the invocation that was suspended on this entity at the cut that this cluster was restored to.
+    /// `later_deletion` is the cause of the deletion that the restore repeats.
     pub fn abandon(
         &mut self,
         entity: &twinrun_proto::Entity,
-        is_deleted_later: bool,
+        later_deletion: Option<&str>,
     ) -> Result<(), Halt> {
         let suspended = self.cx.tables.hold(entity)?.and_then(|hold| hold.suspended);
         let suspended = suspended.ok_or(Halt::Void("the end of no suspended invocation"))?;
         let admitted = self.admit(self.borrow(&suspended.request.subject), true)?;
-        let is_clients_deletion =
-            suspended.request.handler == deletion::HANDLER && admitted.send.is_none();
-        let end = if is_deleted_later && is_clients_deletion {
+        let deleted_under = later_deletion.map(|it| Cause::parse(it, entity.as_str()));
+        let is_that_deletion = suspended.request.handler == deletion::HANDLER
+            && deleted_under
+                .is_some_and(|it| Some(it.idempotency_key) == admitted.subject.idempotency_key());
+        let end = if is_that_deletion {
             // The restore repeats the deletion by a send, which leaves nothing under the key. This one held its
             // entity, so its commit in the old cluster had the next version.
             let version = self.cx.tables.record(entity)?.map_or(0, |it| it.version) + 1;

@@ -97,13 +97,16 @@ struct LaterEffect {
     service: Name,
     issued: String,
     memo: Option<Box<RawValue>>,
+    may_be_booked: bool,
 }
 
 impl From<EffectRow> for LaterEffect {
-    fn from(EffectRow { key, entity, idempotency_key, effect, issued, .. }: EffectRow) -> Self {
+    fn from(row: EffectRow) -> Self {
+        let may_be_booked = row.may_be_booked();
+        let EffectRow { key, entity, idempotency_key, effect, issued, .. } = row;
         let (key, issued, memo) =
             (key.to_string(), rfc3339(issued), serde_json::from_slice(&effect.memo).ok());
-        Self { key, entity, idempotency_key, service: effect.service, issued, memo }
+        Self { key, entity, idempotency_key, service: effect.service, issued, memo, may_be_booked }
     }
 }
 
@@ -172,7 +175,8 @@ impl Report {
             Some([]) => "The archive shows no other effect that may have been sent.".into(),
             Some(later) => format!(
                 "{} more were issued after {taken} and may have been sent. The restored books lack \
-                 them, and only this command lists them, so keep its output.",
+                 them, except perhaps those that are marked as possible repeats. Only this command \
+                 lists them, so keep its output.",
                 later.len()
             ),
         };
@@ -204,10 +208,11 @@ impl Report {
                 it.entity.to_string(),
                 it.service.to_string(),
                 it.issued.clone(),
+                if it.may_be_booked { "possibly" } else { "no" }.into(),
                 or_blank(&it.memo),
             ]
         };
-        let headings = ["LATER EFFECT", "ENTITY", "SERVICE", "ISSUED", "MEMO"];
+        let headings = ["LATER EFFECT", "ENTITY", "SERVICE", "ISSUED", "REPEAT", "MEMO"];
         format!("{summary}\n\n{}", table(headings, later.iter().map(row), ""))
     }
 }

@@ -7,11 +7,11 @@ The restore said that its books lacked it, and the manual's next step debited th
 
 **Cause.** A cut has no row for an effect that has ended, and only rows were compared.
 
-**Fix.** An effect that a successor stopped, and never claimed, is left out if the restored cut has its client's call as committed.
+**Tried.** Such an effect was left out if the restored cut had its client's call as committed. A second tester broke that: the first cluster's payout had been refused and refunded, the operator had paid it by hand in the successor,
+and the restore then listed nothing. It also missed the repeats of timers and sends, which have no client's key.
 
-**What is left.** A repeat by a timer or a send has no client's key, and a new effect key. If the operator settled it as performed, that may mean that the first cluster had paid it, or that it was paid by hand.
-No log tells those apart. It is listed, since to leave out a payment by hand would send the money again. The manual has the operator look at the entity's history first.
+**Fix.** "Settled as performed" can mean that the operator found it paid, or paid it by hand, and no log tells those apart. So the effect is listed, and both the command and the conflict now say that the books or another conflict may have it.
 
-**Cost.** One read of a key for each such effect.
+**Cost.** The operator must look each such effect up. The report has a new field, `may_be_booked`.
 
-**Tests.** `a_repeat_that_a_successor_withheld_is_listed_only_if_the_books_lack_its_call`. What is left fails `known_issue_a_timers_repeat_that_a_successor_withheld_is_not_listed`.
+**Test.** `a_repeat_that_a_successor_withheld_is_listed_as_one_that_the_books_may_have`.

@@ -85,22 +85,12 @@ impl Findings {
     /// For a successor of the timeline that is restored, and whose own log has all until `end`. What the
     /// successor was handed from that time it never sent. What it was handed from a later time stays, as
     /// the timeline that sent it may have left the archive.
-    ///
-    /// What it stopped, as the repeat of a call that the restored cut has, is in the books.
-    pub fn of_successor(
-        mut self,
-        end: Timestamp,
-        mut has_call_of: impl FnMut(&EffectRow) -> anyhow::Result<bool>,
-    ) -> anyhow::Result<Self> {
+    #[must_use]
+    pub fn of_successor(mut self, end: Timestamp) -> Self {
         for rows in [&mut self.open, &mut self.noted] {
             rows.retain(|_, row| row.may_have_happened() && (!row.is_stopped || row.issued > end));
         }
-        for (identity, row) in std::mem::take(&mut self.open) {
-            if !(row.is_stopped && has_call_of(&row)?) {
-                self.open.insert(identity, row);
-            }
-        }
-        Ok(self)
+        self
     }
 
     /// The effects that may have been sent and are not among `known`, oldest first.

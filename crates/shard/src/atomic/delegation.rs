@@ -183,7 +183,9 @@ impl<'e> Turns<'_, 'e> {
             _ => decode::<Hosted>(received.send.body)?.request.subject,
         };
         let step = LoanStep::Conclude { id: subject.id(), diverged, end };
-        self.post_step((Entity::decoded(received.send.to), subject.entity), &step, None)?;
+        // The caller's own part is a rerun too.
+        let cause = received.send.cause(self.cx.entry.version).filter(|it| it.rerun.is_some());
+        self.post_step((Entity::decoded(received.send.to), subject.entity), &step, cause)?;
         self.inbox.end_committed(self.cx, received)
     }
 

@@ -1,6 +1,7 @@
 //! Ann pays Bob within one shard, which plays the host and the lender.
 
 use twinrun_proto::atomic::{Hosted, Joint, Part, Wanted};
+use twinrun_proto::commits::Cause;
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::incident::{Harm, Incident};
@@ -255,6 +256,17 @@ fn a_hosted_invocation_fails_for_the_crashes_that_name_its_clients_request() {
         let fatal = Item::Fatal { candidate: candidate(&send.decode().subject), incidents };
         assert_eq!(is_void(&mut rig, fatal), !fails, "{version} {names_guest}");
     }
+}
+
+#[test]
+fn the_end_of_a_delegated_rerun_brings_its_mark_back_to_the_caller() {
+    let mut rig = Rig::new();
+    (rig.version, rig.state.is_restored) = (Version::RELEASE_0_6, true);
+    let (entity, id) = (account("ann"), request(&account("ann"), "pay").subject.id());
+    rig.apply(vec![Item::RestoredLater(Box::new(AfterCut::Call { entity, id }))]);
+    let put_off = delegate(&mut rig);
+    let (_, end) = post(&mut rig, put_off).remove(0);
+    assert!(Cause::of_send(&end, rig.version).is_some_and(|it| it.rerun.is_some()));
 }
 
 #[test]

@@ -90,7 +90,11 @@ impl Effects<'_, '_> {
     }
 
     /// In effect the restore has settled it as not performed, which the service may contradict.
-    pub fn list_as_unbooked(&mut self, old: IssuedEffect) -> Result<(), Damaged> {
+    pub fn list_as_unbooked(
+        &mut self,
+        old: IssuedEffect,
+        may_be_booked: bool,
+    ) -> Result<(), Damaged> {
         let IssuedEffect { key, entity, idempotency_key, cause, effect, issued } = old;
         let (by, note) = (BY_RESTORE.into(), String::new());
         let stage =
@@ -102,6 +106,13 @@ impl Effects<'_, '_> {
             "the replaced cluster issued it as {key} after the cut and may have sent it, \
              and the books lack it"
         );
+        if may_be_booked {
+            row.extras.set(EffectExtra::MayBeBooked);
+            row.detail = format!(
+                "a replaced cluster issued it as {key} after the cut and left it to an operator, who \
+                 may have paid it by hand; if it was a repeat, the books or another conflict may have it"
+            );
+        }
         let mut slot = self.cx.tables.open(&repeats_of(&row))?;
         let none = || LaterEffects {
             entity: row.entity.clone(),

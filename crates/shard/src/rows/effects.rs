@@ -85,6 +85,8 @@ pub enum EffectExtra {
     /// It has [`Self::MayBeToldSince`] if it needs that, as it was issued or restored under release 0.6
     /// or later.
     CheckedByRestore,
+    /// See [`EffectRow::may_be_booked`].
+    MayBeBooked,
 }
 
 /// The questions to an effect's service about what became of it.
@@ -317,6 +319,17 @@ impl EffectRow {
     /// Whether the work that issued it, or its outcome handler, may have run in commits that are lost.
     pub fn is_of_rerun(&self) -> bool {
         self.cause.as_deref().is_some_and(|it| Rerun::split_off(it).0.is_some())
+    }
+
+    /// For an effect from after a restore's cut. One that was left to an operator may have been a repeat
+    /// of another, or paid by hand, and no log tells those apart.
+    pub fn may_be_booked(&self) -> bool {
+        match self.origin.kind {
+            Kind::Unbooked => {
+                self.extras.get(|it| (*it == EffectExtra::MayBeBooked).then_some(())).is_some()
+            }
+            _ => self.is_stopped,
+        }
     }
 
     /// It may have been performed by an attempt of which this shard knows nothing.

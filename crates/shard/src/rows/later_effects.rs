@@ -31,9 +31,12 @@ pub enum AfterCut {
     /// It may have sent effects that the cut lacks.
     UnlistedEffects,
     /// Any restore ends the invocation that is suspended on this entity, as the entity was deleted later.
-    ResumedAndDeleted(Entity),
+    /// `cause` is that deletion's, if it is known.
+    ResumedAndDeleted { entity: Entity, cause: Option<Name> },
     /// A client's call of this entity led to such an effect.
     Call { entity: Entity, id: InvocationId },
+    /// As `Effect`, for one that [the books may have](EffectRow::may_be_booked).
+    StoppedEffect(Box<IssuedEffect>),
 }
 
 /// The last time that a leader has logged as proven. A forced recovery counts the lost time from it.
@@ -82,10 +85,10 @@ pub struct IssuedEffect {
 }
 
 impl From<EffectRow> for AfterCut {
-    fn from(
-        EffectRow { key, entity, idempotency_key, cause, effect, issued, .. }: EffectRow,
-    ) -> Self {
-        Self::Effect(Box::new(IssuedEffect { key, entity, idempotency_key, cause, effect, issued }))
+    fn from(row: EffectRow) -> Self {
+        let variant = if row.may_be_booked() { Self::StoppedEffect } else { Self::Effect };
+        let EffectRow { key, entity, idempotency_key, cause, effect, issued, .. } = row;
+        variant(Box::new(IssuedEffect { key, entity, idempotency_key, cause, effect, issued }))
     }
 }
 

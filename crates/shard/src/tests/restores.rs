@@ -385,10 +385,13 @@ fn a_backup_that_a_fast_clock_has_dated_hides_no_lost_time() {
 #[test]
 fn a_suspended_deletion_succeeds_only_if_the_restore_repeats_it() {
     let ann = account("ann");
+    let deleted_under =
+        |key: &str| AfterCut::ResumedAndDeleted { entity: ann.clone(), cause: Some(key.into()) };
     for (handler, ending, succeeds) in [
-        (deletion::HANDLER, AfterCut::ResumedAndDeleted(ann.clone()), true),
+        (deletion::HANDLER, deleted_under("k"), true),
+        (deletion::HANDLER, deleted_under("another key"), false),
         (deletion::HANDLER, AfterCut::Resumed(ann.clone()), false),
-        ("pay", AfterCut::ResumedAndDeleted(ann.clone()), false),
+        ("pay", deleted_under("k"), false),
     ] {
         let (mut rig, origin) = (start(true), Origin::Client { key: "k".into() });
         commit(&mut rig, &call("fund"), |_| {});

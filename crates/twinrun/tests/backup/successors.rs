@@ -186,48 +186,36 @@ fn a_callees_payout_that_a_successor_was_handed_in_a_part_is_not_listed() {
     assert_eq!(family.replace(0, &[]).unwrap(), [""; 0]);
 }
 
+/// No log shows whether the operator found it paid, or paid it by hand.
 #[test]
-fn a_repeat_that_a_successor_withheld_is_listed_only_if_the_books_lack_its_call() {
+fn a_repeat_that_a_successor_withheld_is_listed_as_one_that_the_books_may_have() {
     let (mut family, first) = Family::found();
     let before = await_archive(&first);
     pay(&first, "rent", 1);
     drop(first);
     family.replace(0, &["--until", &before, "--ignore-later"]).unwrap();
     let second = family.start_last();
-    for key in ["rent", "tax"] {
-        second.invoke("account/a payout", key, payout(1));
-        withhold_and_settle_as_performed(&second);
+    second.invoke("account/a payout", "rent", payout(1));
+    let repeat = second.effect_keys("pending").remove(0);
+    second.run(&format!("effects withhold {repeat}"));
+    second.run(&format!("effects settle {repeat} --performed true --by test"));
+    second.run("service resume *");
+    second.invoke("account/a payout", "tax", payout(2));
+    eventually("it is paid", || second.payouts() == 1);
+    await_archive(&second);
+    drop(second);
+    family.replace(1, &[]).unwrap();
+
+    let flags = ["--replaces", "--timeline", &family.timelines[0]];
+    let report = restore(&family.archive, &family.dir.path().join("third"), &flags).unwrap();
+    let later = report["later_effects"].as_array().unwrap().iter();
+    let later = later.map(|it| json!([it["idempotency_key"], it["may_be_booked"]]));
+    assert_eq!(Vec::from_iter(later), [json!(["rent", true]), json!(["tax", false])]);
+    let third = Site::start(&family.dir.path().join("third"), |_| {});
+    let listed = third.run("effects list --state conflict --json");
+    for detail in ["the books or another conflict may have it", "the books lack it"] {
+        assert_eq!(listed.matches(detail).count(), 1, "{listed}");
     }
-    await_archive(&second);
-    drop(second);
-    family.replace(1, &[]).unwrap();
-    assert_eq!(family.replace(0, &[]).unwrap(), ["tax"]);
-}
-
-#[test]
-#[should_panic(expected = "the books have it")]
-fn known_issue_a_timers_repeat_that_a_successor_withheld_is_not_listed() {
-    let (mut family, first) = Family::found();
-    let before = await_archive(&first);
-    first.invoke("specimen/s wire_later", "rent", json!(3));
-    eventually("it is paid", || first.payouts() == 1 && first.export().all("effect").is_empty());
-    await_archive(&first);
-    drop(first);
-    family.replace(0, &["--until", &before, "--ignore-later"]).unwrap();
-    let second = family.start_last();
-    second.invoke("specimen/s wire_later", "rent", json!(3));
-    eventually("it is repeated", || !second.effect_keys("pending").is_empty());
-    withhold_and_settle_as_performed(&second);
-    await_archive(&second);
-    drop(second);
-    family.replace(1, &[]).unwrap();
-    assert!(family.replace(0, &[]).unwrap().is_empty(), "the books have it");
-}
-
-fn withhold_and_settle_as_performed(site: &Site) {
-    let effect = site.effect_keys("pending").remove(0);
-    site.run(&format!("effects withhold {effect}"));
-    site.run(&format!("effects settle {effect} --performed true --by test"));
 }
 
 #[test]

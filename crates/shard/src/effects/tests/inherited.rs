@@ -76,7 +76,7 @@ fn an_effect_is_not_sent_after_an_inline_one_that_was_stopped_as_a_repeat() {
     let key = EffectKey::new(SHARD, request(&entity, "k").subject.id(), 1);
     let effect = Effect { ordinal: 1, request: "rent".into(), ..effect };
     let old = IssuedEffect { key, entity, idempotency_key, cause, effect, issued };
-    case.with(|it| it.list_as_unbooked(old)).unwrap();
+    case.with(|it| it.list_as_unbooked(old, false)).unwrap();
     case.go_on_to(1, "rent", true);
     assert!(!case.is_sent());
     case.go_on_to(2, "fee", false);
