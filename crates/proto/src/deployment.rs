@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::order::{Revision, Subject};
 use crate::version::Version;
-use crate::view::{Builds, Change, Node, Trial, View};
+use crate::view::{Change, Node, Trial, View};
 use crate::{BuildId, Entity, Name, NodeId, Seal, TimelineId, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,15 +29,12 @@ impl Deployment {
     }
 }
 
-impl Builds {
+impl View {
     /// The trial, if it may send this effect. Its own code and settings do that, so outside its share it
-    /// gets only what the active build may not know: its own effects, and those of a trial that it has
-    /// replaced, whose build joined after the active one.
+    /// gets only what the active build may not know: its own effects, and those of a trial that it has replaced.
     pub fn trial_for_effect(&self, entity: &Entity, issuer: Option<BuildId>) -> Option<Trial> {
-        let since = |build: Option<BuildId>| self.registered.get(&build?);
-        self.trial.filter(|it| {
-            it.covers(entity) || issuer == Some(it.build) || since(issuer) > since(self.active)
-        })
+        let is_inherited = issuer.is_some_and(|it| self.added.replaced_trials.contains(&it));
+        self.builds.trial.filter(|it| it.covers(entity) || issuer == Some(it.build) || is_inherited)
     }
 }
 

@@ -10,7 +10,8 @@
 
 **Cost.** The sample reads a state row for each value that is no state.
 
-**Its effects.** Outside the corrected build's share, only the active build was given the first trial's open effects, although it might lack their service. A trial may now also send those of any build that joined after the active one.
+**Its effects.** Outside the corrected build's share, only the active build was given the first trial's open effects, although it might lack their service. The view now names the trials that a trial has replaced, and it may send their effects too.
+A first fix took any build that had joined after the active one for such a trial. A tester showed that a 1% trial then sent half the payouts of a build that was rolled back, and still none of a trial that had joined before a hotfix.
 The check leaves a migrated entity's requests to the trial. The cost is that a faulty trial can slow those effects too.
 
 **What is left.** The active build must still read the first trial's timers for entities of other shards, and its requests for entities that it has not migrated.

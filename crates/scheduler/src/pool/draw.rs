@@ -222,7 +222,7 @@ impl Pool {
     ) -> Result<(NodeId, Incarnation), Shortage> {
         let now = self.now();
         let builds = &self.view.builds;
-        let trial = builds.trial_for_effect(entity, issuer.map(|it| it.build));
+        let trial = self.view.trial_for_effect(entity, issuer.map(|it| it.build));
         // The first try goes to the build that made the request and is likeliest to read the answer.
         let issuer = issuer.filter(|it| it.is_preferred && avoid.is_none());
         // A build that was rolled back is never the previous one.

@@ -160,13 +160,19 @@ fn a_corrected_trial_sends_what_the_first_has_issued_outside_its_share() {
     let (mut rig, corrected) = (two_builds(), Trial { build: NEW, percent: 1 });
     assert!(!corrected.covers(&payer(0)));
     rig.run_for(ms(1));
-    rig.add_worker("m0", 99);
-    rig.kill(12);
+    let workers: Vec<_> = (0..6).map(|it| rig.add_worker(&format!("m{it}"), 99)).collect();
+    rig.add_worker("m0", 98);
+    rig.change(Change::TryBuild(Trial { build: BuildId(99), percent: 50 }));
+    (12..=12 + workers.len()).for_each(|it| rig.kill(it as _));
     rig.change(Change::TryBuild(corrected));
     let senders = first_senders(&mut rig, BuildId(99), false);
     assert!(senders.contains(&NEW), "only the active build is given it");
     assert_eq!(first_senders(&mut rig, OLD, false), [OLD]);
-    assert_eq!(first_senders(&mut rig, BuildId(98), false), [OLD], "a build of long ago");
+    assert_eq!(
+        first_senders(&mut rig, BuildId(98), false),
+        [OLD],
+        "a later build that was no trial"
+    );
 }
 
 #[test]

@@ -74,7 +74,11 @@ pub fn start_trial(view: &mut View, trial: Trial) -> Result<(), String> {
         return Err(format!("build {} is already active", trial.build));
     }
     check_staffed(view, trial.build)?;
-    view.builds.trial = Some(trial);
+    match view.builds.trial.replace(trial).filter(|_| view.stores_incoming_build()) {
+        Some(replaced) if replaced.build == trial.build => {}
+        Some(replaced) => _ = view.added.replaced_trials.insert(replaced.build),
+        None => view.added.replaced_trials.clear(),
+    }
     note_choice(view, trial.build);
     Ok(())
 }
@@ -133,5 +137,6 @@ fn forget_retired(view: &mut View) {
     for (_, build) in retired.iter().rev().skip(RETIRED_BUILDS) {
         registered.remove(build);
         view.added.rolled_back_builds.remove(build);
+        view.added.replaced_trials.remove(build);
     }
 }

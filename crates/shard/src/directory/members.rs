@@ -66,6 +66,8 @@ pub fn remove(view: &mut View, name: &str, at: Timestamp) -> Result<(), String> 
         }
     }
     // A replica that reads the view back must have the same as one that has kept it.
-    view.added.incoming_build = view.added.incoming_build.filter(|_| view.stores_incoming_build());
+    if !view.stores_incoming_build() {
+        (view.added.incoming_build, view.added.replaced_trials) = Default::default();
+    }
     Ok(())
 }

@@ -356,8 +356,8 @@ impl Claims {
                 continue;
             }
             let (entity, build) = (&watch.row.entity, watch.row.origin.build);
-            let needs_active = view.builds.trial.is_some()
-                && view.builds.trial_for_effect(entity, build).is_none();
+            let needs_active =
+                view.builds.trial.is_some() && view.trial_for_effect(entity, build).is_none();
             let has_just_suspended =
                 watch.row.stage == Stage::Inline && now.wall < watch.row.issued + JUST_SUSPENDED;
             // The failures may be the issuer's own, and its backlog would keep the pace low.
