@@ -93,11 +93,13 @@ export class LocalCluster {
     return (await fetch(`${this.nodes[0].http}/v1/${path}`, { method, headers, body: text })).json();
   }
 
-  /** Makes an operator's change as of the present revision.
+  /** Makes an operator's change as of the present revision, and repeats it until it is taken.
    * @param {string} path @param {object} body */
-  async order(path, body) {
-    const { revision } = await this.call('revision');
-    return this.call(`${path}?revision=${revision}`, body);
+  order(path, body) {
+    return until(async () => {
+      const { revision } = await this.call('revision');
+      return !(await this.call(`${path}?revision=${revision}`, body)).code;
+    });
   }
 
   /** Invokes a handler of an account, and resends until the outcome is known.

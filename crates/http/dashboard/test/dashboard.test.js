@@ -51,6 +51,16 @@ async function lookUp(entity, key) {
   await page.click('#lookup button');
 }
 
+/** A lookup is drawn only once, so what it is to show must be there first.
+ * @param {string} payee @param {string} payer @param {string} key */
+const awaitCredit = (payee, payer, key) =>
+  until(async () => {
+    const { commits } = await cluster.call(`entities/account/${payee}/history`);
+    return commits?.some((/** @type {Commit} */ it) => it.idempotency_key === key && it.origin === `account/${payer}`);
+  });
+
+const awaitNoPendingEffect = () => until(async () => (await cluster.call('effects?state=pending')).effects?.length === 0);
+
 /** Runs a test on a new page. No page may load anything from outside, throw, or turn users' text into markup.
  * @param {string} name @param {() => Promise<unknown>} check */
 function scenario(name, check) {
@@ -144,6 +154,7 @@ scenario("a payee's lookup finds the payment under its payer's key", async () =>
   const transfer = { to: 'payee', amount: 1 };
   for (const [handler, input] of Object.entries({ transfer, pay: { legs: [transfer] } })) {
     await cluster.invoke('sender', handler, input, `by-${handler}`);
+    await awaitCredit('payee', 'sender', `by-${handler}`);
     await lookUp('account/payee', `by-${handler}`);
     await shows('#from-others', new RegExp(`has committed here: account/sender.*by-${handler}`));
     assert.doesNotMatch(await page.innerText('#found'), /may still arrive|is above/);
@@ -152,11 +163,12 @@ scenario("a payee's lookup finds the payment under its payer's key", async () =>
 
 scenario("a payee's own key of the same name hides no credit", async () => {
   await cluster.invoke('giver', 'deposit', { amount: 3 });
-  await cluster.call('entities/account/taker/invocations/cancelled/cancel', undefined, { method: 'POST' });
+  await until(async () => (await cluster.call('entities/account/taker/invocations/cancelled/cancel', undefined, { method: 'POST' })).cancelled);
   await cluster.invoke('taker', 'withdraw', DEPOSIT, 'declined');
   await cluster.invoke('taker', 'deposit', DEPOSIT, 'committed');
   for (const key of ['cancelled', 'declined', 'committed']) {
     await cluster.invoke('giver', 'transfer', { to: 'taker', amount: 1 }, key);
+    await awaitCredit('taker', 'giver', key);
     await lookUp('account/taker', key);
     await shows('#found', new RegExp(`Outcome${key}`));
     await shows('#from-others', new RegExp(`has committed here: account/giver.*${key}`));
@@ -335,14 +347,14 @@ scenario('a dead service explains the 503s and the stuck payouts', async () => {
 });
 
 scenario('an open payout that has no key is not denied', async () => {
+  await awaitNoPendingEffect();
   await cluster.order('services/bank', { paused: true });
   await cluster.invoke('payer', 'payout', PAYOUT, 'indirect');
   // The ledger pays from no timer, send or callee, so the list is made to show this payout as one of theirs.
-  await page.route(/\/effects\?state=pending/, async (route) => {
-    const json = await cluster.call('effects?state=pending');
-    for (const effect of json.effects) effect.idempotency_key = null;
-    await route.fulfill({ json });
-  });
+  let json = { effects: [{}] };
+  await until(async () => (json = await cluster.call('effects?state=pending')).effects?.length === 1);
+  Object.assign(json.effects[0], { idempotency_key: null });
+  await page.route(/\/effects\?state=pending/, (route) => route.fulfill({ json }));
   try {
     await lookUp('account/payer', 'indirect');
     await shows('#found', /This entity has the effects below under no key.*bank[0-9a-f]{36}pending/);
@@ -351,7 +363,7 @@ scenario('an open payout that has no key is not denied', async () => {
   } finally {
     await cluster.order('services/bank', { paused: false });
   }
-  await until(async () => (await cluster.call('effects?state=pending')).effects?.length === 0);
+  await awaitNoPendingEffect();
 });
 
 scenario('requests that hang are noticed before any has failed', async () => {

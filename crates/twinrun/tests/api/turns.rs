@@ -3,23 +3,35 @@
 //! The runner starts a test for each core, and each test a cluster of ten processes or more. That makes
 //! sound nodes miss the second within which an operator's question must be answered.
 
-use std::sync::LazyLock;
+use std::sync::{Condvar, Mutex};
 use std::thread::available_parallelism;
-
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 const CORES_FOR_A_CLUSTER: usize = 4;
 
-static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
-    Semaphore::new(available_parallelism().unwrap().get().div_ceil(CORES_FOR_A_CLUSTER))
-});
+static TAKEN: Mutex<usize> = Mutex::new(0);
+static ONE_HAS_ENDED: Condvar = Condvar::new();
+
+struct Turn;
+
+impl Turn {
+    /// It blocks the thread without a runtime, as some tests are within one already.
+    fn take() -> Self {
+        let turns = available_parallelism().unwrap().get().div_ceil(CORES_FOR_A_CLUSTER);
+        *ONE_HAS_ENDED.wait_while(TAKEN.lock().unwrap(), |taken| *taken == turns).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *TAKEN.lock().unwrap() -= 1;
+        ONE_HAS_ENDED.notify_one();
+    }
+}
 
 thread_local! {
     /// A test keeps its turn until its thread ends, so it may start a second cluster.
-    static TURN: SemaphorePermit<'static> = {
-        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        runtime.block_on(TURNS.acquire()).unwrap()
-    };
+    static TURN: Turn = Turn::take();
 }
 
 pub fn await_turn() {

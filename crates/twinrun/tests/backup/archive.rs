@@ -10,6 +10,7 @@ use twinrun_client::admin::{parse_rfc3339, wall_clock};
 use twinrun_local::Options;
 use twinrun_proto::ShardId;
 
+use crate::lost_commits::{has_recovery_ended, lose_two_disks_and_a_keeper};
 use crate::site::{Site, eventually, twinrun};
 
 pub fn archived(archive: &Path, base_every: &str) -> impl FnOnce(&mut Options) + use<> {
@@ -315,18 +316,13 @@ fn a_damaged_heartbeat_and_a_refused_restore_do_not_stop_the_cluster() {
     }
 }
 
-/// Loses two disks. One keeper returns only afterwards, as shards that had demoted it would otherwise
-/// elect the survivor with no recovery.
 pub fn force_a_recovery(site: &mut Site, disks: &Path) {
-    let keepers = ["keeper-0", "keeper-1", "keeper-2"];
-    keepers.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
-    keepers[..2].iter().for_each(|keeper| fs::remove_dir_all(disks.join(keeper)).unwrap());
-    keepers[1..].iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
-    eventually("every shard serves", || {
-        _ = site.try_run(&[&"recover", &"--gone", &keepers[0], &"--accept-data-loss"]);
-        site.cluster.waiting_for().unwrap().is_empty()
+    lose_two_disks_and_a_keeper(site, disks);
+    eventually("the recovery has ended", || {
+        _ = site.try_run(&[&"recover", &"--gone=keeper-0", &"--accept-data-loss"]);
+        has_recovery_ended(site)
     });
-    site.cluster.restart(keepers[0]).unwrap();
+    site.cluster.restart("keeper-0").unwrap();
 }
 
 #[test]

@@ -164,10 +164,11 @@ fn known_issue_an_erased_commit_in_the_archive_stays_erased_if_erasures_are_give
     assert!(!site.run("changes").contains(ANN));
 
     site.run("retention --erase-within 7d");
-    // Keepers serve the archive by their own views, which have the change once they have restarted.
+    // Keepers serve the archive by their own views, which get the change after a restart at the latest.
     drop(site);
     let site = Site::start(&dir.path().join("old"), archived(&dir.path().join("archive"), "24h"));
-    assert!(!site.run("changes").contains(ANN), "the text is back");
+    eventually("a keeper acts on the new policy", || site.run("changes").contains(ANN));
+    panic!("the text is back");
 }
 
 #[test]

@@ -5,8 +5,7 @@ use std::fs;
 use serde_json::json;
 use twinrun_local::Cluster;
 
-use crate::archive::sorted_files;
-use crate::site::{Site, options, twinrun};
+use crate::site::{Site, eventually, options, twinrun};
 
 #[test]
 fn a_build_that_cannot_read_the_restored_state_does_not_join() {
@@ -20,8 +19,16 @@ fn a_build_that_cannot_read_the_restored_state_does_not_join() {
 
     let mut unfit = options(&new);
     unfit.worker_args.push("--next-schema".into());
-    assert!(Cluster::start(unfit).is_err(), "its workers have joined");
-    let mut logs = sorted_files(&new.join("logs")).into_iter().flat_map(fs::read_to_string);
-    assert!(logs.any(|it| it.contains("vault/full") && it.contains("--force-build")));
+    let mut cluster = Cluster::launch(unfit).unwrap();
+    // A worker joins unchecked while a shard has no leader, so it starts once all have one.
+    let workers = Vec::from_iter(cluster.manifest().workers().cloned());
+    workers.iter().for_each(|worker| cluster.kill(&worker.name).unwrap());
+    cluster.wait_until_ready().unwrap();
+    eventually("every shard serves", || twinrun(&[&"export", &"--cluster", &new]).is_ok());
+    cluster.restart(&workers[0].name).unwrap();
+    eventually("the worker exits", || cluster.reap().iter().any(|it| it.0 == workers[0].name));
+    let log = fs::read_to_string(&workers[0].log).unwrap();
+    assert!(log.contains("vault/full") && log.contains("--force-build"), "{log}");
+    drop(cluster);
     Site::start(&new, |_| {}).run("get vault/full");
 }

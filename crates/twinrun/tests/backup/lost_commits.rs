@@ -16,7 +16,7 @@ use twinrun_local::Signal;
 use twinrun_proto::commits::FeedFilter;
 use twinrun_proto::{Seal, Sealed, ShardId, TimelineId, codec};
 
-use crate::site::{Site, eventually, invocation};
+use crate::site::{Site, by_chance, eventually, invocation};
 
 const TRANSFERS: u64 = 40;
 
@@ -40,20 +40,33 @@ fn transfer(site: &Site, (from, to): (&str, &str), round: &str, wait: Duration) 
     ends.iter().filter(is_delivered).count() as u64
 }
 
+const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
+
+fn lose_two_disks_and_restart(site: &mut Site, dir: &Path, restarted: &[&str]) {
+    KEEPERS.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
+    KEEPERS[..2].iter().for_each(|keeper| fs::remove_dir_all(dir.join(keeper)).unwrap());
+    restarted.iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
+}
+
 pub fn lose_two_disks(site: &mut Site, dir: &Path) {
-    let keepers = ["keeper-0", "keeper-1", "keeper-2"];
-    keepers.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
-    keepers[..2].iter().for_each(|keeper| fs::remove_dir_all(dir.join(keeper)).unwrap());
-    keepers.iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
+    lose_two_disks_and_restart(site, dir, &KEEPERS);
+}
+
+/// keeper-0 stays down, as shards that had demoted it would otherwise elect the survivor with no recovery.
+pub fn lose_two_disks_and_a_keeper(site: &mut Site, dir: &Path) {
+    lose_two_disks_and_restart(site, dir, &KEEPERS[1..]);
+}
+
+/// Shards serve before `recover` has paused the services and searched, and it may fail in either.
+pub fn has_recovery_ended(site: &mut Site) -> bool {
+    site.cluster.waiting_for().unwrap().is_empty()
+        && site.try_run(&[&"status"]).is_ok_and(|it| !it.contains("`twinrun recover` has listed"))
 }
 
 pub fn accept_the_loss(site: &mut Site) {
-    eventually("every shard serves", || {
+    eventually("the recovery has ended", || {
         let _ = site.try_run(&[&"recover", &"--accept-data-loss"]);
-        site.cluster.waiting_for().unwrap().is_empty()
-            && site
-                .try_run(&[&"status"])
-                .is_ok_and(|it| !it.contains("`twinrun recover` has listed"))
+        has_recovery_ended(site)
     });
 }
 
@@ -186,17 +199,27 @@ fn a_recovery_pauses_the_services_of_a_cluster_that_refuses_undated_keys() {
 
 #[test]
 fn a_recovery_that_leaves_a_shard_down_does_not_deny_that_it_has_paused_the_services() {
-    let dir = TempDir::new().unwrap();
-    let mut site = Site::start(dir.path(), |options| options.shards = Some(2));
-    lose_two_disks(&mut site, dir.path());
-    let mut report = Value::Null;
-    eventually("the first shard is recovered", || {
-        let shown =
-            site.try_run(&[&"recover", &"--accept-data-loss", &"--shard=0,directory", &"--json"]);
-        shown.map(|it| report = serde_json::from_str(&it).unwrap()).is_ok()
+    // A command that fails after its elections cannot be repeated, so that takes a new cluster.
+    by_chance("a recovery of the first shard gives its report", || {
+        let dir = TempDir::new().unwrap();
+        let mut site = Site::start(dir.path(), |options| options.shards = Some(2));
+        lose_two_disks_and_a_keeper(&mut site, dir.path());
+        let mut shown = Err(String::new());
+        eventually("both keepers answer the roll call", || {
+            let (gone, shards) = ("--gone=keeper-0", "--shard=0,directory");
+            shown = site.try_run(&[&"recover", &gone, &"--accept-data-loss", &shards, &"--json"]);
+            !shown.as_ref().is_err_and(|why| why.contains("nothing was done"))
+        });
+        let Ok(shown) = shown.inspect_err(|why| eprintln!("{why}")) else { return false };
+        let report: Value = serde_json::from_str(&shown).unwrap();
+        assert_eq!(report["half_done_calls"], Value::Null, "{report}");
+        assert_ne!(report["services_paused"], false, "{report}");
+        if report["services_paused"] == true {
+            let view = site.runtime.block_on(site.client.admin().directory_view()).unwrap();
+            assert!(view.policy("bank").paused, "it claims a pause: {report}");
+        }
+        true
     });
-    assert_eq!(report["half_done_calls"], Value::Null, "{report}");
-    assert_ne!(report["services_paused"], false, "{report}");
 }
 
 #[test]

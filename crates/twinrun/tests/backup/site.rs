@@ -17,6 +17,7 @@ use twinrun_mocks::bank::{Action, Entry, LogPage};
 const PROGRAM: &str = env!("CARGO_BIN_EXE_twinrun");
 const PATIENCE: Duration = Duration::from_secs(60);
 const ATTEMPTS: u32 = 300;
+const TIME_FOR_ATTEMPTS: Duration = Duration::from_secs(600);
 
 pub struct Site {
     pub client: Client,
@@ -203,9 +204,11 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-/// Repeats an attempt that sets up a test by winning a race. It counts the attempts and not their time,
-/// as a busy host fits only two or three in a minute.
+/// Repeats an attempt that sets up a test by winning a race. A busy host fits only two or three in a
+/// minute, so the limit on time is long. It keeps a broken set-up from using up all of CI's.
 #[track_caller]
 pub fn by_chance(what: &str, mut attempt: impl FnMut() -> bool) {
-    assert!((0..ATTEMPTS).any(|_| attempt()), "not in {ATTEMPTS} attempts: {what}");
+    let start = Instant::now();
+    let mut attempts = (0..ATTEMPTS).take_while(|_| start.elapsed() < TIME_FOR_ATTEMPTS);
+    assert!(attempts.any(|_| attempt()), "not in {:?}: {what}", start.elapsed());
 }

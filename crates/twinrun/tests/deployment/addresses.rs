@@ -10,7 +10,7 @@ use twinrun_local::{Cluster, Options};
 
 use crate::copies::{deposit_everywhere, listed_address, shown_view};
 use crate::support::{
-    Http, Running, TWINRUN, eventually, free_address, run_with, small_cluster, twinrun,
+    Http, Running, eventually, free_address, options_in_turn, run_with, small_cluster, twinrun,
 };
 
 const MOVER: &str = "keeper-3";
@@ -18,7 +18,7 @@ const MOVER: &str = "keeper-3";
 /// Every shard, and the directory, is on keeper-0, keeper-1 and the mover.
 fn cluster_with_mover(dir: &Path) -> Cluster {
     small_cluster(dir).stop();
-    let grown = Options { keepers: 4, workers: 7, ..Options::new(TWINRUN, dir) };
+    let grown = Options { keepers: 4, workers: 7, ..options_in_turn(dir) };
     let cluster = Cluster::start(grown).unwrap();
     let drain = ["node", "--cluster", ".", "drain", "keeper-2"];
     eventually("keeper-2 is drained", || twinrun(dir, &drain).is_ok());

@@ -11,8 +11,8 @@ use twinrun_proto::NodeId;
 use twinrun_proto::view::View;
 
 use crate::support::{
-    Http, TWINRUN, Traffic, copy_unnoticed, eventually, free_address, run_with, small_cluster,
-    twinrun,
+    Http, Traffic, copy_unnoticed, eventually, free_address, options_in_turn, run_with,
+    small_cluster, twinrun,
 };
 
 pub const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
@@ -112,7 +112,7 @@ pub fn listed_address(manifest: &Manifest, keeper: &str) -> String {
 fn a_second_process_at_another_address_does_not_strand_a_keeper() {
     let dir = tempfile::tempdir().unwrap();
     small_cluster(dir.path()).stop();
-    let grown = Options { keepers: 4, workers: 7, ..Options::new(TWINRUN, dir.path()) };
+    let grown = Options { keepers: 4, workers: 7, ..options_in_turn(dir.path()) };
     let cluster = Cluster::start(grown).unwrap();
     let manifest = cluster.manifest();
     let http = Http::of(manifest, "keeper-0");

@@ -10,6 +10,7 @@ use crate::support::{Http, Running, TWINRUN, eventually, run, twinrun};
 
 /// Each start finds other ports.
 fn dev(dir: &Path) -> (Running, Manifest) {
+    crate::turns::await_turn();
     let file = dir.join("data/cluster.json");
     let _ = fs::remove_file(&file);
     let args = ["dev", "--dir", "data", "--port", "0", "--workers", "6", "--shards", "4"];

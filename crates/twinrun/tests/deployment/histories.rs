@@ -8,7 +8,7 @@ use std::time::Duration;
 use twinrun_local::{Cluster, Options};
 
 use crate::support::{
-    Http, TWINRUN, Traffic, eventually, free_address, run_with, small_cluster, twinrun,
+    Http, Traffic, eventually, free_address, options_in_turn, run_with, small_cluster, twinrun,
 };
 
 const FOUNDERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
@@ -218,7 +218,7 @@ fn removed_founders_with_empty_disks_found_no_second_cluster() {
     let founded = small_cluster(dir.path());
     assert_eq!(Http::of(founded.manifest(), "keeper-0").deposit("alice", "1").0, 200);
     founded.stop();
-    let grown = Options { keepers: 6, workers: 7, ..Options::new(TWINRUN, dir.path()) };
+    let grown = Options { keepers: 6, workers: 7, ..options_in_turn(dir.path()) };
     let mut cluster = Cluster::start(grown).unwrap();
     for founder in FOUNDERS {
         twinrun(dir.path(), &["node", "--cluster", ".", "drain", founder]).unwrap();

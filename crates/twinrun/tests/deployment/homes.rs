@@ -8,8 +8,8 @@ use twinrun_local::{Cluster, Options};
 
 use crate::copies::{KEEPERS, deposit_everywhere, restart_keepers};
 use crate::support::{
-    Http, TWINRUN, Traffic, copy_folder, copy_unnoticed, data_dir, eventually, free_address,
-    run_with, small_cluster, twinrun,
+    Http, Traffic, copy_folder, copy_unnoticed, data_dir, eventually, free_address,
+    options_in_turn, run_with, small_cluster, twinrun,
 };
 
 /// Puts a copy in the place of a keeper's data directory, and returns where the original now is.
@@ -181,7 +181,7 @@ fn copies_become_a_cluster_of_their_own_with_its_services_paused() {
     KEEPERS.iter().for_each(|keeper| copy_folder(&production.join(keeper), &drill.join(keeper)));
     restart_keepers(&mut original);
 
-    let copies = Cluster::launch(Options { workers: 3, ..Options::new(TWINRUN, &drill) }).unwrap();
+    let copies = Cluster::launch(Options { workers: 3, ..options_in_turn(&drill) }).unwrap();
     let seeds = copies.manifest().seeds.join(",");
     let run = |args: &[&str]| {
         let access = ["--ca", "config/ca.pem", "--token-file", "config/tokens/admin.token"];
@@ -197,7 +197,7 @@ fn copies_become_a_cluster_of_their_own_with_its_services_paused() {
     drop(copies);
 
     twinrun(&drill, &["restore", "--copy", "saved", "--dir", restored.to_str().unwrap()]).unwrap();
-    let rehearsal = Options { workers: 6, ..Options::new(TWINRUN, &restored) };
+    let rehearsal = Options { workers: 6, ..options_in_turn(&restored) };
     let rehearsal = Cluster::start(rehearsal).unwrap();
     deposit_everywhere(&Http::of(rehearsal.manifest(), "keeper-0"), "rehearsed", 2);
     assert!(twinrun(&restored, &["service", "--cluster", ".", "list"]).unwrap().contains("paused"));
@@ -213,7 +213,7 @@ fn copies_become_a_cluster_of_their_own_with_its_services_paused() {
 #[test]
 fn a_cluster_is_founded_on_machines_that_are_not_named_after_their_keepers() {
     let dir = tempfile::tempdir().unwrap();
-    let options = Options { workers: 3, ..Options::new(TWINRUN, dir.path()) };
+    let options = Options { workers: 3, ..options_in_turn(dir.path()) };
     let mut cluster = Cluster::launch(options).unwrap();
     for keeper in KEEPERS {
         cluster.set_machine(keeper, &format!("host-of-{keeper}")).unwrap();
@@ -230,7 +230,7 @@ fn no_keeper_starts_if_each_machine_id_file_has_changed() {
     let file = dir.path().join("machine");
     fs::write(&file, "one").unwrap();
     let keeper_args = vec!["--machine-id-file".into(), file.to_str().unwrap().into()];
-    let options = Options { workers: 3, keeper_args, ..Options::new(TWINRUN, dir.path()) };
+    let options = Options { workers: 3, keeper_args, ..options_in_turn(dir.path()) };
     let mut cluster = Cluster::start(options).unwrap();
     assert!(Http::of(cluster.manifest(), "keeper-0").get("/healthz").1["disk"].is_null());
     fs::write(&file, "another").unwrap();
@@ -316,7 +316,7 @@ fn a_volume_starts_on_another_device_and_its_copy_does_not() {
     let http = Http::of(cluster.manifest(), "keeper-0");
     deposit_everywhere(&http, "before", 1);
     assert!(http.get("/healthz").1["disk"].is_null());
-    let options = Options { workers: 7, ..Options::new(TWINRUN, &volume.0) };
+    let options = Options { workers: 7, ..options_in_turn(&volume.0) };
     drop((cluster, volume));
 
     shell(dir.path(), "cp --sparse=always original snapshot; mv original moved");

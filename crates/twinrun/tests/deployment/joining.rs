@@ -8,7 +8,9 @@ use rustls::pki_types::pem::PemObject;
 use twinrun_local::{Cluster, Options};
 use twinrun_net::provision::Folder;
 
-use crate::support::{Http, TWINRUN, Traffic, eventually, run, small_cluster, twinrun};
+use crate::support::{
+    Http, TWINRUN, Traffic, eventually, options_in_turn, run, small_cluster, twinrun,
+};
 
 #[test]
 fn a_new_keeper_and_a_new_worker_join_a_resumed_cluster() {
@@ -17,7 +19,7 @@ fn a_new_keeper_and_a_new_worker_join_a_resumed_cluster() {
     assert_eq!(Http::of(first.manifest(), "keeper-0").deposit("alice", "1").0, 200);
     first.stop();
 
-    let larger = Options { keepers: 4, workers: 8, ..Options::new(TWINRUN, dir.path()) };
+    let larger = Options { keepers: 4, workers: 8, ..options_in_turn(dir.path()) };
     let cluster = Cluster::start(larger).unwrap();
     let newcomer = Http::of(cluster.manifest(), "keeper-3");
     assert_eq!(newcomer.balance("alice"), 1);

@@ -13,3 +13,5 @@ mod recoveries;
 mod restarts;
 mod support;
 mod survivors;
+#[path = "../api/turns.rs"]
+mod turns;

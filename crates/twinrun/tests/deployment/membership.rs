@@ -4,7 +4,7 @@ use std::path::Path;
 use serde_json::Value;
 use twinrun_local::{Cluster, Options};
 
-use crate::support::{Http, TWINRUN, Traffic, eventually, small_cluster, twinrun};
+use crate::support::{Http, Traffic, eventually, options_in_turn, small_cluster, twinrun};
 
 fn node(dir: &Path, action: &str, name: &str) -> Result<String, String> {
     twinrun(dir, &["node", "--cluster", ".", action, name])
@@ -15,7 +15,7 @@ fn grown_to(keepers: usize, dir: &Path) -> Cluster {
     let founded = small_cluster(dir);
     assert_eq!(Http::of(founded.manifest(), "keeper-0").deposit("alice", "1").0, 200);
     founded.stop();
-    Cluster::start(Options { keepers, workers: 7, ..Options::new(TWINRUN, dir) }).unwrap()
+    Cluster::start(Options { keepers, workers: 7, ..options_in_turn(dir) }).unwrap()
 }
 
 fn holders(http: &Http) -> BTreeSet<String> {
@@ -53,7 +53,7 @@ fn shards_spread_to_new_keepers_and_leave_drained_ones_with_no_error() {
 #[test]
 fn a_keeper_is_drained_onto_its_own_machine_only_once_it_has_stopped() {
     let dir = tempfile::tempdir().unwrap();
-    let small = Options { workers: 7, shards: Some(4), ..Options::new(TWINRUN, dir.path()) };
+    let small = Options { workers: 7, shards: Some(4), ..options_in_turn(dir.path()) };
     let mut cluster = Cluster::start(Options { spare_keepers: 1, ..small }).unwrap();
     let http = Http::of(cluster.manifest(), "keeper-0");
     assert_eq!(http.deposit("alice", "1").0, 200);

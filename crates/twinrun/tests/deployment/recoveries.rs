@@ -6,7 +6,7 @@ use std::path::Path;
 use twinrun_local::{Cluster, Options};
 
 use crate::support::{
-    Http, TWINRUN, data_dir, eventually, free_address, run_with, small_cluster, twinrun,
+    Http, data_dir, eventually, free_address, options_in_turn, run_with, small_cluster, twinrun,
 };
 
 const EMPTIED: [&str; 2] = ["keeper-0", "keeper-1"];
@@ -39,8 +39,7 @@ fn start_on_empty_disks(cluster: &mut Cluster) {
 
 /// Only the newcomer has the second deposit, and the three founders have a view that lacks it.
 fn founders_that_have_forgotten_a_newcomer(dir: &Path) -> Cluster {
-    let options =
-        Options { spare_keepers: 1, workers: 7, shards: Some(2), ..Options::new(TWINRUN, dir) };
+    let options = Options { spare_keepers: 1, workers: 7, shards: Some(2), ..options_in_turn(dir) };
     let mut cluster = Cluster::start(options).unwrap();
     let http = Http::of(cluster.manifest(), "keeper-0");
     eventually("the deposit commits", || http.deposit("ann", "first").0 == 200);
@@ -132,7 +131,7 @@ fn recover_does_not_choose_between_two_processes_of_one_keeper() {
 #[test]
 fn a_feed_cursor_from_after_a_lost_split_expires() {
     let dir = tempfile::tempdir().unwrap();
-    let options = Options { shards: Some(2), ..Options::new(TWINRUN, dir.path()) };
+    let options = Options { shards: Some(2), ..options_in_turn(dir.path()) };
     let (mut cluster, run) = (Cluster::start(options).unwrap(), |it: &str| command(dir.path(), it));
     let http = Http::of(cluster.manifest(), "keeper-0");
     eventually("the deposit commits", || http.deposit("ann", "first").0 == 200);

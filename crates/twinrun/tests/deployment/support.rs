@@ -11,8 +11,13 @@ use twinrun_local::{Cluster, Manifest, Member, Options};
 
 pub const TWINRUN: &str = env!("CARGO_BIN_EXE_twinrun");
 
+pub fn options_in_turn(dir: &Path) -> Options {
+    crate::turns::await_turn();
+    Options::new(TWINRUN, dir)
+}
+
 pub fn small_cluster(dir: &Path) -> Cluster {
-    let small = Options { workers: 7, shards: Some(4), ..Options::new(TWINRUN, dir) };
+    let small = Options { workers: 7, shards: Some(4), ..options_in_turn(dir) };
     Cluster::start(small).unwrap()
 }
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 use twinrun_local::{Cluster, Options, Signal};
 
 use crate::support::{
-    Http, TWINRUN, Traffic, copy_folder, copy_unnoticed, data_dir, eventually, small_cluster,
-    twinrun,
+    Http, TWINRUN, Traffic, copy_folder, copy_unnoticed, data_dir, eventually, options_in_turn,
+    small_cluster, twinrun,
 };
 
 /// Enough to reach every shard.
@@ -62,7 +62,7 @@ fn a_keeper_that_is_still_given_vote_records_says_that_they_are_gone() {
 }
 
 fn each_survivor_restarts(keepers: usize, dir: &Path) {
-    let options = Options { keepers, workers: 7, shards: Some(5), ..Options::new(TWINRUN, dir) };
+    let options = Options { keepers, workers: 7, shards: Some(5), ..options_in_turn(dir) };
     let mut cluster = Cluster::start(options).unwrap();
     let survivors: Vec<_> = (1..keepers).map(|nth| format!("keeper-{nth}")).collect();
     let mut round = 1;
@@ -178,7 +178,7 @@ fn a_keeper_that_knows_only_dead_founders_rejoins() {
     let founded = small_cluster(dir.path());
     deposit_everywhere(&Http::of(founded.manifest(), "keeper-0"), 1);
     founded.stop();
-    let grown = Options { keepers: 6, workers: 7, ..Options::new(TWINRUN, dir.path()) };
+    let grown = Options { keepers: 6, workers: 7, ..options_in_turn(dir.path()) };
     let mut cluster = Cluster::start(grown).unwrap();
     for founder in ["keeper-0", "keeper-1", "keeper-2"] {
         twinrun(dir.path(), &["node", "--cluster", ".", "drain", founder]).unwrap();
@@ -206,8 +206,7 @@ fn a_keeper_that_knows_only_dead_founders_rejoins() {
 #[test]
 fn recover_does_not_do_without_a_keeper_that_only_the_operator_reaches() {
     let dir = tempfile::tempdir().unwrap();
-    let options =
-        Options { shards: Some(4), allow_faults: true, ..Options::new(TWINRUN, dir.path()) };
+    let options = Options { shards: Some(4), allow_faults: true, ..options_in_turn(dir.path()) };
     let mut cluster = Cluster::start(options).unwrap();
     let command = |line: &str| {
         let words: Vec<_> = line.split(' ').chain(["--cluster", "."]).collect();

@@ -4,17 +4,16 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use twinrun_client::{Client, Error, Patience};
-use twinrun_local::{Cluster, Options, Signal};
+use twinrun_local::{Cluster, Signal};
 use twinrun_proto::outcome::Refusal;
 
 use crate::builds::eventually;
-use crate::lab::Lab;
+use crate::lab::{Lab, options_in_turn};
 
 #[tokio::test]
 async fn a_client_from_before_the_first_build_knows_a_misspelt_type() {
     let dir = TempDir::new().unwrap();
-    let mut cluster =
-        Cluster::launch(Options::new(env!("CARGO_BIN_EXE_twinrun"), dir.path())).unwrap();
+    let mut cluster = Cluster::launch(options_in_turn(dir.path())).unwrap();
     // No worker can have joined, as the cluster is founded only while it is waited for.
     let workers: Vec<_> = cluster.manifest().workers().map(|it| it.name.clone()).collect();
     workers.iter().for_each(|worker| cluster.kill(worker).unwrap());

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -42,7 +43,7 @@ impl Lab {
             allow_faults: true,
             services: [("tickets".into(), serve_tickets(Arc::clone(&tickets)))].into(),
             worker_args: flags.iter().map(|it| it.to_string()).collect(),
-            ..Options::new(env!("CARGO_BIN_EXE_twinrun"), dir.path())
+            ..options_in_turn(dir.path())
         })
         .unwrap();
         let client = Client::from_cluster_file(cluster.manifest_file()).await.unwrap();
@@ -99,6 +100,11 @@ impl Lab {
         }
         panic!("some lane never gave its status");
     }
+}
+
+pub fn options_in_turn(dir: &Path) -> Options {
+    crate::turns::await_turn();
+    Options::new(env!("CARGO_BIN_EXE_twinrun"), dir)
 }
 
 pub fn specimen(key: &str) -> Entity {

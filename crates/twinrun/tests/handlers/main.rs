@@ -15,6 +15,8 @@ mod own_clients;
 mod rollback;
 mod sends;
 mod takedowns;
+#[path = "../api/turns.rs"]
+mod turns;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
