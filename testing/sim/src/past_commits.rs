@@ -92,6 +92,7 @@ impl Cluster {
     /// nothing is refused after the first gap.
     fn read_feed(&mut self, shard: ShardId) -> Result<Feed, Failure> {
         let (mut consumer, mut gap, mut is_past_gap) = (Consumer::of(shard), None, false);
+        let mut refused = 0;
         loop {
             match self.consume(&mut consumer, 50)? {
                 Some(true) => break,
@@ -106,6 +107,10 @@ impl Cluster {
                         FeedFilter { entity_type: Some("none".into()), ..Default::default() };
                     let ask = FeedAsk { from: consumer.position, filter, limit: 1 };
                     is_past_gap = self.feed_part(shard, ask)?.is_none();
+                    if !is_past_gap {
+                        self.check_undone(shard, consumer.commits.len() + refused)?;
+                        refused += 1;
+                    }
                     let from = FeedPosition { page, read: read + 1 };
                     let ask = FeedAsk { from, filter: FeedFilter::default(), limit: 0 };
                     let part = self.feed_part(shard, ask)?.ok_or_else(|| expired(&consumer))?;
@@ -118,6 +123,25 @@ impl Cluster {
             self.check_start_at_now(shard)?;
         }
         Ok(Feed { commits: consumer.commits, gap })
+    }
+
+    /// The shard's commit with this number is refused, so it must be in no history. Only a consumer that
+    /// read it before the loss can tell which it is, and its mark shows that the shard has no other there.
+    fn check_undone(&mut self, shard: ShardId, nth: usize) -> Result<(), Failure> {
+        let mut readers = self.record.consumers.iter();
+        let Some(reader) = readers.find(|it| it.shard == shard && it.commits.len() > nth).cloned()
+        else {
+            return Ok(());
+        };
+        let ask = FeedAsk { from: reader.position, filter: FeedFilter::default(), limit: 0 };
+        let commit = &reader.commits[nth];
+        if self.feed_part(shard, ask)?.is_some_and(|it| it.from_mark == reader.mark)
+            && self.history_of(Entity::decoded(&commit.entity))?.contains(commit)
+        {
+            let detail = format!("a cursor expires at a commit that stands: {commit:?}");
+            return Err(Failure::new("History", detail));
+        }
+        Ok(())
     }
 
     fn check_start_at_now(&mut self, shard: ShardId) -> Result<(), Failure> {

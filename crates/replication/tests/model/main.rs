@@ -112,6 +112,8 @@ struct Rules {
     misjudges: bool,
     /// Whether a leader may send entries that are not yet on its own disk.
     has_slow_leaders: bool,
+    /// Keepers do, but it only drops messages, so a search without it covers more.
+    doubts_hearsay: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -220,7 +222,7 @@ impl Model for Rules {
                 }
             }
         }
-        group.doubts_hearsay = false;
+        group.doubts_hearsay = self.doubts_hearsay;
         let with_faulty = |faulty: usize| {
             let mut group = group.clone();
             group.processes[faulty].consensus.misjudges_logs = self.misjudges;
@@ -423,7 +425,7 @@ fn changes(group: &Group, leader: usize) -> Vec<Change> {
 
 fn rules(start: Start, [elections, changes, restarts]: [u8; 3]) -> Rules {
     let budget = Budget { elections, changes, restarts, deletions: 0, rehearsals: 0 };
-    Rules { start, budget, misjudges: false, has_slow_leaders: false }
+    Rules { start, budget, misjudges: false, has_slow_leaders: false, doubts_hearsay: false }
 }
 
 impl Rules {
@@ -601,6 +603,11 @@ fn a_disk_from_a_rehearsal() {
         search(rules(start, [1, 1, 0]).with_rehearsal());
         search(rules(start, [1, 0, 1]).with_rehearsal());
     }
+}
+
+#[test]
+fn a_disk_from_a_rehearsal_among_keepers_that_doubt_hearsay() {
+    search(Rules { doubts_hearsay: true, ..rules(Start::ThreeVoters, [1, 1, 0]).with_rehearsal() });
 }
 
 /// The first copy ends with the rehearsal's election. If a sound node took that entry, it would be a

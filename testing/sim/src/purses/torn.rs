@@ -98,7 +98,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Whether the order's parts are of different runs, and each line warns of that and names them all.
+    /// Whether the order's parts are of different runs, and each run has a line that warns of that and names them all.
     /// The parts of one run all have one time.
     fn is_listed_as_two_runs(&mut self, order: usize, lines: &[String]) -> Result<bool, Failure> {
         let mut parts = Vec::new();
@@ -109,11 +109,15 @@ impl Cluster {
             }));
         }
         let names_all = |line: &String| {
-            line.contains("it may be whole already")
-                && parts
-                    .iter()
-                    .all(|it| line.contains(&format!("version {} of {}", it.version, it.entity)))
+            let is_named = |name: String| {
+                let mut rests = line.split(&name).skip(1);
+                rests.any(|rest| !rest.starts_with(|it: char| it.is_ascii_digit()))
+            };
+            let mut names =
+                parts.iter().map(|it| format!("version {} of {}", it.version, it.entity));
+            line.contains("it may be whole already") && names.all(is_named)
         };
-        Ok(parts.iter().any(|it| it.at != parts[0].at) && lines.iter().all(names_all))
+        let runs = BTreeSet::from_iter(parts.iter().map(|it| it.at)).len();
+        Ok(runs > 1 && lines.len() == runs && lines.iter().all(names_all))
     }
 }

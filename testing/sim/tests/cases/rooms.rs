@@ -283,6 +283,28 @@ fn comes_to_rest(cluster: &mut Cluster, within_seconds: usize) -> bool {
     })
 }
 
+fn assert_stays_at_rest(cluster: &mut Cluster) {
+    let before = cluster.executions();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.executions(), before, "the backlog grows again");
+}
+
+/// Each send that runs adds one to the backlog.
+#[test]
+fn sends_that_double_stop_at_a_bounded_backlog() {
+    for (open, shards) in [(64, 1), (64, 3), (256, 1)] {
+        let mut cluster =
+            funded(|it| (it.tuning.open_invocations, it.shape.shards) = (open, shards));
+        let before = cluster.executions();
+        cluster.spark();
+        assert!(comes_to_rest(&mut cluster, 20) && count(&cluster, SLOWED) > 0);
+        assert_stays_at_rest(&mut cluster);
+        let (sends, cap) =
+            ((cluster.executions() - before) / 3, 16 * open as u64 * u64::from(shards));
+        assert!(sends as u64 <= 2 * cap, "{sends} ran, with {open} open in {shards} shards");
+    }
+}
+
 #[test]
 fn sends_that_double_stop_growing() {
     type Start = fn(&mut Cluster);
@@ -297,7 +319,8 @@ fn sends_that_double_stop_growing() {
         let mut cluster = funded(|it| (it.tuning.open_invocations, it.shape.shards) = (64, shards));
         start(&mut cluster);
         assert!(comes_to_rest(&mut cluster, 20), "{culprits:?}: the backlog still grows");
-        assert!(count(&cluster, STOPPED) > 0);
+        assert!(count(&cluster, SLOWED) > 0 && count(&cluster, STOPPED) > 0, "{culprits:?}");
+        assert_stays_at_rest(&mut cluster);
         let stopped = stopped_handlers(&mut cluster);
         assert!(!stopped.is_empty() && stopped.iter().all(|it| culprits.contains(&it.as_str())));
         assert!(is_ann_served(&mut cluster) && does_a_timer_ring(&mut cluster), "{culprits:?}");
