@@ -208,7 +208,8 @@ fn a_recovery_that_leaves_a_shard_down_does_not_deny_that_it_has_paused_the_serv
         eventually("both keepers answer the roll call", || {
             let (gone, shards) = ("--gone=keeper-0", "--shard=0,directory");
             shown = site.try_run(&[&"recover", &gone, &"--accept-data-loss", &shards, &"--json"]);
-            !shown.as_ref().is_err_and(|why| why.contains("nothing was done"))
+            // It shows its plan before it gives any order.
+            shown.as_ref().err().is_none_or(|remarks| remarks.contains("Each shard will go on"))
         });
         let Ok(shown) = shown.inspect_err(|why| eprintln!("{why}")) else { return false };
         let report: Value = serde_json::from_str(&shown).unwrap();
