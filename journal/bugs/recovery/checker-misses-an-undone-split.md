@@ -1,12 +1,12 @@
-# The simulator calls a true line about an undone split false
+# The simulator called a true line about an undone split false
 
-**Open,** with no test, as the seed's course changes with the code.
+**Found by** the simulator: seed 992000082 of `--lost-split --spare`. It failed at `0b381217` too.
 
-**Found by** the simulator: seed 992000082 of `--lost-split --spare`. It fails at `0b381217` too.
+**How it showed.** `Losses` said that shard 1 had no such loss as the sends to itself that it listed. The same run had transfers with one half.
 
-**How it shows.** `Losses` says that shard 1 had no such loss as the sends to itself that it lists. The same run has transfers with one half.
+**Cause.** The checker was at fault. The surviving keeper was a leader that had been cut off, and had logged the start of a salvage before the disks were lost.
+So its report in the roll call showed the slots as released, and `note_undone_splits` saw no split that was undone.
 
-**Cause,** by the trace only. The surviving keeper was a leader that had been cut off, and had logged the start of a salvage before the disks were lost.
-So its report in the roll call shows the slots as released, and `note_undone_splits` sees no split that is undone.
+**Fix.** For the replica that the simulator has cut off, the checker takes the slots that it had before that. A child must still show that it has some of them. The product is unchanged, so it cost nothing.
 
-**What to try.** Compare the child's slots with the parent's agreed layout, and not with its latest.
+**Test.** `a_split_counts_as_undone_although_the_survivor_has_released_the_slots_by_itself` runs that seed. It shows this only for as long as the seed keeps its course.

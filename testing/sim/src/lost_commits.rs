@@ -82,6 +82,7 @@ impl Cluster {
             }
         }
         self.plan.kinds = kinds;
+        self.record.cut_off_replica = None;
         // The command may be slow to get to its search, or be interrupted.
         self.run_for(SECOND * (self.plan.seed % 3) as u32);
         self.persist(deadline, Self::search_for_half_done_calls)?;
@@ -133,10 +134,12 @@ impl Cluster {
     /// The keeper misses the parent's part of a split under load, and gets the child's.
     fn split_without(&mut self, shard: ShardId, keeper: Host) {
         let slots = self.newest_view().slots.clone();
+        let owned = slots.range_of(shard).expect("it is in the map");
         self.withhold_log(shard, keeper);
+        self.record.cut_off_replica = Some(((shard, keeper), owned));
         self.load(40, Duration::ZERO, SECOND / 5);
         self.run_for(SECOND / 10);
-        self.split(shard, slots.range_of(shard).expect("it is in the map").middle());
+        self.split(shard, owned.middle());
         self.run_until(5 * SECOND, |it| it.shard_count() > slots.count());
         self.run_for(SECOND);
     }

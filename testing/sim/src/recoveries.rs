@@ -53,11 +53,15 @@ impl Cluster {
         Ok(plan)
     }
 
-    /// The disks alone show this, so the audit need not take the salvage's word for it.
+    /// The disks and the faults show this, so the audit need not take the salvage's word for it.
     fn note_undone_splits(&mut self, roll: &RollCall, plan: &recovery::Plan) {
         let owned = |replica: &ReplicaReport| replica.layout.as_ref()?.owned;
         for ShardPlan { source, order, .. } in &plan.shards {
-            let Some(regained) = owned(&roll.present[source].replicas[&order.shard]) else {
+            // A leader that is cut off may release the slots by itself, and still lacks the agreed release.
+            let replica = (order.shard, self.world.network.hosts[source]);
+            let agreed = self.record.cut_off_replica.filter(|it| it.0 == replica).map(|it| it.1);
+            let Some(regained) = agreed.or(owned(&roll.present[source].replicas[&order.shard]))
+            else {
                 continue;
             };
             for (child, replica) in roll.present.values().flat_map(|it| &it.replicas) {

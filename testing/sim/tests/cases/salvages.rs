@@ -245,6 +245,12 @@ fn known_issue_the_feed_gives_all_that_stands_before_a_gap_although_that_has_bee
     }
 }
 
+/// In this run the survivor is a leader that was cut off, and began a salvage before the disks were lost.
+#[test]
+fn a_split_counts_as_undone_although_the_survivor_has_released_the_slots_by_itself() {
+    twinrun_sim::run(Plan::random(992000082).with_spare().with_lost_split()).1.unwrap();
+}
+
 #[test]
 fn the_feed_of_a_recovered_shard_waits_until_no_child_can_turn_up() {
     let mut cluster = funded(|_| {});
