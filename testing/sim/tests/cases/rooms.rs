@@ -301,7 +301,7 @@ fn sends_that_double_stop_at_a_bounded_backlog() {
         assert_stays_at_rest(&mut cluster);
         let (sends, cap) =
             ((cluster.executions() - before) / 3, 16 * open as u64 * u64::from(shards));
-        assert!(sends as u64 <= 2 * cap, "{sends} ran, with {open} open in {shards} shards");
+        assert!(sends <= 2 * cap, "{sends} ran, with {open} open in {shards} shards");
     }
 }
 
