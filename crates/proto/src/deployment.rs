@@ -31,9 +31,9 @@ impl Deployment {
 
 impl View {
     /// The trial, if it may send this effect. Its own code and settings do that, so outside its share it
-    /// gets only what the active build may not know: its own effects, and those of a trial that it has replaced.
+    /// gets only what the active build may not know: the effects of trials beside that build.
     pub fn trial_for_effect(&self, entity: &Entity, issuer: Option<BuildId>) -> Option<Trial> {
-        let is_inherited = issuer.is_some_and(|it| self.added.replaced_trials.contains(&it));
+        let is_inherited = issuer.is_some_and(|it| self.added.tried_builds.contains(&it));
         self.builds.trial.filter(|it| it.covers(entity) || issuer == Some(it.build) || is_inherited)
     }
 }

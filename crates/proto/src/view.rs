@@ -83,9 +83,9 @@ pub struct Added {
     /// it after the retention, from [`Version::INCOMING_BUILD`] on.
     #[serde(skip)]
     pub incoming_build: Option<BuildId>,
-    /// The trials whose place the last trial has taken. It is written with the incoming build.
+    /// Those that have been on trial beside the active build. It is written with the incoming build.
     #[serde(skip)]
-    pub replaced_trials: BTreeSet<BuildId>,
+    pub tried_builds: BTreeSet<BuildId>,
 }
 
 /// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes

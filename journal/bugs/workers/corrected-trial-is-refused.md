@@ -10,7 +10,7 @@
 
 **Cost.** The sample reads a state row for each value that is no state.
 
-**Its effects.** Outside the corrected build's share, only the active build was given the first trial's open effects, although it might lack their service. The view now names the trials that a trial has replaced, and it may send their effects too.
+**Its effects.** Outside the corrected build's share, only the active build was given the first trial's open effects, although it might lack their service. The view now names the builds that have been on trial beside the active one, also those that were rolled back, and a trial may send their effects too.
 A first fix took any build that had joined after the active one for such a trial. A tester showed that a 1% trial then sent half the payouts of a build that was rolled back, and still none of a trial that had joined before a hotfix.
 The check leaves a migrated entity's requests to the trial. The cost is that a faulty trial can slow those effects too.
 

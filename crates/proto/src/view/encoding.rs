@@ -53,7 +53,7 @@ impl Serialize for View {
             parts.serialize_element(&self.retention)?;
         }
         if self.stores_incoming_build() {
-            parts.serialize_element(&(self.added.incoming_build, &self.added.replaced_trials))?;
+            parts.serialize_element(&(self.added.incoming_build, &self.added.tried_builds))?;
         }
         parts.end()
     }
@@ -88,7 +88,7 @@ impl<'de> Visitor<'de> for Parts {
                 parts.next_element()?.ok_or_else(|| Error::invalid_length(3, &self))?;
         }
         if view.stores_incoming_build() {
-            (view.added.incoming_build, view.added.replaced_trials) =
+            (view.added.incoming_build, view.added.tried_builds) =
                 parts.next_element()?.ok_or_else(|| Error::invalid_length(4, &self))?;
         }
         Ok(view)

@@ -47,6 +47,7 @@ pub fn replace_if_deserted(view: &mut View) {
 
 fn succeed_active(view: &mut View, build: BuildId) {
     view.builds.previous = view.builds.active.replace(build);
+    view.added.tried_builds.clear();
     (view.added.withdrawn_build, view.added.incoming_build) = (None, None);
 }
 
@@ -54,6 +55,7 @@ pub fn activate(view: &mut View, build: BuildId) -> Result<(), String> {
     if view.builds.active != Some(build) {
         check_staffed(view, build)?;
         view.builds.previous = view.builds.active.replace(build);
+        view.added.tried_builds.clear();
     }
     view.builds.trial = None;
     note_choice(view, build);
@@ -74,10 +76,9 @@ pub fn start_trial(view: &mut View, trial: Trial) -> Result<(), String> {
         return Err(format!("build {} is already active", trial.build));
     }
     check_staffed(view, trial.build)?;
-    match view.builds.trial.replace(trial).filter(|_| view.stores_incoming_build()) {
-        Some(replaced) if replaced.build == trial.build => {}
-        Some(replaced) => _ = view.added.replaced_trials.insert(replaced.build),
-        None => view.added.replaced_trials.clear(),
+    view.builds.trial = Some(trial);
+    if view.stores_incoming_build() {
+        view.added.tried_builds.insert(trial.build);
     }
     note_choice(view, trial.build);
     Ok(())
@@ -137,6 +138,6 @@ fn forget_retired(view: &mut View) {
     for (_, build) in retired.iter().rev().skip(RETIRED_BUILDS) {
         registered.remove(build);
         view.added.rolled_back_builds.remove(build);
-        view.added.replaced_trials.remove(build);
+        view.added.tried_builds.remove(build);
     }
 }

@@ -67,7 +67,7 @@ pub fn remove(view: &mut View, name: &str, at: Timestamp) -> Result<(), String> 
     }
     // A replica that reads the view back must have the same as one that has kept it.
     if !view.stores_incoming_build() {
-        (view.added.incoming_build, view.added.replaced_trials) = Default::default();
+        (view.added.incoming_build, view.added.tried_builds) = Default::default();
     }
     Ok(())
 }

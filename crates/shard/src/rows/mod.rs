@@ -26,7 +26,7 @@ use twinrun_proto::slots::Slot;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Entity, Extras, InvocationId, Seal, Timestamp, TokenId};
+use twinrun_proto::{BuildId, Entity, Extras, InvocationId, Seal, TokenId};
 
 pub use self::deletions::{Closure, ClosureKey, Deletion, DeletionKey, ErasedKey};
 pub use self::effects::{
@@ -117,7 +117,7 @@ book! {
         b'P' PastStreamKey => u64,
         b'R' ReleasedKey => Positions,
         b'S' BatchKey => Unacknowledged,
-        b'T' RecordedKey => Timestamp,
+        b'T' RecordedKey => twinrun_proto::Timestamp,
         b'U' UnsettledReleaseKey => UnsettledRelease,
         b'V' SalvageKey => Salvage,
         b'X' SplittingKey => Splitting,
@@ -131,7 +131,7 @@ book! {
         b'3' LostReleaseKey => LostRelease,
         b'<' RecoveredEndsKey => RecoveredEnds,
         b'>' UndoneKey => Vec<twinrun_proto::commits::Undone>,
-        b'8' ReachedKey => Timestamp,
+        b'8' ReachedKey => twinrun_proto::Timestamp,
         b'7' SearchedKey => u64,
         b'0' LostSinceKey => LostSince,
         b'v' ViewKey => View,
@@ -148,7 +148,7 @@ book! {
         b'u' UnbookedKey => Vec<twinrun_proto::Name>,
         b'9' LostTimeKey => std::time::Duration,
         b'y' DeletionKey<'_> => Deletion,
-        b'z' ErasedKey => Timestamp,
+        b'z' ErasedKey => twinrun_proto::Timestamp,
     }
     moves {
         b'B' BorrowedKey<'_> => Borrowed: host,
@@ -243,7 +243,7 @@ pub enum HoldExtra {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PutOff {
     /// The latest reading on the tape that they tried. It says nothing about any other tape.
-    pub since: Timestamp,
+    pub since: twinrun_proto::Timestamp,
     pub time: Duration,
 }
 
@@ -291,7 +291,7 @@ pub struct BackoffsKey<'a>(pub &'a Entity);
 #[derive(Serialize, Deserialize)]
 pub struct Backoffs {
     pub entity: Entity,
-    pub not_before: Vec<(EffectKey, Timestamp)>,
+    pub not_before: Vec<(EffectKey, twinrun_proto::Timestamp)>,
 }
 
 #[derive(Serialize)]
