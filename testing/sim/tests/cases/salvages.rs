@@ -4,6 +4,7 @@ use twinrun_check::Operation;
 use twinrun_keeper::recovery::Refusal;
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::SendAction;
+use twinrun_proto::slots::Slot;
 use twinrun_sim::{Cluster, Host, Image, Plan};
 
 use crate::known_issues::funded;
@@ -294,6 +295,69 @@ fn half_transfers_are_listed_if_only_a_child_has_kept_what_both_ends_have_lost()
         let mut ranges = listed.iter().filter(|it| it.send.is_none()).map(|it| it.id.stream);
         assert!(ranges.any(|it| (it.from, it.to) == ends), "{ends:?} is not among {listed:?}");
     }
+}
+
+/// The first holder misses two splits of shard 0, which take ann's account to the second child and leave all
+/// lower slots but one with the first. Of the three shards, only the second child then loses nothing.
+fn lose_all_but_a_grandchild(cluster: &mut Cluster, holders: &[Host]) {
+    for (parent, offset) in [(0, 1), (1, offset_of("ann"))] {
+        cluster.split(ShardId(parent), offset);
+        let has_ended = |it: &Cluster| it.views().all(|view| view.slots.count() == parent + 2);
+        assert!(cluster.run_until(60 * SECOND, has_ended));
+        cluster.run_for(5 * SECOND);
+    }
+    cluster.cut_power(holders[0]);
+    cluster.tamper(|_, _, _| {});
+    let without_child = cluster.image(holders[0]).with_shard_of(ShardId(1), &Image::default());
+    cluster.swap_disk(holders[0], without_child);
+    lose_all_disks_but_the_first(cluster, holders);
+    for _ in 0..2 {
+        assert_eq!(cluster.recover_all(), Ok(()));
+        cluster.run_for(6 * SECOND);
+    }
+}
+
+fn offset_of(account: &str) -> u16 {
+    Slot::of(&Cluster::account(account), 1).offset
+}
+
+#[test]
+#[should_panic(expected = "the half transfer is not listed")]
+fn known_issue_a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit() {
+    let mut cluster = funded(|_| {});
+    let mut names = (0..).map(|nth| format!("bob{nth}"));
+    let bob = names.find(|it| offset_of(it) < offset_of("ann")).unwrap();
+    let mut holders = cluster.keepers();
+    holders.sort_by_key(|it| *it == crate::leader(&cluster));
+    cluster.withhold_log(ShardId(0), holders[0]);
+    cluster.invoke("ann", Operation::Transfer { to: bob.as_str().into(), amount: 30 });
+    cluster.await_calls();
+    lose_all_but_a_grandchild(&mut cluster, &holders);
+    assert_eq!(balance(&mut cluster), Some(970));
+    cluster.read(&bob);
+    cluster.await_calls();
+    assert_eq!(cluster.history().reads.last().unwrap().state.balance, 0);
+
+    let listed = cluster.parked_sends().unwrap();
+    let is_listed = listed.iter().any(|it| it.reason.contains("from shard 0 to itself"));
+    assert!(is_listed, "the half transfer is not listed: {listed:?}");
+}
+
+#[test]
+#[should_panic(expected = "the feed gives an undone commit")]
+fn known_issue_the_feed_gives_no_commit_that_a_grandchild_never_had() {
+    let mut cluster = funded(|_| {});
+    let (mut holders, survivor) = (cluster.keepers(), crate::leader(&cluster));
+    holders.sort_by_key(|it| *it != survivor);
+    cluster.withhold_log(ShardId(0), survivor);
+    cluster.invoke_and_give_up("ann", Operation::Transfer { to: "bob".into(), amount: 30 });
+    cluster.run_for(3 * SECOND);
+    lose_all_but_a_grandchild(&mut cluster, &holders);
+    assert_eq!(balance(&mut cluster), Some(1000));
+    cluster.search_for_half_done_calls().unwrap();
+    let fed = cluster.fed_commits(ShardId(0)).unwrap();
+    assert!(fed.iter().all(|it| it.handler == "deposit"), "the feed gives an undone commit");
+    assert!(!fed.is_empty(), "it hides a commit that stands");
 }
 
 #[test]
