@@ -173,6 +173,10 @@ fn a_corrected_trial_sends_what_the_first_has_issued_outside_its_share() {
         [OLD],
         "a later build that was no trial"
     );
+
+    rig.change(Change::RollBack(NEW));
+    rig.change(Change::TryBuild(corrected));
+    assert!(first_senders(&mut rig, BuildId(99), false).contains(&NEW), "after a rollback");
 }
 
 #[test]
