@@ -63,9 +63,11 @@ pub struct Rare {
     pub past: Past,
     /// The time of the last event on the logged tape that it was last resumed on.
     pub resumable_since: Option<Timestamp>,
-    /// What earlier leaders have logged of their tries to resume it.
-    pub put_off_earlier: Option<PutOff>,
-    /// When this leader last did.
+    /// For how long this leader and earlier ones have tried to resume it.
+    pub put_off: Option<PutOff>,
+    /// When this leader last added to that.
+    pub put_off_counted_at: Option<Moment>,
+    /// When it last logged it.
     pub put_off_logged_at: Option<Moment>,
     /// A suspended invocation that was put off does not run before this, whatever wakes its entity.
     pub resumes_at: Moment,

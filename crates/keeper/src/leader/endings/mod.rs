@@ -468,7 +468,6 @@ impl<G: Guessed> Endings<'_, G> {
             let at = self.env.now.moment + RESUME_AFTER;
             self.queues.open[slot].rare().resumes_at = at;
             self.waits.resumptions.push_back((at, entity));
-            self.log_time_put_off(slot);
         } else {
             let request = &invocation.request;
             if request.send_id().is_none() {
@@ -487,25 +486,30 @@ impl<G: Guessed> Endings<'_, G> {
 
     /// The time, if a suspended invocation has now been unable to go on for too long, or never will.
     fn expiry(&mut self, slot: Slot, ending: &Ending) -> Option<WitnessedTime> {
-        let PutOff { time, .. } = self.time_put_off(slot)?;
-        let is_over = time > limits::RESUME_TIME || matches!(ending, Ending::OffTape { .. });
+        let put_off = self.count_try(slot)?;
+        let is_over =
+            put_off.time > limits::RESUME_TIME || matches!(ending, Ending::OffTape { .. });
+        if !is_over {
+            self.log_time_put_off(slot, put_off);
+        }
         self.env.witnessed.filter(|_| is_over)
     }
 
-    /// Only time under a leader counts, so that an outage alone fails no call that has paid.
-    fn time_put_off(&self, slot: Slot) -> Option<PutOff> {
-        let Invocation { ref rare, arrived, .. } = self.queues.open[slot];
-        let since = rare.as_ref()?.resumable_since?;
-        let earlier = rare.as_ref()?.put_off_earlier.filter(|it| it.since == since);
-        let led = earlier
-            .map(|it| it.time)
-            .unwrap_or_default()
-            .saturating_add(self.env.now.moment - arrived);
-        Some(PutOff { since, time: led.min(self.env.witnessed?.at - since) })
+    /// Adds a try that has ended to the time of those before it. No try takes longer than an attempt
+    /// may, so the rest was an outage, and an outage alone must fail no call that has paid.
+    fn count_try(&mut self, slot: Slot) -> Option<PutOff> {
+        let Invocation { rare, arrived, .. } = &mut self.queues.open[slot];
+        let (rare, now) = (rare.as_mut()?, self.env.now.moment);
+        let (since, witnessed) = (rare.resumable_since?, self.env.witnessed?);
+        let earlier = rare.put_off.filter(|it| it.since == since).map(|it| it.time);
+        let began = rare.put_off_counted_at.replace(now).unwrap_or(*arrived);
+        let tried = (now - began).min(RESUME_AFTER + limits::ATTEMPT_TIME);
+        let time = earlier.unwrap_or_default().saturating_add(tried).min(witnessed.at - since);
+        rare.put_off = Some(PutOff { since, time });
+        rare.put_off
     }
 
-    fn log_time_put_off(&mut self, slot: Slot) {
-        let Some(put_off) = self.time_put_off(slot) else { return };
+    fn log_time_put_off(&mut self, slot: Slot, put_off: PutOff) {
         let (now, invocation) = (self.env.now.moment, &mut self.queues.open[slot]);
         if now - invocation.rare().put_off_logged_at.unwrap_or(invocation.arrived)
             >= LOG_PUT_OFF_EVERY

@@ -141,6 +141,24 @@ fn the_time_that_an_invocation_is_put_off_adds_up_over_leaders_and_leaves_out_ou
 }
 
 #[test]
+fn an_outage_under_one_leader_counts_as_one_try_at_most() {
+    let story = |pauses: &[u64]| {
+        let mut rig = with_suspended_call(None);
+        rig.env.witnessed = Some(WitnessedTime::agreed(Timestamp(0) + 10 * limits::RESUME_TIME));
+        for (run, seconds) in ('a'..).zip(pauses) {
+            rig.env.now.moment = rig.env.now.moment + Duration::from_secs(*seconds);
+            rig.endings().poll().unwrap();
+            ["go", &format!("{run}:r")].into_iter().for_each(|word| rig.play(word));
+        }
+        rig.story.iter().any(|it| it == "expire")
+    };
+    assert!(!story(&[1, 1000, 1, 1]));
+    assert!(!story(&[1000, 1]));
+    assert!(!story(&[1, 60, 60, 60, 60, 58]));
+    assert!(story(&[1, 60, 60, 60, 60, 60]), "slow tries count in full");
+}
+
+#[test]
 fn an_invocation_that_is_put_off_waits_however_often_its_entity_is_woken() {
     let mut rig = with_suspended_call(None);
     "call:2 go a:r go call:3 go".split(' ').for_each(|word| rig.play(word));

@@ -52,7 +52,7 @@ impl Suspensions {
             let invocation = Invocation::new(request, sender, env.now.moment);
             let slot = self.open.insert(Invocation { stage: Stage::Suspended, ..invocation });
             if put_off.is_some() {
-                self.open[slot].rare().put_off_earlier = put_off;
+                self.open[slot].rare().put_off = put_off;
             }
             if sender.is_none() {
                 self.calls.push(slot);
