@@ -141,6 +141,8 @@ impl Version {
     pub const UNFED_UNDONE_COMMITS: Self = Self::RELEASE_0_6;
     /// Leaders log for how long they have put a suspended invocation off.
     pub const LOGGED_PUT_OFFS: Self = Self::RELEASE_0_6;
+    /// A history through version 0 is answered with no search.
+    pub const UNSEARCHED_EMPTY_HISTORY: Self = Self::RELEASE_0_6;
 }
 
 impl Default for Version {

@@ -11,3 +11,7 @@
 **Cost.** A shard works on at most 16 MiB of such rows at a time. Further lists and reads are told to ask again, which the clients do.
 
 **Test.** `empty_lists_are_put_off_by_the_rows_that_they_look_at`, in the simulator.
+
+## The fix got other callers refused
+
+An independent tester (a model) had four callers list 2,000 large effects, and 16 of another caller's 99 repeats got 503. Lists now share 12 MiB with other large questions, and [the rest is kept for small ones](../security/recalls-of-many-sends-stop-a-shard.md#the-fix-got-other-callers-refused).

@@ -27,7 +27,7 @@ pub fn record_interruptions(
     for operation in recovery.into_iter().chain(restore) {
         if tables.get(&RecordedKey(operation.id))?.is_none() {
             proposal.questions.audit(Asker::Nobody, operation);
-            proposal.questions.push(Asker::Nobody, 0);
+            proposal.questions.push(env, Asker::Nobody, 0);
             proposal.push(Item::Barrier);
         }
     }

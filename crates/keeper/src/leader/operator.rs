@@ -39,10 +39,10 @@ pub fn handle(
     // These take the lane's time before they are admitted.
     let has_room = match &ask {
         ShardAsk::List(ask @ ListAsk::Page { .. }) if ask.shows_commits() => {
-            proposal.questions.has_room_beside(env, queues.loans.bytes_of_waiting_readers())
+            proposal.questions.has_room_for_large(env, queues.loans.bytes_of_waiting_readers())
         }
         ShardAsk::List(_) | ShardAsk::Estimate(_) | ShardAsk::Sample { .. } => {
-            proposal.questions.has_room(env)
+            proposal.questions.has_room_for_large(env, 0)
         }
         _ => true,
     };
@@ -166,8 +166,12 @@ pub fn handle(
             AdminAnswer::NotFound("this names no entity, or no type of entity".into())
         }
         ShardAsk::Past(ask) => {
-            // One commit may fill an answer, so a low limit promises nothing. A history always has one.
-            let is_empty = ask.limit() == 0 && !matches!(ask, PastAsk::History(_));
+            // One commit may fill an answer, so a low limit promises nothing. A history always has one,
+            // unless it asks for those before the first.
+            let is_empty = match &ask {
+                PastAsk::History(history) => history.through == 0,
+                _ => ask.limit() == 0,
+            };
             let bytes = if is_empty { 0 } else { ANSWER_BYTES };
             match &ask {
                 PastAsk::History(HistoryAsk { entity, .. }) if queues.loans.is_lent(entity) => {

@@ -2,6 +2,7 @@
 //!
 //! A read is a few bytes and its answer may be a megabyte, which every replica hashes and the leader
 //! holds until it is proven. So questions are limited by their answers as well as by their number.
+//! Part of that room is kept for small questions, so that a few large ones shut no other caller out.
 
 use std::collections::VecDeque;
 
@@ -12,19 +13,30 @@ use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
-use twinrun_shard::sends::recall_bytes;
+use twinrun_shard::sends::{RecallBytes, recall_bytes};
 
 use crate::Tuning;
 use crate::asker::Asker;
 use crate::env::Env;
 use crate::out::Out;
 
+/// A question is small if this many like it would fit into the room.
+const SMALL_PER_ROOM: usize = 256;
+/// One part in this many of the room is kept for small questions.
+const KEPT_SHARE: usize = 4;
+
+/// The sizes that answers are expected to have.
+#[derive(Clone, Copy, Default)]
+struct Charge {
+    small: usize,
+    large: usize,
+}
+
 #[derive(Default)]
 pub struct Questions {
-    /// In log order, each with the size that its answer is expected to have, and any answer that the
-    /// leader has made itself.
-    askers: VecDeque<(Asker, usize, Option<Box<AdminAnswer>>)>,
-    answer_bytes: usize,
+    /// In log order, each with any answer that the leader has made itself.
+    askers: VecDeque<(Asker, Charge, Option<Box<AdminAnswer>>)>,
+    charged: Charge,
     pub answered: usize,
     /// Operators' changes that have arrived, and whose items have not been logged.
     unlogged_operations: Vec<(Asker, Operation)>,
@@ -35,19 +47,20 @@ pub struct Questions {
 impl Questions {
     /// Takes a question whose item is to be logged next, or tells its asker to come again.
     pub fn admit(&mut self, env: &Env, asker: Asker, answer_bytes: usize, out: &mut Out) -> bool {
-        if !self.has_room(env) {
+        if !self.has_room_for(env, answer_bytes) {
             put_off(asker, out);
             false
         } else if env.is_disk_full {
             out.reply(asker, disk_is_full(env));
             false
         } else {
-            self.push(asker, answer_bytes);
+            self.push(env, asker, answer_bytes);
             true
         }
     }
 
-    /// The same for a question about how a key has ended. One that is put off reads no row.
+    /// The same for a question about how a key has ended. Its size is known only from the key's row,
+    /// so the rows that are read in vain take room too. With no room, none is read.
     pub fn admit_recall(
         &mut self,
         env: &Env,
@@ -55,27 +68,45 @@ impl Questions {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<bool, Damaged> {
-        let bytes = if self.has_room(env) { recall_bytes(tables, key)? } else { 0 };
-        Ok(self.admit(env, asker, bytes, out))
+        if !self.has_room(env) {
+            put_off(asker, out);
+            return Ok(false);
+        }
+        let RecallBytes { row, all } = recall_bytes(tables, key)?;
+        let is_admitted = self.admit(env, asker, all, out);
+        if !is_admitted && let Some((_, last, _)) = self.askers.back_mut() {
+            last.small += row;
+            self.charged.small += row;
+        }
+        Ok(is_admitted)
     }
 
     pub fn asked(&self) -> usize {
         self.answered + self.askers.len()
     }
 
+    /// Whether a small question has room. The last large one may have gone beyond their share, and
+    /// that takes nothing from the rest.
     pub fn has_room(&self, env: &Env) -> bool {
-        self.has_room_beside(env, 0)
-    }
-
-    /// `waiting_bytes` are those of the questions that are yet to be admitted.
-    pub fn has_room_beside(&self, env: &Env, waiting_bytes: usize) -> bool {
         let Tuning { open_invocations, answer_bytes, .. } = env.config.tuning;
-        self.askers.len() < open_invocations && self.answer_bytes + waiting_bytes < answer_bytes
+        let Charge { small, large } = self.charged;
+        self.askers.len() < open_invocations && small + large.min(large_share(env)) < answer_bytes
     }
 
-    pub fn push(&mut self, asker: Asker, answer_bytes: usize) {
-        self.askers.push_back((asker, answer_bytes, None));
-        self.answer_bytes += answer_bytes;
+    /// Whether a question of any size has room, beside those that are yet to be admitted.
+    pub fn has_room_for_large(&self, env: &Env, waiting_bytes: usize) -> bool {
+        self.has_room(env) && self.charged.large + waiting_bytes < large_share(env)
+    }
+
+    fn has_room_for(&self, env: &Env, bytes: usize) -> bool {
+        if is_small(env, bytes) { self.has_room(env) } else { self.has_room_for_large(env, 0) }
+    }
+
+    pub fn push(&mut self, env: &Env, asker: Asker, bytes: usize) {
+        let (small, large) = if is_small(env, bytes) { (bytes, 0) } else { (0, bytes) };
+        self.askers.push_back((asker, Charge { small, large }, None));
+        self.charged.small += small;
+        self.charged.large += large;
         if let Some(at) = self.unlogged_operations.iter().position(|(of, _)| *of == asker) {
             self.next_operation = Some(Box::new(self.unlogged_operations.swap_remove(at).1));
         }
@@ -105,11 +136,21 @@ impl Questions {
 
     /// Whoever the log's next answer is for, and the answer that was held for them.
     pub fn pop(&mut self) -> Option<(Asker, Option<Box<AdminAnswer>>)> {
-        let (asker, answer_bytes, held) = self.askers.pop_front()?;
-        self.answer_bytes -= answer_bytes;
+        let (asker, Charge { small, large }, held) = self.askers.pop_front()?;
+        self.charged.small -= small;
+        self.charged.large -= large;
         self.answered += 1;
         Some((asker, held))
     }
+}
+
+fn is_small(env: &Env, bytes: usize) -> bool {
+    bytes <= env.config.tuning.answer_bytes / SMALL_PER_ROOM
+}
+
+fn large_share(env: &Env) -> usize {
+    let room = env.config.tuning.answer_bytes;
+    room - room / KEPT_SHARE
 }
 
 pub fn put_off(asker: Asker, out: &mut Out) {

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use twinrun_proto::disk::{Damaged, Key, Row, Scan, Store, StoreFork, Table, VisitRow};
 use twinrun_proto::fault::Faults;
+use twinrun_proto::proof::Conclusion;
 use twinrun_proto::version::Versions;
 use twinrun_proto::view::{Node, Role, Shape, View};
-use twinrun_proto::{Incarnation, NodeId, Now, ShardId, codec};
+use twinrun_proto::{Incarnation, InvocationId, NodeId, Now, ShardId, codec};
 use twinrun_shard::rows::BookKey;
 use twinrun_shard::{Head, ShardState};
 
@@ -55,24 +56,36 @@ pub fn keeper_with(book: Book) -> (Env, ShardState) {
 
 /// Nothing is applied here, so the store has only the rows that a test gives it.
 #[derive(Default)]
-pub struct Book(BTreeMap<Bytes, Bytes>);
+pub struct Book {
+    rows: BTreeMap<Bytes, Bytes>,
+    conclusions: BTreeMap<Bytes, Bytes>,
+}
 
 impl Book {
     pub fn insert<K: BookKey>(&mut self, key: &K, row: &K::Row) {
-        self.0.insert(codec::encode(&(K::PREFIX, key)), codec::encode(row));
+        self.rows.insert(codec::encode(&(K::PREFIX, key)), codec::encode(row));
+    }
+
+    pub fn conclude(&mut self, id: InvocationId, conclusion: &Conclusion) {
+        self.conclusions.insert(Bytes::copy_from_slice(&id.0), codec::encode(conclusion));
     }
 }
 
 impl Store for Book {
     fn read(&mut self, table: Table, key: Key) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
-        Ok(self.0.get(key.bytes).filter(|_| table == Table::Metadata).map(|row| row[..].into()))
+        let row = match table {
+            Table::Metadata => self.rows.get(key.bytes),
+            Table::Ids => self.conclusions.get(key.bytes),
+            _ => None,
+        };
+        Ok(row.map(|row| row[..].into()))
     }
 
     fn write(&mut self, _: Table, _: Key, _: Option<&[u8]>) {}
 
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
         let rows =
-            self.0.range::<[u8], _>((Bound::Included(keys.start), Bound::Excluded(keys.end)));
+            self.rows.range::<[u8], _>((Bound::Included(keys.start), Bound::Excluded(keys.end)));
         let rows = rows.take(limit).map(|(key, value)| (key.clone(), value.clone()));
         Ok(rows.map(|(key, value)| Row { table: Table::Metadata, key, value }).collect())
     }

@@ -295,25 +295,81 @@ fn a_flood_of_reads_of_several_is_refused_while_others_still_have_room() {
 
 /// Even a page of one commit may fill an answer, and one that asks for none has one too.
 #[test]
+fn large_questions_leave_room_for_small_ones() {
+    let (env, _) = keeper_with(Book::default());
+    let (out, room) =
+        (&mut Out::new(&env.config, env.view.clone()), env.config.tuning.answer_bytes);
+    for (large, fit) in [(room / 128, 96), (room / 4, 3), (2 * room, 1)] {
+        let mut questions = Proposal::new(STREAM.to, 1).questions;
+        for _ in 0..2 {
+            let mut fill = |bytes| {
+                (0..2000).filter(|_| questions.admit(&env, Asker::Nobody, bytes, out)).count()
+            };
+            assert_eq!((fill(large), fill(room / 4096)), (fit, 1024));
+            while questions.pop().is_some() {}
+        }
+    }
+}
+
+#[test]
+fn recalls_that_are_put_off_read_a_bounded_number_of_rows() {
+    use twinrun_proto::dated::KeyId;
+    use twinrun_proto::proof::{Conclusion, End};
+
+    let (large, small) = (KeyId::of(&account(0), "large"), KeyId::of(&account(0), "small"));
+    let sends = (0..1000).map(|position| (STREAM.to, position)).collect();
+    let (result, version, copies) = Default::default();
+    let end = End::Committed { result, version, copies, sends };
+    let mut book = Book::default();
+    book.conclude(large.id, &Conclusion { end, ..Conclusion::cancelled(0) });
+    let (env, mut state) = keeper_with(book);
+    let out = &mut Out::new(&env.config, env.view.clone());
+    let mut questions = Proposal::new(STREAM.to, 1).questions;
+    for _ in 0..2 {
+        let mut admitted = |key, times| {
+            let mut ask =
+                || questions.admit_recall(&env, (Asker::Nobody, key), &mut state.tables, out);
+            (0..times).filter(|_| ask().unwrap()).count()
+        };
+        assert_eq!((admitted(large, 200), admitted(small, 1)), (4, 1));
+        assert_eq!(admitted(large, 1000), 0);
+        assert!(!questions.has_room(&env));
+        while questions.pop().is_some() {}
+    }
+}
+
+#[test]
+fn probes_of_histories_take_no_room() {
+    use twinrun_proto::commits::{HistoryAsk, PastAsk};
+
+    let ask = HistoryAsk { entity: account(0), through: 0, before: None, limit: 1 };
+    assert_eq!(logged_of_1000(ShardAsk::Past(PastAsk::History(ask))), 1000);
+}
+
+#[test]
 fn questions_about_history_are_limited_by_what_their_answers_may_hold() {
     use twinrun_proto::commits::{HistoryAsk, PastAsk};
 
+    for limit in [0, 1] {
+        let ask = HistoryAsk { entity: account(0), through: u64::MAX, before: None, limit };
+        let logged = logged_of_1000(ShardAsk::Past(PastAsk::History(ask)));
+        assert!((1..=128).contains(&logged), "{logged} are logged");
+    }
+}
+
+fn logged_of_1000(ask: ShardAsk) -> usize {
     let (env, mut state) = keeper_with(Book::default());
     let tables = &mut state.tables;
     let (mut queues, mut proposal) = (load(&env, tables).0, Proposal::new(STREAM.to, 1));
     let effects = Effects::load(&env, (STREAM.to, 1), tables).unwrap();
     let out = &mut Out::new(&env.config, env.view.clone());
-    for limit in [0, 1] {
-        for _ in 0..1000 {
-            let ask = HistoryAsk { entity: account(0), through: u64::MAX, before: None, limit };
-            let asked = (Asker::Nobody, ShardAsk::Past(PastAsk::History(ask)), Default::default());
-            let (parts, others) = (
-                (&effects, &mut queues, &mut proposal),
-                (&mut Default::default(), &mut Default::default(), &mut Default::default()),
-            );
-            operator::handle(&env, asked, tables, parts, others, out).unwrap();
-        }
-        let logged = std::iter::from_fn(|| proposal.questions.pop()).count();
-        assert!((1..=128).contains(&logged), "{logged} are logged");
+    for _ in 0..1000 {
+        let asked = (Asker::Nobody, ask.clone(), Default::default());
+        let (parts, others) = (
+            (&effects, &mut queues, &mut proposal),
+            (&mut Default::default(), &mut Default::default(), &mut Default::default()),
+        );
+        operator::handle(&env, asked, tables, parts, others, out).unwrap();
     }
+    std::iter::from_fn(|| proposal.questions.pop()).count()
 }

@@ -56,7 +56,12 @@ pub fn is_wanted(asked: &HistoryAsk, commit: &Commit) -> bool {
 fn history_part(cx: &mut Context, asked: HistoryAsk) -> Result<AdminAnswer, Damaged> {
     let HistoryAsk { entity, limit, .. } = &asked;
     let mut found = Gathered::with_room((*limit).max(1));
-    let missing_through = match latest(cx.tables, entity, |it| is_wanted(&asked, it))? {
+    // A leader charges nothing for this question, so it must read no page.
+    let start = match asked.through == 0 && cx.entry.version >= Version::UNSEARCHED_EMPTY_HISTORY {
+        true => Err(0),
+        false => latest(cx.tables, entity, |it| is_wanted(&asked, it))?,
+    };
+    let missing_through = match start {
         Ok(start) => {
             let next = found.walk(cx.tables, entity, start)?;
             let Position { version, page: PageId { shard: origin, number: page } } = start;

@@ -34,7 +34,7 @@ pub use self::intake::{Intake, intake, taken_of};
 pub(crate) use self::order::link_early_sends;
 pub(crate) use self::outbox::Outbox;
 pub use self::outbox::first_position;
-pub use self::progress::{is_pending, recall_bytes, sends_of};
+pub use self::progress::{RecallBytes, is_pending, recall_bytes, sends_of};
 pub(crate) use self::progress::{progress, refusal};
 pub(crate) use self::queue::Received;
 pub(crate) use self::sequels::waiting_sequels;

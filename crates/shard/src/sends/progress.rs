@@ -29,11 +29,21 @@ pub fn is_pending(tables: &mut Tables, send: OutstandingKey) -> Result<bool, Dam
     Ok(is_on_its_way || tables.size_of(&send)? > 0)
 }
 
+#[derive(Default)]
+pub struct RecallBytes {
+    /// What it took to find this out.
+    pub row: usize,
+    pub all: usize,
+}
+
 /// What a recall is charged. Its sends count alike whether they have bounced or not, as each must be
 /// looked up. To find out which have would take the leader as long as to answer.
-pub fn recall_bytes(tables: &mut Tables, key: KeyId) -> Result<usize, Damaged> {
-    let Some((conclusion, bytes)) = tables.sized_conclusion(key)? else { return Ok(0) };
-    Ok(bytes + sends_of(&conclusion).count() * SEND_BYTES)
+pub fn recall_bytes(tables: &mut Tables, key: KeyId) -> Result<RecallBytes, Damaged> {
+    let Some((conclusion, row)) = tables.sized_conclusion(key)? else {
+        return Ok(RecallBytes::default());
+    };
+    let sends = sends_of(&conclusion).count();
+    Ok(RecallBytes { row: row.max(SEND_BYTES), all: row + sends * SEND_BYTES })
 }
 
 /// `root` is the shard that held the invocation's entity when the cluster was founded.

@@ -442,7 +442,7 @@ fn a_recall_is_charged_for_a_bounce_of_each_send_before_any_has_bounced() {
     let mut rig = Rig::new();
     let (batch, subject) = pay(&mut rig, "one");
     let id = request(&account("ann"), "one").subject.id();
-    let charge = recall_bytes(&mut rig.state.tables, KeyId { id, date: None }).unwrap();
+    let charge = recall_bytes(&mut rig.state.tables, KeyId { id, date: None }).unwrap().all;
     assert!(charge > twinrun_proto::limits::MESSAGE_BYTES);
     let decline = rig.turn(&subject, Ending::Decline { reason: "x".repeat(1000) });
     for statement in rig.apply(vec![accept(prove(batch)), decline]).statements {
@@ -457,7 +457,7 @@ fn a_recall_is_charged_for_a_bounce_of_each_send_before_any_has_bounced() {
             _ => {}
         }
     }
-    assert_eq!(recall_bytes(&mut rig.state.tables, KeyId { id, date: None }).unwrap(), charge);
+    assert_eq!(recall_bytes(&mut rig.state.tables, KeyId { id, date: None }).unwrap().all, charge);
 }
 
 #[test]

@@ -240,14 +240,14 @@ impl Replies {
         while self.can_recall(env, proposal)
             && let Some((asker, entity, key)) = self.recalls.pop_front()
         {
-            proposal.questions.push(asker, recall_bytes(tables, key)?);
+            proposal.questions.push(env, asker, recall_bytes(tables, key)?.all);
             proposal.push(Item::recall(entity, key, Seal::default()));
         }
         Ok(())
     }
 
     pub fn can_recall(&self, env: &Env, proposal: &Proposal) -> bool {
-        !self.recalls.is_empty() && proposal.questions.has_room(env)
+        !self.recalls.is_empty() && proposal.questions.has_room_for_large(env, 0)
     }
 
     pub fn poll(&mut self, now: Moment, budget: &mut Budget) {
