@@ -7,6 +7,7 @@ Shard 2 kept 6 debits whose credits were gone, and no line of `twinrun sends` co
 
 **Cause.** A salvage asked only its direct children whether they had kept their rows. Shard 1 had none, so shard 0 wrote no gap, marked no commit as undone and listed nothing.
 
-**Not fixed.**
+**Not fixed. Tried:** the salvage also asks each later descendant that has some of the released slots, and each handover passes on where the ancestors' streams ended.
+Both tests and the tester's script then passed. It was held back as one of 200 fresh seeds of `--lost-split --purses` failed, [which also fails without it](part-of-a-call-runs-twice-after-a-lost-split.md).
 
 **Tests.** `known_issue_a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit` and `known_issue_the_feed_gives_no_commit_that_a_grandchild_never_had`.

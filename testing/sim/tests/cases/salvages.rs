@@ -246,6 +246,13 @@ fn known_issue_the_feed_gives_all_that_stands_before_a_gap_although_that_has_bee
     }
 }
 
+/// A call of two parts keeps one debit and two credits.
+#[test]
+#[should_panic(expected = "has run a part twice")]
+fn known_issue_no_part_of_a_call_stands_twice_after_a_lost_split() {
+    twinrun_sim::run(Plan::random(731500070).with_lost_split().with_purses()).1.unwrap();
+}
+
 /// In this run the survivor is a leader that was cut off, and began a salvage before the disks were lost.
 #[test]
 fn a_split_counts_as_undone_although_the_survivor_has_released_the_slots_by_itself() {
