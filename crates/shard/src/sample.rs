@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::Page;
-use twinrun_proto::deletion::{DELETED, TOMBSTONE};
+use twinrun_proto::deletion::{self, DELETED, TOMBSTONE};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, LookupBody, Notice};
 use twinrun_proto::request::{Bounce, Purpose};
@@ -158,6 +158,11 @@ impl Sampler {
     }
 
     fn send(&mut self, Queued { send, .. }: Queued) {
+        // Only a restore sends a deletion, and the build of the restored time need have no handler
+        // for it. It has no input to read, and stays parked until a build has one.
+        if send.handler == deletion::HANDLER {
+            return;
+        }
         let text = match send.purpose {
             Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_) | Purpose::Posting => {
                 Ok(send.body)
@@ -215,11 +220,13 @@ impl Sampler {
 mod tests {
     use std::time::Duration;
 
+    use twinrun_proto::ShardId;
     use twinrun_proto::outcome::{Ending, Outgoing};
     use twinrun_proto::request::Record;
+    use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
 
     use super::*;
-    use crate::rig::{Rig, request};
+    use crate::rig::{Rig, account, request};
 
     fn store(rig: &mut Rig, entity: &str, schema: u32, state: &str, timers: Vec<Outgoing>) {
         let entity = entity.parse().unwrap();
@@ -264,6 +271,23 @@ mod tests {
         assert_eq!(Vec::from_iter(rare), expected);
         let schemas = sample[GROUP_VALUES..].iter().map(|it| it.entity_schema);
         assert_eq!(Vec::from_iter(schemas), [1, 2, 0, 2]);
+    }
+
+    #[test]
+    fn a_deletion_that_a_restore_has_queued_asks_nothing_of_a_build() {
+        let mut sampler = Sampler { cursor: Cursor::default(), values: Vec::new(), bytes: 0 };
+        let (rig, ann) = (Rig::new(), account("ann"));
+        for handler in [deletion::HANDLER, "credit"] {
+            let (from, to, handler, body) =
+                (ann.clone(), ann.clone(), handler.into(), "null".into());
+            let (purpose, bounce, cause, is_direct) = (Purpose::Plain, None, None, false);
+            let send = PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct };
+            let stream = StreamId { from: ShardId(0), to: ShardId(0), epoch: Epoch::RELEASED };
+            let id = SendId { stream, position: 0 };
+            sampler.send(Queued { id, send, since: rig.now, parked: None });
+        }
+        let sample = Vec::from_iter(sampler.values.into_iter().map(|it| it.stored_as));
+        assert_eq!(sample, [StoredAs::Input { handler: "credit".into() }]);
     }
 
     #[test]

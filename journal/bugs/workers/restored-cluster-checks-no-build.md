@@ -11,3 +11,6 @@
 **Tests.** `a_build_that_cannot_read_the_restored_state_does_not_join` and `the_first_build_is_a_deployment_only_in_a_restored_cluster`.
 
 **Cost.** The first workers after a restore wait for that check. A backup names no build, so any that can read the data becomes active if it joins first, even one that was only on trial.
+
+**A bug that the fix brought.** An independent tester (a model) restored to before a deployment, and the build of that time was refused. The restore had queued a later deletion, for which that build had no handler.
+The sample now leaves such deletions out (`a_deletion_that_a_restore_has_queued_asks_nothing_of_a_build`). Under a build with no deletion handler they are parked, and `twinrun sends` lists them.
