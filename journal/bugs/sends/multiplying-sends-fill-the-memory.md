@@ -11,7 +11,10 @@ A handler that sent to itself both at once and after a second was not even slowe
 A handler with such a surplus keeps to about 640 sends a second once the brake is fully on, and is stopped once 262,144 wait in the shard. `status` names it, and the alert `SendsMultiply` fires.
 To pause and resume it lets twice as many wait. Sends that a handler makes for itself are now added up, whenever they are due.
 
-At first only the surplus was weighed by the size of its sends. On real processes, sends of 64 KB moved the leaders, and each new one let a whole cap more through. The whole backlog is now weighed.
+At first only the surplus was weighed by the size of its sends. On real processes, sends of 64 KB moved the leaders, and each new one let a whole cap more through. So the whole backlog was weighed at the handler's size.
+An independent tester (a model) then had a sound handler stopped: 600 timers of 64 KB, beside 12,000 tiny sends that waited for a paused bank.
+Each queued send now counts by its own size, for which the leader keeps a map entry for each of over 512 bytes. Those behind a stream's window count by the mean in that window, and overdue timers as small until they fire.
+`small_sends_that_wait_do_not_weigh_as_much_as_another_handlers_large_ones` and `a_new_leader_stops_large_sends_that_had_multiplied_up_to_the_cap` show both sides.
 
 **Rejected.**
 
@@ -27,6 +30,7 @@ A new leader lets 32,768 more through, and forgets that an operator has raised t
 
 **What is left.** A cycle is seen only by a shard that runs all of its handlers. Two handlers that each live on a few entities of different shards are slowed at most. Sharing the counts would take a message from every shard to every other.
 Timers count only once they are overdue, so those that are set far ahead still gather.
+A cycle by way of an atomic call or an effect's outcome is not stopped either, as two `known_issue_sends_that_double_by_way_of_…` tests show. No fix was tried. One by way of postings is stopped.
 
 **Tests.** `sends_that_double_stop_growing` and the five around it in `testing/sim/tests/cases/rooms.rs`, and those of `multipliers.rs`.
 The first was an expected failure that wanted a stop one second after the slowing. It now waits for the cap, and tries five handlers on one shard and on three.

@@ -80,7 +80,7 @@ use twinrun_shard::{Answer, AnyStatement, Applied, AttemptResult, Lost, Note, Ta
 
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
-use self::budget::{Budget, Class};
+use self::budget::{Budget, Class, SendBacklog};
 use self::censuses::Censuses;
 pub use self::effects::Backlog;
 use self::effects::Effects;
@@ -427,7 +427,9 @@ impl Leader {
             turn_away(id, (&reply, message.into()), self.parts(), out);
         }
         let Sends { inbox, outbox, .. } = &self.sends;
-        if self.budget.poll(now, || inbox.backlog() + outbox.backlog() + self.timers.backlog()) {
+        let backlog =
+            || inbox.backlog() + outbox.backlog() + SendBacklog::of(self.timers.backlog(), 0);
+        if self.budget.poll(now, backlog) {
             self.sends.warn_senders(out);
         }
         self.admission.poll(

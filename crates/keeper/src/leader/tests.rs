@@ -195,14 +195,15 @@ fn many_parked_sends_are_tried_a_few_at_a_time_and_all_within_a_minute() {
     let (mut queues, _) = load(&env, &mut state.tables);
     let mut inbox = Inbox::new();
     for tenth in 0..600 {
-        let (now, before) = (env.now.moment + Duration::from_millis(100 * tenth), inbox.backlog());
+        let (now, before) =
+            (env.now.moment + Duration::from_millis(100 * tenth), inbox.backlog().sends);
         while inbox.next_wake(now) <= now {
             inbox.poll(now, &mut state.tables, &mut queues).unwrap();
         }
-        let tried = inbox.backlog() - before;
+        let tried = inbox.backlog().sends - before;
         assert!(tried <= 1000, "{tried} are tried at once");
     }
-    assert_eq!(inbox.backlog() as u64, PARKED);
+    assert_eq!(inbox.backlog().sends as u64, PARKED);
 }
 
 /// Each leader lasts 5 s, and begins with the same rows.

@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinrun_client::calls::Patience;
 use twinrun_client::{Error, Invocation, Question};
-use twinrun_handler::{App, Context, Result, State};
+use twinrun_handler::{App, Context, Outcome, Result, State};
+use twinrun_ledger::BankPayout;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, Intervention, SendAction, ShardAsk};
 use twinrun_proto::view::Change;
 use twinrun_proto::{Entity, Sealed};
@@ -43,6 +44,12 @@ pub(super) fn register(app: App) -> App {
         .public("echo", echo)
         .public("hoard", hoard)
         .public("branch", branch)
+        .public("post_twice", post_twice)
+        .posting("send_back", send_back)
+        .public("call_twin", call_twin)
+        .public("send_twice", send_twice)
+        .public("pay_twice", pay_twice)
+        .outcome("pay_again", pay_again)
         .public("serve", serve)
         .internal("volley", volley)
         .public("fill_late_and_empty", fill_late_and_empty)
@@ -114,6 +121,41 @@ async fn echo(cx: Context<Sack>, number: u32) -> Result<()> {
 async fn hoard(cx: Context<Sack>, (): ()) -> Result<()> {
     cx.send(cx.key(), hoard, ());
     cx.send(cx.key(), hoard, ()).after(Duration::from_secs(3600));
+    Ok(())
+}
+
+/// It doubles by way of postings.
+async fn post_twice(cx: Context<Sack>, (): ()) -> Result<()> {
+    ["1", "2"].into_iter().for_each(|sack| cx.post(sack, send_back, ()));
+    Ok(())
+}
+
+async fn send_back(cx: Context<Sack>, (): ()) {
+    cx.send(cx.key(), post_twice, ());
+}
+
+/// It doubles by way of an atomic call.
+async fn call_twin(cx: Context<Sack>, (): ()) -> Result<()> {
+    Ok(cx.call("twin", send_twice, ()).await?)
+}
+
+async fn send_twice(cx: Context<Sack>, (): ()) -> Result<()> {
+    ["1", "2"].into_iter().for_each(|sack| _ = cx.send(sack, call_twin, ()));
+    Ok(())
+}
+
+/// It doubles by way of effects' outcomes.
+async fn pay_twice(cx: Context<Sack>, (): ()) -> Result<()> {
+    for reference in ["first", "second"].map(String::from) {
+        let (account, destination) = (Sack::TYPE.into(), "iban".into());
+        let amount = 1.try_into().expect("it is positive");
+        cx.effect(BankPayout { account, reference, amount, destination }, pay_again);
+    }
+    Ok(())
+}
+
+async fn pay_again(cx: Context<Sack>, _: Outcome<BankPayout>) -> Result<()> {
+    cx.send(cx.key(), pay_twice, ());
     Ok(())
 }
 

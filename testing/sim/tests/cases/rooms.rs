@@ -373,6 +373,35 @@ fn known_issue_sends_that_double_between_two_entities_of_different_shards_stop_g
 }
 
 /// The cap is 256 here.
+fn expect_a_stop_of(handler: &str) {
+    let mut cluster = funded(|plan| (plan.tuning.open_invocations, plan.shape.shards) = (16, 1));
+    let before = cluster.executions();
+    cluster.start_on_sack(0, handler, &());
+    let has_stopped = comes_to_rest(&mut cluster, 5) && count(&cluster, STOPPED) > 0;
+    assert!(cluster.executions() - before > 3 * 256, "too few ran");
+    assert!(has_stopped, "nothing stops them");
+}
+
+#[test]
+fn sends_that_double_by_way_of_postings_are_stopped() {
+    expect_a_stop_of("post_twice");
+}
+
+/// A callee's sends are not counted as its caller's.
+#[test]
+#[should_panic(expected = "nothing stops them")]
+fn known_issue_sends_that_double_by_way_of_atomic_calls_are_stopped() {
+    expect_a_stop_of("call_twin");
+}
+
+/// An effect is not counted as a send to its outcome handler.
+#[test]
+#[should_panic(expected = "nothing stops them")]
+fn known_issue_sends_that_double_by_way_of_outcomes_are_stopped() {
+    expect_a_stop_of("pay_twice");
+}
+
+/// The cap is 256 here.
 #[test]
 #[should_panic(expected = "its timers still gather")]
 fn known_issue_a_handler_that_sends_to_itself_both_at_once_and_far_ahead_is_stopped() {
@@ -402,6 +431,22 @@ fn a_call_that_is_sent_once_and_refused_is_counted_once() {
     assert!(!cluster.is_served_on_sack(0, "fill", &"no number", SECOND));
     cluster.run_for(3 * SECOND);
     assert_eq!(cluster.lane_statuses().iter().map(|it| it.counters.refused).sum::<u64>(), 1);
+}
+
+/// The cap is 65,536 here, or 516 of these sends. A leader that did not weigh those that it
+/// inherits would let a whole cap more through.
+#[test]
+fn a_new_leader_stops_large_sends_that_had_multiplied_up_to_the_cap() {
+    let mut cluster = funded(|plan| (plan.tuning.open_invocations, plan.shape.shards) = (4096, 1));
+    cluster.start_on_sack(0, "swell", &".".repeat(65_000));
+    assert!(comes_to_rest(&mut cluster, 20));
+    let leader = cluster.leader(&"sack/1".parse().unwrap());
+    cluster.kill(leader.unwrap());
+    let before = cluster.executions();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(stopped_handlers(&mut cluster), ["sack/swell"]);
+    let sends = (cluster.executions() - before) / 3;
+    assert!(sends < 516, "{sends} more ran");
 }
 
 #[test]

@@ -19,7 +19,8 @@
 use twinrun_proto::{Moment, Name, Seal};
 use twinrun_shard::sends::Offspring;
 
-use super::multipliers::{BYTES_PER_SEND, Multipliers, Pressure};
+use super::backlog::{BYTES_PER_SEND, SendBacklog};
+use super::multipliers::{Multipliers, Pressure};
 use crate::leader::timing::BRAKE_WINDOW;
 
 /// For how many windows a receiver's word holds. It repeats it in each.
@@ -95,12 +96,13 @@ impl Brake {
     }
 
     /// Returns whether the shards that send to this one are to be told that it is flooded.
-    pub fn poll(&mut self, now: Moment, backlog: impl FnOnce() -> usize) -> bool {
+    pub fn poll(&mut self, now: Moment, backlog: impl FnOnce() -> SendBacklog) -> bool {
         if now < self.window_ends {
             return false;
         }
-        let (Offspring { soon, later, passed_on, bytes }, backlog) =
+        let (Offspring { soon, later, passed_on, bytes }, waiting) =
             (std::mem::take(&mut self.made), backlog());
+        let backlog = waiting.sends;
         // A backlog of large sends fills the memory sooner.
         let weighted =
             backlog * (bytes / (soon + later).max(1)).max(BYTES_PER_SEND) / BYTES_PER_SEND;
@@ -123,7 +125,12 @@ impl Brake {
         }
         (self.window_ends, self.ended) = (now + BRAKE_WINDOW, 0);
         let is_fully_braked = self.limit == 1;
-        self.multipliers.end_window(Pressure { backlog, is_wary, is_warned, is_fully_braked });
+        self.multipliers.end_window(Pressure {
+            backlog: waiting,
+            is_wary,
+            is_warned,
+            is_fully_braked,
+        });
         // Shards that warn each other must not keep that up with nothing but each other's word.
         is_large && multiplies_unwarned || self.multipliers.is_stopped_by_own(backlog)
     }
@@ -139,7 +146,7 @@ fn only_a_large_backlog_that_grows_by_being_run_is_slowed() {
                 brake.note_ended(Seal(1), Name::default);
                 brake.note_made(Offspring { soon: made_by_each, ..Offspring::default() });
                 now = now + BRAKE_WINDOW;
-                brake.poll(now, || backlog);
+                brake.poll(now, || SendBacklog::of(backlog, 0));
             }
             brake.limit()
         };
@@ -159,7 +166,7 @@ fn a_flooded_receiver_slows_only_sends_that_multiply_and_its_word_is_not_passed_
         brake.note_flooded_receiver(now);
         brake.note_ended(Seal(1), Name::default);
         brake.note_made(Offspring { soon: made, ..Offspring::default() });
-        assert_eq!((brake.poll(now, || 0), brake.limit()), (false, limit));
+        assert_eq!((brake.poll(now, SendBacklog::default), brake.limit()), (false, limit));
     }
 }
 
@@ -176,7 +183,7 @@ fn timers_count_as_sends_and_large_sends_count_for_more() {
         let mut brake = Brake::new(64, 1000);
         brake.note_ended(Seal(1), Name::default);
         brake.note_made(Offspring { soon, later, bytes, passed_on: 0 });
-        brake.poll(Moment::default(), || backlog);
+        brake.poll(Moment::default(), || SendBacklog::of(backlog, 0));
         assert_eq!(brake.limit(), limit, "{backlog} waiting, {soon} and {later} made");
     }
 }
@@ -187,7 +194,7 @@ fn sends_to_other_handlers_count_only_in_a_far_larger_backlog() {
         let mut brake = Brake::new(64, 1000);
         brake.note_ended(Seal(1), Name::default);
         brake.note_made(Offspring { soon: 2, later: 1, passed_on: 2, bytes: 100 });
-        let warns = brake.poll(Moment::default(), || backlog);
+        let warns = brake.poll(Moment::default(), || SendBacklog::of(backlog, 0));
         assert_eq!((brake.limit(), warns), (limit, limit < 64), "{backlog} waiting");
     }
 }

@@ -20,6 +20,7 @@
 //! | `multipliers` | Finds the handlers that are to blame for that, and stops them at a cap. |
 //! | `receivers` | Knows which receivers are too far behind for more sends. |
 
+mod backlog;
 mod brake;
 mod lines;
 mod load;
@@ -33,6 +34,7 @@ mod tests;
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::{Moment, Seal};
 
+pub use self::backlog::{BYTES_PER_SEND, SendBacklog};
 use self::brake::Brake;
 pub use self::lines::Lines;
 use self::load::Load;
@@ -163,7 +165,7 @@ impl Budget {
 
     /// Resizes the pools. Returns whether the shards that send to this one are to be told that it is
     /// flooded. `backlog` counts the sends that wait.
-    pub fn poll(&mut self, now: Moment, backlog: impl FnOnce() -> usize) -> bool {
+    pub fn poll(&mut self, now: Moment, backlog: impl FnOnce() -> SendBacklog) -> bool {
         if self.load.poll(now, self.in_use(Class::Call).count) {
             self.pools.iter_mut().for_each(Pool::close_empty_accounts);
             self.far_behind.forget_old(now);

@@ -10,10 +10,8 @@
 use twinrun_proto::view::View;
 use twinrun_proto::{Name, Seal};
 
+use super::backlog::{BYTES_PER_SEND, SendBacklog};
 use crate::Map;
-
-/// A waiting send takes about as much memory for each such part of its body as it takes with no body.
-pub const BYTES_PER_SEND: usize = 512;
 
 /// How many sends of a multiplying handler may end in one window, once the brake is fully on. One at
 /// a time is no crawl where a round trip is short.
@@ -39,7 +37,7 @@ struct Handler {
     total: Tally,
     window: Tally,
     surplus: f64,
-    /// How many sends wait by the last count, if each is as large as its own.
+    /// How many sends wait by the last count, in which large ones count for more.
     waiting: f64,
     /// The cap that an operator has given it.
     raised_cap: f64,
@@ -65,7 +63,7 @@ enum Pace {
 /// What the brake knows of the shard at the end of a window.
 #[derive(Clone, Copy)]
 pub struct Pressure {
-    pub backlog: usize,
+    pub backlog: SendBacklog,
     /// The backlog is large, here or at a receiver.
     pub is_wary: bool,
     /// It is large at a receiver.
@@ -165,17 +163,17 @@ impl Handler {
         self.surplus = (self.surplus + growth).max(0.);
         // What neither waits here nor floods a receiver has ended in other shards.
         if !is_warned {
-            self.surplus = self.surplus.min(backlog as f64);
+            self.surplus = self.surplus.min(backlog.sends as f64);
         }
         let weight = self.total.weight();
-        // Much of the backlog may be what this handler made under an earlier leader.
-        self.waiting = self.surplus.max(backlog as f64) * weight;
+        // The surplus may wait in other shards, and the backlog may be from before this leader.
+        self.waiting = (self.surplus * weight).max(backlog.weight() as f64);
         let is_over = self.surplus * weight > threshold && self.waiting > cap.max(self.raised_cap);
         if is_over && self.pace != Pace::Stopped {
             let handler = self.name.as_str();
             tracing::error!(
                 handler,
-                backlog,
+                backlog = backlog.sends,
                 "sends multiply, and are stopped (see `twinrun status`)"
             );
         }
@@ -210,8 +208,12 @@ impl Tally {
 mod tests {
     use super::*;
 
-    const HUGE: Pressure =
-        Pressure { backlog: 9000, is_wary: true, is_warned: false, is_fully_braked: false };
+    const HUGE: Pressure = Pressure {
+        backlog: SendBacklog { sends: 9000, excess_bytes: 0 },
+        is_wary: true,
+        is_warned: false,
+        is_fully_braked: false,
+    };
 
     fn kind(name: char) -> Seal {
         Seal::of(&name)
@@ -267,17 +269,28 @@ mod tests {
         for (backlog, bytes, is_warned, stopped) in
             [(7000, 10, false, ""), (3000, 2048, false, "a"), (5, 10, true, "a")]
         {
-            let pressure = Pressure { backlog, is_warned, ..HUGE };
+            let pressure = Pressure { backlog: SendBacklog::of(backlog, bytes), is_warned, ..HUGE };
             assert_eq!(stopped_after("100a>aa", bytes, pressure), stopped, "{backlog} waiting");
         }
     }
 
     #[test]
-    fn a_backlog_from_before_this_leader_weighs_as_much_as_the_sends_that_it_sees() {
+    fn a_backlog_from_before_this_leader_counts_by_its_size() {
         let mut it = Multipliers::new(1000, 8000);
         run(&mut it, "11a>aa", 100 * BYTES_PER_SEND);
-        it.end_window(Pressure { backlog: 81, ..HUGE });
+        it.end_window(Pressure { backlog: SendBacklog::of(81, 100 * BYTES_PER_SEND), ..HUGE });
         assert!(it.holds_back(kind('a')));
+    }
+
+    #[test]
+    fn small_sends_that_wait_do_not_weigh_as_much_as_another_handlers_large_ones() {
+        let (mut it, large) = (Multipliers::new(1000, 8000), 100 * BYTES_PER_SEND);
+        run(&mut it, "20a>aa", large);
+        it.end_window(Pressure {
+            backlog: SendBacklog::of(20, large) + SendBacklog::of(400, 10),
+            ..HUGE
+        });
+        assert!(!it.holds_back(kind('a')));
     }
 
     #[test]

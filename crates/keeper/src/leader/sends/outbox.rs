@@ -19,7 +19,7 @@ use twinrun_shard::sends::Sending;
 
 use super::guesses::LARGEST_GUESS_BYTES;
 use super::outgoing::Outgoing;
-use crate::leader::budget::LargeBacklogs;
+use crate::leader::budget::{LargeBacklogs, SendBacklog};
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{ACKNOWLEDGE_EVERY, ACKNOWLEDGE_UNFINISHED_AFTER, OFFER_AGAIN};
 use crate::peer::streams::StreamMessage;
@@ -52,6 +52,8 @@ struct Stream {
     offered: u64,
     window: VecDeque<Proven<Batch>>,
     window_bytes: usize,
+    /// The mean in the window, when a batch last joined it.
+    bytes_per_send: usize,
     /// The first position and the seal of each batch that is announced and not yet offered.
     announced: VecDeque<(u64, Seal)>,
     is_restating: bool,
@@ -174,6 +176,7 @@ impl Outbox {
             stream.offer(&batch)
         });
         stream.window.push_back(batch);
+        stream.bytes_per_send = stream.window_bytes / stream.window_sends().max(1) as usize;
         if stream.offer_again_at == Moment::NEVER {
             (stream.moved_at, stream.pings, stream.is_off_the_link) = (now, 0, false);
             stream.offer_again_at = now + OFFER_AGAIN.pause(stream.silences);
@@ -314,9 +317,11 @@ impl Outbox {
         self.streams.get(&to)?.taken.back().map(|(positions, _)| positions.end)
     }
 
-    /// How many sends wait behind their streams' windows.
-    pub fn backlog(&self) -> usize {
-        self.streams.values().map(Stream::backlog).sum()
+    /// The sends that wait behind their streams' windows. Only the store has them, so they are taken
+    /// to be as large as those ahead of them.
+    pub fn backlog(&self) -> SendBacklog {
+        let each = self.streams.values().map(|it| SendBacklog::of(it.backlog(), it.bytes_per_send));
+        each.fold(SendBacklog::default(), |sum, it| sum + it)
     }
 
     /// The receivers for which more than `large` have waited there for some time.
@@ -371,6 +376,7 @@ impl Stream {
             offered: first,
             window: VecDeque::new(),
             window_bytes: 0,
+            bytes_per_send: 0,
             announced: VecDeque::new(),
             is_restating: false,
             receipt: None,
