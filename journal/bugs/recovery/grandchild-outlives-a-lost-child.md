@@ -7,7 +7,12 @@ Shard 2 kept 6 debits whose credits were gone, and no line of `twinrun sends` co
 
 **Cause.** A salvage asked only its direct children whether they had kept their rows. Shard 1 had none, so shard 0 wrote no gap, marked no commit as undone and listed nothing.
 
-**Not fixed. Tried:** the salvage also asks each later descendant that has some of the released slots, and each handover passes on where the ancestors' streams ended.
-Both tests and the tester's script then passed. It was held back as one of 200 fresh seeds of `--lost-split --purses` failed, [which also fails without it](part-of-a-call-runs-twice-after-a-lost-split.md).
+**Fix.** A salvage also asks each later descendant that has some of the released slots, and waits for the answer. That shard has the ancestor's pages from the forks, and each handover
+now passes on where the ancestors' streams ended. So it answers as the child would have, and the lines have their counts.
 
-**Tests.** `known_issue_a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit` and `known_issue_the_feed_gives_no_commit_that_a_grandchild_never_had`.
+**Rejected.** Having the child pass its own child's answer up. The child has that only after its parent's salvage has ended, and readers would have gone on by then.
+
+**Cost.** Such a salvage waits for those descendants to answer. A cursor also expires at the parent's last commits to the lost child's entities, although those stand. It would expire at the gap behind them anyway.
+The salvage asks only the shards in its slot map, so a grandchild that the directory has forgotten too is not asked. No test shows that case.
+
+**Tests.** `a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit` and `the_feed_gives_no_commit_that_a_grandchild_never_had`.

@@ -215,9 +215,9 @@ pub struct StreamEnds {
     pub taken: u64,
 }
 
-/// Where the streams of this shard's parent ended when it released this shard's slots.
+/// Where the streams of this parent, or earlier ancestor, ended when it released this shard's slots.
 #[derive(Serialize)]
-pub struct ParentsEndsKey;
+pub struct ParentsEndsKey(pub ShardId);
 
 /// By peer.
 #[derive(Serialize)]

@@ -55,8 +55,8 @@ pub enum Control {
     Recovered(u64),
     /// The answer to that. The lost commits cannot have taken the sends that follow it.
     CaughtUp(u64),
-    /// To the child, ahead of `Adopt`: where the sender's streams ended at the release.
-    StreamsEnded(Vec<StreamEnds>),
+    /// To the child, ahead of `Adopt`: where the streams of the sender, or of an ancestor, ended at its release.
+    StreamsEnded(ShardId, Vec<StreamEnds>),
     /// To the parent, behind `KeepsRows`: those positions.
     YourStreamsEnded(Vec<StreamEnds>),
     /// To every shard: these direct sends are in the queue of a shard that has lost commits.
@@ -69,6 +69,10 @@ pub enum Control {
     KeptByChild { recoveries: u64, sent: Range<u64>, taken: Range<u64> },
     /// The answer to that: those of the taken positions that the sender has lost too.
     LostHereToo(Range<u64>),
+    /// To a child's descendant, in place of `Clear`: say if you keep your rows, and delete none.
+    Enquire(Attempt),
+    /// The last answer to that.
+    Answered(Attempt),
 }
 
 /// Takes the place of the child's spans of one origin, from the page `first` on.

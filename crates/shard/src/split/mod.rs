@@ -48,12 +48,11 @@ mod transfer;
 
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::version::Version;
 
 pub(crate) use self::child::{leave_parent, note_searched};
 pub use self::fork::SAVED_FORKS_MIN;
 pub(crate) use self::parent::{Parent, StoreWork};
-pub use self::salvage::heirs;
+pub use self::salvage::{heirs, later_heirs};
 pub use self::shed::SurplusSum;
 use crate::context::{Context, Halt};
 pub use crate::entry::split::{ChildReport, Listed, SalvageStep, ShedReport, Step, Surplus};
@@ -104,17 +103,20 @@ pub(crate) fn receive(
             Ok(())
         }
         Control::Clear(attempt) if cx.layout().owned.is_some() => {
-            if cx.entry.version >= Version::FEED_GAPS {
-                Control::KeepsRows.send(cx, outbox, from)?;
-            }
-            if let Some(ends) = cx.tables.get(&ParentsEndsKey)? {
-                Control::YourStreamsEnded(ends).send(cx, outbox, from)?;
-            }
+            salvage::tell_of_kept_rows(cx, outbox, from)?;
             Control::Claimed(attempt).send(cx, outbox, from)
         }
         Control::Clear(attempt) => copy::start_clearing(cx, Some((from, attempt))),
-        Control::StreamsEnded(ends) => {
-            cx.tables.open(&ParentsEndsKey).map(|slot| cx.tables.replace(&slot, Some(&ends)))
+        Control::Enquire(attempt) => {
+            salvage::tell_of_kept_rows(cx, outbox, from)?;
+            Control::Answered(attempt).send(cx, outbox, from)
+        }
+        Control::Answered(attempt) => {
+            cx.output.note(Note::Cleared(from, attempt));
+            Ok(())
+        }
+        Control::StreamsEnded(of, ends) => {
+            cx.tables.open(&ParentsEndsKey(of)).map(|slot| cx.tables.replace(&slot, Some(&ends)))
         }
         Control::YourStreamsEnded(ends) => salvage::note_ends_of_lost_streams(cx, ends),
         Control::LastCommits(_) if cx.layout().owned.is_none() => Ok(()),

@@ -108,8 +108,9 @@ impl Parent {
                 if cx.entry.version >= Version::COUNTED_TORN_SENDS {
                     let others = ends.iter().filter(|(peer, _)| peer != child);
                     let ends = others.map(|&(peer, sent)| crate::sends::torn::ends(cx, peer, sent));
-                    Control::StreamsEnded(ends.collect::<Result<_, _>>()?)
-                        .send(cx, outbox, *child)?;
+                    let ends = ends.collect::<Result<_, _>>()?;
+                    Control::StreamsEnded(cx.entry.shard, ends).send(cx, outbox, *child)?;
+                    salvage::pass_on_ends_of_ancestors(cx, outbox, *child)?;
                 }
                 Control::Adopt(routes).send(cx, outbox, *child)?;
                 Some(Phase::Adopting { end: outbox.unacknowledged(cx, *child)?.end })

@@ -8,7 +8,7 @@
 use twinrun_proto::ShardId;
 use twinrun_proto::commits::FeedPosition;
 use twinrun_proto::disk::{Damaged, Row, TERMS_PER_RECOVERY};
-use twinrun_proto::slots::{SlotMap, SlotRange};
+use twinrun_proto::slots::{Slot, SlotMap, SlotRange};
 use twinrun_proto::version::Version;
 
 use super::transfer::{reroute, ship};
@@ -17,10 +17,11 @@ use crate::context::{Context, Halt};
 use crate::entry::split::SalvageStep;
 use crate::history;
 use crate::rows::{
-    ClaimedInKey, Home, KeptKey, Layout, LostRelease, LostReleaseKey, SalvageKey, SearchedKey,
-    Splitting, StreamEnds, UnsettledRelease, UnsettledReleaseKey,
+    ClaimedInKey, Home, KeptKey, Layout, LostRelease, LostReleaseKey, ParentsEndsKey, SalvageKey,
+    SearchedKey, Splitting, StreamEnds, UnsettledRelease, UnsettledReleaseKey,
 };
 use crate::sends::{Control, Outbox, first_position, torn};
+use crate::tables::Tables;
 
 pub(super) fn step(
     cx: &mut Context,
@@ -89,12 +90,15 @@ pub(super) fn step(
         }
         _ if !salvage.is_under_way => return Err(Halt::Void("a step of a salvage out of turn")),
         SalvageStep::Clear(attempt) => {
-            for (child, _) in heirs(&routes, shard, kept) {
+            let children = heirs(&routes, shard, kept).map(|it| (it.0, Control::Clear(attempt)));
+            let later = later_heirs(cx.tables, shard)?.into_iter();
+            for (child, question) in children.chain(later.map(|it| (it, Control::Enquire(attempt))))
+            {
                 if let Some(lost) = cx.tables.get(&LostReleaseKey)? {
                     let commits = history::undone::last_commits(cx, lost.next_page)?;
                     Control::LastCommits(commits).send(cx, outbox, child)?;
                 }
-                Control::Clear(attempt).send(cx, outbox, child)?;
+                question.send(cx, outbox, child)?;
             }
         }
         SalvageStep::List(keys) => {
@@ -125,6 +129,35 @@ pub(super) fn step(
         }
     }
     cx.tables.replace(&slot, Some(&salvage));
+    Ok(())
+}
+
+pub(super) fn tell_of_kept_rows(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    ancestor: ShardId,
+) -> Result<(), Damaged> {
+    if cx.layout().owned.is_none() {
+        return Ok(());
+    }
+    if cx.entry.version >= Version::FEED_GAPS {
+        Control::KeepsRows.send(cx, outbox, ancestor)?;
+    }
+    let ends = cx.tables.get(&ParentsEndsKey(ancestor))?;
+    ends.map_or(Ok(()), |ends| Control::YourStreamsEnded(ends).send(cx, outbox, ancestor))
+}
+
+/// The child may outlive this shard, and must then answer an ancestor's salvage in its place.
+pub(super) fn pass_on_ends_of_ancestors(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    child: ShardId,
+) -> Result<(), Damaged> {
+    for ancestor in (0..cx.entry.shard.0).map(ShardId) {
+        if let Some(ends) = cx.tables.get(&ParentsEndsKey(ancestor))? {
+            Control::StreamsEnded(ancestor, ends).send(cx, outbox, child)?;
+        }
+    }
     Ok(())
 }
 
@@ -174,6 +207,21 @@ pub fn heirs(
         let is_kept = kept.is_none_or(|kept| kept.has_offset(given.first));
         (from == parent && is_kept).then_some((child, given))
     })
+}
+
+/// The descendants of its children that have some of the slots which the salvage of `parent` has released.
+/// One of them may have kept the commits that both `parent` and its child have lost.
+pub fn later_heirs(tables: &mut Tables, parent: ShardId) -> Result<Vec<ShardId>, Damaged> {
+    // A salvage that an earlier release began has no such row, and asks only its children.
+    let release = tables.get(&LostReleaseKey)?.and(tables.get(&UnsettledReleaseKey)?);
+    let Some(UnsettledRelease { owned_before, .. }) = release else { return Ok(Vec::new()) };
+    let routes = tables.layout()?.routes.clone();
+    let is_later_heir = |shard: &ShardId| {
+        routes.origin_of(*shard).is_some_and(|(from, given)| {
+            from != parent && owned_before.contains(Slot { root: given.root, offset: given.first })
+        })
+    };
+    Ok(routes.shards().filter(|it| *it > parent).filter(is_later_heir).collect())
 }
 
 /// Deletes the inherited sends, timers, effects and holds. The parent may have ended them in changes

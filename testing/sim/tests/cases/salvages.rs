@@ -329,8 +329,7 @@ fn offset_of(account: &str) -> u16 {
 }
 
 #[test]
-#[should_panic(expected = "the half transfer is not listed")]
-fn known_issue_a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit() {
+fn a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit() {
     let mut cluster = funded(|_| {});
     let mut names = (0..).map(|nth| format!("bob{nth}"));
     let bob = names.find(|it| offset_of(it) < offset_of("ann")).unwrap();
@@ -351,8 +350,7 @@ fn known_issue_a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit
 }
 
 #[test]
-#[should_panic(expected = "the feed gives an undone commit")]
-fn known_issue_the_feed_gives_no_commit_that_a_grandchild_never_had() {
+fn the_feed_gives_no_commit_that_a_grandchild_never_had() {
     let mut cluster = funded(|_| {});
     let (mut holders, survivor) = (cluster.keepers(), crate::leader(&cluster));
     holders.sort_by_key(|it| *it != survivor);

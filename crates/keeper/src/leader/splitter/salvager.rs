@@ -10,6 +10,7 @@ use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{LossesKey, OutboundKey};
 use twinrun_shard::split::{
     Attempt, CharterKey, KeptKey, Layout, Phase, SalvageKey, SalvageStep, Splitting, Step, heirs,
+    later_heirs,
 };
 
 use crate::Tuning;
@@ -29,7 +30,7 @@ pub struct Salvager {
 enum Stage {
     #[default]
     Idle,
-    /// These children have yet to delete their rows.
+    /// These children have yet to delete their rows, or their descendants to say if they keep theirs.
     Clearing(Attempt, Vec<ShardId>),
     /// Acknowledging a batch adds rows for its senders, so the list waits until the stream to each of
     /// these shards is acknowledged up to this position.
@@ -122,7 +123,9 @@ impl Salvager {
                 let attempt =
                     Attempt { term: proposal.term, view_version: u64::MAX - self.attempts };
                 log(SalvageStep::Clear(attempt), proposal);
-                self.stage = Stage::Clearing(attempt, children.map(|(child, _)| child).collect());
+                let mut awaited = later_heirs(tables, proposal.shard)?;
+                awaited.extend(children.map(|(child, _)| child));
+                self.stage = Stage::Clearing(attempt, awaited);
             }
             Stage::Clearing(_, awaited) if !awaited.is_empty() => {}
             Stage::Clearing(..) => {
