@@ -102,6 +102,12 @@ impl Rerun {
         Self::split_off(cause?).0.filter(|it| it.may_be_stale)
     }
 
+    /// Whether a forced recovery has marked this cause, and not only a restore.
+    #[inline]
+    pub fn is_from_recovery(cause: Option<&str>) -> bool {
+        cause.and_then(|it| Self::split_off(it).0).is_some_and(|it| it.may_survive_elsewhere)
+    }
+
     /// Marks the text of a cause, which may have an earlier mark.
     pub fn mark(self, cause: &mut Option<Name>) {
         let (earlier, rest) = Self::split_off(cause.as_deref().unwrap_or_default());

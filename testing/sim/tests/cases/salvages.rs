@@ -246,11 +246,11 @@ fn known_issue_the_feed_gives_all_that_stands_before_a_gap_although_that_has_bee
     }
 }
 
-/// A call of two parts keeps one debit and two credits.
+/// On these seeds, the recovery commits a delegation of a leader that was cut off.
 #[test]
-#[should_panic(expected = "has run a part twice")]
-fn known_issue_no_part_of_a_call_stands_twice_after_a_lost_split() {
-    twinrun_sim::run(Plan::random(731500070).with_lost_split().with_purses()).1.unwrap();
+fn no_part_of_a_call_stands_twice_after_a_lost_split() -> Result<(), twinrun_sim::Failure> {
+    let run = |seed| twinrun_sim::run(Plan::random(seed).with_lost_split().with_purses()).1;
+    [731500070, 993000154].into_iter().try_for_each(run)
 }
 
 /// In this run the survivor is a leader that was cut off, and began a salvage before the disks were lost.

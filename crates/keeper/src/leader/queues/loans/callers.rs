@@ -66,14 +66,16 @@ impl Queues {
     }
 
     /// Opens an invocation that another entity has delegated to one of this shard's.
-    pub(super) fn host(&mut self, env: &Env, send: EncodedRequest) {
+    pub(super) fn host(&mut self, env: &Env, send: EncodedRequest, is_from_recovery: bool) {
         let hosted = codec::decode::<Hosted>(&send.decode().body);
         let has_prelude = self.preludes.is_expected(|| send.kind());
         self.loans.demand.count(send.entity());
         let slot = self.open.insert(Invocation::new(send, None, env.now.moment));
 
         match hosted {
-            _ if self.loans.search.is_paused => self.refuse(slot, super::search::paused()),
+            _ if self.loans.search.is_paused || is_from_recovery => {
+                self.refuse(slot, super::search::paused())
+            }
             Ok(Hosted { request, mut wanted, since, brings_loan }) => {
                 wanted.entities.push(request.subject.entity.clone());
                 self.open[slot].keep_out_of(self.view.builds.trial, &wanted.entities);

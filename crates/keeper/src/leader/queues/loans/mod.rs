@@ -38,6 +38,7 @@ use std::mem::take;
 
 use twinrun_proto::atomic::loan::{LoanStep, Parties, Priority, ProbeId, Signal};
 use twinrun_proto::client::Reply;
+use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
@@ -102,7 +103,11 @@ enum Arrival {
     Signal(Parties, Signal),
     /// With what it means to this leader.
     Step(SendId, Option<Event>),
-    Hosted(EncodedRequest),
+    Hosted {
+        request: EncodedRequest,
+        /// A recovered log held it, so the lost commits may have run it. It waits for the search too.
+        is_from_recovery: bool,
+    },
     /// One of the steps ends this entity's loan.
     Returned(Entity),
 }
@@ -161,10 +166,11 @@ impl Resend {
 
 impl Loans {
     pub fn add_send(&mut self, send: ArrivingSend) {
-        let ArrivingSend { id, from, to, handler, body, purpose, .. } = send;
+        let ArrivingSend { id, from, to, handler, body, purpose, cause, .. } = send;
         if purpose == Purpose::Hosted {
             let request = EncodedRequest::of_send(id, purpose, to, handler, body);
-            return self.add_arrival(Arrival::Hosted(request));
+            let is_from_recovery = Rerun::is_from_recovery(cause);
+            return self.add_arrival(Arrival::Hosted { request, is_from_recovery });
         }
         self.stepped.push(to.clone());
         let borrowed = |host| Parties { entity: Entity::decoded(from), host };
@@ -398,7 +404,9 @@ impl Queues {
                 }
             }
             Arrival::Returned(entity) => loans.unchecked.push(Unchecked::Lent(entity)),
-            Arrival::Hosted(request) => self.host(env, request),
+            Arrival::Hosted { request, is_from_recovery } => {
+                self.host(env, request, is_from_recovery)
+            }
         }
     }
 }
