@@ -337,3 +337,36 @@ The record did not check E17, F4, F8, the time limits, forced recoveries or chan
 | One of two restarted voters does not say that the third keeper has no log | Both said so in 659 of 660 samples of that stop. In the other only one did, for one sample. We did not find why. |
 
 `check_routes` excused every plan that could have a rehearsal. It now excuses one only once a keeper has booted on a disk that was through that rehearsal's `recover`.
+
+## The third fixes of release 0.6
+
+All testers were models that had not written the code. The first three had `0b381217`. The host's load was mostly between 80 and 600, so their loads were light.
+
+| Part | Load | Finds | What became of them |
+| --- | --- | --- | --- |
+| A record with forced recoveries, restores, resends, lookups, policies and changes of schema | 764,575 requests, 1,203 faults and orders, 63 planted errors caught | 5 | All fixed. Three paid twice after a recovery |
+| Batches, keys, banks and [floods](floods.md) | 675,000 requests, 224 faults and orders, 1.5 million requests in floods | 6 | Four fixed, one a slip of the manual, and one open |
+| The operator's tools, upgrades in turn and the chart | 62,145 requests, 151 orders and faults, 51 restores | 10 | Eight fixed, of which one is also among the first five. One has a truthful label now, and one is open |
+| The fixes of restores and reruns | About 70 runs, 27,938 requests | 6 | Four fixed, one labelled, and one open. Four came with a fix |
+| The fixes of fences, multiplying sends and builds | 22,146 calls, 105 rounds of faults | 3 | All fixed. Two came with a fix |
+| The fixes of `recover` | 22,174 requests, about 40 runs | 2 | Both fixed. One came with a fix |
+| The fixes of floods, and of those finds | About 45 runs | 5 | All fixed, some in part. Four came with a fix |
+
+The finds came from directed scripts. The record's random runs showed no loss, stale read or double payout. It did not check speed, B1, B6 to B8, E9 to E12, E18, E19, G3, K6, RC5 or Z10.
+
+25 planted bugs in changed code were each caught within 224 seeds, at `1b5e9a27` or a little later. The others, among them those of the model, were not run, and the new safeguards have none.
+
+4,000 fresh seeds from 993000000 ran at `51f72b02`, in four modes. [One failed](../bugs/recovery/part-of-a-call-runs-twice-after-a-lost-split.md), and is fixed. 500 more of that mode, from 994000000, passed at `e69ab5ad`.
+
+### What all the fixes cost
+
+`2db38c1d` took turns with release 0.5 on a virtual machine with 32 cores, with [the same command](#what-the-fixes-cost). Its profile was that of `5ec9fadc`. All audits were clean, also in a shorter run at 2 copies.
+
+| Measure | With the fixes | Release 0.5 |
+| --- | --- | --- |
+| The highest rate with a p99 within 20 | 180, 180, 150 | 180, 240, 210 |
+| The p99 at 120 | 15, 15, 16 | 16, 16, 14 |
+| The p99 at 210 | 23, 39, 22 | 23, 20, 17 |
+| The p99 at 240 | 194, over 1% refused, 33 | 34, 19, 20 |
+
+The median of the main figure fell from 210 to 180. That was not traced to any fix, or to the older profile.

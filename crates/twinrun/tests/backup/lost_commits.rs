@@ -199,7 +199,7 @@ fn a_recovery_pauses_the_services_of_a_cluster_that_refuses_undated_keys() {
 
 #[test]
 fn a_recovery_that_leaves_a_shard_down_does_not_deny_that_it_has_paused_the_services() {
-    // A command that fails after its elections cannot be repeated, so that takes a new cluster.
+    // A command that runs out of time after its elections cannot be repeated, so that takes a new cluster.
     by_chance("a recovery of the first shard gives its report", || {
         let dir = TempDir::new().unwrap();
         let mut site = Site::start(dir.path(), |options| options.shards = Some(2));
@@ -211,8 +211,12 @@ fn a_recovery_that_leaves_a_shard_down_does_not_deny_that_it_has_paused_the_serv
             // It shows its plan before it gives any order.
             shown.as_ref().err().is_none_or(|remarks| remarks.contains("Each shard will go on"))
         });
-        let Ok(shown) = shown.inspect_err(|why| eprintln!("{why}")) else { return false };
-        let report: Value = serde_json::from_str(&shown).unwrap();
+        let is_late =
+            |why: &String| ["the wait has ended", "lapsed"].iter().any(|it| why.contains(it));
+        if shown.as_ref().is_err_and(is_late) {
+            return false;
+        }
+        let report: Value = serde_json::from_str(&shown.unwrap()).unwrap();
         assert_eq!(report["half_done_calls"], Value::Null, "{report}");
         assert_ne!(report["services_paused"], false, "{report}");
         if report["services_paused"] == true {

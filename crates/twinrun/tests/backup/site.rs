@@ -208,6 +208,7 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 /// minute, so the limit on time is long. It keeps a broken set-up from using up all of CI's.
 #[track_caller]
 pub fn by_chance(what: &str, mut attempt: impl FnMut() -> bool) {
+    turns::await_turn();
     let start = Instant::now();
     let mut attempts = (0..ATTEMPTS).take_while(|_| start.elapsed() < TIME_FOR_ATTEMPTS);
     assert!(attempts.any(|_| attempt()), "not in {:?}: {what}", start.elapsed());

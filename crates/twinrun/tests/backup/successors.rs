@@ -192,13 +192,23 @@ fn a_repeat_that_a_successor_withheld_is_listed_as_one_that_the_books_may_have()
     let (mut family, first) = Family::found();
     let before = await_archive(&first);
     pay(&first, "rent", 1);
+    first.invoke("specimen/s wire_later", "timer", json!(3));
+    eventually("it is paid", || first.payouts() == 2 && first.export().all("effect").is_empty());
+    await_archive(&first);
     drop(first);
     family.replace(0, &["--until", &before, "--ignore-later"]).unwrap();
     let second = family.start_last();
-    second.invoke("account/a payout", "rent", payout(1));
-    let repeat = second.effect_keys("pending").remove(0);
-    second.run(&format!("effects withhold {repeat}"));
-    second.run(&format!("effects settle {repeat} --performed true --by test"));
+    for (target, key, input) in [
+        ("account/a payout", "rent", payout(1)),
+        ("account/a payout", "by hand", payout(4)),
+        ("specimen/s wire_later", "timer", json!(3)),
+    ] {
+        second.invoke(target, key, input);
+        eventually("it is issued", || !second.effect_keys("pending").is_empty());
+        let effect = second.effect_keys("pending").remove(0);
+        second.run(&format!("effects withhold {effect}"));
+        second.run(&format!("effects settle {effect} --performed true --by test"));
+    }
     second.run("service resume *");
     second.invoke("account/a payout", "tax", payout(2));
     eventually("it is paid", || second.payouts() == 1);
@@ -210,11 +220,14 @@ fn a_repeat_that_a_successor_withheld_is_listed_as_one_that_the_books_may_have()
     let report = restore(&family.archive, &family.dir.path().join("third"), &flags).unwrap();
     let later = report["later_effects"].as_array().unwrap().iter();
     let later = later.map(|it| json!([it["idempotency_key"], it["may_be_booked"]]));
-    assert_eq!(Vec::from_iter(later), [json!(["rent", true]), json!(["tax", false])]);
+    let expected = json!([["rent", true], ["by hand", true], [null, true], ["tax", false]]);
+    assert_eq!(Value::from_iter(later), expected);
     let third = Site::start(&family.dir.path().join("third"), |_| {});
     let listed = third.run("effects list --state conflict --json");
-    for detail in ["the books or another conflict may have it", "the books lack it"] {
-        assert_eq!(listed.matches(detail).count(), 1, "{listed}");
+    for (detail, count) in
+        [("the books or another conflict may have it", 3), ("the books lack it", 1)]
+    {
+        assert_eq!(listed.matches(detail).count(), count, "{listed}");
     }
 }
 
