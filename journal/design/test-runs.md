@@ -351,6 +351,7 @@ All testers were models that had not written the code. The first three had `0b38
 | The fixes of fences, multiplying sends and builds | 22,146 calls, 105 rounds of faults | 3 | All fixed. Two came with a fix |
 | The fixes of `recover` | 22,174 requests, about 40 runs | 2 | Both fixed. One came with a fix |
 | The fixes of floods, and of those finds | About 45 runs | 5 | All fixed, some in part. Four came with a fix |
+| The last fixes, and recoveries beside a busy callee | 21 recoveries, 5 scripts | 0 | One lead, of parked delegations, is listed |
 
 The finds came from directed scripts. The record's random runs showed no loss, stale read or double payout. It did not check speed, B1, B6 to B8, E9 to E12, E18, E19, G3, K6, RC5 or Z10.
 
