@@ -27,9 +27,9 @@ answer 1,000 and confirm a deposit of 10 as 1,010. The client and the workers ha
 
 A second `recover` from the replaced disks takes a term above the fence, and so outranks the first.
 
-**Cost.** Two voters that restart together beside an empty third now wait for `recover`, as `status` says. That holds a plain election there, and so loses nothing. One replaced disk and a power cut before it has caught up are enough, and three of the simulator's regular seeds met that. Its operator now follows the advice. Two of the simulator's scripts demanded service there, and now assert the stop and its end.
+**Cost.** Two voters that restart together beside an empty third now wait for `recover`, as `status` says. That loses nothing, but [puts open effects in doubt](going-back-doubts-no-effect.md). One replaced disk and a power cut before it has caught up are enough, and three of the simulator's regular seeds met that. Its operator now follows the advice. Two of the simulator's scripts demanded service there, and now assert the stop and its end.
 A rehearsal that runs `recover` within reach of production's workers stops production, until `recover` is run there too. After a recovery, each ping and pong carries about 30 bytes for each recovered shard.
-If an operator goes back past two recoveries after all workers have restarted, Rust clients that saw the later one must restart too. One recovery is enough if the way back is the plain election beside an empty disk. That election also puts none of the abandoned run's effects in doubt, as no node knows of that run.
+If an operator goes back past two recoveries after all workers have restarted, Rust clients that saw the later one must restart too.
 
 **What remains, and why.** Suppose that the recovered keepers are down and all workers have lost their files since. Then no process and no mounted disk has seen the recovery. The originals still serve a new client if:
 

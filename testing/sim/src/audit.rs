@@ -109,6 +109,7 @@ impl Cluster {
             if pause == LONGEST_PAUSE {
                 self.follow_runbook_for_empty_thirds();
             }
+            self.follow_runbook_after_recovery();
             self.follow_runbook_for_stranded_handlers();
             self.follow_runbook_for_quarantines();
             self.run_for(pause);
@@ -156,7 +157,10 @@ impl Cluster {
         let unanswered = || unfinished((), "a list is not answered");
         let unknown = self.effects(EffectState::Unknown).ok_or_else(unanswered)?;
         for effect in &unknown {
-            if !self.may_be_unknown(effect.key) && !self.outside.inherited.has_stopped(effect) {
+            if !self.may_be_unknown(effect.key)
+                && !self.outside.inherited.has_stopped(effect)
+                && !self.may_be_doubted_by_recovery(effect)
+            {
                 let detail = format!("its sender lived and the bank answered, yet {effect:?}");
                 return Err(Failure::new("Doubt", detail));
             }

@@ -2,6 +2,7 @@
 
 use twinrun_check::{Answer, Call};
 use twinrun_proto::NodeId;
+use twinrun_proto::admin::EffectInfo;
 use twinrun_proto::effect::EffectKey;
 
 use crate::{Cluster, Failure};
@@ -12,6 +13,13 @@ impl Cluster {
         let mut claims = self.world.network.claims.get(&key).into_iter().flatten();
         self.outside.doubted.contains(&key)
             || claims.any(|token| self.workers.iter().any(|worker| worker.has_died_with(token)))
+    }
+
+    /// `recover` cannot tell two voters beside an empty disk from two that it has replaced before. So it
+    /// doubts the effects that were open, and withholds those that the open work leads to.
+    pub(crate) fn may_be_doubted_by_recovery(&self, effect: &EffectInfo) -> bool {
+        let is_withheld = !self.world.network.claims.contains_key(&effect.key);
+        self.record.vouched_by.is_some_and(|time| effect.issued <= time || is_withheld)
     }
 
     /// A deterministic handler diverges only on a crew that has a corrupt worker.

@@ -52,6 +52,11 @@ pub(crate) struct Record {
     pub undone_splits: BTreeSet<[twinrun_proto::ShardId; 2]>,
     /// How many shards the last recovery knew of, until a search for half-done calls has followed it.
     pub shards_to_search: Option<u16>,
+    /// The forced campaigns of two voters beside an empty disk. They lose nothing, and so excuse no loss.
+    pub lossless_elections: u64,
+    /// When the last of those had ended.
+    pub vouched_by: Option<twinrun_proto::Timestamp>,
+    pub has_vouched_in_split: bool,
     /// The first thing that was wrong on its face.
     pub failure: Option<Failure>,
 }

@@ -104,14 +104,13 @@ impl Cluster {
         for ShardStatus { shard, .. } in stopped {
             if disk.end(shard).1.is_none() && self.may_be_sound_and_empty(keeper, shard) {
                 tracing::info!("an operator recovers a shard that has no witness");
-                // If that is refused, the audit reports the stop.
-                _ = self.recover_shards(&[shard]);
+                self.recover_without_loss(&[shard]);
             }
         }
     }
 
     /// Recovers each shard whose two voters have restarted, and whose status has named, for ten seconds, a third
-    /// keeper that has no log of it for a known reason. A plain election must be enough, as nothing was lost.
+    /// keeper that has no log of it for a known reason.
     pub(crate) fn follow_runbook_for_empty_thirds(&mut self) {
         let mut stopped = Vec::from_iter(self.newest_view().placement.keys().copied());
         for _ in 0..10 {
@@ -122,12 +121,37 @@ impl Cluster {
             self.run_for(SECOND);
         }
         tracing::info!("an operator vouches for two voters beside an empty disk");
+        self.recover_without_loss(&stopped);
+    }
+
+    /// Only one disk was harmed, so the audit strikes nothing from its record, and lets no line of a loss pass.
+    fn recover_without_loss(&mut self, shards: &[ShardId]) {
         let forced = marks::count_of(FORCED_ELECTION);
+        let (was_splitting, count) = (self.is_splitting(), self.shard_count());
         // If that is refused, the audit reports the stop.
-        _ = self.recover_shards(&stopped);
+        _ = self.recover_shards(shards);
         self.run_for(10 * SECOND);
-        if marks::count_of(FORCED_ELECTION) > forced {
-            self.record.fail("Progress", format!("no plain election was won in {stopped:?}"));
+        self.record.lossless_elections += marks::count_of(FORCED_ELECTION) - forced;
+        // An order to split may have waited for the directory.
+        self.record.has_vouched_in_split |=
+            was_splitting || self.is_splitting() || self.shard_count() > count;
+        self.record.vouched_by = Some(self.wall_clock(0));
+    }
+
+    /// A parent that is recovered in the middle of a split has the sends of the moving entities parked. It has
+    /// lost no commit, so each is owed, and the audit finds any that then runs twice.
+    pub(crate) fn follow_runbook_after_recovery(&mut self) {
+        if self.record.vouched_by.is_none() {
+            return;
+        }
+        // If it does not end, the audit reports the calls that stay paused.
+        _ = self.search_for_half_done_calls();
+        if self.record.has_vouched_in_split {
+            let mut parked = self.parked_sends().unwrap_or_default();
+            let reasons =
+                ["its sender may lack", "it may have run already, as the shard that held"];
+            parked.retain(|it| reasons.iter().any(|reason| it.reason.starts_with(reason)));
+            parked.into_iter().for_each(|it| _ = self.intervene(it.id, SendAction::Retry));
         }
     }
 

@@ -1,6 +1,6 @@
 //! A quick fixed set of seeds. `twinrun-sim` runs many more.
 
-use twinrun_sim::{Plan, run};
+use twinrun_sim::{Plan, Trouble, run};
 
 #[test]
 fn every_promise_holds() {
@@ -104,6 +104,20 @@ fn work_that_begins_after_a_recovery_has_its_effects_sent() {
     for plan in [Plan::random(2383).with_spare(), Plan::random(318).with_lost_split()] {
         assert_eq!(run(plan).1, Ok(()));
     }
+}
+
+#[test]
+fn a_forced_election_beside_an_empty_disk_loses_nothing() {
+    let mut recovered = 0;
+    for seed in 1000..1012 {
+        let mut plan = Plan::random(seed).with_tickets().with_purses();
+        plan.troubles = vec![Trouble::EmptyDisk, Trouble::Blackout];
+        let (tally, verdict) = run(plan);
+        assert_eq!(verdict, Ok(()), "seed {seed}");
+        let mark = "an operator vouches for two voters beside an empty disk";
+        recovered += usize::from(tally.marks.contains_key(mark));
+    }
+    assert!(recovered > 0, "no shard has waited beside an empty disk");
 }
 
 #[test]

@@ -72,8 +72,8 @@ pub struct Consensus {
     follower: Follower,
     campaign: Option<Campaign>,
     leader: Option<Leader>,
-    /// In this campaign, a third keeper counts although it shows no log. Either an operator has chosen
-    /// this log, or that keeper has one which was outvoted, and so knows of no recovery either.
+    /// In this campaign, a third keeper counts although it shows no log. It has one which was outvoted,
+    /// and so knows of no recovery either.
     pub counts_empty_third: bool,
     /// An injected fault: in elections, this replica takes any candidate's log for the better one.
     pub misjudges_logs: bool,

@@ -7,9 +7,7 @@ use twinrun_proto::{Moment, NodeId};
 
 use super::{Host, Replicator};
 use crate::message::{Body, Fitness, Health, Message};
-use crate::timing::{
-    CAMPAIGN_AGAIN, CAUGHT_DELAY, LEADERLESS_GRACE, ORDER_LASTS, STAGGER, UNFIT_DELAY,
-};
+use crate::timing::{CAMPAIGN_AGAIN, CAUGHT_DELAY, ORDER_LASTS, STAGGER, UNFIT_DELAY};
 
 impl Replicator {
     /// Whether the next [`poll`](Self::poll) may start an election.
@@ -23,7 +21,6 @@ impl Replicator {
     pub fn force_election(&mut self, now: Moment, order: RecoveryOrder) {
         // An order that is repeated must not keep putting off this replica's turn.
         if self.order.replace((order, now + ORDER_LASTS)).is_none() {
-            self.ordered_at = now;
             self.timer.restart(now);
         }
     }
@@ -42,14 +39,10 @@ impl Replicator {
         // Empty disks that found the shard again would deny all that it has committed.
         let was_founded = self.was_founded || self.placement.has_started;
         let would_found_again = was_founded && self.log().last().index == 0;
-        // If only a third keeper's word is missing, a plain election is tried first. Unlike a forced
-        // one it shows that nothing is lost, and so puts no effect in doubt.
-        self.consensus.counts_empty_third = self.order.is_some()
-            && now - self.ordered_at < LEADERLESS_GRACE
-            && self.third_with_no_log().is_some()
-            && !self.is_shut_out();
-        if let Some((order, _)) = self.order.as_ref().filter(|_| !self.consensus.counts_empty_third)
-        {
+        self.consensus.counts_empty_third = false;
+        // Two voters beside an empty disk are forced too. They may have lost nothing, but they look the
+        // same if an earlier recovery has replaced them, and its run has sent their open effects.
+        if let Some((order, _)) = &self.order {
             tracing::info!(shard = %self.log().shard(), "a replica stands in a forced election");
             // The operator's latest choice must outrank the one that has shut this log out.
             self.known_fence.inspect(|fence| self.consensus.raise_term(fence.election.term));

@@ -127,8 +127,6 @@ pub struct Replicator {
     acked: u64,
     /// An operator's order that is in force, and when it lapses.
     order: Option<(RecoveryOrder, Moment)>,
-    /// When that order was first given.
-    ordered_at: Moment,
     /// A term that begins at or before this index may have been logged without an election.
     doubted: Option<u64>,
     rng: ChaCha8Rng,
@@ -185,7 +183,6 @@ impl Replicator {
             ack_at: Moment::NEVER,
             acked: 0,
             order: None,
-            ordered_at: now,
             doubted: Some(u64::MAX),
             rng,
             actions: VecDeque::new(),

@@ -75,6 +75,9 @@ pub fn forward(
     // A step of a loan names its loan and its version, so the owner can tell a repeat by itself.
     let parked = (cx.entry.term >= TERMS_PER_RECOVERY && send.purpose != Purpose::Loan)
         .then(|| Parked::new(MAY_HAVE_RUN.into(), Retry::OnRequest));
+    if cx.entry.term >= TERMS_PER_RECOVERY {
+        tracing::debug!("a recovered shard passes a send on");
+    }
     pass_on(cx, outbox, Box::new(Queued { id, send, since: cx.entry.at, parked }))
 }
 

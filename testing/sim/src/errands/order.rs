@@ -100,11 +100,17 @@ impl Cluster {
     /// child. That is seldom seen, so any such send fails, unless a shard has gone back or computed wrongly.
     fn check_routes(&self) -> Result<(), Failure> {
         let excuses = [Trouble::Restore, Trouble::KeeperCorruption, Trouble::Scribbling];
-        let is_excused = marks::count_of(crate::runbook::FORCED_ELECTION) > 0
+        let is_excused = marks::count_of(crate::runbook::FORCED_ELECTION)
+            > self.record.lossless_elections
             || self.record.replays_recovery
             || self.plan.troubles.iter().any(|it| excuses.contains(it));
         let late = "a send comes to a shard that its entity has left";
-        match marks::count_of(late) == 0 || is_excused {
+        // A shard that is recovered in the middle of a split has them parked, and parked sends step aside.
+        let parked = match self.record.has_vouched_in_split {
+            true => marks::count_of("a recovered shard passes a send on"),
+            false => 0,
+        };
+        match marks::count_of(late) == parked || is_excused {
             true => Ok(()),
             false => Err(Failure::new("SendOrder", late.into())),
         }

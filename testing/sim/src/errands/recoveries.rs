@@ -118,10 +118,9 @@ fn a_child_that_is_filled_again_by_its_parent_sends_no_effect_again() {
 }
 
 /// The abandoned run has listed the payouts as unknown, so an operator may have made them by hand.
-/// The workers are down throughout it, as a worker that had seen it would force the second election too.
+/// The workers are down throughout it, so no process knows of it afterwards.
 #[test]
-#[should_panic(expected = "they will be sent")]
-fn known_issue_a_recovery_that_goes_back_beside_an_empty_disk_puts_effects_in_doubt() {
+fn a_recovery_that_goes_back_beside_an_empty_disk_puts_effects_in_doubt() {
     let mut cluster = Cluster::with_shards(0, 1);
     let [survivor, replaced @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
     cluster.set_bank_paused(true);

@@ -196,10 +196,9 @@ fn a_forgotten_child_that_was_recovered_does_not_shut_out_the_next_with_its_numb
     });
 }
 
-/// No node knows of the first recovery, so the second holds a plain election, in a lower term.
+/// No node knows of the first recovery, so a plain election would be in a lower term.
 #[test]
-#[should_panic(expected = "the client refuses their answers")]
-fn known_issue_a_client_follows_a_recovery_that_goes_back_beside_an_empty_disk() {
+fn a_client_follows_a_recovery_that_goes_back_beside_an_empty_disk() {
     let mut cluster = with_new_workers(both_start_beside(ThirdDisk::Empty));
     cluster.run_for(5 * SECOND);
     cluster.recover_all().unwrap();
