@@ -54,3 +54,7 @@ It took 144 s on three busy cores with seven workers and orderly full stops. It 
 the pod's name as its machine, a budget of two, no readiness probe, no advertised name and no `--machine-id-file`.
 
 In 2 of 6 runs on an overloaded host, `kubectl delete` never returned, although the pods had been replaced and their keepers served. The check and the manual now give it `--wait=false`.
+That matches [a bug of kubectl](https://github.com/kubernetes/kubernetes/pull/135563), which was fixed after the 1.34 that the check uses. It looks at a pod, and then starts to watch it by name.
+If a StatefulSet has made a new pod of that name between the two, it waits for the new one to be deleted. We read the fix, and did not force the race.
+
+The reinstall lets its keepers stop in order, which takes 10 s more. The other stops kill them.

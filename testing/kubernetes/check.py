@@ -173,7 +173,7 @@ class Life:
         assert self.active_build() != before
 
     def a_reinstall_finds_its_volumes(self) -> None:
-        self.ledger.uninstall()
+        self.ledger.uninstall(is_orderly=True)
         self.ledger.deploy()
         self.ledger.await_rollout("keeper", "worker")
         self.check_books()

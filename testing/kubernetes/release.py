@@ -50,12 +50,13 @@ class Release:
     def kubectl(self, *words: str) -> str:
         return run("kubectl", "-n", self.namespace, *words)
 
-    def uninstall(self) -> None:
+    def uninstall(self, *, is_orderly: bool = False) -> None:
         self.kubectl("scale", "statefulset/twinrun-worker", "--replicas=0")
         wait_until("the workers have stopped", lambda: not self.pods("worker"))
         self.helm("uninstall", "twinrun")
-        # Keepers that stop together would look for successors for 10 s.
-        self.kubectl("delete", "pods", "--all", "--grace-period=1", "--wait=false")
+        if not is_orderly:
+            # Keepers that stop together would look for successors for 10 s.
+            self.kubectl("delete", "pods", "--all", "--grace-period=1", "--wait=false")
         wait_until("no pod is left", lambda: not self.pods())
 
     def pods(self, group: str = "") -> dict[str, Object]:

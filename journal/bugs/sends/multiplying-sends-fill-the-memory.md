@@ -26,7 +26,7 @@ Each queued send now counts by its own size, for which the leader keeps a map en
 | Go on at a trickle | It only puts the crash off. |
 
 **Cost.** A tree of sends to one handler that does end is slowed further, and waits for an operator at the cap. Each replica hashes two more names for each send that a background send makes.
-A new leader lets 32,768 more through, and forgets that an operator has raised the cap. A shard's status has a new field.
+A new leader lets 32,768 more through, and those that are under way by then: in the simulator 430 sends of 64 KB ran, where 258 make that weight. It also forgets that an operator has raised the cap. A shard's status has a new field.
 
 **What is left.** A cycle is seen only by a shard that runs all of its handlers. Two handlers that each live on a few entities of different shards are slowed at most. Sharing the counts would take a message from every shard to every other.
 Timers count only once they are overdue, so those that are set far ahead still gather.

@@ -92,6 +92,8 @@ fn a_read_that_waits_for_a_stalled_fee_account_holds_up_no_payment() -> Result<(
     cluster.run_for(SECOND);
     for round in 0..40 {
         let has_refused = count(&cluster, "a read of several entities is refused") > 0;
+        assert!(has_refused || round < 8, "no read was refused in eight rounds");
+        cluster.post_fee_to_first_jar();
         (0..6).for_each(|_| cluster.pay_in_cycles(1, SECOND / 2));
         cluster.run_for(SECOND);
         cluster.read_purses();
@@ -102,7 +104,6 @@ fn a_read_that_waits_for_a_stalled_fee_account_holds_up_no_payment() -> Result<(
         }
     }
     assert_eq!(count(&cluster, "a read has held up others for all its patience"), 0);
-    assert!(count(&cluster, "a read of several entities is refused") > 0);
     cluster.audit()
 }
 
