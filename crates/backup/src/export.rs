@@ -92,7 +92,28 @@ impl Backup {
         let ahead = newest.iter().map(|(entity, record)| (entity, record.version));
         let cursor =
             self.manifest.history.map(|it| FeedCursor::after_cut(it, ends, ahead).to_string());
-        write(Line::Cut { format: FORMAT, summary: self.summary(), cursor })?;
+        let mut summary = self.summary();
+        // Only an effect's row shows whether a settlement invokes its outcome handler.
+        if self.cut.decided().any(|part| part.settles_any()) {
+            self.for_each_content(|content| {
+                if let Content::Effect(row) = content {
+                    summary.sends_in_flight += self.cut.settled(*row).1.len() as u64;
+                }
+                Ok(())
+            })?;
+        }
+        write(Line::Cut { format: FORMAT, summary, cursor })?;
+        self.for_each_content(|it| Ok(self.lines(it)?.into_iter().try_for_each(&mut write)?))?;
+        write(Line::End)?;
+        Ok(out.flush()?)
+    }
+
+    /// Visits what the shards have stored, and what the decided parts add or replace.
+    fn for_each_content(
+        &self,
+        mut visit: impl FnMut(Content) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let newest = self.cut.newest_states();
         for shard in self.manifest.shards() {
             let survey = &self.cut.surveys()[usize::from(shard.0)];
             self.read_shard(shard)?.for_each_current(|rows| {
@@ -101,18 +122,14 @@ impl Backup {
                     let is_outdated =
                         matches!(&content, Content::Entity(it, _) if newest.contains_key(it));
                     if survey.holds(row, &content)? && !is_outdated {
-                        self.lines(content)?.into_iter().try_for_each(&mut write)?;
+                        visit(content)?;
                     }
                 }
                 Ok(())
             })?;
         }
         let states = newest.into_iter().map(|(entity, record)| Content::Entity(entity, record));
-        for content in states.chain(self.issued_by_parts()) {
-            self.lines(content)?.into_iter().try_for_each(&mut write)?;
-        }
-        write(Line::End)?;
-        Ok(out.flush()?)
+        states.chain(self.issued_by_parts()).try_for_each(visit)
     }
 
     fn lines(&self, content: Content) -> anyhow::Result<Vec<Line>> {
@@ -135,7 +152,12 @@ impl Backup {
                 Line::Timer { due, from, to, handler, input: Json(body), token: token_in(&cause) }
             }
             Content::Effect(row) => {
-                effect_line(token_in(&row.cause), self.cut.settled(*row).describe())
+                let (row, outcomes) = self.cut.settled(*row);
+                let mut lines = vec![effect_line(token_in(&row.cause), row.describe())];
+                for outcome in outcomes {
+                    lines.extend(self.lines(outcome)?);
+                }
+                return Ok(lines);
             }
             Content::Id(_)
             | Content::Outbound { .. }

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use twinrun_keeper::image::Content;
 use twinrun_keeper::image::first_position;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::request::Record;
@@ -126,12 +127,12 @@ impl Cut {
         timer.name().is_none_or(|name| !self.cancelled.contains(&name))
     }
 
-    /// The effect as the decided parts leave it.
-    pub fn settled(&self, mut effect: EffectRow) -> EffectRow {
+    /// The effect as the decided parts leave it, and the sends to its outcome handler that this takes.
+    pub fn settled(&self, mut effect: EffectRow) -> (EffectRow, Vec<Content>) {
         let mut parts = Vec::from_iter(self.decided().filter(|it| *it.entity() == effect.entity));
         parts.sort_by_key(|part| part.version());
-        parts.into_iter().for_each(|part| part.settle(&mut effect));
-        effect
+        let outcomes = parts.into_iter().filter_map(|part| part.settle(&mut effect)).collect();
+        (effect, outcomes)
     }
 
     /// How many of the timers that have rows are in the cut.

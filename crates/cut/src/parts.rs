@@ -14,7 +14,7 @@ use twinrun_proto::outcome::{Commit, Ending, Outcome, Outgoing};
 use twinrun_proto::request::{Purpose, Record, Subject};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::timer::TimerId;
-use twinrun_proto::{Entity, Name, codec};
+use twinrun_proto::{Entity, Name, ShardId, codec};
 use twinrun_shard::call_search::step_with_part;
 use twinrun_shard::rows::{DecidedEffect, DecidedEffectKey, TimerKey, TimerName};
 
@@ -57,7 +57,6 @@ impl Decided {
         let Commit { record, sends, effects: _, handler: _, events: _, result: _, findings: _ } =
             &self.commit;
         let (from, at) = (&self.subject.entity, record.at);
-        let root = from.shard(roots);
         let sends = sends.iter().cloned().enumerate();
         let sends =
             sends.filter(|(_, it)| it.cancelled_timer().is_none()).map(move |(place, send)| {
@@ -73,9 +72,7 @@ impl Decided {
                 let (bounce, is_direct) = (bounce.map(Into::into), false);
                 let send =
                     PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct };
-                // It has no position yet, and an export shows none.
-                let id = StreamId { from: root, to: root, epoch: Epoch(0) }.at(0);
-                Content::Queued(Box::new(Queued { id, send, since: at, parked: None }))
+                self.unsent(send)
             });
         sends.chain(self.effects(salt, roots).map(|row| Content::Effect(Box::new(row))))
     }
@@ -91,13 +88,35 @@ impl Decided {
         })
     }
 
-    /// Applies its handler's settlements of this effect.
-    pub(crate) fn settle(&self, row: &mut EffectRow) {
+    pub fn settles_any(&self) -> bool {
+        !self.commit.findings.settled.is_empty()
+    }
+
+    /// Applies its handler's settlements of this effect. Returns the send that tells the outcome handler.
+    pub(crate) fn settle(&self, row: &mut EffectRow) -> Option<Content> {
+        let (at, mut is_told) = (self.commit.record.at, false);
         for &(id, performed) in &self.commit.findings.settled {
-            if id == row.key.id {
-                row.anticipate_settlement(performed, self.commit.record.at);
-            }
+            is_told |= id == row.key.id && row.anticipate_settlement(performed, at);
         }
+        is_told.then(|| {
+            self.unsent(PendingSend {
+                from: row.entity.clone(),
+                to: row.entity.clone(),
+                handler: row.effect.on_outcome.clone(),
+                // An export shows no input of an outcome.
+                body: Default::default(),
+                purpose: Purpose::Outcome(row.key),
+                bounce: None,
+                cause: row.cause.clone(),
+                is_direct: false,
+            })
+        })
+    }
+
+    /// One of the sends that it will make. That has no position yet, and an export shows none.
+    fn unsent(&self, send: PendingSend) -> Content {
+        let id = StreamId { from: ShardId(0), to: ShardId(0), epoch: Epoch(0) }.at(0);
+        Content::Queued(Box::new(Queued { id, send, since: self.commit.record.at, parked: None }))
     }
 
     pub(crate) fn version(&self) -> u64 {

@@ -102,10 +102,11 @@ fn a_fired_timer_is_in_flight_unless_a_stored_commit_or_a_part_has_cancelled_it(
 #[test]
 fn an_effect_is_settled_once_a_part_that_settles_it_is_decided() {
     let [key, other] = [0, 1].map(|it| EffectKey::new(SHARD, InvocationId([2; 16]), it));
-    for (settled, state) in [
-        (vec![(other.id, true)], EffectState::Pending),
-        (vec![(key.id, true)], EffectState::Settled),
-        (vec![(key.id, true), (key.id, false)], EffectState::Conflict),
+    for (settled, state, outcomes) in [
+        (vec![(other.id, true)], EffectState::Pending, 0),
+        (vec![(key.id, true)], EffectState::Settled, 1),
+        (vec![(key.id, false)], EffectState::Settled, 1),
+        (vec![(key.id, true), (key.id, false)], EffectState::Conflict, 1),
     ] {
         let (ordinal, service, request, timeout, on_outcome, on_orphan, memo, trace) =
             Default::default();
@@ -113,6 +114,13 @@ fn an_effect_is_settled_once_a_part_that_settles_it_is_decided() {
             Effect { ordinal, service, request, timeout, on_outcome, on_orphan, memo, trace };
         let open = EffectRow::new(key, (ann(), None), effect, Stage::Open, Default::default());
         let part = part_that_settles(Vec::new(), Findings { settled, ..Findings::default() });
-        assert_eq!(cut_of(&[part]).settled(open).state(), state);
+        let cut = cut_of(&[part]);
+        let (row, sends) = cut.settled(open);
+        assert_eq!(row.state(), state);
+        // The refund is in no state yet, so its send must be listed.
+        let sends = sends.into_iter().flat_map(|it| cut.sends_in(it).unwrap());
+        let sends = Vec::from_iter(sends.map(|it| (it.kind, it.effect)));
+        assert_eq!(sends, vec![("outcome", Some(key.to_string())); outcomes]);
+        assert!(cut.settled(row).1.is_empty(), "the outcome handler is told twice");
     }
 }

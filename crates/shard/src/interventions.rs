@@ -58,11 +58,6 @@ fn carry_out(
     let reason = match (order.action, received.parked()) {
         (SendAction::Retry, None) => return Ok(()),
         (SendAction::Retry, Some(parked)) => {
-            if timers::post_as_timer(cx, outbox, id, received.send.to_pending())? {
-                cx.tables.clear_strikes(id.invocation())?;
-                inbox.end_undelivered(cx, received, "it was posted again as a timer".into());
-                return Ok(());
-            }
             inbox.queue.mark_parked(
                 cx,
                 received,

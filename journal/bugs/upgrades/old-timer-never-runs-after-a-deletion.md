@@ -10,4 +10,4 @@
 
 **Test.** `a_timer_that_was_set_with_no_id_fires_as_its_entitys_own`.
 
-**Cost.** None. A timer that had fired before the upgrade [needs a retry](fired-old-timer-never-runs.md).
+**Cost.** None. A timer that had fired before the upgrade [still does not run](fired-old-timer-never-runs.md).

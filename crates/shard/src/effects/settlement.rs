@@ -313,13 +313,19 @@ impl Effects<'_, '_> {
 
 impl EffectRow {
     /// Gives it the state that it will have once a commit that settles it is stored.
-    pub fn anticipate_settlement(&mut self, performed: bool, at: Timestamp) {
+    /// Returns whether its outcome handler is then invoked.
+    pub fn anticipate_settlement(&mut self, performed: bool, at: Timestamp) -> bool {
+        if self.awaits_booking() {
+            return false;
+        }
         self.take_word(by_handler(performed, at));
         if !self.is_judging
             && let Some(settlement) = self.take_due_settlement()
         {
             self.stage = Stage::Settled(settlement);
+            return !self.is_discarded();
         }
+        false
     }
 
     /// Returns false if the service's word contradicts an earlier settlement.

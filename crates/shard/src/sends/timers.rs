@@ -7,7 +7,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::limits::{ATTEMPT_TIME, STAMP_LIFE};
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::request::Purpose;
-use twinrun_proto::stream::{PendingSend, SendId};
+use twinrun_proto::stream::SendId;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
@@ -62,44 +62,6 @@ fn begin(cx: &mut Context, entity: &Entity, id: TimerId, key: TimerKey) -> Resul
     let slot = cx.tables.open(&LiveTimerKey(entity, id))?;
     cx.tables.replace(&slot, Some(&LiveTimer::new(entity.clone(), key)));
     Ok(())
-}
-
-fn give_id(
-    cx: &mut Context,
-    send: &mut PendingSend,
-    name: Seal,
-    key: TimerKey,
-) -> Result<(), Damaged> {
-    let id = TimerId::new(name, 0);
-    send.purpose = Purpose::Timer(id);
-    begin(cx, &send.from, id, key)
-}
-
-/// Posts a deleted entity's plain send to itself again, as its timer. Returns whether it was such a send.
-///
-/// A timer that fired with no ID cannot be told from a send that had no delay, which a deletion must
-/// stop. So this takes an operator's retry.
-pub fn post_as_timer(
-    cx: &mut Context,
-    outbox: &mut Outbox,
-    id: SendId,
-    mut send: PendingSend,
-) -> Result<bool, Damaged> {
-    let is_turned_away = cx.entry.version >= Version::NAMED_OLD_TIMERS
-        && send.purpose == Purpose::Plain
-        && send.to == send.from
-        && !send.is_direct
-        && send.handler != twinrun_proto::deletion::HANDLER
-        && cx.tables.record(&send.to)?.is_some_and(|it| it.is_deleted())
-        // This send may be the one that is suspended, and must not begin a second time.
-        && cx.tables.hold(&send.to)?.is_none_or(|it| it.suspended.is_none());
-    if is_turned_away {
-        // No timer that waits has this key.
-        let key = TimerKey { due: cx.entry.at.0, set: (0, 0) };
-        give_id(cx, &mut send, Seal::of(&id), key)?;
-        outbox.post(cx, &send)?;
-    }
-    Ok(is_turned_away)
 }
 
 /// Forgets one of the entity's timers, whether or not it has fired. Returns what [`note_parked`] kept.
@@ -194,7 +156,9 @@ pub fn fire(
             // As a plain send, an entity's own timer would be turned away once the entity is deleted.
             let lacks_id = send.purpose == Purpose::Plain && send.to == send.from;
             if lacks_id && cx.entry.version >= Version::NAMED_OLD_TIMERS {
-                give_id(cx, &mut send, Seal::of(key), *key)?;
+                let id = TimerId::new(Seal::of(key), 0);
+                begin(cx, &send.from, id, *key)?;
+                send.purpose = Purpose::Timer(id);
             }
             outbox.post(cx, &send)?;
         }

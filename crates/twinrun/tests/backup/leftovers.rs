@@ -35,6 +35,20 @@ fn an_erasure_reaches_a_keeper_that_holds_no_shard() {
     eventually("no file has the text", || files_with(dir.path(), ANN).is_empty());
 }
 
+#[test]
+fn no_draft_that_a_crash_has_left_outlives_an_erasure() {
+    let dir = TempDir::new().unwrap();
+    let mut site = Site::start(dir.path(), |options| options.shards = Some(1));
+    let (keeper, folder) = register_ann(&site);
+    site.cluster.kill(&keeper).unwrap();
+    // This stands for divergence reports that were being saved.
+    fs::write(folder.join(".tmpa1B2c3"), ANN).unwrap();
+    site.cluster.restart(&keeper).unwrap();
+    site.cluster.wait_until_ready().unwrap();
+    erase_ann(&site);
+    eventually("no file has the text", || files_with(dir.path(), ANN).is_empty());
+}
+
 /// Those shards may be the last copy of another timeline, so no keeper opens or deletes them.
 #[test]
 #[should_panic(expected = "the text is left in shards that were set aside")]
