@@ -153,6 +153,17 @@ fn a_field_under_an_alias_is_read_and_not_carried() {
 }
 
 #[test]
+#[should_panic(expected = "it is stored under both names")]
+fn known_issue_a_renamed_field_can_be_read_after_the_older_build_has_written() {
+    wallet! { Renamed, 1, ["memo"], struct Renamed { balance: u64, #[serde(alias = "note")] memo: String } }
+    let mut kit = written_by::<Renamed>(json!({"balance": 1, "memo": "vip"}));
+    write::<Noted>(&mut kit, json!({"balance": 2})).unwrap();
+    let answer = write::<Renamed>(&mut kit, json!({"balance": 3, "memo": "vip"}));
+    assert!(!format!("{answer:?}").contains("duplicate field"), "it is stored under both names");
+    answer.unwrap();
+}
+
+#[test]
 fn only_a_later_schemas_upgrade_can_remove_a_carried_field() {
     wallet! { Renamed, 1, [], struct Renamed { funds: u64 } }
     wallet! { Later, 2, [], struct Later { balance: u64 } }

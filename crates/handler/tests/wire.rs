@@ -339,12 +339,26 @@ fn a_worker_without_the_service_parks_an_answer_that_it_cannot_read() {
     assert_eq!(kit.parked().len(), 1, "the answer was misread");
 }
 
-#[test]
-fn an_open_effect_ends_once_a_hook_drops_an_unused_field_of_its_answer() {
+/// The bank has paid, and its answer has a field that the next build lacks.
+fn with_a_dropped_field() -> TestKit {
     let mut kit = TestKit::new(build::<First>());
     kit.service("bank", |_: Json<()>| Reply::After(SECOND, Json(json!({"payment": 7, "fee": 1}))));
     kit.invoke("wallet/w", "pay", ()).unwrap();
     deploy::<First>(&mut kit);
+    kit
+}
+
+#[test]
+#[should_panic(expected = "the outcome of a paid effect is parked")]
+fn known_issue_an_open_effect_ends_after_a_build_drops_an_unused_field_of_its_answer() {
+    let kit = with_a_dropped_field();
+    assert!(kit.parked().is_empty(), "the outcome of a paid effect is parked");
+    assert_eq!(heard(&kit), ["Performed"]);
+}
+
+#[test]
+fn an_open_effect_ends_once_a_hook_drops_an_unused_field_of_its_answer() {
+    let mut kit = with_a_dropped_field();
     let [parked] = kit.parked() else { panic!("the outcome was not parked") };
     assert!(parked.why.to_string().contains("App::upgrade::<wire::First>"), "{parked:?}");
     kit.deploy(build::<First>().upgrade::<First>(|stored| Ok(stored.replace(r#""fee":1,"#, ""))));

@@ -273,6 +273,20 @@ mod tests {
         assert_eq!(Vec::from_iter(schemas), [1, 2, 0, 2]);
     }
 
+    /// A build that lacks the field then passes its check, and cannot read that entity.
+    #[test]
+    #[should_panic(expected = "the sample misses the field")]
+    fn known_issue_a_field_that_was_added_with_no_new_schema_is_in_the_sample() {
+        let mut rig = Rig::new();
+        for number in 0..GROUP_VALUES {
+            store(&mut rig, &format!("account/{number}"), 1, "{}", vec![]);
+        }
+        store(&mut rig, "account/new", 1, r#"{"hold":5}"#, vec![]);
+        let sample = pages(&mut rig).concat();
+        assert!(sample.len() >= GROUP_VALUES);
+        assert!(sample.iter().any(|it| it.bytes != "{}"), "the sample misses the field");
+    }
+
     #[test]
     fn a_deletion_that_a_restore_has_queued_asks_nothing_of_a_build() {
         let mut sampler = Sampler { cursor: Cursor::default(), values: Vec::new(), bytes: 0 };

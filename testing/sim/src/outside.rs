@@ -76,8 +76,12 @@ pub(crate) struct BankCall {
     has_stalled: bool,
 }
 
+/// Given a claim and its sender. It may end that attempt before the bank sees it.
+type Obstacle = Box<dyn Fn(&Claim, Host) -> Option<Fate>>;
+
 pub(crate) struct Outside {
     pub services: Services,
+    pub obstacle: Option<Obstacle>,
     pub deduplicates: bool,
     /// What the operator has declared about the bank, pauses aside.
     pub policy: ServicePolicy,
@@ -118,6 +122,7 @@ impl Outside {
         let (pushed, webhooks, sent, mangled, doubted) = Default::default();
         Self {
             services: Services::SOUND,
+            obstacle: None,
             deduplicates,
             policy,
             payouts,
@@ -164,6 +169,11 @@ impl Outside {
     pub fn call_bank(&mut self, world: &mut World, from: Port, claim: Claim) -> Result<(), Unsent> {
         if world.happens(self.services.bank_unreachable) {
             return Err(Unsent::Unreachable("the connection was refused".into()));
+        }
+        if let Some(fate) = self.obstacle.as_ref().and_then(|it| it(&claim, from.host)) {
+            let report = ClaimReport::new(claim.token, claim.key, fate);
+            world.remind(self.services.connect, from, Chore::EffectEnded(report));
+            return Ok(());
         }
         self.sent.push(claim.key);
         self.archive.iter_mut().for_each(|archive| archive.note_sent(&claim));
@@ -262,7 +272,7 @@ impl Outside {
     }
 }
 
-fn respond(status: u16, body: &str) -> bytes::Bytes {
+pub(crate) fn respond(status: u16, body: &str) -> bytes::Bytes {
     let mut response = HttpResponse::new(status, body.to_owned());
     response.headers.push((CONTENT_DIGEST.into(), content_digest(body.as_bytes())));
     response.to_bytes().expect("a response always encodes")

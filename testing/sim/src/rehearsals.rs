@@ -29,6 +29,11 @@ pub struct Rehearsal {
 impl Cluster {
     /// Runs copies of the disks as they are now, and returns them. No time passes for this cluster.
     pub fn rehearse(&mut self, rehearsal: Rehearsal) -> Vec<Image> {
+        self.rehearse_and(rehearsal, |_| {})
+    }
+
+    /// `look` is shown the copies' cluster at its end.
+    fn rehearse_and(&mut self, rehearsal: Rehearsal, look: impl FnOnce(&mut Self)) -> Vec<Image> {
         tracing::info!(?rehearsal, "fault: a rehearsal");
         let plan =
             Plan { seed: self.world.dice.random(), shows_events: false, ..self.plan.clone() };
@@ -38,7 +43,9 @@ impl Cluster {
                 keeper.drive.lock().image = self.image(original.host).copied();
                 keeper.versions = original.versions;
             }
-            copy.run_rehearsal(rehearsal)
+            let disks = copy.run_rehearsal(rehearsal);
+            look(&mut copy);
+            disks
         })
     }
 
@@ -128,4 +135,32 @@ impl Cluster {
         }
         self.keepers().into_iter().map(|keeper| self.image(keeper)).collect()
     }
+}
+
+/// One worker restarts with the file of fences that it would have if the rehearsal had reached it.
+#[test]
+#[should_panic(expected = "production has stopped")]
+fn known_issue_production_goes_on_after_a_rehearsals_recovery_has_reached_a_worker() {
+    let serves_if = |is_reached| {
+        let mut cluster = Cluster::start(Plan::calm(0));
+        let (worker, mut fences) = (cluster.workers()[0], Vec::new());
+        cluster.run_for(SECOND);
+        let rehearsal = Rehearsal { starts: 1, deposits: 1, recovers: true, loses: None };
+        cluster.rehearse_and(rehearsal, |copy| {
+            copy.run_for(5 * SECOND);
+            copy.kill(worker);
+            fences = copy.worker(worker).saved_fences.clone();
+        });
+        cluster.kill(worker);
+        if is_reached {
+            cluster.worker(worker).saved_fences = fences;
+        }
+        cluster.restart(worker);
+        cluster.run_for(10 * SECOND);
+        cluster.read("ann");
+        cluster.await_calls();
+        !cluster.history().reads.is_empty()
+    };
+    assert!(serves_if(false));
+    assert!(serves_if(true), "production has stopped");
 }

@@ -170,11 +170,24 @@ impl Cluster {
     }
 
     pub fn withhold_logs(&mut self, shards: Vec<ShardId>, keeper: Host) {
+        self.withhold_logs_on(shards, move |link| link.contains(&keeper));
+    }
+
+    /// Keeps one shard's log from all keepers, so that it alone has no leader until the next `tamper`.
+    pub fn stop_shard(&mut self, shard: ShardId) {
+        self.withhold_logs_on(vec![shard], |_| true);
+    }
+
+    fn withhold_logs_on(
+        &mut self,
+        shards: Vec<ShardId>,
+        is_cut: impl Fn([Host; 2]) -> bool + 'static,
+    ) {
         self.tamper(move |from, to, message| {
             let is_its_log =
                 shards.iter().any(|it| message.pointer("/Replica/0") == Some(&it.0.into()))
                     && message.pointer("/Replica/1/Log").is_some();
-            if is_its_log && [from, to].contains(&keeper) {
+            if is_its_log && is_cut([from, to]) {
                 *message = "Pong".into();
             }
         });
@@ -310,6 +323,12 @@ impl Cluster {
         let (keeper, newest) = (&self.keepers[keeper.index()], self.newest_view());
         // On an old view, it may not yet know of all the shards that it holds.
         keeper.is_ready() && keeper.lanes().all(|lane| lane.view().placement == newest.placement)
+    }
+
+    /// As `/healthz/voting` answers, which keeps a keeper in the chart's service.
+    pub fn is_voting(&self, keeper: Host) -> bool {
+        let mut lanes = self.keepers[keeper.index()].lanes();
+        lanes.all(|lane| lane.is_ready() || lane.keeps_its_votes())
     }
 
     /// Whether a keeper that was asked to drain may now stop.

@@ -1,7 +1,9 @@
 //! One entity type in two builds of one schema. The second adds a note, which the first carries along.
 
 use serde::{Deserialize, Serialize};
-use twinrun_sdk::{App, Context, Key, Result, State};
+use twinrun_sdk::{App, Context, Key, Outcome, Result, State};
+
+use crate::notice::Notice;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,7 +52,10 @@ pub fn add_without_notes(app: App) -> App {
 }
 
 pub fn add_with_notes(app: App) -> App {
-    add_handlers::<NotedTill>(app).public("annotate", annotate)
+    add_handlers::<NotedTill>(app)
+        .public("annotate", annotate)
+        .public("announce", announce)
+        .outcome("announced", announced)
 }
 
 fn add_handlers<S: HasBalance>(app: App) -> App {
@@ -62,6 +67,16 @@ fn add_handlers<S: HasBalance>(app: App) -> App {
 
 async fn annotate(cx: Context<NotedTill>, note: Note) -> Result<()> {
     cx.state().await.note = Some(note);
+    Ok(())
+}
+
+/// Issues an effect whose outcome the first build has no handler for.
+async fn announce(cx: Context<NotedTill>, (): ()) -> Result<()> {
+    cx.effect(Notice {}, announced);
+    Ok(())
+}
+
+async fn announced(_: Context<NotedTill>, _: Outcome<Notice>) -> Result<()> {
     Ok(())
 }
 

@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use twinrun_sdk::http::{HttpRequest, HttpResponse};
-use twinrun_sdk::{App, Context, Effect, Finding, Key, Outcome, Result, State};
+use twinrun_sdk::{App, Context, Key, Outcome, Result, State};
 
 use crate::annotated::{add_with_notes, add_without_notes};
+use crate::notice::Notice;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Purse<const SCHEMA: u32> {
@@ -58,26 +58,6 @@ async fn add<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, _: ()) -> Result<Cou
 async fn add_after<const SCHEMA: u32>(cx: Context<Purse<SCHEMA>>, ms: u64) -> Result<Counted> {
     cx.sleep(Duration::from_millis(ms)).await;
     add(cx, ()).await
-}
-
-/// Any answer of the bank will do. It outlasts a test's pause of that service on the slowest host.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Notice {}
-
-impl Effect for Notice {
-    const SERVICE: &'static str = "bank";
-    const TIMEOUT: Duration = Duration::from_secs(240);
-
-    type Request = HttpRequest;
-    type Answer = HttpResponse;
-
-    fn request(&self) -> HttpRequest {
-        HttpRequest::post("/notices")
-    }
-
-    fn judge(_: &HttpResponse) -> Finding {
-        Finding::Performed
-    }
 }
 
 /// Adds one coin after an inline effect.

@@ -26,6 +26,7 @@ pub mod drifting;
 pub mod evolving;
 pub mod harmful;
 pub mod lossy;
+mod notice;
 pub mod personal;
 pub mod reminding;
 pub mod routed;

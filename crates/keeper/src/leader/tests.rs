@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use twinrun_proto::admin::{AdminAnswer, Intervention, SendAction, ShardAsk};
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::request::{Origin, Purpose, Request};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
 use twinrun_proto::tape::Tape;
@@ -312,17 +314,47 @@ fn large_questions_leave_room_for_small_ones() {
     }
 }
 
-#[test]
-fn recalls_that_are_put_off_read_a_bounded_number_of_rows() {
-    use twinrun_proto::dated::KeyId;
-    use twinrun_proto::proof::{Conclusion, End};
-
-    let (large, small) = (KeyId::of(&account(0), "large"), KeyId::of(&account(0), "small"));
+/// A book in which a key has made 1,000 sends, and that key.
+fn with_a_large_key() -> (Book, KeyId) {
+    let large = KeyId::of(&account(0), "large");
     let sends = (0..1000).map(|position| (STREAM.to, position)).collect();
     let (result, version, copies) = Default::default();
     let end = End::Committed { result, version, copies, sends };
     let mut book = Book::default();
     book.conclude(large.id, &Conclusion { end, ..Conclusion::cancelled(0) });
+    (book, large)
+}
+
+/// Whether another client's question of this size is taken after one client's recalls of that key.
+fn has_room_beside_recalls(recalls: u64, answer_bytes: usize) -> bool {
+    let (book, large) = with_a_large_key();
+    let (env, mut state) = keeper_with(book);
+    let out = &mut Out::new(&env.config, env.view.clone());
+    let mut questions = Proposal::new(STREAM.to, 1).questions;
+    for call in 0..recalls {
+        let recall = (Asker::Client(crate::ClientId(1), call), large);
+        questions.admit_recall(&env, recall, &mut state.tables, out).unwrap();
+    }
+    questions.admit(&env, Asker::Client(crate::ClientId(2), 0), answer_bytes, out)
+}
+
+#[test]
+#[should_panic(expected = "another client's history gets 503")]
+fn known_issue_one_clients_recalls_leave_room_for_anothers_large_question() {
+    assert!(has_room_beside_recalls(1, 128 << 10));
+    assert!(has_room_beside_recalls(16, 128 << 10), "another client's history gets 503");
+}
+
+#[test]
+#[should_panic(expected = "another client's read gets 503")]
+fn known_issue_a_flood_of_one_clients_recalls_leaves_room_for_anothers_small_question() {
+    assert!(has_room_beside_recalls(16, 100));
+    assert!(has_room_beside_recalls(1500, 100), "another client's read gets 503");
+}
+
+#[test]
+fn recalls_that_are_put_off_read_a_bounded_number_of_rows() {
+    let ((book, large), small) = (with_a_large_key(), KeyId::of(&account(0), "small"));
     let (env, mut state) = keeper_with(book);
     let out = &mut Out::new(&env.config, env.view.clone());
     let mut questions = Proposal::new(STREAM.to, 1).questions;

@@ -151,17 +151,30 @@ fn a_handler_that_spares_some_machines_gets_none_of_the_others_a_strike() {
 }
 
 /// The order of a small static `HashMap` is drawn once in each process, so some workers share one.
+fn quarantined_for_a_handler_that_differs_by_process(copies: u8) -> Vec<usize> {
+    let mut rig = Rig::new(copies, 6);
+    rig.view.protocol = Version::CONCLUSIVE_QUARANTINES;
+    for round in 0..10 {
+        rig.invoke(&round.to_string(), "leak", "\"half of the hosts\"");
+        rig.run_for(ms(11_000));
+    }
+    assert!(rig.divergences() > 0);
+    rig.quarantined()
+}
+
 #[test]
 fn a_handler_that_differs_by_process_costs_at_most_a_fifth_of_the_machines() {
     for copies in [2, 3] {
-        let mut rig = Rig::new(copies, 6);
-        rig.view.protocol = Version::CONCLUSIVE_QUARANTINES;
-        for round in 0..10 {
-            rig.invoke(&round.to_string(), "leak", "\"half of the hosts\"");
-            rig.run_for(ms(11_000));
-        }
-        assert!(rig.divergences() > 0 && rig.quarantined().len() <= 1, "{:?}", rig.quarantined());
+        let quarantined = quarantined_for_a_handler_that_differs_by_process(copies);
+        assert!(quarantined.len() <= 1, "{quarantined:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a sound machine is quarantined")]
+fn known_issue_a_handler_that_differs_by_process_costs_no_machine() {
+    let quarantined = quarantined_for_a_handler_that_differs_by_process(3);
+    assert!(quarantined.is_empty(), "a sound machine is quarantined");
 }
 
 #[test]

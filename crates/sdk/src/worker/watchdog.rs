@@ -451,34 +451,60 @@ mod tests {
         }
     }
 
+    /// The request that is named when a closure of request 1 blocks, and then a handler of request 2.
+    /// They go on once `held` is dropped.
+    #[cfg(target_os = "linux")]
+    fn named_for_a_hang<Guard>(held: Guard, [closure, handler]: [&(dyn Fn() + Sync); 2]) -> u64 {
+        let watchdog = Watchdog::new(usize::MAX / 2);
+        let alarm_within = |ticks| (0..ticks).find_map(|_| watchdog.inspect(|_| None));
+        std::thread::scope(|scope| {
+            let _held = held;
+            for (request, code, patience, ticks, alarm) in
+                [(1, closure, 600, 10, None), (2, handler, 50, 60, Some(Alarm::Hung))]
+            {
+                let pulse = watchdog.watch(patience * TICK);
+                pulse.work_for(Seal(request).into());
+                let waiter = pulse.clone();
+                scope.spawn(move || waiter.during(code));
+                while !pulse.is_running() || thread_time::awaited_lock(pulse.thread()).is_none() {
+                    std::thread::yield_now();
+                }
+                assert_eq!(alarm_within(ticks), alarm);
+            }
+            watchdog.name_culprit(Alarm::Hung);
+        });
+        (1..=2).find(|it| watchdog.culprit() == Some((Seal(*it).into(), Harm::Hung))).unwrap()
+    }
+
     /// Leaders withhold only what is named, so an unnamed closure would start again on each new process.
     #[cfg(target_os = "linux")]
     #[test]
     fn an_older_closure_is_named_for_a_hang_only_if_both_wait_for_one_lock() {
         for (handlers_lock, named) in [(0, 1), (1, 2)] {
-            let watchdog = Watchdog::new(usize::MAX / 2);
-            let locks = [(); 2].map(std::sync::Mutex::new);
-            let alarm_within = |ticks| (0..ticks).find_map(|_| watchdog.inspect(|_| None));
-            std::thread::scope(|scope| {
-                let _held = locks.each_ref().map(|lock| lock.lock());
-                let block = |request, patience, lock: usize| {
-                    let (pulse, lock) = (watchdog.watch(patience), &locks[lock]);
-                    pulse.work_for(Seal(request).into());
-                    let waiter = pulse.clone();
-                    scope.spawn(move || waiter.during(|| drop(lock.lock())));
-                    while !pulse.is_running() || thread_time::awaited_lock(pulse.thread()).is_none()
-                    {
-                        std::thread::yield_now();
-                    }
-                };
-                block(1, 600 * TICK, 0);
-                assert_eq!(alarm_within(10), None);
-                block(2, 50 * TICK, handlers_lock);
-                assert_eq!(alarm_within(60), Some(Alarm::Hung));
-                watchdog.name_culprit(Alarm::Hung);
-            });
-            assert_eq!(watchdog.culprit(), Some((Seal(named).into(), Harm::Hung)));
+            let locks = &[(); 2].map(std::sync::Mutex::new);
+            let held = locks.each_ref().map(|lock| lock.lock());
+            let [closure, handler] = [0, handlers_lock].map(|it| move || drop(locks[it].lock()));
+            assert_eq!(named_for_a_hang(held, [&closure, &handler]), named);
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    #[should_panic(expected = "the sound handler is named")]
+    fn known_issue_a_closure_that_hangs_while_it_holds_a_handlers_lock_is_named() {
+        let [shared, other] = [(); 2].map(std::sync::Mutex::new);
+        let closure = || drop([shared.lock(), other.lock()]);
+        let named = named_for_a_hang(other.lock(), [&closure, &|| drop(shared.lock())]);
+        assert_eq!(named, 1, "the sound handler is named");
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    #[should_panic(expected = "the sound handler is named")]
+    fn known_issue_an_older_closure_that_waits_for_the_same_lock_of_parking_lot_is_named() {
+        let lock = Mutex::new(());
+        let wait = || drop(lock.lock());
+        assert_eq!(named_for_a_hang(lock.lock(), [&wait, &wait]), 1, "the sound handler is named");
     }
 
     #[cfg(target_os = "linux")]

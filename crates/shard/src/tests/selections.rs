@@ -49,14 +49,34 @@ fn assert_damage_shows(count: impl Fn(&mut Rig) -> Result<usize, Damaged>) {
     assert_eq!(count(&mut rig), Ok(3));
 }
 
+fn count_listed(rig: &mut Rig) -> Result<usize, Damaged> {
+    let (prefix, after) = ("account/".into(), String::new());
+    let ask = NamesAsk { listing: 0, prefix, after, limit: 9, caught_up: None };
+    let mut task = rig.state.tables.first_names(&ask, 1000)?;
+    Ok(finish(|| task.poll())?.stored.after(&[]).len())
+}
+
 #[test]
 fn no_listing_comes_of_a_lost_or_stale_row() {
-    assert_damage_shows(|rig| {
-        let (prefix, after) = ("account/".into(), String::new());
-        let ask = NamesAsk { listing: 0, prefix, after, limit: 9, caught_up: None };
-        let mut task = rig.state.tables.first_names(&ask, 1000)?;
-        Ok(finish(|| task.poll())?.stored.after(&[]).len())
+    assert_damage_shows(count_listed);
+}
+
+/// A damaged row of the idempotency keys shows whether a listing reads their table.
+#[test]
+#[should_panic(expected = "it reads the whole store")]
+fn known_issue_the_first_listing_after_a_restart_reads_no_idempotency_key() {
+    let mut rig = Rig::new();
+    let items = deposit(&mut rig, "ann", "1");
+    rig.apply(items);
+    let rows = rig.store.rows();
+    let key = &rows.iter().find(|row| row.table == Table::Ids).unwrap().key;
+    let mut restarted = Rig::holding(SHARD, SHAPE, *rig.state.head(), &rows);
+    let [before, after] = [&mut rig, &mut restarted].map(|rig| {
+        rig.store.put(Table::Ids, key, None);
+        count_listed(rig)
     });
+    assert_eq!(before, Ok(1));
+    assert_eq!(after, Ok(1), "it reads the whole store");
 }
 
 #[test]

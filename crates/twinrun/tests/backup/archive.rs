@@ -459,6 +459,30 @@ fn a_shard_that_is_down_holds_no_other_shards_effects_and_a_restore_lists_those(
 }
 
 #[test]
+#[should_panic(expected = "it waits for the shards that have no leader")]
+fn known_issue_after_a_full_stop_a_shard_that_is_down_holds_no_other_shards_effects() {
+    let (_dir, _, mut site, dead, _) = start_five_keepers();
+    // After a full stop, a shard needs all three of its keepers.
+    let view = site.runtime.block_on(site.client.admin().directory_view()).unwrap();
+    let keeps_all = |account: &String| {
+        let shard = view.shard_of(&format!("account/{account}").parse().unwrap());
+        view.replicas(shard).all(|it| !dead.contains(&view.name_of(it).to_string()))
+    };
+    let account = (100..200).map(|it| it.to_string()).find(keeps_all).unwrap();
+    site.fund(&account, 100);
+    let keepers = Vec::from_iter((0..5).map(|nth| format!("keeper-{nth}")));
+    keepers.iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
+    keepers.iter().filter(|it| !dead.contains(it)).for_each(|it| site.cluster.restart(it).unwrap());
+    site.invoke(&format!("account/{account} payout"), "meanwhile", payout(1));
+    // Partial cuts begin after 3 s. A slow host cannot make this test pass, as the payout never leaves.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    let paid_meanwhile = site.payouts();
+    dead.iter().for_each(|keeper| site.cluster.restart(keeper).unwrap());
+    eventually("it is paid in the end", || site.payouts() == 1);
+    assert_eq!(paid_meanwhile, 1, "it waits for the shards that have no leader");
+}
+
+#[test]
 fn a_damaged_missing_or_foreign_object_is_refused_by_name() {
     let (dir, archive, site) = start("24h");
     let time = await_archive(&site);

@@ -153,13 +153,36 @@ async fn no_removal_hands_the_entities_to_a_build_that_cannot_read_them() {
     assert_ne!(active_build(&lab).await, build);
 }
 
-#[tokio::test]
-async fn a_corrected_build_can_be_tried_in_place_of_one_that_has_migrated_entities() {
+/// A faulty build is on trial for all entities. Also gives the corrected one.
+async fn with_a_trial_to_correct() -> (Lab, String) {
     let mut lab = start(12, &[]).await;
     assert!(choose(&lab, &active_build(&lab).await, Deployment::Activate).await);
     let faulty = Program::new("faulty", true).deploy(&mut lab, 4..8).await;
     assert!(choose(&lab, &faulty, Deployment::Try(100)).await);
     let corrected = Program::new("corrected", true).deploy(&mut lab, 8..12).await;
+    (lab, corrected)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the corrected trial is refused")]
+async fn known_issue_a_corrected_build_can_be_tried_while_an_effect_of_the_first_trial_is_open() {
+    let (lab, corrected) = with_a_trial_to_correct().await;
+    operate(&lab, "service pause bank").await;
+    // The active build lacks the handler, and gets the call if the trial's workers seem to be down.
+    let announce = Invocation::new("till/a".parse().unwrap(), "announce", "k", &()).unwrap();
+    eventually("the trial runs it", async || {
+        lab.client.invoke::<()>(announce.clone()).await.is_ok()
+    })
+    .await;
+    await_payout(&lab).await;
+    let is_allowed = choose(&lab, &corrected, Deployment::Try(1)).await;
+    assert!(choose(&lab, &corrected, Deployment::Try(100)).await);
+    assert!(is_allowed, "the corrected trial is refused");
+}
+
+#[tokio::test]
+async fn a_corrected_build_can_be_tried_in_place_of_one_that_has_migrated_entities() {
+    let (lab, corrected) = with_a_trial_to_correct().await;
     let add_to_all = async |coins: u64| {
         for key in 0..10 {
             let add = Invocation::new(purse(key), "add", &coins.to_string(), &()).unwrap();

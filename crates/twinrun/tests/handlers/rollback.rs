@@ -1,8 +1,12 @@
 //! A rollback strands no entity unless it is forced.
 
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::FutureExt;
 use serde_json::{Value, json};
 use twinrun_client::admin::Deployment;
-use twinrun_client::{Error, Invocation};
+use twinrun_client::{Error, Invocation, Patience};
 use twinrun_proto::{Entity, ShardId};
 use twinrun_specimens::evolving::Counted;
 
@@ -91,6 +95,33 @@ async fn work_that_the_withdrawn_build_has_begun_stores_no_later_schema_after_it
         Err(error) => panic!("{error}"),
     };
     assert_eq!(added.result, Counted { coins: 2, schema });
+}
+
+#[tokio::test]
+#[should_panic(expected = "a rollback that is refused stops other calls")]
+async fn known_issue_calls_go_on_while_a_rollback_is_refused_for_an_inline_effect() {
+    let (lab, _workers, build) = activate_new_schema().await;
+    operate(&lab, "service pause bank").await;
+    let (client, notice) =
+        (lab.client.clone(), Invocation::new(purse("old"), "add_after_notice", "k", &()));
+    let _waiting = tokio::spawn(async move { client.invoke::<Counted>(notice.unwrap()).await });
+    await_payout(&lab).await;
+
+    // The rollback runs in this client, and a whole call comes between any two of its steps.
+    let mut rollback = pin!(refusal(&lab, &build, Deployment::RollBack));
+    let client = lab.client.with_patience(Patience::yielding(Duration::from_secs(60)));
+    for key in 0.. {
+        if let Some(why) = rollback.as_mut().now_or_never() {
+            return assert!(why.contains("inline effects (1 of them)"), "{why}");
+        }
+        let (account, input) = (Entity::new("account", "a").unwrap(), json!({"amount": 1}));
+        let deposit = Invocation::new(account, "deposit", &key.to_string(), &input).unwrap();
+        let answer = format!("{:?}", client.invoke::<Value>(deposit).await);
+        assert!(
+            !answer.contains("is being withdrawn"),
+            "a rollback that is refused stops other calls: {answer}"
+        );
+    }
 }
 
 /// As after an upgrade, when nothing but the new build can resume what the old one has suspended.

@@ -7,7 +7,7 @@ use twinrun_client::{Answer, Invocation, Patience};
 use twinrun_proto::admin::{AdminAnswer, EffectState, ShardAsk};
 use twinrun_proto::commits::{FeedAsk, FeedPosition, PastAsk};
 use twinrun_proto::fault::{Fault, FaultKind};
-use twinrun_proto::lists::ListAsk;
+use twinrun_proto::lists::{List, ListAsk};
 use twinrun_proto::{Name, ShardId};
 
 use super::handlers::Leg;
@@ -103,4 +103,22 @@ fn a_question_about_one_effect_waits_for_no_other_entitys_loan() {
         assert!(matches!(answer, Some(AdminAnswer::Effect(_))), "{answer:?}");
         assert_eq!(cluster.tally().marks.get("a loan is probed for a reader"), None);
     }
+}
+
+#[test]
+#[should_panic(expected = "the lender gives no list")]
+fn known_issue_a_shard_lists_its_effects_while_an_entity_is_lent_to_a_shard_with_no_leader() {
+    let has_list_after = |hops: u32| {
+        let (mut cluster, purses) = two_shards(0);
+        if hops > 0 {
+            cluster.call_within(cluster.plan.latency * hops, &purses, 1);
+        }
+        cluster.stop_shard(ShardId(0));
+        cluster.run_for(5 * SECOND);
+        let ask = List::Effects(EffectState::Pending).page(Default::default(), 10);
+        cluster.ask_shard(Patience::insisting(10 * SECOND), ShardId(1), ask).is_some()
+    };
+    assert!(has_list_after(0));
+    // The shard stops at each step of the call, and has the loan at some.
+    assert!((1..20).all(has_list_after), "the lender gives no list");
 }

@@ -12,7 +12,7 @@ use crate::workload::PATIENT;
 use crate::{Cluster, Services};
 
 /// Tries build 2. Gives a puppet that the trial has written, and those outside its share.
-fn start_trial(cluster: &mut Cluster) -> (String, Vec<String>) {
+pub(super) fn start_trial(cluster: &mut Cluster) -> (String, Vec<String>) {
     let trial = Trial { build: BuildId(2), percent: 10 };
     cluster.enact(Change::TryBuild(trial));
     let (mut inside, outside): (Vec<_>, Vec<_>) =
@@ -156,7 +156,7 @@ fn a_paid_call_ends_at_once_if_the_new_build_begins_it_with_a_prelude() {
     }
 }
 
-fn begin_paying(cluster: &mut Cluster, key: &str, steps: &[Step]) -> Question {
+pub(super) fn begin_paying(cluster: &mut Cluster, key: &str, steps: &[Step]) -> Question {
     cluster.set_services(Services { bank: 2 * SECOND, ..Services::SOUND });
     let paying = cluster.cue(key, steps);
     cluster.begin_after(SECOND / 10, paying.clone());

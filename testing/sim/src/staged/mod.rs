@@ -5,6 +5,7 @@
 mod builds;
 mod calls;
 mod deletions;
+mod known_issues;
 mod lookups;
 pub mod puppets;
 pub mod stage;

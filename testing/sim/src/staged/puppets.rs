@@ -39,6 +39,8 @@ pub enum Step {
     Call(Name),
     Post(Name),
     Send(Name),
+    /// Starts a chain of postings to itself, which has no end.
+    Churn,
     Pay,
     PayNow,
     Hang,
@@ -70,6 +72,10 @@ impl<const B: u64> Effect for Payment<B> {
         BankPayout::judge(answer)
     }
 
+    fn try_later(answer: &HttpResponse) -> bool {
+        BankPayout::try_later(answer)
+    }
+
     fn lookup(&self, key: &str) -> Option<HttpRequest> {
         self.0.lookup(key)
     }
@@ -81,6 +87,7 @@ pub fn app<const B: u64, const S: u32>() -> App {
         .query("rehearse", rehearse::<B, S>)
         .internal("grow", grow::<B, S>)
         .posting("collect", collect::<B, S>)
+        .posting("churn", churn::<B, S>)
         .outcome("paid", paid::<B, S>)
         .repair("orphaned", orphaned::<B, S>)
         .deletion(async |_: Context<Puppet<B, S>>, ()| Ok(()))
@@ -100,6 +107,7 @@ async fn play<const B: u64, const S: u32>(
             Step::Call(key) => cx.call(&key, grow::<B, S>, 1).await?,
             Step::Post(key) => cx.post(&key, collect::<B, S>, 1),
             Step::Send(key) => _ = cx.send(&key, grow::<B, S>, 1),
+            Step::Churn => churn(cx.clone(), ()).await,
             Step::Pay => cx.effect(Payment::of(cx.key()), paid::<B, S>),
             Step::PayNow => {
                 _ = cx.effect_now(Payment::of(cx.key()), paid::<B, S>, orphaned::<B, S>).await
@@ -123,6 +131,10 @@ async fn rehearse<const B: u64, const S: u32>(
 
 async fn collect<const B: u64, const S: u32>(cx: Context<Puppet<B, S>>, bytes: usize) {
     cx.state().await.text += &"x".repeat(bytes);
+}
+
+async fn churn<const B: u64, const S: u32>(cx: Context<Puppet<B, S>>, (): ()) {
+    cx.post(cx.key(), churn::<B, S>, ());
 }
 
 async fn grow<const B: u64, const S: u32>(cx: Context<Puppet<B, S>>, bytes: usize) -> Result<()> {

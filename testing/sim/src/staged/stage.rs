@@ -13,7 +13,7 @@ use crate::hosts::{Job, Purpose};
 use crate::{Cluster, Plan};
 
 pub const SECOND: Duration = Duration::from_secs(1);
-const PATIENCE: Patience = Patience::yielding(Duration::from_secs(20));
+pub const PATIENCE: Patience = Patience::yielding(Duration::from_secs(20));
 
 pub fn one_schema(build: BuildId) -> App {
     if build == BuildId(2) { app::<2, 1>() } else { app::<1, 1>() }
@@ -26,7 +26,10 @@ pub fn two_schemas(build: BuildId) -> App {
 
 /// One shard, and so many workers of build 1, which is active, of build 2, and so on.
 pub fn stage(program: fn(BuildId) -> App, workers: &[usize]) -> Cluster {
-    let mut plan = Plan::calm(0);
+    stage_on(Plan::calm(0), program, workers)
+}
+
+pub fn stage_on(mut plan: Plan, program: fn(BuildId) -> App, workers: &[usize]) -> Cluster {
     plan.workers = workers.iter().sum();
     plan.worker_machines = plan.workers;
     plan.tuning.split.rate_with_idle_keepers = f64::INFINITY;

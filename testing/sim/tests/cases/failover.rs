@@ -122,6 +122,18 @@ fn a_keeper_whose_link_is_too_slow_to_lead_is_tried_ever_more_seldom() -> Result
     cluster.audit()
 }
 
+/// On a busy host, each such try can stall its shards for seconds.
+#[test]
+#[should_panic(expected = "it is given the lead again")]
+fn known_issue_a_keeper_whose_link_stays_too_slow_is_not_given_the_lead_again() {
+    let mut cluster = funded(|_| {});
+    let slow = leader(&cluster);
+    cluster.set_uplink(slow, Some(40_000));
+    let led = leads_under_load(&mut cluster, slow, 20);
+    assert!(led.len() < 1000, "it has kept the lead");
+    assert!(led.windows(2).all(|it| it[1] - it[0] < 100), "it is given the lead again");
+}
+
 /// Each pass of the keeper that leads ann takes 25 ms. Gives the passes after which it still led her.
 fn leads_with_long_passes(other_accounts: usize) -> Vec<u32> {
     let mut cluster =

@@ -32,6 +32,7 @@ mod salvages;
 mod sends;
 mod snapshots;
 mod splits;
+mod stopped_shards;
 mod storms;
 mod stragglers;
 mod two_of_three;

@@ -140,22 +140,30 @@ fn the_time_that_an_invocation_is_put_off_adds_up_over_leaders_and_leaves_out_ou
     assert_eq!(story(Some((1, 290))), "a=1 b=1 put-off:15", "that was another tape");
 }
 
+/// Whether a suspended call is given up, if one of its tries fails after each of these pauses.
+fn expires_after(pauses: &[u64]) -> bool {
+    let mut rig = with_suspended_call(None);
+    rig.env.witnessed = Some(WitnessedTime::agreed(Timestamp(0) + 10 * limits::RESUME_TIME));
+    for (run, seconds) in ('a'..).zip(pauses) {
+        rig.env.now.moment = rig.env.now.moment + Duration::from_secs(*seconds);
+        rig.endings().poll().unwrap();
+        ["go", &format!("{run}:r")].into_iter().for_each(|word| rig.play(word));
+    }
+    rig.story.iter().any(|it| it == "expire")
+}
+
 #[test]
 fn an_outage_under_one_leader_counts_as_one_try_at_most() {
-    let story = |pauses: &[u64]| {
-        let mut rig = with_suspended_call(None);
-        rig.env.witnessed = Some(WitnessedTime::agreed(Timestamp(0) + 10 * limits::RESUME_TIME));
-        for (run, seconds) in ('a'..).zip(pauses) {
-            rig.env.now.moment = rig.env.now.moment + Duration::from_secs(*seconds);
-            rig.endings().poll().unwrap();
-            ["go", &format!("{run}:r")].into_iter().for_each(|word| rig.play(word));
-        }
-        rig.story.iter().any(|it| it == "expire")
-    };
-    assert!(!story(&[1, 1000, 1, 1]));
-    assert!(!story(&[1000, 1]));
-    assert!(!story(&[1, 60, 60, 60, 60, 58]));
-    assert!(story(&[1, 60, 60, 60, 60, 60]), "slow tries count in full");
+    assert!(!expires_after(&[1, 1000, 1, 1]));
+    assert!(!expires_after(&[1000, 1]));
+    assert!(!expires_after(&[1, 60, 60, 60, 60, 58]));
+    assert!(expires_after(&[1, 60, 60, 60, 60, 60]), "slow tries count in full");
+}
+
+#[test]
+#[should_panic(expected = "the outages fail the call")]
+fn known_issue_five_outages_under_one_leader_do_not_use_up_the_time_to_resume() {
+    assert!(!expires_after(&[1, 1000, 1000, 1000, 1000, 1000]), "the outages fail the call");
 }
 
 #[test]

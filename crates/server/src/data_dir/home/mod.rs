@@ -127,3 +127,15 @@ fn a_volume_that_nothing_tells_from_its_copy_is_at_home_only_until_a_reboot() {
         assert_eq!(record.difference(&home, next).is_none(), outlasts_reboot);
     }
 }
+
+#[test]
+#[should_panic(expected = "it is taken for a copy")]
+fn known_issue_a_folder_on_a_volume_with_no_serial_number_is_at_home_after_a_reboot() {
+    let (folder, [boot, next]) = (tempfile::tempdir().unwrap(), [1, 2].map(|it| Some(Seal(it))));
+    let dir = DataDir(folder.path().into());
+    let home = || Home { serials: Default::default(), ..dir.present_home(None).unwrap() };
+    dir.record_home(&HomeRecord::new(home(), boot)).unwrap();
+    let record = dir.recorded_home().unwrap().unwrap();
+    assert_eq!(record.difference(&home(), boot), None);
+    assert_eq!(record.difference(&home(), next), None, "it is taken for a copy");
+}

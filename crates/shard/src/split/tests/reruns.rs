@@ -248,6 +248,23 @@ fn no_delay_ends_the_doubt_on_a_shard_that_may_have_the_first_runs_timer() {
     }
 }
 
+/// The lost commits had not got as far as this send, so the other shard has only the one timer.
+#[test]
+#[should_panic(expected = "it is withheld a day later")]
+fn known_issue_a_standing_order_that_a_rerun_sets_on_another_shard_pays_in_the_end() {
+    let mut shards = Shards::new().at(Version::MARKED_RERUNS);
+    let (ann, payer) = (entity_of(PARENT), entity_of(OTHER));
+    shards.log_time();
+    assert!(shards.commit(PARENT, &ann, "order", vec![send(&ann, 1, None)]));
+    shards.recover(PARENT);
+    shards.pay_for_send(PARENT, vec![send(&payer, 2, None)]);
+    for _ in 0..24 {
+        shards.pay_for_send(OTHER, vec![send(&payer, 3, Some(60 * MINUTE))]);
+        shards.fire_after(OTHER, 61 * MINUTE);
+    }
+    assert_eq!(shards.pay_for_send(OTHER, vec![]), Pending, "it is withheld a day later");
+}
+
 #[test]
 fn an_archive_spares_neither_the_open_effects_nor_the_work_that_runs_again() {
     let mut shards = Shards::new().at(Version::MARKED_RERUNS);
