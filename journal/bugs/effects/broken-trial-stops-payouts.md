@@ -10,6 +10,6 @@
 
 **Cost.** A first try that follows a failure may go to the other build, whose answer the issuer may have to [hold up](deployment-parks-paid-effects.md#what-is-left).
 
-**What is left.** Both builds share one pace, and about half of the first tries still go to the trial. If its URL answers 429 or 503, a backlog of 300 held up other entities' payouts for up to 124 s. Release 0.3 starves them too. That has no test.
+**What is left.** Both builds share one pace, and about half of the first tries still go to the trial. If its URL answers 429 or 503, a backlog of 300 held up other entities' payouts for up to 124 s. Release 0.3 starves them too. `known_issue_a_trial_whose_workers_get_429_slows_no_payout_outside_its_share` in the simulator shows that.
 
 **Test.** `no_build_is_preferred_while_a_service_fails` in `crates/keeper/src/leader/effects/tests.rs`.

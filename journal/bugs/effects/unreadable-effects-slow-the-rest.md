@@ -1,6 +1,6 @@
 # Effects that no build can read slow their service's other effects
 
-This is open, and has no test.
+This is open. `known_issue_effects_that_no_build_can_read_slow_no_other_payout` in the simulator shows it.
 
 ## How it showed
 
