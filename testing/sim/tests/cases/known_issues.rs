@@ -111,6 +111,11 @@ fn a_disk_may_be_lost_while_another_is_moved() {
     cut_all(&mut cluster);
     cluster.swap_disk(moved, cluster.image(moved).copied());
     cluster.swap_disk(emptied, twinrun_sim::Image::default());
+    assert_serves_without_a_recovery(cluster);
+}
+
+/// Starts every node first.
+pub fn assert_serves_without_a_recovery(mut cluster: Cluster) {
     cluster.calm_down();
     cluster.run_for(15 * SECOND);
     let found = balance(&mut cluster);

@@ -5,7 +5,7 @@ use twinrun_check::{Answer, Operation};
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Host};
 
-use crate::known_issues::funded;
+use crate::known_issues::{assert_serves_without_a_recovery, funded};
 use crate::rehearsals::{cut_all, replace_disk};
 use crate::{SECOND, balance, deposit};
 
@@ -20,12 +20,7 @@ fn known_issue_two_voters_that_restart_together_go_on_beside_an_empty_disk() {
     cluster.run_for(SECOND);
     voters.into_iter().for_each(|voter| cluster.kill(voter));
     cluster.swap_disk(emptied, cluster.rejoined_disk());
-    cluster.calm_down();
-    cluster.run_for(15 * SECOND);
-    let found = balance(&mut cluster);
-    cluster.recover_all().unwrap();
-    assert_eq!(balance(&mut cluster), Some(1000), "a recovery has not ended the stop");
-    assert!(found.is_some(), "the shard has stopped");
+    assert_serves_without_a_recovery(cluster);
 }
 
 #[test]
