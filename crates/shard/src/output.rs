@@ -178,6 +178,8 @@ pub enum SendNote {
     Sent { by: Seal, to: Seal, bytes: usize },
     /// A send that no client waits for has cancelled a timer.
     Cancelled { by: Seal },
+    /// Such a send has issued effects, with outcome handlers of these kinds.
+    Issued { by: Seal, to: Vec<Seal> },
     /// This entity's parked sends should be tried at once.
     Retry(Entity),
     /// An operator wants this parked send tried at once.

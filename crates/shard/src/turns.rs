@@ -219,8 +219,7 @@ impl<'e> Turns<'_, 'e> {
         let (from, is_direct, mut undelayed) =
             (by.subject.entity.name, by.send.is_none(), Undelayed::new());
         let mut made = Offspring::default();
-        let relayed = by.send.as_ref().filter(|it| !it.send.is_direct && !commit.sends.is_empty());
-        let relay = relayed.map(|it| EncodedRequest::kind_by_name(it.send.to, it.send.handler));
+        let is_relay = self.note_offspring(by, from, commit)?;
         let cause = match cause {
             Some(it) if it.rerun.is_some() && acts(by, commit) => Some(it.after_acting()),
             _ => cause,
@@ -230,9 +229,6 @@ impl<'e> Turns<'_, 'e> {
                 let send: Outgoing = decode(send.encoded)?;
                 if let Some(cancelled) = send.cancelled_timer() {
                     self.inbox.cancel_timer(self.cx, &by.entity(), cancelled)?;
-                    relay
-                        .into_iter()
-                        .for_each(|by| self.cx.output.note(SendNote::Cancelled { by }));
                     continue;
                 }
                 let id = TimerId::new(by.subject.seal, place);
@@ -245,10 +241,6 @@ impl<'e> Turns<'_, 'e> {
                 send.handler == commit.handler && Entity::kind_of(send.to) == Entity::kind_of(from);
             made.passed_on += usize::from(send.delay.is_none() && !is_to_itself);
             made.bytes += send.encoded.len();
-            if let Some(by) = relay {
-                let to = EncodedRequest::kind_by_name(send.to, send.handler);
-                self.cx.output.note(SendNote::Sent { by, to, bytes: send.encoded.len() });
-            }
             if send.delay.is_some() {
                 continue;
             }
@@ -256,10 +248,40 @@ impl<'e> Turns<'_, 'e> {
             let id = self.outbox.post_encoded(self.cx, send.to, write)?;
             undelayed.push((id.stream.to, id.position));
         }
-        if made.bytes > 0 && relay.is_some() {
+        if made.bytes > 0 && is_relay {
             self.cx.output.note(SendNote::Relayed(made));
         }
         Ok(undelayed)
+    }
+
+    /// Tells the leader what a send that no client waits for has led to, by a commit to this entity.
+    /// Returns false if the invocation is no such send.
+    #[inline]
+    pub fn note_offspring(
+        &mut self,
+        of: &Admitted,
+        entity: &str,
+        commit: &CommitRef,
+    ) -> Result<bool, Damaged> {
+        let Some(relay) = of.send.as_ref().filter(|it| !it.send.is_direct) else {
+            return Ok(false);
+        };
+        let by = || EncodedRequest::kind_by_name(relay.send.to, relay.send.handler);
+        for send in commit.sends {
+            let is_cancellation = send.delay.is_some()
+                && decode::<Outgoing>(send.encoded)?.cancelled_timer().is_some();
+            let (by, to) = (by(), EncodedRequest::kind_by_name(send.to, send.handler));
+            self.cx.output.note(match is_cancellation {
+                true => SendNote::Cancelled { by },
+                false => SendNote::Sent { by, to, bytes: send.encoded.len() },
+            });
+        }
+        let issued = commit.effects_and_findings.as_deref();
+        if let Some((effects, _)) = issued.filter(|(effects, _)| !effects.is_empty()) {
+            let to = effects.iter().map(|it| EncodedRequest::kind_by_name(entity, &it.on_outcome));
+            self.cx.output.note(SendNote::Issued { by: by(), to: to.collect() });
+        }
+        Ok(true)
     }
 
     #[cold]

@@ -30,7 +30,7 @@ A new leader lets 32,768 more through, and those that are under way by then: in 
 
 **What is left.** A cycle is seen only by a shard that runs all of its handlers. Two handlers that each live on a few entities of different shards are slowed at most. Sharing the counts would take a message from every shard to every other.
 Timers count only once they are overdue, so those that are set far ahead still gather.
-A cycle by way of an atomic call or an effect's outcome is not stopped either, as two `known_issue_sends_that_double_by_way_of_…` tests show. No fix was tried. One by way of postings is stopped.
+A cycle by way of atomic calls, postings or [outcomes](sends-double-by-calls-and-outcomes.md) is stopped.
 
 **Tests.** `sends_that_double_stop_growing` and the five around it in `testing/sim/tests/cases/rooms.rs`, and those of `multipliers.rs`.
 The first was an expected failure that wanted a stop one second after the slowing. It now waits for the cap, and tries five handlers on one shard and on three.

@@ -427,8 +427,10 @@ impl Leader {
             turn_away(id, (&reply, message.into()), self.parts(), out);
         }
         let Sends { inbox, outbox, .. } = &self.sends;
-        let backlog =
-            || inbox.backlog() + outbox.backlog() + SendBacklog::of(self.timers.backlog(), 0);
+        let backlog = || SendBacklog {
+            effects: self.effects.claims.count(),
+            ..inbox.backlog() + outbox.backlog() + SendBacklog::of(self.timers.backlog(), 0)
+        };
         if self.budget.poll(now, backlog) {
             self.sends.warn_senders(out);
         }
@@ -779,6 +781,7 @@ impl Leader {
             }
             SendNote::Relayed(sends) => budget.brake.note_made(sends),
             SendNote::Sent { by, to, bytes } => budget.brake.note_sent(by, to, bytes),
+            SendNote::Issued { by, to } => budget.brake.multipliers.note_issued(by, to),
             SendNote::Cancelled { by } => budget.brake.note_cancelled(by),
             SendNote::RetryOne(send) => sends.inbox.retry_one(now, send),
             SendNote::Retry(entity) => sends.inbox.retry_now(now, &entity),

@@ -50,6 +50,9 @@ pub(super) fn register(app: App) -> App {
         .public("send_twice", send_twice)
         .public("pay_twice", pay_twice)
         .outcome("pay_again", pay_again)
+        .public("settle_all", settle_all)
+        .internal("settle", settle)
+        .outcome("report_back", report_back)
         .public("serve", serve)
         .internal("volley", volley)
         .public("fill_late_and_empty", fill_late_and_empty)
@@ -146,16 +149,40 @@ async fn send_twice(cx: Context<Sack>, (): ()) -> Result<()> {
 
 /// It doubles by way of effects' outcomes.
 async fn pay_twice(cx: Context<Sack>, (): ()) -> Result<()> {
-    for reference in ["first", "second"].map(String::from) {
+    two_payouts().into_iter().for_each(|payout| _ = cx.effect(payout, pay_again));
+    Ok(())
+}
+
+fn two_payouts() -> [BankPayout; 2] {
+    ["first", "second"].map(|reference| {
         let (account, destination) = (Sack::TYPE.into(), "iban".into());
         let amount = 1.try_into().expect("it is positive");
-        cx.effect(BankPayout { account, reference, amount, destination }, pay_again);
-    }
-    Ok(())
+        BankPayout { account, reference: reference.into(), amount, destination }
+    })
 }
 
 async fn pay_again(cx: Context<Sack>, _: Outcome<BankPayout>) -> Result<()> {
     cx.send(cx.key(), pay_twice, ());
+    Ok(())
+}
+
+async fn settle_all(cx: Context<Sack>, sacks: usize) -> Result<()> {
+    (0..sacks).for_each(|sack| {
+        _ = cx.send(&sack.to_string(), settle, true).after(Duration::from_millis(1))
+    });
+    Ok(())
+}
+
+/// It has the cycle of [`pay_twice`], but pays nothing when an outcome reports back.
+async fn settle(cx: Context<Sack>, is_due: bool) -> Result<()> {
+    for payout in two_payouts().into_iter().filter(|_| is_due) {
+        cx.effect(payout, report_back);
+    }
+    Ok(())
+}
+
+async fn report_back(cx: Context<Sack>, _: Outcome<BankPayout>) -> Result<()> {
+    cx.send(cx.key(), settle, false);
     Ok(())
 }
 

@@ -387,18 +387,31 @@ fn sends_that_double_by_way_of_postings_are_stopped() {
     expect_a_stop_of("post_twice");
 }
 
-/// A callee's sends are not counted as its caller's.
 #[test]
-#[should_panic(expected = "nothing stops them")]
-fn known_issue_sends_that_double_by_way_of_atomic_calls_are_stopped() {
+fn sends_that_double_by_way_of_atomic_calls_are_stopped() {
     expect_a_stop_of("call_twin");
 }
 
-/// An effect is not counted as a send to its outcome handler.
 #[test]
-#[should_panic(expected = "nothing stops them")]
-fn known_issue_sends_that_double_by_way_of_outcomes_are_stopped() {
+fn sends_that_double_by_way_of_outcomes_are_stopped() {
     expect_a_stop_of("pay_twice");
+}
+
+#[test]
+fn a_batch_of_payouts_whose_outcomes_report_back_is_never_stopped() {
+    for (shards, pause) in [(1, 0), (1, 5), (3, 0), (3, 5)] {
+        let mut cluster = funded(|it| (it.tuning.open_invocations, it.shape.shards) = (16, shards));
+        let before = cluster.executions();
+        cluster.start_on_sack(0, "settle_all", &1000);
+        cluster.run_for(SECOND / 2);
+        cluster.set_bank_paused(pause > 0);
+        cluster.run_for(pause * SECOND);
+        cluster.set_bank_paused(false);
+        cluster.run_for(SECOND);
+        assert!(comes_to_rest(&mut cluster, 300));
+        assert_eq!(count(&cluster, STOPPED), 0, "{shards} shards, paused for {pause} s");
+        assert!(cluster.executions() - before >= 3 * 5000, "some have not run");
+    }
 }
 
 /// The cap is 256 here.

@@ -4,6 +4,10 @@
 //! numbers than it has run. That excess is its *surplus*. A batch has none however large it is, as its
 //! payments end elsewhere. Nor has a periodic timer, which comes back once. So neither is ever stopped.
 //!
+//! An effect is a send to its outcome handler by way of a service, which may keep it for any time. So
+//! a batch whose outcomes only report back would seem to multiply for as long as its bank is slow.
+//! Effects therefore count only for the runs that outcomes have provably led to.
+//!
 //! A tree of sends that does end cannot be told from one that does not. Only an operator knows, and
 //! says so by resuming the handler.
 
@@ -19,6 +23,10 @@ const CRAWL: usize = 32;
 
 /// Through how many other handlers the way back is followed.
 const LONGEST_DETOUR: usize = 8;
+
+/// How many of one run's effects count. Two show that it multiplies, and a payroll's thousand must not
+/// weigh as much as a thousand runs.
+const COUNTED_EFFECTS: usize = 2;
 
 pub struct Multipliers {
     /// The surplus beyond which a handler is to blame for a backlog.
@@ -50,6 +58,17 @@ struct Tally {
     /// By the handler that they are for.
     made: Map<Seal, usize>,
     bytes: usize,
+    /// How many runs have issued effects, and those effects by their outcome handlers.
+    issuers: usize,
+    issued: Map<Seal, usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Growth {
+    /// What a window adds to a handler's surplus.
+    surplus: f64,
+    /// What share of its runs that issue effects come from the outcomes of its effects.
+    bred: f64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -95,6 +114,13 @@ impl Multipliers {
         window.bytes += bytes;
     }
 
+    /// One run has issued effects for these outcome handlers.
+    pub fn note_issued(&mut self, by: Seal, to: Vec<Seal>) {
+        let window = &mut self.handlers.entry(by).or_default().window;
+        window.issuers += 1;
+        to.into_iter().for_each(|to| *window.issued.entry(to).or_default() += 1);
+    }
+
     /// Whether no background send of this handler may start.
     #[inline]
     pub fn holds_back(&self, kind: Seal) -> bool {
@@ -131,43 +157,77 @@ impl Multipliers {
 
     pub fn end_window(&mut self, pressure: Pressure) {
         self.handlers.values_mut().for_each(|it| it.total.add(&it.window));
-        let growths = Vec::from_iter(self.handlers.keys().map(|it| (*it, self.growth_of(*it))));
+        let growth_of = |kind: &Seal| (*kind, self.growth_of(*kind, pressure.backlog));
+        let growths = Vec::from_iter(self.handlers.keys().map(growth_of));
         for (kind, growth) in growths {
             let handler = self.handlers.get_mut(&kind).expect("it was just listed");
             handler.judge(growth, pressure, (self.threshold as f64, self.cap as f64));
         }
         self.has_restrained = self.handlers.values().any(|it| it.pace != Pace::Free);
-        if !pressure.is_wary && self.handlers.values().all(|it| it.surplus < 1.) {
+        let is_at_ease = !pressure.is_wary && pressure.backlog.effects <= self.threshold;
+        if is_at_ease && self.handlers.values().all(|it| it.surplus < 1.) {
             self.handlers.clear();
         }
     }
 
-    /// What this window adds to a handler's surplus.
-    fn growth_of(&self, kind: Seal) -> f64 {
-        let window = &self.handlers[&kind].window;
+    fn growth_of(&self, kind: Seal, backlog: SendBacklog) -> Growth {
+        let Handler { window, total, .. } = &self.handlers[&kind];
         // What share of each handler's sends leads back to this one.
         let mut shares = Map::from_iter([(kind, 1.)]);
-        for _ in 0..if window.made.is_empty() { 0 } else { LONGEST_DETOUR } {
+        for _ in
+            0..if window.made.is_empty() && total.issued.is_empty() { 0 } else { LONGEST_DETOUR }
+        {
             for (other, Handler { total, .. }) in self.handlers.iter().filter(|it| *it.0 != kind) {
                 let share = total.returning(&shares) / total.ended.max(1) as f64;
                 shares.insert(*other, share.min(1.));
             }
         }
-        window.returning(&shares) - window.ended as f64
+        let bred = self.share_bred(kind, &shares, backlog);
+        let sends_for_each = |to: &Seal| match self.handlers.get(to) {
+            _ if *to == kind => 1.,
+            Some(Handler { total, .. }) => total.returning(&shares) / total.ended.max(1) as f64,
+            None => 0.,
+        };
+        let to_return = window.issued.iter().map(|(to, count)| *count as f64 * sends_for_each(to));
+        let by_effects = to_return.sum::<f64>().min((COUNTED_EFFECTS * window.issuers) as f64);
+        let surplus = window.returning(&shares) + bred * by_effects - window.ended as f64;
+        Growth { surplus, bred }
+    }
+
+    /// The least share of a handler's runs with effects that the outcomes of its effects have led to.
+    fn share_bred(&self, kind: Seal, shares: &Map<Seal, f64>, backlog: SendBacklog) -> f64 {
+        let total = &self.handlers[&kind].total;
+        let (mut own_outcomes, mut sent_back, mut untold) = (0, 0., 0);
+        for (to, issued) in &total.issued {
+            let told = self.handlers.get(to).map(|it| &it.total);
+            untold += issued.saturating_sub(told.map_or(0, |it| it.ended));
+            match told {
+                Some(it) if *to == kind => own_outcomes = it.ended,
+                Some(it) => sent_back += it.returning(shares),
+                None => {}
+            }
+        }
+        // What was sent back may still wait, unless the waiting sends are outcomes. And any run that
+        // has issued nothing may be one of those.
+        let may_wait = backlog.sends.saturating_sub(untold.saturating_sub(backlog.effects));
+        let came_back = own_outcomes as f64 + (sent_back - may_wait as f64).max(0.);
+        let idle = total.ended.saturating_sub(total.issuers) as f64;
+        ((came_back - idle) / total.issuers.max(1) as f64).clamp(0., 1.)
     }
 }
 
 impl Handler {
-    fn judge(&mut self, growth: f64, pressure: Pressure, (threshold, cap): (f64, f64)) {
+    fn judge(&mut self, growth: Growth, pressure: Pressure, (threshold, cap): (f64, f64)) {
         let Pressure { backlog, is_warned, is_fully_braked, .. } = pressure;
-        self.surplus = (self.surplus + growth).max(0.);
+        let effects = growth.bred * backlog.effects as f64;
+        self.surplus = (self.surplus + growth.surplus).max(0.);
         // What neither waits here nor floods a receiver has ended in other shards.
         if !is_warned {
-            self.surplus = self.surplus.min(backlog.sends as f64);
+            self.surplus = self.surplus.min(backlog.sends as f64 + effects);
         }
         let weight = self.total.weight();
         // The surplus may wait in other shards, and the backlog may be from before this leader.
-        self.waiting = (self.surplus * weight).max(backlog.weight() as f64);
+        self.waiting = (self.surplus * weight).max(backlog.weight() as f64 + effects);
         let is_over = self.surplus * weight > threshold && self.waiting > cap.max(self.raised_cap);
         if is_over && self.pace != Pace::Stopped {
             let handler = self.name.as_str();
@@ -179,7 +239,7 @@ impl Handler {
         }
         self.pace = match is_over {
             true => Pace::Stopped,
-            false if is_fully_braked && growth > 0. => Pace::Crawling,
+            false if is_fully_braked && growth.surplus > 0. => Pace::Crawling,
             false => Pace::Free,
         };
         self.window = Tally::default();
@@ -191,6 +251,8 @@ impl Tally {
         self.ended += more.ended;
         self.bytes += more.bytes;
         more.made.iter().for_each(|(to, count)| *self.made.entry(*to).or_default() += count);
+        self.issuers += more.issuers;
+        more.issued.iter().for_each(|(to, count)| *self.issued.entry(*to).or_default() += count);
     }
 
     /// For how many sends each of these counts.
@@ -209,7 +271,7 @@ mod tests {
     use super::*;
 
     const HUGE: Pressure = Pressure {
-        backlog: SendBacklog { sends: 9000, excess_bytes: 0 },
+        backlog: SendBacklog { sends: 9000, excess_bytes: 0, effects: 0 },
         is_wary: true,
         is_warned: false,
         is_fully_braked: false,
@@ -219,7 +281,8 @@ mod tests {
         Seal::of(&name)
     }
 
-    /// In `100a>bb`, 100 sends of `a` end, and each makes two for `b`. A `-` cancels a timer.
+    /// In `100a>bb`, 100 sends of `a` end, and each makes two for `b`. A `-` cancels a timer, and
+    /// a `B` is an effect whose outcome handler is `b`.
     fn run(it: &mut Multipliers, script: &str, bytes: usize) {
         for word in script.split(' ') {
             let (runs, made) = word.split_once('>').unwrap();
@@ -227,7 +290,12 @@ mod tests {
             let by = by.chars().next().unwrap();
             for _ in 0..count.parse().unwrap() {
                 it.note_ended(kind(by), || by.to_string().into());
-                for to in made.chars() {
+                let effects = made.chars().filter(char::is_ascii_uppercase);
+                let effects = Vec::from_iter(effects.map(|to| kind(to.to_ascii_lowercase())));
+                if !effects.is_empty() {
+                    it.note_issued(kind(by), effects);
+                }
+                for to in made.chars().filter(|it| !it.is_ascii_uppercase()) {
                     match to {
                         '-' => it.note_cancelled(kind(by)),
                         _ => it.note_made(kind(by), kind(to), bytes),
@@ -262,6 +330,41 @@ mod tests {
         ] {
             assert_eq!(stopped_after(script, 10, HUGE), stopped, "{what}");
         }
+    }
+
+    #[test]
+    fn effects_count_only_for_the_runs_that_outcomes_have_led_to() {
+        let payroll = format!("1a>{} 500b>a 400a>", "B".repeat(1000));
+        for (script, stopped, what) in [
+            ("100a>BB 100b>a", "a", "it doubles"),
+            ("100a>AA", "a", "an outcome handler doubles"),
+            ("100a>B 50b>aa", "a", "the outcome handler doubles it"),
+            ("100a>aB 100b>a", "a", "both it and the outcome handler set its timer again"),
+            ("100a>BB 100b>c 100c>a", "a", "it doubles by way of two others"),
+            ("100a>BB 10b>", "", "a batch for a slow bank"),
+            ("100a>aB", "", "standing orders for a bank that is down"),
+            ("100a>B 100b>a", "", "each outcome sets the next timer"),
+            ("100a>BC 100b>a 100c>", "", "the same with a receipt for each"),
+            ("100a>A", "", "an outcome handler tries again"),
+            ("100a>aB 10b>a 10a>", "", "a slow bank's outcomes report back"),
+            ("100a>aBB 90b>a 90a>", "", "the same with two payouts each"),
+            ("100a>aB 90b> 10b>a", "", "a refused payout is tried again later"),
+            (&payroll, "", "a payroll's outcomes report back, and it lags behind them"),
+        ] {
+            let at_the_bank = SendBacklog { effects: 9000, ..SendBacklog::default() };
+            let pressure = Pressure { backlog: at_the_bank, is_wary: false, ..HUGE };
+            assert_eq!(stopped_after(script, 10, pressure), stopped, "{what}");
+        }
+        let all_may_wait = "45a>BB 90b>a";
+        assert_eq!(stopped_after(all_may_wait, 10, HUGE), "", "reports wait behind their batch");
+        assert_eq!(stopped_after("450a>BB 900b>a", 10, HUGE), "a");
+    }
+
+    #[test]
+    #[should_panic(expected = "nothing stops them")]
+    fn known_issue_sends_that_double_by_way_of_two_effects_in_a_row_are_stopped() {
+        let stopped = stopped_after("400a>BB 800b>C 800c>a", 10, HUGE);
+        assert!(!stopped.is_empty(), "nothing stops them");
     }
 
     #[test]

@@ -203,6 +203,11 @@ impl Claims {
         }
     }
 
+    /// How many effects wait to be sent or answered.
+    pub fn count(&self) -> usize {
+        self.watches.len()
+    }
+
     pub fn note_reported(&mut self, token: Token) {
         self.forgettable.entry(token.worker).or_default().push(token);
     }

@@ -262,7 +262,7 @@ impl Inbox {
     }
 
     pub fn backlog(&self) -> SendBacklog {
-        SendBacklog { sends: self.backlog, excess_bytes: self.excess_bytes }
+        SendBacklog { sends: self.backlog, excess_bytes: self.excess_bytes, effects: 0 }
     }
 
     pub fn note_ended(&mut self, id: SendId) {
