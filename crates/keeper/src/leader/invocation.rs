@@ -77,6 +77,8 @@ pub struct Rare {
     /// It is a timer that was cancelled after it had fired, or that is held for an operator. Replicas
     /// will leave out what its crew does.
     pub is_cancelled: bool,
+    /// It is a call that its entity's runs have passed over, for want of room for its payload.
+    pub lacks_room: bool,
     /// The entities that it calls, and the size of their states.
     pub need: Option<NeedId>,
     pub borrowed_bytes: usize,
@@ -136,6 +138,11 @@ impl Invocation {
     #[inline]
     pub fn need(&self) -> Option<NeedId> {
         self.rare.as_ref()?.need
+    }
+
+    #[inline]
+    pub fn lacks_room(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.lacks_room)
     }
 
     /// Whether it has logged a step, and so can no longer be cancelled.

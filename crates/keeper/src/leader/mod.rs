@@ -673,6 +673,7 @@ impl Leader {
         if !invocation.is_suspended() {
             self.budget.load.note_finished(now - invocation.queued);
         }
+        self.budget.payloads.note_ended(&invocation.request, &outcome.0.conclusion.end);
         invocation.record_stages(&mut out.meter, now);
         observation::note_concluded(
             &invocation,

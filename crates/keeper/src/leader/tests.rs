@@ -16,13 +16,14 @@ use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Awaited, Hold, HoldKey, Parked, Queued, QueuedKey, Retry, Suspended};
 
-use super::budget::{Budget, Class, STARTS_IN_A_FLUSH};
+use super::budget::{Amount, Budget, Class, STARTS_IN_A_FLUSH};
 use super::effects::Effects;
 use super::operator;
 use super::proposal::Proposal;
-use super::queues::{Queues, Suspensions};
+use super::queues::{Queues, STUCK_CALLS, Suspensions};
 use super::rig::{Book, keeper_with};
 use super::sends::Inbox;
+use super::timing::LONG_WAIT;
 use super::waiting_calls::WaitingCalls;
 use crate::Config;
 use crate::asker::Asker;
@@ -246,6 +247,56 @@ fn a_burst_starts_over_several_flushes_and_none_of_it_is_refused() {
     assert_eq!(started, [STARTS_IN_A_FLUSH, 2 * STARTS_IN_A_FLUSH, burst]);
 }
 
+fn query(number: u64) -> Request {
+    Request::new(account(number), Origin::Query { nonce: Seal(number) }, "look".into(), "".into())
+}
+
+/// Admits 300 calls once their handler has given results of these sizes, and counts those in runs.
+fn started_of_300(call: impl Fn(u64) -> Request, results: &[usize]) -> usize {
+    let (env, mut state) = keeper_with(Book::default());
+    let (mut queues, (mut budget, _)) = load(&env, &mut state.tables);
+    let (mut waiting, mut scheduler) = (WaitingCalls::default(), scheduler_of(&env));
+    for bytes in results {
+        let (version, copies, sends) = Default::default();
+        let end = End::Committed { result: vec![b'0'; *bytes].into(), version, copies, sends };
+        budget.payloads.note_ended(&EncodedRequest::new(&call(0)), &end);
+    }
+    for number in 0..300 {
+        let call = (Asker::Nobody, EncodedRequest::new(&call(number)));
+        waiting.admit(&env, call, (&mut queues, &mut budget)).unwrap();
+    }
+    queues.dispatch(&env, &mut budget, &mut scheduler, &mut state.tables).unwrap();
+    let started = queues.runs.len();
+
+    let later = env.now.moment + LONG_WAIT;
+    assert!(queues.set_slow_work_aside(later, &scheduler, &mut budget).is_empty());
+    let has_room = |account| budget.has_room_aside(account, Amount::count(16_383), Amount::ONE);
+    assert!(has_room(STUCK_CALLS), "they take the room of calls to held entities");
+    started
+}
+
+#[test]
+fn calls_start_only_as_far_as_there_is_room_for_their_bodies_and_results() {
+    let with_body = |number| {
+        let Request { subject, handler, .. } = payout_by_call(number);
+        Request::new(subject.entity, subject.origin, handler, vec![b'0'; 50_000].into())
+    };
+    assert_eq!(started_of_300(query, &[]), 4, "its results may be the largest");
+    assert_eq!(started_of_300(query, &[10, 10, 200_000]), 6);
+    assert_eq!(started_of_300(query, &[10; 20]), 256, "its next results may be large");
+    assert_eq!(started_of_300(with_body, &[10]), 21);
+    assert_eq!(started_of_300(payout_by_call, &[]), 256, "nothing is known of its results");
+    assert_eq!(started_of_300(payout_by_call, &[10]), 300);
+    assert_eq!(started_of_300(payout_by_call, &[200_000]), 6);
+    assert_eq!(started_of_300(payout_by_call, &[4000, 10]), 300, "a large result is forgotten");
+}
+
+#[test]
+#[should_panic(expected = "their results may have 75 MiB")]
+fn known_issue_calls_whose_results_turn_large_at_once_are_bounded_as_queries_are() {
+    assert!(started_of_300(payout_by_call, &[10]) <= 256, "their results may have 75 MiB");
+}
+
 /// In the end the entity has room, but the flush has started all that it may.
 #[test]
 fn a_call_that_has_waited_for_its_entity_stays_in_that_entitys_line() {
@@ -253,7 +304,7 @@ fn a_call_that_has_waited_for_its_entity_stays_in_that_entitys_line() {
     let (mut queues, (mut budget, _)) = load(&env, &mut state.tables);
     let mut waiting = WaitingCalls::default();
     // Other work leaves the entity room for 100 calls.
-    let others = super::budget::Amount::count(3 * (env.config.tuning.open_invocations - 100) / 2);
+    let others = Amount::count(3 * (env.config.tuning.open_invocations - 100) / 2);
     let others =
         budget.issue(Class::Call.of(EncodedRequest::new(&payout_by_call(0)).kind()), None, others);
     for number in 0..3 * STARTS_IN_A_FLUSH {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinrun_client::calls::Patience;
-use twinrun_client::{Error, Invocation, Question};
+use twinrun_client::{Error, Invocation, Query, Question};
 use twinrun_handler::{App, Context, Outcome, Result, State};
 use twinrun_ledger::BankPayout;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, Intervention, SendAction, ShardAsk};
@@ -37,6 +37,7 @@ pub(super) fn register(app: App) -> App {
         .internal("double", double)
         .public("fill", fill)
         .public("pour", pour)
+        .query("sift", async |_: Context<Sack>, bytes: usize| Ok(".".repeat(bytes)))
         .public("rearm", rearm)
         .public("ping", ping)
         .internal("pong", pong)
@@ -365,6 +366,14 @@ impl Cluster {
         answers.iter().filter(|answer| matches!(answer, Err(Error::Overloaded))).count()
     }
 
+    /// Starts so many queries on so many entities, whose results have this size.
+    pub fn sift_sacks(&mut self, queries: usize, entities: usize, bytes: usize) {
+        for nth in 0..queries {
+            let query = Query::new(sack_of(nth % entities), "sift", &bytes);
+            self.ask_unheeded(query.expect("its requests are valid").into());
+        }
+    }
+
     pub fn set_handler_paused(&mut self, name: &str, is_paused: bool) {
         self.order(Change::PauseHandler { name: name.into(), is_paused });
     }
@@ -405,6 +414,10 @@ impl Cluster {
 }
 
 fn on_sack(sack: usize, handler: &str, key: impl ToString, input: &impl Serialize) -> Question {
-    let sack = Entity::new(Sack::TYPE, &format!("s{sack}")).expect("its names are valid");
-    Invocation::new(sack, handler, &key.to_string(), input).expect("its requests are valid").into()
+    let call = Invocation::new(sack_of(sack), handler, &key.to_string(), input);
+    call.expect("its requests are valid").into()
+}
+
+fn sack_of(number: usize) -> Entity {
+    Entity::new(Sack::TYPE, &format!("s{number}")).expect("its names are valid")
 }

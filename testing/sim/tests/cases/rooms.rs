@@ -485,6 +485,20 @@ fn a_burst_of_large_new_states_holds_up_no_other_account() {
 }
 
 #[test]
+fn a_flood_of_large_queries_holds_up_no_call_even_to_their_own_entities() {
+    let mut cluster = funded(|plan| plan.shape.shards = 1);
+    let before = cluster.executions();
+    cluster.sift_sacks(600, 200, 200_000);
+    cluster.run_for(SECOND / 100);
+    let began = cluster.tally().elapsed;
+    assert!(cluster.is_served_on_sack(199, "fill", &1, 10 * SECOND));
+    let (waited, ran) = (cluster.tally().elapsed - began, (cluster.executions() - before) / 3);
+    assert!(ran < 100, "it waits for {waited:?}, behind {ran} queries");
+    assert!(comes_to_rest(&mut cluster, 20));
+    assert!(cluster.executions() - before >= 3 * 600, "some have not run");
+}
+
+#[test]
 fn a_send_that_overruns_its_minute_frees_its_entity_whatever_ran_before_it() {
     for earlier in [0, 1] {
         let mut cluster = funded(|_| {});

@@ -16,6 +16,7 @@
 //! | `pool` | Keeps the accounts of one class, and applies the rule. |
 //! | `lines` | Holds what waits for a permit, and gives the accounts turns. |
 //! | `load` | Shrinks the pool of calls while the shard is overloaded. |
+//! | `payloads` | Foresees the bytes that a call will move to and from its crew. |
 //! | `brake` | Shrinks the pool of background sends while they multiply. |
 //! | `multipliers` | Finds the handlers that are to blame for that, and stops them at a cap. |
 //! | `receivers` | Knows which receivers are too far behind for more sends. |
@@ -25,6 +26,7 @@ mod brake;
 mod lines;
 mod load;
 mod multipliers;
+mod payloads;
 mod permit;
 mod pool;
 mod receivers;
@@ -38,6 +40,7 @@ pub use self::backlog::{BYTES_PER_SEND, SendBacklog};
 use self::brake::Brake;
 pub use self::lines::Lines;
 use self::load::Load;
+use self::payloads::Payloads;
 pub use self::permit::{Account, Amount, Class, LARGE_BYTES, Permit, Permits};
 use self::pool::Pool;
 use self::receivers::FarBehind;
@@ -55,6 +58,7 @@ pub struct Budget {
     pools: [Pool; Class::ALL.len()],
     pub starts_left: usize,
     pub load: Load,
+    pub payloads: Payloads,
     pub brake: Brake,
     pub far_behind: FarBehind,
 }
@@ -72,7 +76,9 @@ fn limits(class: Class, tuning: &Tuning) -> (Amount, Amount) {
         // Each keeps entities borrowed while it is in its host's line, so a backlog waits here instead.
         Class::Delegation => (share(32), share(32)),
         // Small calls queue behind these bytes on the links, and what is set aside takes workers' memory.
-        Class::State => (Amount::bytes(BATCH_BYTES), Amount::bytes(64 * BATCH_BYTES)),
+        Class::State | Class::Payload => {
+            (Amount::bytes(BATCH_BYTES), Amount::bytes(64 * BATCH_BYTES))
+        }
         Class::Outcome => (Amount::bytes(BATCH_BYTES), Amount::bytes(BATCH_BYTES)),
     }
 }
@@ -85,6 +91,7 @@ impl Budget {
             pools: Class::ALL.map(|class| Pool::new(class, limits(class, tuning))),
             starts_left: STARTS_IN_A_FLUSH,
             load: Load::new(calls),
+            payloads: Payloads::default(),
             brake: Brake::new(background.count, BACKLOG_FACTOR * calls),
             far_behind: FarBehind::default(),
         }

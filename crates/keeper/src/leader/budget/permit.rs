@@ -27,6 +27,8 @@ pub enum Class {
     Prelude,
     /// The bytes that runs on large states may write, until they are logged.
     State,
+    /// The large bodies and foreseen results of calls in runs, until they are logged.
+    Payload,
     /// The bytes of large outcomes, from when they are logged until they are proven.
     Outcome,
     /// Calls that busy entities run for this shard, until they end. Their owners are those hosts.
@@ -60,9 +62,19 @@ pub struct Permit {
 pub type Permits = SmallVec<[Permit; 1]>;
 
 impl Class {
-    pub(super) const ALL: [Self; 8] = {
+    pub(super) const ALL: [Self; 9] = {
         use Class::*;
-        [Call, WaitingCall, DirectSend, BackgroundSend, Prelude, State, Outcome, Delegation]
+        [
+            Call,
+            WaitingCall,
+            DirectSend,
+            BackgroundSend,
+            Prelude,
+            State,
+            Payload,
+            Outcome,
+            Delegation,
+        ]
     };
 
     pub const fn of(self, owner: Seal) -> Account {
@@ -79,7 +91,7 @@ impl Class {
             | Self::BackgroundSend
             | Self::Prelude
             | Self::Delegation => Amount::ONE,
-            Self::State | Self::Outcome => Amount::bytes(1),
+            Self::State | Self::Payload | Self::Outcome => Amount::bytes(1),
         }
     }
 }

@@ -83,6 +83,12 @@ pub trait Opener {
     /// The same for a client's call.
     fn is_call_paused(&self, call: Slot) -> bool;
 
+    /// Whether the budget has room for a call's payload. If not, the entity is woken in its turn.
+    fn has_room_for_call(&mut self, call: Slot) -> bool;
+
+    /// Charges the budget for a call that has joined the run.
+    fn charge_call(&mut self, call: Slot);
+
     fn room_for(&mut self, sender: Sender, send: &WaitingSend) -> Room;
 
     /// Charges the budget for a send that has joined the run.
@@ -212,8 +218,9 @@ impl Queue {
     }
 
     /// Calls for the other side of a trial are passed over, and so begin the next run. To stop at the
-    /// first would leave a busy entity with runs of a few calls each.
-    fn take_calls(&mut self, steps: &mut Steps, most: usize, open: &impl Opener) {
+    /// first would leave a busy entity with runs of a few calls each. So are those whose payloads
+    /// must wait, or a flood of them would hold up the entity's payments.
+    fn take_calls(&mut self, steps: &mut Steps, most: usize, open: &mut impl Opener) {
         let mut passed = Vec::new();
         while steps.slots.len() < most
             && passed.len() < LONGEST_RUN
@@ -221,9 +228,11 @@ impl Queue {
         {
             if open.is_call_paused(call) {
                 steps.paused_calls.push(call);
-            } else if steps.is_across_trial_from(open.get(call)) {
+            } else if steps.is_across_trial_from(open.get(call)) || !open.has_room_for_call(call) {
                 passed.push(call);
-            } else if !steps.add(call, open.get(call)) {
+            } else if steps.add(call, open.get(call)) {
+                open.charge_call(call);
+            } else {
                 break;
             }
             self.calls.pop_front();
@@ -417,6 +426,12 @@ mod tests {
             false
         }
 
+        fn has_room_for_call(&mut self, call: Slot) -> bool {
+            self.is_resumed || !self.open[call].request.handler().ends_with('#')
+        }
+
+        fn charge_call(&mut self, _: Slot) {}
+
         fn room_for(&mut self, _: Sender, send: &WaitingSend) -> Room {
             let is_full = |slot: Slot| self.open[slot].request.handler().ends_with('#');
             match *send {
@@ -451,6 +466,7 @@ mod tests {
             ("a1# a2! b1 a3", 8, 8, ["b1", "a1# a2! a3"]),
             ("a1 r1!", 8, 8, ["a1", "r1!"]),
             ("a1 c1", 8, 0, ["c1", ""]),
+            ("c1# c2 a1 c3#", 8, 8, ["a1 c2", "c1# c3#"]),
         ] {
             let (mut queue, mut script) = (
                 Queue { stride, ..Queue::new("account/ann".parse().unwrap(), Seal(0)) },

@@ -33,7 +33,7 @@ pub struct Running {
     pub logged: usize,
     /// The first step that was a withdrawn guess, or is cancelled or paused. What the crew did from there on is void.
     pub void_from: Option<usize>,
-    /// For its sends, and for its state if that is large.
+    /// For its sends, its calls' payloads, and its state if that is large.
     pub permits: Permits,
     /// It may stop early, or its replicas may not write what its crew did, so no run may follow it.
     pub is_closed: bool,

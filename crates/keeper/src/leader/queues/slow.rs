@@ -2,7 +2,7 @@
 //! set it aside.
 //!
 //! Such work counts only against work that would wait as it does: that of its own handler if it is
-//! under way, and the calls to entities that are as stuck if it is in a queue.
+//! under way or waits for that handler's room, and otherwise the calls to entities that are as stuck.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -76,7 +76,9 @@ impl Queues {
                 let Account { class, owner } = permit.account();
                 let is_slow = match class {
                     // Its bytes may still be on a slow link, unless its crew says that it waits.
-                    Class::State => age >= SLOW_RUN || scheduler.is_waiting(id.ticket(self.office)),
+                    Class::State | Class::Payload => {
+                        age >= SLOW_RUN || scheduler.is_waiting(id.ticket(self.office))
+                    }
                     _ => age >= LONG_WAIT,
                 };
                 if is_slow {
@@ -97,8 +99,9 @@ impl Queues {
         let (in_queues, mut excess) = (self.queued_among(&slots), Vec::new());
         for &slot in &slots {
             let call = &mut self.open[slot];
+            let is_to_blame = !in_queues.contains(&slot) || call.lacks_room();
             match &mut call.permit {
-                _ if !in_queues.contains(&slot) => call.set_aside(budget),
+                _ if is_to_blame => call.set_aside(budget),
                 Some(permit) if permit.account() != STUCK_CALLS => {
                     match budget.has_room_aside(STUCK_CALLS, Amount::NONE, permit.amount()) {
                         true => budget.set_aside(permit, STUCK_CALLS.owner),

@@ -272,7 +272,7 @@ struct Opening<'a> {
     /// The entity's direct and background sends in runs, this one included.
     held: [Amount; 2],
     permits: Permits,
-    /// The accounts that had no room for a send.
+    /// The accounts that had no room for a send or a call.
     lacking: Vec<Account>,
     scheduler: &'a mut Scheduler,
     env: &'a Env,
@@ -281,6 +281,12 @@ struct Opening<'a> {
 }
 
 impl Opening<'_> {
+    fn await_room(&mut self, account: Account) {
+        if !self.lacking.contains(&account) {
+            self.lacking.push(account);
+        }
+    }
+
     fn open_send(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged> {
         let slot = match send {
             WaitingSend::Open(slot) => return Ok(Some(slot)),
@@ -408,6 +414,32 @@ impl Opener for Opening<'_> {
     }
 
     #[inline]
+    fn has_room_for_call(&mut self, call: Slot) -> bool {
+        let request = &self.open[call].request;
+        let account = Class::Payload.of(request.kind());
+        let has_room = self.budget.payloads.foresee(request) == Amount::NONE
+            || self.budget.has_room(account, Amount::NONE);
+        if !has_room {
+            self.open[call].rare().lacks_room = true;
+            self.await_room(account);
+        }
+        has_room
+    }
+
+    #[inline]
+    fn charge_call(&mut self, call: Slot) {
+        let call = &mut self.open[call];
+        if call.lacks_room() {
+            // It has waited for bytes and not for the shard, so it must not lower others' limit.
+            (call.queued, call.rare().lacks_room) = (self.env.now.moment, false);
+        }
+        let payload = self.budget.payloads.foresee(&call.request);
+        if payload != Amount::NONE {
+            self.budget.extend(&mut self.permits, Class::Payload.of(call.request.kind()), payload);
+        }
+    }
+
+    #[inline]
     fn room_for(&mut self, Sender { class, .. }: Sender, send: &WaitingSend) -> Room {
         let account = class.of(kind_of(send, self.open));
         let held = self.held[usize::from(class == Class::BackgroundSend)];
@@ -416,9 +448,7 @@ impl Opener for Opening<'_> {
         } else if held != Amount::NONE {
             Room::EntityIsFull
         } else {
-            if !self.lacking.contains(&account) {
-                self.lacking.push(account);
-            }
+            self.await_room(account);
             Room::HandlerIsFull
         }
     }
