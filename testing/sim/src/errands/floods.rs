@@ -150,7 +150,7 @@ async fn send_twice(cx: Context<Sack>, (): ()) -> Result<()> {
 
 /// It doubles by way of effects' outcomes.
 async fn pay_twice(cx: Context<Sack>, (): ()) -> Result<()> {
-    two_payouts().into_iter().for_each(|payout| _ = cx.effect(payout, pay_again));
+    two_payouts().into_iter().for_each(|payout| cx.effect(payout, pay_again));
     Ok(())
 }
 
