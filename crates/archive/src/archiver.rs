@@ -79,6 +79,10 @@ impl Archiver {
         Ok(location.map(|location| Self { settings, location }))
     }
 
+    pub fn location(&self) -> &Location {
+        &self.location
+    }
+
     /// Returns only if the keeper must stop, as its cluster has been replaced. It needs a `LocalSet`.
     pub async fn run(self, node: Node, client: Client) -> anyhow::Error {
         let (cluster, keeper) = (node.identity().cluster, node.id());

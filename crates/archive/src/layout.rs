@@ -9,11 +9,12 @@
 //! | `keepers/ID` | Nothing. That keeper reached this place before its first cut |
 //! | `identity/ID` | Nothing. See [`identity`](crate::identity) |
 //! | `endings/TIMELINE` | The last [`Cut`] of another timeline. See [`endings`](crate::endings) |
+//! | `given-up` | The last cut before the archive was given up. See [`leaving`](crate::leaving) |
 //! | `heartbeat` | A slow cut's number, and one that changes while its log is being uploaded |
 //! | `oldest-cut` | The number of the first cut that has not expired, once any has |
 //! | `history/` | See [`history`](crate::history) |
 //!
-//! Only the last three are ever replaced. Names sort by age, and a cut needs nothing from before its
+//! Only the last four are ever replaced. Names sort by age, and a cut needs nothing from before its
 //! base, so old objects can be dropped by their names alone.
 
 use std::fmt;
@@ -34,6 +35,7 @@ pub const BASES: &str = "bases";
 pub const MANIFEST: &str = "manifest";
 pub const OLDEST_CUT: &str = "oldest-cut";
 pub const KEEPERS: &str = "keepers";
+pub const GIVEN_UP: &str = "given-up";
 pub const HEARTBEAT: &str = "heartbeat";
 /// How many records, or folders of them, share a folder. S3 lists that many in one answer.
 pub const FAN_OUT: u64 = 1000;

@@ -20,6 +20,7 @@
 //! | `choosing` | Finds the cut for a time. |
 //! | `replay` | Applies the log to a base. |
 //! | `fencing` | Stops a timeline for good. |
+//! | `leaving` | Marks an archive that its cluster gives up. |
 //! | `endings` | Remembers when the other timelines ended. |
 //! | `recovery` | Chooses a cut, and finds what came later. |
 //! | `forgotten` | Finds the effects that disks forgot, when they were rolled back or lost. |
@@ -38,6 +39,7 @@ mod history;
 mod identity;
 mod keeper;
 mod layout;
+mod leaving;
 mod location;
 mod policy;
 mod recovery;
@@ -46,5 +48,6 @@ mod scrub;
 mod timeline;
 
 pub use self::archiver::{Archiver, Settings};
+pub use self::leaving::Places;
 pub use self::location::Location;
 pub use self::recovery::{Later, Recovery, is_archive};

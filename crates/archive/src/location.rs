@@ -109,6 +109,11 @@ impl Location {
         })
     }
 
+    /// A text that [`Self::parse`] takes for the same place, in any working directory.
+    pub(crate) fn address(&self) -> String {
+        self.folder.as_ref().map_or_else(|| self.shown.clone(), |it| it.display().to_string())
+    }
+
     pub(crate) fn requiring(&self, identity: String) -> Self {
         Self { identity: Some(identity), ..self.clone() }
     }

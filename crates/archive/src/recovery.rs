@@ -17,7 +17,7 @@ use crate::fencing::{fence, is_fenced};
 use crate::layout::{Cut, Record};
 use crate::replay::{Deletions, Findings, Reader, Replay, effects_of_damaged_cut};
 use crate::timeline::{Timeline, timeline_named, timelines};
-use crate::{Location, choosing, endings, forgotten};
+use crate::{Location, choosing, endings, forgotten, leaving};
 
 const END_OF_TIME: &str = "2200-01-01T00:00:00Z";
 const CANNOT_LIST: &str =
@@ -229,6 +229,7 @@ impl Recovery {
     }
 
     fn read_later_logs(&self, replay: Replay) -> anyhow::Result<Findings> {
+        self.runtime.block_on(leaving::check_not_left(&self.timeline, &self.last))?;
         let mut own = Findings::default();
         let end =
             self.add_chains(&mut own, &self.timeline, self.target.number, self.last.number)?;
@@ -239,6 +240,7 @@ impl Recovery {
         own.merge(effects_of_damaged_cut(self.reader(), &self.last)?);
         let mut all = own.without_notes();
         for (timeline, last) in &self.successors {
+            self.runtime.block_on(leaving::check_not_left(timeline, last))?;
             let mut found = effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?;
             self.add_chains(&mut found, timeline, 0, last.number)?;
             all.merge(found.of_successor(self.last.time()));

@@ -91,6 +91,7 @@ struct Shared {
     catalog: OnceLock<Catalog>,
     sample_reader: OnceLock<SampleReader>,
     archive_reader: OnceLock<ArchiveReader>,
+    archive_marker: OnceLock<ArchiveMarker>,
     http_answers: OnceLock<fn() -> BTreeMap<u16, u64>>,
     disk_caveat: OnceLock<&'static str>,
     shuns_workers: AtomicBool,
@@ -104,6 +105,8 @@ struct Shared {
 pub type SampleReader = Box<dyn Fn(Vec<StoredValue>) -> Reading + Send + Sync>;
 /// Answers a question about history from the archive.
 pub type ArchiveReader = Box<dyn Fn(ColdAsk) -> Answering + Send + Sync>;
+/// Marks the archive with this ID as given up.
+pub type ArchiveMarker = Box<dyn Fn(Option<u32>) -> Answering + Send + Sync>;
 type Answering = Pin<Box<dyn Future<Output = AdminAnswer> + Send>>;
 type Reading = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
 
@@ -194,6 +197,7 @@ impl Node {
             catalog: OnceLock::new(),
             sample_reader: OnceLock::new(),
             archive_reader: OnceLock::new(),
+            archive_marker: OnceLock::new(),
             http_answers: OnceLock::new(),
             disk_caveat: OnceLock::new(),
             shuns_workers: AtomicBool::new(false),
@@ -306,6 +310,11 @@ impl Node {
     /// A keeper that has an archive sets this.
     pub fn archive_reader(&self) -> &OnceLock<ArchiveReader> {
         &self.0.archive_reader
+    }
+
+    /// A keeper that has ever had an archive sets this.
+    pub fn archive_marker(&self) -> &OnceLock<ArchiveMarker> {
+        &self.0.archive_marker
     }
 
     /// A keeper sets this to what counts its HTTP port's answers to invocations, by status.

@@ -82,6 +82,10 @@ async fn answer(node: &Node, ask: NodeAsk) -> AdminAnswer {
             (None, _) => refuse("has no --archive, which is where that history has moved"),
             (_, None) => refuse("got a question that was damaged on its way"),
         },
+        NodeAsk::MarkArchive(id) => match node.archive_marker().get() {
+            Some(mark) => mark(id).await,
+            None => refuse("does not know where the archive is"),
+        },
         _ if !node.allows_faults() => refuse("was started without --allow-faults"),
         NodeAsk::Inject(fault) => {
             inject(node, fault).map_or_else(AdminAnswer::Refused, |()| AdminAnswer::Done)

@@ -6,7 +6,7 @@
 //! | `link-listener`, `link-writer` | Read and write the links while the lanes do not. See `network`. |
 //! | `link-tasks` | Keepalives, the ends of links, and writes that found a socket full. |
 //! | `http-N` | HTTP connections, each thread with a client of its own. |
-//! | `sidecar` | The archiver, if the keeper has an archive. |
+//! | `sidecar` | The work on the archive, if the keeper has ever had one. |
 //! | main | Whatever is slow or rare: TLS handshakes, joining, saving the view, signals. |
 //!
 //! [`twinrun_storage`] has threads of its own, which write and sync the log and the stores.

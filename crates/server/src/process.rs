@@ -122,7 +122,8 @@ async fn serve(
     let arrival = (whereabouts.probation.clone(), matches!(passage, Passage::Moved));
     // A copy of a disk has the timeline of its original, and must not write to that one's archive.
     let sidecar = sidecar.filter(|_| !matches!(passage, Passage::Copy(_)));
-    let lanes = Lanes::start(&node, storage, &data_dir, view, arrival, sidecar.is_some())?;
+    let has_archiver = sidecar.as_ref().is_some_and(|it| it.is_archiver);
+    let lanes = Lanes::start(&node, storage, &data_dir, view, arrival, has_archiver)?;
     let as_copy = match passage {
         Passage::Copy(answer) => Some(answer),
         Passage::Member | Passage::Moved => {

@@ -10,8 +10,14 @@ use twinrun_net::Node;
 
 use crate::lane::Lanes;
 
+pub struct Sidecar {
+    pub work: Work,
+    /// Whether it keeps an archive, for which effects must then wait.
+    pub is_archiver: bool,
+}
+
 /// It runs once the keeper serves. If it ends, the keeper stops with its error.
-pub type Sidecar = Box<dyn FnOnce(Node, Client) -> LocalBoxFuture<'static, anyhow::Error> + Send>;
+type Work = Box<dyn FnOnce(Node, Client) -> LocalBoxFuture<'static, anyhow::Error> + Send>;
 
 /// Without a sidecar, the receiver is closed at once.
 pub(crate) fn start(
@@ -20,14 +26,14 @@ pub(crate) fn start(
     lanes: &Lanes,
 ) -> io::Result<oneshot::Receiver<anyhow::Error>> {
     let (end, ended) = oneshot::channel();
-    if let Some(sidecar) = sidecar {
+    if let Some(Sidecar { work, .. }) = sidecar {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (node, lanes) = (node.clone(), lanes.clone());
         std::thread::Builder::new().name("sidecar".into()).spawn(move || {
             twinrun_storage::give_way();
             LocalSet::new().block_on(&runtime, async {
                 let client = own_client(&node, &lanes);
-                _ = end.send(sidecar(node, client).await);
+                _ = end.send(work(node, client).await);
                 // Uploads on other threads still use this runtime, until the process exits.
                 std::future::pending::<()>().await
             })

@@ -1,6 +1,6 @@
 //! `twinrun keeper`: one keeper.
 
-use twinrun_archive::{Archiver, Settings};
+use twinrun_archive::{Archiver, Places, Settings};
 use twinrun_server::Sidecar;
 
 #[derive(clap::Args)]
@@ -13,8 +13,17 @@ pub struct Args {
 }
 
 pub fn run(Args { server, archive }: Args) -> anyhow::Result<()> {
-    let sidecar = Archiver::new(archive)?.map(|archiver| -> Sidecar {
-        Box::new(|node, client| Box::pin(archiver.run(node, client)))
+    let (archiver, places) = (Archiver::new(archive)?, Places::in_data_dir(&server.data_dir));
+    let is_archiver = archiver.is_some();
+    let sidecar = (is_archiver || places.may_have_any()).then(|| Sidecar {
+        is_archiver,
+        work: Box::new(|node, client| {
+            places.serve(&node, client.view().history, archiver.as_ref().map(Archiver::location));
+            match archiver {
+                Some(archiver) => Box::pin(archiver.run(node, client)),
+                None => Box::pin(std::future::pending()),
+            }
+        }),
     });
     twinrun_server::run(server, sidecar)
 }

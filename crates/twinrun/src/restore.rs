@@ -172,7 +172,11 @@ impl Report {
                 "Nothing that happened after {taken} is known: check each service's own records \
                  before you resume it."
             ),
-            Some([]) => "The archive shows no other effect that may have been sent.".into(),
+            Some([]) => {
+                "The archive shows no other effect that may have been sent. It cannot show \
+                         those of a cluster that gave it up while it was out of reach."
+                    .into()
+            }
             Some(later) => format!(
                 "{} more were issued after {taken} and may have been sent. The restored books lack \
                  them, except perhaps those that are marked as possible repeats. Only this command \

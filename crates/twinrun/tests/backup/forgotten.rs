@@ -222,21 +222,3 @@ fn a_restore_to_before_a_deletion_applies_it_although_the_disks_have_forgotten_i
     let report = restore_with(&["--until", &before]).unwrap();
     assert_eq!(report["later_deletions"], json!(["person/ann"]));
 }
-
-/// Keepers that have no `--archive` cannot tell the archive that it has been given up.
-#[test]
-#[should_panic(expected = "the payout is hidden")]
-fn known_issue_a_restore_from_an_archive_that_was_turned_off_knows_that_it_lacks_effects() {
-    let (dir, archive, site) = start("24h");
-    site.fund("a", 100);
-    await_archive(&site);
-    drop(site);
-    let site = Site::start(&dir.path().join("old"), |_| {});
-    site.run("retention --no-archive");
-    site.invoke("account/a payout", "unarchived", payout(10));
-    eventually("it is paid", || site.payouts() == 1);
-    drop(site);
-
-    let report = restore(&archive, &dir.path().join("new"), &["--replaces"]);
-    assert!(!report.is_ok_and(|it| it["later_effects"] == json!([])), "the payout is hidden");
-}

@@ -14,6 +14,7 @@ mod fencing;
 mod first_build;
 mod fixture;
 mod forgotten;
+mod given_up;
 mod histories;
 mod keys;
 mod late_senders;

@@ -1,0 +1,126 @@
+//! Tells an archive that its cluster has left it from one whose cluster was lost.
+//!
+//! Both just end, but only the second has every effect that was sent. So keepers mark an archive before
+//! the order to give it up takes effect. They have no `--archive` by then, so each keeps a list of the
+//! places that it was given. A mark holds only until the next cut, so one does no harm if the order
+//! fails, or if a rehearsal's keepers make it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use futures_util::future::join_all;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+use twinrun_client::admin::rfc3339;
+use twinrun_net::{Node, files};
+use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::{TimelineId, Timestamp};
+
+use crate::Location;
+use crate::layout::{Cut, GIVEN_UP, identity_name};
+use crate::timeline::{Flaw, Timeline};
+
+/// Less than a client waits, so that it hears of the cause.
+const MARK_TIME: Duration = Duration::from_secs(5);
+
+/// The time and the number of a cut. Numbers alone begin again in a place that has lost its cuts.
+type Mark = (Timestamp, u64);
+
+fn mark_of(cut: &Cut) -> Mark {
+    (cut.time(), cut.number)
+}
+
+/// The file in which a keeper lists the places that it has had as `--archive`, with the latest last.
+#[derive(Clone)]
+pub struct Places(PathBuf);
+
+impl Places {
+    pub fn in_data_dir(dir: &Path) -> Self {
+        Self(dir.join("archive-places"))
+    }
+
+    pub fn may_have_any(&self) -> bool {
+        twinrun_files::exists(&self.0).unwrap_or(true)
+    }
+
+    /// Has this keeper's process mark them when it is asked to, on the present runtime.
+    pub fn serve(self, node: &Node, timeline: TimelineId, present: Option<&Location>) {
+        if let Some(Err(error)) = present.map(|it| self.add(it.address())) {
+            tracing::warn!(error = format!("{error:#}"), "cannot note where the archive is");
+        }
+        let (name, runtime, begins_anew) =
+            (node.name().clone(), Handle::current(), present.is_some());
+        _ = node.archive_marker().set(Box::new(move |archive_id| {
+            let (name, marking) =
+                (name.clone(), runtime.spawn(self.clone().mark(timeline, archive_id)));
+            Box::pin(async move {
+                let Err(error) = marking.await.unwrap_or_else(|stopped| Err(stopped.into())) else {
+                    return AdminAnswer::Done;
+                };
+                tracing::warn!(error = format!("{error:#}"), "cannot mark the archive as given up");
+                // Beside `--archive`, the order is how an operator says that the archive is lost.
+                match begins_anew {
+                    true => AdminAnswer::Done,
+                    false => AdminAnswer::Refused(format!("{name}: {error:#}")),
+                }
+            })
+        }));
+    }
+
+    fn read(&self) -> anyhow::Result<Vec<String>> {
+        serde_json::from_str(&files::read(&self.0)?)
+            .with_context(|| format!("{} is damaged", self.0.display()))
+    }
+
+    fn add(&self, address: String) -> anyhow::Result<()> {
+        let mut all = self.read().unwrap_or_default();
+        if all.last() == Some(&address) {
+            return Ok(());
+        }
+        all.retain(|it| *it != address);
+        all.push(address);
+        files::replace(&self.0, serde_json::to_vec(&all)?)
+    }
+
+    /// Fails unless the latest place is the archive with this ID. The earlier ones may be long gone.
+    async fn mark(self, id: TimelineId, archive_id: Option<u32>) -> anyhow::Result<()> {
+        let mark = |address: String| async move {
+            let timeline = Timeline { location: Location::parse(&address)?, id };
+            let marking = timeout(MARK_TIME, mark(&timeline, archive_id));
+            marking.await.map_err(|_| anyhow!("{address} does not answer in time"))?
+        };
+        let mut outcomes = join_all(self.read()?.into_iter().map(mark)).await;
+        outcomes.pop().context("it has had no --archive")?
+    }
+}
+
+async fn mark(timeline: &Timeline, archive_id: Option<u32>) -> anyhow::Result<()> {
+    if let Some(last) = timeline.last_cut().await? {
+        timeline.replace(GIVEN_UP, &mark_of(&last)).await?;
+    }
+    let Some(id) = archive_id else { return Ok(()) };
+    ensure!(has_identity(timeline, id).await?, "{} is missing", timeline.show(&identity_name(id)));
+    Ok(())
+}
+
+async fn has_identity(timeline: &Timeline, archive_id: u32) -> anyhow::Result<bool> {
+    Ok(!matches!(timeline.examine::<()>(&identity_name(archive_id)).await?, Err(Flaw::Missing)))
+}
+
+/// Fails if the cluster may have gone on to send effects after this cut, which is the timeline's last.
+pub async fn check_not_left(timeline: &Timeline, last: &Cut) -> anyhow::Result<()> {
+    let time = rfc3339(last.time());
+    ensure!(
+        timeline.find::<Mark>(GIVEN_UP).await?.is_none_or(|mark| mark < mark_of(last)),
+        "{} was given up after {time}, so it lacks the effects since",
+        timeline.show("")
+    );
+    ensure!(
+        has_identity(timeline, last.archive_id).await?,
+        "{} is missing, so the archive may have moved elsewhere after {time}; restore the copy or, \
+         if no keeper was given one, put that object back",
+        timeline.show(&identity_name(last.archive_id))
+    );
+    Ok(())
+}

@@ -1,0 +1,105 @@
+//! An archive that its cluster has left, and that therefore lacks effects.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::archive::{archived, await_archive, payout, restore, sorted_files, start};
+use crate::site::{Site, eventually};
+
+/// Also gives the time of a cut.
+fn stopped_with_funds() -> (TempDir, PathBuf, String) {
+    let (dir, archive, site) = start("24h");
+    site.fund("a", 100);
+    let time = await_archive(&site);
+    drop(site);
+    (dir, archive, time)
+}
+
+fn pay_and_stop(site: Site) {
+    site.invoke("account/a payout", "unarchived", payout(10));
+    eventually("it is paid", || site.payouts() == 1);
+}
+
+fn refusal_to_restore(archive: &Path, flags: &[&str]) -> String {
+    let new = TempDir::new().unwrap();
+    let refused = restore(archive, new.path(), &[&["--replaces"], flags].concat());
+    let refused = refused.expect_err("the payout is hidden");
+    assert!(refused.contains("--ignore-later"), "{refused}");
+    refused
+}
+
+#[test]
+fn an_archive_is_turned_off_only_once_it_knows_that_it_lacks_later_effects() {
+    let (dir, archive, time) = stopped_with_funds();
+    let (timeline, away) = (sorted_files(&archive).remove(0), dir.path().join("away"));
+    fs::rename(&timeline, &away).unwrap();
+    let site = Site::start(&dir.path().join("old"), |_| {});
+    let refused = site.try_run(&[&"retention", &"--no-archive"]).unwrap_err();
+    assert!(refused.contains("identity") && refused.contains("--lost"), "{refused}");
+    assert!(site.run("retention").contains("effects wait for it"));
+
+    fs::rename(&away, &timeline).unwrap();
+    site.run("retention --no-archive");
+    pay_and_stop(site);
+    assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
+    let flags = ["--copy", "--until", &time, "--ignore-later"];
+    let report = restore(&archive, &dir.path().join("new"), &flags).unwrap();
+    assert_eq!([&report["entities"], &report["later_effects"]], [&json!(1), &json!(null)]);
+
+    await_archive(&Site::start(&dir.path().join("old"), archived(&archive, "24h")));
+    let report = restore(&archive, &dir.path().join("again"), &["--copy"]).unwrap();
+    assert_eq!(report["later_effects"], json!([]), "it has been turned on again");
+}
+
+#[test]
+fn an_archive_that_is_given_up_for_one_in_another_place_knows_that() {
+    let (dir, archive, _) = stopped_with_funds();
+    let other = dir.path().join("other");
+    fs::create_dir(&other).unwrap();
+    let site = Site::start(&dir.path().join("old"), archived(&other, "24h"));
+    site.run("retention --no-archive");
+    pay_and_stop(site);
+    assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
+}
+
+#[test]
+fn the_original_of_a_moved_archive_does_not_claim_all_effects() {
+    let (dir, archive, _) = stopped_with_funds();
+    let (identity, aside) = (sorted_files(&archive)[0].join("identity"), dir.path().join("aside"));
+    fs::rename(&identity, &aside).unwrap();
+    assert!(refusal_to_restore(&archive, &[]).contains("may have moved"));
+    fs::rename(&aside, &identity).unwrap();
+    restore(&archive, &dir.path().join("new"), &["--replaces"]).unwrap();
+}
+
+#[test]
+fn a_restore_does_not_go_back_past_a_successor_that_gave_its_archive_up() {
+    let (dir, archive, _) = stopped_with_funds();
+    let name = |timeline: &Path| timeline.file_name().unwrap().to_str().unwrap().to_owned();
+    let (first, disks) = (name(&sorted_files(&archive)[0]), dir.path().join("second"));
+    restore(&archive, &disks, &["--replaces"]).unwrap();
+    let time = await_archive(&Site::start(&disks, archived(&archive, "24h")));
+    Site::start(&disks, |_| {}).run("retention --no-archive");
+
+    let second = sorted_files(&archive).iter().map(|it| name(it)).find(|it| *it != first).unwrap();
+    let flags = ["--replaces", "--timeline", &second, "--until", &time, "--ignore-later"];
+    restore(&archive, &dir.path().join("fenced"), &flags).unwrap();
+    let refused = refusal_to_restore(&archive, &["--timeline", &first]);
+    assert!(refused.contains(&format!("{second}/ was given up")), "{refused}");
+}
+
+/// Its objects are the same as if the cluster had been lost at its last cut.
+#[test]
+#[should_panic(expected = "the payout is hidden")]
+fn known_issue_an_archive_that_was_given_up_while_out_of_reach_knows_that_it_lacks_effects() {
+    let (dir, archive, _) = stopped_with_funds();
+    let away = dir.path().join("away");
+    fs::rename(&archive, &away).unwrap();
+    let site = Site::start(&dir.path().join("old"), |_| {});
+    site.run("retention --no-archive --lost");
+    pay_and_stop(site);
+    refusal_to_restore(&away, &[]);
+}
