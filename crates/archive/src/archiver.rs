@@ -89,8 +89,8 @@ impl Archiver {
         let Self { settings, location } = self;
         spawn_local(policy::uphold(client.clone()));
         let timeline = Timeline { location, id: client.view().history };
-        history::serve(&node, client.clone(), timeline.location.clone());
         let tending = Keeper { id: keeper, client: client.clone(), timeline: timeline.clone() };
+        history::serve(&node, tending.clone());
         spawn_local(history::tend_led_shards(tending.clone()));
         spawn_local(endings::keep(tending.clone()));
         spawn_local(expiry::run(tending.clone()));

@@ -33,8 +33,21 @@ const PATIENCE: Patience = Patience::yielding(Duration::from_secs(10));
 
 /// Gives the content of archived spans, checked against their seals.
 pub trait SpanSource {
+    /// Fails with [`LostSpan`] only if another try would be of no use.
     fn fetch(&self, span: Span) -> impl Future<Output = anyhow::Result<SpanContent>>;
 }
+
+/// The archive has answered, and does not have a span intact.
+#[derive(Debug)]
+pub struct LostSpan(pub String);
+
+impl std::fmt::Display for LostSpan {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for LostSpan {}
 
 /// What one shard's file says about its history.
 #[derive(Default)]
@@ -74,7 +87,7 @@ pub async fn add(
                 && (commit.at <= erasable || !holdings.awaiting_erasure.contains(&entity))
         };
         let lost = match may_be_lost {
-            true => last_unreadable(source, &holdings.places).await?,
+            true => last_lost(source, &holdings.places).await?,
             false => BTreeMap::new(),
         };
         let proven = Reader::open(dir, shard)?.head();
@@ -149,9 +162,9 @@ async fn leaves_of(source: &impl SpanSource, span: Span) -> anyhow::Result<Vec<S
     Ok(vec![span])
 }
 
-/// For each origin, the last archived span among these rows that no keeper gives whole. The pages on
+/// For each origin, the last archived span among these rows that is not whole any more. The pages on
 /// a shard's disks have no holes, so only the spans after it can come back.
-async fn last_unreadable(
+async fn last_lost(
     source: &impl SpanSource,
     rows: &[Row],
 ) -> anyhow::Result<BTreeMap<ShardId, Span>> {
@@ -159,7 +172,10 @@ async fn last_unreadable(
     let (mut spans, mut lost) = (spans.collect::<Result<Vec<_>, _>>()?, BTreeMap::new());
     spans.sort_by_key(|span| span.first);
     for span in spans.into_iter().rev() {
-        if !lost.contains_key(&span.origin) && read_through(source, span).await.is_err() {
+        if !lost.contains_key(&span.origin)
+            && let Err(error) = read_through(source, span).await
+        {
+            error.downcast::<LostSpan>()?;
             lost.insert(span.origin, span);
         }
     }
@@ -190,10 +206,10 @@ impl<'a> Keepers<'a> {
         let mut content = Vec::new();
         loop {
             let ask = Sealed::new(ColdAsk::Content { span, offset: content.len() as u64 });
-            let AdminAnswer::Rows(Some(piece)) =
-                self.client.admin().ask_archive(keeper, ask).await?
-            else {
-                bail!("an unexpected answer")
+            let piece = match self.client.admin().ask_archive(keeper, ask).await? {
+                AdminAnswer::Rows(Some(piece)) => piece,
+                AdminAnswer::LostSpan(why) => bail!(LostSpan(why)),
+                _ => bail!("an unexpected answer"),
             };
             content.extend_from_slice(&piece);
             sleep_until(self.pace.turn_after(piece.len())).await;
@@ -214,14 +230,18 @@ impl SpanSource for Keepers<'_> {
                     self.preferred.set(place);
                     return Ok(content);
                 }
-                Err(refusal) => refusals.push(format!("{refusal:#}")),
+                Err(refusal) => refusals.push(refusal),
             }
         }
-        bail!(
-            "cannot copy the history that has moved to the archive, which \
-             `--without-archived-history` leaves out, while `--without-lost-history` copies all that \
-             is newer than what cannot be read: {}",
-            refusals.join("; ")
-        )
+        let cannot = "cannot copy the history that has moved to the archive, which \
+                      `--without-archived-history` leaves out";
+        let reasons = Vec::from_iter(refusals.iter().map(|it| format!("{it:#}"))).join("; ");
+        if refusals.iter().any(|it| it.is::<LostSpan>()) {
+            bail!(LostSpan(format!(
+                "{cannot}, while `--without-lost-history` copies all that is newer than what is \
+                 lost: {reasons}"
+            )));
+        }
+        bail!("{cannot}: {reasons}")
     }
 }

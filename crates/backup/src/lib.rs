@@ -31,7 +31,7 @@ use twinrun_cut::damage;
 use twinrun_keeper::image::{Content, EffectRow};
 use twinrun_proto::{Entity, Name, ShardId};
 
-pub use self::archived_history::SpanSource;
+pub use self::archived_history::{LostSpan, SpanSource};
 pub use self::export::export_types;
 pub use self::restore::{Keeper, wait_while};
 use self::shard_file::Reader;
@@ -108,7 +108,7 @@ impl Backup {
         Self { later: Some(later), ..self }
     }
 
-    /// Adds the archived history that it only names, from after the last span that cannot be read.
+    /// Adds the archived history that it only names, from after the last span that is lost.
     pub async fn with_history_from(mut self, source: &impl SpanSource) -> anyhow::Result<Self> {
         if self.archived_spans == 0 {
             return Ok(self);

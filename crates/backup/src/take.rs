@@ -47,7 +47,7 @@ pub struct Source {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ArchivedHistory {
     Copy,
-    /// Leaves out each span that cannot be read, and those before it.
+    /// Leaves out each span that the archive has lost, and those before it.
     CopyAfterLosses,
     LeaveOut,
 }

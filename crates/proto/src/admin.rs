@@ -220,6 +220,8 @@ pub enum AdminAnswer {
     LastCut(crate::Sealed<Option<crate::archive::CutMark>>),
     /// There is no room for this just now, and nothing was started.
     Overloaded,
+    /// The cluster's archive has answered, and a span is missing or damaged there, as this text says.
+    LostSpan(String),
 }
 
 /// A page may be short, or even empty, and still have a next.

@@ -20,7 +20,7 @@ pub struct BackupArgs {
     /// Leave out the history that has moved to the archive, as when that is down
     #[arg(long, conflicts_with = "verify")]
     without_archived_history: bool,
-    /// Leave out only the archived history that cannot be read, and what is older
+    /// Leave out only the archived history that is missing or damaged, and what is older
     #[arg(long, conflicts_with_all = ["verify", "without_archived_history"])]
     without_lost_history: bool,
     #[command(flatten)]

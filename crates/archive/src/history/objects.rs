@@ -6,9 +6,10 @@
 //! | `END-SEAL.index` | The [`Index`] of a merged span. |
 //! | `END-ID.NUMBER` | A block of that span's commits, sorted by entity and version. It is only a copy. |
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
+use twinrun_backup::LostSpan;
 use twinrun_proto::commits::Span;
 use twinrun_proto::disk::Row;
 use twinrun_proto::{Seal, ShardId, codec};
@@ -116,6 +117,11 @@ impl Objects {
         self.content().await.map(drop)
     }
 
+    /// Whether the archive answers, and has that object missing or damaged.
+    pub async fn is_lost(&self) -> bool {
+        matches!(self.timeline.examine::<()>(&self.own_name()).await, Ok(Err(_)))
+    }
+
     fn check_pages(&self, rows: &[u8]) -> Option<SpanPages> {
         SpanPages::checked(self.span, &codec::decode::<Vec<Row>>(rows).ok()?)
     }
@@ -152,7 +158,11 @@ impl Objects {
 
 impl twinrun_backup::SpanSource for Location {
     async fn fetch(&self, span: Span) -> anyhow::Result<SpanContent> {
-        Ok(Objects::of(self, span)?.checked_content().await?.1)
+        let objects = Objects::of(self, span)?;
+        match objects.checked_content().await {
+            Err(error) if objects.is_lost().await => bail!(LostSpan(format!("{error:#}"))),
+            read => Ok(read?.1),
+        }
     }
 }
 
@@ -171,4 +181,29 @@ pub async fn delete_before(timeline: &Timeline, origin: ShardId, page: u64) -> a
         }
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_span_whose_read_fails_is_not_lost() {
+    use twinrun_backup::SpanSource;
+
+    let dir = tempfile::tempdir().unwrap();
+    let location = Location::parse(dir.path().to_str().unwrap()).unwrap();
+    let (first, newest, oldest, seal, page_before) = Default::default();
+    let (origin, archived_by) = (ShardId(0), Some(twinrun_proto::TimelineId(7)));
+    let span =
+        Span { origin, first, end: 1, newest, oldest, level: 0, seal, page_before, archived_by };
+    let is_lost = async || location.fetch(span).await.err().unwrap().is::<LostSpan>();
+    assert!(is_lost().await, "it is missing");
+
+    let objects = Objects::of(&location, span).unwrap();
+    let file = std::path::PathBuf::from(objects.timeline.show(&objects.own_name()));
+    std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink(&file, &file).unwrap();
+    assert!(!is_lost().await, "it cannot be opened");
+    std::fs::remove_file(&file).unwrap();
+    std::fs::write(&file, "damaged").unwrap();
+    assert!(is_lost().await, "it is damaged");
+    dir.close().unwrap();
+    assert!(!is_lost().await, "the archive is away");
 }

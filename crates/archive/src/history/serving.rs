@@ -10,7 +10,6 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use twinrun_client::Client;
 use twinrun_client::admin::wall_clock;
 use twinrun_net::Node;
 use twinrun_proto::admin::AdminAnswer;
@@ -20,7 +19,8 @@ use twinrun_shard::history::PageId;
 use twinrun_shard::history::cold::{Index, Lookup, SpanPages, StoredCommit};
 
 use super::objects::Objects;
-use crate::Location;
+use crate::keeper::Keeper;
+use crate::{Location, freshness};
 
 /// For each of the four kinds of object. An answer uses only a small part of one.
 const CACHE_BYTES: u64 = 32 << 20;
@@ -32,11 +32,11 @@ const ANSWER_TIME: Duration = Duration::from_secs(7);
 const SPANS_PER_ANSWER: usize = 16;
 
 /// Has this keeper's process answer from the archive, on the present runtime.
-pub fn serve(node: &Node, client: Client, location: Location) {
+pub fn serve(node: &Node, keeper: Keeper) {
     let (name, runtime) = (node.name().clone(), Handle::current());
     let server = Arc::new(Server {
-        client,
-        reader: Reader::new(location),
+        reader: Reader::new(keeper.timeline.location.clone()),
+        keeper,
         turns: Semaphore::new(OPEN_QUESTIONS),
     });
     _ = node.archive_reader().set(Box::new(move |ask| {
@@ -57,7 +57,7 @@ pub fn serve(node: &Node, client: Client, location: Location) {
 }
 
 struct Server {
-    client: Client,
+    keeper: Keeper,
     reader: Reader,
     turns: Semaphore,
 }
@@ -81,7 +81,12 @@ impl Server {
                 other => Ok(other),
             },
             ColdAsk::Content { span, offset } => {
-                let content = self.reader.content(span).await?;
+                let content = match self.reader.content(span).await {
+                    Err(error) if self.has_lost(span).await => {
+                        return Ok(AdminAnswer::LostSpan(format!("{error:#}")));
+                    }
+                    content => content?,
+                };
                 let start = content.len().min(offset as usize);
                 let end = content.len().min(start + ColdAsk::PIECE_BYTES);
                 Ok(AdminAnswer::Rows(Some(content.slice(start..end))))
@@ -90,6 +95,13 @@ impl Server {
                 Objects::of(&self.reader.location, span)?.check().await.map(|()| AdminAnswer::Done)
             }
         }
+    }
+
+    /// An unmounted volume and an outdated copy lack objects too, and those count as an archive that is down.
+    async fn has_lost(&self, span: Span) -> bool {
+        let Some(keeper) = self.keeper.bound_to_archive() else { return false };
+        let Ok(objects) = Objects::of(&keeper.timeline.location, span) else { return false };
+        objects.is_lost().await && freshness::check_last(&keeper).await.is_ok()
     }
 
     async fn history(
@@ -106,8 +118,12 @@ impl Server {
                 if spans == SPANS_PER_ANSWER {
                     break;
                 }
-                let mut found =
-                    self.client.admin().spans(shard, SpansAsk { origin, page, limit: 1 }).await?;
+                let mut found = self
+                    .keeper
+                    .client
+                    .admin()
+                    .spans(shard, SpansAsk { origin, page, limit: 1 })
+                    .await?;
                 span = found.spans.pop().filter(has_page);
             }
             let commit = match span {
@@ -125,10 +141,11 @@ impl Server {
     /// ones are still given whole, as they are from the disks.
     async fn erase_deleted(&self, commits: &mut [PastCommit]) -> anyhow::Result<()> {
         // Two keepers must give the same answer, and their clocks mostly agree on the second.
-        let through = self.client.view().retention.erasable_at(wall_clock()).0 / MICROS * MICROS;
+        let through =
+            self.keeper.client.view().retention.erasable_at(wall_clock()).0 / MICROS * MICROS;
         let old = Vec::from_iter(commits.iter_mut().filter(|it| it.at.0 <= through));
         let entities = BTreeSet::from_iter(old.iter().map(|it| Entity::decoded(&it.entity)));
-        let deleted = self.client.admin().deleted_among(&Vec::from_iter(entities)).await?;
+        let deleted = self.keeper.client.admin().deleted_among(&Vec::from_iter(entities)).await?;
         let deleted = BTreeSet::from_iter(deleted.iter().map(Entity::as_str));
         old.into_iter().filter(|it| deleted.contains(&*it.entity)).for_each(PastCommit::erase);
         Ok(())

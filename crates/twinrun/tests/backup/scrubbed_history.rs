@@ -38,7 +38,7 @@ fn a_replacement_finds_damage_in_its_predecessors_history() {
     });
 }
 
-/// The command cannot tell that history from some that is only out of reach, so it takes a flag.
+/// That history may still be put back from a copy, so the command takes a flag to do without it.
 #[test]
 #[should_panic(expected = "--without-lost-history")]
 fn known_issue_a_backup_needs_no_flag_once_a_lost_archive_has_been_given_up() {

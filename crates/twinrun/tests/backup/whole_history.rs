@@ -68,6 +68,8 @@ fn while_the_archive_is_lost_a_backup_is_made_only_if_it_is_told_to_do_without()
     let (backup, flag) = (dir.path().join("backup"), "--without-archived-history");
     let refused = site.try_run(&[&"backup", &backup]).unwrap_err();
     assert!(refused.contains(flag) && !twinrun_files::exists(&backup).unwrap(), "{refused}");
+    let refused = site.try_run(&[&"backup", &backup, &"--without-lost-history"]);
+    assert!(refused.is_err_and(|it| it.contains(flag)), "an archive that is down passes for lost");
     assert_eq!(site.export().money(), 5);
     let taken = site.try_run(&[&"backup", &backup, &flag]).unwrap();
     assert!(taken.contains("only in the archive"), "{taken}");
