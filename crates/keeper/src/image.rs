@@ -137,9 +137,8 @@ impl Content {
             CatchUpKey => Self::Other,
             // The shard's own records and upkeep.
             AuditKey | RecordedKey | OpenPageKey | ExtentKey | SpanKey | BucketKey
-            | KeyWindowKey | DeletionKey | ErasedKey | FencesKey | LastCutKey | ViewKey => {
-                Self::Other
-            }
+            | KeyWindowKey | DeletionKey | ErasedKey | ErasableKey | FencesKey | LastCutKey
+            | ViewKey => Self::Other,
         })
     }
 }

@@ -222,6 +222,7 @@ pub enum AdminAnswer {
     Overloaded,
     /// The cluster's archive has answered, and a span is missing or damaged there, as this text says.
     LostSpan(String),
+    Erasable(crate::Sealed<commits::Erasable>),
 }
 
 /// A page may be short, or even empty, and still have a next.

@@ -131,6 +131,8 @@ impl Version {
 
     /// A restore leaves the state of an entity that was deleted later to its deletion handler.
     pub const WHOLE_LATER_DELETIONS: Self = Self::RELEASE_0_6;
+    /// A policy that gives erasures more time records how far the one before it had come.
+    pub const LASTING_ERASURES: Self = Self::RELEASE_0_6;
     /// An outcome handler that an operator has discarded never runs again.
     pub const FINAL_DISCARDS: Self = Self::RELEASE_0_6;
     /// Work that may have run in lost commits is marked, and its effects are not sent.

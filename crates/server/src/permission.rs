@@ -142,6 +142,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 _,
                 ShardAsk::Slots
                 | ShardAsk::Past(PastAsk::History(_) | PastAsk::Spans(_) | PastAsk::Deleted(_))
+                | ShardAsk::Past(PastAsk::Erasable)
                 | ShardAsk::Names(_),
             ) => Scope::Read,
             _ => Scope::Admin,

@@ -4,9 +4,10 @@ use twinrun_proto::Sealed;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::order::Policies;
+use twinrun_proto::version::Version;
 
 use crate::context::Context;
-use crate::rows::{KeyWindow, PoliciesKey, UnbookedKey};
+use crate::rows::{ErasableKey, KeyWindow, PoliciesKey, UnbookedKey};
 
 pub fn log(cx: &mut Context, sealed: Sealed<Policies>) -> Result<AdminAnswer, Damaged> {
     let Some(policies) = sealed.open() else {
@@ -19,6 +20,13 @@ pub fn log(cx: &mut Context, sealed: Sealed<Policies>) -> Result<AdminAnswer, Da
     let slot = cx.tables.open(&PoliciesKey)?;
     let merged = slot.row.iter().fold(policies, Policies::merged_with);
     let revision = merged.revision;
+    let erasable = cx.tables.erasable()?;
+    if merged.retention.erase_within_s > erasable.policy.erase_within_s
+        && cx.entry.version >= Version::LASTING_ERASURES
+    {
+        let slot = cx.tables.open(&ErasableKey)?;
+        cx.tables.replace(&slot, Some(&erasable.through(cx.entry.at)));
+    }
     cx.tables.replace(&slot, Some(&merged));
     let mut unbooked = cx.tables.open(&UnbookedKey)?;
     if let Some(services) = &mut unbooked.row {

@@ -75,7 +75,7 @@ impl Server {
             {
                 AdminAnswer::Feed(sealed) => {
                     let mut part = sealed.open().context("the answer is damaged")?;
-                    self.erase_deleted(&mut part.commits).await?;
+                    self.erase_deleted(span.origin, &mut part.commits).await?;
                     Ok(AdminAnswer::Feed(Sealed::new(part)))
                 }
                 other => Ok(other),
@@ -133,16 +133,20 @@ impl Server {
             lookup.hear(commit.as_ref());
         }
         let mut part = lookup.into_part();
-        self.erase_deleted(&mut part.commits).await?;
+        self.erase_deleted(shard, &mut part.commits).await?;
         Ok(AdminAnswer::History(Sealed::new(part)))
     }
 
     /// The archive is never rewritten, so a deleted entity's commits are erased as they are served. Recent
     /// ones are still given whole, as they are from the disks.
-    async fn erase_deleted(&self, commits: &mut [PastCommit]) -> anyhow::Result<()> {
+    async fn erase_deleted(
+        &self,
+        shard: ShardId,
+        commits: &mut [PastCommit],
+    ) -> anyhow::Result<()> {
+        let erasable = self.keeper.client.admin().erasable(shard).await?;
         // Two keepers must give the same answer, and their clocks mostly agree on the second.
-        let through =
-            self.keeper.client.view().retention.erasable_at(wall_clock()).0 / MICROS * MICROS;
+        let through = erasable.through(wall_clock()).0 / MICROS * MICROS;
         let old = Vec::from_iter(commits.iter_mut().filter(|it| it.at.0 <= through));
         let entities = BTreeSet::from_iter(old.iter().map(|it| Entity::decoded(&it.entity)));
         let deleted = self.keeper.client.admin().deleted_among(&Vec::from_iter(entities)).await?;

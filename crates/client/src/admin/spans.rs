@@ -6,7 +6,7 @@ use futures_util::stream::FuturesUnordered;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, NodeAsk, ShardAsk};
-use twinrun_proto::commits::{ColdAsk, Extent, PastAsk, SpanList, SpansAsk};
+use twinrun_proto::commits::{ColdAsk, Erasable, Extent, PastAsk, SpanList, SpansAsk};
 use twinrun_proto::view::Role;
 use twinrun_proto::{Entity, NodeId, Seal, Sealed, ShardId};
 
@@ -56,6 +56,13 @@ impl Admin {
     async fn deleted_in(&self, shard: ShardId, asked: Vec<Entity>) -> Result<Vec<Entity>, Error> {
         match self.ask_shard(shard, ShardAsk::Past(PastAsk::Deleted(asked.clone()))).await? {
             AdminAnswer::Deleted(sealed) => Ok(opened(sealed, |it| it.asked == asked)?.deleted),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    pub async fn erasable(&self, shard: ShardId) -> Result<Erasable, Error> {
+        match self.ask_shard(shard, ShardAsk::Past(PastAsk::Erasable)).await? {
+            AdminAnswer::Erasable(sealed) => opened(sealed, |_| true),
             other => Err(unexpected(&other)),
         }
     }

@@ -16,6 +16,7 @@ pub use self::cause::Cause;
 pub use self::rerun::Rerun;
 pub use self::spans::{ColdAsk, Extent, Relocation, Scan, Span, SpanList, SpansAsk};
 use crate::names::check_identifier;
+use crate::retention::Retention;
 use crate::slots::SlotRange;
 use crate::{Entity, Name, Seal, Timestamp};
 
@@ -29,6 +30,8 @@ pub enum PastAsk {
     Spans(SpansAsk),
     /// For those of these entities that are deleted.
     Deleted(Vec<Entity>),
+    /// For how old a deleted entity's commits must be to count as erased.
+    Erasable,
 }
 
 impl PastAsk {
@@ -43,7 +46,7 @@ impl PastAsk {
                 .entity_type
                 .as_ref()
                 .is_none_or(|it| check_identifier("type", it).is_ok()),
-            Self::Spans(_) => true,
+            Self::Spans(_) | Self::Erasable => true,
             Self::Deleted(entities) => {
                 entities.len() <= Self::MOST_ENTITIES
                     && entities.iter().all(|it| it.check().is_ok())
@@ -57,6 +60,7 @@ impl PastAsk {
             Self::History(HistoryAsk { limit, .. }) | Self::Feed(FeedAsk { limit, .. }) => *limit,
             Self::Spans(ask) => ask.limit.into(),
             Self::Deleted(entities) => entities.len() as u32,
+            Self::Erasable => 0,
         }
     }
 }
@@ -82,6 +86,21 @@ pub struct HistoryPart {
 pub struct DeletedEntities {
     pub asked: Vec<Entity>,
     pub deleted: Vec<Entity>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Erasable {
+    /// As the shard has logged it.
+    pub policy: Retention,
+    /// The time up to which earlier policies had made commits erasable.
+    pub already: Timestamp,
+}
+
+impl Erasable {
+    /// The time of the latest commit that is erasable. A longer policy never sets it back.
+    pub fn through(self, now: Timestamp) -> Timestamp {
+        self.policy.erasable_at(now).max(self.already)
+    }
 }
 
 /// For the commits that the shard itself has made, oldest first.

@@ -29,6 +29,7 @@ pub fn past_commits(cx: &mut Context, asked: PastAsk) -> Result<AdminAnswer, Dam
         )),
         PastAsk::Feed(asked) => feed_part(cx, asked),
         PastAsk::Deleted(asked) => deleted_among(cx, asked),
+        PastAsk::Erasable => Ok(AdminAnswer::Erasable(Sealed::new(cx.tables.erasable()?))),
         PastAsk::Spans(asked @ SpansAsk { origin, page, limit }) => {
             let spans = cx.tables.spans(PageId { shard: origin, number: page }, limit.into())?;
             let extents = settled_extents(cx.tables, cx.entry.shard)?;

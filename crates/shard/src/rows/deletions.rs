@@ -21,6 +21,10 @@ pub struct Deletion {
 #[derive(Serialize)]
 pub struct ErasedKey;
 
+/// The time up to which earlier policies had made deleted entities' commits erasable.
+#[derive(Serialize)]
+pub struct ErasableKey;
+
 #[derive(Serialize)]
 pub struct ClosureKey<'a>(pub &'a str);
 

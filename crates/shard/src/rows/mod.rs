@@ -28,7 +28,7 @@ use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, Extras, InvocationId, Seal, TokenId};
 
-pub use self::deletions::{Closure, ClosureKey, Deletion, DeletionKey, ErasedKey};
+pub use self::deletions::{Closure, ClosureKey, Deletion, DeletionKey, ErasableKey, ErasedKey};
 pub use self::effects::{
     BY_HANDLER, EffectExtra, EffectRow, EffectStage, Kind, Lookups, OpenClaim, Origin, Received,
     Stage, is_presumed_unperformed, reporter_of,
@@ -149,6 +149,7 @@ book! {
         b'9' LostTimeKey => std::time::Duration,
         b'y' DeletionKey<'_> => Deletion,
         b'z' ErasedKey => twinrun_proto::Timestamp,
+        b'~' ErasableKey => twinrun_proto::Timestamp,
     }
     moves {
         b'B' BorrowedKey<'_> => Borrowed: host,

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 use smallvec::SmallVec;
+use twinrun_proto::commits::Erasable;
 use twinrun_proto::disk::{self, Damaged, Hasher, Row, Store, Table};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::{Entity, InvocationId, Seal, codec};
@@ -26,8 +27,8 @@ pub use self::subtotal::FoundBase;
 use self::subtotal::Subtotal;
 use crate::address::{Address, EntityRef};
 use crate::rows::{
-    BookKey, DelegationKey, Deletion, DeletionKey, Hold, HoldKey, Key, KeyWindow, KeyWindowKey,
-    Layout, LayoutKey, LoanKey, RawKey, StrikesKey, decode,
+    BookKey, DelegationKey, Deletion, DeletionKey, ErasableKey, Hold, HoldKey, Key, KeyWindow,
+    KeyWindowKey, Layout, LayoutKey, LoanKey, PoliciesKey, RawKey, StrikesKey, decode,
 };
 use crate::sum::{Sum, row_digest};
 
@@ -265,6 +266,11 @@ impl Tables {
         let slot = self.open(&DeletionKey(deletion))?;
         self.replace(&slot, Some(deletion));
         Ok(())
+    }
+
+    pub(crate) fn erasable(&mut self) -> Result<Erasable, Damaged> {
+        let policy = self.get(&PoliciesKey)?.map(|it| it.retention).unwrap_or_default();
+        Ok(Erasable { policy, already: self.get(&ErasableKey)?.unwrap_or_default() })
     }
 
     pub fn hold(&mut self, entity: &Entity) -> Result<Option<Hold>, Damaged> {

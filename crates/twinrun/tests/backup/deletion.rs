@@ -153,8 +153,7 @@ fn history_that_has_left_the_disks_gives_nothing_of_a_deleted_entity_and_its_rep
 }
 
 #[test]
-#[should_panic(expected = "the text is back")]
-fn known_issue_an_erased_commit_in_the_archive_stays_erased_if_erasures_are_given_longer() {
+fn an_erased_commit_in_the_archive_stays_erased_if_erasures_are_given_longer() {
     let (dir, _, site) = crate::archive::start("24h");
     site.run("retention --keep-history-on-disk 1s --erase-within 4s");
     site.invoke("person/ann register", "a", json!(ANN));
@@ -167,8 +166,12 @@ fn known_issue_an_erased_commit_in_the_archive_stays_erased_if_erasures_are_give
     // Keepers serve the archive by their own views, which get the change after a restart at the latest.
     drop(site);
     let site = Site::start(&dir.path().join("old"), archived(&dir.path().join("archive"), "24h"));
-    eventually("a keeper acts on the new policy", || site.run("changes").contains(ANN));
-    panic!("the text is back");
+    assert!(!site.run("changes").contains(ANN), "the text is back");
+
+    site.invoke("person/bob register", "a", json!(BOB));
+    await_all(&site, &by_entity(&lines(&site.run("changes"))), |extent| extent.newest_dropped);
+    site.run("delete person/bob");
+    assert!(site.run("changes").contains(BOB), "a reader who lags misses a recent commit");
 }
 
 #[test]
