@@ -1,6 +1,6 @@
 # A backup took an archive that was only down for lost
 
-**Found by** an independent tester (a model).
+**Found by** the developer of that flag, by reading, and then shown on real processes.
 
 **How it showed.** With `--without-lost-history`, a backup that was taken while the archive's volume was away left all archived history out, and exited with 0.
 A restore with `--copy` did the same with a span whose read failed once.

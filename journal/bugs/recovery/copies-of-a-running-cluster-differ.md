@@ -6,6 +6,8 @@
 
 **Cause.** Each restore applies the deletions up to whichever cut is the last at that moment.
 
-**Not yet tried.** A flag could name that cut. The manual's way round is to restore once, and to give the keepers a backup of that copy.
+**Why it stays.** No fix has been coded. The restores share only their flags and the archive, to which a copy must not write, as it may have only the right to read.
+Any cut that follows from those flags alone can be older than a deletion, and the copy would then bring that entity back. So the operator would have to name the cut, by a new flag. Nothing is lost or answered wrongly meanwhile.
+The manual's way round is to restore once, and to give the keepers a backup of that copy.
 
 **Test.** `known_issue_each_keeper_of_a_copy_of_a_running_cluster_gets_the_same_deletions` is expected to fail.

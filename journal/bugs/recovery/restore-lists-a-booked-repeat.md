@@ -15,3 +15,4 @@ and the restore then listed nothing. It also missed the repeats of timers and se
 **Cost.** The operator must look each such effect up. The report has a new field, `may_be_booked`.
 
 **Test.** `a_repeat_that_a_successor_withheld_is_listed_as_one_that_the_books_may_have`.
+That it is listed at all stays open: `known_issue_a_restore_does_not_list_the_withheld_repeat_of_a_payout_that_it_has` is expected to fail.

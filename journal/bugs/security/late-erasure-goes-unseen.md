@@ -13,3 +13,5 @@
 **What is left.** Each new leader starts the search again. A cursor in the log would not help, as each replica scans in the order of its own hashes.
 
 **Tests.** `a_replica_says_that_an_erasure_is_late_until_its_files_are_purged` in the simulator, and `deploy/alerts.test.yaml`.
+
+`known_issue_an_erasure_ends_although_no_leader_lasts_for_a_whole_search` is expected to fail.

@@ -231,6 +231,26 @@ fn a_repeat_that_a_successor_withheld_is_listed_as_one_that_the_books_may_have()
     }
 }
 
+/// No log tells an operator who found the payout made from one who made it again by hand.
+#[test]
+#[should_panic(expected = "a payout that the books have is listed")]
+fn known_issue_a_restore_does_not_list_the_withheld_repeat_of_a_payout_that_it_has() {
+    let (mut family, first) = Family::found();
+    let before = await_archive(&first);
+    pay(&first, "rent", 1);
+    drop(first);
+    family.replace(0, &["--until", &before, "--ignore-later"]).unwrap();
+    let second = family.start_last();
+    second.invoke("account/a payout", "rent", payout(1));
+    let repeat = second.effect_keys("pending").remove(0);
+    second.run(&format!("effects withhold {repeat}"));
+    second.run(&format!("effects settle {repeat} --performed true --by test"));
+    await_archive(&second);
+    drop(second);
+    family.replace(1, &[]).unwrap();
+    assert!(family.replace(0, &[]).unwrap().is_empty(), "a payout that the books have is listed");
+}
+
 #[test]
 fn a_payout_that_was_stopped_as_it_was_issued_is_listed_once_it_is_settled_as_performed() {
     let (mut family, first) = Family::found();
