@@ -157,6 +157,11 @@ tests:
     promql_expr_test: [{expr: 'count(ALERTS{alertname="ArchiveBehind",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]
   - interval: 1m
     input_series:
+      - {series: 'twinrun_archive_damaged_spans{instance="k0"}', values: 0x9 1x80}
+    alert_rule_test: [{alertname: ArchiveDamaged, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="ArchiveDamaged",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
       - {series: 'twinrun_late_erasures{instance="k0"}', values: 0x9 1x80}
     alert_rule_test: [{alertname: ErasureLate, eval_time: 9m}]
     promql_expr_test: [{expr: 'count(ALERTS{alertname="ErasureLate",alertstate="firing"})', eval_time: 72m, exp_samples: *fired}]

@@ -139,6 +139,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A handler's sends multiply, and are stopped"}
 
+      - alert: ArchiveDamaged
+        expr: max(twinrun_archive_damaged_spans) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Some archived history is damaged or missing"}
+
       - alert: ErasureLate
         expr: twinrun_late_erasures > 0
         for: 1h

@@ -96,7 +96,7 @@ impl Archiver {
         spawn_local(expiry::run(tending.clone()));
         let megabyte = NonZeroU64::new(1_000_000).expect("it is not zero");
         let bytes_per_second = settings.archive_base_rate.saturating_mul(megabyte);
-        spawn_local(history::scrub(tending.clone(), bytes_per_second));
+        spawn_local(history::scrub(node, tending.clone(), bytes_per_second));
         let mut task = Task {
             settings,
             timeline,

@@ -45,6 +45,7 @@ pub struct Vitals {
     pub rejected_files: usize,
     /// 0 if none was found.
     pub last_disk_damage: u64,
+    pub lost_spans: u64,
     pub vain_reads: u64,
     pub dropped_spans: u64,
 }
@@ -130,6 +131,8 @@ impl Page {
         self.gauge("rejected_files", help, [(None, vitals.rejected_files as u64)]);
         let help = "When this process last found damage on its disk, or 0";
         self.gauge("disk_damage_timestamp_seconds", help, [(None, vitals.last_disk_damage)]);
+        let help = "Spans of archived history that this keeper's last scrub could not read";
+        self.gauge("archive_damaged_spans", help, [(None, vitals.lost_spans)]);
         let help = "Reads of the disk for an ID or a history page that was not there";
         self.counter("vain_reads_total", help, [(None, vitals.vain_reads)]);
         let help = "Spans that the collector did not take";

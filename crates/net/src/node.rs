@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
@@ -94,6 +94,7 @@ struct Shared {
     archive_marker: OnceLock<ArchiveMarker>,
     http_answers: OnceLock<fn() -> BTreeMap<u16, u64>>,
     disk_caveat: OnceLock<&'static str>,
+    lost_spans: AtomicU64,
     shuns_workers: AtomicBool,
     dial_turns: DialTurns,
     faults: Faults,
@@ -200,6 +201,7 @@ impl Node {
             archive_marker: OnceLock::new(),
             http_answers: OnceLock::new(),
             disk_caveat: OnceLock::new(),
+            lost_spans: AtomicU64::new(0),
             shuns_workers: AtomicBool::new(false),
             dial_turns: DialTurns::default(),
             clock: Clock::new(faults.clone()),
@@ -310,6 +312,11 @@ impl Node {
     /// A keeper that has an archive sets this.
     pub fn archive_reader(&self) -> &OnceLock<ArchiveReader> {
         &self.0.archive_reader
+    }
+
+    /// How many spans of archived history this keeper's last scrub could not read.
+    pub fn lost_spans(&self) -> &AtomicU64 {
+        &self.0.lost_spans
     }
 
     /// A keeper that has ever had an archive sets this.

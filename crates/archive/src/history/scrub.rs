@@ -4,10 +4,12 @@
 //! operators delete by hand. The keeper that leads the directory does so.
 
 use std::num::NonZeroU64;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use twinrun_client::Error;
+use twinrun_net::Node;
 use twinrun_proto::ShardId;
 use twinrun_proto::commits::Span;
 use twinrun_shard::history::cold::SpanContent;
@@ -19,14 +21,19 @@ use crate::scrub::{RETRY_AFTER, SHORTEST_PAUSE, time_to_read};
 /// The pause between two passes is as long as the keeper has run, up to this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
-pub async fn scrub(keeper: Keeper, bytes_per_second: NonZeroU64) {
+pub async fn scrub(node: Node, keeper: Keeper, bytes_per_second: NonZeroU64) {
     let began = Instant::now();
+    let report = |spans: usize| node.lost_spans().store(spans as u64, Ordering::Relaxed);
     loop {
         let has_passed = match keeper.bound_to_archive() {
             Some(keeper) if keeper.led_shards().await.contains(&ShardId::DIRECTORY) => {
-                Scrub { keeper, bytes_per_second }.pass().await.is_ok()
+                Scrub { keeper, bytes_per_second }.pass().await.map(report).is_ok()
             }
-            _ => false,
+            // Another keeper scrubs now, and this one would never see the damage repaired.
+            _ => {
+                report(0);
+                false
+            }
         };
         let pause = began.elapsed().clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         sleep(if has_passed { pause } else { RETRY_AFTER }).await;
@@ -39,8 +46,9 @@ struct Scrub {
 }
 
 impl Scrub {
-    /// Fails while the archive or a shard is down, which says nothing of the objects.
-    async fn pass(&self) -> anyhow::Result<()> {
+    /// Gives the number of spans that cannot be read. It fails while the archive or a shard is down, which
+    /// says nothing of the objects.
+    async fn pass(&self) -> anyhow::Result<usize> {
         let (mut unread, mut unreadable) = (self.named_spans().await?, Vec::new());
         while let Some(span) = unread.pop() {
             match self.read(span).await {
@@ -63,7 +71,7 @@ impl Scrub {
             let (spans, error) = (unreadable.len(), format!("{error:#}"));
             tracing::error!(spans, error, "the scrub finds archived history damaged or missing");
         }
-        Ok(())
+        Ok(unreadable.len())
     }
 
     /// Both halves of a split have the spans from before it, and those are given once.

@@ -57,6 +57,7 @@ impl Keeper {
             rejected_files: self.node.rejected_files(),
             dropped_spans: twinrun_telemetry::dropped_spans(),
             vain_reads: twinrun_storage::vain_reads(),
+            lost_spans: self.node.lost_spans().load(std::sync::atomic::Ordering::Relaxed),
             last_disk_damage: twinrun_storage::last_damage(),
         }
     }

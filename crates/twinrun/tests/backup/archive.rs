@@ -51,6 +51,14 @@ pub fn status(site: &Site) -> Value {
     json!(site.runtime.block_on(site.client.admin().cluster()).unwrap())
 }
 
+pub fn has_metric(site: &Site, keeper: &str, line: &str) -> bool {
+    let keeper = site.cluster.manifest().node(keeper).unwrap().http.clone().unwrap();
+    let token = format!("Bearer {}", site.cluster.manifest().token.expose());
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let page = agent.get(format!("{keeper}/metrics")).header("authorization", &token).call();
+    page.is_ok_and(|mut it| it.body_mut().read_to_string().unwrap().lines().any(|it| it == line))
+}
+
 pub fn payout(amount: u64) -> Value {
     json!({"amount": amount, "destination": "elsewhere"})
 }
@@ -94,15 +102,7 @@ fn an_outage_holds_effects_back_and_nothing_else_until_the_archive_is_given_up()
         fs::write(&archive, "").is_ok()
     });
     pay_in_vain(&site, "first");
-    let keeper = site.cluster.manifest().node("keeper-0").unwrap().http.clone().unwrap();
-    let token = format!("Bearer {}", site.cluster.manifest().token.expose());
-    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-    eventually("the alert is raised", || {
-        let page = agent.get(format!("{keeper}/metrics")).header("authorization", &token).call();
-        page.is_ok_and(|mut it| {
-            it.body_mut().read_to_string().unwrap().contains("twinrun_archive_behind 1")
-        })
-    });
+    eventually("the alert is raised", || has_metric(&site, "keeper-0", "twinrun_archive_behind 1"));
     fs::remove_file(&archive).unwrap();
     fs::rename(&away, &archive).unwrap();
     eventually("it is paid", || site.payouts() == 1 && site.export().all("effect").is_empty());

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use tempfile::TempDir;
 
-use crate::archive::{archived, await_archive, restore, sorted_files, start};
+use crate::archive::{archived, await_archive, has_metric, restore, sorted_files, start};
 use crate::cold_history::await_all;
 use crate::deletion::{by_entity, files_with, lines};
 use crate::site::{Site, eventually};
@@ -30,11 +30,16 @@ fn a_replacement_finds_damage_in_its_predecessors_history() {
     let folder = sorted_files(&archive)[0].join(format!("history/{}/0", shard.0));
     let pages = sorted_files(&folder).remove(0);
     fs::write(&pages, "").unwrap();
-    let _site = Site::start(&new, archived(&archive, "24h"));
+    let site = Site::start(&new, archived(&archive, "24h"));
     eventually("a keeper's scrub names the object", || {
         let mut logs =
             files_with(&new.join("logs"), "the scrub finds archived history").into_iter();
         logs.any(|log| !files_with(&log, pages.file_name().unwrap().to_str().unwrap()).is_empty())
+    });
+    eventually("the alert is raised", || {
+        (0..3).any(|nth| {
+            has_metric(&site, &format!("keeper-{nth}"), "twinrun_archive_damaged_spans 1")
+        })
     });
 }
 
