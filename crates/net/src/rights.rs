@@ -31,7 +31,8 @@ impl Rights {
     /// The handlers whose keys on this entity the token may recall and cancel. `None` is all.
     pub fn reach(&self, entity: &Entity) -> Option<Box<Reach>> {
         let names = self.handlers.as_ref()?.iter().filter_map(|name| name.split_once('/'));
-        Some(Reach::of(names.filter(|(kind, _)| *kind == entity.kind()).map(|(_, it)| it)))
+        let names = names.filter(|(kind, _)| *kind == entity.kind()).map(|(_, it)| it);
+        Some(Reach::of(&self.token, names))
     }
 
     /// An error tells the caller why not.

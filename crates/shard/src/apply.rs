@@ -159,9 +159,9 @@ impl<'e> Parts<'_, 'e> {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
                 keys::recall_within(cx, (entity, key), nonce, &reach)?
             }
-            Item::Keys(KeyStep::Repeat { entity, key, request, handler }) => {
+            Item::Keys(KeyStep::Repeat { entity, key, request, handler, token }) => {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
-                keys::repeat(cx, (entity, key), request, handler)?
+                keys::repeat(cx, (entity, key), request, (handler, token))?
             }
             Item::Keys(KeyStep::CancelWithin { cancellation, nonce, reach }) => {
                 keys::cancel(cx, cancellation, Some((nonce, &reach)))?

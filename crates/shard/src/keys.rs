@@ -91,10 +91,10 @@ pub fn repeat(
     cx: &mut Context,
     (entity, key): (Entity, KeyId),
     request: Seal,
-    handler: HandlerId,
+    (handler, token): (HandlerId, Option<HandlerId>),
 ) -> Result<(), Damaged> {
     let answer = match cx.tables.key_row(&entity, key)? {
-        Some(row) if row.bars(&[handler]) => {
+        Some(row) if row.bars_request(handler, token) => {
             Answer::Barred(Barred::of_request(key.id, request, handler))
         }
         Some(KeyRow::Ended(conclusion, used_by, _)) => {
@@ -163,7 +163,7 @@ pub fn cancel(
     let (key @ KeyId { id, .. }, entity) = (cancellation.key_id(), cancellation.entity);
     ensure(cx.layout().owns(&entity), "another shard's entity")?;
     if let Some((nonce, reach)) = limited
-        && cx.tables.key_row(&entity, key)?.is_some_and(|it| it.bars(&reach.handlers))
+        && cx.tables.key_row(&entity, key)?.is_some_and(|it| it.is_cancelled_by(reach))
     {
         return recall_within(cx, (entity, key), nonce, reach);
     }
@@ -198,7 +198,7 @@ pub fn cancel(
     Ok(recall(cx, entity, key, Seal::default())?)
 }
 
-/// Keeps these handlers from a key, unless it has ended or expired.
+/// Keeps this token and its handlers from a key, unless it has ended or expired.
 ///
 /// The key's divergences stay, as they may be those of another handler's request.
 fn bar(cx: &mut Context, (entity, key): (&Entity, KeyId), reach: &Reach) -> Result<(), Damaged> {
@@ -208,8 +208,8 @@ fn bar(cx: &mut Context, (entity, key): (&Entity, KeyId), reach: &Reach) -> Resu
         Some(KeyRow::Barred(bar)) => bar.handlers,
         None => Vec::new(),
     };
-    handlers.retain(|it| !reach.handlers.contains(it));
-    handlers.extend(&reach.handlers);
+    handlers.retain(|it| !reach.handlers.contains(it) && *it != reach.token);
+    handlers.extend(reach.handlers.iter().chain([&reach.token]));
     // The request that was exempt may be of one of these.
     cx.tables.put_bar(entity, key, &Bar { handlers, ..Bar::default() })
 }

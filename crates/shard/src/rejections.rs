@@ -241,7 +241,7 @@ mod tests {
             Item::Keys(KeyStep::CancelWithin {
                 cancellation,
                 nonce: Seal(1),
-                reach: Reach::of(["another"]),
+                reach: Reach::of(&twinrun_proto::TokenId::decoded("shop").unwrap(), ["another"]),
             }),
             Item::Keys(KeyStep::Exempt(request(&account("ann"), "k").into())),
             diverged([4, 5, 6], [7, 7, 8], "k"),

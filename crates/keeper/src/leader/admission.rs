@@ -282,12 +282,18 @@ fn is_used(
     needs_exemption: &mut Option<Box<Request>>,
 ) -> Result<bool, Damaged> {
     Ok(match tables.key_row(request.entity(), request.key_id())? {
-        Some(KeyRow::Barred(bar)) if !bar.handlers.contains(&HandlerId::of(request.handler())) => {
+        Some(row @ KeyRow::Barred(_))
+            if !row.bars_request(HandlerId::of(request.handler()), token_of(request)) =>
+        {
             *needs_exemption = Some(request.decode().into());
             false
         }
         row => row.is_some(),
     })
+}
+
+fn token_of(request: &EncodedRequest) -> Option<HandlerId> {
+    request.token().map(HandlerId::of_token)
 }
 
 /// Closes a call that has logged no turn, and has the log say what its callers hear.
@@ -320,8 +326,8 @@ fn repeat(
     out: &mut Out,
 ) -> Result<(), Damaged> {
     let (entity, key) = (request.entity().clone(), request.key_id());
-    let step =
-        KeyStep::Repeat { entity, key, request: seal, handler: HandlerId::of(request.handler()) };
+    let (handler, token) = (HandlerId::of(request.handler()), token_of(request));
+    let step = KeyStep::Repeat { entity, key, request: seal, handler, token };
     if proposal.questions.admit_recall(env, (asker, key), tables, out)? {
         proposal.push(Item::Keys(step));
     }

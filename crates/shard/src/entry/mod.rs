@@ -212,6 +212,7 @@ pub enum KeyStep {
         key: KeyId,
         request: Seal,
         handler: HandlerId,
+        token: Option<HandlerId>,
     },
     RecallWithin {
         entity: Entity,

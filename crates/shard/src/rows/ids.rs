@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::proof::{Conclusion, End};
-use twinrun_proto::reach::HandlerId;
+use twinrun_proto::reach::{HandlerId, Reach};
 use twinrun_proto::retention::Retention;
 use twinrun_proto::time::Date;
 use twinrun_proto::{InvocationId, Seal, ShardId, TimelineId};
@@ -85,7 +85,7 @@ pub enum KeyRow {
     Barred(Bar),
 }
 
-/// Limited tokens have cancelled a key for their own handlers. To any other handler it is unused.
+/// Limited tokens have cancelled a key for themselves and their handlers. To any other request it is unused.
 ///
 /// This is in the key's own row, so that no invocation pays for a second lookup.
 #[derive(Default)]
@@ -111,6 +111,17 @@ impl KeyRow {
     pub fn bars(&self, handlers: &[HandlerId]) -> bool {
         let (Self::Ended(.., barred) | Self::Barred(Bar { handlers: barred, .. })) = self;
         handlers.iter().all(|it| barred.contains(it))
+    }
+
+    /// Whether this token's cancellation has nothing to add.
+    pub fn is_cancelled_by(&self, reach: &Reach) -> bool {
+        self.bars(&reach.handlers) && (matches!(self, Self::Ended(..)) || self.bars(&[reach.token]))
+    }
+
+    /// Whether a request is cancelled, by its handler or by the token that it came with.
+    pub fn bars_request(&self, handler: HandlerId, token: Option<HandlerId>) -> bool {
+        let is_unused = matches!(self, Self::Barred(_));
+        self.bars(&[handler]) || is_unused && token.is_some_and(|it| self.bars(&[it]))
     }
 }
 

@@ -5,7 +5,7 @@ use twinrun_proto::proof::End;
 use twinrun_proto::reach::{HandlerId, Reach};
 use twinrun_proto::request::{Cancellation, Origin, Request};
 use twinrun_proto::version::Version;
-use twinrun_proto::{Seal, codec};
+use twinrun_proto::{Seal, TokenId, codec};
 
 use crate::entry::{Item, KeyStep, NamedHandler};
 use crate::output::{Answer, AnyStatement};
@@ -21,9 +21,14 @@ fn call(handler: &str) -> Request {
     Request::new(account("ann"), Origin::Client { key: "k".into() }, handler.into(), "1".into())
 }
 
+/// That of a token which may use only this handler.
+fn reach_of(handler: &str) -> Box<Reach> {
+    Reach::of(&TokenId::decoded(handler).unwrap(), [handler])
+}
+
 fn cancel_for(handler: &str) -> Item {
     let cancellation = Cancellation::new(account("ann"), "k".into());
-    Item::Keys(KeyStep::CancelWithin { cancellation, nonce: Seal(1), reach: Reach::of([handler]) })
+    Item::Keys(KeyStep::CancelWithin { cancellation, nonce: Seal(1), reach: reach_of(handler) })
 }
 
 /// Whether replicas let a leader end this handler's call, after these items.
@@ -62,7 +67,7 @@ fn only_the_request_that_used_a_key_is_sent_its_outcome() {
         [(used.seal, "fund", true), (Seal(1), "fund", false), (used.seal, "pay", false)]
     {
         let (entity, key, handler) = (account("ann"), used.key_id(), HandlerId::of(handler));
-        let repeat = Item::Keys(KeyStep::Repeat { entity, key, request, handler });
+        let repeat = Item::Keys(KeyStep::Repeat { entity, key, request, handler, token: None });
         match rig.apply(vec![repeat]).statements.pop() {
             Some(AnyStatement::Answer(Answer::Concluded(.., it))) => {
                 assert!(is_sent && it.conclusion.end == End::Declined { reason: "secret".into() })
@@ -104,11 +109,17 @@ fn a_cancellation_outlasts_another_handlers_use_of_its_key() {
         }
         for name in ["pay", "fund", "other"] {
             let (request, handler) = (call(name).subject.seal, HandlerId::of(name));
-            let (nonce, reach) = (Seal(1), Reach::of([name]));
+            let (nonce, reach) = (Seal(1), reach_of(name));
             for item in [
                 cancel_for(name),
                 Item::Keys(KeyStep::RecallWithin { entity: account("ann"), key, nonce, reach }),
-                Item::Keys(KeyStep::Repeat { entity: account("ann"), key, request, handler }),
+                Item::Keys(KeyStep::Repeat {
+                    entity: account("ann"),
+                    key,
+                    request,
+                    handler,
+                    token: None,
+                }),
             ] {
                 let answer = rig.apply(vec![item]).statements.pop().unwrap();
                 let is_cancelled = match &answer {

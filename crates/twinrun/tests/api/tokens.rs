@@ -124,6 +124,33 @@ fn a_limited_token_cancels_a_key_only_for_its_own_handlers() {
     assert_eq!(rig.balance("ann"), 2);
 }
 
+/// A request that was let in under another list may be on its way.
+#[test]
+fn a_limited_token_cancels_a_key_for_its_own_requests_whatever_its_list_comes_to_be() {
+    let mut rig = Rig::start(|_| {});
+    rig.keepers.truncate(1);
+    let [other, token] =
+        ["other", "checkout"].map(|it| rig.named_token(it, "invoke", Some(&["account/transfer"])));
+    for (token, key) in [(&token, "first"), (&other, "second"), (&token, "second")] {
+        assert_eq!(ask_about_key(&rig, token, &format!("{key}/cancel")).1["cancelled"], true);
+    }
+    let file = rig.dir().join("config/twinrun.toml");
+    let text = std::fs::read_to_string(&file).unwrap();
+    twinrun_net::files::replace(&file, text.replace("account/transfer", "account/deposit"))
+        .unwrap();
+    for key in ["first", "second"] {
+        let status = eventually("the keeper has the new list", || {
+            let request = rig.request("POST", "/v1/entities/account/ann/deposit");
+            let request = request.token(Some(&token)).header("idempotency-key", key);
+            let status = request.header("prefer", "wait=60").send(r#"{"amount":1}"#).status;
+            (status != 403).then_some(status)
+        });
+        assert_eq!(status, 410, "under the key {key}");
+        assert_eq!(rig.invoke("account/ann/deposit", key, json!({"amount": 1})).status, 200);
+    }
+    assert_eq!(rig.balance("ann"), 2);
+}
+
 #[test]
 fn a_request_between_two_cancellations_of_its_key_deposes_no_leader() {
     let rig = Rig::start(|_| {});
