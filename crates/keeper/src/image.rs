@@ -132,7 +132,7 @@ impl Content {
             // A restored split goes on from these as after a restart.
             CharterKey | KeptKey | UnsettledReleaseKey | SalvageKey | InheritanceKey
             | CancellationKey | ClaimedInKey | ForcedInKey | ParentsEndsKey | LostReleaseKey
-            | RecoveredEndsKey | UndoneKey => Self::Other,
+            | RecoveredEndsKey | UndoneKey | FeedTermsKey => Self::Other,
             // The answers that it waits for are in the streams.
             CatchUpKey => Self::Other,
             // The shard's own records and upkeep.

@@ -12,9 +12,7 @@ A recovered shard feeds nothing until the search has found that each slot has on
 
 **Rejected.** Expiring every cursor before the gap at once, which takes sound commits from a reader that is behind. Leaving the undone commits out, as the pages' seals and the cursors' marks cover them.
 
-**Cost.** The feed gets 503 from a forced recovery until `recover` has ended. If those pages have moved to the archive by the salvage, a reader is stopped at the first commit of any moved entity.
-That is safe, as it would expire at the gap anyway, but it gets fewer sound commits than before. The simulator's `--lost-split --cold-history` fails for it, and
-`known_issue_the_feed_gives_all_that_stands_before_a_gap_although_that_has_been_archived` shows it. A cure would be for each term to log where the feed ended as it began. The child could also keep the seals of those pages, but the parent may have archived its own too.
+**Cost.** The feed gets 503 from a forced recovery until `recover` has ended. Pages that have moved to the archive [took another fix](feed-expires-early-after-a-lost-split.md).
 A gap that release 0.5 wrote stays as it is.
 
 **Tests.** `the_feed_gives_no_commit_that_only_the_recovered_parent_has` and `the_feed_of_a_recovered_shard_waits_until_no_child_can_turn_up`.

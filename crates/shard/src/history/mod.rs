@@ -23,6 +23,7 @@ mod reader;
 pub mod rejoining;
 mod retention;
 mod spans;
+pub(crate) mod terms;
 #[cfg(test)]
 mod tests;
 mod time_index;

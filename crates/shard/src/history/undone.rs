@@ -3,6 +3,9 @@
 //! The recovery may have committed the last entries of a leader that was cut off, and the parent may have
 //! gone on before it learnt of its child. The child keeps its own rows, which undoes the parent's commits
 //! to its entities from the place where their two copies of the parent's pages part.
+//!
+//! The [terms](super::terms) of the two copies show that place. Their last pages are compared too, as
+//! release 0.5 recorded no terms.
 
 use std::ops::Range;
 

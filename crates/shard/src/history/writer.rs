@@ -7,8 +7,8 @@ use twinrun_proto::request::RecordRef;
 use twinrun_proto::version::Version;
 
 use super::page::{Commit, LEVEL_BITS, PAGE_BYTES};
-use super::spans;
 use super::time_index::{self, OpenBlock};
+use super::{spans, terms};
 use crate::context::Context;
 use crate::in_place::{CommitRef, Put, put_links};
 use crate::rows::{Links, OpenPage, OpenPageKey, PageId};
@@ -20,6 +20,8 @@ pub struct Writer {
     open: Option<Slot<OpenPage>>,
     is_changed: bool,
     block: OpenBlock,
+    /// The latest that is known to be among the feed's terms.
+    term: Option<u64>,
 }
 
 impl Writer {
@@ -100,6 +102,10 @@ impl Writer {
 
     #[inline]
     fn open_page(&mut self, cx: &mut Context) -> Result<&mut OpenPage, Damaged> {
+        if self.term != Some(cx.entry.term) {
+            terms::note_change(cx)?;
+            self.term = Some(cx.entry.term);
+        }
         let slot = match &mut self.open {
             Some(slot) => slot,
             closed => closed.insert(cx.tables.open(&OpenPageKey)?),

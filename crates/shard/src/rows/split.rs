@@ -215,9 +215,28 @@ pub struct StreamEnds {
     pub taken: u64,
 }
 
-/// Where the streams of this parent, or earlier ancestor, ended when it released this shard's slots.
 #[derive(Serialize)]
 pub struct ParentsEndsKey(pub ShardId);
+
+/// Where the streams and the feed of a parent, or earlier ancestor, ended when it released this shard's slots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ParentsEnds {
+    pub streams: Vec<StreamEnds>,
+    pub feed: Vec<FeedTerm>,
+}
+
+/// The latest terms that have changed this shard's feed, oldest first.
+#[derive(Serialize)]
+pub struct FeedTermsKey;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedTerm {
+    pub term: u64,
+    /// The time of its first change. Restores and forced recoveries can give two leaders the same term.
+    pub began: twinrun_proto::Timestamp,
+    /// In the shard's own row, the last term's is set only once another follows.
+    pub end: twinrun_proto::commits::FeedPosition,
+}
 
 /// By peer.
 #[derive(Serialize)]

@@ -12,7 +12,7 @@ use twinrun_proto::{Entity, Seal, ShardId, codec};
 
 use super::Outbox;
 use crate::context::Context;
-use crate::rows::{Attempt, Deletion, Queued, StreamEnds, UnendedSend};
+use crate::rows::{Attempt, Deletion, ParentsEnds, Queued, UnendedSend};
 
 /// What shards tell each other, in order with their sends.
 #[derive(Debug, Serialize, Deserialize)]
@@ -55,10 +55,10 @@ pub enum Control {
     Recovered(u64),
     /// The answer to that. The lost commits cannot have taken the sends that follow it.
     CaughtUp(u64),
-    /// To the child, ahead of `Adopt`: where the streams of the sender, or of an ancestor, ended at its release.
-    StreamsEnded(ShardId, Vec<StreamEnds>),
+    /// To the child, ahead of `Adopt`: where the streams and the feed of the sender, or of an ancestor, ended at its release.
+    StreamsEnded(ShardId, ParentsEnds),
     /// To the parent, behind `KeepsRows`: those positions.
-    YourStreamsEnded(Vec<StreamEnds>),
+    YourStreamsEnded(ParentsEnds),
     /// To every shard: these direct sends are in the queue of a shard that has lost commits.
     Unended(Vec<UnendedSend>),
     /// To the child, ahead of `Clear`. One that has its slots answers.

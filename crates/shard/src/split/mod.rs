@@ -118,7 +118,7 @@ pub(crate) fn receive(
         Control::StreamsEnded(of, ends) => {
             cx.tables.open(&ParentsEndsKey(of)).map(|slot| cx.tables.replace(&slot, Some(&ends)))
         }
-        Control::YourStreamsEnded(ends) => salvage::note_ends_of_lost_streams(cx, ends),
+        Control::YourStreamsEnded(ends) => salvage::note_lost_ends(cx, ends),
         Control::LastCommits(_) if cx.layout().owned.is_none() => Ok(()),
         Control::LastCommits(theirs) => {
             let end = history::undone::end_of_shared(cx.tables, from, theirs)?;

@@ -13,7 +13,9 @@ use crate::context::{Context, Halt, ensure};
 use crate::effects::Effects;
 use crate::entry::split::Step;
 use crate::history;
-use crate::rows::{CancellationKey, CharterKey, ForkId, Layout, Phase, Splitting, SplittingKey};
+use crate::rows::{
+    CancellationKey, CharterKey, ForkId, Layout, ParentsEnds, Phase, Splitting, SplittingKey,
+};
 use crate::sends::{Control, Outbox};
 
 #[derive(Default)]
@@ -108,7 +110,8 @@ impl Parent {
                 if cx.entry.version >= Version::COUNTED_TORN_SENDS {
                     let others = ends.iter().filter(|(peer, _)| peer != child);
                     let ends = others.map(|&(peer, sent)| crate::sends::torn::ends(cx, peer, sent));
-                    let ends = ends.collect::<Result<_, _>>()?;
+                    let streams = ends.collect::<Result<_, _>>()?;
+                    let ends = ParentsEnds { streams, feed: history::terms::until_now(cx.tables)? };
                     Control::StreamsEnded(cx.entry.shard, ends).send(cx, outbox, *child)?;
                     salvage::pass_on_ends_of_ancestors(cx, outbox, *child)?;
                 }

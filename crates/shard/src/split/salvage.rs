@@ -17,8 +17,8 @@ use crate::context::{Context, Halt};
 use crate::entry::split::SalvageStep;
 use crate::history;
 use crate::rows::{
-    ClaimedInKey, Home, KeptKey, Layout, LostRelease, LostReleaseKey, ParentsEndsKey, SalvageKey,
-    SearchedKey, Splitting, StreamEnds, UnsettledRelease, UnsettledReleaseKey,
+    ClaimedInKey, Home, KeptKey, Layout, LostRelease, LostReleaseKey, ParentsEnds, ParentsEndsKey,
+    SalvageKey, SearchedKey, Splitting, UnsettledRelease, UnsettledReleaseKey,
 };
 use crate::sends::{Control, Outbox, first_position, torn};
 use crate::tables::Tables;
@@ -172,13 +172,12 @@ pub(super) fn note_kept_rows(cx: &mut Context, child: ShardId) -> Result<(), Dam
 }
 
 /// A release that this shard has not lost ended before the positions that it has acknowledged.
-pub(super) fn note_ends_of_lost_streams(
-    cx: &mut Context,
-    ends: Vec<StreamEnds>,
-) -> Result<(), Damaged> {
+pub(super) fn note_lost_ends(cx: &mut Context, ends: ParentsEnds) -> Result<(), Damaged> {
+    let shared = history::terms::end_of_shared(cx.tables, &ends.feed)?;
+    note_shared_commits(cx, shared)?;
     let mut slot = cx.tables.open(&LostReleaseKey)?;
     let Some(lost) = &mut slot.row else { return Ok(()) };
-    for new in ends {
+    for new in ends.streams {
         match lost.ends.iter_mut().find(|it| it.peer == new.peer) {
             Some(it) => (it.sent, it.taken) = (it.sent.max(new.sent), it.taken.max(new.taken)),
             None => lost.ends.push(new),

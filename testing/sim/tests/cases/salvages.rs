@@ -236,11 +236,9 @@ fn the_feed_gives_no_commit_that_only_the_recovered_parent_has() {
     assert!(fed.iter().any(|it| !it.is_empty()), "it hides a commit that stands");
 }
 
-/// The child cannot compare pages that have moved to the archive, so a cursor expires at commits that stand.
-/// About every second seed shows it.
+/// The child cannot compare pages that have moved to the archive.
 #[test]
-#[should_panic(expected = "a cursor expires at a commit that stands")]
-fn known_issue_the_feed_gives_all_that_stands_before_a_gap_although_that_has_been_archived() {
+fn the_feed_gives_all_that_stands_before_a_gap_although_that_has_been_archived() {
     for seed in 0..40 {
         twinrun_sim::run(Plan::random(seed).with_lost_split().with_cold_history()).1.unwrap();
     }
