@@ -45,6 +45,8 @@ pub struct Tuning {
     pub retained_log_bytes: u64,
     /// For how long a shard keeps all of its log for a replica that is away, if the disk has room.
     pub log_hold_time: Duration,
+    /// How long a new leader waits before it logs a time. The simulator raises it for logs like those of 0.5.
+    pub first_time_mark: Duration,
     /// How much of the end of a shard's log stays in memory.
     pub cached_log_bytes: usize,
     /// The size of one piece of a snapshot, or of a log that is copied during recovery.
@@ -97,6 +99,7 @@ impl Default for Tuning {
             checkpoint_interval: Duration::from_secs(60),
             retained_log_bytes: 64 << 20,
             log_hold_time: Duration::from_secs(30 * 60),
+            first_time_mark: Duration::ZERO,
             cached_log_bytes: 4 << 20,
             chunk_bytes: 128 << 10,
             scrub_interval: Duration::from_secs(600),

@@ -209,6 +209,7 @@ impl<'e> Parts<'_, 'e> {
                 reruns::note_recovery(cx, outbox, shards)?
             }
             Item::Reached(time) => reruns::note_time_reached(cx, time)?,
+            Item::ProvenUntil(end) => reruns::note_proven_commits(cx, end)?,
             Item::Disown(staying) => reruns::mark_held_sends(cx, staying)?,
             Item::TookOver { shards, time } => {
                 inbox.store_fresh_sends(cx)?;

@@ -5,7 +5,7 @@
 //! as usual, which brings the books back. The mark passes to its sends, timers, calls and outcome
 //! handlers, on any shard, and an effect that is issued under it is unknown from the start.
 
-use twinrun_proto::commits::Rerun;
+use twinrun_proto::commits::{FeedPosition, Rerun};
 use twinrun_proto::disk::{Damaged, Row, TERMS_PER_RECOVERY};
 use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::slots::SlotRange;
@@ -90,6 +90,18 @@ pub fn note_time_reached(cx: &mut Context, time: WitnessedTime) -> Result<(), Ha
     if cx.layout().owned.is_some() && cx.entry.term / TERMS_PER_RECOVERY <= marked {
         let slot = cx.tables.open(&ReachedKey)?;
         cx.tables.replace(&slot, Some(&now));
+    }
+    Ok(())
+}
+
+/// Stands in for the time that release 0.5 did not log. Every later leader had the proven commits, so
+/// all that is lost comes after the last of them, and a crew has borne its time out.
+pub fn note_proven_commits(cx: &mut Context, end: Sealed<FeedPosition>) -> Result<(), Halt> {
+    let end = end.open().ok_or(Halt::Void("a damaged place in the feed"))?;
+    let slot = cx.tables.open(&ReachedKey)?;
+    if slot.row.is_none() && cx.layout().owned.is_some() {
+        let time = history::last_commit_before(cx.tables, cx.entry.shard, end)?;
+        cx.tables.replace(&slot, Some(&time));
     }
     Ok(())
 }

@@ -16,9 +16,8 @@
 
 **Cost.** Protocol 8 has one more log item and row. Each shard logs one small item for each leader, and one in ten minutes.
 
-**What is left.** Up to ten minutes of idle time still count as lost, and so does time in which no workers bore out a clock. If the surviving disk has no logged time, the lost time still counts from 1970.
-That takes a disk of release 0.5, or from before a founding shard's first leader had witnesses, as [a child starts with its parent's time](thawed-timer-pays-with-no-logged-time.md).
-Such a log gives no safe bound. An entry's time is one clock's, a commit may be a thawed leader's, and other shards' logs may reach past the lost commits. The `known_issue_` test beside the others shows it.
+**What is left.** Up to ten minutes of idle time still count as lost, and so does time in which no workers bore out a clock.
+A disk with no logged time counts from [its last proven commit](standing-order-is-withheld-after-an-upgrade.md).
 
 **Tests.** `the_time_for_which_a_shard_was_idle_does_not_count_as_lost` and the two after it, in `crates/shard/src/split/tests/reruns.rs`.
 `the_leader_of_an_idle_shard_logs_the_time_from_which_a_recovery_counts` shows that leaders log the time.

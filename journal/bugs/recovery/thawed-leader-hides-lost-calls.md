@@ -18,7 +18,6 @@ The search and the marks count from it, and no longer from any row's own date. T
 **Cost.** A shard that is in use logs one more small item a second, and an idle one two entries in ten minutes.
 If the log ends within a second of the first commit after an idle time, up to ten minutes count as a freeze, and the timers that are due within them are marked.
 
-**What is left.** In a log with no logged time, such as one of release 0.5, the search reads all history, and the lost time counts from 1970.
-Its timers count as due when they say, as all of them would otherwise be marked for ever. So a timer that a thawed leader has set in such a log can still pay again.
+A log with no logged time, such as one of release 0.5, counts from [its last proven commit](standing-order-is-withheld-after-an-upgrade.md).
 
 **Tests.** `a_thawed_leaders_last_commit_hides_no_lost_call` and `a_standing_order_that_a_thawed_leader_has_set_does_not_pay_for_the_time_of_the_freeze`.

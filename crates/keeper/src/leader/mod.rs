@@ -174,7 +174,7 @@ impl Leader {
             policies: ShardPolicies::load(tables)?,
             fences: Fences::load(tables)?,
             timers: Timers::new(),
-            time_marks: TimeMarks::load(now, tables)?,
+            time_marks: TimeMarks::load(now + env.config.tuning.first_time_mark, tables)?,
             eraser: Eraser::default(),
             takeover: Takeover::load(tables)?,
             splitter: Splitter::load(now, shard, tables)?,
@@ -193,10 +193,11 @@ impl Leader {
     }
 
     /// Must come before a new leader's first poll. Its log has been through so many forced recoveries.
+    /// If this replica got the order for the last, its feed was `proven` that far by then.
     pub fn note_recoveries(
         &mut self,
         env: &Env,
-        recoveries: u64,
+        (recoveries, proven): (u64, Option<twinrun_proto::commits::FeedPosition>),
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
         if self.proposal.shard == ShardId::DIRECTORY {
@@ -204,6 +205,12 @@ impl Leader {
         }
         self.queues.loans.follow_search(tables)?;
         if tables.has_new_recovery(recoveries)? {
+            if let Some(end) = proven
+                && tables.get(&twinrun_shard::rows::ReachedKey)?.is_none()
+            {
+                // The items below count the lost time from it.
+                self.proposal.push_first(Item::ProvenUntil(twinrun_proto::Sealed::new(end)), 0);
+            }
             if recoveries > tables.get(&SearchedKey)?.unwrap_or_default() {
                 self.queues.loans.await_search(&mut self.proposal);
                 self.admission.expiry.note_recovery();

@@ -28,9 +28,9 @@ pub struct TimeMarks {
 }
 
 impl TimeMarks {
-    pub fn load(now: Moment, tables: &mut Tables) -> Result<Self, Damaged> {
+    pub fn load(first: Moment, tables: &mut Tables) -> Result<Self, Damaged> {
         // A split's child has a new leader once it has its slots.
-        let due = if tables.layout()?.owned.is_some() { now } else { Moment::NEVER };
+        let due = if tables.layout()?.owned.is_some() { first } else { Moment::NEVER };
         Ok(Self { due, due_if_busy: due, unproven: None })
     }
 

@@ -132,7 +132,12 @@ impl Replica {
             let mut leader = Leader::take_office(env, office, suspensions, tables, out)?;
             leader.record_interruptions(env, self.recovered_by.take(), tables)?;
             let recoveries = self.replicator.lineage().recoveries();
-            self.leader.insert(Box::new(leader)).note_recoveries(env, recoveries, tables)?;
+            let proven = self.proven_before_recovery.take();
+            self.leader.insert(Box::new(leader)).note_recoveries(
+                env,
+                (recoveries, proven),
+                tables,
+            )?;
             self.state.note_leading(term);
         } else {
             self.succession = Some(succession);

@@ -1,9 +1,11 @@
 //! A replica's part in an operator's forced recovery.
 
 use twinrun_proto::admin::RecoveryOrder;
+use twinrun_proto::commits::FeedPosition;
 use twinrun_proto::{Moment, TokenId};
 use twinrun_replication::VotingStatus;
 use twinrun_replication::membership::DiskId;
+use twinrun_shard::history::proven_feed_end;
 use twinrun_shard::split::KeptKey;
 
 use super::{Local, Replica};
@@ -47,8 +49,17 @@ impl Replica {
         }
         tracing::warn!(%shard, "an operator forces recovery");
         self.recovered_by = token;
+        self.proven_before_recovery = self.proven_without_recovery();
         self.replicator.force_election(now, order);
         Ok(())
+    }
+
+    /// `None` if an earlier forced election, whose losses have no marks yet, may have proven some of it.
+    fn proven_without_recovery(&mut self) -> Option<FeedPosition> {
+        let (can_apply, recoveries) = (self.can_apply(), self.replicator.lineage().recoveries());
+        let tables = &mut self.state.tables;
+        (can_apply && !tables.has_new_recovery(recoveries).ok()?)
+            .then(|| proven_feed_end(tables).ok())?
     }
 
     /// Its log is of no use without a store, and no leader is about to send it one.

@@ -170,6 +170,8 @@ pub enum Item {
     },
     /// Tells later leaders for how long this entity's suspended invocation has been unable to go on.
     PutOff(Entity, PutOff),
+    /// For a recovered shard that has logged no time: its feed was proven this far before the recovery.
+    ProvenUntil(twinrun_proto::Sealed<twinrun_proto::commits::FeedPosition>),
 }
 
 /// The items by which history leaves a shard.

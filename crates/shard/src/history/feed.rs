@@ -24,6 +24,11 @@ pub fn end(tables: &mut Tables) -> Result<FeedPosition, Damaged> {
     tables.get(&OpenPageKey)?.map_or(Ok(FeedPosition::START), |open| open.end())
 }
 
+/// Where the commits end that this replica knows to be proven.
+pub fn proven_end(tables: &mut Tables) -> Result<FeedPosition, Damaged> {
+    tables.get_agreed(&OpenPageKey)?.map_or(Ok(FeedPosition::START), |open| open.end())
+}
+
 /// The slots that readers are told the shard has. They go on to a child once its slots are not among
 /// them, which must wait until any gap is marked.
 pub fn slots(tables: &mut Tables) -> Result<Option<SlotRange>, Damaged> {

@@ -31,10 +31,12 @@ pub(crate) mod undone;
 mod writer;
 
 pub(crate) use self::answers::past_commits;
-pub use self::feed::{FeedEnd, end as feed_end, slots as feed_slots};
+pub use self::feed::{
+    FeedEnd, end as feed_end, proven_end as proven_feed_end, slots as feed_slots,
+};
 pub use self::gathered::ANSWER_BYTES;
 pub use self::page::Commit;
-pub(crate) use self::parts::{last_commit_at, parts_of_calls};
+pub(crate) use self::parts::{last_commit_at, last_commit_before, parts_of_calls};
 pub(crate) use self::protocol_4::commits_of_protocol_4;
 pub use self::retention::due;
 pub(crate) use self::retention::{relocate, tend};

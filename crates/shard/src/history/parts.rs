@@ -86,12 +86,22 @@ pub fn parts_in(
 
 /// The time of the shard's last commit, or else the beginning of time.
 pub fn last_commit_at(tables: &mut Tables, shard: ShardId) -> Result<Timestamp, Damaged> {
+    last_commit_before(tables, shard, FeedPosition { page: u64::MAX, read: 0 })
+}
+
+/// The same for the commits before a place. Those that have left the disks count only if all lie before it.
+pub fn last_commit_before(
+    tables: &mut Tables,
+    shard: ShardId,
+    end: FeedPosition,
+) -> Result<Timestamp, Damaged> {
     let extent = tables.extent(shard)?;
-    for number in (extent.local_from..=tables.last()?).rev() {
-        let last = page(tables, PageId { shard, number }, |all| all.last().map(|it| it.at))?;
-        if let Some(at) = last.flatten() {
+    for number in (extent.local_from..=tables.last()?.min(end.page)).rev() {
+        let count = if number == end.page { end.read } else { usize::MAX };
+        let last = |all: &[Commit]| all.iter().take(count).next_back().map(|it| it.at);
+        if let Some(at) = page(tables, PageId { shard, number }, last)?.flatten() {
             return Ok(at);
         }
     }
-    Ok(extent.newest_dropped)
+    Ok(if extent.local_from <= end.page { extent.newest_dropped } else { Timestamp::default() })
 }

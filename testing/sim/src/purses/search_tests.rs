@@ -7,7 +7,7 @@ use twinrun_proto::admin::{AdminAnswer, ParkedSend, SendAction, ShardAsk};
 use twinrun_proto::atomic::search::{SearchAnswer, SearchAsk};
 use twinrun_proto::retention::RetentionEdit;
 use twinrun_proto::view::Change;
-use twinrun_proto::{Name, Sealed, ShardId};
+use twinrun_proto::{Name, Sealed, ShardId, Timestamp};
 
 use super::handlers::Leg;
 use super::purse;
@@ -26,7 +26,10 @@ fn start(shards: u16, has_spare: bool) -> Cluster {
 
 /// Shard 0 outlives the two followers of shard 1.
 fn start_on_four_keepers() -> Cluster {
-    let mut plan = Plan::calm(0);
+    start_on_four_keepers_with(Plan::calm(0))
+}
+
+fn start_on_four_keepers_with(mut plan: Plan) -> Cluster {
     (plan.keepers, plan.shape.shards, plan.has_spare) = (4, 2, false);
     let mut cluster = Cluster::start(plan);
     cluster.run_for(20 * SECOND);
@@ -98,6 +101,15 @@ impl Cluster {
         self.heal();
         self.restart_and_recover(&others);
         self.search_for_half_done_calls().unwrap();
+    }
+
+    fn lost_since(&mut self) -> Timestamp {
+        let ask = ShardAsk::CallSearch(Sealed::new(SearchAsk::Status));
+        let Some(AdminAnswer::CallSearch(answer)) = self.ask_past(ShardId(0), ask) else {
+            panic!()
+        };
+        let Some(SearchAnswer::Status(status)) = answer.open() else { panic!() };
+        status.lost_since.expect("it has been recovered")
     }
 
     fn half_done(&mut self) -> Vec<ParkedSend> {
@@ -248,10 +260,26 @@ fn the_leader_of_an_idle_shard_logs_the_time_from_which_a_recovery_counts() {
     let before = cluster.wall_clock(0);
     cluster.run_for(120 * SECOND);
     cluster.order_recovery_after(&idle, |_| {});
-    let ask = ShardAsk::CallSearch(Sealed::new(SearchAsk::Status));
-    let Some(AdminAnswer::CallSearch(answer)) = cluster.ask_past(ShardId(0), ask) else { panic!() };
-    let Some(SearchAnswer::Status(status)) = answer.open() else { panic!() };
-    assert!(status.lost_since > Some(before), "{status:?}");
+    assert!(cluster.lost_since() > before);
+}
+
+/// Its leaders log no time, like those of release 0.5.
+fn plan_with_no_logged_time() -> Plan {
+    let mut plan = Plan::calm(0);
+    plan.tuning.first_time_mark = 3600 * SECOND;
+    plan
+}
+
+#[test]
+fn a_recovery_counts_from_the_last_proven_commit_if_no_time_was_logged() {
+    let mut cluster = Cluster::start(plan_with_no_logged_time());
+    let [payer, payee] = cluster.purses_on(0);
+    let before = cluster.wall_clock(0);
+    cluster.run_for(20 * SECOND);
+    cluster.pay_by_call("proven", &payer, &payee);
+    cluster.pay_by_call("shows that", &payer, &payee);
+    cluster.order_recovery_after(&payer, |it| it.pay_by_call("lost", &payer, &payee));
+    assert!(cluster.lost_since() > before, "the lost time counts from 1970");
 }
 
 #[test]
@@ -319,7 +347,18 @@ fn a_call_that_is_made_up_of_two_runs_is_not_listed_as_if_a_part_were_missing() 
 
 #[test]
 fn a_thawed_leaders_last_commit_hides_no_lost_call() {
-    let mut cluster = start_on_four_keepers();
+    assert_thawed_leader_hides_no_lost_call(start_on_four_keepers());
+}
+
+#[test]
+fn a_thawed_leaders_last_commit_hides_no_lost_call_if_no_time_was_logged() {
+    let mut cluster = start_on_four_keepers_with(plan_with_no_logged_time());
+    let [.., payer, payee] = cluster.purses_on::<4>(1);
+    cluster.pay_by_call("proven", &payer, &payee);
+    assert_thawed_leader_hides_no_lost_call(cluster);
+}
+
+fn assert_thawed_leader_hides_no_lost_call(mut cluster: Cluster) {
     let ([sender, late], [buyer, shop]) = (cluster.purses_on(1), cluster.purses_on(0));
     let post = || Invocation::new(purse(&sender), "post", "k", &call(&buyer, &shop)).unwrap();
     let waiting = Invocation::new(purse(&late), "pay", "late", &Leg::default()).unwrap();

@@ -10,6 +10,7 @@ use twinrun_proto::view::{Node, Role, View};
 
 use super::*;
 use crate::entry::EffectStep;
+use crate::history;
 use crate::rig::payout;
 use crate::rows::EffectRow;
 
@@ -112,6 +113,31 @@ fn a_thawed_leaders_timer_does_not_pay_if_its_log_has_no_logged_time() {
     shards.recover(PARENT);
     shards.fire_after(PARENT, MINUTE);
     assert_eq!(shards.pay_for_send(PARENT, vec![]), Unknown);
+}
+
+/// The order's commit is proven, or else a thawed leader has made it five minutes late.
+#[test]
+fn a_log_of_release_0_5_counts_the_lost_time_from_its_last_proven_commit() {
+    for (is_proven, withheld) in [(true, 0), (false, 6)] {
+        let (mut shards, ann) = (Shards::new().at(Version::RELEASE_0_5), entity_of(PARENT));
+        let next = || vec![send(&ann, 1, Some(MINUTE))];
+        let feed_end = |it: &mut Shards| history::feed_end(&mut it.rig(PARENT).state.tables);
+        shards.rig(PARENT).now = shards.rig(PARENT).now + 1000 * MINUTE;
+        assert!(shards.commit(PARENT, &ann, "earlier", vec![]));
+        let before = feed_end(&mut shards).unwrap();
+        shards.rig(PARENT).now = shards.rig(PARENT).now + 5 * MINUTE;
+        assert!(shards.commit(PARENT, &ann, "order", next()));
+        let end = if is_proven { feed_end(&mut shards).unwrap() } else { before };
+
+        let mut shards = shards.at(Version::MARKED_RERUNS);
+        assert!(shards.apply(PARENT, Item::ProvenUntil(Sealed::new(end))));
+        shards.recover(PARENT);
+        for round in 0..8 {
+            shards.fire_after(PARENT, MINUTE);
+            let state = if round < withheld { Unknown } else { Pending };
+            assert_eq!(shards.pay_for_send(PARENT, next()), state, "round {round}");
+        }
+    }
 }
 
 impl Shards {
@@ -327,7 +353,7 @@ fn a_time_that_one_clock_gives_or_that_follows_the_loss_does_not_shorten_the_los
     assert_eq!([unwitnessed, late], [Unknown; 2]);
 }
 
-/// Nothing in such a log says when the shard began, so the lost time counts from 1970.
+/// It has no commit either. Nothing in such a log says when the shard began, so the lost time counts from 1970.
 #[test]
 #[should_panic(expected = "it is still withheld")]
 fn known_issue_the_time_before_a_shard_with_no_logged_time_began_does_not_count_as_lost() {
