@@ -13,6 +13,6 @@ now passes on where the ancestors' streams ended. So it answers as the child wou
 **Rejected.** Having the child pass its own child's answer up. The child has that only after its parent's salvage has ended, and readers would have gone on by then.
 
 **Cost.** Such a salvage waits for those descendants to answer. A cursor also expires at the parent's last commits to the lost child's entities, although those stand. It would expire at the gap behind them anyway.
-The salvage asks only the shards in its slot map, so a grandchild that the directory has forgotten too is not asked. No test shows that case.
+[A later fix](grandchild-that-no-view-shows.md) asks a grandchild that the slot map lacks.
 
 **Tests.** `a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit` and `the_feed_gives_no_commit_that_a_grandchild_never_had`.

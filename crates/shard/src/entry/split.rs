@@ -57,6 +57,8 @@ pub enum SalvageStep {
     End,
     /// Before the list: has each child delete the states, keys and history that it has inherited.
     Clear(Attempt),
+    /// Beside that: asks a later descendant that this shard's routes lack whether it has kept its rows.
+    Enquire(Sealed<ShardId>, Attempt),
 }
 
 /// What a replica of a child that has no log yet tells the parent's leader.

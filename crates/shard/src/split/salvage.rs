@@ -91,15 +91,15 @@ pub(super) fn step(
         _ if !salvage.is_under_way => return Err(Halt::Void("a step of a salvage out of turn")),
         SalvageStep::Clear(attempt) => {
             let children = heirs(&routes, shard, kept).map(|it| (it.0, Control::Clear(attempt)));
-            let later = later_heirs(cx.tables, shard)?.into_iter();
+            let later = later_heirs(cx.tables, &routes, shard)?.into_iter();
             for (child, question) in children.chain(later.map(|it| (it, Control::Enquire(attempt))))
             {
-                if let Some(lost) = cx.tables.get(&LostReleaseKey)? {
-                    let commits = history::undone::last_commits(cx, lost.next_page)?;
-                    Control::LastCommits(commits).send(cx, outbox, child)?;
-                }
-                question.send(cx, outbox, child)?;
+                ask(cx, outbox, child, question)?;
             }
+        }
+        SalvageStep::Enquire(heir, attempt) => {
+            let heir = heir.open().ok_or(Halt::Void("a damaged name of an heir"))?;
+            ask(cx, outbox, heir, Control::Enquire(attempt))?;
         }
         SalvageStep::List(keys) => {
             for (child, moving) in heirs(&routes, shard, kept) {
@@ -130,6 +130,19 @@ pub(super) fn step(
     }
     cx.tables.replace(&slot, Some(&salvage));
     Ok(())
+}
+
+fn ask(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    heir: ShardId,
+    question: Control,
+) -> Result<(), Damaged> {
+    if let Some(lost) = cx.tables.get(&LostReleaseKey)? {
+        let commits = history::undone::last_commits(cx, lost.next_page)?;
+        Control::LastCommits(commits).send(cx, outbox, heir)?;
+    }
+    question.send(cx, outbox, heir)
 }
 
 pub(super) fn tell_of_kept_rows(
@@ -163,9 +176,12 @@ pub(super) fn pass_on_ends_of_ancestors(
 
 pub(super) fn note_kept_rows(cx: &mut Context, child: ShardId) -> Result<(), Damaged> {
     let mut slot = cx.tables.open(&UnsettledReleaseKey)?;
-    if let Some((release, (_, given))) = slot.row.as_mut().zip(cx.layout().routes.origin_of(child))
-    {
-        release.is_repeat |= release.owned_before.has_offset(given.first);
+    if let Some(release) = &mut slot.row {
+        release.is_repeat |= match cx.layout().routes.origin_of(child) {
+            Some((_, given)) => release.owned_before.has_offset(given.first),
+            // Such a shard is asked only if it has some of the released slots.
+            None => cx.entry.version >= Version::COUNTED_TORN_SENDS,
+        };
         cx.tables.save(&slot);
     }
     Ok(())
@@ -210,11 +226,14 @@ pub fn heirs(
 
 /// The descendants of its children that have some of the slots which the salvage of `parent` has released.
 /// One of them may have kept the commits that both `parent` and its child have lost.
-pub fn later_heirs(tables: &mut Tables, parent: ShardId) -> Result<Vec<ShardId>, Damaged> {
+pub fn later_heirs(
+    tables: &mut Tables,
+    routes: &SlotMap,
+    parent: ShardId,
+) -> Result<Vec<ShardId>, Damaged> {
     // A salvage that an earlier release began has no such row, and asks only its children.
     let release = tables.get(&LostReleaseKey)?.and(tables.get(&UnsettledReleaseKey)?);
     let Some(UnsettledRelease { owned_before, .. }) = release else { return Ok(Vec::new()) };
-    let routes = tables.layout()?.routes.clone();
     let is_later_heir = |shard: &ShardId| {
         routes.origin_of(*shard).is_some_and(|(from, given)| {
             from != parent && owned_before.contains(Slot { root: given.root, offset: given.first })

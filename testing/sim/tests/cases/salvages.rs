@@ -305,12 +305,19 @@ fn half_transfers_are_listed_if_only_a_child_has_kept_what_both_ends_have_lost()
 /// The first holder misses two splits of shard 0, which take ann's account to the second child and leave all
 /// lower slots but one with the first. Of the three shards, only the second child then loses nothing.
 fn lose_all_but_a_grandchild(cluster: &mut Cluster, holders: &[Host]) {
-    for (parent, offset) in [(0, 1), (1, offset_of("ann"))] {
-        cluster.split(ShardId(parent), offset);
-        let has_ended = |it: &Cluster| it.views().all(|view| view.slots.count() == parent + 2);
-        assert!(cluster.run_until(60 * SECOND, has_ended));
-        cluster.run_for(5 * SECOND);
-    }
+    split_to_the_end(cluster, 0, 1);
+    split_to_the_end(cluster, 1, offset_of("ann"));
+    lose_the_first_child(cluster, holders);
+}
+
+fn split_to_the_end(cluster: &mut Cluster, parent: u16, offset: u16) {
+    cluster.split(ShardId(parent), offset);
+    let has_ended = |it: &Cluster| it.views().all(|view| view.slots.count() == parent + 2);
+    assert!(cluster.run_until(60 * SECOND, has_ended));
+    cluster.run_for(5 * SECOND);
+}
+
+fn lose_the_first_child(cluster: &mut Cluster, holders: &[Host]) {
     cluster.cut_power(holders[0]);
     cluster.tamper(|_, _, _| {});
     let without_child = cluster.image(holders[0]).with_shard_of(ShardId(1), &Image::default());
@@ -326,8 +333,8 @@ fn offset_of(account: &str) -> u16 {
     Slot::of(&Cluster::account(account), 1).offset
 }
 
-#[test]
-fn a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit() {
+/// Ann pays an account of the first child, and `lose` leaves only her debit.
+fn assert_half_transfer_is_listed_after(lose: impl FnOnce(&mut Cluster, &[Host])) {
     let mut cluster = funded(|_| {});
     let mut names = (0..).map(|nth| format!("bob{nth}"));
     let bob = names.find(|it| offset_of(it) < offset_of("ann")).unwrap();
@@ -336,7 +343,7 @@ fn a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit() {
     cluster.withhold_log(ShardId(0), holders[0]);
     cluster.invoke("ann", Operation::Transfer { to: bob.as_str().into(), amount: 30 });
     cluster.await_calls();
-    lose_all_but_a_grandchild(&mut cluster, &holders);
+    lose(&mut cluster, &holders);
     assert_eq!(balance(&mut cluster), Some(970));
     cluster.read(&bob);
     cluster.await_calls();
@@ -345,6 +352,32 @@ fn a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit() {
     let listed = cluster.parked_sends().unwrap();
     let is_listed = listed.iter().any(|it| it.reason.contains("from shard 0 to itself"));
     assert!(is_listed, "the half transfer is not listed: {listed:?}");
+}
+
+#[test]
+fn a_half_transfer_is_listed_if_only_a_grandchild_has_kept_its_debit() {
+    assert_half_transfer_is_listed_after(lose_all_but_a_grandchild);
+}
+
+#[test]
+fn a_half_transfer_is_listed_although_no_view_shows_that_the_grandchild_has_its_slots() {
+    assert_half_transfer_is_listed_after(|cluster, holders| {
+        split_to_the_end(cluster, 0, 1);
+        let releases = |it: &Cluster| count(it, "a splitting shard releases its upper slots");
+        let (before, survivor) = (releases(cluster), holders[0]);
+        cluster.split(ShardId(1), offset_of("ann"));
+        assert!(cluster.run_until(60 * SECOND, |it| releases(it) > before));
+        cluster.tamper(move |from, to, message| {
+            let is_of = |shard: ShardId| message.pointer("/Replica/0") == Some(&shard.0.into());
+            let is_withheld = is_of(ShardId(0)) && [from, to].contains(&survivor);
+            if is_withheld || is_of(ShardId::DIRECTORY) {
+                *message = "Pong".into();
+            }
+        });
+        cluster.run_for(SECOND / 5);
+        assert_eq!(cluster.shard_count(), 2);
+        lose_the_first_child(cluster, holders);
+    });
 }
 
 #[test]

@@ -247,7 +247,7 @@ impl Splitter {
             self.step_at = it.now + SPLIT_STEP;
             return Ok(());
         }
-        if self.salvager.poll(it.tuning, tables, (outbox, proposal))? {
+        if self.salvager.poll((it.tuning, it.view), tables, (outbox, proposal))? {
             self.step_at = it.now + SPLIT_STEP;
         }
         if tables.layout()?.routes.count() < it.view.slots.count() {

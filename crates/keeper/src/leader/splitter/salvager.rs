@@ -104,7 +104,7 @@ impl Salvager {
     /// Logs the next portion of the list. Returns whether a salvage is under way.
     pub fn poll(
         &mut self,
-        tuning: &Tuning,
+        (tuning, view): (&Tuning, &View),
         tables: &mut Tables,
         (outbox, proposal): (&Outbox, &mut Proposal),
     ) -> Result<bool, Damaged> {
@@ -123,11 +123,23 @@ impl Salvager {
                 let attempt =
                     Attempt { term: proposal.term, view_version: u64::MAX - self.attempts };
                 log(SalvageStep::Clear(attempt), proposal);
-                let mut awaited = later_heirs(tables, proposal.shard)?;
+                let mut awaited = later_heirs(tables, &routes, proposal.shard)?;
+                // The directory may not have heard that the child of its last split has its slots.
+                let newest = view.slots.clone().with_split(view.split());
+                for heir in later_heirs(tables, &newest, proposal.shard)? {
+                    if heir >= routes.next_shard() && !view.is_unstarted_child(heir) {
+                        log(SalvageStep::Enquire(Sealed::new(heir), attempt), proposal);
+                        awaited.push(heir);
+                    }
+                }
                 awaited.extend(children.map(|(child, _)| child));
                 self.stage = Stage::Clearing(attempt, awaited);
             }
-            Stage::Clearing(_, awaited) if !awaited.is_empty() => {}
+            // The child of a cancelled split never answers.
+            Stage::Clearing(_, awaited)
+                if awaited
+                    .iter()
+                    .any(|it| *it < routes.next_shard() || view.placement.contains_key(it)) => {}
             Stage::Clearing(..) => {
                 let mut ends = Vec::new();
                 for to in routes.shards() {
