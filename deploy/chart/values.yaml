@@ -32,6 +32,10 @@ workers:
   # After you lower this, run `twinrun node remove` for each worker that has gone.
   replicas: 7
   minReadySeconds: 0
+  # A worker stores one small file, so the least that the class allows is enough.
+  storage:
+    size: 1Gi
+    class: ""
   # A worker restarts itself in good order at --memory-limit-mib, which is 1024. Allow twice that.
   resources:
     requests: {cpu: 1, memory: 2Gi}

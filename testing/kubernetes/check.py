@@ -178,6 +178,37 @@ class Life:
         self.ledger.await_rollout("keeper", "worker")
         self.check_books()
 
+    def new_pods_of_workers_shut_out_the_originals_of_moved_volumes(self) -> None:
+        volumes = [VOLUMES / f"ledger/data-twinrun-{name}" for name in KEEPERS]
+
+        def swap(aside: str, back: str) -> None:
+            # Workers would wait for shards that are shut out.
+            self.ledger.uninstall_at_once()
+            for volume in volumes:
+                volume.rename(volume.with_suffix(aside))
+                if not volume.with_suffix(back).exists():
+                    run("cp", "--archive", volume.with_suffix(aside), volume.with_suffix(back))
+                volume.with_suffix(back).rename(volume)
+            self.ledger.deploy()
+            self.ledger.await_keepers_running()
+
+        def status() -> str:
+            try:
+                return str(self.ledger.twinrun("status"))
+            except CommandError as error:
+                return str(error)
+
+        swap(".original", ".moved")
+        self.check_held_back(self.ledger, "may be a copy")
+        self.ledger.twinrun("disk", "moved", *KEEPERS)
+        self.ledger.await_rollout("keeper", "worker")
+        self.check_books()
+        swap(".moved", ".original")
+        wait_until("the originals are shut out", lambda: "went on without this disk" in status())
+        swap(".original", ".moved")
+        self.ledger.await_rollout("keeper", "worker")
+        self.check_books()
+
     def copies_in_another_namespace_do_not_start(self) -> None:
         self.ledger.uninstall()
         # No copy looks more like the original than the original does.
@@ -251,6 +282,7 @@ def main() -> None:
         life.a_volume_moves_to_another_node_by_itself,
         life.a_new_image_deploys_its_build,
         life.a_reinstall_finds_its_volumes,
+        life.new_pods_of_workers_shut_out_the_originals_of_moved_volumes,
         life.copies_in_another_namespace_do_not_start,
         life.copies_in_another_cluster_wait_for_an_operator,
         life.lost_volumes_wait_for_a_restore,

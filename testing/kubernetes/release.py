@@ -53,6 +53,9 @@ class Release:
     def uninstall(self, *, is_orderly: bool = False) -> None:
         self.kubectl("scale", "statefulset/twinrun-worker", "--replicas=0")
         wait_until("the workers have stopped", lambda: not self.pods("worker"))
+        self.uninstall_at_once()
+
+    def uninstall_at_once(self) -> None:
         self.helm("uninstall", "twinrun")
         if not is_orderly:
             # Keepers that stop together would look for successors for 10 s.

@@ -45,6 +45,19 @@ selector:
   matchLabels: {{- include "twinrun.labels" . | nindent 4 }}
 {{- end }}
 
+{{/* It takes the volume's name and its `storage` in place of a group. */}}
+{{- define "twinrun.claim" -}}
+volumeClaimTemplates:
+  - metadata: {name: {{ first . }}}
+    spec:
+      accessModes: [ReadWriteOnce]
+      {{- with (last .).class }}
+      storageClassName: {{ quote . }}
+      {{- end }}
+      resources:
+        requests: {storage: {{ quote (last .).size }}}
+{{- end }}
+
 {{- define "twinrun.podMetadata" -}}
 labels: {{- include "twinrun.labels" . | nindent 2 }}
 {{- with .annotations }}

@@ -27,15 +27,7 @@ spec:
   # With no partition, a deleted pod can come back with its old settings.
   updateStrategy: {type: RollingUpdate, rollingUpdate: {partition: 0}}
   {{- end }}
-  volumeClaimTemplates:
-    - metadata: {name: data}
-      spec:
-        accessModes: [ReadWriteOnce]
-        {{- with $group.storage.class }}
-        storageClassName: {{ quote . }}
-        {{- end }}
-        resources:
-          requests: {storage: {{ quote $group.storage.size }}}
+  {{- include "twinrun.claim" (list "data" $group.storage) | nindent 2 }}
   template:
     metadata: {{- include "twinrun.podMetadata" $group | nindent 6 }}
     spec:
