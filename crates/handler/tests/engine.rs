@@ -14,7 +14,9 @@ use twinrun_handler::author::*;
 use twinrun_handler::engine::{
     Command, Engine, Executor, ExecutorId, Frontend, Identity, LinkId, Output, TaskId, Update,
 };
+use twinrun_proto::disk::LogId;
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
+use twinrun_proto::fence::Fence;
 use twinrun_proto::outcome::{self, AttemptId, Ending, Execution, Member, input_seal};
 use twinrun_proto::request::{Origin, Purpose, Record, Request};
 use twinrun_proto::stream::Epoch;
@@ -23,7 +25,7 @@ use twinrun_proto::worker::{
     Dispatch, Events, FromWorker, Preludes, Replay, Report, Run, Stamp, Step, ToWorker,
 };
 use twinrun_proto::{
-    BuildId, Incarnation, MachineId, Moment, NodeId, Now, Seal, Sealed, ShardId, codec,
+    BuildId, Incarnation, MachineId, Moment, NodeId, Now, Seal, Sealed, ShardId, TimelineId, codec,
 };
 
 const LINK: LinkId = LinkId(7);
@@ -133,6 +135,8 @@ struct Worker {
     threads: Vec<TaskId>,
     cancelled: Vec<TaskId>,
     stalls: Vec<u64>,
+    /// How many fences each save has had.
+    saves: Vec<usize>,
 }
 
 impl Worker {
@@ -143,9 +147,21 @@ impl Worker {
     fn new(node: u32) -> Self {
         let identity = Self::identity(node);
         let faults = Faults::new(node.into());
-        let (reports, streamed, messages, lookups, threads, cancelled, stalls) = Default::default();
+        let (reports, streamed, messages, lookups, threads, cancelled, stalls, saves) =
+            Default::default();
         let engine = Engine::new(app(), identity, faults.clone());
-        Self { engine, faults, reports, streamed, messages, lookups, threads, cancelled, stalls }
+        Self {
+            engine,
+            faults,
+            reports,
+            streamed,
+            messages,
+            lookups,
+            threads,
+            cancelled,
+            stalls,
+            saves,
+        }
     }
 
     fn running(node: u32, record: Option<Record>, steps: Vec<Step>) -> Self {
@@ -186,7 +202,7 @@ impl Worker {
                     self.threads.push(task);
                 }
                 Output::Cancel(task) => self.cancelled.push(task),
-                Output::SaveFences(_) => unreachable!("no test here shows a fence"),
+                Output::SaveFences(fences) => self.saves.push(fences.len()),
                 Output::Stall(ms) => self.stalls.push(ms),
             }
         }
@@ -252,6 +268,27 @@ fn each_step_starts_from_the_last_commit_and_attests_to_it() {
             input = commit.record.seal;
         }
     }
+}
+
+#[test]
+fn a_worker_reports_nothing_until_it_has_saved_each_fence() {
+    let fence = |shard| {
+        let (timeline, election) = (TimelineId(1), LogId { term: 3, index: 5 });
+        let fence = Fence { timeline, shard, charter: None, election, membership: Seal(6) };
+        ToWorker::Fences(vec![Sealed::new(fence)])
+    };
+    let mut worker = Worker::new(LEAD);
+    (0..3).for_each(|shard| worker.tell(fence(ShardId(shard))));
+    worker.tell(dispatch(None, vec![step("add", 1)]));
+    for saves in [&[1][..], &[1, 3]] {
+        assert!(worker.reports.is_empty(), "a call can be confirmed before the fence is saved");
+        assert_eq!(worker.saves, saves);
+        worker.engine.note_fences_saved();
+        worker.collect();
+    }
+    assert_eq!(worker.gists(), ["1"]);
+    worker.tell(fence(ShardId(0)));
+    assert_eq!(worker.saves, [1, 3]);
 }
 
 #[test]

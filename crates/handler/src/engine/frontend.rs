@@ -39,6 +39,8 @@ pub struct Frontend {
     fences: Fences,
     /// The links that have been shown the fences as they now are.
     fenced_links: BTreeSet<LinkId>,
+    has_unsaved_fences: bool,
+    is_saving_fences: bool,
     draining: bool,
     incident: Option<Incident>,
     attempts: BTreeMap<Key, Box<Attempt>>,
@@ -74,6 +76,8 @@ impl Frontend {
             faults,
             fences: Fences::default(),
             fenced_links: BTreeSet::new(),
+            has_unsaved_fences: false,
+            is_saving_fences: false,
             draining,
             incident,
             attempts,
@@ -92,6 +96,16 @@ impl Frontend {
         saved.into_iter().for_each(|it| _ = self.fences.insert(it));
     }
 
+    /// Ends the wait that [`Output::SaveFences`] began.
+    pub fn note_fences_saved(&mut self) {
+        self.is_saving_fences = false;
+    }
+
+    /// A keeper must get this before any pong, which it takes for word that there are no more fences.
+    pub fn fences(&self) -> Option<FromWorker> {
+        self.fences.to_send().map(FromWorker::Fences)
+    }
+
     /// Messages about claims are not the frontend's, and are ignored.
     pub fn handle(&mut self, now: Now, link: LinkId, message: ToWorker) {
         match message {
@@ -99,7 +113,7 @@ impl Frontend {
             ToWorker::Fences(fences) => {
                 if fences.into_iter().filter(|it| self.fences.insert(it.clone())).count() > 0 {
                     self.fenced_links.clear();
-                    self.outputs.extend(self.fences.to_send().map(Output::SaveFences));
+                    self.has_unsaved_fences = true;
                 }
             }
             ToWorker::Dispatch(it) => self.handle_dispatch(now, link, &it),
@@ -196,7 +210,16 @@ impl Frontend {
         self.commands.pop_front()
     }
 
+    /// Gives nothing else until each fence is saved. A report could otherwise confirm a call on the new
+    /// disks, and the worker's next process could then help the former ones to serve without it.
     pub fn poll_output(&mut self) -> Option<Output> {
+        if self.is_saving_fences {
+            return None;
+        }
+        if std::mem::take(&mut self.has_unsaved_fences) {
+            self.is_saving_fences = true;
+            return self.fences.to_send().map(Output::SaveFences);
+        }
         self.outputs.pop_front()
     }
 
@@ -234,8 +257,8 @@ impl Frontend {
 
     fn show_fences(&mut self, link: LinkId) {
         self.fenced_links.insert(link);
-        if let Some(fences) = self.fences.to_send() {
-            self.send(link, FromWorker::Fences(fences));
+        if let Some(fences) = self.fences() {
+            self.send(link, fences);
         }
     }
 

@@ -60,7 +60,8 @@ pub enum Output {
     },
     /// Nothing waits for this task any more. Finishing it anyway does no harm.
     Cancel(TaskId),
-    /// Keep these in place of any earlier ones, for the next process to recall.
+    /// Keep these in place of any earlier ones, for the next process to recall. No other output comes
+    /// until `note_fences_saved` is called.
     SaveFences(Vec<Sealed<Fence>>),
     /// An injected fault: do nothing at all for so many milliseconds.
     Stall(u64),

@@ -93,6 +93,11 @@ impl Engine {
         self.frontend.recall_fences(saved);
     }
 
+    /// See [`Frontend::note_fences_saved`].
+    pub fn note_fences_saved(&mut self) {
+        self.frontend.note_fences_saved();
+    }
+
     /// See [`Frontend::drain`].
     pub fn drain(&mut self) {
         self.frontend.drain();

@@ -217,8 +217,8 @@ impl Crew {
                     }
                     Output::Send(_, FromWorker::Waiting { .. } | FromWorker::Overdue { .. })
                     | Output::Cancel(_)
-                    | Output::SaveFences(_)
                     | Output::Stall(_) => {}
+                    Output::SaveFences(_) => unreachable!("no keeper here shows a fence"),
                     Output::Send(_, answer) => {
                         answers.insert(copy, answer);
                         if copy == LEAD {

@@ -49,12 +49,17 @@ impl FenceFile {
         draft.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
     }
 
-    /// Saves each list that is sent, in order, on a thread that a slow disk may hold up.
-    pub fn save_in_background(self) -> io::Result<std::sync::mpsc::Sender<Vec<Sealed<Fence>>>> {
+    /// Saves each list that is sent, in order, on a thread that a slow disk may hold up. It calls
+    /// `then` after each, even if the file cannot be written, so that such a worker still serves.
+    pub fn save_in_background(
+        self,
+        then: impl Fn() + Send + 'static,
+    ) -> io::Result<std::sync::mpsc::Sender<Vec<Sealed<Fence>>>> {
         let (sender, lists) = std::sync::mpsc::channel::<Vec<_>>();
         std::thread::Builder::new().name("fences".into()).spawn(move || {
             while let Ok(list) = lists.recv() {
-                self.save(&lists.try_iter().last().unwrap_or(list));
+                self.save(&list);
+                then();
             }
         })?;
         Ok(sender)

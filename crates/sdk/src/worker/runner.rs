@@ -59,7 +59,12 @@ impl Runner {
     pub fn start(setting: Setting, fence_file: FenceFile) -> std::io::Result<Rc<Self>> {
         let shared = Arc::new(Shared::new(setting)?);
         shared.front.lock().frontend.recall_fences(fence_file.load());
-        let fences = fence_file.save_in_background()?;
+        let waiting = shared.clone();
+        let fences = fence_file.save_in_background(move || {
+            let front = &mut waiting.front.lock();
+            front.frontend.note_fences_saved();
+            waiting.flush(front);
+        })?;
         let links = Links { poller: shared.links.descriptor(), flags: LINK_FLAGS };
         let (work, boundary) = (WorkPool::new(boundary(None)?)?, boundary(Some(links))?);
         let (connections, tasks, notices, hang_up) = Default::default();
@@ -104,7 +109,7 @@ impl Runner {
         let front = &mut self.shared.front.lock();
         front.frontend.drain();
         let pong = FromWorker::Pong(front.frontend.pong(self.shared.now(), 0));
-        front.announce(&pong);
+        front.frontend.fences().into_iter().chain([pong]).for_each(|it| front.announce(&it));
         self.shared.flush(front);
     }
 

@@ -254,7 +254,10 @@ impl Running {
                     world.remind(takes, port, Chore::TaskEnded(task, Observed::Done));
                 }
                 Some(Output::Cancel(_)) => {}
-                Some(Output::SaveFences(fences)) => self.saved_fences = fences,
+                Some(Output::SaveFences(fences)) => {
+                    self.saved_fences = fences;
+                    self.engine.note_fences_saved();
+                }
                 Some(Output::Stall(ms)) => {
                     self.stalled = Some(Vec::new());
                     world.remind(Duration::from_millis(ms), port, Chore::StallEnded);
