@@ -467,6 +467,7 @@ fn claims_that_nothing_ran() -> [Reply; 6] {
 fn a_damaged_reply_ends_no_call() {
     let others = [
         Reply::Moving,
+        Reply::AwaitsWorker,
         Reply::NotLeader(None),
         Reply::Unavailable { message: "later".into() },
         Reply::Admin(AdminAnswer::Refused("no".into()).into()),
@@ -682,6 +683,18 @@ fn try_again_later_is_followed_only_by_a_call_that_insists() {
     assert_eq!(rig.resent(&call), [link(0)]);
     rig.wait(10 * SECOND);
     assert!(rig.outcome().unwrap_err().to_string().ends_with("risk is down"));
+}
+
+#[test]
+fn a_call_waits_for_a_keeper_that_has_heard_no_worker_and_then_names_that_cause() {
+    let mut rig = Rig::new();
+    rig.calls.submit(rig.now, deposit(5).into(), Patience::yielding(SECOND), ());
+    let (_, call) = rig.sent().remove(0);
+    rig.reply(0, &call, Reply::AwaitsWorker);
+    rig.wait(SECOND / 10);
+    assert_eq!(rig.resent(&call), [link(0)]);
+    rig.wait(10 * SECOND);
+    assert!(rig.outcome().unwrap_err().to_string().contains("start a worker"));
 }
 
 #[test]

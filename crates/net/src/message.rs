@@ -33,10 +33,13 @@ impl Message for Call {
 
 impl Message for ToClient {
     fn passes_cut(&self) -> bool {
-        use Reply::{Admin, Forbidden, NotLeader, View};
+        use Reply::{Admin, AwaitsWorker, Forbidden, NotLeader, View};
         matches!(
             self,
-            Self::Reply { reply: Admin(_) | View(..) | NotLeader(_) | Forbidden { .. }, .. }
+            Self::Reply {
+                reply: Admin(_) | View(..) | NotLeader(_) | AwaitsWorker | Forbidden { .. },
+                ..
+            }
         )
     }
 }

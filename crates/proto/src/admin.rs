@@ -395,6 +395,8 @@ pub struct LaneStatus {
     pub sync_ms: u64,
     /// The keeper has been told to stop, and only finishes what is open.
     pub is_stopping: bool,
+    /// It leads a shard, and gives none of its data until a worker has said that this disk was not replaced.
+    pub awaits_worker: bool,
 }
 
 /// Since the process started. Each event is counted by the leader alone.

@@ -15,6 +15,10 @@ use crate::stream::Undelivered;
 use crate::view::View;
 use crate::{Entity, Name, NodeId, Seal, ShardId};
 
+/// What callers and operators are told of [`Reply::AwaitsWorker`].
+pub const AWAITS_WORKER: &str = "a keeper that has just started gives no data until a worker says \
+    that its disk was not replaced: start a worker, or `twinrun node remove` those that are gone";
+
 /// Why a recall is unavailable while its key has yet to end. A client tells that from silence by this text.
 pub const STILL_RUNNING: &str = "this invocation is still running";
 
@@ -125,6 +129,8 @@ pub enum Reply {
     SendQueued,
     /// As `Overloaded`, and this entity has no room for any other call to this handler either.
     EntityFull,
+    /// This leader has just started, and no worker has yet said that its disk was not replaced. Ask again.
+    AwaitsWorker,
 }
 
 impl Ask {
@@ -182,6 +188,7 @@ impl Reply {
             | Forbidden { .. }
             | Joined => request,
             Unavailable { .. } | NotLeader(_) | Admin(_) | Moving | Repeated | SendQueued => None,
+            AwaitsWorker => None,
         };
         Seal::of(&(number, request, self))
     }

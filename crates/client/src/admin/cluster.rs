@@ -11,6 +11,7 @@ use twinrun_proto::activity::{HOT_WINDOW, LATENCY_BOUNDS_US, LastError, Latency}
 use twinrun_proto::admin::{
     AdminAnswer, AdminAsk, Counters, Health, LaneStatus, NodeAsk, ReplicaRole,
 };
+use twinrun_proto::client::AWAITS_WORKER;
 use twinrun_proto::timeline::Affiliation;
 use twinrun_proto::view::{Node, Role, View};
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
@@ -248,6 +249,7 @@ impl Cluster {
         cluster.warnings.extend(late_erasures(view, statuses));
         cluster.warnings.extend(cluster.archive.as_ref().and_then(ArchiveReport::warning));
         cluster.warnings.extend(waiting_split(view));
+        cluster.warnings.extend(lanes().any(|it| it.awaits_worker).then(|| AWAITS_WORKER.into()));
         cluster.warnings.extend(paused_calls(lanes()));
         cluster.warnings.extend(stopped_handlers(lanes()));
         cluster.warnings.extend(view.alarm.as_ref().map(|alarm| alarm.message.clone()));
@@ -527,6 +529,18 @@ mod tests {
                 warnings.iter().any(|it| it.contains("atomic calls wait")),
                 are_calls_paused
             );
+        }
+    }
+
+    #[test]
+    fn a_keeper_that_waits_for_a_worker_is_warned_of() {
+        let keepers = ["k0", "k1", "k2"].map(|name| Node::named(name, Role::Keeper));
+        let view = View::founding(Shape { copies: 3, shards: 1 }, keepers.into());
+        for awaits_worker in [false, true] {
+            let lanes = vec![LaneStatus { awaits_worker, ..LaneStatus::default() }];
+            let statuses = [(NodeId::of("k0"), lanes)].into();
+            let warnings = Cluster::new(&view, &statuses, Opinions::new()).warnings;
+            assert_eq!(warnings.iter().any(|it| it == AWAITS_WORKER), awaits_worker);
         }
     }
 

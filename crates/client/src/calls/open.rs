@@ -8,7 +8,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAsk, NodeAsk, ShardAsk};
 use twinrun_proto::audit::Sender;
 use twinrun_proto::bundle::ClientStatement;
-use twinrun_proto::client::{Ask, Call, Reply, Sends};
+use twinrun_proto::client::{AWAITS_WORKER, Ask, Call, Reply, Sends};
 use twinrun_proto::commits::WATCH_TIME;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::{Concluded, End};
@@ -210,8 +210,9 @@ impl<T> Open<T> {
 
     /// Takes a reply whose seal holds.
     pub fn judge_reply(&mut self, reply: Reply) -> Next {
-        use Reply::{Joined, Moving, NotLeader};
-        self.idle_sends += u32::from(matches!(reply, Joined | Moving | NotLeader(_)));
+        use Reply::{AwaitsWorker, Joined, Moving, NotLeader};
+        self.idle_sends +=
+            u32::from(matches!(reply, Joined | Moving | NotLeader(_) | AwaitsWorker));
         match (reply, &self.call.ask) {
             (Joined | Reply::Repeated | Reply::SendQueued, _) => Next::Wait,
             (Reply::View(view, _), Ask::Subscribe) => Next::Finish(Ok(Answer::View(view))),
@@ -235,6 +236,7 @@ impl<T> Open<T> {
                 self.retry("the request was damaged on its way")
             }
             (Moving, _) => self.retry("its shard is splitting"),
+            (AwaitsWorker, _) => self.retry(AWAITS_WORKER),
             (NotLeader(_), _) => self.retry("the shard has no leader in reach"),
         }
     }

@@ -22,6 +22,7 @@ impl Lane {
     pub(super) fn handle_call(&mut self, client: ClientId, Call { number, ask }: Call) {
         let asker = Asker::Client(client, number);
         match ask {
+            _ if self.must_await_fences(&ask) => self.out.reply(asker, Reply::AwaitsWorker),
             Ask::Invoke(request) => self.ask_about_entity(asker, EntityAsk::Invoke(request)),
             Ask::Read { entity, nonce } => {
                 self.ask_about_entity(asker, EntityAsk::Read { entity, nonce })
@@ -74,10 +75,6 @@ impl Lane {
     }
 
     fn ask_about_entity(&mut self, asker: Asker, ask: EntityAsk) {
-        let leads = |shard| self.replicas.get(&shard).is_some_and(Replica::is_leader);
-        if self.awaits_fences() && leads(self.env.view.shard_of(ask.entity())) {
-            return self.out.reply(asker, Reply::NotLeader(None));
-        }
         match (ask.entity().check(), &ask) {
             (Ok(()), _) => self.ask_leader(
                 asker,
@@ -148,6 +145,7 @@ impl Lane {
     }
 
     fn status(&mut self) -> LaneStatus {
+        let awaits_worker = self.awaits_fences() && self.replicas.values().any(Replica::is_leader);
         let Self { env, scheduler, out, .. } = self;
         let leaders = self.replicas.values_mut().filter_map(Replica::leader);
         let queues = leaders.flat_map(|(leader, _)| leader.service_queues(env)).collect();
@@ -167,6 +165,7 @@ impl Lane {
             disk_full_in: self.disk_trend.time_until_full(),
             sync_ms: self.local.disk.sync_time().unwrap_or_default().as_millis() as u64,
             is_stopping: self.local.fitness.is_draining,
+            awaits_worker,
         }
     }
 }

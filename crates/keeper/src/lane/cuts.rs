@@ -71,11 +71,13 @@ impl Cuts {
 
 impl Lane {
     pub(super) fn take_cut(&mut self, marker: Marker<CutKey>) {
+        // Its part of an export would still be served once a worker had shut this disk out.
+        let takes_part = marker.cut.1.is_none() || !self.awaits_fences();
         let (Self { env, out, cuts, replicas, .. }, cut) = (self, &marker.cut);
         if !cuts.markers.hear(&marker) || cuts.is_open(cut) {
             return;
         }
-        if cuts.make_room(cut, env.now.moment) {
+        if takes_part && cuts.make_room(cut, env.now.moment) {
             let held = replicas.iter_mut().filter(|(shard, _)| **shard != ShardId::DIRECTORY);
             let led = held.filter_map(|(shard, replica)| {
                 Some((*shard, replica.export_if_leading(cut.1.as_deref(), env.now.moment)?))

@@ -1,16 +1,28 @@
 //! Passes [fences](twinrun_proto::fence) between a lane's replicas and its workers.
 
+use twinrun_proto::admin::{AdminAsk, BackupAsk, ShardAsk};
+use twinrun_proto::client::Ask;
+use twinrun_proto::commits::PastAsk;
 use twinrun_proto::fence::Fence;
+use twinrun_proto::lists::{self, ListAsk};
+use twinrun_proto::view::View;
 use twinrun_proto::worker::ToWorker;
-use twinrun_proto::{NodeId, Sealed};
+use twinrun_proto::{NodeId, Sealed, ShardId};
 
 use super::Lane;
+use crate::replica::Replica;
 
 impl Lane {
-    /// Whether some worker may be running that has yet to say whether this disk was replaced. A write waits
-    /// for that anyway, but a read or a cancellation needs no worker.
+    /// Whether some worker may be running that has yet to say whether this disk was replaced. A handler
+    /// waits for that anyway, but no other answer needs a worker.
     pub(super) fn awaits_fences(&self) -> bool {
         self.unheard_workers.iter().any(|worker| self.env.view.nodes.contains_key(worker))
+    }
+
+    /// Whether this lane would answer from data that may have been replaced.
+    pub(super) fn must_await_fences(&self, ask: &Ask) -> bool {
+        let leads = |shard| self.replicas.get(&shard).is_some_and(Replica::is_leader);
+        self.awaits_fences() && shard_with_data_for(ask, &self.env.view).is_some_and(leads)
     }
 
     /// Must follow the replicas' flush, so that a new fence leaves with the first answers behind it.
@@ -40,5 +52,40 @@ impl Lane {
                 self.fences.insert(sealed);
             }
         }
+    }
+}
+
+/// `None` if the question is not about a shard's data, or must be answered with no worker.
+fn shard_with_data_for(ask: &Ask, view: &View) -> Option<ShardId> {
+    Some(match ask {
+        Ask::Invoke(request) => view.shard_of(request.entity()),
+        Ask::Cancel(it, ..) => view.shard_of(&it.entity),
+        Ask::Read { entity, .. }
+        | Ask::ReadAll { first: entity, .. }
+        | Ask::Recall { entity, .. } => view.shard_of(entity),
+        Ask::Admin(ask, ..) => match &**ask {
+            AdminAsk::Shard(shard, ask) if is_about_data(ask) => *shard,
+            AdminAsk::Export(_, shard, BackupAsk::Cut, _) => *shard,
+            _ => return None,
+        },
+        Ask::Subscribe | Ask::Introduce(_) | Ask::Distrust(_) | Ask::Doubt(_) => return None,
+    })
+}
+
+fn is_about_data(ask: &ShardAsk) -> bool {
+    use ShardAsk::*;
+    match ask {
+        // A worker with a new build asks these before it joins, and it may be the only one.
+        Sample { .. } | Census { .. } | Resumptions(_) | Fence(_) | Slots => false,
+        List(ListAsk::Page { list: lists::List::Loans, .. }) => false,
+        // A worker that is about to end hands in its reports.
+        Report(_) | Claims(..) => false,
+        // A backup, a forced recovery, a pause and the metrics must work when all workers are lost.
+        CatchUp | Past(PastAsk::Spans(_) | PastAsk::Deleted(_) | PastAsk::Erasable) => false,
+        CallSearch(_) | LogPolicies(_) | Estimate(_) => false,
+        // Only keepers ask these.
+        Relocate(_) | KeepAudit(_) | LastCut(_) => false,
+        List(_) | Names(_) | Past(PastAsk::History(_) | PastAsk::Feed(_)) | WatchFeed(_) => true,
+        Settle { .. } | Intervene(_) | Withhold(_) => true,
     }
 }

@@ -6,8 +6,13 @@ use std::rc::Rc;
 
 use serde_json::{Value, json};
 use twinrun_check::Operation;
+use twinrun_client::calls::Destination;
 use twinrun_keeper::PeerMessage;
+use twinrun_proto::admin::{AdminAsk, BackupAsk, CutId, ShardAsk};
+use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPosition, HistoryAsk, PastAsk};
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
+use twinrun_proto::listing::NamesAsk;
+use twinrun_proto::lists::List;
 use twinrun_sim::{Cluster, Failure, Host, Image};
 
 use crate::directory_restarts::with_payer;
@@ -90,6 +95,18 @@ fn the_originals_of_disks_that_were_moved_in_turn_answer_nobody() -> Result<(), 
 /// Every keeper runs on a copy of its disk, and then on the original again. Just before that,
 /// `meanwhile` happens to each worker.
 fn deposit_on_copies_and_go_back(copy: fn(&Image) -> Image, meanwhile: fn(&mut Cluster, Host)) {
+    ask_originals(copy, meanwhile, |cluster| {
+        let told = balance(cluster);
+        assert_ne!(told, Some(100), "a confirmed deposit is lost");
+        assert_eq!(told, None);
+    });
+}
+
+fn ask_originals(
+    copy: fn(&Image) -> Image,
+    meanwhile: fn(&mut Cluster, Host),
+    ask: fn(&mut Cluster),
+) {
     let played = script(|cluster, first, [second, third]| {
         cut_all(cluster);
         let originals = [first, second, third].map(|keeper| (keeper, cluster.image(keeper)));
@@ -102,9 +119,7 @@ fn deposit_on_copies_and_go_back(copy: fn(&Image) -> Image, meanwhile: fn(&mut C
         let copies = [first, second, third].map(|keeper| (keeper, cluster.image(keeper)));
         cluster.workers().into_iter().for_each(|worker| meanwhile(cluster, worker));
         originals.into_iter().for_each(|(keeper, disk)| replace_disk(cluster, keeper, disk));
-        let told = balance(cluster);
-        assert_ne!(told, Some(100), "a confirmed deposit is lost");
-        assert_eq!(told, None);
+        ask(cluster);
         cut_all(cluster);
         copies.into_iter().for_each(|(keeper, disk)| replace_disk(cluster, keeper, disk));
     });
@@ -140,6 +155,38 @@ fn known_issue_the_originals_of_moved_disks_answer_nobody_with_new_workers() {
 #[test]
 fn the_originals_of_moved_disks_answer_no_read_before_they_hear_a_worker() {
     deposit_on_copies_and_go_back(Image::copied, Cluster::pause);
+}
+
+#[test]
+fn the_originals_of_moved_disks_answer_no_operator_before_they_hear_a_worker() {
+    ask_originals(Image::copied, Cluster::pause, |cluster| {
+        let (shard, entity) = (cluster.shard_of("ann"), Cluster::account("ann"));
+        let history = HistoryAsk { entity, through: u64::MAX, before: None, limit: 9 };
+        let feed = FeedAsk { from: FeedPosition::START, filter: FeedFilter::default(), limit: 9 };
+        let (prefix, after) = Default::default();
+        let names = NamesAsk { listing: 1, prefix, after, limit: 9, caught_up: None };
+        let of_data = [
+            ShardAsk::Past(PastAsk::History(history)),
+            ShardAsk::Past(PastAsk::Feed(feed)),
+            ShardAsk::Names(names),
+            List::Timers.page(Default::default(), 9),
+        ];
+        let export = AdminAsk::Export(CutId(1), shard, BackupAsk::Cut, vec!["account".into()]);
+        let mut ask = |ask| cluster.ask_all(vec![(Destination::Leader(shard), ask)]);
+        for of_backup in [
+            AdminAsk::Shard(shard, ShardAsk::CatchUp),
+            AdminAsk::Backup(CutId(2), shard, BackupAsk::Cut),
+        ] {
+            assert!(ask(of_backup).is_some(), "a backup needs no worker");
+        }
+        let sample = AdminAsk::Shard(shard, ShardAsk::Sample { after: Default::default() });
+        assert!(ask(sample).is_some(), "a worker with a new build could never join");
+        for question in of_data.map(|it| AdminAsk::Shard(shard, it)).into_iter().chain([export]) {
+            let answer = ask(question.clone());
+            assert!(answer.is_none(), "the old data gives {answer:?} for {question:?}");
+        }
+        assert!(cluster.lane_statuses().iter().any(|lane| lane.awaits_worker));
+    });
 }
 
 /// The originals see a full stop after which the keepers start first.
