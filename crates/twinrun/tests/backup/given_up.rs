@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::archive::{archived, await_archive, payout, restore, sorted_files, start};
+use crate::archive::{archived, await_archive, in_s3, payout, restore, sorted_files, start};
 use crate::site::{Site, eventually};
 
 /// Also gives the time of a cut.
@@ -52,6 +52,15 @@ fn an_archive_is_turned_off_only_once_it_knows_that_it_lacks_later_effects() {
     await_archive(&Site::start(&dir.path().join("old"), archived(&archive, "24h")));
     let report = restore(&archive, &dir.path().join("again"), &["--copy"]).unwrap();
     assert_eq!(report["later_effects"], json!([]), "it has been turned on again");
+}
+
+#[test]
+#[ignore = "needs an S3 server, which .ci/s3 starts"]
+fn a_restore_from_s3_knows_that_the_archive_was_turned_off() {
+    let (dir, archive) = (TempDir::new().unwrap(), in_s3());
+    await_archive(&Site::start(dir.path(), archived(&archive, "24h")));
+    Site::start(dir.path(), |_| {}).run("retention --no-archive");
+    assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
 }
 
 #[test]
