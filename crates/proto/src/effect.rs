@@ -261,6 +261,15 @@ pub enum Fate {
     SenderLost,
 }
 
+/// An HTTP answer starts with these bytes, and then its status. Logs also hold answers in an older
+/// form, which starts with the status, and no number is encoded as these bytes.
+pub const HTTP_ANSWER_MARK: (u8, u8) = (0x80, 0);
+
+/// The status of an HTTP service's raw answer. It may set a pace, but it never decides an effect.
+pub fn http_status(answer: &[u8]) -> Option<u16> {
+    crate::codec::decode_start(answer.strip_prefix(&<[u8; 2]>::from(HTTP_ANSWER_MARK))?)
+}
+
 impl Fate {
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Answered(_) | Self::Unsent(_) | Self::Unanswered { .. })

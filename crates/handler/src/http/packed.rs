@@ -8,12 +8,10 @@ use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 use twinrun_proto::codec::{self, Malformed};
 use twinrun_proto::digest::{CONTENT_DIGEST, Sha256Field};
+use twinrun_proto::effect::HTTP_ANSWER_MARK as MARK;
 
 use super::HttpResponse;
 
-/// Logs also hold answers as plain [`HttpResponse`]s. Those start with their status, and no number
-/// is encoded as these bytes.
-const MARK: (u8, u8) = (0x80, 0);
 const CONTENT_TYPE: &str = "content-type";
 const JSON: &str = "application/json";
 
@@ -106,6 +104,14 @@ mod tests {
             let answer = answer(*status, &headers[..count]);
             assert_eq!(decode(&encode(&answer)).as_ref(), Ok(&answer));
             assert_eq!(decode(&codec::encode(&answer)), Ok(answer));
+        }
+    }
+
+    #[test]
+    fn a_keeper_can_read_an_answers_status() {
+        for status in [100, 200, 504] {
+            let bytes = encode(&answer(status, &[(CONTENT_TYPE, JSON)]));
+            assert_eq!(twinrun_proto::effect::http_status(&bytes), Some(status));
         }
     }
 

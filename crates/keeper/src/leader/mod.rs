@@ -390,7 +390,8 @@ impl Leader {
         scheduler: &mut Scheduler,
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
-        effects::handle_claim_report(env, report, scheduler, tables, &mut self.proposal)
+        let Self { effects, proposal, .. } = self;
+        effects::handle_claim_report(env, report, effects, scheduler, tables, proposal)
     }
 
     pub fn handle_effect_message(

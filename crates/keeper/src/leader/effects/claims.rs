@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinrun_proto::admin::{ServiceQueue, WaitReason};
 use twinrun_proto::archive::CUT_ALLOWANCE;
-use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, SLOWEST_INQUIRY, Token};
+use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, SLOWEST_INQUIRY, Token, http_status};
 use twinrun_proto::view::View;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Entity, Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId, Timestamp};
@@ -201,6 +201,19 @@ impl Claims {
         if !matches!(result, AttemptResult::Busy(_) | AttemptResult::Reported) {
             queue.note_sender(sender, result == AttemptResult::Succeeded);
         }
+    }
+
+    /// No crew judges an answer while its outcome handler is paused, so its status sets the pace instead.
+    pub fn note_answer(&mut self, now: Moment, view: &View, row: &EffectRow, answer: &[u8]) {
+        if row.stage != Stage::Open || !view.is_paused(&row.entity, &row.effect.on_outcome) {
+            return;
+        }
+        let result = match http_status(answer) {
+            Some(200..300) => AttemptResult::Reported,
+            Some(500..) => AttemptResult::Failed { is_repeat: row.attempts > 1 },
+            _ => return,
+        };
+        self.queue(now, &row.effect.service).pacer.note_result(now, result);
     }
 
     /// How many effects wait to be sent or answered.

@@ -91,6 +91,7 @@ fn report_item(env: &Env, report: ClaimReport) -> (Item, usize) {
 pub fn handle_claim_report(
     env: &Env,
     (worker, report): (NodeId, ClaimReport),
+    effects: &mut Effects,
     scheduler: &mut Scheduler,
     tables: &mut Tables,
     proposal: &mut Proposal,
@@ -101,7 +102,10 @@ pub fn handle_claim_report(
         scheduler.distrust_sender(env.now, worker, AVOID_SENDER.first);
     }
     // A report that is dropped here is asked for again, or brought by its worker.
-    if is_sound && tables.get(&report.key)?.is_some_and(|row| row.is_news(&report)) {
+    if is_sound && let Some(row) = tables.get(&report.key)?.filter(|row| row.is_news(&report)) {
+        if let Fate::Answered(answer) = &report.fate {
+            effects.claims.note_answer(env.now.moment, &effects.view, &row, answer);
+        }
         let (item, bytes) = report_item(env, report);
         proposal.push_sized(item, bytes);
     }

@@ -4,13 +4,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use twinrun_proto::admin::WaitReason;
-use twinrun_proto::effect::{Effect, EffectKey, Fate, Settlement, Token};
+use twinrun_proto::effect::{Effect, EffectKey, Fate, HTTP_ANSWER_MARK, Settlement, Token};
 use twinrun_proto::view::{Node, Role, ServicePolicy, Shape, Trial, View};
 use twinrun_proto::{
-    BuildId, Entity, Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp,
+    BuildId, Entity, Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp, codec,
 };
 use twinrun_scheduler::{Issuer, Shortage};
 use twinrun_shard::AttemptResult;
@@ -302,11 +303,40 @@ fn a_later_batch_does_not_delay_the_inline_effects_that_wait() {
     }
 }
 
-/// The manual lists this. Only a handler can tell a good answer from a bad one.
+fn http(status: u16) -> Bytes {
+    codec::encode(&(HTTP_ANSWER_MARK, status))
+}
+
+#[test]
+fn http_answers_that_wait_for_a_paused_outcome_handler_set_the_pace_by_their_status() {
+    assert_eq!(sent_after_an_outage("account/paid", |_| http(200)), 200, "the breaker stays open");
+    assert!(sent_after_an_outage("account/paid", |_| http(504)) <= 41);
+    let relapse = |nth| http(if nth == 0 { 200 } else { 504 });
+    assert!(sent_after_an_outage("account/paid", relapse) < 100, "it does not open again");
+    assert!(sent_after_an_outage("account/other", |_| http(200)) <= 41, "a crew must judge these");
+}
+
+/// The manual lists this. Only a handler can tell such a service's good answer from a bad one.
 #[test]
 #[should_panic = "the breaker stays open"]
 fn known_issue_answers_that_wait_for_a_paused_outcome_handler_close_the_circuit_breaker() {
-    let nth = |ordinal| EffectRow { key: nth_key(ordinal), ..row(Stage::Open) };
+    assert_eq!(
+        sent_after_an_outage("account/paid", |_| "paid".into()),
+        200,
+        "the breaker stays open"
+    );
+}
+
+/// How many of 200 effects go out in the 40 s after their breaker has opened, if no answer is judged.
+fn sent_after_an_outage(paused: &str, answer_to: impl Fn(usize) -> Bytes) -> usize {
+    let mut view =
+        View::founding(Shape { copies: 2, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
+    view.paused_handlers.insert(paused.into());
+    let nth = |ordinal| {
+        let mut row = EffectRow { key: nth_key(ordinal), ..row(Stage::Open) };
+        row.effect.on_outcome = "paid".into();
+        row
+    };
     let (mut claims, sender) = (Claims::new(SHARD, 2), NodeId(9));
     claims.load(at(0), (0..200).map(nth), true);
     for _ in 0..16 {
@@ -317,7 +347,9 @@ fn known_issue_answers_that_wait_for_a_paused_outcome_handler_close_the_circuit_
     for ms in (0..40_000).step_by(100) {
         for ordinal in claimed_during(&mut claims, ms..ms + 100, &mut OneWorker { is_gone: false })
         {
-            let answers = vec![Received { sender, answer: "paid".into() }];
+            let answer = answer_to(sent);
+            claims.note_answer(at(ms + 100).moment, &view, &nth(ordinal), &answer);
+            let answers = vec![Received { sender, answer }];
             let last_sender = Some(sender);
             let row = EffectRow { answers, is_judging: true, last_sender, ..nth(ordinal) };
             claims.review(at(ms + 100), row.key, Some(row));
@@ -325,7 +357,7 @@ fn known_issue_answers_that_wait_for_a_paused_outcome_handler_close_the_circuit_
         }
     }
     assert!(sent > 30, "no probes were sent");
-    assert_eq!(sent, 200, "the breaker stays open");
+    sent
 }
 
 #[test]
