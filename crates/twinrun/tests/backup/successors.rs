@@ -77,6 +77,17 @@ fn pay(site: &Site, key: &str, amount: u64) {
     await_archive(site);
 }
 
+/// Also gives the time that it was restored to.
+fn successor_that_lacks_the_rent() -> (Family, Site, String) {
+    let (mut family, first) = Family::found();
+    let before = await_archive(&first);
+    pay(&first, "rent", 1);
+    drop(first);
+    family.replace(0, &["--until", &before, "--ignore-later"]).unwrap();
+    let second = family.start_last();
+    (family, second, before)
+}
+
 #[test]
 fn a_payout_that_one_restore_listed_is_listed_by_the_next() {
     let (mut family, first) = Family::found();
@@ -99,12 +110,7 @@ fn a_payout_that_one_restore_listed_is_listed_by_the_next() {
 
 #[test]
 fn two_requests_that_were_sent_under_one_key_are_both_listed() {
-    let (mut family, first) = Family::found();
-    let before = await_archive(&first);
-    pay(&first, "rent", 1);
-    drop(first);
-    family.replace(0, &["--until", &before, "--ignore-later"]).unwrap();
-    let second = family.start_last();
+    let (mut family, second, before) = successor_that_lacks_the_rent();
     second.run("service resume *");
     pay(&second, "rent", 2);
     drop(second);
@@ -235,12 +241,7 @@ fn a_repeat_that_a_successor_withheld_is_listed_as_one_that_the_books_may_have()
 #[test]
 #[should_panic(expected = "a payout that the books have is listed")]
 fn known_issue_a_restore_does_not_list_the_withheld_repeat_of_a_payout_that_it_has() {
-    let (mut family, first) = Family::found();
-    let before = await_archive(&first);
-    pay(&first, "rent", 1);
-    drop(first);
-    family.replace(0, &["--until", &before, "--ignore-later"]).unwrap();
-    let second = family.start_last();
+    let (mut family, second, _) = successor_that_lacks_the_rent();
     second.invoke("account/a payout", "rent", payout(1));
     let repeat = second.effect_keys("pending").remove(0);
     second.run(&format!("effects withhold {repeat}"));
