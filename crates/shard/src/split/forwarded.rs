@@ -1,6 +1,7 @@
 //! Takes a send or a trace that an entity's earlier owner has passed on.
 
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::TrackedSend;
 use twinrun_proto::version::Version;
 
@@ -23,6 +24,13 @@ pub(super) fn take(
         queued.parked.take_if(|it| is_parked_for_child(it));
     } else if queued.send.purpose.effect().is_some() {
         // This shard has kept its own row of the effect, and tells the entity from that.
+        return Ok(());
+    } else if queued.send.purpose == Purpose::Hosted
+        && queued.parked.as_ref().is_some_and(is_parked_for_child)
+        && cx.entry.version >= Version::MARKED_RERUNS
+    {
+        // This shard may have run the call. Its caller's inquiry ends it as lost, unless it has an end.
+        tracing::debug!("a delegation that may have run is dropped");
         return Ok(());
     }
     // A send that has committed leaves no row. One that was refused leaves its conclusion.

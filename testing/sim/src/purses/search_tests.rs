@@ -333,11 +333,22 @@ fn cut_off_during_a_call(mut messages: u32) -> (bool, Vec<ParkedSend>) {
     (purses.iter().all(|it| cluster.read_purse(it).lines.len() == 1), cluster.half_done())
 }
 
+fn lines_of_a_call_with_both_parts() -> Option<Vec<ParkedSend>> {
+    let mut runs = (0..24).step_by(2).map(cut_off_during_a_call);
+    runs.find(|(has_both_parts, lines)| *has_both_parts && !lines.is_empty()).map(|it| it.1)
+}
+
+/// Both runs have moved the same amount here, but no history shows that.
+#[test]
+#[should_panic(expected = "a whole call is listed")]
+fn known_issue_a_call_that_two_runs_have_made_whole_is_not_listed() {
+    assert!(lines_of_a_call_with_both_parts().is_none(), "a whole call is listed");
+}
+
 #[test]
 fn a_call_that_is_made_up_of_two_runs_is_not_listed_as_if_a_part_were_missing() {
-    let mut runs = (0..24).step_by(2).map(cut_off_during_a_call);
-    let found = runs.find(|(has_both_parts, lines)| *has_both_parts && !lines.is_empty());
-    let (_, lines) = found.expect("one cut comes just after the entry that decides the call");
+    let found = lines_of_a_call_with_both_parts();
+    let lines = found.expect("one cut comes just after the entry that decides the call");
     assert_eq!(lines.len(), 2, "{lines:?}");
     for ParkedSend { reason, .. } in lines {
         let names_both = reason.matches("version 1 of purse/").count() == 2;

@@ -1,9 +1,13 @@
 //! Sends that reach a shard after their entity has left it.
 
+use twinrun_proto::atomic::{Hosted, Wanted};
 use twinrun_proto::effect::EffectId;
+use twinrun_proto::stream::SendId;
 
 use super::*;
+use crate::entry::Atomic;
 use crate::rig::payout;
+use crate::rows::DelegationKey;
 
 /// The split has ended, and the other shard sends to a moved entity as if it had not heard of that.
 fn with_a_misrouted_send() -> (Shards, TrackedSend) {
@@ -38,6 +42,22 @@ impl Shards {
         let commit = Ending::Commit(child.commit(&to));
         let turn = child.turn(&queued.send.into_request(queued.id).subject, commit);
         assert!(self.apply(CHILD, turn));
+    }
+
+    fn first_queued(&mut self, shard: ShardId) -> SendId {
+        self.rig(shard).state.tables.all::<QueuedKey>().unwrap().next().unwrap().id
+    }
+
+    /// The parent is recovered from a log that ends before the batch, which is offered again.
+    fn offer_to_recovered_parent(&mut self, batch: Proven<Batch>) {
+        let routes = self.rig(CHILD).state.tables.layout().unwrap().routes.clone();
+        let version = self.rig(PARENT).version;
+        *self.rig(PARENT) = Rig::of(PARENT, SHAPE);
+        (self.rig(PARENT).version, self.rig(PARENT).term) = (version, TERMS_PER_RECOVERY);
+        self.apply(PARENT, Item::Sending(Sending::Epoch(Epoch(8))));
+        assert!(self.step(Step::Routes(Sealed::new(routes))));
+        assert!(self.apply(PARENT, Item::Receiving(Receiving::Accept(batch))));
+        self.deliver_but(None);
     }
 
     fn parked_in_child(&mut self) -> Vec<Option<Retry>> {
@@ -84,17 +104,41 @@ fn a_parent_that_lost_its_split_does_not_have_the_child_run_a_send_again() {
             shards.commit_first_send_in_child();
         }
 
-        // The parent is recovered from a log that ends before the batch, which is offered again.
-        let routes = shards.rig(CHILD).state.tables.layout().unwrap().routes.clone();
-        *shards.rig(PARENT) = Rig::of(PARENT, SHAPE);
-        (shards.rig(PARENT).version, shards.rig(PARENT).term) =
-            (Version::RELEASE_0_4, TERMS_PER_RECOVERY);
-        shards.apply(PARENT, Item::Sending(Sending::Epoch(Epoch(8))));
-        assert!(shards.step(Step::Routes(Sealed::new(routes))));
-        assert!(shards.apply(PARENT, Item::Receiving(Receiving::Accept(batch))));
-        shards.deliver_but(None);
+        shards.offer_to_recovered_parent(batch);
         assert_eq!(shards.parked_in_child(), [has_run.then_some(Retry::OnRequest)]);
     }
+}
+
+#[test]
+fn a_delegation_that_a_recovered_parent_passes_on_ends_with_no_operator() {
+    let (mut shards, host) = (Shards::new(), entity_of(CHILD));
+    shards.rigs.iter_mut().for_each(|rig| rig.version = Version::MARKED_RERUNS);
+    let (request, since) = (request(&entity_of(OTHER), "pay"), shards.rig(OTHER).now);
+    let (id, wanted) = (request.subject.id(), Wanted { entities: Vec::new(), seed: [0; 16] });
+    let hosted = Box::new(Hosted { request, wanted, since, brings_loan: false });
+    assert!(shards.apply(OTHER, Item::Atomic(Atomic::Delegate { host, hosted, token: None })));
+    let batch = shards.on_their_way[&(OTHER, PARENT)][0].clone();
+    shards.begin();
+    shards.finish();
+
+    // The child ends it, and its caller's shard never hears of that.
+    let send = shards.first_queued(CHILD);
+    let end = Item::Receiving(Receiving::Park { send, reason: "busy".into() });
+    assert!(shards.apply(CHILD, end));
+    shards.deliver_but(None);
+    let lost_end = shards.first_queued(OTHER);
+    shards.offer_to_recovered_parent(batch);
+    assert_eq!(shards.parked_in_child(), [], "it waits for an operator");
+
+    assert!(shards.apply(OTHER, Item::Atomic(Atomic::Inquire(id))));
+    for shard in [CHILD, OTHER] {
+        shards.deliver_but(None);
+        let mut queued = shards.rig(shard).state.tables.all::<QueuedKey>().unwrap();
+        let step = queued.find(|it| it.id != lost_end).unwrap().id;
+        drop(queued);
+        assert!(shards.apply(shard, Item::Atomic(Atomic::Deliver(step))));
+    }
+    assert!(shards.rig(OTHER).state.tables.get(&DelegationKey(id)).unwrap().is_none());
 }
 
 #[test]
