@@ -28,7 +28,9 @@ impl Damage {
         if bytes.is_empty() || self.0.pattern == Pattern::Zero {
             return self.0.corrupt(bytes);
         }
-        let burst = (self.0.dice | 1).to_le_bytes();
+        // Nodes whose masks differ must differ in what they do to a text of one byte too.
+        let mut burst = self.0.dice.to_le_bytes();
+        burst[0] = burst[0].max(1);
         let mut damaged = bytes.to_vec();
         let start = (self.0.dice >> 48) as usize % (bytes.len().saturating_sub(burst.len()) + 1);
         damaged[start..].iter_mut().zip(burst).for_each(|(byte, bits)| *byte ^= bits);
@@ -44,4 +46,11 @@ fn integers(text: &[u8]) -> Vec<(Range<usize>, u64)> {
         Some((start..end, str::from_utf8(&text[start..end]).ok()?.parse().ok()?))
     };
     after_keys.filter_map(|(at, _)| integer(at + 2)).collect()
+}
+
+#[test]
+fn no_two_masks_damage_one_byte_alike() {
+    let hit = |dice| Damage(Hit { ms: 0, pattern: Pattern::Mask, dice });
+    let damaged = std::collections::BTreeSet::from_iter((1..=255).map(|it| hit(it).json(b"1")));
+    assert_eq!(damaged.len(), 255);
 }
