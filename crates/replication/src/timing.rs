@@ -1,5 +1,5 @@
 //! Every timeout of the replication layer. Safety rests on none of them, except that
-//! [`LOST_TIME_ALLOWED`] bounds how far a machine can be reverted with its memory unnoticed.
+//! [`LOST_TIME_ALLOWED`] and [`STANDSTILL_ALLOWED`] bound how far a machine can be reverted with its memory unnoticed.
 
 use std::time::Duration;
 
@@ -61,6 +61,9 @@ pub const OUT_OF_REACH_AFTER: Duration = ms(5000);
 pub const LOST_TIME_ALLOWED: Duration = ms(500);
 /// besides this share of the time since that last heard it. NTP changes each clock's rate by half as much.
 pub const CLOCK_DRIFT_ONE_IN: u32 = 1000;
+/// It also does if its thread has stood still for longer than this, as after a revert whose lost time a
+/// hypervisor has made up. A busy host stalls for far less, and must not cost two keepers their votes.
+pub const STANDSTILL_ALLOWED: Duration = ms(30_000);
 /// A replica passes on to each peer what it has heard of the others' clocks this often.
 pub const PASS_ON_AGES_EVERY: Duration = ms(200);
 /// A change of membership is taken back if a voter that it relies on falls silent for this long.

@@ -40,7 +40,11 @@ The test of a rehearsal's change to the view and the client's three are not back
 - Perfect copies confirm writes, and the originals later serve without them. They are now only those of release 0.4, clones that keep their serial number, and those that share a `--machine-id-file`. To the originals that is a plain restart.
   We had the workers fence every unanimous election, and then only each cold start. Both cured the script, and neither is kept.
   A rollback of all disks then stops the cluster, which breaks [the archive's procedure for one](../../../docs/operations/archive.md#when-disks-forget): three tests of `backup/forgotten.rs` never served again.
-  Two scripts of `rehearsals.rs` failed too, as they rewind disks past an election that the workers have seen. It could be tried again together with a procedure that begins with `recover`.
+  Two scripts of `rehearsals.rs` failed too, as they rewind disks past an election that the workers have seen.
+  That procedure could begin with `recover`, so we fenced each cold start again and ran all the simulator's scripts. It has a worse fault: copies that merely start within reach of the workers stop production, with no command and no call.
+  `copies_that_pass_for_their_originals_and_only_start_do_not_stop_them` shows that. Every cluster that has had a full restart would also carry a fence for each shard in each ping.
+  To fence only once the copies run a handler would not help, by reading, as their timers run by themselves. A fence that a running production can overrule was not built. Both sides would keep overruling each other, and a worker that was down meanwhile would stop production at its next full restart.
+  No rule reaches copies that have workers of their own. Each side then sees a plain restart, bit for bit, and must serve.
 - [Two keepers or disks of one rehearsal](running-rehearsal-is-followed-again.md) in one shard.
 
 One keeper alone is no longer followed, and [its sends are held](restarted-rehearsal-keeper-credits-production.md). The check by which a keeper's HTTP port shunned a rehearsal's keeper is not back, and has no test.

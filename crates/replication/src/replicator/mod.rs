@@ -607,16 +607,16 @@ impl Replicator {
             |process| members.is_some_and(|all| all.electors().any(|it| it.incarnation == process));
         let screening = self.revert_watch.screen(own, (from, ages), is_elector);
         if screening == Screening::Reincarnate {
-            self.give_up_vote(host);
+            let cause = "its machine was reverted or suspended, or a peer's clock has leapt";
+            self.give_up_vote(host, cause);
         }
         screening == Screening::Admit
     }
 
     /// A reverted leader may have given new entries the IDs of ones that it has forgotten. So it also
     /// drops those of its own that no follower has acknowledged, none of which it can have proven.
-    fn give_up_vote(&mut self, host: &Host) {
+    pub fn give_up_vote(&mut self, host: &Host, cause: &str) {
         let (incarnation, log) = (Incarnation(self.rng.random()), self.consensus.log());
-        let cause = "its machine was reverted or suspended, or a peer's clock has leapt";
         tracing::warn!(shard = %log.shard(), cause, "a replica has lost time, and gives up its vote");
         let shared = self.shared.filter(|it| it.term == log.last().term);
         match shared.map(|it| it.index.max(log.committed().index)) {

@@ -9,6 +9,8 @@
 //! seem to be late is not heard until it has passed the check again.
 //!
 //! A hypervisor that puts the clock forward hides the revert from a peer that has heard no later packet.
+//! The replica's thread then seems to have stood still, so its host makes it give up its vote after a
+//! [long standstill](crate::timing::STANDSTILL_ALLOWED) too.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -132,6 +132,20 @@ fn known_issue_copies_that_pass_for_their_originals_confirm_nothing() {
     deposit_on_copies_and_go_back(Image::clone, |_, _| ());
 }
 
+/// A cure for the known issue above must not give such copies a way to stop production.
+#[test]
+fn copies_that_pass_for_their_originals_and_only_start_do_not_stop_them() -> Result<(), Failure> {
+    script(|cluster, first, [second, third]| {
+        cut_all(cluster);
+        let originals = [first, second, third].map(|keeper| (keeper, cluster.image(keeper)));
+        cluster.calm_down();
+        cluster.run_for(10 * SECOND);
+        cut_all(cluster);
+        originals.into_iter().for_each(|(keeper, disk)| replace_disk(cluster, keeper, disk));
+        assert_eq!(deposit(cluster, 1), Some(101), "production has stopped");
+    })
+}
+
 #[test]
 fn the_originals_of_disks_that_an_operator_calls_moved_answer_nobody() {
     deposit_on_copies_and_go_back(Image::copied, |_, _| ());

@@ -65,9 +65,13 @@ fn a_stopped_keeper_that_is_reverted_has_no_vote() {
 
 /// The third keeper hears the first for so long after the snapshot.
 fn revert_and_hide_the_lost_time(heard_for: Duration) {
-    let (mut cluster, keepers, snapshot) = start(0);
+    hide_a_revert(0, |cluster, _| cluster.run_for(heard_for));
+}
+
+fn hide_a_revert(turn: usize, after_snapshot: impl FnOnce(&mut Cluster, Host)) {
+    let (mut cluster, keepers, snapshot) = start(turn);
     let taken_at = cluster.tally().elapsed;
-    cluster.run_for(heard_for);
+    after_snapshot(&mut cluster, keepers[2]);
     assert_deposit_outlasts(cluster, keepers, |cluster| {
         let lost = cluster.tally().elapsed - taken_at;
         cluster.revert_machine(keepers[0], snapshot.with_clock_ahead(lost));
@@ -79,7 +83,41 @@ fn a_reverted_keeper_that_loses_no_time_has_no_vote_if_its_peer_has_heard_it_sin
     revert_and_hide_the_lost_time(60 * SECOND);
 }
 
-/// The two see just what they would if the first had been paused since the snapshot.
+#[test]
+fn a_keeper_whose_long_revert_is_hidden_has_no_vote_although_its_peer_was_away_all_along() {
+    for turn in 0..3 {
+        hide_a_revert(turn, |cluster, third| {
+            cluster.isolate(&[third]);
+            cluster.run_for(35 * SECOND);
+        });
+    }
+}
+
+/// Each gives up its vote as it wakes, which costs what a restart does.
+#[test]
+fn keepers_go_on_after_a_long_pause_of_any_of_them() {
+    for count in 1..=3 {
+        let (mut cluster, keepers, _) = start(0);
+        keepers[..count].iter().for_each(|keeper| cluster.pause(*keeper));
+        cluster.run_for(35 * SECOND);
+        keepers[..count].iter().for_each(|keeper| cluster.resume(*keeper));
+        assert_eq!(deposit(&mut cluster, 10), Some(1010));
+        cluster.audit().unwrap();
+    }
+}
+
+#[test]
+fn a_long_pause_of_one_of_two_voters_needs_no_third_keeper() {
+    let (mut cluster, [paused, _, dead], _) = start(0);
+    cluster.cut_power(dead);
+    cluster.run_for(5 * SECOND);
+    cluster.pause(paused);
+    cluster.run_for(35 * SECOND);
+    cluster.resume(paused);
+    assert_eq!(deposit(&mut cluster, 10), Some(1010));
+}
+
+/// The two see just what they would if the first had been paused for a moment since the snapshot.
 #[test]
 #[should_panic(expected = "a confirmed deposit is lost")]
 fn known_issue_a_reverted_keeper_that_loses_no_time_has_no_vote_if_its_peer_was_away_all_along() {
