@@ -2,7 +2,7 @@
 
 An independent tester (a model) loaded each route of `0b381217` with the weakest token that may use it. Memory stayed bounded, at 1.8 GB at most. Elections did not stay away.
 The [lists](../bugs/security/lists-at-the-rust-port-depose-leaders.md), the recalls of many sends and the questions for a catalog have since been fixed, and their scripts then caused no election.
-So have [large results and bodies](#large-results-and-bodies). The table was not made again, and the other rows with one to three elections were not traced.
+[Large results and bodies](#large-results-and-bodies) were measured again later. The table was not made again, and the other rows with one to three elections were not traced.
 
 **Method.** The release program ran `twinrun dev` with 3 keepers, 3 shards and 6 workers. They shared three cores with the load, on a host whose load average was 100 to 800. The application was not optimised.
 It had 6 states of 1 MB, replies of 200 KB, 9,000 timers, 9,000 pending effects, 5,500 small entities, and calls with 1,000 parked or bounced sends. Each row ran once, unless it is listed twice.
@@ -107,12 +107,18 @@ It had 6 states of 1 MB, replies of 200 KB, 9,000 timers, 9,000 pending effects,
 
 ## Large results and bodies
 
-Before and after [the limit on payloads](../bugs/security/large-queries-move-leaders.md). The keepers had three cores, the six workers a fourth and the client a fifth, but other work shared them all: the load average was 180 to 275 on 32 cores.
+Before and after [the limit on payloads](../bugs/security/large-queries-move-leaders.md). The keepers had three cores, the six workers a fourth and the client a fifth, but other work shared them all: the load average was 100 to 275 on 32 cores.
 "Before" is a release build and "after" a debug build. The application was not optimised, so the workers could not end 2,000 such calls in the 10 s that a batch waits, and the rest got 503.
 
-| Load | | Growth in MB | Elections | Slowest other payment |
+| Load | | Growth in MB | Elections in each run | Slowest other payment |
 | --- | --- | --- | --- | --- |
-| 2,000 queries, results of 200 KB | before, 3 runs | 253 to 319 | 6, 2, 0 | 8.3 s, and twice 10 s with one failed |
-| | after | 189 | 0 | 0.2 s |
-| 400 connections, bodies of 200 KB | before, 2 runs | 733, 799 | 7, 6 | 10 s, one failed each time |
-| | after | 542 | 3 | 0.4 s |
+| 2,000 queries, results of 200 KB | before | 221 to 319 | 6, 2, 0, 2 | 7 to 10 s, and two failed |
+| | after | 188 to 225 | 0, 4, 2, 0, 0, 0, 0, 6, 0, 0, 2 | 0.2 to 0.4 s |
+| The same with 200 bytes, and 12 s of rest | after | 125 to 158 | 0, 0, 0, 0 | 0.1 to 0.2 s |
+| 400 connections, bodies of 200 KB | before | 671 to 807 | 7, 6, 6, 3 | 9.5 to 10 s, and two failed |
+| | after | 508 to 606 | 3, 3, 0, 2, 5, 0, 2 | 0.4 to 1.2 s |
+| 2,000 first calls of a handler, results of 200 KB | before | 317 | 2, 3 | 10 s, and two failed |
+| | after | 349 | 0 | 9.6 s |
+
+So the delay of payments was a fault, and is gone but for the last row. Leaders still move. In the last five runs each keeper's threads waited four to eight times as long for a core as they ran.
+The moves that those runs logged were hand-overs by a leader that found itself slow, with syncs and round trips under 3 ms, and their returns 5 to 7 s later. That points to the host, but no run on a quiet one has confirmed it.

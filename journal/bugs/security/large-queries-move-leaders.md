@@ -5,7 +5,7 @@
 **How it showed.** One batch of 2,000 queries with results of 200 KB caused up to 16 elections, and other payments waited for up to 10 s. Calls with large bodies did the same.
 
 **Cause.** A call was admitted by the size of its request, and its result was charged only once it was back. So the leader gave all 400 MB of that work to the workers at once, and payments queued behind it there and on the links.
-Bodies were limited, but to 16 MiB for each shard and copy. The delay remains with keepers, workers and client on separate cores, so it was no starved keeper.
+Bodies were limited, but to 16 MiB for each shard and copy. The delay showed with keepers, workers and client on separate cores too.
 
 **Fix.** The budget has a pool for payloads, like that for large states. A call joins a run only while its handler's calls in runs have under 1 MiB of bodies and foreseen results (`keeper/src/leader/budget/payloads.rs`).
 A result is foreseen from the handler's latest ones. A query counts as 256 KiB until one has answered, and never as less than 4 KiB.
@@ -18,7 +18,7 @@ To charge a new leader's first payments so would start them four at a time after
 Each call costs three more lookups in a small map.
 
 **What is left.** The first 256 large results of a handler that is no query are not foreseen, nor is a burst of them that follows small ones. Only the limit on open calls bounds the latter. Nor are events and sends foreseen.
-Leaders still moved under large bodies on a host with eight times as much work as cores, and [the runs](../../design/floods.md#large-results-and-bodies) could not tell that from the host's own stalls.
+Leaders still handed over in half of [the runs](../../design/floods.md#large-results-and-bodies), on a host with three to eight times as much work as cores. Their logs point to waits for a core, but no quiet host was to be had.
 
 **Tests.** `a_flood_of_large_queries_holds_up_no_call_even_to_their_own_entities` in `testing/sim/tests/cases/rooms.rs`.
 `calls_start_only_as_far_as_there_is_room_for_their_bodies_and_results` and the expected failure after it, in `crates/keeper/src/leader/tests.rs`.
