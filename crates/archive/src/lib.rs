@@ -7,6 +7,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `location` | Reaches the storage, and keeps its credentials out of errors. |
+//! | `drafts` | Deletes the unfinished files that killed writers have left in a folder. |
 //! | `layout` | The names and contents of the objects. |
 //! | `timeline` | Reads and writes one timeline's objects, and refuses those that are not intact. |
 //! | `identity` | Begins the archive, and tells it from an empty folder in its place. |
@@ -29,6 +30,7 @@ mod archiver;
 mod base;
 mod choosing;
 mod cutting;
+mod drafts;
 mod endings;
 mod expiry;
 mod fencing;

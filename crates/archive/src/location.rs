@@ -16,6 +16,8 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 
+use crate::drafts;
+
 const S3_SCHEME: &str = "s3://";
 /// After that the archiver begins a newer cut, which is of more use than the one that failed.
 const RETRY_FOR: Duration = Duration::from_secs(5);
@@ -197,12 +199,25 @@ impl Location {
         folder: &str,
         picks: impl Fn(&str) -> bool + Send + 'static,
     ) -> anyhow::Result<()> {
+        let picks = self.delete_drafts(folder, picks).await?;
         let prefix = format!("{folder}/");
         let is_picked = move |path: &Path| {
             std::future::ready(path.as_ref().strip_prefix(&prefix).is_some_and(&picks))
         };
         let paths = self.store.list(Some(&folder.into())).map_ok(|object| object.location);
         self.delete_each(folder, paths.try_filter(is_picked).boxed()).await
+    }
+
+    /// Gives `picks` back.
+    async fn delete_drafts<P: Fn(&str) -> bool + Send + 'static>(
+        &self,
+        folder: &str,
+        picks: P,
+    ) -> anyhow::Result<P> {
+        let Some(path) = self.folder.as_ref().map(|it| it.join(folder)) else { return Ok(picks) };
+        let delete = move || drafts::delete_under(&path, "", &picks).map(|_| picks);
+        let deleted = tokio::task::spawn_blocking(delete).await?;
+        deleted.map_err(|error| self.failure("delete", folder, &error))
     }
 
     async fn delete_each(
@@ -307,6 +322,28 @@ mod tests {
         let location = Location::in_bucket("bucket/ledger", builder).unwrap();
         let refusal = location.put("x", Vec::new(), PutMode::Create).await.unwrap_err();
         assert_eq!(refusal.to_string(), "s3://bucket/ledger/x is not there after its write");
+    }
+
+    #[tokio::test]
+    async fn the_draft_of_a_killed_writer_expires_with_its_object() {
+        let dir = tempfile::tempdir().unwrap();
+        let location = Location::parse(dir.path().to_str().unwrap()).unwrap();
+        let mut uploads = Vec::new();
+        for name in ["bases/1/0/a", "bases/1/0/a", "bases/2/0/a", "bases/3/0/a"] {
+            // The library names these drafts as it does those of a whole object.
+            let mut upload = location.store.put_multipart(&name.into()).await.unwrap();
+            upload.put_part("secret".into()).await.unwrap();
+            uploads.push(upload);
+        }
+        location.put("bases/2/0/b", Vec::new(), PutMode::Create).await.unwrap();
+
+        let expired = ["1/0/a", "2/0/a", "2/0/b"];
+        location.delete_under("bases", move |name| expired.contains(&name)).await.unwrap();
+        let left = std::fs::read_dir(dir.path().join("bases")).unwrap();
+        assert_eq!(Vec::from_iter(left.map(|it| it.unwrap().file_name())), ["3"]);
+        uploads.pop().unwrap().complete().await.unwrap();
+        assert_eq!(location.get("bases/3/0/a").await.unwrap().unwrap(), "secret");
+        location.delete_under("missing", |_| true).await.unwrap();
     }
 
     #[test]
