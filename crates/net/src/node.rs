@@ -259,6 +259,11 @@ impl Node {
         view::Node { build, ..self.0.description.clone() }
     }
 
+    /// The addresses of keepers that the flags and the configuration give.
+    pub fn seeds(&self) -> &[String] {
+        &self.0.seeds
+    }
+
     /// Addresses of keepers. There is at least one. Besides the seeds, which may all have left the
     /// cluster, they include those of keepers that have tried to reach this node.
     pub fn contacts(&self) -> Vec<String> {

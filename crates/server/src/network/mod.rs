@@ -8,6 +8,7 @@
 mod clients;
 mod liveness;
 mod nodes;
+mod seeking;
 mod senders;
 mod source;
 

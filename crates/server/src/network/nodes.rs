@@ -21,7 +21,7 @@ use twinrun_proto::NodeId;
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
-use super::{KeeperMessage, Network, Party, Source, liveness};
+use super::{KeeperMessage, Network, Party, Source, liveness, seeking};
 
 /// A link that broke is dialled again this many times even with nothing to send. A refusal shows
 /// that the process is gone, which the lanes would otherwise learn only from a timeout.
@@ -178,7 +178,14 @@ async fn dial<K: Kind>(
     if !pause.is_zero() {
         tokio::time::sleep(pause).await;
     }
-    match network.node.dialer().dial(&address, Some(node), K::PURPOSE).await {
+    let mut dialled = network.node.dialer().dial(&address, Some(node), K::PURPOSE).await;
+    if dialled.is_err()
+        && K::PURPOSE == Purpose::Peer
+        && let Some(link) = seeking::dial_at_a_seed(&network.node, &network.view(), node).await
+    {
+        dialled = Ok(link);
+    }
+    match dialled {
         Ok(link) => _ = network.link_tasks.spawn(carry(network.clone(), node, link, outbox)),
         Err(why) => {
             drop(outbox);

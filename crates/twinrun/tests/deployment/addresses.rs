@@ -56,6 +56,38 @@ fn a_keeper_that_every_election_needs_comes_back_at_a_new_address() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn keepers_that_have_replaced_all_the_founders_meet_at_new_addresses() {
+    let dir = tempfile::tempdir().unwrap();
+    small_cluster(dir.path()).stop();
+    let grown = Options { keepers: 6, workers: 7, ..options_in_turn(dir.path()) };
+    let mut cluster = Cluster::start(grown).unwrap();
+    let manifest = cluster.manifest().clone();
+    let (founders, movers) =
+        (["keeper-0", "keeper-1", "keeper-2"], [MOVER, "keeper-4", "keeper-5"]);
+    for founder in founders {
+        let drain = ["node", "--cluster", ".", "drain", founder];
+        eventually("a founder is drained", || twinrun(dir.path(), &drain).is_ok());
+    }
+    let http = Http::of(&manifest, MOVER);
+    deposit_everywhere(&http, "before", 1);
+
+    founders.iter().chain(&movers).for_each(|keeper| cluster.kill(keeper).unwrap());
+    let addresses = movers.map(|_| free_address().replace("127.0.0.1", "127.0.0.2"));
+    let seeds = addresses.join(",");
+    let start = |(keeper, address): (&str, &String)| {
+        run_with(manifest.node(keeper).unwrap(), &[("--listen", address), ("--seed", &seeds)])
+    };
+    let _movers = Vec::from_iter(movers.into_iter().zip(&addresses).map(start));
+    let moved = ["disk", "moved", MOVER, "--cluster", ".", "--seed", &seeds];
+    eventually("the operator is heard", || twinrun(dir.path(), &moved).is_ok());
+    for keeper in movers {
+        eventually("they meet", || Http::of(&manifest, keeper).get("/healthz").0 == 200);
+    }
+    deposit_everywhere(&http, "after", 2);
+}
+
+#[test]
 fn a_replaced_machine_that_boots_leaves_its_replacement_listed() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = cluster_with_mover(dir.path());
