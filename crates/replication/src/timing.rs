@@ -63,7 +63,7 @@ pub const LOST_TIME_ALLOWED: Duration = ms(500);
 pub const CLOCK_DRIFT_ONE_IN: u32 = 1000;
 /// It also does if its thread has stood still for longer than this, as after a revert whose lost time a
 /// hypervisor has made up. A busy host stalls for far less, and must not cost two keepers their votes.
-pub const STANDSTILL_ALLOWED: Duration = ms(30_000);
+pub const STANDSTILL_ALLOWED: Duration = ms(60_000);
 /// A replica passes on to each peer what it has heard of the others' clocks this often.
 pub const PASS_ON_AGES_EVERY: Duration = ms(200);
 /// A change of membership is taken back if a voter that it relies on falls silent for this long.

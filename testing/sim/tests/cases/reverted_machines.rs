@@ -88,7 +88,7 @@ fn a_keeper_whose_long_revert_is_hidden_has_no_vote_although_its_peer_was_away_a
     for turn in 0..3 {
         hide_a_revert(turn, |cluster, third| {
             cluster.isolate(&[third]);
-            cluster.run_for(35 * SECOND);
+            cluster.run_for(65 * SECOND);
         });
     }
 }
@@ -99,7 +99,7 @@ fn keepers_go_on_after_a_long_pause_of_any_of_them() {
     for count in 1..=3 {
         let (mut cluster, keepers, _) = start(0);
         keepers[..count].iter().for_each(|keeper| cluster.pause(*keeper));
-        cluster.run_for(35 * SECOND);
+        cluster.run_for(65 * SECOND);
         keepers[..count].iter().for_each(|keeper| cluster.resume(*keeper));
         assert_eq!(deposit(&mut cluster, 10), Some(1010));
         cluster.audit().unwrap();
@@ -112,7 +112,7 @@ fn a_long_pause_of_one_of_two_voters_needs_no_third_keeper() {
     cluster.cut_power(dead);
     cluster.run_for(5 * SECOND);
     cluster.pause(paused);
-    cluster.run_for(35 * SECOND);
+    cluster.run_for(65 * SECOND);
     cluster.resume(paused);
     assert_eq!(deposit(&mut cluster, 10), Some(1010));
 }
