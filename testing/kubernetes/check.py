@@ -183,7 +183,7 @@ class Life:
 
         def swap(aside: str, back: str) -> None:
             # Workers would wait for shards that are shut out.
-            self.ledger.uninstall_at_once()
+            self.ledger.uninstall_with_workers()
             for volume in volumes:
                 volume.rename(volume.with_suffix(aside))
                 if not volume.with_suffix(back).exists():

@@ -53,7 +53,7 @@ class ControlPlane:
         wait_until("the API server is ready", lambda: run("kubectl", "get", "--raw=/readyz"))
         for number in range(NODES):
             self._add_node(f"node-{number}", zone=f"zone-{number % 3}")
-        # If it misses the binding of a claim, it would otherwise try that pod again after 5 minutes.
+        # If it misses the binding of a claim, it would otherwise leave that pod for 5 minutes.
         retry = "--pod-max-in-unschedulable-pods-duration=1s"
         start("scheduler", "kube-scheduler", *COMPONENT_FLAGS, retry)
         self._start_controllers(certificate)

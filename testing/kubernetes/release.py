@@ -53,9 +53,9 @@ class Release:
     def uninstall(self, *, is_orderly: bool = False) -> None:
         self.kubectl("scale", "statefulset/twinrun-worker", "--replicas=0")
         wait_until("the workers have stopped", lambda: not self.pods("worker"))
-        self.uninstall_at_once()
+        self.uninstall_with_workers(is_orderly=is_orderly)
 
-    def uninstall_at_once(self) -> None:
+    def uninstall_with_workers(self, *, is_orderly: bool = False) -> None:
         self.helm("uninstall", "twinrun")
         if not is_orderly:
             # Keepers that stop together would look for successors for 10 s.
