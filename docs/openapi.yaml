@@ -124,7 +124,7 @@ paths:
     post:
       operationId: cancel
       summary: End an idempotency key for good, unless its invocation has already logged a step
-      description: It needs no body and no `Idempotency-Key` header. A repeat gets the same `cancelled`. It gets 503 while such an invocation has yet to end.
+      description: It needs no body and no `Idempotency-Key` header. A repeat gets the same `cancelled`. It gets 503 while such an invocation has yet to end, and 410 `key_expired` if the key has expired or is known to have run in lost commits.
       security: [{token: [invoke]}]
       parameters: *invocation
       responses:

@@ -43,7 +43,7 @@ export class HandlerFailed extends TwinrunError {
 /** The idempotency key was cancelled before it had run, and it never will. */
 export class Cancelled extends TwinrunError {}
 
-/** The dated key is too old, and never runs from now on. It may have committed before. */
+/** The key is too old, or its outcome is lost. It never runs again, and may have committed. */
 export class KeyExpired extends TwinrunError {}
 
 /** The entity is deleted. The request did not run, and never will. */

@@ -34,8 +34,11 @@ pub enum Error {
     KeyReused,
     /// The [dated key](crate::new_key) is too old, and never runs from now on. It may have committed
     /// before it expired, even in this call, which the entity's history shows. This is final.
+    ///
+    /// A cancelled key gets this too, if it is known to have run in commits that a restore or a forced
+    /// recovery has lost. The history lacks those.
     #[error(
-        "this idempotency key has expired and never runs from now on; it may have committed before, so see the entity's history before you use a new key"
+        "this idempotency key has expired and never runs from now on; it may have committed before, so see the entity's history before you use a new key, and after a restore or a forced recovery ask an operator too"
     )]
     KeyExpired,
     /// The key has ended and never runs again, but its entity was [deleted](crate::Client::delete), and

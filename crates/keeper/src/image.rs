@@ -125,6 +125,8 @@ impl Content {
             UnbookedKey | LaterEffectsKey | LaterCallKey | DecidedEffectKey | ClosureKey => {
                 Self::Other
             }
+            // So does what a forced recovery has found.
+            LostCallKey => Self::Other,
             // The next restore adds to these.
             LostSinceKey | LostTimeKey => Self::Other,
             // The restored shard's leaders replace it.

@@ -21,6 +21,9 @@ pub const AWAITS_WORKER: &str = "a keeper that has just started gives no data un
 
 /// Why a recall is unavailable while its key has yet to end. A client tells that from silence by this text.
 pub const STILL_RUNNING: &str = "this invocation is still running";
+/// Why a recall, or a limited token's cancellation, is put off until the key has ended again.
+pub const OUTCOME_LOST: &str = "this key has run in commits that a restore or a forced recovery has \
+    lost; repeat its request, or ask an operator, and do not use a new key";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {

@@ -1,4 +1,8 @@
 //! Items about an idempotency key that run no handler.
+//!
+//! A key that is [known to have run](Tables::has_run_in_lost_commits) in commits that are lost is never
+//! said to be unused or cancelled, as its caller would pay again under another. It can be cancelled all the
+//! same, and is then answered as an expired key is: it never runs again, and may have committed.
 
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
@@ -13,7 +17,8 @@ use twinrun_proto::{Entity, InvocationId, Name, Seal, TimelineId, Timestamp};
 use crate::context::{Context, Halt, ensure};
 use crate::output::Answer;
 use crate::rows::{
-    Bar, DelegationKey, KeyRow, KeyWindow, LostKeysKey, Uncancelled, UncancelledKey,
+    Bar, DelegationKey, KeyRow, KeyWindow, LaterCall, LaterCallKey, LostCallKey, LostKeysKey,
+    Uncancelled, UncancelledKey,
 };
 use crate::tables::Tables;
 use crate::{deletion, sends};
@@ -45,6 +50,23 @@ impl Tables {
         let found = self.conclusion(entity, KeyId::of(entity, padded))?;
         Ok(found.filter(|it| it.request == seal()))
     }
+
+    /// Whether a restore has listed an effect of this key, or a forced recovery has found its remains.
+    pub(crate) fn has_run_in_lost_commits(&mut self, id: InvocationId) -> Result<bool, Damaged> {
+        Ok(self.size_of(&LaterCallKey(id))? > 0 || self.size_of(&LostCallKey(id))? > 0)
+    }
+}
+
+/// A search has found what this key's invocation has left elsewhere. That outlasts the line which lists it.
+pub fn note_remains(cx: &mut Context, entity: &Entity, key: KeyId) -> Result<(), Damaged> {
+    if cx.entry.version >= Version::REMEMBERED_LOST_CALLS
+        && cx.layout().owns(entity)
+        && cx.tables.conclusion(entity, key)?.is_none_or(|it| it.end == End::Cancelled)
+    {
+        let slot = cx.tables.open(&LostCallKey(key.id))?;
+        cx.tables.replace(&slot, Some(&LaterCall { entity: entity.clone() }));
+    }
+    Ok(())
 }
 
 pub fn recall(cx: &mut Context, entity: Entity, key: KeyId, nonce: Seal) -> Result<(), Damaged> {
@@ -56,6 +78,7 @@ pub fn recall(cx: &mut Context, entity: Entity, key: KeyId, nonce: Seal) -> Resu
         {
             Answer::Expired(Expired { key })
         }
+        None if cx.tables.has_run_in_lost_commits(key.id)? => Answer::Lost(key.id),
         None => Answer::Unused(Unused { id: key.id, nonce: key.nonce_of_answer(nonce) }),
     };
     cx.output.answer(answer);
@@ -138,9 +161,12 @@ pub fn recall_padded(cx: &mut Context, entity: Entity, padded: &Name) -> Result<
 fn concluded(
     cx: &mut Context,
     entity: Entity,
-    KeyId { id, date }: KeyId,
+    key @ KeyId { id, date }: KeyId,
     mut conclusion: Conclusion,
 ) -> Result<Answer, Damaged> {
+    if conclusion.end == End::Cancelled && cx.tables.has_run_in_lost_commits(id)? {
+        return Ok(Answer::Expired(Expired { key }));
+    }
     if cx.entry.version >= Version::DELETIONS && cx.tables.is_deleted(&entity)? {
         deletion::erase_reply(&mut conclusion);
     }
@@ -191,19 +217,28 @@ pub fn cancel(
         bar(cx, (&entity, key), reach)?;
         return recall_within(cx, (entity, key), nonce, reach);
     }
-    if cx.tables.conclusion(&entity, key)?.is_none() && !cx.tables.has_expired(key)? {
-        let conclusion = Conclusion::cancelled(cx.tables.clear_strikes(id)?);
-        cx.tables.insert_conclusion(cx.entry.version, (&entity, key), None, &conclusion)?;
-    }
+    end_for_all(cx, &entity, key)?;
     Ok(recall(cx, entity, key, Seal::default())?)
 }
 
-/// Keeps this token and its handlers from a key, unless it has ended or expired.
+/// Keeps every request from a key, unless it has ended or expired.
+pub fn end_for_all(cx: &mut Context, entity: &Entity, key: KeyId) -> Result<(), Damaged> {
+    if cx.tables.conclusion(entity, key)?.is_none() && !cx.tables.has_expired(key)? {
+        let conclusion = Conclusion::cancelled(cx.tables.clear_strikes(key.id)?);
+        cx.tables.insert_conclusion(cx.entry.version, (entity, key), None, &conclusion)?;
+    }
+    Ok(())
+}
+
+/// Keeps this token and its handlers from a key, unless it has ended or expired, or has run in lost
+/// commits. Nothing says which handler ran then, so it may have been one of these, or another's.
 ///
 /// The key's divergences stay, as they may be those of another handler's request.
 fn bar(cx: &mut Context, (entity, key): (&Entity, KeyId), reach: &Reach) -> Result<(), Damaged> {
     let mut handlers = match cx.tables.key_row(entity, key)? {
-        _ if cx.tables.has_expired(key)? => return Ok(()),
+        _ if cx.tables.has_expired(key)? || cx.tables.has_run_in_lost_commits(key.id)? => {
+            return Ok(());
+        }
         Some(KeyRow::Ended(..)) => return Ok(()),
         Some(KeyRow::Barred(bar)) => bar.handlers,
         None => Vec::new(),

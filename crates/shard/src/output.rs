@@ -107,6 +107,8 @@ pub enum Answer {
     OutOfReach(InvocationId),
     /// A request was taken for a repeat, but its key is cancelled only for other handlers.
     NoRepeat(InvocationId),
+    /// The key has run in commits that are lost, and may run again.
+    Lost(InvocationId),
     Listed(Listed),
     Admin(Box<AdminAnswer>),
 }
@@ -239,7 +241,9 @@ impl AnyStatement {
             Self::Answer(Answer::Expired(expired)) => expired.seal(),
             Self::Answer(Answer::Taken(taken)) => taken.seal(),
             Self::Answer(Answer::Barred(barred)) => barred.seal(),
-            Self::Answer(Answer::OutOfReach(id) | Answer::NoRepeat(id)) => Seal::of(id),
+            Self::Answer(Answer::OutOfReach(id) | Answer::NoRepeat(id) | Answer::Lost(id)) => {
+                Seal::of(id)
+            }
             Self::Answer(Answer::Listed(listed)) => listed.seal(),
             Self::Answer(Answer::Admin(answer)) => Seal::of(answer),
         }

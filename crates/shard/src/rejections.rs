@@ -137,6 +137,12 @@ impl<'e> Turns<'_, 'e> {
     /// A call that is withdrawn has done nothing, and is forgotten so that its caller can repeat it. If
     /// a cancellation came while it was under way, that takes effect instead.
     pub fn cancel_withdrawn(&mut self, admitted: &Admitted, reason: String) -> Result<(), Damaged> {
+        let key = admitted.subject.id.key_id();
+        // Those who wait for it must not hear that it is cancelled. They learn more when they ask again.
+        if self.cx.tables.has_run_in_lost_commits(key.id)? {
+            self.cx.output.note(Note::Withdrawn { id: key.id, reason });
+            return crate::keys::end_for_all(self.cx, &admitted.entity(), key);
+        }
         let end = match self.cx.entry.version >= Version::TRUE_WITHDRAWALS {
             true => End::Cancelled,
             false => End::Failed { message: reason },

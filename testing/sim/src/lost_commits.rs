@@ -11,7 +11,9 @@ use std::time::Duration;
 use rand::Rng;
 use tracing::info;
 use twinrun_check::{Answer as Noted, Call, Operation};
+use twinrun_client::{Error, Patience};
 use twinrun_proto::admin::{ParkedSend, SendAction};
+use twinrun_proto::client::OUTCOME_LOST;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::stream::PendingSend;
 use twinrun_proto::view::{REPLICAS, View};
@@ -55,6 +57,13 @@ impl Exposure {
 /// before the loss is listed.
 type Half = [ShardId; 2];
 
+fn names(lost_call: &ParkedSend, call: &Call) -> bool {
+    lost_call.send.as_ref().is_some_and(|PendingSend { to, cause, .. }| {
+        let key = Cause::parse(cause.as_deref().unwrap_or_default(), "").idempotency_key;
+        call.key == key && call.account == to.key()
+    })
+}
+
 /// How many lost sends a line stands for.
 pub(crate) fn size_of_range(range: &ParkedSend) -> usize {
     let size = range.reason.split("up to ").nth(1).and_then(|it| it.split(' ').next());
@@ -91,7 +100,8 @@ impl Cluster {
         self.run_for(5 * SECOND);
         self.abandon_purses()?;
         self.resolve_parked_sends()?;
-        let halves = self.strike_out_losses(&exposure)?;
+        let lost_calls = self.lost_calls()?;
+        let halves = self.strike_out_losses(&exposure, &lost_calls)?;
         self.discard_lost_calls()?;
         self.discard_lost_sends(&exposure, halves)
     }
@@ -179,24 +189,31 @@ impl Cluster {
         Ok(())
     }
 
+    fn lost_calls(&mut self) -> Result<Vec<ParkedSend>, Failure> {
+        let mut listed =
+            self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
+        listed.retain(|it| it.send.as_ref().is_some_and(|line| line.handler == "(lost call)"));
+        Ok(listed)
+    }
+
     /// Lets the lost transfers that are listed by name be repeated. Each must really have lost its debit.
     fn discard_lost_calls(&mut self) -> Result<(), Failure> {
-        let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
-        for ParkedSend { id, send, reason, .. } in listed {
-            let Some(line) = send.filter(|it| it.handler == "(lost call)") else { continue };
-            let key = Cause::parse(line.cause.as_deref().unwrap_or_default(), "").idempotency_key;
-            let mut lost = self.record.history.lost_debits.iter();
-            if !lost.any(|call| call.key == key && call.account == line.to.key()) {
+        for line @ ParkedSend { id, reason, .. } in &self.lost_calls()? {
+            if !self.record.history.lost_debits.iter().any(|call| names(line, call)) {
                 return Err(Failure::new("Losses", format!("there is no such loss as: {reason}")));
             }
             info!("a lost call is listed");
-            self.intervene(id, SendAction::Discard);
+            self.intervene(*id, SendAction::Discard);
         }
         Ok(())
     }
 
     /// The audit finds any other loss, as the record still has it.
-    fn strike_out_losses(&mut self, exposure: &Exposure) -> Result<Vec<Half>, Failure> {
+    fn strike_out_losses(
+        &mut self,
+        exposure: &Exposure,
+        lost_calls: &[ParkedSend],
+    ) -> Result<Vec<Half>, Failure> {
         let mut halves = Vec::new();
         for nth in 0..self.record.history.calls.len() {
             let call = self.record.history.calls[nth].clone();
@@ -207,7 +224,11 @@ impl Cluster {
             if !may_lose_debit && !may_lose_credit {
                 continue;
             }
-            let (outcome, credits) = (self.recall(&call)?, self.credits(to, &call.key)?);
+            let outcome = match lost_calls.iter().any(|line| names(line, &call)) {
+                true => self.recall_lost(&call).map(|()| Noted::Unknown)?,
+                false => self.recall(&call)?,
+            };
+            let credits = self.credits(to, &call.key)?;
             let history = &mut self.record.history;
             match (&mut history.calls[nth].answer, &outcome) {
                 // Its credit may have been lost, and delivered again.
@@ -244,6 +265,25 @@ impl Cluster {
             Noted::Unknown | Noted::NotRun => Err(unfinished(call, "a recall is not answered")),
             answer => Ok(answer.clone()),
         }
+    }
+
+    /// A key that is listed as lost has no outcome, and must not be called unused either.
+    fn recall_lost(&mut self, call: &Call) -> Result<(), Failure> {
+        let (patience, deadline) =
+            (Patience::yielding(PATIENT.wait), self.world.now + PATIENT.wait);
+        while self.world.now < deadline {
+            match self.ask(patience, [workload::recall(call, patience).question]).remove(0) {
+                Err(Error::Unavailable(why)) if why == OUTCOME_LOST => return Ok(()),
+                Err(Error::Unavailable(_) | Error::Overloaded) => self.run_for(SECOND / 10),
+                other => {
+                    return Err(Failure::new(
+                        "Losses",
+                        format!("the lost {call:?} is recalled as {other:?}"),
+                    ));
+                }
+            }
+        }
+        Err(unfinished(call, "a recall is not answered"))
     }
 
     /// How often this account has been credited by the transfer with this key.

@@ -58,7 +58,7 @@ class Cancelled(TwinrunError):
 
 
 class KeyExpired(TwinrunError):
-    """The dated key is too old, and never runs from now on. It may have committed before."""
+    """The key is too old, or its outcome is lost. It never runs again, and may have committed."""
 
 
 class EntityDeleted(TwinrunError):

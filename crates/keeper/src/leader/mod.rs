@@ -658,6 +658,10 @@ impl Leader {
                         self.proposal.note_answer_about(id);
                         out.reply(asker, questions::out_of_reach())
                     }
+                    Answer::Lost(id) => {
+                        self.proposal.note_answer_about(id);
+                        out.reply(asker, questions::lost())
+                    }
                     Answer::NoRepeat(_) => out.reply(asker, questions::still_running()),
                     Answer::Admin(answer) => out.reply_admin(asker, *held.unwrap_or(answer)),
                     Answer::Concluded(entity, date, statement) => {

@@ -169,6 +169,10 @@ pub fn still_running() -> Reply {
     Reply::Unavailable { message: twinrun_proto::client::STILL_RUNNING.into() }
 }
 
+pub fn lost() -> Reply {
+    Reply::Unavailable { message: twinrun_proto::client::OUTCOME_LOST.into() }
+}
+
 pub fn out_of_reach() -> Reply {
     Reply::Forbidden { message: twinrun_proto::reach::OUT_OF_REACH.into() }
 }

@@ -27,13 +27,13 @@ use twinrun_proto::{Entity, Name, Seal, ShardId, codec};
 use super::decision::follows_state;
 use crate::context::Context;
 use crate::output::Note;
-use crate::reruns;
 use crate::rows::{
     BatchKey, BookKey, CallPause, CallPauseKey, InterventionKey, Key, LoanKey, LostKeysKey, Parked,
     Queued, QueuedKey, Retry,
 };
 use crate::split::note_searched;
 use crate::tables::Tables;
+use crate::{keys, reruns};
 
 /// The first item of a recovered shard.
 pub(super) fn note_recovery(cx: &mut Context) -> Result<(), Damaged> {
@@ -105,6 +105,9 @@ fn list(cx: &mut Context, found: &FoundCall) -> Result<(), Damaged> {
         None => None,
     };
     let Some(holder) = holder else { return Ok(()) };
+    if let Some(Caller::Client { key, .. }) = call.caller() {
+        keys::note_remains(cx, &holder.0, KeyId::of(&holder.0, key))?;
+    }
     let mut reason = format!(
         "{}{} is half done, as a shard has lost commits; of its {} parts, these remain: {}",
         name_call(call.cause()),
@@ -139,9 +142,13 @@ fn list_if_lost(cx: &mut Context, sequel: &Sequel, listed: &BTreeSet<u64>) -> Re
     let window = cx.tables.key_window()?;
     // Neither a key whose outcome has been dropped nor a call to a deleted entity can run again.
     if !cx.layout().owns(origin)
-        || listed.contains(&caller.0)
-        || cx.tables.conclusion(origin, id)?.is_some()
         || id.date.is_some_and(|it| it < window.dropped_before.max(window.dropped_by_parent))
+    {
+        return Ok(());
+    }
+    keys::note_remains(cx, origin, id)?;
+    if listed.contains(&caller.0)
+        || cx.tables.conclusion(origin, id)?.is_some()
         || cx.tables.is_deleted(origin)?
     {
         return Ok(());

@@ -270,6 +270,22 @@ fn the_end_of_a_delegated_rerun_brings_its_mark_back_to_the_caller() {
 }
 
 #[test]
+fn the_withdrawn_repeat_of_a_lost_call_is_ended_but_not_said_to_be_cancelled() {
+    let mut rig = Rig::new();
+    (rig.version, rig.state.is_restored) = (Version::RELEASE_0_6, true);
+    let (entity, id) = (account("ann"), request(&account("ann"), "pay").subject.id());
+    rig.apply(vec![Item::RestoredLater(Box::new(AfterCut::Call { entity, id }))]);
+    let put_off = delegate(&mut rig);
+    rig.apply(vec![Item::Cancel(Cancellation::new(account("ann"), "pay".into()))]);
+
+    let withdrawal = post(&mut rig, put_off).remove(0);
+    let told = rig.apply(vec![deliver(&withdrawal)]).statements;
+    assert!(!told.iter().any(|it| matches!(it, AnyStatement::Concluded(_))), "{told:?}");
+    let at_home = deposit(&mut rig, "ann", "pay");
+    assert!(is_void(&mut rig, at_home));
+}
+
+#[test]
 fn a_delegated_invocation_can_be_ended_only_by_its_host() {
     for (version, end_if_cancelled) in [
         (Version::RELEASE_0_6, None),

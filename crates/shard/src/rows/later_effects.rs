@@ -100,6 +100,11 @@ pub struct UnbookedKey;
 #[derive(Serialize)]
 pub struct LaterCallKey(pub InvocationId);
 
+/// A forced recovery has lost this call, and kept some of its sends or parts. Unlike a later call, its
+/// repeat is no rerun, as an operator lets it run only once those are undone.
+#[derive(Serialize)]
+pub struct LostCallKey(pub InvocationId);
+
 #[derive(Serialize, Deserialize)]
 pub struct LaterCall {
     pub entity: Entity,

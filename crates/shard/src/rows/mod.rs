@@ -40,7 +40,7 @@ pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::later_effects::{
     AfterCut, DecidedEffect, DecidedEffectKey, IssuedEffect, LaterCall, LaterCallKey, LaterEffects,
-    LaterEffectsKey, LostSince, LostSinceKey, LostTimeKey, ReachedKey, UnbookedKey,
+    LaterEffectsKey, LostCallKey, LostSince, LostSinceKey, LostTimeKey, ReachedKey, UnbookedKey,
 };
 pub use self::loans::{
     Borrowed, BorrowedKey, CallPause, CallPauseKey, Delegation, DelegationKey, Loan, LoanKey,
@@ -164,6 +164,7 @@ book! {
         b'e' EffectKey => EffectRow: entity,
         b'f' LaterEffectsKey<'_> => LaterEffects: entity,
         b'g' LaterCallKey => LaterCall: entity,
+        b'!' LostCallKey => LaterCall: entity,
         b'i' DecidedEffectKey => DecidedEffect: entity,
         b'h' HoldKey<'_> => Hold: entity,
         b'r' BackoffsKey<'_> => Backoffs: entity,

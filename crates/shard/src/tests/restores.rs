@@ -5,19 +5,21 @@ use std::time::Duration;
 use twinrun_proto::admin::EffectState::{self, Conflict, Pending, Settled, Unknown};
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::commits::Rerun;
-use twinrun_proto::deletion;
 use twinrun_proto::effect::{Effect, EffectKey, Findings, Settlement};
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
 use twinrun_proto::proof::End;
-use twinrun_proto::request::{Origin, Request, Subject};
+use twinrun_proto::reach::{HandlerId, Reach};
+use twinrun_proto::request::{Cancellation, Origin, Request, Subject};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
+use twinrun_proto::{Seal, TokenId, deletion};
 
 use super::sends::{
     accept, batch_in, order, pay_inline, prove, send_inline_payout, suspend_on_payout,
 };
-use crate::entry::Item;
+use crate::entry::{Item, KeyStep};
+use crate::output::{Answer, AnyStatement};
 use crate::rig::{Rig, SHARD, account, attestors, payout, request, turn};
 use crate::rows::{AfterCut, EffectRow, QueuedKey, TimerKey};
 use crate::sends::Sending;
@@ -131,6 +133,37 @@ fn the_repeat_of_a_call_that_led_to_a_later_effect_pays_on_no_entity() {
         let payouts = pay(&mut rig, &send, ["rent"]);
         assert_eq!(states(&mut rig, payouts), [state]);
     }
+}
+
+#[test]
+fn a_key_that_led_to_a_later_effect_is_never_said_to_be_unused_or_cancelled() {
+    let (mut rig, order) = (start(true), request(&account("ann"), "order"));
+    let (ann, key, nonce) = (|| account("ann"), order.subject.key_id(), Seal(1));
+    rig.apply(vec![later(AfterCut::Call { entity: ann(), id: key.id })]);
+    let reach = || Reach::of(&TokenId::decoded("shop").unwrap(), [&*order.handler]);
+    let cancellation = || Cancellation::new(ann(), "order".into());
+    let questions = || {
+        let (request, handler) = (order.subject.seal, HandlerId::of(&order.handler));
+        let steps = [
+            KeyStep::CancelWithin { cancellation: cancellation(), nonce, reach: reach() },
+            KeyStep::RecallWithin { entity: ann(), key, nonce, reach: reach() },
+            KeyStep::Repeat { entity: ann(), key, request, handler, token: None },
+        ];
+        steps.map(Item::Keys).into_iter().chain([Item::recall(ann(), key, nonce)])
+    };
+    let mut answer = |question| match rig.apply(vec![question]).statements.pop() {
+        Some(AnyStatement::Answer(answer)) => answer,
+        other => panic!("{other:?}"),
+    };
+    for answer in questions().map(&mut answer) {
+        assert!(matches!(answer, Answer::Lost(_)), "{answer:?}");
+    }
+    for answer in [Item::Cancel(cancellation())].into_iter().chain(questions()).map(&mut answer) {
+        assert!(matches!(answer, Answer::Expired(_)), "{answer:?}");
+    }
+    let repeat = Ending::Commit(rig.commit(&ann()));
+    let repeat = rig.turn(&order.subject, repeat);
+    assert_eq!(rig.apply(vec![repeat]).voided, 1);
 }
 
 #[test]

@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::task::JoinSet;
-use twinrun_client::Invocation;
 use twinrun_client::admin::{parse_rfc3339, wall_clock};
+use twinrun_client::{Entity, Error, Invocation, Patience};
+use twinrun_proto::client::OUTCOME_LOST;
 
 use crate::archive::{archived, await_archive, in_s3, restore};
 use crate::calls::{balanced_tokens, keep_giving};
@@ -121,8 +122,22 @@ fn audit(site: &Site, report: &serde_json::Value, paid: &[(String, String)]) {
     for paid in paid.chunks(256) {
         site.runtime.block_on(join_all(paid.iter().map(async |(account, key)| {
             let entity = format!("account/{account}").parse().unwrap();
-            let is_booked = site.client.recall_raw(&entity, key).await.unwrap().is_some();
-            assert_ne!(is_booked, listed.contains(&**key), "{key}");
+            assert_ne!(is_booked(site, &entity, key).await, listed.contains(&**key), "{key}");
         })));
+    }
+}
+
+/// A key that has paid either has its outcome, or is said to be lost. It is never unused.
+async fn is_booked(site: &Site, entity: &Entity, key: &str) -> bool {
+    let (patience, began) = (Patience::yielding(Duration::from_secs(60)), Instant::now());
+    loop {
+        match site.client.with_patience(patience).recall_raw(entity, key).await {
+            Ok(Some(_)) => return true,
+            Err(Error::Unavailable(why)) if why == OUTCOME_LOST => return false,
+            Err(Error::Unavailable(_) | Error::Overloaded) if began.elapsed() < patience.wait => {
+                tokio::time::sleep(Duration::from_millis(20)).await
+            }
+            other => panic!("{key}: {other:?}"),
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinrun_client::{Answer, Invocation};
+use twinrun_client::{Answer, Error, Invocation, Question};
 use twinrun_proto::admin::{AdminAnswer, ParkedSend, SendAction, ShardAsk};
 use twinrun_proto::atomic::search::{SearchAnswer, SearchAsk};
 use twinrun_proto::retention::RetentionEdit;
@@ -231,6 +231,40 @@ fn a_lost_call_whose_send_is_still_queued_makes_it_once() {
     cluster.set_handler_paused("purse/pay", false);
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.read_purse(&buyer).lines.len(), 1, "its send has run twice");
+}
+
+#[test]
+fn the_key_of_a_lost_or_half_done_call_can_be_ended_but_is_never_said_to_be_cancelled() {
+    for (handler, is_discarded) in [("post", false), ("post", true), ("pay", false), ("pay", true)]
+    {
+        let mut cluster = start(2, false);
+        let ([caller], [buyer, shop]) = (cluster.purses_on(0), cluster.purses_on(1));
+        let leg = call(if handler == "pay" { &caller } else { &buyer }, &shop);
+        let invocation = || Invocation::new(purse(&caller), handler, "k", &leg).unwrap();
+        cluster.recover_after(&caller, |it| it.run_to_end(invocation()));
+        let [line] = &cluster
+            .parked_sends()
+            .unwrap()
+            .into_iter()
+            .filter(|it| it.send.as_ref().is_some_and(|send| send.handler.starts_with('(')))
+            .collect::<Vec<_>>()[..]
+        else {
+            panic!("the call is not listed once")
+        };
+        if is_discarded {
+            cluster.intervene(line.id, SendAction::Discard);
+            cluster.split_off(&caller);
+        }
+        let recall = || Question::Recall { entity: purse(&caller), key: "k".into(), reach: None };
+        let cancel = || Question::Cancel { entity: purse(&caller), key: "k".into(), reach: None };
+        let recalled = cluster.ask(PATIENT, [recall()]).remove(0);
+        assert!(matches!(recalled, Err(Error::Unavailable(_))), "{handler}: {recalled:?}");
+        for question in [cancel(), invocation().into(), recall(), cancel()] {
+            let answer = cluster.ask(PATIENT, [question]).remove(0);
+            assert!(matches!(answer, Err(Error::KeyExpired)), "{handler}: {answer:?}");
+        }
+        assert_eq!(cluster.read_purse(&shop).lines.len(), 1);
+    }
 }
 
 /// The send is declined during the outage, so its bounce is all that remains.
