@@ -375,6 +375,11 @@ impl EncodedRequest {
     }
 
     #[inline]
+    pub fn is_lookup(&self) -> bool {
+        self.0.sort == Sort::Lookup
+    }
+
+    #[inline]
     pub fn is_query(&self) -> bool {
         self.0.sort == Sort::Query
     }

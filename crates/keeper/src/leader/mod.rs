@@ -523,6 +523,11 @@ impl Leader {
             let reply = (&waiting_calls::handler_is_paused(), String::new());
             turn_away(call, reply, self.parts(), out);
         }
+        for lookup in std::mem::take(&mut self.queues.called_off_lookups) {
+            let reason = "its effect is no longer looked up";
+            let reply = Reply::Unavailable { message: reason.into() };
+            turn_away(lookup, (&reply, reason.into()), self.parts(), out);
+        }
         Ok(())
     }
 

@@ -12,6 +12,15 @@ use twinrun_proto::version::Version;
 use super::{EffectRow, Effects, Row};
 use crate::output::Note;
 use crate::rows::{EffectExtra, Lookups};
+use crate::tables::Tables;
+
+impl Tables {
+    /// Whether a send is a lookup that was posted before its effect ended, or was left to an operator.
+    pub fn is_called_off_lookup(&mut self, purpose: Purpose) -> Result<bool, Damaged> {
+        let Purpose::Lookup(key) = purpose else { return Ok(false) };
+        Ok(self.get(&key)?.is_none_or(|row| row.lookups().is_none()))
+    }
+}
 
 impl Effects<'_, '_> {
     /// An earlier release's row does not show whether an operator has discarded its outcome handler,

@@ -369,7 +369,7 @@ impl<'e> Inbox<'e> {
     }
 
     /// A cancelled timer ends instead, as no build may ever be able to run it. So does a restore's
-    /// deletion of an entity that has no state.
+    /// deletion of an entity that has no state, and a lookup that is called off.
     fn retry_later(
         &mut self,
         cx: &mut Context,
@@ -378,6 +378,8 @@ impl<'e> Inbox<'e> {
     ) -> Result<(), Damaged> {
         let send = received.send;
         if cx.tables.is_cancelled_timer(send.to, send.purpose)?
+            || cx.entry.version >= Version::CALLED_OFF_LOOKUPS
+                && cx.tables.is_called_off_lookup(send.purpose)?
             || send.handler == deletion::HANDLER
                 && cx.tables.record(&Entity::decoded(send.to))?.is_some_and(|it| it.is_tombstone())
         {

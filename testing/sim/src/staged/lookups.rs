@@ -64,3 +64,22 @@ fn a_pause_stops_the_lookups_that_are_queued() {
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.lookups_at("bank"), before, "the paused service is still asked");
 }
+
+#[test]
+fn a_restored_cluster_drops_the_lookups_that_were_queued_in_its_backup() {
+    let mut cluster = in_doubt(3);
+    cluster.set_handler_paused("puppet/paid", true);
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.back_up_and_restore());
+    let before = cluster.lookups_at("bank");
+    cluster.run_for(20 * SECOND);
+    cluster.set_handler_paused("puppet/paid", false);
+    cluster.set_bank_paused(false);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(
+        cluster.lookups_at("bank"),
+        before,
+        "an effect from before the restore is looked up"
+    );
+    assert_eq!(cluster.parked_sends().map(|it| it.len()), Some(0));
+}

@@ -75,6 +75,8 @@ pub struct Queues {
     large_backlog: usize,
     /// Calls that a dispatch found paused. The leader turns them away.
     pub paused_calls: Vec<InvocationId>,
+    /// The leader parks these, which ends them.
+    pub called_off_lookups: Vec<InvocationId>,
     /// Entities whose sends are to be searched for one that can go.
     searches: BTreeSet<(Moment, Entity)>,
     with_paused_sends: Vec<QueueId>,
@@ -108,6 +110,7 @@ impl Queues {
             searches: BTreeSet::new(),
             view: env.view.clone(),
             paused_calls: Vec::new(),
+            called_off_lookups: Vec::new(),
             with_paused_sends: Vec::new(),
             keeping_place: Vec::new(),
             job_steps: Vec::new(),

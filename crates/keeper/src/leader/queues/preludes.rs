@@ -6,7 +6,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::Member;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, Moment, Name, Seal, ShardId};
+use twinrun_proto::{BuildId, InvocationId, Moment, Name, Seal, ShardId};
 use twinrun_scheduler::{Prelude, Recording, Scheduler, Ticket};
 use twinrun_shard::Tables;
 
@@ -83,18 +83,27 @@ impl Preludes {
         self.next_lookups.values().copied().filter(|at| *at > now).fold(Moment::NEVER, Moment::min)
     }
 
+    /// Returns the lookups that are called off. Those are not started, and must be turned away.
     pub(super) fn start_waiting(
         &mut self,
         now: Moment,
         open: &Open,
         view: &View,
         budget: &mut Budget,
-        scheduler: &mut Scheduler,
-    ) {
+        (scheduler, tables): (&mut Scheduler, &mut Tables),
+    ) -> Result<Vec<InvocationId>, Damaged> {
+        let mut called_off = Vec::new();
         while let Some((account, slot)) =
             { self.waiting.pop(may_start((now, &self.next_lookups), open, view, budget)) }
         {
             if let Some(send) = open.get(slot) {
+                if send.request.is_lookup()
+                    && let Some(purpose) = send.request.decode().subject.purpose()
+                    && tables.is_called_off_lookup(purpose)?
+                {
+                    called_off.push(send.request.id());
+                    continue;
+                }
                 if let Some(service) = send.request.looks_up_at() {
                     let interval = lookup_interval(view.policy(service), view.slots.count());
                     self.next_lookups.insert(service.into(), now + interval);
@@ -103,6 +112,7 @@ impl Preludes {
                 self.run(slot, Some(Box::new(permit)), open, scheduler);
             }
         }
+        Ok(called_off)
     }
 
     fn run(

@@ -70,7 +70,14 @@ impl Queues {
             }
         }
         self.entities.ready.drain(..count);
-        self.preludes.start_waiting(now, &self.open, &self.view, budget, scheduler);
+        let called_off = self.preludes.start_waiting(
+            now,
+            &self.open,
+            &self.view,
+            budget,
+            (scheduler, tables),
+        )?;
+        self.called_off_lookups.extend(called_off);
         self.entities.tighten();
         self.open.tighten();
         crate::tighten(&mut self.preludes.running);
