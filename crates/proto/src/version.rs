@@ -72,6 +72,8 @@ impl Version {
     pub const ADDRESSED_LOOKUPS: Self = Self::RELEASE_0_6;
     /// A lookup that its effect may no longer have ends as it is parked.
     pub const CALLED_OFF_LOOKUPS: Self = Self::RELEASE_0_6;
+    /// An effect is sent again to a deduplicating service only if that was declared at its first attempt.
+    pub const DECLARED_FIRST_ATTEMPTS: Self = Self::RELEASE_0_6;
     /// Workers name a hosted invocation by its client's request, and not by the send that brought it.
     pub const SUSPECTED_GUESTS: Self = Self::RELEASE_0_6;
     /// A suspended invocation fails once a crew of another build agrees that it cannot follow the tape.

@@ -291,12 +291,15 @@ impl Effects<'_, '_> {
 
     fn claim(&mut self, row: &mut EffectRow, token: Token, deduplication: Option<Deduplication>) {
         let granted = row.witnessed;
-        let is_deduplicated = deduplication.is_some_and(|it| {
-            it.service == row.effect.service && row.fits_window(granted, it.window_s)
-        });
+        let declared = deduplication.filter(|it| it.service == row.effect.service);
+        let is_deduplicated =
+            declared.as_ref().is_some_and(|it| row.fits_window(granted, it.window_s));
         if row.wants_claim() && (!row.may_have_happened() || is_deduplicated) {
             row.claims.push(OpenClaim { token, granted, progress: EffectStage::Sending });
-            row.first_sent.get_or_insert(granted);
+            // A service that is declared only later may not have recorded this attempt's key.
+            if declared.is_some() || self.cx.entry.version < Version::DECLARED_FIRST_ATTEMPTS {
+                row.first_sent.get_or_insert(granted);
+            }
             (row.attempts, row.last_sender) = (row.attempts + 1, Some(token.worker));
             let Effect { service, request, timeout, trace, .. } = row.effect.clone();
             let (key, entity) = (row.key, row.entity.clone());

@@ -57,7 +57,8 @@ pub struct EffectRow {
     pub attempts: u32,
     /// The earliest time for the next attempt.
     pub not_before: Timestamp,
-    /// When it was claimed for the first attempt that may have performed it.
+    /// When it was claimed for the first attempt that may have performed it, if its service was then
+    /// declared to deduplicate. With none, it fits no window.
     pub first_sent: Option<Timestamp>,
     pub last_sender: Option<NodeId>,
 

@@ -1,6 +1,7 @@
 //! Where and when unknown effects are looked up.
 
 use twinrun_proto::BuildId;
+use twinrun_proto::view::ServicePolicy;
 
 use super::puppets::Step;
 use super::stage::{SECOND, one_schema, stage};
@@ -82,4 +83,16 @@ fn a_restored_cluster_drops_the_lookups_that_were_queued_in_its_backup() {
         "an effect from before the restore is looked up"
     );
     assert_eq!(cluster.parked_sends().map(|it| it.len()), Some(0));
+}
+
+/// The bank may have begun to record keys only just before it was declared to.
+#[test]
+fn a_payout_that_was_sent_before_its_bank_was_declared_to_deduplicate_is_left_to_lookups() {
+    let mut cluster = stage(one_schema, &[6]);
+    cluster.set_services(Services { bank_stalls: 1.0, stall: 100 * SECOND, ..Services::SOUND });
+    cluster.play("ann", &[Step::Pay]).unwrap();
+    assert!(cluster.run_until(SECOND, |it| it.bank_requests() == 1));
+    cluster.set_bank_policy(ServicePolicy { deduplicates_for_s: Some(3600), ..Default::default() });
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.bank_requests(), 1, "it is sent again");
 }

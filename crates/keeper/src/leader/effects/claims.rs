@@ -563,9 +563,11 @@ fn is_timed_out(now: Now, view: &View, row: &EffectRow, held_until: Timestamp) -
     }
 }
 
-/// The declaration under which an effect that may have been performed can be sent again now.
+/// The declaration under which an effect can be sent now: for the first time, or again although it may
+/// have been performed.
 fn deduplication(now: Now, view: &View, row: &EffectRow) -> Option<Deduplication> {
     let window_s = view.policy(&row.effect.service).deduplicates_for_s?;
     let service = row.effect.service.clone();
-    row.fits_window(now.wall, window_s).then_some(Deduplication { service, window_s })
+    (!row.may_have_happened() || row.fits_window(now.wall, window_s))
+        .then_some(Deduplication { service, window_s })
 }

@@ -37,7 +37,7 @@ fn a_settlement_runs_no_discarded_handler_and_is_listed_until_the_entity_is_corr
 
 #[test]
 fn another_attempts_answer_runs_no_discarded_handler_and_is_compared_with_the_settlement() {
-    let mut case = discarded(NEWEST, &[Claimed(0), overdue(0), Resent(1), answered(1)]);
+    let mut case = discarded(NEWEST, &[Resent(0), overdue(0), Resent(1), answered(1)]);
     case.apply(answered(0));
     assert_eq!((case.state(), case.notices), (Some(Unknown), 0));
     [Operator(false), Judged(true), Closed(false)].into_iter().for_each(|it| case.apply(it));
