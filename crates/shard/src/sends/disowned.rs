@@ -17,7 +17,9 @@ use twinrun_proto::{Sealed, codec};
 
 use crate::context::{Context, Halt};
 use crate::in_place::SendRef;
-use crate::rows::{BatchKey, Losses, LossesKey, Phase, Side, SplittingKey, Unacknowledged};
+use crate::rows::{
+    BatchKey, Losses, LossesKey, Phase, Side, SplittingKey, Unacknowledged, UnsettledReleaseKey,
+};
 
 /// `staying` has the slots that the leader's view leaves to this shard once its splits have ended.
 pub fn mark(cx: &mut Context, staying: Sealed<SlotRange>, rerun: Rerun) -> Result<(), Halt> {
@@ -26,10 +28,15 @@ pub fn mark(cx: &mut Context, staying: Sealed<SlotRange>, rerun: Rerun) -> Resul
     // The directory may have lost a split that this log has.
     let moving = cx.tables.get(&SplittingKey)?;
     let moving = moving.filter(|it| !matches!(it.phase, Phase::Forking(_))).map(|it| it.moving);
+    // A leader that was cut off may have seen the split in its view, and released the slots in a salvage.
+    let salvaged = cx.tables.get(&UnsettledReleaseKey)?.map(|it| it.owned_before);
     let has_moved = |PendingSend { from, purpose, .. }: &PendingSend| {
+        let is_in = |slots: SlotRange| slots.holds(from, roots);
         can_be_parked(*purpose)
-            && layout.owns(from)
-            && (!staying.holds(from, roots) || moving.is_some_and(|it| it.holds(from, roots)))
+            && match layout.owns(from) {
+                true => !is_in(staying) || moving.is_some_and(is_in),
+                false => salvaged.is_some_and(is_in),
+            }
     };
     for Unacknowledged { batch, .. } in cx.tables.all_applied::<BatchKey>()? {
         let mut content = Vec::new();

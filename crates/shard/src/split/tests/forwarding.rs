@@ -164,3 +164,30 @@ fn a_salvaged_child_runs_the_sends_and_outcomes_that_were_on_their_way() {
     shards.end_salvage();
     assert_eq!(shards.parked_in_child(), [None, None]);
 }
+
+/// A leader that was cut off begins a salvage once its view shows the split, and a recovery commits that.
+#[test]
+fn a_send_is_disowned_although_the_recovered_log_has_begun_the_salvage() {
+    let (mut shards, to) = (Shards::new(), entity_of(OTHER));
+    shards.rigs.iter_mut().for_each(|rig| rig.version = Version::RELEASE_0_6);
+    for (from, number) in [(PARENT, 1), (CHILD, 2)] {
+        assert!(shards.commit(PARENT, &entity_of(from), "key", vec![send(&to, number, None)]));
+    }
+    let routes = SlotMap::unsplit(SHAPE.shards).with_split(Some(SPLIT));
+    let staying = Sealed::new(routes.range_of(PARENT).unwrap());
+    assert!(shards.step(Step::Salvage(SalvageStep::Begin(Sealed::new(routes)))));
+
+    shards.rig(PARENT).term = TERMS_PER_RECOVERY;
+    assert!(shards.apply(PARENT, Item::Disown(staying)));
+    let held = Vec::from_iter(shards.rig(PARENT).state.tables.all::<BatchKey>().unwrap());
+    for row in held.into_iter().filter(|it| it.batch.stream.to == OTHER) {
+        let batch = proven(PARENT, row.batch);
+        assert!(shards.apply(OTHER, Item::Receiving(Receiving::Accept(batch))));
+    }
+    let queued = shards.rig(OTHER).state.tables.all::<QueuedKey>().unwrap();
+    let reasons = Vec::from_iter(queued.map(|it| it.parked.map(|parked| parked.reason)));
+    assert!(
+        matches!(&reasons[..], [None, Some(why)] if why.starts_with("its sender may lack")),
+        "{reasons:?}"
+    );
+}
