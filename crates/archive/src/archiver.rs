@@ -101,7 +101,7 @@ impl Archiver {
             settings,
             timeline,
             keeper,
-            source: Rc::new(Source { client, cluster, bytes_per_second }),
+            source: Rc::new(Source { client, cluster, bytes_per_second, copies_opened: None }),
             archive_id: 0,
             last: None,
             heartbeat: None,

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `take`, `pace`, `window` | Asks a running cluster for a cut, and copies it as fast as the link allows. |
 //! | `archived_history` | Adds the history that has moved to the archive. |
+//! | `copied_disks` | Finds out whether the disks that a cut was taken from were copied at one instant. |
 //! | `shard_file` | The folder's format. |
 //! | `restore`, `rehearsal` | Fills a keeper's data directory, and finds out whether it would start. |
 //! | `export` | Writes JSON Lines. |
@@ -11,6 +12,7 @@
 //! A [`Backup`] exists only once all those checks have passed, whether it was just taken or opened.
 
 mod archived_history;
+mod copied_disks;
 mod export;
 mod pace;
 mod rehearsal;

@@ -14,15 +14,16 @@ use tokio::time::{sleep, sleep_until};
 use twinrun_client::admin::wall_clock;
 use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error};
-use twinrun_cut::cut::Cut;
+use twinrun_cut::cut::{Cut, Inconsistent};
 use twinrun_cut::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up, is_current, not_in_cut};
 use twinrun_cut::manifest::Manifest;
 use twinrun_cut::survey::Survey;
 use twinrun_keeper::image::Head;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId};
 use twinrun_proto::disk::Row;
-use twinrun_proto::{Name, NodeId, ShardId, codec};
+use twinrun_proto::{Name, NodeId, ShardId, Timestamp, codec};
 
+use crate::copied_disks::{self, Torn};
 use crate::pace::Pace;
 use crate::shard_file::{RowSink, Writer};
 use crate::window::Window;
@@ -41,6 +42,8 @@ pub struct Source {
     pub cluster: Name,
     /// How fast to copy, from all shards together.
     pub bytes_per_second: NonZeroU64,
+    /// If its keepers run on copies of another cluster's disks, when the first of those was opened.
+    pub copies_opened: Option<Timestamp>,
 }
 
 /// What a backup does about the history that has moved to the archive.
@@ -69,8 +72,12 @@ pub async fn take(
         match attempt(source, dir, history).await {
             Ok(backup) => return Ok(backup),
             Err(error) if attempts < ATTEMPTS && may_pass(&error) => on_retry(&error),
-            Err(error) => {
+            Err(mut error) => {
                 _ = fs::remove_dir_all(dir);
+                // A shard that lacks a whole stream never compares it, so no cut fits.
+                if source.copies_opened.is_some() && error.is::<Inconsistent>() {
+                    error = error.context(copied_disks::CAUSE);
+                }
                 return Err(error.context("no backup was made"));
             }
         }
@@ -90,9 +97,11 @@ async fn await_audit_copies(client: &Client) {
     _ = tokio::time::timeout(AUDIT_TIME, copied).await;
 }
 
-/// Another cut is no cure for this machine's disk, or for a token that lacks the right.
+/// Another cut is no cure for this machine's disk, for torn copies, or for a token that lacks the right.
 fn may_pass(error: &anyhow::Error) -> bool {
-    !error.is::<io::Error>() && !matches!(error.downcast_ref(), Some(Error::Forbidden(_)))
+    !error.is::<io::Error>()
+        && !error.is::<Torn>()
+        && !matches!(error.downcast_ref(), Some(Error::Forbidden(_)))
 }
 
 async fn attempt(source: &Source, dir: &Path, history: ArchivedHistory) -> anyhow::Result<Backup> {
@@ -115,6 +124,9 @@ async fn attempt(source: &Source, dir: &Path, history: ArchivedHistory) -> anyho
         }
         archived_spans => Backup::new(dir, manifest, cut, archived_spans),
     };
+    if let Some(opened) = source.copies_opened {
+        backup.check_copied_at_once(opened)?;
+    }
     backup.manifest.write(dir)?;
     Ok(backup)
 }

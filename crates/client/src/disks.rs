@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use twinrun_net::Dialer;
 use twinrun_proto::timeline::{Affiliation, NotFounded, StandingAsk};
-use twinrun_proto::{Name, NodeId};
+use twinrun_proto::{Name, NodeId, Timestamp};
 
 use crate::survey::{self, Survey, Witness};
 use crate::{Access, ConnectError, FoundError};
@@ -34,19 +34,24 @@ impl Access {
     }
 
     /// Tells the keeper at every seed that its disk is a copy, and waits until they can be backed
-    /// up. Returns the name of the cluster that they were copied from. It needs an admin token.
-    pub async fn declare_copied(&self, patience: Duration) -> Result<Name, FoundError> {
+    /// up. Returns the name of the cluster that they were copied from, and when the first of them was
+    /// opened, by its own clock. It needs an admin token.
+    pub async fn declare_copied(
+        &self,
+        patience: Duration,
+    ) -> Result<(Name, Timestamp), FoundError> {
         let dialer = self.dialer()?;
         let has_all = |it: &Survey| it.failures.is_empty() && !it.witnesses.is_empty();
         let survey = Survey::repeat_until(&dialer, &self.seeds, patience, has_all).await;
         if !has_all(&survey) {
             return Err(ConnectError::after(&survey.failures, Vec::new()).into());
         }
-        let mut cluster = Name::default();
+        let (mut cluster, mut opened) = (Name::default(), Vec::new());
         for keeper in &survey.witnesses {
             let answer = declare(&dialer, keeper, StandingAsk::DiskCopied).await?;
             if let Affiliation::Arriving(copy) = answer {
                 cluster = copy.cluster;
+                opened.extend(copy.copy_since);
             }
         }
         // A keeper that holds no shard never serves.
@@ -61,7 +66,7 @@ impl Access {
             let why = "the copies have no leaders yet: give every one as a --seed, and try again";
             return Err(ConnectError::Unreachable(why.into()).into());
         }
-        Ok(cluster)
+        Ok((cluster, opened.into_iter().min().unwrap_or_default()))
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::effect::Salt;
 use crate::view::View;
-use crate::{Incarnation, Name, Seal, Sealed};
+use crate::{Incarnation, Name, Seal, Sealed, Timestamp};
 
 /// Names one unbroken sequence of commits. It is drawn when a cluster is founded or restored.
 ///
@@ -181,6 +181,8 @@ pub struct Arriving {
     pub is_away: bool,
     /// The cause and the remedy, in words.
     pub waits_for: String,
+    /// When an operator first said that its disk is a copy. It is set in the answer to that word.
+    pub copy_since: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

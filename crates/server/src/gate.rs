@@ -10,6 +10,7 @@ use anyhow::{bail, ensure};
 use futures_util::future::{join, join_all};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use twinrun_client::admin::wall_clock;
 use twinrun_client::survey;
 use twinrun_keeper::arrival::{Admission, Arrival};
 use twinrun_net::{Connection, Listener, Node, Retries};
@@ -59,7 +60,14 @@ pub(crate) async fn pass(
     let gate = Arc::new(Gate {
         node: node.clone(),
         whereabouts: whereabouts.clone(),
-        shown: Mutex::new(Arriving { history, cluster, machine, is_away, waits_for: "".into() }),
+        shown: Mutex::new(Arriving {
+            history,
+            cluster,
+            machine,
+            is_away,
+            waits_for: "".into(),
+            copy_since: None,
+        }),
         arrival: Mutex::new(arrival),
         operators_word: watch::Sender::new(None),
     });
@@ -163,13 +171,13 @@ impl Gate {
 
     async fn answer(self: Arc<Self>, link: Connection) {
         answer(link, &self.node, async |ask| {
-            let shown = self.shown.lock().clone();
+            let mut shown = self.shown.lock().clone();
             match ask {
                 StandingAsk::Tell => {}
                 StandingAsk::Found => return Err(already_founded(&self.node, shown.history)),
                 StandingAsk::FindNamesake => return Err(refused("this keeper has not started")),
                 StandingAsk::DiskMoved => self.take_as_moved().await.map_err(refused)?,
-                StandingAsk::DiskCopied => self.take_as_copy(shown.clone()).map_err(refused)?,
+                StandingAsk::DiskCopied => self.take_as_copy(&mut shown).map_err(refused)?,
             }
             Ok(Affiliation::Arriving(shown))
         })
@@ -192,16 +200,16 @@ impl Gate {
 
     /// TLS keeps such a keeper from all nodes and callers of the cluster that it came from. With no
     /// worker it runs no handler, and sends no effect.
-    fn take_as_copy(&self, shown: Arriving) -> anyhow::Result<()> {
+    fn take_as_copy(&self, shown: &mut Arriving) -> anyhow::Result<()> {
         ensure!(
             self.has_other_credentials(),
             "it has the credentials of the cluster that was copied, whose nodes it must never meet: \
              make new ones with `twinrun init`, and start it with those"
         );
-        self.whereabouts.mark_as_copy()?;
+        shown.copy_since = Some(self.whereabouts.mark_as_copy(wall_clock())?);
         self.node.shun_workers();
         tracing::warn!("an operator says that this keeper's disk is a copy, to be backed up");
-        self.operators_word.send_replace(Some(Passage::Copy(shown)));
+        self.operators_word.send_replace(Some(Passage::Copy(shown.clone())));
         Ok(())
     }
 

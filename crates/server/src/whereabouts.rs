@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use tokio::time::sleep;
 use twinrun_net::{Identity, Node};
-use twinrun_proto::Seal;
+use twinrun_proto::{Seal, Timestamp};
 
 use crate::Args;
 use crate::data_dir::{DataDir, HomeRecord, boot_seal, machine_seal};
@@ -54,7 +54,8 @@ impl Whereabouts {
             owner.cluster = data_dir.owning_cluster()?.unwrap_or(owner.cluster);
         }
         ensure!(
-            recorded != Some(HomeRecord::Copy) || owner.cluster != node.identity().cluster,
+            recorded.and_then(HomeRecord::copy_since).is_none()
+                || owner.cluster != node.identity().cluster,
             "{} was opened by `twinrun disk copied`, and must never join the cluster that it came \
              from; start this keeper on its own disk, or on an empty one",
             args.data_dir.display()
@@ -93,10 +94,12 @@ impl Whereabouts {
         }
     }
 
-    pub fn mark_as_copy(&self) -> anyhow::Result<()> {
-        self.data_dir.record_home(&HomeRecord::Copy)?;
+    /// Returns when the directory was first marked, which a restart does not change.
+    pub fn mark_as_copy(&self, now: Timestamp) -> anyhow::Result<Timestamp> {
+        let since = self.data_dir.recorded_home()?.and_then(HomeRecord::copy_since).unwrap_or(now);
+        self.data_dir.record_home(&HomeRecord::CopySince(since))?;
         self.probation.store(false, Ordering::Relaxed);
-        Ok(())
+        Ok(since)
     }
 
     /// What an operator should know if copies of this directory may go unnoticed.

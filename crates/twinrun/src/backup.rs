@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use twinrun_backup::{ArchivedHistory, Backup, Source, Summary};
 use twinrun_net::cluster_named_in;
-use twinrun_proto::Name;
+use twinrun_proto::{Name, Timestamp};
 
 use crate::remote::{Output, Target, fields, remark};
 
@@ -98,13 +98,14 @@ impl Live {
 
     #[tokio::main(flavor = "current_thread")]
     async fn take(&self, dir: &Path, history: ArchivedHistory) -> anyhow::Result<Backup> {
-        self.take_of(cluster_named_in(&self.target.access()?.authority()?)?, dir, history).await
+        let cluster = cluster_named_in(&self.target.access()?.authority()?)?;
+        self.take_of((cluster, None), dir, history).await
     }
 
     /// A restore refuses the credentials of `cluster`, which wrote the data.
     pub async fn take_of(
         &self,
-        cluster: Name,
+        (cluster, copies_opened): (Name, Option<Timestamp>),
         dir: &Path,
         history: ArchivedHistory,
     ) -> anyhow::Result<Backup> {
@@ -115,6 +116,7 @@ impl Live {
             cluster,
             bytes_per_second: NonZeroU64::new(self.rate * 1_000_000)
                 .expect("clap checks the range"),
+            copies_opened,
         };
         let warn = |why: &anyhow::Error| remark(&format!("warning: taking another cut: {why:#}"));
         twinrun_backup::take(&source, dir, history, warn).await

@@ -31,7 +31,8 @@ of scripts that run at boot.")]
     /// Say that the seeds' disks are copies, and save them as a backup from which to make a new cluster
     #[command(after_help = "\
 1. Make a new cluster with `twinrun init`, whose keepers have the same names as the old one's.
-2. Start each of its keepers on the copy of its namesake's disk. They wait.
+2. Start each of its keepers on the copy of its namesake's disk. They wait. The copies must be of \
+one instant.
 3. Run this with the new cluster's admin token, and with every keeper as a seed. The keepers open \
 their copies, and run no handler and send no effect.
 4. Stop them, and `twinrun restore BACKUP --copy` into empty data directories.")]
@@ -61,9 +62,10 @@ async fn moved(keepers: Vec<String>, output: Output, target: Target) -> anyhow::
 
 async fn copied(backup: PathBuf, output: Output, live: Live) -> anyhow::Result<()> {
     let (access, patience) = (live.target.access()?, live.target.patience());
-    let cluster = access.declare_copied(patience).await.map_err(as_problem)?;
+    let (cluster, opened) = access.declare_copied(patience).await.map_err(as_problem)?;
     // Keepers on copied disks stay away from the archive.
-    let summary = live.take_of(cluster, &backup, ArchivedHistory::LeaveOut).await?.summary();
+    let history = ArchivedHistory::LeaveOut;
+    let summary = live.take_of((cluster, Some(opened)), &backup, history).await?.summary();
     remark(&format!(
         "Stop these keepers, and run `twinrun restore {} --copy` for each, with an empty data \
          directory.",

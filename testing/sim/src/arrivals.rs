@@ -94,7 +94,14 @@ impl Cluster {
         let answer = if keeper.arrival.is_some() {
             let history = keeper.drive.lock().image.view.as_ref()?.history;
             let (cluster, waits_for) = Default::default();
-            Affiliation::Arriving(Arriving { history, cluster, machine, is_away: true, waits_for })
+            Affiliation::Arriving(Arriving {
+                history,
+                cluster,
+                machine,
+                is_away: true,
+                waits_for,
+                copy_since: None,
+            })
         } else {
             let lanes = keeper.lanes().filter(|_| process.status == Status::Running);
             let view = lanes.max_by_key(|lane| lane.view_rank())?.view().clone();

@@ -30,7 +30,8 @@ fn at_home(name: &str) -> Answer {
 
 fn arriving(name: &str, machine: &str, is_away: bool) -> Answer {
     let (history, machine, cluster) = (view().history, machine.into(), "cluster".into());
-    let arriving = Arriving { history, cluster, machine, is_away, waits_for: String::new() };
+    let arriving =
+        Arriving { history, cluster, machine, is_away, waits_for: String::new(), copy_since: None };
     (NodeId::of(name), Affiliation::Arriving(arriving))
 }
 

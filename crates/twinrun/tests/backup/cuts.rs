@@ -179,6 +179,7 @@ fn a_cut_stays_open_while_a_slow_copy_waits_for_its_turn() {
         client: site.client.clone(),
         cluster: "any".into(),
         bytes_per_second: rate.try_into().unwrap(),
+        copies_opened: None,
     };
     site.runtime
         .block_on(twinrun_backup::take(

@@ -14,7 +14,7 @@ use twinrun_client::admin::{FeedCursor, Order, Selection};
 use twinrun_client::{Ended, Error, Patience};
 use twinrun_local::Signal;
 use twinrun_proto::commits::FeedFilter;
-use twinrun_proto::{Seal, Sealed, ShardId, TimelineId, codec};
+use twinrun_proto::{Seal, Sealed, ShardId, TimelineId, Timestamp, codec};
 
 use crate::site::{Site, by_chance, eventually, invocation};
 
@@ -241,4 +241,21 @@ fn a_shard_that_lost_its_first_sends_to_another_lists_them_and_can_be_backed_up(
 
     eventually("the loss is listed", || site.run("sends").contains("lost the commits"));
     site.backup(&dir.path().join("backup"));
+
+    // Disks that were copied at different moments list such a loss once they have been opened.
+    let saved = dir.path().join("copies");
+    let take_of_copies = |opened| {
+        let source = twinrun_backup::Source {
+            client: site.client.clone(),
+            cluster: "any".into(),
+            bytes_per_second: std::num::NonZeroU64::MAX,
+            copies_opened: Some(Timestamp(opened)),
+        };
+        let history = twinrun_backup::ArchivedHistory::LeaveOut;
+        site.runtime.block_on(twinrun_backup::take(&source, &saved, history, |_| {})).map(drop)
+    };
+    let refusal = format!("{:#}", take_of_copies(0).expect_err("torn books are saved"));
+    assert!(refusal.contains("not copied at one instant"), "{refusal}");
+    assert!(!twinrun_files::exists(&saved).unwrap());
+    eventually("a loss from before the copies is no obstacle", || take_of_copies(u64::MAX).is_ok());
 }

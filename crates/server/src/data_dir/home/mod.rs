@@ -14,7 +14,7 @@ use twinrun_keeper::arrival::Home;
 use twinrun_net::files;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::View;
-use twinrun_proto::{Name, Seal, TimelineId};
+use twinrun_proto::{Name, Seal, TimelineId, Timestamp};
 
 use super::{DataDir, FORMAT, OWNER, Owner, VIEW};
 
@@ -26,14 +26,16 @@ const UNSTABLE_INODES: [FsWord; 2] = [0x794c_7630, 0x6573_5546];
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum HomeRecord {
     At(Home),
-    /// An operator has said that the directory is a copy. It may since have logged elections of
-    /// its own, so it never joins its cluster.
+    /// What release 0.5 wrote in place of `CopySince`.
     Copy,
     /// A home that would fit a copy of the whole volume too. It holds only until the machine reboots.
     During {
         home: Home,
         boot: Seal,
     },
+    /// An operator has said that the directory is a copy. It may since have logged elections of
+    /// its own, so it never joins its cluster.
+    CopySince(Timestamp),
 }
 
 impl HomeRecord {
@@ -45,6 +47,15 @@ impl HomeRecord {
         }
     }
 
+    /// If the directory was opened as a copy, a time before which it had logged nothing of its own.
+    pub(crate) fn copy_since(self) -> Option<Timestamp> {
+        match self {
+            Self::Copy => Some(Timestamp::default()),
+            Self::CopySince(since) => Some(since),
+            Self::At(_) | Self::During { .. } => None,
+        }
+    }
+
     /// Why a directory that is `found` in this place and boot may be a copy, if it may.
     pub(crate) fn difference(
         &self,
@@ -52,7 +63,7 @@ impl HomeRecord {
         present_boot: Option<Seal>,
     ) -> Option<&'static str> {
         match self {
-            Self::Copy => Some("an operator has said so"),
+            Self::Copy | Self::CopySince(_) => Some("an operator has said so"),
             Self::During { boot, .. } if present_boot != Some(*boot) => Some(
                 "its machine has rebooted or is another, and it had neither a volume with a serial \
                  number nor --machine-id-file",
