@@ -63,6 +63,11 @@ impl FeedPage {
         !self.commits.is_empty() || *filter != Default::default() && filter.since != FeedFilter::NOW
     }
 
+    /// Whether it has commits, and no answers to the questions that followed those.
+    pub(super) fn has_commits_before_open_questions(&self) -> bool {
+        !self.commits.is_empty() && !self.asked.is_empty()
+    }
+
     /// A page that has got no further gives its cursor back unchanged, so its reader has nothing to save.
     pub(super) fn finished(mut self) -> Self {
         if self.cursor.positions == self.start.positions {

@@ -97,18 +97,20 @@ impl<'a> Reading<'a> {
         loop {
             let mut reading = Self::begin(admin, cursor.clone(), limit).await?;
             reading.twins.step(|it| it.cursor.filter.since = since)?;
-            match reading.fill().await {
-                Err(error @ Error::NotFound(_)) if wants_oldest => {
-                    let extents = admin.all_extents().await?;
-                    if extents.iter().any(Vec::is_empty) {
-                        return Err(Error::Unavailable("a shard is splitting".into()));
-                    }
-                    let expired = extents.iter().flatten().filter(|it| it.kept_from > 0);
-                    let whole_from = expired.map(|it| Timestamp(it.newest_expired.0 + 1)).max();
-                    since = whole_from.filter(|it| *it > since).ok_or(error)?;
+            let filled = reading.fill().await;
+            if wants_oldest && matches!(filled, Err(Error::NotFound(_))) {
+                let extents = admin.all_extents().await?;
+                if extents.iter().any(Vec::is_empty) {
+                    return Err(Error::Unavailable("a shard is splitting".into()));
                 }
-                filled => return filled.map(|()| reading),
+                let expired = extents.iter().flatten().filter(|it| it.kept_from > 0);
+                let whole_from = expired.map(|it| Timestamp(it.newest_expired.0 + 1)).max();
+                if let Some(later) = whole_from.filter(|it| *it > since) {
+                    since = later;
+                    continue;
+                }
             }
+            return reading.twins.end_before_gap(filled).map(|()| reading);
         }
     }
 
@@ -170,7 +172,8 @@ impl<'a> Reading<'a> {
             };
             watched.remove(&shard);
             self.twins.step(|it| it.tips.remove(&shard))?;
-            self.fill().await?;
+            let filled = self.fill().await;
+            self.twins.end_before_gap(filled)?;
             pause = PAUSE;
         }
         Ok(())

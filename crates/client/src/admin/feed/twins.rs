@@ -38,6 +38,16 @@ impl Twins {
         self.step(|it| step(it, &slots.clone().open().ok_or_else(damaged)?))?
     }
 
+    /// A shard refuses the question that comes to a gap. The commits before that stand, so the page ends
+    /// with them, and the request for the next one gets the refusal.
+    pub fn end_before_gap(&mut self, filled: Result<(), Error>) -> Result<(), Error> {
+        let is_refused = matches!(filled, Err(Error::NotFound(_)));
+        if is_refused && self.step(|it| it.has_commits_before_open_questions())? {
+            return Ok(());
+        }
+        filled
+    }
+
     /// The page is made of the first copy, and keeps the second to be checked against.
     pub fn into_page(self) -> Result<CommitPage<FeedCursor>, Error> {
         let [first, second] = self.0.map(FeedPage::finished);
@@ -123,6 +133,27 @@ mod tests {
             assert_eq!((page.next.positions.len(), page.more), (shards, more), "{rounds}");
             assert!(page.is_intact() && page.is_answer_to(&start(), LIMIT));
         }
+    }
+
+    #[test]
+    fn a_page_ends_with_the_commits_before_a_gap_and_only_one_with_none_is_refused() {
+        let refused = || Err(Error::NotFound("a gap".into()));
+        let mut twins = Twins::new(FeedCursor::default(), LIMIT);
+        twins.step(|it| it.begin(TimelineId(9), &slots())).unwrap();
+        let question = twins.step(FeedPage::ask).unwrap().remove(0);
+        assert_eq!(twins.end_before_gap(refused()), refused());
+
+        let commits = crate::admin::commits::tests::part().open().unwrap().commits;
+        let part = FeedPart { commits: commits.clone(), ..answer(question).open().unwrap() };
+        twins.step(|it| it.hear(&[Sealed::new(part.clone())])).unwrap().unwrap();
+        assert_eq!(twins.end_before_gap(refused()), refused(), "no shard has refused a question");
+        twins.step(FeedPage::ask).unwrap();
+        assert_eq!(twins.end_before_gap(Err(damaged())), Err(damaged()));
+        assert_eq!(twins.end_before_gap(refused()), Ok(()));
+        let page = twins.into_page().unwrap();
+        assert_eq!((page.commits.len(), page.more), (commits.len(), true));
+        assert_eq!(page.next.positions[&PARENT], part.next);
+        assert!(page.is_intact() && page.is_answer_to(&FeedCursor::default(), LIMIT));
     }
 
     #[test]
