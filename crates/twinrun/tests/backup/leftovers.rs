@@ -1,7 +1,11 @@
 //! A deleted entity's data in files that belong to no replica.
 
 use std::fs;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::process::Command;
 
 use serde_json::json;
 use tempfile::TempDir;
@@ -71,4 +75,28 @@ fn known_issue_an_erasure_reaches_the_shards_that_a_keeper_has_set_aside() {
         files_with(dir.path(), ANN).is_empty(),
         "the text is left in shards that were set aside"
     );
+}
+
+#[test]
+#[should_panic(expected = "its scratch folder is left")]
+fn known_issue_an_export_that_is_killed_leaves_no_data_behind() {
+    let (dir, scratch) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let site = Site::start(dir.path(), |options| options.shards = Some(1));
+    register_ann(&site);
+    // Its output is full and nobody reads it, so the export cannot end.
+    let (mut output, _reader) = UnixStream::pair().unwrap();
+    output.set_nonblocking(true).unwrap();
+    while output.write(&[0; 4096]).is_ok() {}
+    output.set_nonblocking(false).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_twinrun"));
+    command.args(["export", "--wait", "60", "--cluster"]).arg(dir.path());
+    let mut export =
+        command.env("TMPDIR", scratch.path()).stdout(OwnedFd::from(output)).spawn().unwrap();
+    let has_cut =
+        |folder: &PathBuf| twinrun_files::exists(&folder.join("cut/manifest.json")).unwrap();
+    let folders = || twinrun_files::list(scratch.path()).unwrap();
+    eventually("it has taken its cut", || folders().iter().any(has_cut));
+    export.kill().unwrap();
+    export.wait().unwrap();
+    assert!(folders().is_empty(), "its scratch folder is left");
 }

@@ -267,6 +267,29 @@ fn the_key_of_a_lost_or_half_done_call_can_be_ended_but_is_never_said_to_be_canc
     }
 }
 
+/// The shop has been paid by the first run. The operator books the debit, which leaves too little for a second.
+#[test]
+#[should_panic(expected = "the caller is only told of a decline")]
+fn known_issue_the_declined_repeat_of_a_half_done_call_mentions_the_first_run() {
+    let mut cluster = start(2, false);
+    let ([buyer], [shop]) = (cluster.purses_on(0), cluster.purses_on(1));
+    let pay = |key, leg: &Leg| Invocation::new(purse(&buyer), "pay", key, leg).unwrap();
+    let mut order = call(&buyer, &shop);
+    order.onward[0].amount = 2000;
+    cluster.recover_after(&buyer, |it| it.run_to_end(pay("k", &order)));
+    let [line] = &cluster.half_done()[..] else { panic!("the call is not listed") };
+    cluster.run_to_end(pay("by hand", &Leg { amount: -2000, ..Leg::default() }));
+    cluster.intervene(line.id, SendAction::Discard);
+    let [of_repeat, of_new_key] =
+        ["k", "new"].map(|key| match cluster.ask(PATIENT, [pay(key, &order).into()]).remove(0) {
+            Ok(Answer::Concluded(it)) => Some((it.conclusion.end, it.conclusion.orphans)),
+            _ => None,
+        });
+    assert!(of_new_key.is_some());
+    assert_eq!([&buyer, &shop].map(|it| cluster.read_purse(it).balance), [-2000, 2000]);
+    assert_ne!(of_repeat, of_new_key, "the caller is only told of a decline");
+}
+
 /// The send is declined during the outage, so its bounce is all that remains.
 #[test]
 fn a_lost_call_whose_send_has_bounced_is_not_refunded_twice() {
@@ -377,6 +400,27 @@ fn lines_of_a_call_with_both_parts() -> Option<Vec<ParkedSend>> {
 #[should_panic(expected = "a whole call is listed")]
 fn known_issue_a_call_that_two_runs_have_made_whole_is_not_listed() {
     assert!(lines_of_a_call_with_both_parts().is_none(), "a whole call is listed");
+}
+
+#[test]
+#[should_panic(expected = "it is half done, and not listed")]
+fn known_issue_a_call_that_moved_snapshots_of_different_moments_have_torn_is_listed() {
+    let mut cluster = start(2, false);
+    let ([buyer], [shop]) = (cluster.purses_on(0), cluster.purses_on(1));
+    cluster.run_for(5 * SECOND);
+    let earlier = Vec::from_iter(cluster.keepers().into_iter().map(|it| (it, cluster.image(it))));
+    cluster.pay_by_call("k", &buyer, &shop);
+    cluster.run_for(SECOND);
+    earlier.iter().for_each(|(keeper, _)| cluster.cut_power(*keeper));
+    for (keeper, disk) in &earlier {
+        let torn = cluster.image(*keeper).with_shard_of(ShardId(1), disk);
+        cluster.swap_disk(*keeper, torn.copied());
+        cluster.restart(*keeper);
+        cluster.declare_moved(*keeper);
+    }
+    cluster.run_for(20 * SECOND);
+    assert_eq!([&buyer, &shop].map(|it| cluster.read_purse(it).lines.len()), [1, 0]);
+    assert!(!cluster.half_done().is_empty(), "it is half done, and not listed");
 }
 
 #[test]

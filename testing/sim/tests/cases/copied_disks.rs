@@ -203,6 +203,18 @@ fn the_originals_of_moved_disks_answer_no_operator_before_they_hear_a_worker() {
     });
 }
 
+/// They see what keepers do whose workers are all lost, when a backup must still work.
+#[test]
+#[should_panic(expected = "the old data is backed up")]
+fn known_issue_the_originals_of_moved_disks_give_no_backup_before_they_hear_a_worker() {
+    ask_originals(Image::copied, Cluster::pause, |cluster| {
+        let shard = cluster.shard_of("ann");
+        cluster.run_for(10 * SECOND);
+        let cut = (Destination::Leader(shard), AdminAsk::Backup(CutId(1), shard, BackupAsk::Cut));
+        assert!(cluster.ask_all(vec![cut]).is_none(), "the old data is backed up");
+    });
+}
+
 /// The originals see a full stop after which the keepers start first.
 #[test]
 #[should_panic(expected = "a confirmed deposit is lost")]

@@ -2,7 +2,7 @@
 
 use twinrun_proto::ShardId;
 use twinrun_proto::slots::Slot;
-use twinrun_sim::{Cluster, Host};
+use twinrun_sim::{Cluster, Host, Image};
 
 use crate::known_issues::funded;
 use crate::rehearsals::{cut_all, replace_disk};
@@ -204,6 +204,36 @@ fn a_client_follows_a_recovery_that_goes_back_beside_an_empty_disk() {
     cluster.recover_all().unwrap();
     assert!(cluster.run_until(20 * SECOND, Cluster::has_formed));
     assert_eq!(balance(&mut cluster), Some(1000), "the client refuses their answers");
+}
+
+/// No node knows how high the terms have been.
+#[test]
+#[should_panic(expected = "the client refuses their answers")]
+fn known_issue_a_client_follows_a_recovery_that_goes_back_past_two_others() {
+    let follows_past = |recoveries| {
+        let mut cluster = funded(|_| {});
+        let (keepers, empty) = (cluster.keepers(), cluster.rejoined_disk());
+        let recover_from = |cluster: &mut Cluster, disk: Option<&Image>| {
+            cut_all(cluster);
+            let disk = disk.cloned().unwrap_or_else(|| cluster.image(keepers[0]));
+            replace_disk(cluster, keepers[0], disk);
+            keepers[1..].iter().for_each(|it| replace_disk(cluster, *it, empty.clone()));
+            cluster.run_for(5 * SECOND);
+            cluster.recover_all().unwrap();
+            assert!(cluster.run_until(20 * SECOND, Cluster::has_formed));
+        };
+        let original = cluster.image(keepers[0]);
+        for _ in 0..recoveries {
+            recover_from(&mut cluster, None);
+            assert_eq!(balance(&mut cluster), Some(1000));
+        }
+        cut_all(&mut cluster);
+        cluster.workers().into_iter().for_each(|worker| cluster.renew_worker(worker));
+        recover_from(&mut cluster, Some(&original));
+        balance(&mut cluster) == Some(1000)
+    };
+    assert!(follows_past(1));
+    assert!(follows_past(2), "the client refuses their answers");
 }
 
 /// No process that runs, and no disk that is mounted, has seen the recovery.

@@ -123,3 +123,25 @@ fn a_long_pause_of_one_of_two_voters_needs_no_third_keeper() {
 fn known_issue_a_reverted_keeper_that_loses_no_time_has_no_vote_if_its_peer_was_away_all_along() {
     revert_and_hide_the_lost_time(Duration::ZERO);
 }
+
+/// The two wake as they would if both had been reverted.
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn known_issue_two_keepers_that_were_frozen_for_long_go_on_while_the_third_is_down() {
+    let goes_on_after = |pause| {
+        let mut cluster = funded(|_| {});
+        let [dead, frozen @ ..]: [_; 3] = cluster.keepers().try_into().unwrap();
+        cluster.cut_power(dead);
+        cluster.run_for(5 * SECOND);
+        frozen.into_iter().for_each(|keeper| cluster.pause(keeper));
+        cluster.run_for(pause);
+        frozen.into_iter().for_each(|keeper| cluster.resume(keeper));
+        cluster.run_for(15 * SECOND);
+        let found = balance(&mut cluster);
+        cluster.restart(dead);
+        assert_eq!(balance(&mut cluster), Some(1000), "the third keeper has not ended the stop");
+        found.is_some()
+    };
+    assert!(goes_on_after(50 * SECOND));
+    assert!(goes_on_after(65 * SECOND), "the shard has stopped");
+}

@@ -244,6 +244,29 @@ fn the_feed_gives_all_that_stands_before_a_gap_although_that_has_been_archived()
     }
 }
 
+/// The child remembers only the last 64 of its parent's leaders.
+#[test]
+#[should_panic(expected = "it hides a commit that stands")]
+fn known_issue_the_feed_gives_the_archived_commits_of_a_disk_that_is_many_leaders_behind() {
+    let is_fed_after = |leaders| {
+        let mut cluster = funded(|plan| plan.moves_history = true);
+        let mut holders = cluster.keepers();
+        holders.sort_by_key(|it| *it == crate::leader(&cluster));
+        for _ in 0..leaders {
+            cluster.stop_shard(ShardId(0));
+            cluster.run_for(3 * SECOND);
+            cluster.withhold_log(ShardId(0), holders[0]);
+            cluster.invoke("bob", Operation::Deposit { amount: 1 });
+            cluster.await_calls();
+        }
+        undo_split(&mut cluster, ShardId(0), &holders);
+        let fed = cluster.fed_commits(ShardId(0)).unwrap();
+        fed.iter().any(|it| it.entity == "account/ann" && it.version == 1)
+    };
+    assert!(is_fed_after(5));
+    assert!(is_fed_after(70), "it hides a commit that stands");
+}
+
 /// On these seeds, the recovery commits a delegation of a leader that was cut off.
 #[test]
 fn no_part_of_a_call_stands_twice_after_a_lost_split() -> Result<(), twinrun_sim::Failure> {
@@ -376,6 +399,28 @@ fn a_half_transfer_is_listed_although_no_view_shows_that_the_grandchild_has_its_
         });
         cluster.run_for(SECOND / 5);
         assert_eq!(cluster.shard_count(), 2);
+        lose_the_first_child(cluster, holders);
+    });
+}
+
+/// The survivor has the grandchild's log, and misses the view that says that it has started.
+#[test]
+#[should_panic(expected = "the half transfer is not listed")]
+fn known_issue_a_half_transfer_is_listed_although_no_view_shows_that_the_grandchild_has_started() {
+    assert_half_transfer_is_listed_after(|cluster, holders| {
+        split_to_the_end(cluster, 0, 1);
+        let (starts, survivor) = (count(cluster, STARTS), holders[0]);
+        cluster.split(ShardId(1), offset_of("ann"));
+        assert!(cluster.run_until(60 * SECOND, |it| count(it, STARTS) > starts));
+        cluster.tamper(move |from, to, message| {
+            let is_of = |shard: ShardId| message.pointer("/Replica/0") == Some(&shard.0.into());
+            let has_view = is_of(ShardId::DIRECTORY) || message.get("View").is_some();
+            if (has_view || is_of(ShardId(0))) && [from, to].contains(&survivor) {
+                *message = "Pong".into();
+            }
+        });
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.views().filter(|it| it.is_unstarted_child(ShardId(2))).count(), 1);
         lose_the_first_child(cluster, holders);
     });
 }
