@@ -67,6 +67,7 @@ pub fn export(ExportArgs { backup, types, live }: ExportArgs) -> anyhow::Result<
     let exported = match backup {
         Some(dir) => Backup::open(&dir)?.export(out),
         None if types.is_empty() => {
+            live.await_current_data()?;
             let scratch = tempfile::tempdir()?;
             live.take(&scratch.path().join("cut"), ArchivedHistory::LeaveOut)?.export(out)
         }
@@ -94,6 +95,11 @@ impl Live {
     async fn export_types(&self, types: &[String], out: impl Write) -> anyhow::Result<()> {
         let types = Vec::from_iter(types.iter().map(String::as_str));
         twinrun_backup::export_types(&self.target.connect(None).await?, &types, out).await
+    }
+
+    #[tokio::main(flavor = "current_thread")]
+    async fn await_current_data(&self) -> anyhow::Result<()> {
+        Ok(self.target.connect(None).await?.admin().await_current_data().await?)
     }
 
     #[tokio::main(flavor = "current_thread")]

@@ -46,6 +46,7 @@ impl Admin {
     /// Operators' changes, oldest first.
     pub async fn audit_log(&self, from: AuditCursor, limit: u32) -> Result<AuditPage, Error> {
         check_limit(limit)?;
+        self.await_current_data().await?;
         let mut parts = vec![self.audit_part(ShardId::DIRECTORY, from.0, limit).await?];
         let of_shard = async |shard| {
             let part = self.audit_part(ShardId(shard), from.0, limit).await?;

@@ -38,10 +38,11 @@ mod tallies;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
+use futures_util::future::{select_ok, try_join_all};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk};
 pub use twinrun_proto::deployment::Deployment;
 use twinrun_proto::limits::MESSAGE_BYTES;
+use twinrun_proto::lists::List;
 use twinrun_proto::names::check_policy_name;
 use twinrun_proto::order::Revision;
 pub use twinrun_proto::order::ServiceEdit;
@@ -171,6 +172,13 @@ impl Admin {
             AdminAnswer::Parts(parts) => Ok(parts),
             other => Err(unexpected(&other)),
         }
+    }
+
+    /// Fails unless every shard gives data. Questions that a backup needs are answered even by disks that
+    /// may have been replaced, so whoever puts them for another purpose calls this first.
+    pub async fn await_current_data(&self) -> Result<(), Error> {
+        let ask = |shard| self.ask_shard(shard, List::Timers.page(Default::default(), 1));
+        try_join_all(self.client.view().slots.shards().map(ask)).await.map(drop)
     }
 
     pub async fn ask_shard(

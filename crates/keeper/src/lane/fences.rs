@@ -83,6 +83,8 @@ fn is_about_data(ask: &ShardAsk) -> bool {
         // A backup, a forced recovery, a pause and the metrics must work when all workers are lost.
         CatchUp | Past(PastAsk::Spans(_) | PastAsk::Deleted(_) | PastAsk::Erasable) => false,
         CallSearch(_) | LogPolicies(_) | Estimate(_) => false,
+        // A backup has only the audit records that keepers have copied into shard 0.
+        List(ListAsk::Page { list: lists::List::Audit(_), .. }) => false,
         // Only keepers ask these.
         Relocate(_) | KeepAudit(_) | LastCut(_) => false,
         List(_) | Names(_) | Past(PastAsk::History(_) | PastAsk::Feed(_)) | WatchFeed(_) => true,
