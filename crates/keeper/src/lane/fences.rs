@@ -1,6 +1,7 @@
 //! Passes [fences](twinrun_proto::fence) between a lane's replicas and its workers.
 
 use twinrun_proto::admin::{AdminAsk, BackupAsk, ShardAsk};
+use twinrun_proto::archive::ArchiveAsk;
 use twinrun_proto::client::Ask;
 use twinrun_proto::commits::PastAsk;
 use twinrun_proto::fence::Fence;
@@ -66,6 +67,8 @@ fn shard_with_data_for(ask: &Ask, view: &View) -> Option<ShardId> {
         Ask::Admin(ask, ..) => match &**ask {
             AdminAsk::Shard(shard, ask) if is_about_data(ask) => *shard,
             AdminAsk::Export(_, shard, BackupAsk::Cut, _) => *shard,
+            // A cut of replaced disks would tell the archive that the cluster has forgotten its later commits.
+            AdminAsk::Archive(shard, ArchiveAsk::Outline(_)) => *shard,
             _ => return None,
         },
         Ask::Subscribe | Ask::Introduce(_) | Ask::Distrust(_) | Ask::Doubt(_) => return None,

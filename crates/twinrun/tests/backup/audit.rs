@@ -4,6 +4,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use twinrun_local::Signal;
 
+use crate::deletion::files_with;
 use crate::site::{Site, eventually, twinrun};
 
 #[test]
@@ -34,6 +35,10 @@ fn keepers_that_have_heard_no_worker_give_a_backup_with_its_audit_log_but_no_exp
     let mut old = Site::start(&home, |options| options.shards = Some(1));
     old.fund("ann", 1);
     let manifest = old.cluster.manifest().clone();
+    let views = manifest.keepers().map(|it| it.data_dir.as_ref().unwrap().join("view"));
+    for (view, worker) in views.zip(manifest.workers()) {
+        eventually("it has saved a worker", || !files_with(&view, &worker.name).is_empty());
+    }
     manifest.workers().for_each(|it| old.cluster.signal(&it.name, Signal::STOP).unwrap());
     manifest.keepers().for_each(|it| old.cluster.kill(&it.name).unwrap());
     manifest.keepers().for_each(|it| old.cluster.restart(&it.name).unwrap());

@@ -9,6 +9,7 @@ use twinrun_check::Operation;
 use twinrun_client::calls::Destination;
 use twinrun_keeper::PeerMessage;
 use twinrun_proto::admin::{AdminAsk, BackupAsk, CutId, ShardAsk};
+use twinrun_proto::archive::ArchiveAsk;
 use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPosition, HistoryAsk, PastAsk};
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::listing::NamesAsk;
@@ -201,6 +202,27 @@ fn the_originals_of_moved_disks_answer_no_operator_before_they_hear_a_worker() {
         }
         assert!(cluster.lane_statuses().iter().any(|lane| lane.awaits_worker));
     });
+}
+
+fn assert_gives_the_archive_no_cut(cluster: &mut Cluster) {
+    let shard = cluster.shard_of("ann");
+    cluster.run_for(10 * SECOND);
+    let outline = AdminAsk::Archive(shard, ArchiveAsk::Outline(CutId(1)));
+    let answer = cluster.ask_all(vec![(Destination::Leader(shard), outline)]);
+    assert!(answer.is_none(), "the old data is archived");
+}
+
+#[test]
+fn the_originals_of_moved_disks_give_the_archive_no_cut_before_they_hear_a_worker() {
+    ask_originals(Image::copied, Cluster::pause, assert_gives_the_archive_no_cut);
+}
+
+/// That cut stops the effects of the moved disks until a restore.
+#[test]
+#[should_panic(expected = "the old data is archived")]
+fn known_issue_the_originals_of_moved_disks_give_the_archive_no_cut_while_all_workers_are_stopped()
+{
+    ask_originals(Image::copied, Cluster::kill, assert_gives_the_archive_no_cut);
 }
 
 /// They see what keepers do whose workers are all lost, when a backup must still work.
