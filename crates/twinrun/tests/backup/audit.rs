@@ -42,7 +42,9 @@ fn keepers_that_have_heard_no_worker_give_a_backup_with_its_audit_log_but_no_exp
     manifest.workers().for_each(|it| old.cluster.signal(&it.name, Signal::STOP).unwrap());
     manifest.keepers().for_each(|it| old.cluster.kill(&it.name).unwrap());
     manifest.keepers().for_each(|it| old.cluster.restart(&it.name).unwrap());
-    old.run("retention --keep-history 77d");
+    eventually("the keepers take a change", || {
+        old.try_run(&[&"retention", &"--keep-history", &"77d"]).is_ok()
+    });
     eventually("shard 0 has the record", || {
         old.runtime
             .block_on(old.client.admin().uncopied_audit_records())
