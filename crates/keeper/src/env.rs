@@ -19,8 +19,6 @@ pub struct Env {
     pub view_trust: ViewTrust,
     /// The view that a restart would begin with.
     pub saved_view: Arc<View>,
-    /// A peer's newer view, which this lane does not believe and the directory has yet to judge.
-    pub rumoured_view: Option<(Arc<View>, Seal)>,
     pub now: Now,
     /// When the lane last woke much later than it meant to. Nobody is blamed for silence before it.
     pub resumed_at: Moment,
@@ -47,7 +45,6 @@ impl Env {
             view_seal: view.seal(),
             view_trust: ViewTrust::Unproven,
             saved_view: view.clone(),
-            rumoured_view: None,
             view,
             now,
             resumed_at: now.moment,

@@ -1,6 +1,6 @@
 # A recovery let a credit run whose debit only a cut-off leader had made
 
-**Found by** the simulator: seeds 1004000827 and 1004000844 of `--lost-split --spare`.
+**Found by** the simulator: seeds 1004000827, 1004000844, 1005000896 and 1005000975 of `--lost-split --spare`.
 
 **How it showed.** `Losses` said that there was no such loss as a listed `(lost call)`. The caller's shard had lost nothing.
 

@@ -89,7 +89,7 @@ impl Cluster {
     }
 
     /// Whether any running keeper or any client works from a rehearsal's view.
-    pub(crate) fn check_views(&self) -> Result<(), Failure> {
+    pub fn check_views(&self) -> Result<(), Failure> {
         let of_clients = self.clients.iter().map(|client| -> &View { client.calls.view() });
         match self.views().chain(of_clients).any(|it| it.services.contains_key(REHEARSED_SERVICE)) {
             true => Err(Failure::new("Rehearsal", "a rehearsal's view has spread".into())),

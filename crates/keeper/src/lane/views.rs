@@ -39,8 +39,11 @@ pub struct Views {
     questions_sent: u32,
     /// Since the directory last answered, a peer has seemed to be of another run.
     doubts_lineage: bool,
-    /// When `Env::rumoured_view` was first and last heard of.
+    /// When a peer's newer view was first and last heard of, which this lane does not believe and the
+    /// directory has yet to judge.
     rumoured: Option<(Moment, Moment)>,
+    /// The highest version of those views.
+    rumoured_version: u64,
     spread_at: Moment,
     has_unspread: bool,
     compare_at: Moment,
@@ -134,7 +137,7 @@ impl Lane {
             };
             match is_believed {
                 true => _ = self.adopt_view(view, seal, trust),
-                false => self.hear_rumour(view, seal, trust),
+                false => self.hear_rumour(&view, seal),
             }
         }
         // The other lanes have no replica of the directory to go by, and leave the asking to this one.
@@ -176,7 +179,7 @@ impl Lane {
         }
         (env.view_trust, views.question) = (trust, None);
         out.set_view(env.view.clone(), seal, trust);
-        if env.rumoured_view.as_ref().is_some_and(|(it, _)| it.version <= env.view.version) {
+        if views.rumoured_version <= env.view.version {
             self.forget_rumour();
         }
         self.follow_placements();
@@ -194,8 +197,8 @@ impl Lane {
 
     /// A newer view that cannot be believed is a reason to ask the directory. If that stays silent,
     /// the view may open the one replica that it needs to elect a leader.
-    fn hear_rumour(&mut self, view: Arc<View>, seal: Seal, trust: ViewTrust) {
-        if !self.may_use(&view, seal) {
+    fn hear_rumour(&mut self, view: &View, seal: Seal) {
+        if !self.may_use(view, seal) {
             return;
         }
         let Self { env, views, .. } = self;
@@ -205,18 +208,14 @@ impl Lane {
         if views.rumoured.replace((since, now)).is_none() {
             views.compare_at = now;
         }
-        // One keeper's later recovery may have been part of a rehearsal.
-        let is_plausible = trust.is_trusted() || view.added.recoveries <= env.view.added.recoveries;
-        if is_plausible && env.rumoured_view.as_ref().is_none_or(|it| it.0.version < view.version) {
-            env.rumoured_view = Some((view.clone(), seal));
-        }
+        views.rumoured_version = views.rumoured_version.max(view.version);
         if now - since >= HELP_DIRECTORY_AFTER {
-            self.open_directory_as_in(&view);
+            self.open_directory_as_in(view);
         }
     }
 
     fn forget_rumour(&mut self) {
-        (self.env.rumoured_view, self.views.rumoured) = (None, None);
+        (self.views.rumoured, self.views.rumoured_version) = (None, 0);
     }
 
     pub(super) fn poll_views(&mut self) {
@@ -231,7 +230,7 @@ impl Lane {
         }
         let is_disputed = views.rumoured.is_some() || views.doubts_lineage;
         let needs_proof = !env.view_trust.is_proven() || is_disputed;
-        // A forced recovery goes on from the newest view that the directory's next leader knows of.
+        // A forced recovery goes on from the newest view that the keepers which remain have taken.
         let may_recover = replicas.get(&ShardId::DIRECTORY).is_some_and(|it| it.is_leaderless(now));
         let is_in_doubt = !env.view_trust.is_trusted() || is_disputed || may_recover;
         let period = if is_in_doubt { COMPARE_IN_DOUBT_EVERY } else { COMPARE_EVERY };

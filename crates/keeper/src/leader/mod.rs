@@ -65,7 +65,7 @@ use twinrun_proto::archive::Archived;
 use twinrun_proto::audit::Operation;
 use twinrun_proto::audit::Sender;
 use twinrun_proto::client::{Leadership, Reply};
-use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
+use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::ClaimReport;
 use twinrun_proto::proof::{Concluded, End, EntryProof, Proven};
 use twinrun_proto::stream::Epoch;
@@ -139,11 +139,10 @@ pub struct Leader {
 }
 
 /// Has the directory state its view. It takes this one only if it has none, or has just lost commits.
-fn publication(env: &Env, term: u64) -> Item {
-    // A directory that is being founded has lost nothing that a peer could know of.
-    let rumoured = env.rumoured_view.clone().filter(|_| term >= TERMS_PER_RECOVERY);
-    let (view, seal) = rumoured.unwrap_or((env.view.clone(), env.view_seal));
-    Item::Publish(Box::new(View::clone(&view)), seal)
+/// A recovery's plan has then given this lane the newest view of its roll call. One that the lane has
+/// only heard of may be from a rehearsal's disk, which an operator has set aside since.
+fn publication(env: &Env) -> Item {
+    Item::Publish(Box::new(View::clone(&env.view)), env.view_seal)
 }
 
 impl Leader {
@@ -162,7 +161,7 @@ impl Leader {
         let (now, mut budget) = (env.now.moment, Budget::new(&env.config.tuning));
         let mut proposal = Proposal::new(shard, term);
         if shard == ShardId::DIRECTORY {
-            proposal.push(publication(env, term));
+            proposal.push(publication(env));
         }
         let mut leader = Self {
             admission: Admission::load(env, tables)?,
@@ -415,7 +414,7 @@ impl Leader {
     ) -> Result<(), Damaged> {
         let now = env.now.moment;
         if std::mem::take(&mut self.must_restate_view) {
-            self.proposal.push(publication(env, self.proposal.term));
+            self.proposal.push(publication(env));
         }
         self.follow_policies(env);
         scheduler.follow(self.proposal.shard, self.policies.overriding.as_ref());

@@ -434,6 +434,24 @@ fn a_rehearsals_view_does_not_spread_to_a_keeper_that_the_rehearsal_dropped() ->
     })
 }
 
+/// The survivor was shown the rehearsal's view while no directory could judge it.
+#[test]
+fn a_recovery_does_not_take_the_view_of_a_rehearsals_disk_that_was_set_aside() {
+    for seed in 0..6 {
+        let (mut cluster, [stray, survivor, lost]) = in_some_order(seed);
+        let mut disks = cluster.rehearse(Rehearsal { loses: Some(survivor), ..REHEARSALS[1] });
+        cut_all(&mut cluster);
+        replace_disk(&mut cluster, stray, disks.swap_remove(seed % 3));
+        cluster.restart(survivor);
+        cluster.run_for(5 * SECOND);
+        [stray, lost].into_iter().for_each(|it| replace_disk(&mut cluster, it, Image::default()));
+        cluster.run_for(5 * SECOND);
+        cluster.recover_all().unwrap();
+        assert_eq!(balance(&mut cluster), Some(100));
+        assert_eq!(cluster.check_views(), Ok(()), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_rehearsal_does_not_win_a_production_with_two_voters() -> Result<(), Failure> {
     (0..6).try_for_each(|seed| {
