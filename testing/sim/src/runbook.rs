@@ -166,8 +166,11 @@ impl Cluster {
         self.keepers.iter().any(|third| {
             let advice = format!("{} has no log to show", self.name(third.host));
             let took_log = |it: &Forgotten| (it.keeper, it.shard) == (third.host, shard);
+            // The rows that a split has copied are no log until the child has its charter.
+            let disk = self.image(third.host);
             causes.iter().any(|why| why.contains(&advice))
-                && self.image(third.host).end(shard).1.is_none()
+                && disk.last_entry(shard).is_none()
+                && !disk.has_store(shard)
                 && (self.record.forgotten.iter().any(took_log)
                     || self.record.damaged_disks.contains(&third.host)
                     || self.may_be_sound_and_empty(third.host, shard))

@@ -121,6 +121,11 @@ fn a_forced_election_beside_an_empty_disk_loses_nothing() {
 }
 
 #[test]
+fn two_voters_are_recovered_beside_a_disk_that_has_only_a_splits_rows() {
+    assert_eq!(run(Plan::random(1004000234).with_copied_disks()).1, Ok(()));
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     for seed in 0..15 {
         let elsewhere = std::thread::spawn(move || run(Plan::random(seed)));
