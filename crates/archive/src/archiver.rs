@@ -26,7 +26,9 @@ use crate::keeper::Keeper;
 use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_name};
 use crate::scrub::Scrub;
 use crate::timeline::{NotIntact, Timeline};
-use crate::{Location, base, endings, expiry, fencing, freshness, history, identity, policy};
+use crate::{
+    Location, base, endings, expiry, fencing, freshness, history, identity, leaving, policy,
+};
 
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
 /// How late a cut may be before the first of the other keepers tries.
@@ -280,6 +282,13 @@ impl Task {
             return Ok(());
         }
         self.check_freshness(&draft).await?;
+        // A partial cut has no shard that has restarted.
+        if let Some(last) = self.last.as_ref().filter(|it| it.archive_id == self.archive_id)
+            && draft.silence.is_none()
+            && has_restarted(last, &draft.without_log())
+        {
+            leaving::check_may_go_on(&self.timeline, last).await?;
+        }
         let is_intact = self.is_intact().await?;
         let cut = self.next_cut(&draft, is_intact).await?;
         if self.timeline.create(&record_name(cut.number), &Record::Cut(cut.clone())).await? {

@@ -2,14 +2,16 @@
 //!
 //! Both just end, but only the second has every effect that was sent. So keepers mark an archive before
 //! the order to give it up takes effect. They have no `--archive` by then, so each keeps a list of the
-//! places that it was given. A mark holds only until the next cut, so one does no harm if the order
-//! fails, or if a rehearsal's keepers make it.
+//! places that it was given. A cluster that runs on makes a mark void with its next cuts, so one does
+//! no harm there if the order fails, or if a rehearsal's keepers make it. A cluster that has restarted
+//! since may have been rolled back to before the order, so it waits for an operator.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use twinrun_client::admin::rfc3339;
@@ -24,11 +26,26 @@ use crate::timeline::{Flaw, Timeline};
 /// Less than a client waits, so that it hears of the cause.
 const MARK_TIME: Duration = Duration::from_secs(5);
 
-/// The time and the number of a cut. Numbers alone begin again in a place that has lost its cuts.
-type Mark = (Timestamp, u64);
+/// Names the last cut that the marking keeper found.
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    /// Numbers alone begin again in a place that has lost its cuts.
+    time: Timestamp,
+    number: u64,
+    archive_id: u32,
+}
 
-fn mark_of(cut: &Cut) -> Mark {
-    (cut.time(), cut.number)
+impl Mark {
+    fn of(cut: &Cut) -> Self {
+        Self { time: cut.time(), number: cut.number, archive_id: cut.archive_id }
+    }
+
+    /// Whether it still holds if this cut is the last. A keeper that was frozen may finish one more cut,
+    /// which says nothing of the time since. Only one keeper can have that number.
+    fn holds_at(&self, last: &Cut) -> bool {
+        (last.time(), last.number) <= (self.time, self.number)
+            || (last.archive_id, last.number) == (self.archive_id, self.number + 1)
+    }
 }
 
 /// The file in which a keeper lists the places that it has had as `--archive`, with the latest last.
@@ -97,7 +114,7 @@ impl Places {
 
 async fn mark(timeline: &Timeline, archive_id: Option<u32>) -> anyhow::Result<()> {
     if let Some(last) = timeline.last_cut().await? {
-        timeline.replace(GIVEN_UP, &mark_of(&last)).await?;
+        timeline.replace(GIVEN_UP, &Mark::of(&last)).await?;
     }
     let Some(id) = archive_id else { return Ok(()) };
     ensure!(has_identity(timeline, id).await?, "{} is missing", timeline.show(&identity_name(id)));
@@ -108,11 +125,28 @@ async fn has_identity(timeline: &Timeline, archive_id: u32) -> anyhow::Result<bo
     Ok(!matches!(timeline.examine::<()>(&identity_name(archive_id)).await?, Err(Flaw::Missing)))
 }
 
+/// Fails if a cluster that has restarted since this cut, and still takes the archive for its own, may have
+/// given it up and forgotten that. Its next cuts would repeat the effects since, and hide them from a restore.
+pub async fn check_may_go_on(timeline: &Timeline, last: &Cut) -> anyhow::Result<()> {
+    // A damaged mark may have been void for years. A restore still refuses it.
+    let mark = timeline.examine::<Mark>(GIVEN_UP).await?;
+    ensure!(
+        !mark.is_ok_and(|(it, _)| it.holds_at(last)),
+        "{} was given up after {time}, but the keepers' disks know of no such order. If they were \
+         rolled back, they would repeat the effects since, so restore it with `--replaces --until \
+         {time} --ignore-later`. If the order failed or was a rehearsal's, repeat `twinrun retention \
+         --no-archive`, which begins another archive",
+        timeline.show(""),
+        time = rfc3339(last.time())
+    );
+    Ok(())
+}
+
 /// Fails if the cluster may have gone on to send effects after this cut, which is the timeline's last.
 pub async fn check_not_left(timeline: &Timeline, last: &Cut) -> anyhow::Result<()> {
     let time = rfc3339(last.time());
     ensure!(
-        timeline.find::<Mark>(GIVEN_UP).await?.is_none_or(|mark| mark < mark_of(last)),
+        timeline.find::<Mark>(GIVEN_UP).await?.is_none_or(|mark| !mark.holds_at(last)),
         "{} was given up after {time}, so it lacks the effects since",
         timeline.show("")
     );

@@ -11,7 +11,7 @@ The same held for an archive that was given up for one in another place, and for
 The order is refused unless one of them has marked the cluster's archive, or has `--archive` and so begins another, or the operator adds `--lost`.
 A restore lists later effects only if each timeline that it reads has a cut after any such mark, and still has its `identity`, which a move takes away first.
 
-**Why the mark names a cut.** One that named the archive's ID, or the removal of `identity`, would let a rehearsal on copied disks spoil production's archive for good. Production's next cut makes this one void.
+**Why the mark names a cut.** One that named the archive's ID, or the removal of `identity`, would let a rehearsal on copied disks spoil production's archive for good. Production's next cuts make this one void, [unless it restarts first](rollback-voids-the-given-up-mark.md).
 Giving the order while the keepers still have `--archive` was no way either, as that already means "begin another".
 
 **Cost.** One flag, one file on each keeper and one object. The keepers need the archive's volume or credentials until the order is given, and it waits up to 5 s for a place that hangs.

@@ -46,6 +46,10 @@ impl ArchiveReport {
             Some(seconds) => format!("is {seconds} s behind"),
             None => "has no recent cut that can be restored".into(),
         };
-        Some(format!("the archive {state}, and effects may wait for it; the keepers' logs say why"))
+        Some(format!(
+            "the archive {state}, and effects may wait for it; the keepers' logs say why. If they say \
+             that it was given up, restore it after a rollback, or else repeat \
+             `twinrun retention --no-archive`"
+        ))
     }
 }

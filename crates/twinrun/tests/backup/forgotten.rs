@@ -13,7 +13,7 @@ use crate::site::{Site, eventually};
 const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
 
 /// The folders themselves stay, so no keeper can tell that it has been given a copy.
-fn overwrite_disks(from: &Path, to: &Path) {
+pub fn overwrite_disks(from: &Path, to: &Path) {
     for keeper in KEEPERS {
         let (from, to) = (from.join(keeper).join("."), to.join(keeper));
         fs::create_dir_all(&to).unwrap();

@@ -7,6 +7,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::archive::{archived, await_archive, in_s3, payout, restore, sorted_files, start};
+use crate::forgotten::overwrite_disks;
 use crate::site::{Site, eventually};
 
 /// Also gives the time of a cut.
@@ -52,6 +53,46 @@ fn an_archive_is_turned_off_only_once_it_knows_that_it_lacks_later_effects() {
     await_archive(&Site::start(&dir.path().join("old"), archived(&archive, "24h")));
     let report = restore(&archive, &dir.path().join("again"), &["--copy"]).unwrap();
     assert_eq!(report["later_effects"], json!([]), "it has been turned on again");
+}
+
+/// A failed order leaves the same disks and the same archive, so this shows its way out too.
+#[test]
+fn disks_that_are_rolled_back_to_before_the_order_wait_until_it_is_repeated() {
+    let (dir, archive, _) = stopped_with_funds();
+    let (disks, snapshot) = (dir.path().join("old"), dir.path().join("snapshot"));
+    overwrite_disks(&disks, &snapshot);
+    let site = Site::start(&disks, |_| {});
+    site.run("retention --no-archive");
+    pay_and_stop(site);
+    overwrite_disks(&snapshot, &disks);
+
+    let site = Site::start(&disks, archived(&archive, "24h"));
+    site.invoke("account/a payout", "unarchived", payout(10));
+    eventually("a keeper refuses to add a cut", || {
+        assert_eq!(site.payouts(), 0, "it is paid twice");
+        let mut logs = site.cluster.manifest().nodes.iter().map(|it| fs::read_to_string(&it.log));
+        logs.any(|log| log.unwrap().contains("know of no such order"))
+    });
+    assert!(site.run("status").contains("repeat `twinrun retention --no-archive`"));
+    assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
+    assert_eq!(site.payouts(), 0);
+
+    site.run("retention --no-archive");
+    eventually("it is paid", || site.payouts() == 1);
+}
+
+#[test]
+fn a_cut_that_a_frozen_keeper_finishes_after_the_order_does_not_void_the_mark() {
+    let (dir, archive, _) = stopped_with_funds();
+    let cuts = sorted_files(&sorted_files(&archive)[0].join("cuts/000000/000"));
+    let last = cuts.iter().rfind(|it| it.file_name().unwrap().len() == 3).unwrap();
+    let unfinished = dir.path().join("unfinished");
+    fs::rename(last, &unfinished).unwrap();
+    let site = Site::start(&dir.path().join("old"), |_| {});
+    site.run("retention --no-archive");
+    pay_and_stop(site);
+    fs::rename(&unfinished, last).unwrap();
+    assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
 }
 
 #[test]
