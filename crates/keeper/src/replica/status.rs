@@ -196,7 +196,8 @@ impl Replica {
             (VotingStatus::Leaderless(_), _) => match self.replicator.third_with_no_log() {
                 Some(third) if self.replicator.placement().has_started => format!(
                     "both voters have restarted, and {} has no log to show that they were not \
-                     replaced: start it on its own disk, or if that is lost, run `twinrun recover`",
+                     replaced: if it has another disk, start it on that one, or else run \
+                     `twinrun recover`",
                     view.name_of(third)
                 ),
                 _ => "waiting for an election, which cannot be won if two disks are lost".into(),

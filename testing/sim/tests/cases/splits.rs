@@ -9,7 +9,7 @@ use twinrun_check::Operation;
 use twinrun_proto::{NodeId, ShardId};
 use twinrun_sim::{Cluster, Failure, Image, Plan, Trouble};
 
-use crate::rehearsals::replace_disk;
+use crate::rehearsals::{cut_all, replace_disk};
 use crate::{SECOND, SEEDS, count};
 
 fn busy(seed: u64, keepers: usize) -> Cluster {
@@ -423,4 +423,45 @@ fn a_spare_of_an_earlier_release_is_filled_by_a_copy_that_outlasts_crashes() -> 
         assert!(count(&cluster, "a split's child starts") > 0, "no later split has forked");
         cluster.audit()
     })
+}
+
+/// No disk is harmed. The charter lists the third keeper, but neither it nor any entry reaches that one.
+fn after_a_power_cut_in_a_child_with_two_logs() -> Cluster {
+    let mut cluster = busy(0, 3);
+    cluster.run_for(SECOND);
+    let third = cluster.keepers()[2];
+    cluster.tamper(move |_, to, message| {
+        let is_childs = message.pointer("/Replica/0") == Some(&2.into());
+        if to == third && is_childs {
+            *message = "Pong".into();
+        }
+    });
+    cluster.split(ShardId(0), 1 << 15);
+    assert!(cluster.run_until(10 * SECOND, |it| it.shard_count() == 3));
+    cluster.run_for(5 * SECOND);
+    cut_all(&mut cluster);
+    cluster.tamper(|_, _, _| {});
+    cluster.keepers().into_iter().for_each(|keeper| cluster.restart(keeper));
+    cluster.run_for(30 * SECOND);
+    cluster
+}
+
+fn are_all_ready(cluster: &Cluster) -> bool {
+    cluster.keepers().into_iter().all(|keeper| cluster.is_ready(keeper))
+}
+
+#[test]
+#[should_panic(expected = "the child waits for an operator")]
+fn known_issue_a_child_outlasts_a_power_cut_before_its_third_keeper_has_a_log() {
+    let cluster = after_a_power_cut_in_a_child_with_two_logs();
+    assert!(are_all_ready(&cluster), "the child waits for an operator");
+}
+
+#[test]
+fn the_status_of_a_child_whose_third_keeper_never_had_a_log_names_the_way_out() {
+    let mut cluster = after_a_power_cut_in_a_child_with_two_logs();
+    let statuses = format!("{:?}", cluster.lane_statuses());
+    assert!(statuses.contains("or else run `twinrun recover`"), "{statuses}");
+    cluster.recover_all().unwrap();
+    assert!(cluster.run_until(30 * SECOND, are_all_ready));
 }
