@@ -45,6 +45,8 @@ struct Handler {
     total: Tally,
     window: Tally,
     surplus: f64,
+    /// The part of it that it would have without effects.
+    surplus_of_sends: f64,
     /// How many sends wait by the last count, in which large ones count for more.
     waiting: f64,
     /// The cap that an operator has given it.
@@ -65,8 +67,9 @@ struct Tally {
 
 #[derive(Clone, Copy)]
 struct Growth {
-    /// What a window adds to a handler's surplus.
+    /// What a window adds to a handler's surplus, and what it would add without effects.
     surplus: f64,
+    of_sends: f64,
     /// What share of its runs that issue effects come from the outcomes of its effects.
     bred: f64,
 }
@@ -190,8 +193,8 @@ impl Multipliers {
         };
         let to_return = window.issued.iter().map(|(to, count)| *count as f64 * sends_for_each(to));
         let by_effects = to_return.sum::<f64>().min((COUNTED_EFFECTS * window.issuers) as f64);
-        let surplus = window.returning(&shares) + bred * by_effects - window.ended as f64;
-        Growth { surplus, bred }
+        let of_sends = window.returning(&shares) - window.ended as f64;
+        Growth { surplus: of_sends + bred * by_effects, of_sends, bred }
     }
 
     /// The least share of a handler's runs with effects that the outcomes of its effects have led to.
@@ -225,10 +228,12 @@ impl Handler {
         if !is_warned {
             self.surplus = self.surplus.min(backlog.sends as f64 + effects);
         }
-        let weight = self.total.weight();
+        self.surplus_of_sends = (self.surplus_of_sends + growth.of_sends).clamp(0., self.surplus);
+        // The size of its sends says nothing about its effects.
+        let weighed = self.surplus + self.surplus_of_sends * (self.total.weight() - 1.);
         // The surplus may wait in other shards, and the backlog may be from before this leader.
-        self.waiting = (self.surplus * weight).max(backlog.weight() as f64 + effects);
-        let is_over = self.surplus * weight > threshold && self.waiting > cap.max(self.raised_cap);
+        self.waiting = weighed.max(backlog.weight() as f64 + effects);
+        let is_over = weighed > threshold && self.waiting > cap.max(self.raised_cap);
         if is_over && self.pace != Pace::Stopped {
             let handler = self.name.as_str();
             tracing::error!(
@@ -358,6 +363,16 @@ mod tests {
         let all_may_wait = "45a>BB 90b>a";
         assert_eq!(stopped_after(all_may_wait, 10, HUGE), "", "reports wait behind their batch");
         assert_eq!(stopped_after("450a>BB 900b>a", 10, HUGE), "a");
+    }
+
+    #[test]
+    fn effects_do_not_weigh_as_much_as_their_handlers_large_sends() {
+        let at_the_bank = SendBacklog { effects: 600, ..SendBacklog::default() };
+        // The effects may also have become outcomes that wait.
+        for backlog in [at_the_bank, SendBacklog::of(600, 10)] {
+            let pressure = Pressure { backlog, is_wary: false, ..HUGE };
+            assert_eq!(stopped_after("99a>AA 1a>AAb 1b>", 200_000, pressure), "");
+        }
     }
 
     #[test]
