@@ -12,12 +12,12 @@ A result is foreseen from the handler's latest ones. A query counts as 256 KiB u
 An entity's other calls pass those that wait. These count against their own handler, and not against the calls to held entities, and the excess gets 429.
 
 **Rejected.** To charge every query 256 KiB at admission would let 64 queries of one held entity shut out all the others.
-To charge a new leader's first payments so would start them four at a time after each failover.
+To charge a new leader's first payments so would start them four at a time after each failover. To charge them 4 KiB each was built, and [held them up too](one-entity-takes-its-handlers-room.md).
 
-**Cost.** A shard runs at most 256 queries of one handler at a time, or five calls with 200 KB, until their crews say that they wait or 2 s have passed. A new leader starts 4 queries and 256 other calls of a handler until one has ended.
+**Cost.** A shard runs at most 256 queries of one handler at a time, or five calls with 200 KB, until their crews say that they wait or 2 s have passed. A new leader starts 4 queries of a handler until one has ended.
 Each call costs three more lookups in a small map.
 
-**What is left.** The first 256 large results of a handler that is no query are not foreseen, nor is a burst of them that follows small ones. Only the limit on open calls bounds the latter. Nor are events and sends foreseen.
+**What is left.** The first large results of a handler that is no query are not foreseen, nor is a burst of them that follows small ones. Only the limit on open calls bounds them. Nor are events and sends foreseen.
 Leaders still handed over in half of [the runs](../../design/floods.md#large-results-and-bodies), on a host with three to eight times as much work as cores. Their logs point to waits for a core, but no quiet host was to be had.
 
 **Tests.** `a_flood_of_large_queries_holds_up_no_call_even_to_their_own_entities` in `testing/sim/tests/cases/rooms.rs`.

@@ -79,6 +79,9 @@ pub struct Rare {
     pub is_cancelled: bool,
     /// It is a call that its entity's runs have passed over, for want of room for its payload.
     pub lacks_room: bool,
+    /// Its turn for that room has come. It keeps the turn, as its entity may be busy, or its run may stop
+    /// before it.
+    pub has_turn: bool,
     /// The entities that it calls, and the size of their states.
     pub need: Option<NeedId>,
     pub borrowed_bytes: usize,

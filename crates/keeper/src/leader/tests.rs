@@ -6,6 +6,7 @@ use twinrun_proto::admin::{AdminAnswer, Intervention, SendAction, ShardAsk};
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::limits::{BATCH_BYTES, BODY_BYTES};
 use twinrun_proto::proof::{Conclusion, End};
 use twinrun_proto::request::{Origin, Purpose, Request};
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
@@ -20,7 +21,7 @@ use super::budget::{Amount, Budget, Class, STARTS_IN_A_FLUSH};
 use super::effects::Effects;
 use super::operator;
 use super::proposal::Proposal;
-use super::queues::{Queues, STUCK_CALLS, Suspensions};
+use super::queues::{Queues, Remainder, STUCK_CALLS, Suspensions};
 use super::rig::{Book, keeper_with};
 use super::sends::Inbox;
 use super::timing::LONG_WAIT;
@@ -285,7 +286,7 @@ fn calls_start_only_as_far_as_there_is_room_for_their_bodies_and_results() {
     assert_eq!(started_of_300(query, &[10, 10, 200_000]), 6);
     assert_eq!(started_of_300(query, &[10; 20]), 256, "its next results may be large");
     assert_eq!(started_of_300(with_body, &[10]), 21);
-    assert_eq!(started_of_300(payout_by_call, &[]), 256, "nothing is known of its results");
+    assert_eq!(started_of_300(payout_by_call, &[]), 300, "a new leader holds no payment back");
     assert_eq!(started_of_300(payout_by_call, &[10]), 300);
     assert_eq!(started_of_300(payout_by_call, &[200_000]), 6);
     assert_eq!(started_of_300(payout_by_call, &[4000, 10]), 300, "a large result is forgotten");
@@ -294,7 +295,86 @@ fn calls_start_only_as_far_as_there_is_room_for_their_bodies_and_results() {
 #[test]
 #[should_panic(expected = "their results may have 75 MiB")]
 fn known_issue_calls_whose_results_turn_large_at_once_are_bounded_as_queries_are() {
-    assert!(started_of_300(payout_by_call, &[10]) <= 256, "their results may have 75 MiB");
+    let started = [&[][..], &[10]].map(|results| started_of_300(payout_by_call, results));
+    assert!(started[0].max(started[1]) <= 256, "their results may have 75 MiB");
+}
+
+/// The same call, but to another account and with a body of this size.
+fn redirected(call: Request, to: u64, bytes: usize) -> (Asker, EncodedRequest) {
+    let Request { subject, handler, .. } = call;
+    let call = Request::new(account(to), subject.origin, handler, vec![b'0'; bytes].into());
+    (Asker::Nobody, EncodedRequest::new(&call))
+}
+
+/// Gives each slow entity so many calls with bodies of this size, and then another entity one. No run ends.
+fn expect_room_beside(slow: u64, call: fn(u64) -> Request, count: u64, bytes: usize) {
+    let (env, mut state) = keeper_with(Book::default());
+    let (mut queues, (mut budget, _)) = load(&env, &mut state.tables);
+    let (mut waiting, mut scheduler) = (WaitingCalls::default(), scheduler_of(&env));
+    let mut runs_before = 0;
+    for to in 0..=slow {
+        for number in 0..if to < slow { count } else { 1 } {
+            let call = redirected(call(number), to, bytes);
+            waiting.admit(&env, call, (&mut queues, &mut budget)).unwrap();
+        }
+        runs_before = queues.runs.len();
+        queues.dispatch(&env, &mut budget, &mut scheduler, &mut state.tables).unwrap();
+    }
+    assert!(queues.runs.len() > runs_before, "it waits behind {count} calls of {bytes} bytes");
+}
+
+fn payout_with_key(number: u64) -> Request {
+    let origin = Origin::Client { key: number.to_string().into() };
+    Request::new(account(0), origin, "pay".into(), "".into())
+}
+
+#[test]
+fn calls_that_wait_for_one_entity_leave_their_handler_room_for_another() {
+    expect_room_beside(1, payout_with_key, 300, 0);
+    expect_room_beside(1, payout_with_key, 6, 200_000);
+    expect_room_beside(1, query, 300, 0);
+    expect_room_beside(1, query, 6, BODY_BYTES);
+}
+
+/// It waits until their runs are set aside.
+#[test]
+#[should_panic(expected = "it waits behind 6 calls")]
+fn known_issue_calls_that_wait_for_several_entities_leave_their_handler_room_for_another() {
+    expect_room_beside(3, payout_with_key, 6, 200_000);
+}
+
+#[test]
+fn an_entity_that_is_busy_when_its_turn_for_room_comes_keeps_that_turn() {
+    let (env, mut state) = keeper_with(Book::default());
+    let (mut queues, (mut budget, _)) = load(&env, &mut state.tables);
+    let (mut waiting, mut scheduler) = (WaitingCalls::default(), scheduler_of(&env));
+    let mut dispatch = |queues: &mut Queues, budget: &mut Budget| {
+        queues.dispatch(&env, budget, &mut scheduler, &mut state.tables).unwrap();
+    };
+    let account = Class::Payload.of(EncodedRequest::new(&query(0)).kind());
+    let flood = |budget: &mut Budget| budget.issue(account, None, Amount::bytes(BATCH_BYTES));
+
+    let others = flood(&mut budget);
+    for call in [payout_by_call(0), query(0), query(1)] {
+        waiting.admit(&env, redirected(call, 0, 0), (&mut queues, &mut budget)).unwrap();
+    }
+    dispatch(&mut queues, &mut budget);
+    queues.runs.values_mut().for_each(|run| run.is_closed = true);
+    budget.release([others]);
+    dispatch(&mut queues, &mut budget);
+    let _others = flood(&mut budget);
+
+    // The second run stops before the query, as one does behind an inline effect.
+    for is_tried in [true, false] {
+        let id = queues.runs.keys().next().unwrap();
+        let run = queues.take_run(id, &mut budget).unwrap();
+        let untried = if is_tried { &[][..] } else { &run.steps };
+        let remainder = Remainder { untried, stopped_after: None, is_whole: true };
+        queues.end_run(run.queue, remainder, &mut budget);
+        dispatch(&mut queues, &mut budget);
+        let steps = Vec::from_iter(queues.runs.values().map(|run| run.steps.len()));
+        assert_eq!(steps, [1], "a turn is for one call");
+    }
 }
 
 /// In the end the entity has room, but the flush has started all that it may.

@@ -12,9 +12,8 @@ use super::permit::{Amount, LARGE_BYTES};
 use crate::Map;
 
 /// A query is charged at least this. The weakest token can ask for small results and then for large
-/// ones, so only a limit on their number bounds those. Any other call is charged this until its handler
-/// has answered once, or the burst that meets a new leader would have no bound.
-const UNKNOWN_RESULT_BYTES: usize = 2 * LARGE_BYTES;
+/// ones, so only a limit on their number bounds those.
+const LEAST_QUERY_BYTES: usize = 2 * LARGE_BYTES;
 
 #[derive(Default)]
 pub struct Payloads {
@@ -27,7 +26,7 @@ impl Payloads {
     #[inline]
     pub fn foresee(&self, call: &EncodedRequest) -> Amount {
         let result = match self.results.get(&call.kind()).copied().unwrap_or(at_first(call)) {
-            bytes if call.is_query() => bytes.max(UNKNOWN_RESULT_BYTES),
+            bytes if call.is_query() => bytes.max(LEAST_QUERY_BYTES),
             ..=LARGE_BYTES => 0,
             bytes => bytes,
         };
@@ -48,8 +47,8 @@ impl Payloads {
     }
 }
 
-/// The payments that have gathered during a failover must not start four at a time.
+/// The payments that have gathered during a failover must not wait for this pool.
 #[inline]
 fn at_first(call: &EncodedRequest) -> usize {
-    if call.is_query() { BODY_BYTES } else { UNKNOWN_RESULT_BYTES }
+    if call.is_query() { BODY_BYTES } else { 0 }
 }

@@ -83,7 +83,8 @@ pub trait Opener {
     /// The same for a client's call.
     fn is_call_paused(&self, call: Slot) -> bool;
 
-    /// Whether the budget has room for a call's payload. If not, the entity is woken in its turn.
+    /// Whether the budget has room for a call's payload. If not, the entity is woken in its turn, or
+    /// when one of its runs ends.
     fn has_room_for_call(&mut self, call: Slot) -> bool;
 
     /// Charges the budget for a call that has joined the run.

@@ -218,8 +218,13 @@ impl Queues {
     /// How much of a class an entity's runs hold.
     #[inline]
     pub(super) fn held_by(&self, id: QueueId, class: Class) -> Amount {
+        self.permits_of(id, class).map(Permit::amount).sum()
+    }
+
+    #[inline]
+    pub(super) fn permits_of(&self, id: QueueId, class: Class) -> impl Iterator<Item = &Permit> {
         let permits = self.entities[id].running.iter().flat_map(|run| &self.runs[*run].permits);
-        permits.filter(|it| it.account().class == class).map(Permit::amount).sum()
+        permits.filter(move |it| it.account().class == class)
     }
 
     /// `None` if the entity's next run must wait.

@@ -55,6 +55,9 @@ impl Queues {
             let next = self.lines.pop(|account, _| budget.has_room(account, Amount::NONE));
             let Some((account, queue)) = next else { break };
             self.entities[queue].awaits.retain(|it| *it != account);
+            if account.class == Class::Payload {
+                self.give_turn(queue, account.owner);
+            }
             self.start_run(env, budget, scheduler, tables, queue)?;
         }
         let count = self.entities.ready.len();
@@ -82,6 +85,15 @@ impl Queues {
         self.open.tighten();
         crate::tighten(&mut self.preludes.running);
         Ok(())
+    }
+
+    /// An entity that is busy at each of its turns would otherwise never find room again.
+    fn give_turn(&mut self, id: QueueId, kind: Seal) {
+        let mut calls = self.entities[id].calls.iter().take(LONGEST_RUN);
+        let awaits_it = |call: &Invocation| call.lacks_room() && call.request.kind() == kind;
+        if let Some(call) = calls.find(|it| awaits_it(&self.open[**it])) {
+            self.open[*call].rare().has_turn = true;
+        }
     }
 
     /// Takes the view with the policies that this leader follows.
@@ -136,6 +148,8 @@ impl Queues {
             return Ok(());
         }
         let held = [Class::DirectSend, Class::BackgroundSend].map(|it| self.held_by(id, it));
+        let earlier = self.permits_of(id, Class::Payload);
+        let payloads = earlier.map(|it| (it.account(), it.amount())).collect();
         let Self { open, preludes, entities, view, .. } = self;
         let queue = &mut entities[id];
 
@@ -148,6 +162,7 @@ impl Queues {
             preludes,
             budget,
             held,
+            payloads,
             permits,
             lacking,
             scheduler,
@@ -278,6 +293,8 @@ struct Opening<'a> {
     budget: &'a mut Budget,
     /// The entity's direct and background sends in runs, this one included.
     held: [Amount; 2],
+    /// What its earlier runs hold for their calls' payloads.
+    payloads: Vec<(Account, Amount)>,
     permits: Permits,
     /// The accounts that had no room for a send or a call.
     lacking: Vec<Account>,
@@ -292,6 +309,28 @@ impl Opening<'_> {
         if !self.lacking.contains(&account) {
             self.lacking.push(account);
         }
+    }
+
+    /// The same rule as for sends: an entity's calls count once more against its next ones, so one
+    /// that is slow leaves room for the others. It is woken when one of its runs ends.
+    fn has_room_for_payload(&mut self, call: Slot, payload: Amount) -> bool {
+        let account = Class::Payload.of(self.open[call].request.kind());
+        let in_this_run = self.permits.iter().map(|it| (it.account(), it.amount()));
+        let held = self.payloads.iter().copied().chain(in_this_run).filter(|it| it.0 == account);
+        let held: Amount = held.map(|it| it.1).sum();
+        if self.budget.has_room(account, Amount::NONE) {
+            // The call itself counts too, or two of the largest would take all the room.
+            return held == Amount::NONE || self.budget.has_room(account, held + payload);
+        }
+        let rare = self.open[call].rare();
+        rare.lacks_room = true;
+        if held == Amount::NONE {
+            if rare.has_turn {
+                return true;
+            }
+            self.await_room(account);
+        }
+        false
     }
 
     fn open_send(&mut self, send: WaitingSend) -> Result<Option<Slot>, Damaged> {
@@ -422,15 +461,8 @@ impl Opener for Opening<'_> {
 
     #[inline]
     fn has_room_for_call(&mut self, call: Slot) -> bool {
-        let request = &self.open[call].request;
-        let account = Class::Payload.of(request.kind());
-        let has_room = self.budget.payloads.foresee(request) == Amount::NONE
-            || self.budget.has_room(account, Amount::NONE);
-        if !has_room {
-            self.open[call].rare().lacks_room = true;
-            self.await_room(account);
-        }
-        has_room
+        let payload = self.budget.payloads.foresee(&self.open[call].request);
+        payload == Amount::NONE || self.has_room_for_payload(call, payload)
     }
 
     #[inline]
