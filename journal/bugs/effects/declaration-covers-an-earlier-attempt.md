@@ -10,4 +10,4 @@
 
 **Test.** `a_payout_that_was_sent_before_its_bank_was_declared_to_deduplicate_is_left_to_lookups`.
 
-**Cost.** An attempt that is open when a service is first declared, and then proves nothing, is left to a lookup or an operator. A longer window still covers the effects that were first sent under a shorter one.
+**Cost.** An attempt that is open when a service is first declared, and then proves nothing, is left to a lookup or an operator. [A longer window](longer-window-covers-an-earlier-attempt.md) had the same fault.

@@ -297,8 +297,13 @@ impl Effects<'_, '_> {
         if row.wants_claim() && (!row.may_have_happened() || is_deduplicated) {
             row.claims.push(OpenClaim { token, granted, progress: EffectStage::Sending });
             // A service that is declared only later may not have recorded this attempt's key.
-            if declared.is_some() || self.cx.entry.version < Version::DECLARED_FIRST_ATTEMPTS {
+            if self.cx.entry.version < Version::DECLARED_FIRST_ATTEMPTS {
                 row.first_sent.get_or_insert(granted);
+            } else if let Some(declared) = declared
+                && row.first_sent.is_none()
+            {
+                row.first_sent = Some(granted);
+                row.extras.set(EffectExtra::FirstWindow(declared.window_s));
             }
             (row.attempts, row.last_sender) = (row.attempts + 1, Some(token.worker));
             let Effect { service, request, timeout, trace, .. } = row.effect.clone();

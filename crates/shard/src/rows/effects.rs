@@ -88,6 +88,8 @@ pub enum EffectExtra {
     CheckedByRestore,
     /// See [`EffectRow::may_be_booked`].
     MayBeBooked,
+    /// For how many seconds its service was declared to keep keys at [`EffectRow::first_sent`].
+    FirstWindow(u64),
 }
 
 /// The questions to an effect's service about what became of it.
@@ -376,8 +378,13 @@ impl EffectRow {
         is_awaited && !self.is_stopped && !self.is_busy()
     }
 
-    /// Whether an attempt that is claimed now ends while the service still remembers the first.
+    /// Whether an attempt that is claimed now ends while the service still remembers the first. It may
+    /// have forgotten that before its window was made longer.
     pub fn fits_window(&self, now: Timestamp, window_s: u64) -> bool {
+        let first_window = self
+            .extras
+            .get(|it| if let EffectExtra::FirstWindow(it) = it { Some(*it) } else { None });
+        let window_s = first_window.map_or(window_s, |first| first.min(window_s));
         let timeout = self.effect.timeout;
         let ends = now + claim_lifetime(timeout) + TRANSMIT_TIME + 2 * CLOCK_SKEW;
         self.first_sent.is_some_and(|first| ends < first + Duration::from_secs(window_s))

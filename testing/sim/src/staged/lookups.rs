@@ -96,3 +96,20 @@ fn a_payout_that_was_sent_before_its_bank_was_declared_to_deduplicate_is_left_to
     cluster.run_for(60 * SECOND);
     assert_eq!(cluster.bank_requests(), 1, "it is sent again");
 }
+
+/// The bank may have forgotten its key before it began to keep keys for longer.
+#[test]
+fn a_longer_window_does_not_cover_a_payout_that_was_first_sent_under_a_shorter_one() {
+    let window =
+        |seconds| ServicePolicy { deduplicates_for_s: Some(seconds), ..Default::default() };
+    let mut cluster = stage(one_schema, &[6]);
+    cluster.set_services(Services { bank_stalls: 1.0, stall: 100 * SECOND, ..Services::SOUND });
+    cluster.set_bank_policy(window(1));
+    cluster.run_for(SECOND);
+    cluster.play("ann", &[Step::Pay]).unwrap();
+    assert!(cluster.run_until(SECOND, |it| it.bank_requests() == 1));
+    cluster.run_for(SECOND);
+    cluster.set_bank_policy(window(3600));
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.bank_requests(), 1, "it is sent again");
+}
