@@ -73,7 +73,9 @@ fn disks_that_are_rolled_back_to_before_the_order_wait_until_it_is_repeated() {
         let mut logs = site.cluster.manifest().nodes.iter().map(|it| fs::read_to_string(&it.log));
         logs.any(|log| log.unwrap().contains("know of no such order"))
     });
-    assert!(site.run("status").contains("repeat `twinrun retention --no-archive`"));
+    eventually("the status names the way out", || {
+        site.run("status").contains("repeat `twinrun retention --no-archive`")
+    });
     assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
     assert_eq!(site.payouts(), 0);
 
