@@ -11,4 +11,4 @@
 **Test.** `a_longer_window_does_not_cover_a_payout_that_was_first_sent_under_a_shorter_one`.
 
 **Cost.** The row of an open effect of such a service has a few more bytes. To lengthen a window during an outage does not help the effects that are already in doubt: they become `unknown` when the old one ends.
-An effect that release 0.5 first sent has no such record, so the present window counts for it.
+An effect that release 0.5 first sent has no such record, and [is not sent again](declaration-covers-an-attempt-of-an-old-release.md).

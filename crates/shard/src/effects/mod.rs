@@ -290,14 +290,14 @@ impl Effects<'_, '_> {
     }
 
     fn claim(&mut self, row: &mut EffectRow, token: Token, deduplication: Option<Deduplication>) {
-        let granted = row.witnessed;
+        let (granted, version) = (row.witnessed, self.cx.entry.version);
         let declared = deduplication.filter(|it| it.service == row.effect.service);
         let is_deduplicated =
-            declared.as_ref().is_some_and(|it| row.fits_window(granted, it.window_s));
+            declared.as_ref().is_some_and(|it| row.fits_window(granted, it.window_s, version));
         if row.wants_claim() && (!row.may_have_happened() || is_deduplicated) {
             row.claims.push(OpenClaim { token, granted, progress: EffectStage::Sending });
             // A service that is declared only later may not have recorded this attempt's key.
-            if self.cx.entry.version < Version::DECLARED_FIRST_ATTEMPTS {
+            if version < Version::DECLARED_FIRST_ATTEMPTS {
                 row.first_sent.get_or_insert(granted);
             } else if let Some(declared) = declared
                 && row.first_sent.is_none()

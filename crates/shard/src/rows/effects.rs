@@ -11,6 +11,7 @@ use twinrun_proto::effect::{
     TRANSMIT_TIME, Token, claim_lifetime,
 };
 use twinrun_proto::limits::CLOCK_SKEW;
+use twinrun_proto::version::Version;
 use twinrun_proto::{BuildId, Entity, Extras, Name, NodeId, Timestamp};
 
 /// How long after its timeout an effect whose sender is alive cannot be settled as not performed.
@@ -379,12 +380,17 @@ impl EffectRow {
     }
 
     /// Whether an attempt that is claimed now ends while the service still remembers the first. It may
-    /// have forgotten that before its window was made longer.
-    pub fn fits_window(&self, now: Timestamp, window_s: u64) -> bool {
+    /// have forgotten that before its window was made longer. An attempt by release 0.5 has no recorded
+    /// window, and may have been made before any declaration.
+    pub fn fits_window(&self, now: Timestamp, window_s: u64, version: Version) -> bool {
         let first_window = self
             .extras
             .get(|it| if let EffectExtra::FirstWindow(it) = it { Some(*it) } else { None });
-        let window_s = first_window.map_or(window_s, |first| first.min(window_s));
+        let window_s = match first_window {
+            Some(first) => first.min(window_s),
+            None if version < Version::DECLARED_FIRST_ATTEMPTS => window_s,
+            None => return false,
+        };
         let timeout = self.effect.timeout;
         let ends = now + claim_lifetime(timeout) + TRANSMIT_TIME + 2 * CLOCK_SKEW;
         self.first_sent.is_some_and(|first| ends < first + Duration::from_secs(window_s))

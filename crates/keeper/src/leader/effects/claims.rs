@@ -568,6 +568,6 @@ fn is_timed_out(now: Now, view: &View, row: &EffectRow, held_until: Timestamp) -
 fn deduplication(now: Now, view: &View, row: &EffectRow) -> Option<Deduplication> {
     let window_s = view.policy(&row.effect.service).deduplicates_for_s?;
     let service = row.effect.service.clone();
-    (!row.may_have_happened() || row.fits_window(now.wall, window_s))
+    (!row.may_have_happened() || row.fits_window(now.wall, window_s, view.protocol))
         .then_some(Deduplication { service, window_s })
 }

@@ -381,8 +381,10 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
     let paused = ServicePolicy { paused: true, ..plain };
     let restored = ServicePolicy { paused_by_restore: true, ..paused };
     let deduplicates = |seconds| ServicePolicy { deduplicates_for_s: Some(seconds), ..plain };
-    let in_doubt =
+    let sent_by_old_release =
         EffectRow { maybe_performed: true, first_sent: Some(Timestamp(0)), ..open.clone() };
+    let mut in_doubt = sent_by_old_release.clone();
+    in_doubt.extras.set(EffectExtra::FirstWindow(3600));
     let pausing = EffectRow { not_before: at(5000).wall, ..open.clone() };
     let token =
         Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
@@ -412,6 +414,7 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
         (&inline, paused, false, 30_001, "time out", Some(Paused)),
         (&inline, restored, false, 99_000, "", Some(Paused)),
         (&in_doubt, plain, false, 0, "give up", None),
+        (&sent_by_old_release, deduplicates(3600), false, 0, "give up", None),
         (&in_doubt, deduplicates(60), false, 30_000, "give up", None),
     ] {
         let (name, address, machine, zone, build, versions) = Default::default();

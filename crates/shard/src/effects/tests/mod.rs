@@ -529,3 +529,16 @@ fn the_repeat_of_a_withdrawn_inline_effect_waits_out_its_pause() {
         assert_eq!(case.row().unwrap().not_before, until);
     }
 }
+
+/// Release 0.5 did not record whether the bank was declared to deduplicate at the first attempt.
+#[test]
+fn no_declaration_covers_an_attempt_from_before_the_upgrade() {
+    let (old, new) = (Version::RELEASE_0_5, Version::RELEASE_0_6);
+    for (first, second, requests) in [(old, new, 1), (old, old, 2), (new, new, 2)] {
+        let attempt = if first == old { Claimed(0) } else { Resent(0) };
+        let mut case = Case::play_at(first, false, &[attempt, broke(0)]);
+        case.rig.version = second;
+        case.apply(Resent(1));
+        assert_eq!(case.claims, requests, "at versions {first} and {second}");
+    }
+}
