@@ -2,7 +2,7 @@
 
 use serde::de::IgnoredAny;
 use twinrun_proto::Entity;
-use twinrun_proto::client::{OUTCOME_LOST, STILL_RUNNING};
+use twinrun_proto::client::{MAY_BE_LOST, OUTCOME_LOST, STILL_RUNNING};
 use twinrun_proto::deletion::DEFAULT_KEY;
 use twinrun_proto::outcome::Refusal;
 
@@ -59,7 +59,9 @@ impl Client {
             Ok(None) | Err(Error::Pending(_) | Error::Bounced(_)) => return Ok(rest()),
             Err(Error::Unavailable(why)) if why == STILL_RUNNING => return Ok(rest()),
             // Its repeat is treated as that of any other lost call.
-            Err(Error::Unavailable(why)) if why == OUTCOME_LOST => return Ok(rest()),
+            Err(Error::Unavailable(why)) if why == OUTCOME_LOST || why == MAY_BE_LOST => {
+                return Ok(rest());
+            }
             Ok(Some(Ended::Declined { reason, effects })) if effects.is_empty() => {
                 Error::bad_request(format_args!(
                     "a deletion of {entity} with no key was declined ({reason}); to try again, give a new idempotency key"

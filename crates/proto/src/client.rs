@@ -24,6 +24,9 @@ pub const STILL_RUNNING: &str = "this invocation is still running";
 /// Why a recall, or a limited token's cancellation, is put off until the key has ended again.
 pub const OUTCOME_LOST: &str = "this key has run in commits that a restore or a forced recovery has \
     lost; repeat its request, or ask an operator, and do not use a new key";
+/// Why every request about a key with no outcome is put off after a forced recovery.
+pub const MAY_BE_LOST: &str = "a recovered shard takes no new key until `twinrun recover` has listed the \
+    calls that it has lost; if that command has ended, run it again";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {

@@ -4,13 +4,15 @@
 //! carries the workers' own statements against the request, and every replica checks them.
 
 use twinrun_proto::atomic::Hosted;
+use twinrun_proto::client::OUTCOME_LOST;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::deletion;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::{Incident, Suspect};
-use twinrun_proto::outcome::{Crew, Ending, Outcome};
+use twinrun_proto::outcome::{Crew, Ending, Outcome, Refusal};
 use twinrun_proto::proof::End;
+use twinrun_proto::reach::HandlerId;
 use twinrun_proto::request::{Purpose, Subject};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
@@ -21,7 +23,7 @@ use crate::context::{Halt, ensure};
 use crate::effects::Withdrawn;
 use crate::entry::{Attestors, Candidate, Turn};
 use crate::in_place::SubjectRef;
-use crate::output::Note;
+use crate::output::{AnyStatement, Note};
 use crate::rows::{Strikes, StrikesKey, UncancelledKey, decode};
 use crate::turns::{Turns, check_attestations, check_crew};
 
@@ -150,6 +152,23 @@ impl<'e> Turns<'_, 'e> {
         self.reject(admitted, end)
     }
 
+    /// Turns a client's call away and leaves its key unused.
+    ///
+    /// A deleted entity's refusal is final and says that nothing ran. So a key that has run in lost commits
+    /// is ended instead, as a cancellation would end it. To a deletion that refusal means success.
+    pub fn refuse(&mut self, of: &Admitted, why: Refusal, message: String) -> Result<(), Damaged> {
+        let id = of.subject.id.id;
+        if why == Refusal::Deleted
+            && !of.subject.is_query()
+            && of.handler != Some(HandlerId::of(deletion::HANDLER))
+            && self.cx.tables.has_run_in_lost_commits(id)?
+        {
+            return self.cancel_withdrawn(of, OUTCOME_LOST.into());
+        }
+        self.cx.output.declare(AnyStatement::Refused { id, why, message });
+        Ok(())
+    }
+
     /// Ends the invocation that was suspended on this entity at the cut that this cluster was restored to.
     /// `later_deletion` is the cause of the deletion that the restore repeats.
     pub fn abandon(
@@ -186,14 +205,13 @@ impl<'e> Turns<'_, 'e> {
 mod tests {
     use twinrun_proto::evidence::Testimony;
     use twinrun_proto::incident::Harm;
-    use twinrun_proto::outcome::{Execution, Refusal};
+    use twinrun_proto::outcome::Execution;
     use twinrun_proto::reach::Reach;
     use twinrun_proto::request::Cancellation;
     use twinrun_proto::{MachineId, Seal};
 
     use super::*;
     use crate::entry::{Item, KeyStep};
-    use crate::output::AnyStatement;
     use crate::rig::{Rig, account, attestors, candidate, crew, request, turn};
 
     fn subject(key: &str) -> Subject {

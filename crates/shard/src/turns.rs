@@ -303,9 +303,7 @@ impl<'e> Turns<'_, 'e> {
                     && admitted.send.is_none()
                     && admitted.suspended().is_none() =>
             {
-                let id = admitted.subject.id.id;
-                self.cx.output.declare(AnyStatement::Refused { id, why, message });
-                Ok(())
+                Ok(self.refuse(admitted, why, message)?)
             }
             // Only a restore deletes an entity under an invocation that has begun.
             Ending::Refuse { why: Refusal::Deleted, message } => {

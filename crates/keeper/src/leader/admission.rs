@@ -147,6 +147,12 @@ impl Admission {
                 let key @ KeyId { id, .. } = KeyId::of(&entity, &key);
                 if queues.open.contains(id) || self.arrivals.contains(id) {
                     out.reply(asker, still_running());
+                } else if let Some(reply) = queues.loans.refusal_of_new_key()
+                    && tables.conclusion(&entity, key)?.is_none()
+                    && !tables.has_expired(key)?
+                {
+                    // Only the search can tell an unused key from one whose call is lost.
+                    out.reply(asker, reply);
                 } else {
                     let item = match reach {
                         Some(reach) => {

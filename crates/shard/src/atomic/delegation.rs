@@ -18,7 +18,7 @@ use twinrun_proto::{Entity, InvocationId, TokenId, codec, deletion};
 
 use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
-use crate::output::{AnyStatement, Note};
+use crate::output::Note;
 use crate::rows::{Delegation, DelegationKey, Strikes, StrikesKey, decode};
 use crate::sends::Received;
 use crate::turns::{CommitLogs, Turns};
@@ -153,11 +153,8 @@ impl<'e> Turns<'_, 'e> {
                     && self.cx.tables.is_deleted(&request.subject.entity)? =>
             {
                 let message = format!("{} is deleted", request.subject.entity);
-                self.cx.output.declare(AnyStatement::Refused {
-                    id,
-                    why: Refusal::Deleted,
-                    message,
-                });
+                let admitted = Admitted::new(self.borrow(&request.subject), false, None);
+                self.refuse(&admitted, Refusal::Deleted, message)?;
             }
             (HostedEnd::Withdrawn(reason), Some(_)) => {
                 self.cx.output.note(Note::Withdrawn { id, reason })

@@ -267,6 +267,41 @@ fn the_key_of_a_lost_or_half_done_call_can_be_ended_but_is_never_said_to_be_canc
     }
 }
 
+#[test]
+fn the_repeat_of_a_lost_call_at_a_deleted_entity_is_not_told_that_nothing_ran() {
+    let mut cluster = start(2, false);
+    let ([buyer], [shop]) = (cluster.purses_on(0), cluster.purses_on(1));
+    let pay = |key| Invocation::new(purse(&buyer), "pay", key, &call(&buyer, &shop)).unwrap();
+    cluster.run_to_end(pay("kept"));
+    cluster.recover_after(&buyer, |it| it.run_to_end(pay("k")));
+    let [line] = &cluster.half_done()[..] else { panic!("the call is not listed") };
+    cluster.intervene(line.id, SendAction::Discard);
+    cluster.erase_purse(&buyer);
+    let answer = cluster.ask(PATIENT, [pay("new").into()]).remove(0);
+    assert!(matches!(answer, Err(Error::Refused { .. })), "{answer:?}");
+    let recall = Question::Recall { entity: purse(&buyer), key: "k".into(), reach: None };
+    for question in [pay("k").into(), recall] {
+        let answer = cluster.ask(PATIENT, [question]).remove(0);
+        assert!(matches!(answer, Err(Error::KeyExpired)), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_recovered_shard_calls_no_key_unused_until_the_search_has_ended() {
+    let mut cluster = start(2, false);
+    let ([buyer], [shop]) = (cluster.purses_on(0), cluster.purses_on(1));
+    cluster.pay_by_call("kept", &buyer, &shop);
+    cluster.order_recovery_after(&buyer, |it| it.pay_by_call("lost", &buyer, &shop));
+    let is_answered = |cluster: &mut Cluster, key: &str| {
+        let recall = Question::Recall { entity: purse(&buyer), key: key.into(), reach: None };
+        cluster.ask(PATIENT, [recall]).remove(0).is_ok()
+    };
+    let keys = ["kept", "lost", "unused"];
+    assert_eq!(keys.map(|key| is_answered(&mut cluster, key)), [true, false, false]);
+    cluster.search_for_half_done_calls().unwrap();
+    assert_eq!(keys.map(|key| is_answered(&mut cluster, key)), [true, false, true]);
+}
+
 /// The shop has been paid by the first run. The operator books the debit, which leaves too little for a second.
 #[test]
 #[should_panic(expected = "the caller is only told of a decline")]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use twinrun_proto::atomic::loan::{Parties, Priority};
 use twinrun_proto::atomic::search::Caller;
-use twinrun_proto::client::Reply;
+use twinrun_proto::client::{MAY_BE_LOST, Reply};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::stream::SendId;
@@ -27,8 +27,6 @@ use crate::out::Out;
 
 const PAUSED: &str = "atomic calls wait until `twinrun recover` has listed those that are half \
     done; if that command has ended, run it again";
-const MAY_BE_LOST: &str = "a recovered shard takes no new key until `twinrun recover` has listed the \
-    calls that it has lost; if that command has ended, run it again";
 const HALF_DONE: &str = "a forced recovery has left this call half done; it can run again \
     once an operator has discarded its line in `twinrun sends`";
 
