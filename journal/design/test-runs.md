@@ -371,3 +371,40 @@ The finds came from directed scripts. The record's random runs showed no loss, s
 | The p99 at 240 | 194, over 1% refused, 33 | 34, 19, 20 |
 
 The median of the main figure fell from 210 to 180. That was not traced to any fix, or to the older profile.
+
+## The fourth fixes of release 0.6
+
+All testers were models that had not written the code. The first three had `d241c49d`. The host's load was mostly between 100 and 300.
+
+| Part | Load | Finds | What became of them |
+| --- | --- | --- | --- |
+| A record with real power cuts, full disks, failed syncs and the scrub | 414,498 requests, 1,486 faults and orders, 113 planted errors caught | 2 | Both fixed. They were drafts that kept deleted data |
+| Clients, banks over TLS and HTTP/2, policies and tokens | About 177,000 requests, 400 faults and orders | 4 | All fixed. In three, `cancel` said true of a payment that was made |
+| The operator's tools, S3 and zones | 81,174 requests, 639 stops, 2,839 faults of S3 | 4 | Three fixed. For the fourth, the fix that had brought it was undone |
+| The fixes of recoveries and fences | About 39,000 requests, 400 stops | 4 | All fixed, one in part. One came with a fix |
+| The fixes of archives and of room for payloads | About 207,000 requests, 161 stops | 4 | All fixed, two in part. Three came with a fix |
+| The fixes of lost keys, copies and seeds | 36,761 requests, 746 stops | 3 | All fixed. No tester tried those fixes |
+| The fixes of those finds | About 231,000 requests, 299 stops | 1 | [Open](../bugs/effects/renewed-declaration-covers-a-forgotten-key.md). It pays twice |
+
+The 26 planted bugs of the model, and the 24 others in code that had changed, were all caught at `4ed5a1e8`. The new safeguards have none.
+
+| Commit | Fresh seeds | Failed | What became of them |
+| --- | --- | --- | --- |
+| `d241c49d` | 10,000 from 1004000000 | 4 | Two showed a bug of the product, one of the injected faults and one of the simulated operator. All are fixed |
+| `4ea81a04` | 11,000 from 1005000000 | 7 | Four showed a rehearsal's view, and two the bug above. Those are fixed. One cursor expired early, which is open |
+| `f582fbe5` | 11,000 from 1006000000 | 7 | None is traced. All had a lost split |
+
+Of the last seven, 1006000191, 1006000396, 1006000584 and 1006000788 of `--lost-split --purses` had an order answered with `key_expired`, which a lost call's key now gets.
+A cursor expired early in 1006000875 of that mode, and in 1006000156 of `--lost-split --cold-history`. A recall was not answered in 1006000291 of `--lost-split --spare`.
+
+### What the fixes cost in the end
+
+`852e3042` took turns with release 0.5, with [the same command](#what-the-fixes-cost) and the profile of `5ec9fadc`. All audits were clean, at 3 copies and in a shorter run at 2.
+
+| Measure | With the fixes | Release 0.5 |
+| --- | --- | --- |
+| The highest rate with a p99 within 20 | 120, 120, 150 | 150, 210, 150 |
+| The p99 at 120 | 17, 18, 35 | 15, 17, 16 |
+| Seconds for which the virtual cores waited for the host | 286, 120, 29 | 18, 77, 44 |
+
+The median fell from 150 to 120. The host held back the first two runs of the fixed build, and the first collapsed from 150 on. No cost was traced to a fix.
