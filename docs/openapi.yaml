@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Twinrun
-  version: 0.6.0
+  version: 0.7.0
   description: >-
     Every keeper serves all of this. Each answer carries `Content-Digest` (RFC 9530), and a request's
     is checked if it has one. A batch's stream has a digest in each line instead.

@@ -17,7 +17,7 @@ use twinrun_shard::migration;
 
 const FILE: &str = "manifest.json";
 /// The version of the manifest and of the shards' files. The rows have their own, in each head.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest {

@@ -67,7 +67,7 @@ fn log_after(
     let term = last.term + 1;
     let append = |(index, items)| {
         let write =
-            |data: &mut _| Entry { version: Version::RELEASE_0_6, at, items }.encode_into(data);
+            |data: &mut _| Entry { version: Version::RELEASE_0_7, at, items }.encode_into(data);
         let place = Place { shard, term, index };
         LogWrite::Append(vec![twinrun_replication::entry::build(
             place,

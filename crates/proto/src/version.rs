@@ -11,7 +11,8 @@
 //! | 5 | Release 0.3. Its links are not spoken, and its entries are still applied. |
 //! | 6 | Release 0.4. Its links are not spoken, and its entries are still applied. |
 //! | 7 | Release 0.5. Its links are not spoken, and its entries are still applied. |
-//! | 8 | The first that later builds can roll from. |
+//! | 8 | Release 0.6. Its links are not spoken, and its entries are still applied. |
+//! | 9 | The first that later builds can roll from. |
 
 use std::fmt;
 
@@ -26,8 +27,9 @@ impl Version {
     pub const RELEASE_0_3: Self = Self(5);
     pub const RELEASE_0_4: Self = Self(6);
     pub const RELEASE_0_5: Self = Self(7);
-    /// What a cluster of an earlier version becomes when its keepers start again after a full stop.
     pub const RELEASE_0_6: Self = Self(8);
+    /// What a cluster of an earlier version becomes when its keepers start again after a full stop.
+    pub const RELEASE_0_7: Self = Self(9);
 }
 
 /// The version from which each rule holds. An older entry must give the rows that it gave then.
@@ -168,7 +170,7 @@ pub struct Versions {
 
 impl Versions {
     pub const OF_THIS_BUILD: Self =
-        Self { oldest: Version::RELEASE_0_6, newest: Version::RELEASE_0_6 };
+        Self { oldest: Version::RELEASE_0_7, newest: Version::RELEASE_0_7 };
 
     /// As the next build will have them, for rehearsing an upgrade.
     #[must_use]
@@ -196,7 +198,7 @@ impl Versions {
             _ if self.includes(cluster) => return Ok(()),
             // Each of these came with a full stop, whose joins the directory's log may still hold.
             _ if cluster >= Version::RELEASE_0_2
-                && (Version::RELEASE_0_3.0..=Version::RELEASE_0_6.0)
+                && (Version::RELEASE_0_3.0..=Version::RELEASE_0_7.0)
                     .map(Version)
                     .any(|stop| cluster < stop && self.includes(stop)) =>
             {

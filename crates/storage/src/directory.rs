@@ -17,7 +17,7 @@ use crate::{Error, Result};
 ///
 /// Format 3 adds the history table to the manifest. Format 6 adds the salts of linked runs. Every format also
 /// keeps earlier releases from opening logs and rows that they cannot read.
-pub const FORMAT: u32 = 7;
+pub const FORMAT: u32 = 8;
 /// The first format that was released.
 pub const OLDEST_FORMAT: u32 = 2;
 
