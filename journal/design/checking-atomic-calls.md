@@ -1,7 +1,7 @@
 # Checking atomic calls from outside
 
 **The problem.** The checks of `twinrun chaos` looked at one account at a time. Two payments that each come first on a different account leave every account's own
-history sound, and so does a read of half a payment. The doctored records in `testing/check/tests/atomic.rs` show that: the older checks pass them.
+history sound, and so does a read of half a payment. The doctored records in `crates/check/tests/atomic.rs` show that: the older checks pass them.
 
 ## How to find the order
 

@@ -11,4 +11,4 @@ The boundary is a filter on system calls, and a store to memory makes none. Thes
 | Refusing the `futex` call that wakes the other thread | Every lock needs it, and the message is in the channel before that call. |
 | Running handlers in a forked process, with no other threads and with shared mappings removed | This would work. It puts a process boundary into every lookup and thread of the worker, and a handler that logs through a thread would hang. It was not built. |
 
-`a_handler_cannot_act_through_a_thread_that_main_started` in `testing/specimens/tests/boundary.rs` shows the bug, and is expected to fail.
+`a_handler_cannot_act_through_a_thread_that_main_started` in `crates/specimens/tests/boundary.rs` shows the bug, and is expected to fail.
