@@ -8,5 +8,5 @@ was rejected, as those may be 4 s old.
 
 It delays a timer by about the time that a pong takes to arrive. Replicas still check only the 5 s.
 
-Tests: `a_timer_that_is_due_only_by_a_fast_clock_waits` in `crates/keeper/src/leader/timers.rs`, and `a_keeper_sees_how_far_its_clock_leads_even_within_the_tolerance` in
+Tests: `a_timer_that_is_due_only_by_a_fast_clock_waits` in `crates/keeper/src/leader/background/timers.rs`, and `a_keeper_sees_how_far_its_clock_leads_even_within_the_tolerance` in
 `crates/scheduler/src/tests/stalls.rs`.

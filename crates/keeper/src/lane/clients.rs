@@ -79,7 +79,7 @@ impl Lane {
             (Ok(()), _) => self.ask_leader(
                 asker,
                 self.env.view.shard_of(ask.entity()),
-                |leader, env, _, tables, out| leader.handle_call(env, (asker, ask), tables, out),
+                |leader, env, _, tables, out| leader.handle_call(env, asker, ask, tables, out),
             ),
             (Err(error), EntityAsk::Invoke(request)) => {
                 let refusal = Reply::refused(Refusal::BadRequest, error.to_string());
@@ -109,7 +109,7 @@ impl Lane {
             AdminAsk::Shard(shard, ask) => {
                 return self.ask_leader(asker, shard, |leader, env, _, tables, out| {
                     leader.audit(asker, operation);
-                    leader.handle_operator(env, (asker, ask, sender), tables, out)
+                    leader.handle_operator(env, asker, ask, sender, tables, out)
                 });
             }
             AdminAsk::Backup(cut, shard, ask) => {

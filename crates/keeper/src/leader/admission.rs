@@ -20,16 +20,15 @@ use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::arrivals::Arrivals;
 use super::budget::Budget;
+use super::context::Context;
 use super::key_expiry::{KeyExpiry, too_early};
 use super::padded_keys;
-use super::proposal::Proposal;
 use super::questions::{out_of_reach, still_running};
-use super::queues::{Queues, turn_away};
+use super::queues::Queues;
 use super::timing::EASE_IN_FOR;
 use super::waiting_calls::WaitingCalls;
 use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::Out;
 
 /// How many callers may wait on one ID. Any more are told to ask again.
 const ASKERS: usize = 1024;
@@ -81,78 +80,70 @@ impl Admission {
 
     pub fn handle(
         &mut self,
-        env: &Env,
-        (asker, ask): (Asker, EntityAsk),
-        tables: &mut Tables,
-        (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
-        out: &mut Out,
+        cx: &mut Context,
+        asker: Asker,
+        ask: EntityAsk,
     ) -> Result<(), Damaged> {
         if let EntityAsk::Recall { entity, key, reach, .. }
         | EntityAsk::Cancel(Cancellation { entity, key, .. }, reach, _) = &ask
         {
             if let Some(reach) = reach
-                && let Some(slot) = queues.open.find(InvocationId::of(entity, key))
-                && !reach.covers(queues.open[slot].request.handler())
+                && let Some(slot) = cx.queues.open.find(InvocationId::of(entity, key))
+                && !reach.covers(cx.queues.open[slot].request.handler())
             {
                 // A cancellation that was confirmed is confirmed again once this call has ended.
-                let row = tables.key_row(entity, KeyId::of(entity, key))?;
+                let row = cx.tables.key_row(entity, KeyId::of(entity, key))?;
                 let is_cancelled = row.is_some_and(|it| it.bars(&reach.handlers));
-                out.reply(asker, if is_cancelled { still_running() } else { out_of_reach() });
+                cx.out.reply(asker, if is_cancelled { still_running() } else { out_of_reach() });
                 return Ok(());
             }
-            if padded_keys::answer(
-                env,
-                (asker, reach.is_some()),
-                (entity, key),
-                (queues, tables),
-                proposal,
-                out,
-            )? {
+            if padded_keys::answer(cx, asker, reach.is_some(), entity, key)? {
                 return Ok(());
             }
             let date = date_of(key);
             if let Some(doubt) = self.expiry.doubt(date) {
-                out.reply(asker, doubt);
+                cx.out.reply(asker, doubt);
                 return Ok(());
             }
-            self.expiry.refuses((date, queues.view.retention), tables, proposal)?;
-            self.withdraw_expired(env, tables, (queues, budget, proposal), out)?;
+            self.expiry.refuses(date, cx.queues.view.retention, cx.tables, cx.proposal)?;
+            self.withdraw_expired(cx)?;
         }
         match ask {
             EntityAsk::Invoke(request) => match check(&request) {
                 // Not `Overloaded`, which would say of a repeated key that it never started.
-                Ok(()) if self.arrivals.is_behind(env.now.moment) => {
+                Ok(()) if self.arrivals.is_behind(cx.now()) => {
                     let message = "too many calls wait for the disk to find their keys".into();
-                    out.reply(asker, Reply::Unavailable { message });
+                    cx.out.reply(asker, Reply::Unavailable { message });
                 }
                 Ok(()) => self.arrivals.push(asker, request),
-                Err(refusal) => out.refuse(asker, request.seal(), *refusal),
+                Err(refusal) => cx.out.refuse(asker, request.seal(), *refusal),
             },
             EntityAsk::ReadAll { entities, nonce } => {
-                queues.read_all(env, asker, (entities, nonce), out)
+                cx.queues.read_all(cx.env, asker, (entities, nonce), cx.out)
             }
-            EntityAsk::Read { entity, nonce } if queues.loans.is_lent(&entity) => {
-                out.counters.reads += 1;
+            EntityAsk::Read { entity, nonce } if cx.queues.loans.is_lent(&entity) => {
+                cx.out.counters.reads += 1;
                 let (bytes, read) =
-                    (tables.state_size(&entity)?, Item::Read { entity: entity.clone(), nonce });
-                queues.loans.ask_when_back(env, entity, ((asker, bytes), read), out);
+                    (cx.tables.state_size(&entity)?, Item::Read { entity: entity.clone(), nonce });
+                cx.queues.loans.ask_when_back(cx.env, entity, ((asker, bytes), read), cx.out);
             }
             EntityAsk::Read { entity, nonce } => {
-                if proposal.questions.admit(env, asker, tables.state_size(&entity)?, out) {
-                    out.counters.reads += 1;
-                    proposal.push(Item::Read { entity, nonce });
+                let bytes = cx.tables.state_size(&entity)?;
+                if cx.proposal.questions.admit(cx.env, asker, bytes, cx.out) {
+                    cx.out.counters.reads += 1;
+                    cx.proposal.push(Item::Read { entity, nonce });
                 }
             }
             EntityAsk::Recall { entity, key, nonce, reach } => {
                 let key @ KeyId { id, .. } = KeyId::of(&entity, &key);
-                if queues.open.contains(id) || self.arrivals.contains(id) {
-                    out.reply(asker, still_running());
-                } else if let Some(reply) = queues.loans.refusal_of_new_key()
-                    && tables.conclusion(&entity, key)?.is_none()
-                    && !tables.has_expired(key)?
+                if cx.queues.open.contains(id) || self.arrivals.contains(id) {
+                    cx.out.reply(asker, still_running());
+                } else if let Some(reply) = cx.queues.loans.refusal_of_new_key()
+                    && cx.tables.conclusion(&entity, key)?.is_none()
+                    && !cx.tables.has_expired(key)?
                 {
                     // Only the search can tell an unused key from one whose call is lost.
-                    out.reply(asker, reply);
+                    cx.out.reply(asker, reply);
                 } else {
                     let item = match reach {
                         Some(reach) => {
@@ -160,29 +151,39 @@ impl Admission {
                         }
                         None => Item::recall(entity, key, nonce),
                     };
-                    if proposal.questions.admit_recall(env, (asker, key), tables, out)? {
-                        proposal.push(item);
+                    if cx.proposal.questions.admit_recall(
+                        cx.env,
+                        (asker, key),
+                        cx.tables,
+                        cx.out,
+                    )? {
+                        cx.proposal.push(item);
                     }
                 }
             }
             EntityAsk::Cancel(cancellation, reach, nonce) => {
                 let key = cancellation.key_id();
                 if let Some(reply) =
-                    too_early(env, key.date).or_else(|| queues.loans.refusal_of_new_key())
-                    && !queues.open.contains(key.id)
-                    && tables.conclusion(&cancellation.entity, key)?.is_none()
+                    too_early(cx.env, key.date).or_else(|| cx.queues.loans.refusal_of_new_key())
+                    && !cx.queues.open.contains(key.id)
+                    && cx.tables.conclusion(&cancellation.entity, key)?.is_none()
                 {
-                    out.reply(asker, reply);
-                } else if proposal.questions.admit_recall(env, (asker, key), tables, out)? {
+                    cx.out.reply(asker, reply);
+                } else if cx.proposal.questions.admit_recall(
+                    cx.env,
+                    (asker, key),
+                    cx.tables,
+                    cx.out,
+                )? {
                     let is_for_all = reach.is_none();
-                    proposal.push(match reach {
+                    cx.proposal.push(match reach {
                         Some(reach) => {
                             Item::Keys(KeyStep::CancelWithin { cancellation, nonce, reach })
                         }
                         None => Item::Cancel(cancellation),
                     });
-                    proposal.note_ending(key.id);
-                    withdraw(env, (key, is_for_all), tables, (queues, budget, proposal), out)?;
+                    cx.proposal.note_ending(key.id);
+                    withdraw(cx, key, is_for_all)?;
                 }
             }
         }
@@ -190,91 +191,80 @@ impl Admission {
     }
 
     /// Admits arrivals as far as the budget allows. Their IDs are looked up together.
-    pub fn poll(
-        &mut self,
-        env: &Env,
-        (scheduler, tables): (&mut Scheduler, &mut Tables),
-        (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
-        out: &mut Out,
-    ) -> Result<(), Damaged> {
-        let retention = queues.view.retention;
-        let open_dates = queues.open.requests().filter_map(|request| request.key_id().date);
-        self.expiry.poll(env, scheduler, (open_dates, retention), tables, proposal)?;
-        for (id, reply) in self.waiting.poll(env, (queues, budget)) {
-            out.counters.overloaded += u64::from(matches!(*reply, Reply::Overloaded));
-            turn_away(id, (&reply, String::new()), (queues, budget, proposal), out);
+    pub fn poll(&mut self, cx: &mut Context, scheduler: &Scheduler) -> Result<(), Damaged> {
+        let retention = cx.queues.view.retention;
+        let open_dates = cx.queues.open.requests().filter_map(|request| request.key_id().date);
+        self.expiry.poll(cx.env, scheduler, open_dates, retention, cx.tables, cx.proposal)?;
+        for (id, reply) in self.waiting.poll(cx.env, cx.queues, cx.budget) {
+            cx.out.counters.overloaded += u64::from(matches!(*reply, Reply::Overloaded));
+            cx.turn_away(id, &reply, String::new());
         }
-        let count = portion(env.now.moment - self.took_office, self.arrivals.poll(env, tables)?);
+        let count = portion(cx.now() - self.took_office, self.arrivals.poll(cx.env, cx.tables)?);
         let mut rest = self.arrivals.take(count);
         while rest.len() > 0 {
             let chunk = rest.as_slice().iter().take(WARM_KEYS);
             let keys: SmallVec<[_; WARM_KEYS]> = chunk.map(|(_, it)| it.key_id()).collect();
-            tables.warm_conclusions(keys.iter().copied());
+            cx.tables.warm_conclusions(keys.iter().copied());
             for (key, (asker, request)) in keys.into_iter().zip(rest.by_ref()) {
                 let (id, seal, mut needs_exemption) = (key.id, request.seal(), None);
-                if let Some(slot) = queues.open.find(id) {
-                    let open = &mut queues.open[slot];
+                if let Some(slot) = cx.queues.open.find(id) {
+                    let open = &mut cx.queues.open[slot];
                     // Whoever joins is given the outcome, and this caller's token may not reach that handler.
                     if open.askers.len() >= ASKERS || open.request.kind() != request.kind() {
-                        out.reply(asker, still_running());
+                        cx.out.reply(asker, still_running());
                     } else if open.askers.contains(&(asker, seal)) {
-                        out.refuse(asker, seal, Reply::Joined);
+                        cx.out.refuse(asker, seal, Reply::Joined);
                     } else {
                         open.askers.push((asker, seal));
                     }
-                } else if proposal.ending.contains_key(&id)
-                    || is_used(&request, tables, &mut needs_exemption)?
-                    || self.expiry.refuses((key.date, retention), tables, proposal)?
+                } else if cx.proposal.ending.contains_key(&id)
+                    || is_used(&request, cx.tables, &mut needs_exemption)?
+                    || self.expiry.refuses(key.date, retention, cx.tables, cx.proposal)?
                 {
-                    repeat(env, (asker, seal), &request, tables, proposal, out)?;
-                } else if let Some(padded) = padded_keys::of_request(env, &request, queues, tables)?
+                    repeat(cx, asker, seal, &request)?;
+                } else if let Some(padded) =
+                    padded_keys::of_request(cx.env, &request, cx.queues, cx.tables)?
                 {
-                    if queues.open.contains(InvocationId::of(request.entity(), &padded)) {
-                        out.reply(asker, still_running());
+                    if cx.queues.open.contains(InvocationId::of(request.entity(), &padded)) {
+                        cx.out.reply(asker, still_running());
                         continue;
                     }
                     let unpad = Item::Unpad { request: request.decode().into(), padded };
-                    proposal.push_sized(unpad, request.body_bytes());
-                    repeat(env, (asker, seal), &request, tables, proposal, out)?;
-                    proposal.note_ending(id);
-                } else if let Some(refusal) = queues.loans.refusal_if_lost(&request) {
-                    out.reply(asker, refusal);
+                    cx.proposal.push_sized(unpad, request.body_bytes());
+                    repeat(cx, asker, seal, &request)?;
+                    cx.proposal.note_ending(id);
+                } else if let Some(refusal) = cx.queues.loans.refusal_if_lost(&request) {
+                    cx.out.reply(asker, refusal);
                 } else if let Some(objection) =
-                    self.expiry.objection(env, (&request, key.date), retention)
+                    self.expiry.objection(cx.env, &request, key.date, retention)
                     && !request.is_query()
                 {
-                    proposal.refuse_once_proven(asker, seal, objection, out);
+                    cx.proposal.refuse_once_proven(asker, seal, objection, cx.out);
                 } else if let Err(refusal) =
-                    self.waiting.admit(env, (asker, request), (queues, budget))
+                    self.waiting.admit(cx.env, asker, request, cx.queues, cx.budget)
                 {
-                    out.counters.overloaded += u64::from(matches!(
+                    cx.out.counters.overloaded += u64::from(matches!(
                         *refusal,
                         Reply::Full | Reply::EntityFull | Reply::Overloaded
                     ));
-                    proposal.refuse(asker, seal, *refusal, out);
+                    cx.proposal.refuse(asker, seal, *refusal, cx.out);
                 } else if let Some(request) = needs_exemption {
                     let bytes = request.body.len();
-                    proposal.push_sized(Item::Keys(KeyStep::Exempt(request)), bytes);
+                    cx.proposal.push_sized(Item::Keys(KeyStep::Exempt(request)), bytes);
                 }
             }
         }
         drop(rest);
-        self.withdraw_expired(env, tables, (queues, budget, proposal), out)
+        self.withdraw_expired(cx)
     }
 
     /// Ends the open calls that the floor has passed, since a turn of theirs would be void.
-    fn withdraw_expired(
-        &mut self,
-        env: &Env,
-        tables: &mut Tables,
-        (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
-        out: &mut Out,
-    ) -> Result<(), Damaged> {
+    fn withdraw_expired(&mut self, cx: &mut Context) -> Result<(), Damaged> {
         let Some(floor) = self.expiry.take_risen_floor() else { return Ok(()) };
-        let keys = queues.open.requests().map(|request| request.key_id());
+        let keys = cx.queues.open.requests().map(|request| request.key_id());
         let expired = keys.filter(|key| key.date.is_some_and(|date| date < floor));
         for call in Vec::from_iter(expired) {
-            withdraw(env, (call, true), tables, (queues, budget, proposal), out)?;
+            withdraw(cx, call, true)?;
         }
         Ok(())
     }
@@ -303,39 +293,34 @@ fn token_of(request: &EncodedRequest) -> Option<HandlerId> {
 }
 
 /// Closes a call that has logged no turn, and has the log say what its callers hear.
-fn withdraw(
-    env: &Env,
-    (key, is_for_all): (KeyId, bool),
-    tables: &mut Tables,
-    (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
-    out: &mut Out,
-) -> Result<(), Damaged> {
+fn withdraw(cx: &mut Context, key: KeyId, is_for_all: bool) -> Result<(), Damaged> {
     // Its callers get its outcome from its own entry. A later one may drop its row.
-    if queues.open.find(key.id).is_some_and(|slot| queues.open[slot].has_ended) {
+    if cx.queues.open.find(key.id).is_some_and(|slot| cx.queues.open[slot].has_ended) {
         return Ok(());
     }
-    let call =
-        if is_for_all { queues.withdraw(key.id) } else { queues.withdraw_keeping_strikes(key.id) };
+    let call = if is_for_all {
+        cx.queues.withdraw(key.id)
+    } else {
+        cx.queues.withdraw_keeping_strikes(key.id)
+    };
     let Some(call) = call else { return Ok(()) };
-    budget.release(call.permit);
+    cx.budget.release(call.permit);
     let mut askers = call.askers.into_iter();
-    askers.try_for_each(|asker| repeat(env, asker, &call.request, tables, proposal, out))
+    askers.try_for_each(|(asker, seal)| repeat(cx, asker, seal, &call.request))
 }
 
 /// Has the log answer a caller whose key is used or has expired.
 fn repeat(
-    env: &Env,
-    (asker, seal): (Asker, Seal),
+    cx: &mut Context,
+    asker: Asker,
+    seal: Seal,
     request: &EncodedRequest,
-    tables: &mut Tables,
-    proposal: &mut Proposal,
-    out: &mut Out,
 ) -> Result<(), Damaged> {
     let (entity, key) = (request.entity().clone(), request.key_id());
     let (handler, token) = (HandlerId::of(request.handler()), token_of(request));
     let step = KeyStep::Repeat { entity, key, request: seal, handler, token };
-    if proposal.questions.admit_recall(env, (asker, key), tables, out)? {
-        proposal.push(Item::Keys(step));
+    if cx.proposal.questions.admit_recall(cx.env, (asker, key), cx.tables, cx.out)? {
+        cx.proposal.push(Item::Keys(step));
     }
     Ok(())
 }

@@ -34,7 +34,8 @@ impl Fences {
     pub fn log(
         &mut self,
         env: &Env,
-        (asker, sealed): (Asker, Sealed<(Fence, Duration)>),
+        asker: Asker,
+        sealed: Sealed<(Fence, Duration)>,
         proposal: &mut Proposal,
         out: &mut Out,
     ) {

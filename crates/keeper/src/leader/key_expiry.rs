@@ -67,7 +67,8 @@ impl KeyExpiry {
         &mut self,
         env: &Env,
         scheduler: &Scheduler,
-        (open_dates, retention): (impl Iterator<Item = Date>, Retention),
+        open_dates: impl Iterator<Item = Date>,
+        retention: Retention,
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<(), Damaged> {
@@ -105,7 +106,8 @@ impl KeyExpiry {
     #[inline]
     pub fn refuses(
         &mut self,
-        (date, retention): (Option<Date>, Retention),
+        date: Option<Date>,
+        retention: Retention,
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<bool, Damaged> {
@@ -138,7 +140,8 @@ impl KeyExpiry {
     pub fn objection(
         &self,
         env: &Env,
-        (request, date): (&EncodedRequest, Option<Date>),
+        request: &EncodedRequest,
+        date: Option<Date>,
         retention: Retention,
     ) -> Option<Reply> {
         if date.is_none() && retention.refuse_undated_keys && !request.is_deletion() {

@@ -22,8 +22,10 @@ pub struct Draft {
 
 pub fn draft(
     env: &Env,
-    (ask, nonce): (ListAsk, Seal),
-    (effects, view): (&Effects, &View),
+    ask: ListAsk,
+    nonce: Seal,
+    effects: &Effects,
+    view: &View,
     tables: &mut Tables,
 ) -> Result<Draft, Damaged> {
     let late_before = Timestamp(env.wall().0.saturating_sub(LIST_SEND_AFTER.as_micros() as u64));

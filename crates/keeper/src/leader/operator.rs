@@ -15,27 +15,26 @@ use twinrun_shard::history::ANSWER_BYTES;
 use twinrun_shard::rows::QueuedKey;
 use twinrun_shard::{Tables, check_closing, check_settlement};
 
-use super::censuses::Censuses;
+use super::background::Background;
+use super::context::Context;
 use super::effects::{Effects, handle_brought_report};
-use super::feed_watchers::FeedWatchers;
 use super::invocation::Stage;
 use super::listing::{Draft, draft};
-use super::names::NameScans;
 use super::proposal::Proposal;
 use super::questions::put_off;
-use super::queues::Queues;
 use crate::asker::Asker;
 use crate::env::Env;
 use crate::out::Out;
 
 pub fn handle(
-    env: &Env,
-    (asker, ask, nonce): (Asker, ShardAsk, Seal),
-    tables: &mut Tables,
-    (effects, queues, proposal): (&Effects, &mut Queues, &mut Proposal),
-    (watchers, name_scans, censuses): (&mut FeedWatchers, &mut NameScans, &mut Censuses),
-    out: &mut Out,
+    cx: &mut Context,
+    asker: Asker,
+    ask: ShardAsk,
+    nonce: Seal,
+    effects: &Effects,
+    background: &mut Background,
 ) -> Result<(), Damaged> {
+    let Context { env, tables, out, queues, proposal, .. } = cx;
     // These take the lane's time before they are admitted.
     let has_room = match &ask {
         ShardAsk::List(ask @ ListAsk::Page { .. }) if ask.shows_commits() => {
@@ -53,7 +52,7 @@ pub fn handle(
     let answer = match ask {
         ShardAsk::List(ask) => {
             let Draft { question, answer, cost_in_bytes } =
-                draft(env, (ask, nonce), (effects, &queues.view), tables)?;
+                draft(env, ask, nonce, effects, &queues.view, tables)?;
             let asker = (asker, cost_in_bytes);
             let needs_parts = match &answer {
                 AdminAnswer::Effect(effect) => queues.loans.is_lent(&effect.entity),
@@ -66,8 +65,8 @@ pub fn handle(
             return Ok(());
         }
         ShardAsk::Estimate(ask) => {
-            let draft = draft(env, (ask, nonce), (effects, &queues.view), tables)?;
-            answer_after_barrier(env, (asker, draft.cost_in_bytes), draft.answer, proposal, out);
+            let draft = draft(env, ask, nonce, effects, &queues.view, tables)?;
+            answer_after_barrier(env, asker, draft.cost_in_bytes, draft.answer, proposal, out);
             return Ok(());
         }
         ShardAsk::Intervene(sealed) => match sealed.clone().open() {
@@ -135,8 +134,8 @@ pub fn handle(
                 out.reply(asker, Reply::Garbled);
                 return Ok(());
             };
-            let office = (env.now.moment, proposal.term);
-            AdminAnswer::Census(censuses.page(office, (census, after), tables)?)
+            let (now, term) = (env.now.moment, proposal.term);
+            AdminAnswer::Census(background.censuses.page(now, term, census, after, tables)?)
         }
         ShardAsk::Resumptions(build) => {
             let layout = tables.layout()?;
@@ -194,7 +193,9 @@ pub fn handle(
             proposal.ask(env, (asker, 0), Item::LastCut(sealed.into()), out);
             return Ok(());
         }
-        ShardAsk::WatchFeed(seen) => return watchers.add(env, asker, seen, tables, out),
+        ShardAsk::WatchFeed(seen) => {
+            return background.feed_watchers.add(env, asker, seen, tables, out);
+        }
         ShardAsk::Report(report) => {
             handle_brought_report(env, asker, report, proposal, out);
             return Ok(());
@@ -204,7 +205,7 @@ pub fn handle(
             return Ok(());
         }
         ShardAsk::Names(ask) => {
-            let names = name_scans.answer(env, ask, proposal.term, tables)?;
+            let names = background.name_scans.answer(env, ask, proposal.term, tables)?;
             let starts_scan = matches!(names, NamesAnswer::CaughtUp(_));
             let answer = AdminAnswer::Names(Sealed::new(names));
             // A scan that began after a barrier has all that a listing promises, whoever leads by now.
@@ -247,14 +248,15 @@ pub fn handle(
         }
     };
     let bytes = codec::with_encoded(&answer, <[u8]>::len);
-    answer_after_barrier(env, (asker, bytes), answer, proposal, out);
+    answer_after_barrier(env, asker, bytes, answer, proposal, out);
     Ok(())
 }
 
 /// This leader may have been deposed. Only the proof of a later entry shows that it was not.
 fn answer_after_barrier(
     env: &Env,
-    (asker, bytes): (Asker, usize),
+    asker: Asker,
+    bytes: usize,
     answer: AdminAnswer,
     proposal: &mut Proposal,
     out: &mut Out,

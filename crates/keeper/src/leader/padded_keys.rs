@@ -8,12 +8,11 @@ use twinrun_proto::{Entity, InvocationId, Name};
 use twinrun_shard::entry::Item;
 use twinrun_shard::{Tables, paddings_of};
 
-use super::proposal::Proposal;
+use super::context::Context;
 use super::questions::{out_of_reach, still_running};
 use super::queues::Queues;
 use crate::asker::Asker;
 use crate::env::Env;
-use crate::out::Out;
 
 /// The key with spaces round it under which release 0.1 began this request, if it did.
 pub fn of_request(
@@ -43,29 +42,28 @@ pub fn ids(env: &Env, request: &EncodedRequest) -> impl Iterator<Item = KeyId> {
 /// Answers a recall or a cancellation whose key is used only under another spelling, and says
 /// whether it did.
 pub fn answer(
-    env: &Env,
-    (asker, is_limited): (Asker, bool),
-    (entity, key): (&Entity, &str),
-    (queues, tables): (&Queues, &mut Tables),
-    proposal: &mut Proposal,
-    out: &mut Out,
+    cx: &mut Context,
+    asker: Asker,
+    is_limited: bool,
+    entity: &Entity,
+    key: &str,
 ) -> Result<bool, Damaged> {
     let plain = KeyId::of(entity, key);
-    for padded in spellings(env, key) {
+    for padded in spellings(cx.env, key) {
         let spelt @ KeyId { id, .. } = KeyId::of(entity, &padded);
-        let is_open = queues.open.contains(id);
-        if !is_open && tables.conclusion(entity, spelt)?.is_none() {
+        let is_open = cx.queues.open.contains(id);
+        if !is_open && cx.tables.conclusion(entity, spelt)?.is_none() {
             continue;
         }
-        if queues.open.contains(plain.id) || tables.conclusion(entity, plain)?.is_some() {
+        if cx.queues.open.contains(plain.id) || cx.tables.conclusion(entity, plain)?.is_some() {
             break;
         } else if is_limited {
-            out.reply(asker, out_of_reach());
+            cx.out.reply(asker, out_of_reach());
         } else if is_open {
-            out.reply(asker, still_running());
+            cx.out.reply(asker, still_running());
         } else {
             let item = Item::RecallPadded { entity: entity.clone(), padded };
-            proposal.ask(env, (asker, tables.size_of(&id)?), item, out);
+            cx.proposal.ask(cx.env, (asker, cx.tables.size_of(&id)?), item, cx.out);
         }
         return Ok(true);
     }

@@ -98,7 +98,9 @@ impl ShardPolicies {
     pub fn log(
         &mut self,
         env: &Env,
-        (asker, token, sealed): (Asker, Option<TokenId>, Sealed<Policies>),
+        asker: Asker,
+        token: Option<TokenId>,
+        sealed: Sealed<Policies>,
         proposal: &mut Proposal,
         out: &mut Out,
     ) {

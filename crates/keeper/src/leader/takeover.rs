@@ -11,8 +11,7 @@ use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::LostSinceKey;
 
-use super::proposal::Proposal;
-use crate::env::Env;
+use super::context::Context;
 
 /// An item that was damaged on its way is void, so it is proposed until the rows show it.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
@@ -30,12 +29,8 @@ impl Takeover {
         Ok(Self { is_awaited, propose_at: Moment::default() })
     }
 
-    pub fn poll(
-        &mut self,
-        env: &Env,
-        tables: &mut Tables,
-        proposal: &mut Proposal,
-    ) -> Result<(), Damaged> {
+    pub fn poll(&mut self, cx: &mut Context) -> Result<(), Damaged> {
+        let Context { env, tables, proposal, .. } = cx;
         self.is_awaited = self.is_awaited && tables.get(&LostSinceKey)?.is_some();
         if let Some(time) = env.witnessed.filter(|_| self.is_awaited)
             && env.now.moment >= self.propose_at

@@ -17,7 +17,9 @@ use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{Awaited, Hold, HoldKey, Parked, Queued, QueuedKey, Retry, Suspended};
 
+use super::background::Background;
 use super::budget::{Amount, Budget, Class, STARTS_IN_A_FLUSH};
+use super::context::Core;
 use super::effects::Effects;
 use super::operator;
 use super::proposal::Proposal;
@@ -138,8 +140,7 @@ fn order_a_bounce(mut book: Book) -> (Queues, Proposal) {
     book.insert(&QueuedKey(id), &Queued { id, send, since: Timestamp(0), parked: None });
     let (env, mut state) = keeper_with(book);
     let tables = &mut state.tables;
-    let (mut queues, mut proposal) = (load(&env, tables).0, Proposal::new(STREAM.to, 1));
-    let effects = Effects::load(&env, (STREAM.to, 1), tables).unwrap();
+    let (mut queues, proposal) = (load(&env, tables).0, Proposal::new(STREAM.to, 1));
     queues.add_stored_send(env.now.moment, tables.get(&QueuedKey(id)).unwrap().unwrap());
     queues
         .dispatch(&env, &mut Budget::new(&env.config.tuning), &mut scheduler_of(&env), tables)
@@ -147,19 +148,17 @@ fn order_a_bounce(mut book: Book) -> (Queues, Proposal) {
 
     let order =
         Intervention { id, action: SendAction::Bounce, by: "ops".into(), note: "slow".into() };
-    let asked = (Asker::Nobody, ShardAsk::Intervene(Sealed::new(order)), Default::default());
-    let (parts, out) =
-        ((&effects, &mut queues, &mut proposal), &mut Out::new(&env.config, env.view.clone()));
-    operator::handle(
-        &env,
-        asked,
-        tables,
-        parts,
-        (&mut Default::default(), &mut Default::default(), &mut Default::default()),
-        out,
-    )
-    .unwrap();
-    (queues, proposal)
+    let mut core = Core { queues, budget: Budget::new(&env.config.tuning), proposal };
+    ask_as_operator(&env, &mut core, tables, ShardAsk::Intervene(Sealed::new(order)));
+    (core.queues, core.proposal)
+}
+
+fn ask_as_operator(env: &Env, core: &mut Core, tables: &mut Tables, ask: ShardAsk) {
+    let effects = Effects::load(env, STREAM.to, 1, tables).unwrap();
+    let mut background = Background::load(env, tables).unwrap();
+    let out = &mut Out::new(&env.config, env.view.clone());
+    let (cx, nonce) = (&mut core.context(env, tables, out), Default::default());
+    operator::handle(cx, Asker::Nobody, ask, nonce, &effects, &mut background).unwrap();
 }
 
 #[test]
@@ -237,12 +236,12 @@ fn a_burst_starts_over_several_flushes_and_none_of_it_is_refused() {
     let mut waiting = WaitingCalls::default();
     let burst = 2 * STARTS_IN_A_FLUSH + 1;
     for number in 0..burst as u64 {
-        let call = (Asker::Nobody, EncodedRequest::new(&payout_by_call(number)));
-        waiting.admit(&env, call, (&mut queues, &mut budget)).unwrap();
+        let call = EncodedRequest::new(&payout_by_call(number));
+        waiting.admit(&env, Asker::Nobody, call, &mut queues, &mut budget).unwrap();
     }
     let mut started = vec![budget.in_use(Class::Call).count];
     while waiting.has_ready(&env, &queues, &budget) {
-        assert!(waiting.poll(&env, (&mut queues, &mut budget)).is_empty());
+        assert!(waiting.poll(&env, &mut queues, &mut budget).is_empty());
         started.push(budget.in_use(Class::Call).count);
     }
     assert_eq!(started, [STARTS_IN_A_FLUSH, 2 * STARTS_IN_A_FLUSH, burst]);
@@ -263,8 +262,8 @@ fn started_of_300(call: impl Fn(u64) -> Request, results: &[usize]) -> usize {
         budget.payloads.note_ended(&EncodedRequest::new(&call(0)), &end);
     }
     for number in 0..300 {
-        let call = (Asker::Nobody, EncodedRequest::new(&call(number)));
-        waiting.admit(&env, call, (&mut queues, &mut budget)).unwrap();
+        let call = EncodedRequest::new(&call(number));
+        waiting.admit(&env, Asker::Nobody, call, &mut queues, &mut budget).unwrap();
     }
     queues.dispatch(&env, &mut budget, &mut scheduler, &mut state.tables).unwrap();
     let started = queues.runs.len();
@@ -300,10 +299,10 @@ fn known_issue_calls_whose_results_turn_large_at_once_are_bounded_as_queries_are
 }
 
 /// The same call, but to another account and with a body of this size.
-fn redirected(call: Request, to: u64, bytes: usize) -> (Asker, EncodedRequest) {
+fn redirected(call: Request, to: u64, bytes: usize) -> EncodedRequest {
     let Request { subject, handler, .. } = call;
     let call = Request::new(account(to), subject.origin, handler, vec![b'0'; bytes].into());
-    (Asker::Nobody, EncodedRequest::new(&call))
+    EncodedRequest::new(&call)
 }
 
 /// Gives each slow entity so many calls with bodies of this size, and then another entity one. No run ends.
@@ -315,7 +314,7 @@ fn expect_room_beside(slow: u64, call: fn(u64) -> Request, count: u64, bytes: us
     for to in 0..=slow {
         for number in 0..if to < slow { count } else { 1 } {
             let call = redirected(call(number), to, bytes);
-            waiting.admit(&env, call, (&mut queues, &mut budget)).unwrap();
+            waiting.admit(&env, Asker::Nobody, call, &mut queues, &mut budget).unwrap();
         }
         runs_before = queues.runs.len();
         queues.dispatch(&env, &mut budget, &mut scheduler, &mut state.tables).unwrap();
@@ -356,7 +355,9 @@ fn an_entity_that_is_busy_when_its_turn_for_room_comes_keeps_that_turn() {
 
     let others = flood(&mut budget);
     for call in [payout_by_call(0), query(0), query(1)] {
-        waiting.admit(&env, redirected(call, 0, 0), (&mut queues, &mut budget)).unwrap();
+        waiting
+            .admit(&env, Asker::Nobody, redirected(call, 0, 0), &mut queues, &mut budget)
+            .unwrap();
     }
     dispatch(&mut queues, &mut budget);
     queues.runs.values_mut().for_each(|run| run.is_closed = true);
@@ -390,11 +391,11 @@ fn a_call_that_has_waited_for_its_entity_stays_in_that_entitys_line() {
     for number in 0..3 * STARTS_IN_A_FLUSH {
         let Request { subject, handler, body, .. } = payout_by_call(number as u64);
         let request = EncodedRequest::new(&Request::new(account(0), subject.origin, handler, body));
-        waiting.admit(&env, (Asker::Nobody, request), (&mut queues, &mut budget)).unwrap();
+        waiting.admit(&env, Asker::Nobody, request, &mut queues, &mut budget).unwrap();
     }
     assert_eq!(waiting.in_shared_lines(&queues), 0);
     budget.release([others]);
-    waiting.poll(&env, (&mut queues, &mut budget));
+    waiting.poll(&env, &mut queues, &mut budget);
     assert!(budget.starts_left == 0 && budget.in_use(Class::WaitingCall).count > 0);
     assert_eq!(waiting.in_shared_lines(&queues), 0);
 }
@@ -524,16 +525,10 @@ fn questions_about_history_are_limited_by_what_their_answers_may_hold() {
 fn logged_of_1000(ask: ShardAsk) -> usize {
     let (env, mut state) = keeper_with(Book::default());
     let tables = &mut state.tables;
-    let (mut queues, mut proposal) = (load(&env, tables).0, Proposal::new(STREAM.to, 1));
-    let effects = Effects::load(&env, (STREAM.to, 1), tables).unwrap();
-    let out = &mut Out::new(&env.config, env.view.clone());
+    let (queues, (budget, _)) = load(&env, tables);
+    let mut core = Core { queues, budget, proposal: Proposal::new(STREAM.to, 1) };
     for _ in 0..1000 {
-        let asked = (Asker::Nobody, ask.clone(), Default::default());
-        let (parts, others) = (
-            (&effects, &mut queues, &mut proposal),
-            (&mut Default::default(), &mut Default::default(), &mut Default::default()),
-        );
-        operator::handle(&env, asked, tables, parts, others, out).unwrap();
+        ask_as_operator(&env, &mut core, tables, ask.clone());
     }
-    std::iter::from_fn(|| proposal.questions.pop()).count()
+    std::iter::from_fn(|| core.proposal.questions.pop()).count()
 }

@@ -47,11 +47,13 @@ impl WaitingCalls {
     pub fn admit(
         &mut self,
         env: &Env,
-        (asker, request): (Asker, EncodedRequest),
-        (queues, budget): (&mut Queues, &mut Budget),
+        asker: Asker,
+        request: EncodedRequest,
+        queues: &mut Queues,
+        budget: &mut Budget,
     ) -> Result<(), Box<Reply>> {
         let (now, caller) = (env.now.moment, caller_of(asker));
-        let line = match judge(env, (&request, caller), queues, budget) {
+        let line = match judge(env, &request, caller, queues, budget) {
             Verdict::Start => None,
             Verdict::Wait(lacking) => {
                 let of_entity = entity_line(&request, caller);
@@ -59,7 +61,7 @@ impl WaitingCalls {
                     || self.lines.has_line(of_entity)
                     || self.overloaded.contains_key(&of_entity.owner);
                 let line = if is_entitys { of_entity } else { shared_line(&request, caller) };
-                if !self.takes(now, line, (&request, caller), queues, budget) {
+                if !self.takes(now, line, &request, caller, queues, budget) {
                     // If only this entity is overloaded, the caller need not hold back its other calls.
                     return Err(if is_entitys { Reply::EntityFull } else { Reply::Full }.into());
                 }
@@ -89,7 +91,8 @@ impl WaitingCalls {
     pub fn poll(
         &mut self,
         env: &Env,
-        (queues, budget): (&mut Queues, &mut Budget),
+        queues: &mut Queues,
+        budget: &mut Budget,
     ) -> Vec<(InvocationId, Box<Reply>)> {
         let (now, mut refused) = (env.now.moment, Vec::new());
         budget.starts_left = STARTS_IN_A_FLUSH;
@@ -127,7 +130,8 @@ impl WaitingCalls {
         &mut self,
         now: Moment,
         line: Account,
-        (request, caller): (&EncodedRequest, Option<ClientId>),
+        request: &EncodedRequest,
+        caller: Option<ClientId>,
         queues: &Queues,
         budget: &Budget,
     ) -> bool {
@@ -157,13 +161,14 @@ fn judge_again(env: &Env, call: &Invocation, queues: &Queues, budget: &Budget) -
     if env.now.moment - call.arrived >= LONGEST_WAIT_FOR_ROOM {
         return Verdict::Refuse(Reply::Overloaded.into());
     }
-    judge(env, (&call.request, caller_of(call.askers[0].0)), queues, budget)
+    judge(env, &call.request, caller_of(call.askers[0].0), queues, budget)
 }
 
 #[inline]
 fn judge(
     env: &Env,
-    (request, caller): (&EncodedRequest, Option<ClientId>),
+    request: &EncodedRequest,
+    caller: Option<ClientId>,
     queues: &Queues,
     budget: &Budget,
 ) -> Verdict {

@@ -128,16 +128,15 @@ impl Replica {
         let tables = &mut self.state.tables;
         if succession.suspensions.read_portion(env, tables)? {
             let Succession { term, suspensions, .. } = *succession;
-            let office = (self.shard, term, Epoch(local.rng.random_range(1..=u64::MAX)));
-            let mut leader = Leader::take_office(env, office, suspensions, tables, out)?;
+            let epoch = Epoch(local.rng.random_range(1..=u64::MAX));
+            let mut leader =
+                Leader::take_office(env, self.shard, term, epoch, suspensions, tables, out)?;
             leader.record_interruptions(env, self.recovered_by.take(), tables)?;
             let recoveries = self.replicator.lineage().recoveries();
             let proven = self.proven_before_recovery.take();
-            self.leader.insert(Box::new(leader)).note_recoveries(
-                env,
-                (recoveries, proven),
-                tables,
-            )?;
+            self.leader
+                .insert(Box::new(leader))
+                .note_recoveries(env, recoveries, proven, tables)?;
             self.state.note_leading(term);
         } else {
             self.succession = Some(succession);

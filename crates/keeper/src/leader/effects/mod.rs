@@ -19,13 +19,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, Unsent};
+use twinrun_proto::effect::{Claim, ClaimReport, EffectKey, Fate, Unsent};
+use twinrun_proto::proof::Proven;
 use twinrun_proto::view::View;
-use twinrun_proto::{Entity, Incarnation, Moment, NodeId, Now, Sealed, ShardId};
+use twinrun_proto::worker::ToWorker;
+use twinrun_proto::{Entity, Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId};
 use twinrun_scheduler::{Issuer, Scheduler, Shortage};
 use twinrun_shard::entry::{EffectStep, Item};
 use twinrun_shard::split::{Phase, SplittingKey};
-use twinrun_shard::{Portion, Tables};
+use twinrun_shard::{AttemptResult, Portion, Tables};
 
 pub use self::claims::Backlog;
 use self::claims::{Action, Claims, Workers};
@@ -33,6 +35,7 @@ use self::coordinator::Coordinator;
 use self::lookups::LookupSchedule;
 pub use self::lookups::lookup_interval;
 use self::timing::{AVOID_SENDER, IN_FLIGHT_LAPSES};
+use super::context::Context;
 use super::proposal::Proposal;
 use crate::asker::Asker;
 use crate::env::Env;
@@ -88,30 +91,6 @@ fn report_item(env: &Env, report: ClaimReport) -> (Item, usize) {
     }
 }
 
-pub fn handle_claim_report(
-    env: &Env,
-    (worker, report): (NodeId, ClaimReport),
-    effects: &mut Effects,
-    scheduler: &mut Scheduler,
-    tables: &mut Tables,
-    proposal: &mut Proposal,
-) -> Result<(), Damaged> {
-    let is_sound = report.is_intact() && report.token.worker == worker;
-    if !is_sound || report.fate == Fate::Unsent(Unsent::Corrupted) {
-        tracing::warn!(is_sound, "a worker damaged an effect or its answer");
-        scheduler.distrust_sender(env.now, worker, AVOID_SENDER.first);
-    }
-    // A report that is dropped here is asked for again, or brought by its worker.
-    if is_sound && let Some(row) = tables.get(&report.key)?.filter(|row| row.is_news(&report)) {
-        if let Fate::Answered(answer) = &report.fate {
-            effects.claims.note_answer(env.now.moment, &effects.view, &row, answer);
-        }
-        let (item, bytes) = report_item(env, report);
-        proposal.push_sized(item, bytes);
-    }
-    Ok(())
-}
-
 /// A worker brings a report that no leader has acknowledged. It is logged even if it is not news,
 /// as the entry that made it old may itself not be committed.
 pub fn handle_brought_report(
@@ -150,7 +129,8 @@ pub struct Effects {
 impl Effects {
     pub fn load(
         env: &Env,
-        (shard, term): (ShardId, u64),
+        shard: ShardId,
+        term: u64,
         tables: &mut Tables,
     ) -> Result<Self, Damaged> {
         let has_released = matches!(
@@ -236,6 +216,53 @@ impl Effects {
                     out.broadcast(&Peer::AvoidSender(Sealed::new((sender, pause))));
                 }
             }
+        }
+    }
+
+    pub fn handle_claim_report(
+        &mut self,
+        cx: &mut Context,
+        scheduler: &mut Scheduler,
+        worker: NodeId,
+        report: ClaimReport,
+    ) -> Result<(), Damaged> {
+        let is_sound = report.is_intact() && report.token.worker == worker;
+        if !is_sound || report.fate == Fate::Unsent(Unsent::Corrupted) {
+            tracing::warn!(is_sound, "a worker damaged an effect or its answer");
+            scheduler.distrust_sender(cx.env.now, worker, AVOID_SENDER.first);
+        }
+        // A report that is dropped here is asked for again, or brought by its worker.
+        if is_sound
+            && let Some(row) = cx.tables.get(&report.key)?.filter(|row| row.is_news(&report))
+        {
+            if let Fate::Answered(answer) = &report.fate {
+                self.claims.note_answer(cx.now(), &self.view, &row, answer);
+            }
+            let (item, bytes) = report_item(cx.env, report);
+            cx.proposal.push_sized(item, bytes);
+        }
+        Ok(())
+    }
+
+    /// Gives a claim to its worker, unless it must wait for the archive.
+    pub fn let_out(&mut self, cx: &mut Context, claim: Proven<Claim>) {
+        if let Some(claim) = self.claims.hold(cx.now(), &self.view, claim) {
+            cx.out.send_to_worker(claim.statement.token.worker, ToWorker::Claim(claim));
+        }
+    }
+
+    pub fn note_attempt(
+        &mut self,
+        cx: &mut Context,
+        service: Name,
+        sender: NodeId,
+        result: AttemptResult,
+    ) {
+        cx.out.counters.effects_taken += u64::from(result == AttemptResult::Succeeded);
+        cx.out.counters.effects_refused += u64::from(result == AttemptResult::Refused);
+        self.claims.note_attempt(cx.now(), &service, sender, result);
+        if !matches!(result, AttemptResult::Busy(_) | AttemptResult::Failed { .. }) {
+            cx.out.meter.record_answered_effect(service);
         }
     }
 

@@ -28,7 +28,7 @@ use super::budget::{Amount, Budget, Class};
 use super::fences::{FENCED, Fences};
 use super::invocation::{Invocation, Stage};
 use super::proposal::{Proposal, logged};
-use super::queues::{Dependency, Queues, Remainder, RunId, Running, Slot, turn_away};
+use super::queues::{Dependency, Queues, Remainder, RunId, Running, Slot};
 use super::timing::{LOG_PUT_OFF_EVERY, RESUME_AFTER, REVIEW_FENCES_EVERY};
 use crate::env::Env;
 use crate::out::Out;
@@ -475,12 +475,8 @@ impl<G: Guessed> Endings<'_, G> {
                 self.out.meter.record_error(self.env.now.wall, request, &reason);
             }
             let reply = Reply::Unavailable { message: reason.clone() };
-            turn_away(
-                request.id(),
-                (&reply, reason),
-                (self.queues, self.budget, self.proposal),
-                self.out,
-            );
+            let id = request.id();
+            self.queues.turn_away(id, &reply, reason, self.budget, self.proposal, self.out);
         }
     }
 
@@ -549,12 +545,9 @@ impl<G: Guessed> Endings<'_, G> {
 
     fn shed(&mut self, slot: Slot) {
         self.out.counters.overloaded += 1;
-        turn_away(
-            self.queues.open[slot].request.id(),
-            (&Reply::Overloaded, "its handler's retries are over budget".into()),
-            (self.queues, self.budget, self.proposal),
-            self.out,
-        );
+        let id = self.queues.open[slot].request.id();
+        let reason = "its handler's retries are over budget".into();
+        self.queues.turn_away(id, &Reply::Overloaded, reason, self.budget, self.proposal, self.out);
     }
 
     fn fail(&mut self, slot: Slot, incidents: Vec<Incident>) {

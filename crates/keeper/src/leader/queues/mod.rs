@@ -39,7 +39,6 @@ use twinrun_scheduler::JobStep;
 use twinrun_shard::Tables;
 use twinrun_shard::split::Layout;
 
-pub use self::dismissal::turn_away;
 use self::entities::{Entities, Named, QueueId};
 use self::loans::Loans;
 use self::open::Open;

@@ -90,7 +90,8 @@ impl Preludes {
         open: &Open,
         view: &View,
         budget: &mut Budget,
-        (scheduler, tables): (&mut Scheduler, &mut Tables),
+        scheduler: &mut Scheduler,
+        tables: &mut Tables,
     ) -> Result<Vec<InvocationId>, Damaged> {
         let mut called_off = Vec::new();
         while let Some((account, slot)) =

@@ -73,13 +73,8 @@ impl Queues {
             }
         }
         self.entities.ready.drain(..count);
-        let called_off = self.preludes.start_waiting(
-            now,
-            &self.open,
-            &self.view,
-            budget,
-            (scheduler, tables),
-        )?;
+        let called_off =
+            self.preludes.start_waiting(now, &self.open, &self.view, budget, scheduler, tables)?;
         self.called_off_lookups.extend(called_off);
         self.entities.tighten();
         self.open.tighten();

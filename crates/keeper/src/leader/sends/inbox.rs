@@ -27,6 +27,7 @@ use crate::Map;
 use crate::callers::Caller;
 use crate::leader::arriving::ArrivingSend;
 use crate::leader::budget::{BYTES_PER_SEND, SendBacklog};
+use crate::leader::context::Context;
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::Queues;
 use crate::leader::timing::{
@@ -125,12 +126,14 @@ impl Inbox {
     /// `seal` is the batch's, as it arrived. An offer that is dropped is made again by its sender.
     pub fn handle_offer(
         &mut self,
-        now: Moment,
-        (offer, seal, waiters): (Proven<Batch>, Seal, Waiters),
-        (tables, queues): (&mut Tables, &mut Queues),
-        proposal: &mut Proposal,
+        cx: &mut Context,
+        offer: Proven<Batch>,
+        seal: Seal,
+        waiters: Waiters,
         outgoing: &mut Vec<Outgoing>,
     ) -> Result<(), Damaged> {
+        let now = cx.now();
+        let Context { tables, queues, proposal, .. } = cx;
         let (batch, stream) = (&offer.statement, offer.statement.stream);
         if stream.to != proposal.shard || !offer.proof.proves(stream.from, seal) {
             tracing::warn!(shard = %proposal.shard, "an offered batch fails its proof");
@@ -173,14 +176,14 @@ impl Inbox {
                     awaited.insert(batch.first.saturating_add(offset), (caller, now));
                 }
                 let mut needs_rows = matches!(batch.content, Content::Control(_));
-                if self.guesses.confirm(now, batch, queues) {
+                if self.guesses.confirm(now, batch, *queues) {
                     queues.add_unguessed(batch)?;
                 } else {
                     for send in ArrivingSend::all_in(batch) {
                         needs_rows |= !queues.add_fresh_send(now, send?);
                     }
                 }
-                self.guesses.go_on_after(now, batch, queues);
+                self.guesses.go_on_after(now, batch, *queues);
                 proposal.accept_by(now + ACCEPT_WITHIN, offer);
                 if needs_rows {
                     proposal.accept_all_from(stream.from);

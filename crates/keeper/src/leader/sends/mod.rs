@@ -7,12 +7,14 @@
 //! | `replies` | Gives callers their outcomes, and then the proof of their sends. |
 //! | `inbox` | Takes other shards' batches, and retries parked sends. |
 //! | `guesses` | Starts on a batch before it is proven. |
+//! | `notes` | Follows what a proven entry has done to sends. |
 //! | `postings` | Tells a read which postings are on their way. |
 
 mod awaited;
 mod guesses;
 mod inbox;
 mod inquiries;
+mod notes;
 mod outbox;
 mod outgoing;
 mod postings;
@@ -37,6 +39,7 @@ use self::outgoing::Outgoing;
 pub use self::replies::Owed;
 use self::replies::{Known, Replies};
 use super::budget::{Budget, Receiver};
+use super::context::Context;
 use super::proposal::Proposal;
 use super::queues::Queues;
 use super::timing::LOAD_WINDOW;
@@ -86,16 +89,15 @@ impl Sends {
 
     pub fn handle(
         &mut self,
-        env: &Env,
-        (keeper, Envelope { from, message, .. }): (NodeId, Envelope),
-        tables: &mut Tables,
-        (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
-        out: &mut Out,
+        cx: &mut Context,
+        keeper: NodeId,
+        Envelope { from, message, .. }: Envelope,
     ) -> Result<(), Damaged> {
         use StreamMessage::*;
 
         let Self { outbox, inbox, outgoing, .. } = self;
-        let now = env.now.moment;
+        let now = cx.now();
+        let Context { env, tables, out, queues, budget, proposal } = cx;
         self.speakers.insert(from, keeper);
         match message {
             Announcement(..) | Offer(..) | Confirmation(..) | Inquiry(..) if env.is_disk_full => {}
@@ -111,13 +113,11 @@ impl Sends {
                     }
                 }
                 let seal = batch.statement.seal();
-                let offer = (*batch, seal, waiters);
-                inbox.handle_offer(now, offer, (tables, queues), proposal, outgoing)?
+                inbox.handle_offer(cx, *batch, seal, waiters, outgoing)?
             }
             Confirmation(seal, proof, waiters) => match inbox.take_announced(from, seal) {
                 Some(statement) => {
-                    let offer = (Proven { statement, proof }, seal, waiters);
-                    inbox.handle_offer(now, offer, (tables, queues), proposal, outgoing)?
+                    inbox.handle_offer(cx, Proven { statement, proof }, seal, waiters, outgoing)?
                 }
                 None => outgoing.push(Outgoing::Answer { to: from, message: Gap }),
             },
@@ -152,7 +152,7 @@ impl Sends {
             PostingsQuery(_) if inbox.is_loading() => {}
             PostingsQuery(query) => {
                 if let Some(query) = query.open() {
-                    let answer = postings::answer(&query, (outbox, queues), tables)?;
+                    let answer = postings::answer(&query, outbox, queues, tables)?;
                     let message = PostingsAnswer(Sealed::new(answer));
                     self.queued.hold(proposal.next_entry(), Outgoing::Answer { to: from, message });
                 }
@@ -169,7 +169,7 @@ impl Sends {
                 tracing::warn!(shard = %self.shard, "a receipt fails its proof")
             }
         }
-        self.flush(out);
+        self.flush(cx.out);
         Ok(())
     }
 
@@ -202,14 +202,8 @@ impl Sends {
         self.flush(out);
     }
 
-    pub fn offer(
-        &mut self,
-        now: Moment,
-        batch: Proven<Batch>,
-        seal: Seal,
-        proposal: &mut Proposal,
-    ) {
-        self.outbox.offer(now, batch, seal, proposal, &mut self.outgoing);
+    pub fn offer(&mut self, cx: &mut Context, batch: Proven<Batch>, seal: Seal) {
+        self.outbox.offer(cx.now(), batch, seal, cx.proposal, &mut self.outgoing);
     }
 
     pub fn give_receipt(&mut self, receipt: Proven<Receipt>, seal: Seal, out: &Out) {
@@ -244,13 +238,8 @@ impl Sends {
         self.replies.repeat(now, owed, known, out)
     }
 
-    pub fn poll(
-        &mut self,
-        env: &Env,
-        tables: &mut Tables,
-        (queues, budget, proposal): (&mut Queues, &mut Budget, &mut Proposal),
-        out: &mut Out,
-    ) -> Result<(), Damaged> {
+    pub fn poll(&mut self, cx: &mut Context) -> Result<(), Damaged> {
+        let Context { env, tables, out, queues, budget, proposal } = cx;
         let now = env.now.moment;
         self.replies.poll(now, budget);
         self.replies.recall(env, tables, proposal)?;

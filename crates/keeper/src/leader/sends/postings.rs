@@ -17,7 +17,8 @@ use crate::peer::postings::{Delay, PostingsAnswer, PostingsQuery};
 /// Every queued send must have been loaded into `queues`.
 pub fn answer(
     query: &PostingsQuery,
-    (outbox, queues): (&Outbox, &Queues),
+    outbox: &Outbox,
+    queues: &Queues,
     tables: &mut Tables,
 ) -> Result<PostingsAnswer, Damaged> {
     let layout = tables.layout()?.clone();

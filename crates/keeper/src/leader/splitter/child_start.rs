@@ -114,7 +114,8 @@ impl ChildStart {
         now: Moment,
         view: &View,
         child: ShardId,
-        (proposal, out): (&mut Proposal, &mut Out),
+        proposal: &mut Proposal,
+        out: &mut Out,
     ) {
         if self.chartered.replace(child) != Some(child) {
             proposal.push(Item::Split(Step::RestateCharter));

@@ -32,6 +32,7 @@ use self::copier::Copier;
 use self::hot_slots::{Conditions, HotSlots};
 use self::salvager::Salvager;
 use self::shed_reports::ShedReports;
+use super::context::Context;
 use super::proposal::Proposal;
 use super::sends::Outbox;
 use super::timing::{
@@ -79,14 +80,26 @@ enum Office {
 }
 
 /// What a step looks at, besides the rows.
-pub struct Surroundings<'a> {
-    pub now: Moment,
-    pub view: &'a View,
-    pub tuning: &'a Tuning,
+struct Surroundings<'a> {
+    now: Moment,
+    view: &'a View,
+    tuning: &'a Tuning,
     /// How many threads this keeper has for shards.
-    pub threads: usize,
+    threads: usize,
     /// A forced recovery may have taken the shard back to before a split whose child has served.
-    pub may_have_lost_handover: bool,
+    may_have_lost_handover: bool,
+}
+
+impl<'a> Surroundings<'a> {
+    fn of(cx: &Context<'a>) -> Self {
+        Self {
+            now: cx.now(),
+            view: &cx.env.view,
+            tuning: &cx.env.config.tuning,
+            threads: cx.env.config.router.lanes().len(),
+            may_have_lost_handover: cx.queues.loans.may_have_lost_handover(),
+        }
+    }
 }
 
 impl Splitter {
@@ -208,12 +221,9 @@ impl Splitter {
         self.start.note_charter(charter);
     }
 
-    pub fn poll(
-        &mut self,
-        it: &Surroundings,
-        tables: &mut Tables,
-        (outbox, proposal, out): (&mut Outbox, &mut Proposal, &mut Out),
-    ) -> Result<(), Damaged> {
+    pub fn poll(&mut self, cx: &mut Context, outbox: &mut Outbox) -> Result<(), Damaged> {
+        let it = &Surroundings::of(cx);
+        let Context { tables, proposal, out, .. } = cx;
         if self.is_ending() {
             self.step_at = it.now + SPLIT_STEP;
             return Ok(());
@@ -247,7 +257,7 @@ impl Splitter {
             self.step_at = it.now + SPLIT_STEP;
             return Ok(());
         }
-        if self.salvager.poll((it.tuning, it.view), tables, (outbox, proposal))? {
+        if self.salvager.poll(it.tuning, it.view, tables, outbox, proposal)? {
             self.step_at = it.now + SPLIT_STEP;
         }
         if tables.layout()?.routes.count() < it.view.slots.count() {
@@ -271,11 +281,12 @@ impl Splitter {
             }
             Some(split) if split.parent == self.shard => {
                 let phase = splitting.as_ref().map(|splitting| &splitting.phase);
-                self.follow_order(it, (split, phase), tables, (outbox, proposal, out))?;
+                self.follow_order(it, split.child, phase, outbox, cx)?;
             }
             Some(_) => {}
         }
-        splitting.map_or(Ok(()), |splitting| self.step(it, &splitting, tables, (outbox, proposal)))
+        splitting
+            .map_or(Ok(()), |splitting| self.step(it, &splitting, cx.tables, outbox, cx.proposal))
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -348,14 +359,16 @@ impl Splitter {
     fn follow_order(
         &mut self,
         it: &Surroundings,
-        (Split { child, .. }, phase): (Split, Option<&Phase>),
-        tables: &mut Tables,
-        (outbox, proposal, out): (&mut Outbox, &mut Proposal, &mut Out),
+        child: ShardId,
+        phase: Option<&Phase>,
+        outbox: &mut Outbox,
+        cx: &mut Context,
     ) -> Result<(), Damaged> {
+        let Context { tables, proposal, out, .. } = cx;
         let Surroundings { now, view, .. } = *it;
         let has_charter = tables.get(&CharterKey)?.is_some_and(|charter| charter.child == child);
         if has_charter && view.is_forking(child) {
-            self.start.send_charter(now, view, child, (proposal, out));
+            self.start.send_charter(now, view, child, proposal, out);
         }
         let cancelled = tables.get(&CancellationKey)?;
         let may_begin = child == tables.layout()?.routes.next_shard()
@@ -429,7 +442,8 @@ impl Splitter {
         it: &Surroundings,
         Splitting { child, moving, phase }: &Splitting,
         tables: &mut Tables,
-        (outbox, proposal): (&Outbox, &mut Proposal),
+        outbox: &Outbox,
+        proposal: &mut Proposal,
     ) -> Result<(), Damaged> {
         match phase {
             Phase::Claimed(_) | Phase::Copying { .. } if outbox.is_keeping_up(*child) => {

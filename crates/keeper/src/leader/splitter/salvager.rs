@@ -104,9 +104,11 @@ impl Salvager {
     /// Logs the next portion of the list. Returns whether a salvage is under way.
     pub fn poll(
         &mut self,
-        (tuning, view): (&Tuning, &View),
+        tuning: &Tuning,
+        view: &View,
         tables: &mut Tables,
-        (outbox, proposal): (&Outbox, &mut Proposal),
+        outbox: &Outbox,
+        proposal: &mut Proposal,
     ) -> Result<bool, Damaged> {
         let latest = tables.get(&SalvageKey)?;
         if latest.is_none_or(|it| !it.is_under_way) {

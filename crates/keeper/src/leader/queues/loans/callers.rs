@@ -24,7 +24,7 @@ use crate::leader::budget::Budget;
 use crate::leader::invocation::{Invocation, Rare};
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::entities::QueueId;
-use crate::leader::queues::{Queues, Slot, turn_away};
+use crate::leader::queues::{Queues, Slot};
 use crate::out::Out;
 
 /// An invocation keeps all that any of its runs has wanted. One that gets this far names other
@@ -188,7 +188,7 @@ impl Queues {
                 _ => String::new(),
             };
             out.counters.overloaded += u64::from(matches!(reply, Reply::Overloaded));
-            turn_away(id, (&reply, reason), (self, budget, proposal), out);
+            self.turn_away(id, &reply, reason, budget, proposal, out);
         }
     }
 

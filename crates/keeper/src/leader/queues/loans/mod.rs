@@ -262,7 +262,8 @@ impl Queues {
         &mut self,
         env: &Env,
         tables: &mut Tables,
-        (budget, proposal): (&mut Budget, &mut Proposal),
+        budget: &mut Budget,
+        proposal: &mut Proposal,
         out: &mut Out,
     ) -> Result<(), Damaged> {
         if !self.loans.is_active {

@@ -14,9 +14,9 @@ use twinrun_shard::deletion::Search;
 use twinrun_shard::entry::{Erasure, Item};
 use twinrun_shard::rows::{DeletionKey, ErasedKey};
 
-use super::expiry_time::expiry_time;
-use super::proposal::Proposal;
 use crate::env::Env;
+use crate::leader::context::Context;
+use crate::leader::expiry_time::expiry_time;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const SEARCH_PACE: Duration = Duration::from_millis(4);
@@ -30,13 +30,8 @@ pub struct Eraser {
 }
 
 impl Eraser {
-    pub fn poll(
-        &mut self,
-        env: &Env,
-        scheduler: &Scheduler,
-        tables: &mut Tables,
-        proposal: &mut Proposal,
-    ) -> Result<(), Damaged> {
+    pub fn poll(&mut self, cx: &mut Context, scheduler: &Scheduler) -> Result<(), Damaged> {
+        let Context { env, tables, proposal, .. } = cx;
         if env.now.moment < self.poll_at {
             return Ok(());
         }

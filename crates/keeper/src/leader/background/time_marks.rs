@@ -12,8 +12,7 @@ use twinrun_proto::{Moment, ShardId};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 
-use super::proposal::Proposal;
-use crate::env::Env;
+use crate::leader::context::Context;
 
 /// A recovery counts at most this much idle time as lost.
 const MARK_EVERY: Duration = Duration::from_secs(600);
@@ -34,7 +33,8 @@ impl TimeMarks {
         Ok(Self { due, due_if_busy: due, unproven: None })
     }
 
-    pub fn poll(&mut self, env: &Env, proposal: &mut Proposal) {
+    pub fn poll(&mut self, cx: &mut Context) {
+        let Context { env, proposal, .. } = cx;
         let now = env.now.moment;
         let is_due = now >= self.due;
         if let Some((time, entry)) = self.unproven {

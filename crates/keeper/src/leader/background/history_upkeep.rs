@@ -4,14 +4,12 @@ use std::time::Duration;
 
 use twinrun_proto::Moment;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::retention::Retention;
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::{HistoryStep, Item};
-use twinrun_shard::{Tables, history};
+use twinrun_shard::history;
 
-use super::expiry_time::expiry_time;
-use super::proposal::Proposal;
-use crate::env::Env;
+use crate::leader::context::Context;
+use crate::leader::expiry_time::expiry_time;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// The pages of an earlier release must be counted faster than a busy shard writes new ones.
@@ -23,18 +21,13 @@ pub struct HistoryUpkeep {
 }
 
 impl HistoryUpkeep {
-    pub fn poll(
-        &mut self,
-        env: &Env,
-        scheduler: &Scheduler,
-        retention: Retention,
-        tables: &mut Tables,
-        proposal: &mut Proposal,
-    ) -> Result<(), Damaged> {
+    pub fn poll(&mut self, cx: &mut Context, scheduler: &Scheduler) -> Result<(), Damaged> {
+        let Context { env, tables, queues, proposal, .. } = cx;
         if env.now.moment < self.review_at {
             return Ok(());
         }
         let Some(time) = expiry_time(env, scheduler) else { return Ok(()) };
+        let retention = queues.view.retention;
         let due = history::due(tables, proposal.shard, retention, time.at)?;
         if due.is_some() {
             proposal.push(Item::History(HistoryStep::Tend { retention, time }));

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use twinrun_proto::Timestamp;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::time::WitnessedTime;
-
-use super::proposal::Proposal;
-use super::timing::{TIMERS_BEHIND, TIMERS_FAR_BEHIND};
-use twinrun_shard::Tables;
+use twinrun_proto::{Moment, Timestamp};
+use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Item;
 use twinrun_shard::sends::{FiringOrder, NextTimers};
+
+use crate::env::Env;
+use crate::leader::context::Context;
+use crate::leader::timing::{TIMERS_BEHIND, TIMERS_FAR_BEHIND};
 
 /// How many fire at a time, so that a backlog does not crowd out requests.
 const BATCH: usize = 256;
@@ -52,8 +53,7 @@ impl Timers {
         self.fired_late
     }
 
-    /// Call this before [`Self::poll`].
-    pub fn note_lead(&mut self, time: WitnessedTime, lead: impl FnOnce() -> Duration) {
+    fn note_lead(&mut self, time: WitnessedTime, lead: impl FnOnce() -> Duration) {
         let is_due = self.earliest.is_some_and(|earliest| earliest <= time.at);
         self.lead = if is_due { lead() } else { Duration::ZERO };
         let late =
@@ -66,12 +66,10 @@ impl Timers {
         }
     }
 
-    pub fn poll(
-        &mut self,
-        time: WitnessedTime,
-        tables: &mut Tables,
-        proposal: &mut Proposal,
-    ) -> Result<(), Damaged> {
+    pub fn poll(&mut self, cx: &mut Context, scheduler: &Scheduler) -> Result<(), Damaged> {
+        let Context { env, tables, proposal, .. } = cx;
+        let Some(time) = env.witnessed else { return Ok(()) };
+        self.note_lead(time, || scheduler.lead_of(time.at, env.now));
         if self.wait(time) != Some(Duration::ZERO) {
             return Ok(());
         }
@@ -92,8 +90,13 @@ impl Timers {
         Ok(())
     }
 
+    pub fn next_wake(&self, env: &Env) -> Moment {
+        let wait = env.witnessed.and_then(|time| self.wait(time));
+        wait.map_or(Moment::NEVER, |wait| env.now.moment + wait)
+    }
+
     /// How long from `time` until it should be polled, if it waits for nothing else.
-    pub fn wait(&self, time: WitnessedTime) -> Option<Duration> {
+    fn wait(&self, time: WitnessedTime) -> Option<Duration> {
         self.earliest.filter(|_| self.firing == 0).map(|earliest| earliest + self.lead - time.at)
     }
 }

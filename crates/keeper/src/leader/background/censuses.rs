@@ -10,7 +10,7 @@ use twinrun_proto::{Moment, codec};
 use twinrun_shard::Tables;
 
 use super::names::{KEPT_FOR, KEPT_SCANS};
-use super::timing::CENSUS_IN_USE_FOR;
+use crate::leader::timing::CENSUS_IN_USE_FOR;
 
 #[derive(Default)]
 pub struct Censuses {
@@ -36,8 +36,10 @@ impl Censuses {
     /// which the store has every commit that was acknowledged.
     pub fn page(
         &mut self,
-        (now, term): (Moment, u64),
-        (census, after): (Census, Bytes),
+        now: Moment,
+        term: u64,
+        census: Census,
+        after: Bytes,
         tables: &mut Tables,
     ) -> Result<Page<Unreadable>, Damaged> {
         let owned = tables.layout()?.owned;
@@ -70,10 +72,10 @@ impl Censuses {
 
 #[test]
 fn another_leader_starts_a_census_again() {
-    let (env, mut state) = super::rig::keeper_with(Default::default());
+    let (env, mut state) = crate::leader::rig::keeper_with(Default::default());
     let mut next = |term, after| {
-        let asked = (Census { readable: Default::default(), except: None }, after);
-        let page = Censuses::default().page((env.now.moment, term), asked, &mut state.tables);
+        let census = Census { readable: Default::default(), except: None };
+        let page = Censuses::default().page(env.now.moment, term, census, after, &mut state.tables);
         page.unwrap().next.unwrap()
     };
     let earlier = next(1, Bytes::new());

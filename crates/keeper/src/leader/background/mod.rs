@@ -1,0 +1,80 @@
+//! The jobs that a leader does beside its calls. A new one needs a file, a field and a line in `poll`.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `timers` | Fires delayed sends. |
+//! | `eraser` | Finds and erases the rows of deleted entities. |
+//! | `history_upkeep` | Gathers history into spans, and expires them. |
+//! | `time_marks` | Logs the times from which a forced recovery counts what it has lost. |
+//! | `feed_watchers` | Holds the readers that wait for a commit. |
+//! | `names`, `censuses` | Scan the entities, to list them and to count them. |
+
+mod censuses;
+mod eraser;
+mod feed_watchers;
+mod history_upkeep;
+mod names;
+mod time_marks;
+mod timers;
+
+use twinrun_proto::Moment;
+use twinrun_proto::disk::Damaged;
+use twinrun_scheduler::Scheduler;
+use twinrun_shard::Tables;
+
+use self::censuses::Censuses;
+use self::eraser::Eraser;
+use self::feed_watchers::FeedWatchers;
+use self::history_upkeep::HistoryUpkeep;
+use self::names::NameScans;
+use self::time_marks::TimeMarks;
+use self::timers::Timers;
+use super::context::Context;
+use crate::env::Env;
+
+pub struct Background {
+    pub timers: Timers,
+    pub feed_watchers: FeedWatchers,
+    pub name_scans: NameScans,
+    pub censuses: Censuses,
+    /// The leader polls this one by itself, so that its item is logged ahead of the admitted calls.
+    pub history: HistoryUpkeep,
+    eraser: Eraser,
+    time_marks: TimeMarks,
+}
+
+impl Background {
+    pub fn load(env: &Env, tables: &mut Tables) -> Result<Self, Damaged> {
+        let first_mark = env.now.moment + env.config.tuning.first_time_mark;
+        Ok(Self {
+            timers: Timers::new(),
+            feed_watchers: FeedWatchers::default(),
+            name_scans: NameScans::default(),
+            censuses: Censuses::default(),
+            history: HistoryUpkeep::default(),
+            eraser: Eraser::default(),
+            time_marks: TimeMarks::load(first_mark, tables)?,
+        })
+    }
+
+    /// `may_work` says whether handlers may run.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        scheduler: &Scheduler,
+        may_work: bool,
+    ) -> Result<(), Damaged> {
+        self.feed_watchers.poll(cx.now(), cx.tables, cx.out)?;
+        self.name_scans.drop_abandoned(cx.now());
+        self.censuses.drop_abandoned(cx.now());
+        self.eraser.poll(cx, scheduler)?;
+        self.time_marks.poll(cx);
+        if may_work { self.timers.poll(cx, scheduler) } else { Ok(()) }
+    }
+
+    /// The jobs that are not asked here are slow enough to rely on the heartbeat.
+    pub fn next_wake(&self, env: &Env, may_work: bool) -> Moment {
+        let timers = if may_work { self.timers.next_wake(env) } else { Moment::NEVER };
+        timers.min(self.eraser.next_wake())
+    }
+}

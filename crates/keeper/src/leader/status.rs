@@ -1,0 +1,35 @@
+//! What a leader tells its lane about its work.
+
+use twinrun_proto::Name;
+use twinrun_proto::admin::ServiceQueue;
+
+use super::Leader;
+use super::budget::Class;
+use crate::env::Env;
+
+impl Leader {
+    /// What operators are shown. It includes calls that have waited long, or a hang would look idle.
+    pub fn unanswered(&self) -> usize {
+        (self.core.budget.in_use(Class::Call) + self.core.budget.aside(Class::Call)).count
+    }
+
+    pub fn are_calls_paused(&self) -> bool {
+        self.core.queues.loans.are_calls_paused()
+    }
+
+    pub fn stopped_handlers(&self) -> Vec<Name> {
+        self.core.budget.brake.multipliers.stopped().cloned().collect()
+    }
+
+    pub fn load(&self) -> u32 {
+        self.core.budget.load.per_second()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.core.queues.open.len() > 0 || !self.sends.replies.is_empty()
+    }
+
+    pub fn service_queues(&self, env: &Env) -> Vec<ServiceQueue> {
+        self.effects.claims.status(env.now.moment, &self.effects.view)
+    }
+}
