@@ -6,29 +6,14 @@ use hyper::StatusCode;
 use serde_json::json;
 use twinrun_client::Client;
 use twinrun_net::{Rights, TokenDigest};
-use twinrun_proto::{NodeId, TokenId};
+use twinrun_proto::TokenId;
 
 use crate::access::Held;
 use crate::budget::Room;
-use crate::metrics::{self, Vitals};
 use crate::request::Request;
 use crate::response::{self, Response};
 use crate::route::{HealthCheck, Route};
-use crate::{Code, Problem, commits, entities, listings, openapi, operator, reads};
-
-/// What the API needs to know of the keeper that serves it.
-pub struct Host {
-    pub keeper: NodeId,
-    pub allows_faults: bool,
-    /// What an operator should know about its disk, which does not keep it from serving.
-    pub disk_caveat: Option<&'static str>,
-    /// Its running time must reveal nothing about the valid tokens.
-    pub rights_of: Box<RightsOf>,
-    pub passes: Box<dyn Fn(HealthCheck) -> bool + Send + Sync>,
-    pub vitals: Box<dyn Fn() -> Vitals + Send + Sync>,
-}
-
-type RightsOf = dyn Fn(TokenDigest) -> Option<Arc<Rights>> + Send + Sync;
+use crate::{Code, Host, Problem, commits, entities, listings, metrics, openapi, operator, reads};
 
 /// One thread's way to the cluster. Give each accepted connection to [`serve_until`](crate::serve_until).
 #[derive(Clone)]

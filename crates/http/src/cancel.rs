@@ -4,7 +4,8 @@ use serde::Serialize;
 use twinrun_client::{Cancel, Committed};
 
 use crate::Problem;
-use crate::entities::{Json, commit_of};
+use crate::problem::commit_of;
+use crate::response::Json;
 
 #[derive(Serialize)]
 pub struct CancelAnswer {

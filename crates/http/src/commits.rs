@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use hyper::StatusCode;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use twinrun_client::admin::{
     CommitPage, CommitReport, FeedCursor, HistoryCursor, Selection, parse_rfc3339,
 };
@@ -12,7 +12,7 @@ use twinrun_client::{Client, Error, Patience};
 use twinrun_proto::{Entity, Timestamp};
 
 use crate::gathering::Charge;
-use crate::operator::DEFAULT_PAGE;
+use crate::paging::{PostedCursor, limit};
 use crate::relay::write_twice;
 use crate::request::Request;
 use crate::response::{self, Response};
@@ -30,13 +30,6 @@ struct Page<'a> {
     more: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     missing_through: Option<u64>,
-}
-
-/// A cursor grows with the number of shards, and may not fit in a URL.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct PostedCursor {
-    pub cursor: Option<String>,
 }
 
 pub(crate) async fn history(
@@ -113,10 +106,6 @@ fn show<C>(
 
 fn time(request: &Request, name: &str) -> Result<Option<Timestamp>, Problem> {
     Ok(request.query::<String>(name)?.as_deref().map(parse_rfc3339).transpose()?)
-}
-
-pub(crate) fn limit(request: &Request) -> Result<u32, Problem> {
-    Ok(request.query("limit")?.unwrap_or(DEFAULT_PAGE))
 }
 
 impl Problem {

@@ -1,20 +1,15 @@
 //! Invocations and reads.
 
 use hyper::StatusCode;
-use serde_json::value::RawValue;
-use twinrun_client::{
-    Client, Committed, Deletion, Ended, Entity, Error, Patience, Queried, Question,
-};
+use twinrun_client::{Client, Deletion, Ended, Entity, Error, Patience, Queried, Question};
 use twinrun_proto::TokenId;
 use twinrun_proto::reach::Reach;
 
+use crate::problem::commit_of;
 use crate::relay::{self, Relayed};
 use crate::request::Request;
-use crate::response::{self, Response};
+use crate::response::{self, Json, Response};
 use crate::{CancelAnswer, Code, Problem};
-
-/// Results and states go out as the very bytes that the copies agreed on.
-pub(crate) type Json = Box<RawValue>;
 
 pub(crate) async fn invoke(
     client: &Client,
@@ -139,13 +134,4 @@ impl Problem {
 
 fn answer(ended: Result<Ended<Json>, Error>) -> Result<Response, Problem> {
     commit_of(ended).map(|(status, committed)| response::json(status, &committed))
-}
-
-pub(crate) fn commit_of(
-    ended: Result<Ended<Json>, Error>,
-) -> Result<(StatusCode, Committed<Json>), Problem> {
-    Ok(match ended {
-        Err(Error::Pending(commit)) => (StatusCode::ACCEPTED, commit.decode()?),
-        ended => (StatusCode::OK, Problem::unless_committed(ended?)?),
-    })
 }

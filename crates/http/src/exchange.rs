@@ -7,6 +7,7 @@ use hyper::header::{CONNECTION, HeaderValue};
 use crate::access::Need;
 use crate::api::Api;
 use crate::batch::Batch;
+use crate::body::read_body;
 use crate::budget::{Caller, NoRoom};
 use crate::line::Shared;
 use crate::request::{self, Request};
@@ -37,7 +38,7 @@ pub(crate) async fn respond(
         need.check(rights().inspect(|_| caller.note_valid_token()))?;
         let route = route.as_ref().map_err(Problem::clone)?;
         let (body, lease) = match route.scope() {
-            Some(_) => request::read_body(&head, &mut body, route.body_limit(), caller).await?,
+            Some(_) => read_body(&head, &mut body, route.body_limit(), caller).await?,
             // Nothing that is open to strangers takes a body.
             None => Default::default(),
         };

@@ -18,7 +18,7 @@ use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::limits::{READ_ENTITIES, READ_OVERHEAD};
 use twinrun_proto::{Name, ShardId, TokenId};
 
-use crate::listings::export_cursor;
+use crate::paging::export_cursor;
 use crate::request::Request;
 use crate::route::{Command, Route};
 use crate::{Code, Problem, relay};

@@ -5,7 +5,7 @@ use serde::Serialize;
 use twinrun_client::{Client, Patience};
 
 use crate::Problem;
-use crate::commits::{PostedCursor, limit};
+use crate::paging::{export_cursor, limit};
 use crate::relay;
 use crate::request::Request;
 use crate::response::{self, Response};
@@ -29,10 +29,6 @@ pub(crate) async fn export(client: &Client, request: Request<'_>) -> Result<Resp
     let client = client.with_patience(Patience::insisting(request.wait()));
     let page = twinrun_cut::export(&client, &Vec::from_iter(types.split(',')), cursor).await;
     respond(page.map_err(Problem::of_cursor)?).await
-}
-
-pub(crate) fn export_cursor(request: &Request) -> Result<Option<String>, Problem> {
-    Ok(request.json::<PostedCursor>()?.cursor.filter(|it| !it.is_empty()))
 }
 
 /// A page takes milliseconds to write and to hash, and this thread serves payments too.

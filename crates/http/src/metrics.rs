@@ -21,7 +21,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{Name, NodeId, ShardId};
 
 use crate::response::{self, Response};
-use crate::{Code, Host, Problem};
+use crate::{Code, Host, Problem, Vitals};
 
 /// Half of the time for which Prometheus waits by default.
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(5);
@@ -35,20 +35,6 @@ static INVOCATION_ANSWERS: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600]
 static OTHER_ANSWERS: [AtomicU64; 600] = [const { AtomicU64::new(0) }; 600];
 /// Its answers of 500 and above to any request about an entity, reads included.
 static FAILED_CALLS: AtomicU64 = AtomicU64::new(0);
-
-/// What only the keeper's process knows. Times are in seconds since the Unix epoch.
-pub struct Vitals {
-    pub certificate_expires: i64,
-    pub https_expires: i64,
-    /// The first certificate of a worker to expire, once any has been seen.
-    pub worker_expires: Option<(i64, Name)>,
-    pub rejected_files: usize,
-    /// 0 if none was found.
-    pub last_disk_damage: u64,
-    pub lost_spans: u64,
-    pub vain_reads: u64,
-    pub dropped_spans: u64,
-}
 
 pub(crate) fn count_response(method: &Method, path: &str, status: StatusCode) {
     let is_call = path.starts_with("/v1/entities/");

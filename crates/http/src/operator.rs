@@ -16,9 +16,8 @@ use twinrun_proto::order::Revision;
 use crate::request::Request;
 use crate::response::{self, Response};
 use crate::route::Command;
-use crate::{Code, Host, Problem};
+use crate::{Code, Host, Problem, paging};
 
-pub(crate) const DEFAULT_PAGE: u32 = 100;
 /// Who is on record for a decision that names nobody.
 const UNSIGNED: &str = "an admin token over HTTP";
 
@@ -118,7 +117,7 @@ pub(crate) async fn run(
             let since =
                 request.query::<String>("since")?.as_deref().map(parse_rfc3339).transpose()?;
             let from = request.query("cursor")?.or(since.map(AuditCursor::since));
-            let limit = request.query("limit")?.unwrap_or(DEFAULT_PAGE);
+            let limit = paging::limit(&request)?;
             json!(admin.audit_log(from.unwrap_or_default(), limit).await?)
         }
         Command::PausedHandlers => json!({"paused": admin.directory_view().await?.paused_handlers}),
@@ -209,7 +208,7 @@ fn with(report: impl Serialize, name: &str, text: String) -> Response {
 }
 
 fn page(request: &Request) -> Result<(Cursor, u32), Problem> {
-    let limit = request.query("limit")?.unwrap_or(DEFAULT_PAGE);
+    let limit = paging::limit(request)?;
     if !(1..=PAGE_ITEMS).contains(&limit) {
         return Err(Problem::bad_request(format!("the limit must be 1 to {PAGE_ITEMS}")));
     }

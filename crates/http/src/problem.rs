@@ -9,7 +9,7 @@ use twinrun_client::{Committed, Ended, Error};
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::outcome::Refusal;
 
-use crate::response::{self, Response};
+use crate::response::{self, Json, Response};
 
 const INVALID_TOKEN: &str = "the bearer token is not valid";
 
@@ -237,6 +237,15 @@ impl From<Problem> for Response {
         }
         response
     }
+}
+
+pub(crate) fn commit_of(
+    ended: Result<Ended<Json>, Error>,
+) -> Result<(StatusCode, Committed<Json>), Problem> {
+    Ok(match ended {
+        Err(Error::Pending(commit)) => (StatusCode::ACCEPTED, commit.decode()?),
+        ended => (StatusCode::OK, Problem::unless_committed(ended?)?),
+    })
 }
 
 #[cfg(test)]

@@ -8,10 +8,9 @@ use twinrun_client::{Client, Entity, Error, Patience, State};
 use twinrun_proto::atomic::EntityState;
 
 use crate::Problem;
-use crate::entities::Json;
 use crate::relay::{self, Relayed};
 use crate::request::Request;
-use crate::response::{self, Response};
+use crate::response::{self, Json, Response};
 
 /// The answer to a read of several entities.
 #[derive(Default, Serialize)]

@@ -9,9 +9,13 @@ use hyper::StatusCode;
 use hyper::body::{Frame, SizeHint};
 use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderName, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use serde::Serialize;
+use serde_json::value::RawValue;
 use tokio::sync::mpsc::UnboundedReceiver;
 use twinrun_net::budget::Lease;
 use twinrun_proto::digest::{CONTENT_DIGEST, Sha256Field};
+
+/// Results and states go out as the very bytes that the copies agreed on.
+pub(crate) type Json = Box<RawValue>;
 
 /// Hyper copies what it is given into a buffer that never shrinks, so it gets a frame at a time.
 const FRAME_BYTES: usize = 16 << 10;

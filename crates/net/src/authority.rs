@@ -12,8 +12,7 @@ use twinrun_proto::names::check_identifier;
 use twinrun_proto::view::Role;
 use x509_parser::prelude::{FromDer, X509Certificate};
 
-use crate::identity::{cluster_of, role_name, subject};
-use crate::tls::NODE_NAME;
+use crate::identity::{NODE_NAME, cluster_of, role_name, subject};
 
 const AUTHORITY_DAYS: u32 = 20 * 365;
 

@@ -11,6 +11,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::Role;
 
 use crate::access::Evidence;
+use crate::tls::Stream;
 use crate::{
     Frames, Identity, Message, Node, Outbox, Purpose, Receiver, Rights, Sender, link, outbox,
 };
@@ -18,8 +19,6 @@ use crate::{
 /// A link whose host acknowledges nothing for this long is closed. Dialling again finds a healed
 /// network far sooner than TCP's own backoff would.
 const SILENCE: Duration = Duration::from_secs(5);
-
-pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 
 /// The other end of a link.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,7 +102,8 @@ impl Connection {
     /// while dialling.
     pub fn attach<Out, In: Message>(self, outbox: Outbox<Out>) -> io::Result<Frames> {
         let ends = self.node.as_ref().zip(self.peer.id()).filter(|(node, peer)| node.id() != *peer);
-        let outbox = ends.into_iter().fold(outbox, |it, (node, peer)| it.between(node, peer));
+        let outbox =
+            ends.into_iter().fold(outbox, |it, (node, peer)| it.cut_by(node.faults(), peer));
         let distrusted = until_distrusted(self.node, self.evidence);
         link::start(*self.stream, outbox.0, In::MAX_BYTES, distrusted)
     }

@@ -15,10 +15,11 @@ use twinrun_proto::view::Role;
 use twinrun_proto::{NodeId, TimelineId};
 
 use crate::config::split_address;
-use crate::connection::{Stream, certificate_of, prepare};
+use crate::connection::{certificate_of, prepare};
 use crate::hello::{self, Hello, Welcome};
-use crate::identity::role_name;
+use crate::identity::{NODE_NAME, role_name};
 use crate::resolver::{connect_to_any, resolve};
+use crate::tls::Stream;
 use crate::{Connection, Identity, Node, Purpose, Token, tls};
 
 const DIAL_TIME: Duration = Duration::from_secs(3);
@@ -74,14 +75,16 @@ enum Caller {
     Node(Node),
 }
 
+impl Node {
+    pub fn dialer(&self) -> Dialer {
+        Dialer { caller: Caller::Node(self.clone()), history: None }
+    }
+}
+
 impl Dialer {
     /// `authority` is the cluster's certificate authority, in PEM.
     pub fn client(authority: &str, token: &str) -> anyhow::Result<Self> {
         Ok(Self { caller: Caller::Client(tls::anonymous(authority)?, token.into()), history: None })
-    }
-
-    pub(crate) fn node(node: Node) -> Self {
-        Self { caller: Caller::Node(node), history: None }
     }
 
     /// Keepers of any other history refuse its links.
@@ -136,7 +139,7 @@ impl Dialer {
         let access = access.as_deref();
         let deadline = Instant::now() + DIAL_TIME;
         let socket = prepare(connect_to_any(addresses, deadline, TcpStream::connect).await?)?;
-        let name = ServerName::try_from(tls::NODE_NAME).expect("it is a valid name");
+        let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
         let mut stream = Stream::from(TlsConnector::from(config).connect(name, socket).await?);
 
         // Before the hello, so that a worker's certificate never earns a client's token.

@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use twinrun_proto::TimelineId;
 use twinrun_proto::version::{Version, Versions};
 
-use crate::connection::Stream;
+use crate::tls::Stream;
 use crate::{Token, frame};
 
 /// All that a stranger can make a node read.
@@ -80,10 +80,7 @@ fn parse<T: DeserializeOwned>(bytes: &[u8], ours: Versions) -> Result<(Version, 
         (version, rest) = rest.split_first_chunk().ok_or("the hello is cut short")?;
         Ok::<_, String>(Version(u16::from_le_bytes(*version)))
     };
-    let newest = next()?;
-    // Release 0.1 states one version and no range.
-    let theirs =
-        Versions { newest, oldest: if newest < Version::RELEASE_0_2 { newest } else { next()? } };
+    let theirs = Versions { newest: next()?, oldest: next()? };
     let version = ours.common(theirs);
     let version =
         version.ok_or_else(|| format!("wire versions {theirs} and {ours} cannot talk"))?;
@@ -102,7 +99,7 @@ mod tests {
             (&[4, 0, 4, 0, 7][..], Ok((Version(4), 7))),
             (&[9, 0, 5, 0, 7, 1, 2, 3], Ok((Version(5), 7))),
             (&[9, 0, 6, 0, 7], refused("6 to 9")),
-            (&[3, 0, 0], refused("3")),
+            (&[3, 0, 3, 0, 0], refused("3")),
             (&[4, 0, 4], Err("the hello is cut short".into())),
         ] {
             assert_eq!(parse::<u8>(bytes, ours), expected);

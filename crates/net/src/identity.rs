@@ -8,7 +8,8 @@ use twinrun_proto::view::Role;
 use twinrun_proto::{Name, NodeId};
 use x509_parser::prelude::{AttributeTypeAndValue, FromDer, GeneralName, X509Certificate};
 
-use crate::tls::NODE_NAME;
+/// Every node's certificate is valid for this name. Which node it is, is read from the subject.
+pub(crate) const NODE_NAME: &str = "node.twinrun.invalid";
 
 /// A certificate's subject: `O` is the cluster, `OU` the role and `CN` the node's name.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use anyhow::anyhow;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
@@ -14,13 +14,13 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::Role;
 
 use crate::access::{Access, Evidence};
-use crate::connection::{Stream, certificate_of, prepare};
+use crate::connection::{certificate_of, prepare};
 use crate::hello::{self, Hello, Welcome};
-use crate::{Connection, Node, Purpose, SocketUse, ops};
+use crate::tls::Stream;
+use crate::{Connection, Node, Purpose, SocketUse, accept_tcp, bind, ops};
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 const BINDING_TIME: Duration = Duration::from_secs(1);
-const BACKLOG: u32 = 4096;
 
 /// Handshakes run, and [`Purpose::Ops`] links are answered, on the runtime that made this.
 /// Dropping it closes the port.
@@ -30,8 +30,14 @@ pub struct Listener {
     task: AbortHandle,
 }
 
+impl Node {
+    pub async fn listen(&self) -> anyhow::Result<Listener> {
+        Ok(Listener::spawn(self.clone(), bind(self.listen_address())?))
+    }
+}
+
 impl Listener {
-    pub(crate) fn spawn(node: Node, socket: TcpListener) -> Self {
+    fn spawn(node: Node, socket: TcpListener) -> Self {
         let address = socket.local_addr().expect("a bound socket has an address");
         let (hand_over, accepted) = mpsc::channel(SocketUse::Handshake.limit());
         let task = tokio::spawn(accept_all(node, socket, hand_over)).abort_handle();
@@ -52,35 +58,6 @@ impl Listener {
 impl Drop for Listener {
     fn drop(&mut self) {
         self.task.abort();
-    }
-}
-
-pub fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
-    reserve(address)?.listen(BACKLOG).with_context(|| format!("cannot listen on {address}"))
-}
-
-/// Holds a port without listening on it, so that [`bind`] can still take it.
-pub(crate) fn reserve(address: SocketAddr) -> anyhow::Result<TcpSocket> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        if address.is_ipv6() {
-            // `::` takes both families, whatever the system's default is.
-            socket2::SockRef::from(&socket).set_only_v6(false)?;
-        }
-        socket.bind(address).map(|()| socket)
-    };
-    bind().with_context(|| format!("cannot listen on {address}"))
-}
-
-/// Waits out failures, such as having no file descriptor to spare.
-pub async fn accept_tcp(listener: &TcpListener) -> (TcpStream, SocketAddr) {
-    loop {
-        match listener.accept().await {
-            Ok(accepted) => return accepted,
-            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 

@@ -25,11 +25,11 @@ use twinrun_proto::{BuildId, Incarnation, Name, NodeId, TimelineId};
 
 use crate::access::Access;
 use crate::config::{Config, KEEPER_PORT, WORKER_PORT, split_address};
+use crate::dial_turns::DialTurns;
 use crate::identity::role_name;
-use crate::listen::reserve;
-use crate::ops::DialTurns;
+use crate::ports::reserve;
 use crate::reload::{Files, FilesInForce};
-use crate::{Clock, Dialer, Identity, Listener, Rights, TokenDigest, files, own_address};
+use crate::{Clock, Identity, Rights, TokenDigest, files, own_address};
 
 const STRANGERS: usize = 8;
 
@@ -384,12 +384,8 @@ impl Node {
         self.access().rejected_files
     }
 
-    pub fn dialer(&self) -> Dialer {
-        Dialer::node(self.clone())
-    }
-
-    pub async fn listen(&self) -> anyhow::Result<Listener> {
-        Ok(Listener::spawn(self.clone(), crate::bind(self.0.listen)?))
+    pub(crate) fn listen_address(&self) -> SocketAddr {
+        self.0.listen
     }
 
     pub(crate) fn access(&self) -> Arc<Access> {

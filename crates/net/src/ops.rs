@@ -1,16 +1,12 @@
 //! Questions for a node's process rather than its lanes. Each has a link of its own.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use twinrun_proto::admin::{AdminAnswer, NodeAsk};
 use twinrun_proto::fault::Fault;
-use twinrun_proto::{NodeId, view};
+use twinrun_proto::view;
 
 use crate::identity::role_name;
 use crate::{Connection, Node, Purpose};
@@ -18,19 +14,6 @@ use crate::{Connection, Node, Purpose};
 const ANSWER_TIME: Duration = Duration::from_secs(2);
 /// Every chance scans the list, so it must stay short.
 const FAULTS: usize = 256;
-
-/// Any token can have questions passed on, and a crowd of handshakes would delay both ends' heartbeats.
-const DIALS_AT_ONCE: usize = 4;
-
-/// Each target has a line of its own, so that one which is down holds up no other.
-#[derive(Default)]
-pub(crate) struct DialTurns(Mutex<BTreeMap<NodeId, Arc<Semaphore>>>);
-
-impl DialTurns {
-    fn line(&self, target: NodeId) -> Arc<Semaphore> {
-        self.0.lock().entry(target).or_insert_with(|| Semaphore::new(DIALS_AT_ONCE).into()).clone()
-    }
-}
 
 /// Asks `target` on behalf of an operator. `keeper` is this node.
 pub async fn ask(keeper: &Node, target: &view::Node, ask: NodeAsk) -> anyhow::Result<AdminAnswer> {

@@ -14,7 +14,7 @@ use rustix::net::{RecvFlags, SendFlags};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::connection::Stream;
+use crate::tls::Stream;
 
 /// The flags of every read and write of a link. TCP ignores `MSG_CONFIRM`, so no other code passes
 /// it, and a filter on system calls can tell a link's traffic from any other by these.

@@ -15,8 +15,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::Identity;
 
-/// Every node's certificate is valid for this name. Which node it is, is read from the subject.
-pub(crate) const NODE_NAME: &str = "node.twinrun.invalid";
+pub(crate) type Stream = tokio_rustls::TlsStream<tokio::net::TcpStream>;
 
 /// The content of a node's credentials file, ready for use.
 #[derive(Clone)]

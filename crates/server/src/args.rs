@@ -1,6 +1,5 @@
 //! A keeper's flags.
 
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
@@ -17,9 +16,6 @@ pub struct Args {
     /// data directory from its copies where the volume has no serial number of its own
     #[arg(long, value_name = "FILE", env = "TWINRUN_MACHINE_ID_FILE")]
     pub machine_id_file: Option<PathBuf>,
-    /// Release 0.5 had this option. An operator who still sets it must learn that it does nothing.
-    #[arg(long, hide = true, env = "TWINRUN_VOTE_RECORDS", value_parser = refuse_vote_records)]
-    pub vote_records: Option<Infallible>,
     #[command(flatten)]
     pub node: NodeArgs,
     /// Where to serve the HTTP API. Any address but a loopback one serves HTTPS only.
@@ -39,9 +35,4 @@ impl Args {
     pub(crate) fn serves_https(&self) -> bool {
         !self.http.ip().is_loopback() || self.https_certificate.is_some()
     }
-}
-
-fn refuse_vote_records(_: &str) -> Result<Infallible, &'static str> {
-    Err("vote records were removed in release 0.6, as they could lose commits. \
-         Remove --vote-records and TWINRUN_VOTE_RECORDS. The data directory needs no change")
 }

@@ -17,4 +17,3 @@ Records lay on a tmpfs and never in the data directory, so that needs no change.
 The benchmark's `keeper-pairs` scenario and `chaos --vote-records` went with it.
 
 **Tests.** `a_stopped_keeper_that_is_reverted_has_no_vote` and `replaced_keepers_that_restart_by_themselves_serve_nothing` in the simulator are the first and third ways. The second cannot be set up any more, as a restarted keeper commits nothing while the third is cut off.
-`a_keeper_that_is_still_given_vote_records_says_that_they_are_gone` runs the real program.

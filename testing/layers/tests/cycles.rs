@@ -4,7 +4,7 @@ use std::path::Path;
 
 use twinrun_layers::cycles;
 
-const LAYERED_CRATES: &[&str] = &["client", "handler", "keeper", "shard"];
+const LAYERED_CRATES: &[&str] = &["client", "handler", "http", "keeper", "net", "shard"];
 
 #[test]
 fn the_layered_crates_have_no_import_cycle() {

@@ -161,7 +161,7 @@ fn sender<K: Kind>(network: &Arc<Network>, node: NodeId) -> Option<Sender<K>> {
         let address = network.view().nodes.get(&node)?.address.clone();
         let pause = if link.failures == 0 { Duration::ZERO } else { link.retries.next_pause() };
         let (sender, outbox) = outbox();
-        let outbox = outbox.between(&network.node, node);
+        let outbox = outbox.cut_by(network.node.faults(), node);
         network.background.spawn(dial(network.clone(), pause, node, address.clone(), outbox));
         (link.open, link.dialled) = (Some((sender, address)), Some(Instant::now()));
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{scope, sleep};
 use std::time::Duration;
@@ -11,7 +10,7 @@ use std::time::Duration;
 use twinrun_local::{Cluster, Options, Signal};
 
 use crate::support::{
-    Http, TWINRUN, Traffic, copy_folder, copy_unnoticed, data_dir, eventually, options_in_turn,
+    Http, Traffic, copy_folder, copy_unnoticed, data_dir, eventually, options_in_turn,
     small_cluster, twinrun,
 };
 
@@ -46,18 +45,6 @@ fn deposit_everywhere(http: &Http, round: usize) {
             (200, Some(round as u64)),
             "{body}"
         );
-    }
-}
-
-#[test]
-fn a_keeper_that_is_still_given_vote_records_says_that_they_are_gone() {
-    let (mut by_flag, mut by_setting) = (Command::new(TWINRUN), Command::new(TWINRUN));
-    by_flag.args(["keeper", "--vote-records", "records"]);
-    by_setting.arg("keeper").env("TWINRUN_VOTE_RECORDS", "records");
-    for mut keeper in [by_flag, by_setting] {
-        let output = keeper.output().unwrap();
-        let error = String::from_utf8(output.stderr).unwrap();
-        assert!(!output.status.success() && error.contains("vote records were removed"), "{error}");
     }
 }
 

@@ -4,7 +4,7 @@
 //! and a busy one once in each gap, with everything that has gathered meanwhile.
 //!
 //! While a queue has bytes, exactly one party is to write them: the holder of a [`Due`], the
-//! [`Pacer`](crate::pacer::Pacer) until the gap is over, or the link's task until the socket has room.
+//! [`Pacer`](super::pacer::Pacer) until the gap is over, or the link's task until the socket has room.
 
 use std::io;
 use std::sync::Arc;
@@ -14,10 +14,10 @@ use std::time::{Duration, Instant};
 use tokio::io::Interest;
 use twinrun_proto::limits::FRAME_BYTES;
 
+use super::{Link, UNLEASED_BYTES};
 use crate::Throttle;
 use crate::backlog::Backlog;
 use crate::budget::Lease;
-use crate::link::{Link, UNLEASED_BYTES};
 use crate::socket::Socket;
 
 /// While more than this waits to be written, further messages are lost, as on a congested network.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::writing::Due;
+use super::writing::Due;
 
 /// One thread can encrypt and write about what this many cores produce.
 const CORES_PER_PACER: usize = 8;

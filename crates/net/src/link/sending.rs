@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use twinrun_proto::fault::Faults;
 use twinrun_proto::{NodeId, codec};
 
+use super::writing::Due;
+use super::{Closer, Cut, Link, UNLEASED_BYTES};
 use crate::budget::Budget;
-use crate::link::{Closer, Cut, Link, UNLEASED_BYTES};
-use crate::writing::Due;
 use crate::{LinkError, Message, frame};
 
 /// Clones may be used from any thread.
@@ -36,9 +37,9 @@ pub fn outbox<T>() -> (Sender<T>, Outbox<T>) {
 }
 
 impl<T> Outbox<T> {
-    /// Applies `node`'s `cut` fault to the link.
-    pub fn between(self, node: &crate::Node, peer: NodeId) -> Self {
-        self.0.0.cut.get_or_init(|| Cut { faults: node.faults().clone(), peer });
+    /// Applies this node's `cut` fault to its link with `peer`.
+    pub fn cut_by(self, faults: &Faults, peer: NodeId) -> Self {
+        self.0.0.cut.get_or_init(|| Cut { faults: faults.clone(), peer });
         self
     }
 

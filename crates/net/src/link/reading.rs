@@ -8,10 +8,10 @@ use std::sync::atomic::Ordering;
 use tokio::io::Interest;
 use twinrun_proto::codec;
 
+use super::{Closer, Link, UNLEASED_BYTES};
 use crate::budget::{Lease, RECHECK};
 use crate::fragments::Joiner;
 use crate::frame::{self, Deframer};
-use crate::link::{Closer, Link, UNLEASED_BYTES};
 use crate::socket::{Found, Socket, Watched};
 use crate::{LinkError, Message};
 

@@ -2,6 +2,11 @@
 //!
 //! Each message is on a *channel*, a number that lets the other end sort it without decoding it.
 
+pub(crate) mod pacer;
+pub(crate) mod reading;
+pub(crate) mod sending;
+pub(crate) mod writing;
+
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -11,45 +16,20 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 use twinrun_proto::NodeId;
-use twinrun_proto::codec::Malformed;
 use twinrun_proto::fault::Faults;
 
+use self::pacer::Pacer;
+use self::reading::Frames;
+use self::writing::{Queue, Writer};
 use crate::budget::{Budget, Evict};
-use crate::connection::Stream;
-use crate::pacer::Pacer;
 use crate::socket::Socket;
-use crate::writing::{self, Queue, Writer};
-use crate::{Frames, Message, frame};
+use crate::tls::Stream;
+use crate::{LinkError, Message, frame};
 
 /// What each of a link's buffers may hold without a lease, if the link has a [`Budget`].
 pub(crate) const UNLEASED_BYTES: usize = 32 << 10;
 /// How long a link that has ended may take to write what it had queued, or to read what had arrived.
 pub(crate) const LINGER: Duration = Duration::from_secs(1);
-
-/// Why a link has ended.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum LinkError {
-    #[error("the link was closed")]
-    Closed,
-    #[error("the other end's token or certificate is no longer accepted")]
-    Distrusted,
-    #[error("the other end stalled while memory was short")]
-    Evicted,
-    #[error("a message of {0} bytes is too large for this link")]
-    TooLarge(usize),
-    #[error(transparent)]
-    Malformed(#[from] Malformed),
-    #[error("{0}")]
-    Io(Arc<io::Error>),
-}
-
-impl From<io::Error> for LinkError {
-    fn from(error: io::Error) -> Self {
-        // A process that exits does not say goodbye in TLS.
-        let ended = error.kind() == io::ErrorKind::UnexpectedEof;
-        if ended { Self::Closed } else { Self::Io(Arc::new(error)) }
-    }
-}
 
 /// The `cut` fault, on a link between two nodes.
 pub(crate) struct Cut {
