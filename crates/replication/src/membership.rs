@@ -90,6 +90,16 @@ impl Membership {
         self.voters().next().is_some() && self.electors().count() > REPLICAS
     }
 
+    /// Whether this disk is one of two that are the only electors, or would be after one more step.
+    /// Those two elect by any of their processes, so a restart does not shut either out.
+    pub fn has_in_pair(&self, disk: DiskId) -> bool {
+        match (self.electors().count(), self.voters().count()) {
+            (2, _) => self.electors().any(|elector| elector.disk == disk),
+            (3, 2) => self.voters().any(|voter| voter.disk == disk),
+            _ => false,
+        }
+    }
+
     pub fn is_voter(&self, replica: ReplicaId) -> bool {
         self.voters().any(|voter| voter == replica)
     }

@@ -28,6 +28,7 @@ pub struct Knowledge<'a> {
     /// Unless a majority elected the leader: the supporters that the old membership listed. Until they
     /// hold the new one, they could help a clone's twin, or an absent voter, to a majority under the old.
     /// In a founding or a forced recovery they are all the supporters, so that each would know of it.
+    /// They also include those of [a pair](Membership::has_in_pair), whichever process they run.
     pub incumbents: &'a [ReplicaId],
     /// What `Undo` returns to.
     pub before_demotion: Option<&'a Membership>,
