@@ -384,7 +384,7 @@ All testers were models that had not written the code. The first three had `d241
 | The fixes of recoveries and fences | About 39,000 requests, 400 stops | 4 | All fixed, one in part. One came with a fix |
 | The fixes of archives and of room for payloads | About 207,000 requests, 161 stops | 4 | All fixed, two in part. Three came with a fix |
 | The fixes of lost keys, copies and seeds | 36,761 requests, 746 stops | 3 | All fixed. No tester tried those fixes |
-| The fixes of those finds | About 231,000 requests, 299 stops | 1 | [Open](../bugs/effects/renewed-declaration-covers-a-forgotten-key.md). It pays twice |
+| The fixes of those finds | About 231,000 requests, 299 stops | 1 | [Fixed later](../bugs/effects/renewed-declaration-covers-a-forgotten-key.md). It pays twice |
 
 The 26 planted bugs of the model, and the 24 others in code that had changed, were all caught at `4ed5a1e8`. The new safeguards have none.
 

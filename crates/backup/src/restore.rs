@@ -95,6 +95,7 @@ impl Backup {
         view.paused_handlers = self.manifest.paused_handlers.clone();
         view.inherit_retention(self.manifest.retention);
         view.services = self.manifest.services.clone();
+        view.note_restore(kind);
         // With a policy of its own, a service that has later effects is resumed only by its name.
         for service in self.later_services(kind).into_iter().chain([OTHER_SERVICES.into()]) {
             view.services.entry(service).or_default();

@@ -1,5 +1,6 @@
 //! An operator's changes to the view, and the policies that shards log.
 
+mod losses;
 mod policies;
 
 use std::collections::BTreeMap;
@@ -8,7 +9,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::policies::Policies;
-use crate::view::{Change, ServicePolicy};
+use crate::view::{Change, ServicePolicy, View};
 use crate::{MachineId, Name, TimelineId};
 
 /// A point in the sequence of operators' changes. It rises with each, and is at least the time of
@@ -39,6 +40,11 @@ pub enum Subject {
     Retention,
     /// Whether there is an archive, and which. Keepers set that too, and must overtake no other edit.
     Archive,
+    /// The beginning of a service's present declaration of deduplication. An order that repeats the
+    /// declaration changes only its [`Setting`].
+    Declaration(Name),
+    /// The last forced recovery or restore.
+    Loss,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,6 +76,27 @@ pub struct ServiceEdit {
     pub max_in_flight: Option<Option<u32>>,
 }
 
+/// An operator's word that a service performs each key once within a window. It names the service, so
+/// that no single flipped bit can grant a second send.
+///
+/// An effect is sent again only under the very declaration of its first attempt, as between any two
+/// the service may have dropped its keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declaration {
+    pub service: Name,
+    pub window_s: u64,
+    /// 0 for one that was made under release 0.6 or earlier.
+    pub began: Revision,
+}
+
+impl View {
+    pub fn declaration(&self, service: &Name) -> Option<Declaration> {
+        let window_s = self.policy(service).deduplicates_for_s?;
+        let began = self.added.revisions.recent.get(&Subject::Declaration(service.clone()));
+        Some(Declaration { service: service.clone(), window_s, began: began.copied().unwrap_or(0) })
+    }
+}
+
 impl Subject {
     /// Whether it is part of the [`Policies`].
     pub fn is_of_policy(&self) -> bool {
@@ -81,6 +108,8 @@ impl Subject {
                 | Self::Builds
                 | Self::Retention
                 | Self::Archive
+                | Self::Declaration(_)
+                | Self::Loss
         )
     }
 
@@ -144,7 +173,10 @@ impl Change {
 impl fmt::Display for Subject {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Service(name, _) => write!(f, "the policy of service {name}"),
+            Self::Service(name, _) | Self::Declaration(name) => {
+                write!(f, "the policy of service {name}")
+            }
+            Self::Loss => f.write_str("the cluster, which may have lost commits,"),
             Self::Handler(name) => write!(f, "the pause of {name}"),
             Self::Node(name) => write!(f, "node {name}"),
             Self::Machine(_) => f.write_str("the machine's quarantine"),

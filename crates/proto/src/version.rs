@@ -74,6 +74,8 @@ impl Version {
     pub const ADDRESSED_LOOKUPS: Self = Self::RELEASE_0_6;
     /// A lookup that its effect may no longer have ends as it is parked.
     pub const CALLED_OFF_LOOKUPS: Self = Self::RELEASE_0_6;
+    /// An effect is sent again only under the very declaration of deduplication of its first attempt.
+    pub const NAMED_DECLARATIONS: Self = Self::RELEASE_0_7;
     /// An effect is sent again to a deduplicating service only if that was declared at its first attempt.
     pub const DECLARED_FIRST_ATTEMPTS: Self = Self::RELEASE_0_6;
     /// Workers name a hosted invocation by its client's request, and not by the send that brought it.

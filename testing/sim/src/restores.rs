@@ -150,6 +150,7 @@ impl Cluster {
             services: old.services.clone(),
             ..View::dealt(old.shape.copies, old.slots.clone(), old.split(), founders)
         };
+        view.note_restore(RestoreKind::Replacement);
         view.inherit_retention(old.retention);
         view.place_restored(cut.surveys().iter().map(|survey| survey.shard));
         self.outside.doubted.extend(cut.surveys().iter().flat_map(|it| &it.held().effects));

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::losses::withdraw_older_declarations;
 use super::{Revision, Setting, Subject};
 use crate::retention::Retention;
 use crate::view::{Builds, OTHER_SERVICES, ServicePolicy, Trust, View};
@@ -94,6 +95,7 @@ impl Policies {
                 later.changed.insert(subject.clone(), *revision);
             }
         }
+        withdraw_older_declarations(&mut later.services, &later.changed);
         later
     }
 
@@ -154,6 +156,8 @@ impl Policies {
             }
             Subject::Retention => self.retention = from.retention.with_archive_of(self.retention),
             Subject::Archive => self.retention = self.retention.with_archive_of(from.retention),
+            // Their revisions are all that there is to them.
+            Subject::Declaration(_) | Subject::Loss => {}
             Subject::Node(_) | Subject::Alarm | Subject::Splits => {}
         }
     }

@@ -42,7 +42,7 @@ fn obey(view: &mut View, order: &Order, at: Timestamp) -> Result<(), String> {
     if *history != view.history {
         return Err("the order is for another cluster".into());
     }
-    let subjects = subjects(view, change).ok_or("an operator cannot make this change")?;
+    let mut subjects = subjects(view, change).ok_or("an operator cannot make this change")?;
     if *issued_at < view.added.revisions.recovered_at {
         return Err("the directory has been recovered since this command was issued: repeat the \
                     command if you still want it"
@@ -51,7 +51,8 @@ fn obey(view: &mut View, order: &Order, at: Timestamp) -> Result<(), String> {
     let mut changed = view.clone();
     apply(&mut changed, change, at)?;
     let inherited = subjects.iter().filter_map(|subject| default_of(view, subject));
-    let mut affected = subjects.iter().cloned().chain(inherited);
+    let loss = subjects.iter().any(is_reset_by_loss).then_some(Subject::Loss);
+    let mut affected = subjects.iter().cloned().chain(inherited).chain(loss);
     match affected.find(|subject| revision_of(&view.added.revisions, subject) > *issued_at) {
         // This is a repeat, or somebody else wanted the same.
         Some(_) if changed == *view => {}
@@ -66,6 +67,7 @@ fn obey(view: &mut View, order: &Order, at: Timestamp) -> Result<(), String> {
             if let Change::EditService(name, _) = change {
                 inherit_pause(view, &mut changed.added.revisions, name);
             }
+            subjects.extend(new_declaration(view, &changed, change));
             revise(&mut changed.added.revisions, subjects, at);
             *view = changed;
         }
@@ -158,6 +160,18 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         | Reinstate(_)
         | Nothing => return None,
     })
+}
+
+fn is_reset_by_loss(subject: &Subject) -> bool {
+    matches!(subject, Subject::Service(_, Setting::Deduplication))
+}
+
+/// Any change of a window begins another declaration, even a longer one.
+fn new_declaration(before: &View, after: &View, change: &Change) -> Option<Subject> {
+    let (Change::EditService(name, _) | Change::SetService(name, _)) = change else { return None };
+    let window = |view: &View| view.policy(name).deduplicates_for_s;
+    (after.protocol >= Version::NAMED_DECLARATIONS && window(before) != window(after))
+        .then(|| Subject::Declaration(name.clone()))
 }
 
 /// A service with no policy of its own is paused along with all such others.

@@ -703,3 +703,24 @@ fn a_build_that_is_rolled_back_after_it_was_replaced_is_not_returned_to() {
     directory.command(Change::RollBack(bad));
     directory.refuse(Change::RollBack(sound), "build activate");
 }
+
+fn declare(window_s: Option<u64>) -> Change {
+    Change::EditService("bank".into(), ServiceEdit::deduplication(window_s))
+}
+
+#[test]
+fn a_declaration_is_the_same_only_while_its_window_has_never_changed() {
+    for (between, is_same) in [(Some(60), true), (None, false), (Some(1), false), (Some(99), false)]
+    {
+        let mut directory = Directory::new(3);
+        directory.command(declare(Some(60)));
+        let (first, mut leaders) =
+            (directory.view.declaration(&"bank".into()), directory.view.clone());
+        directory.command(declare(between));
+        directory.command(declare(Some(60)));
+        // This leader hears only of the result.
+        Policies::of(&leaders).merged_with(&Policies::of(&directory.view)).apply_to(&mut leaders);
+        let last = leaders.declaration(&"bank".into());
+        assert_eq!((last.is_some(), last == first), (true, is_same), "{between:?}");
+    }
+}

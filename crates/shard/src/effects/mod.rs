@@ -3,7 +3,7 @@
 //! Each claim is one *attempt*. Three rules keep an entity's books true to its service's:
 //!
 //! - An effect is claimed only while every earlier attempt is proven not to have performed it, or
-//!   while its service is declared to deduplicate and still remembers the first attempt.
+//!   within the window of the declaration of deduplication under which it was first sent.
 //! - It is performed as soon as any attempt's answer says so, however late that comes.
 //! - It is refused only once *every* attempt is proven not to have performed it. A refusal may come
 //!   from a layer in front of the service, and so says nothing about the other attempts.
@@ -16,6 +16,7 @@
 
 mod backoffs;
 mod checks;
+mod claims;
 mod decided;
 mod discards;
 mod holds;
@@ -33,8 +34,7 @@ use std::time::Duration;
 
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{
-    Claim, ClaimReport, Effect, EffectKey, Fate, Findings, News, Notice, Ruling, Setback, Token,
-    Unsent,
+    ClaimReport, Effect, EffectKey, Fate, Findings, News, Notice, Ruling, Setback, Token, Unsent,
 };
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::PendingSend;
@@ -50,9 +50,9 @@ use self::timing::{
 };
 use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
-use crate::entry::{Deduplication, EffectStep};
-use crate::output::{AnyStatement, AttemptResult, Note};
-use crate::rows::{DecidedEffect, EffectExtra, EffectRow, EffectStage, OpenClaim, Received, Stage};
+use crate::entry::EffectStep;
+use crate::output::{AttemptResult, Note};
+use crate::rows::{DecidedEffect, EffectExtra, EffectRow, EffectStage, Received, Stage};
 use crate::sends::Outbox;
 
 /// Changes effects and holds. Handlers hear of an effect by sends to their own entity.
@@ -115,15 +115,21 @@ impl Effects<'_, '_> {
         for step in steps {
             let (EffectStep::Report(ClaimReport { key, .. })
             | EffectStep::Claim { key, .. }
+            | EffectStep::DeclaredClaim { key, .. }
             | EffectStep::GiveUp(key)
             | EffectStep::LookUp(key)
             | EffectStep::TimeOut(key)) = step;
             self.change_effect(key, |this, row| {
                 row.witnessed = now;
                 match step {
-                    EffectStep::Claim { token, deduplication, .. } => {
-                        this.stop_if_of_old_call(row)?;
-                        this.claim(row, token, deduplication)
+                    EffectStep::Claim { token, deduplication, .. }
+                        if this.cx.entry.version < Version::NAMED_DECLARATIONS =>
+                    {
+                        this.claim_as_earlier_release(row, token, deduplication)?
+                    }
+                    EffectStep::Claim { token, .. } => this.claim(row, token, None)?,
+                    EffectStep::DeclaredClaim { token, declaration, .. } => {
+                        this.claim(row, token, Some(declaration))?
                     }
                     EffectStep::Report(report) => this.take_report(row, report),
                     EffectStep::GiveUp(_) if row.wants_claim() => this.stop_sending(row),
@@ -286,39 +292,6 @@ impl Effects<'_, '_> {
             }
             (None, Stage::Inline) if row.is_stopped && !row.is_busy() => self.tell_unknown(row),
             (None, _) => Ok(()),
-        }
-    }
-
-    fn claim(&mut self, row: &mut EffectRow, token: Token, deduplication: Option<Deduplication>) {
-        let (granted, version) = (row.witnessed, self.cx.entry.version);
-        let declared = deduplication.filter(|it| it.service == row.effect.service);
-        let is_deduplicated =
-            declared.as_ref().is_some_and(|it| row.fits_window(granted, it.window_s, version));
-        if row.wants_claim() && (!row.may_have_happened() || is_deduplicated) {
-            row.claims.push(OpenClaim { token, granted, progress: EffectStage::Sending });
-            // A service that is declared only later may not have recorded this attempt's key.
-            if version < Version::DECLARED_FIRST_ATTEMPTS {
-                row.first_sent.get_or_insert(granted);
-            } else if let Some(declared) = declared
-                && row.first_sent.is_none()
-            {
-                row.first_sent = Some(granted);
-                row.extras.set(EffectExtra::FirstWindow(declared.window_s));
-            }
-            (row.attempts, row.last_sender) = (row.attempts + 1, Some(token.worker));
-            let Effect { service, request, timeout, trace, .. } = row.effect.clone();
-            let (key, entity) = (row.key, row.entity.clone());
-            self.cx.output.declare(AnyStatement::Claim(Claim {
-                token,
-                key,
-                service,
-                request,
-                timeout,
-                granted,
-                entity,
-                build: row.origin.build,
-                trace,
-            }));
         }
     }
 

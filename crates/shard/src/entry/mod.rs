@@ -16,6 +16,7 @@ use twinrun_proto::dated::KeyId;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Settlement, Token};
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::Incident;
+use twinrun_proto::order::Declaration;
 use twinrun_proto::outcome::{AttemptId, Crew};
 use twinrun_proto::reach::{HandlerId, Reach};
 use twinrun_proto::request::{Cancellation, Request, Subject};
@@ -233,7 +234,8 @@ pub enum KeyStep {
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EffectStep {
-    /// An effect that may already have been performed is claimed only under `deduplication`.
+    /// Of an effect whose attempts so far are all proven not to have performed it. Only release 0.6
+    /// and earlier ones gave `deduplication`.
     Claim {
         key: EffectKey,
         token: Token,
@@ -246,10 +248,15 @@ pub enum EffectStep {
     TimeOut(EffectKey),
     /// Has a crew ask an unknown effect's service what became of it.
     LookUp(EffectKey),
+    /// A first attempt that a declaration covers, or another under the same one.
+    DeclaredClaim {
+        key: EffectKey,
+        token: Token,
+        declaration: Declaration,
+    },
 }
 
-/// An operator's declaration that a service performs each key once within this window. It names
-/// the service, so that no single flipped bit can grant a second send.
+/// What release 0.6 and earlier ones logged of a [`Declaration`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deduplication {
     pub service: Name,

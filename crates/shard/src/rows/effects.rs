@@ -11,7 +11,7 @@ use twinrun_proto::effect::{
     TRANSMIT_TIME, Token, claim_lifetime,
 };
 use twinrun_proto::limits::CLOCK_SKEW;
-use twinrun_proto::version::Version;
+use twinrun_proto::order::Declaration;
 use twinrun_proto::{BuildId, Entity, Extras, Name, NodeId, Timestamp};
 
 /// How long after its timeout an effect whose sender is alive cannot be settled as not performed.
@@ -89,8 +89,10 @@ pub enum EffectExtra {
     CheckedByRestore,
     /// See [`EffectRow::may_be_booked`].
     MayBeBooked,
-    /// For how many seconds its service was declared to keep keys at [`EffectRow::first_sent`].
+    /// What release 0.6 stored in place of [`Self::Declared`]: the seconds of the window.
     FirstWindow(u64),
+    /// Its service's declaration at [`EffectRow::first_sent`].
+    Declared(Declaration),
 }
 
 /// The questions to an effect's service about what became of it.
@@ -379,18 +381,17 @@ impl EffectRow {
         is_awaited && !self.is_stopped && !self.is_busy()
     }
 
-    /// Whether an attempt that is claimed now ends while the service still remembers the first. It may
-    /// have forgotten that before its window was made longer. An attempt by release 0.5 has no recorded
-    /// window, and may have been made before any declaration.
-    pub fn fits_window(&self, now: Timestamp, window_s: u64, version: Version) -> bool {
-        let first_window = self
-            .extras
-            .get(|it| if let EffectExtra::FirstWindow(it) = it { Some(*it) } else { None });
-        let window_s = match first_window {
-            Some(first) => first.min(window_s),
-            None if version < Version::DECLARED_FIRST_ATTEMPTS => window_s,
-            None => return false,
-        };
+    /// Whether its first attempt was made under this declaration, and one that is claimed now ends
+    /// while the service still remembers that.
+    pub fn is_covered_by(&self, declaration: &Declaration, now: Timestamp) -> bool {
+        let first = self.extras.get(|it| match it {
+            EffectExtra::Declared(first) => Some(first),
+            _ => None,
+        });
+        first == Some(declaration) && self.fits_window(now, declaration.window_s)
+    }
+
+    pub(crate) fn fits_window(&self, now: Timestamp, window_s: u64) -> bool {
         let timeout = self.effect.timeout;
         let ends = now + claim_lifetime(timeout) + TRANSMIT_TIME + 2 * CLOCK_SKEW;
         self.first_sent.is_some_and(|first| ends < first + Duration::from_secs(window_s))

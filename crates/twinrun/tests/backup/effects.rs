@@ -144,19 +144,33 @@ fn an_inline_payout_that_was_made_after_the_cut_is_withheld_and_not_paid_again()
 fn a_backup_has_the_policies_that_shards_have_logged_however_old_the_view_is() {
     let dir = TempDir::new().unwrap();
     let (site, backup) = (Site::start(&dir.path().join("old"), |_| {}), dir.path().join("backup"));
-    site.run("service deduplicates bank --for 3600");
+    site.run("service limit bank --in-flight 5");
     // This stands for a change that none of the keepers within reach has heard of.
     site.runtime.block_on(async {
         let admin = site.client.admin();
         let mut policies = admin.current_policies().await.unwrap();
         policies.revision += 1;
         policies.changed.values_mut().for_each(|revision| *revision += 1);
-        policies.services.get_mut("bank").unwrap().deduplicates_for_s = None;
+        policies.services.get_mut("bank").unwrap().max_in_flight = Some(7);
         admin.ask_shard(ShardId(1), ShardAsk::LogPolicies(Sealed::new(policies))).await.unwrap();
     });
     site.backup(&backup);
     drop(site);
     let restored = Site::restore(&backup, &dir.path().join("new"), |_| {});
     let listed: Value = serde_json::from_str(&restored.run("service --json")).unwrap();
+    assert_eq!(listed["services"]["bank"]["max_in_flight"], 7);
+}
+
+/// The old cluster may have withdrawn it after the backup.
+#[test]
+fn a_restore_brings_back_no_declaration_of_deduplication() {
+    let dir = TempDir::new().unwrap();
+    let (site, backup) = (Site::start(&dir.path().join("old"), |_| {}), dir.path().join("backup"));
+    site.run("service deduplicates bank --for 3600");
+    site.backup(&backup);
+    drop(site);
+    let restored = Site::restore(&backup, &dir.path().join("new"), |_| {});
+    let listed: Value = serde_json::from_str(&restored.run("service --json")).unwrap();
     assert_eq!(listed["services"]["bank"], json!({"paused": true, "deduplicates_for_s": null}));
+    assert!(restored.run("service deduplicates bank --for 60").contains("for 60 s"));
 }

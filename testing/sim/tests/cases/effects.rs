@@ -91,6 +91,22 @@ fn a_refused_resend_is_not_a_refused_payout() -> Result<(), Failure> {
     })
 }
 
+/// The bank may have dropped its keys in between. An order that changes nothing ends no declaration.
+#[test]
+fn a_renewed_declaration_does_not_cover_a_payout_that_was_sent_under_the_first() {
+    for (between, is_resent) in [(None, false), (Some(1), false), (Some(3600), true)] {
+        let result = both_kinds(|cluster, payout| {
+            deduplicate(cluster);
+            first_then(cluster, payout, stalls(35), Services::SOUND);
+            declare(cluster, ServicePolicy { deduplicates_for_s: between, ..Default::default() });
+            deduplicate(cluster);
+            cluster.run_for(36 * SECOND);
+            assert_eq!(cluster.bank_requests() > 1, is_resent, "with {between:?} in between");
+        });
+        result.unwrap();
+    }
+}
+
 #[test]
 fn a_refused_resend_does_not_hide_the_late_success_of_the_first_request() -> Result<(), Failure> {
     both_kinds(|cluster, payout| {

@@ -14,12 +14,13 @@ use bytes::Bytes;
 use twinrun_proto::admin::{ServiceQueue, WaitReason};
 use twinrun_proto::archive::CUT_ALLOWANCE;
 use twinrun_proto::effect::{ClaimReport, EffectKey, Fate, SLOWEST_INQUIRY, Token, http_status};
+use twinrun_proto::order::Declaration;
 use twinrun_proto::view::View;
 use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Entity, Incarnation, Moment, Name, NodeId, Now, Sealed, ShardId, Timestamp};
 use twinrun_scheduler::{Issuer, Shortage};
 use twinrun_shard::AttemptResult;
-use twinrun_shard::entry::{Deduplication, EffectStep};
+use twinrun_shard::entry::EffectStep;
 use twinrun_shard::rows::{EffectRow, EffectStage, Stage};
 
 use self::held::{Held, index_of};
@@ -343,7 +344,7 @@ impl Claims {
         if !watch.wants_claim() {
             return;
         }
-        if row.may_have_happened() && deduplication(now, view, row).is_none() {
+        if row.may_have_happened() && declaration(now, view, row).is_none() {
             actions.push(Action::Log(EffectStep::GiveUp(key)));
         } else if watch.ready_at <= now.moment && !std::mem::replace(&mut watch.is_queued, true) {
             self.queue(now.moment, &row.effect.service).ready.push_back(row);
@@ -367,8 +368,8 @@ impl Claims {
             let Some(watch) = self.watches.get_mut(&key).filter(|it| it.is_queued) else {
                 continue;
             };
-            let deduplication = deduplication(now, view, &watch.row);
-            let is_safe = !watch.row.may_have_happened() || deduplication.is_some();
+            let declaration = declaration(now, view, &watch.row);
+            let is_safe = !watch.row.may_have_happened() || declaration.is_some();
             if !watch.wants_claim() || !is_safe || watch.ready_at > now.moment {
                 watch.is_queued = false;
                 continue;
@@ -406,7 +407,10 @@ impl Claims {
             let token =
                 Token { worker, incarnation, shard: self.shard, term: self.term, number: *next };
             *next += 1;
-            actions.push(Action::Log(EffectStep::Claim { key, token, deduplication }));
+            actions.push(Action::Log(match declaration {
+                Some(declaration) => EffectStep::DeclaredClaim { key, token, declaration },
+                None => EffectStep::Claim { key, token, deduplication: None },
+            }));
             (watch.is_queued, watch.is_proposed) = (false, true);
             queue.waiting[usize::from(watch.is_pausing)] -= 1;
             queue.ready.end_turn(&watch.row);
@@ -565,9 +569,7 @@ fn is_timed_out(now: Now, view: &View, row: &EffectRow, held_until: Timestamp) -
 
 /// The declaration under which an effect can be sent now: for the first time, or again although it may
 /// have been performed.
-fn deduplication(now: Now, view: &View, row: &EffectRow) -> Option<Deduplication> {
-    let window_s = view.policy(&row.effect.service).deduplicates_for_s?;
-    let service = row.effect.service.clone();
-    (!row.may_have_happened() || row.fits_window(now.wall, window_s, view.protocol))
-        .then_some(Deduplication { service, window_s })
+fn declaration(now: Now, view: &View, row: &EffectRow) -> Option<Declaration> {
+    let declaration = view.declaration(&row.effect.service);
+    declaration.filter(|it| !row.may_have_happened() || row.is_covered_by(it, now.wall))
 }

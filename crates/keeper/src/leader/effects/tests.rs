@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use twinrun_proto::admin::WaitReason;
 use twinrun_proto::effect::{Effect, EffectKey, Fate, HTTP_ANSWER_MARK, Settlement, Token};
+use twinrun_proto::order::Declaration;
 use twinrun_proto::view::{Node, Role, ServicePolicy, Shape, Trial, View};
 use twinrun_proto::{
     BuildId, Entity, Incarnation, InvocationId, Moment, NodeId, Now, ShardId, Timestamp, codec,
@@ -381,10 +382,16 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
     let paused = ServicePolicy { paused: true, ..plain };
     let restored = ServicePolicy { paused_by_restore: true, ..paused };
     let deduplicates = |seconds| ServicePolicy { deduplicates_for_s: Some(seconds), ..plain };
-    let sent_by_old_release =
-        EffectRow { maybe_performed: true, first_sent: Some(Timestamp(0)), ..open.clone() };
-    let mut in_doubt = sent_by_old_release.clone();
-    in_doubt.extras.set(EffectExtra::FirstWindow(3600));
+    let sent = |under| {
+        let mut row =
+            EffectRow { maybe_performed: true, first_sent: Some(Timestamp(0)), ..open.clone() };
+        row.extras.set(under);
+        row
+    };
+    let declared = |window_s, began| {
+        sent(EffectExtra::Declared(Declaration { service: "bank".into(), window_s, began }))
+    };
+    let (in_doubt, sent_by_old_release) = (declared(3600, 0), sent(EffectExtra::FirstWindow(3600)));
     let pausing = EffectRow { not_before: at(5000).wall, ..open.clone() };
     let token =
         Token { worker: NodeId(9), incarnation: Incarnation(1), shard: SHARD, term: 1, number: 0 };
@@ -416,6 +423,8 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
         (&in_doubt, plain, false, 0, "give up", None),
         (&sent_by_old_release, deduplicates(3600), false, 0, "give up", None),
         (&in_doubt, deduplicates(60), false, 30_000, "give up", None),
+        (&declared(60, 0), deduplicates(60), false, 30_000, "give up", None),
+        (&declared(3600, 7), deduplicates(3600), false, 0, "give up", None),
     ] {
         let (name, address, machine, zone, build, versions) = Default::default();
         let keeper = Node { name, role: Role::Keeper, address, machine, zone, build, versions };
@@ -423,8 +432,8 @@ fn a_leader_logs_what_each_row_needs_and_says_why_it_waits() {
         view.services.insert("bank".into(), policy);
         let mut claims = claims_of(row.clone());
         let name = |action| match action {
-            Action::Log(EffectStep::Claim { deduplication: None, .. }) => "claim",
-            Action::Log(EffectStep::Claim { .. }) => "resend",
+            Action::Log(EffectStep::Claim { .. }) => "claim",
+            Action::Log(EffectStep::DeclaredClaim { .. }) => "resend",
             Action::Log(EffectStep::Report(report)) if report.fate == Fate::Overdue => "overdue",
             Action::Log(EffectStep::Report(_)) => "lost",
             Action::Log(EffectStep::GiveUp(_)) => "give up",

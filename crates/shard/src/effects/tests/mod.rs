@@ -11,13 +11,16 @@ use bumpalo::Bump;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::admin::EffectState::{self, Conflict, Orphaned, Pending, Settled, Unknown};
 use twinrun_proto::effect::{LookupResult, Settlement};
+use twinrun_proto::order::Declaration;
 use twinrun_proto::request::{Origin, Request, Subject};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::{BuildId, Incarnation, Seal, Timestamp};
 
 use self::Event::*;
 use super::*;
+use crate::AnyStatement;
 use crate::context::EntryInfo;
+use crate::entry::Deduplication;
 use crate::in_place::SubjectRef;
 use crate::output::Output;
 use crate::rig::{Rig, SHAPE, SHARD, TIMEOUT, account, payout, request};
@@ -28,6 +31,8 @@ enum Event {
     Claimed(u64),
     /// A claim under a declaration that the bank deduplicates for an hour.
     Resent(u64),
+    /// The same, under a later declaration.
+    Redeclared(u64),
     Reported(u64, Fate),
     /// The copies judge the answer that they were given, and the handler does not run.
     Ruled(Ruling),
@@ -141,16 +146,23 @@ impl Case {
             term: 1,
             number,
         };
-        let declared = Some(Deduplication { service: "bank".into(), window_s: 3600 });
+        let (service, window_s) = (Name::from("bank"), 3600);
+        let resend = |number, began| {
+            let declaration = Declaration { service: service.clone(), window_s, began };
+            EffectStep::DeclaredClaim { key, token: token(number), declaration }
+        };
         let arena = &Bump::new();
         let issuer = self.admit(request(&account("ann"), "k").subject, arena);
         let teller = self.teller(arena);
         let is_suspended = issuer.suspended().is_some();
         let step = match event {
             Claimed(number) => EffectStep::Claim { key, token: token(number), deduplication: None },
-            Resent(number) => {
-                EffectStep::Claim { key, token: token(number), deduplication: declared }
+            Resent(number) if self.rig.version < Version::NAMED_DECLARATIONS => {
+                let deduplication = Some(Deduplication { service, window_s });
+                EffectStep::Claim { key, token: token(number), deduplication }
             }
+            Resent(number) => resend(number, 1),
+            Redeclared(number) => resend(number, 2),
             Reported(number, fate) => {
                 EffectStep::Report(ClaimReport::new(token(number), key, fate))
             }
@@ -530,11 +542,27 @@ fn the_repeat_of_a_withdrawn_inline_effect_waits_out_its_pause() {
     }
 }
 
-/// Release 0.5 did not record whether the bank was declared to deduplicate at the first attempt.
+#[test]
+fn a_declaration_covers_only_the_effects_that_were_first_sent_under_it() {
+    for (first, second, requests) in [
+        (Resent(0), Resent(1), 2),
+        (Resent(0), Redeclared(1), 1),
+        (Claimed(0), Resent(1), 1),
+        (Resent(0), Claimed(1), 1),
+    ] {
+        let events = [first, broke(0), second];
+        let case = Case::play_at(Version::NAMED_DECLARATIONS, false, &events);
+        assert_eq!(case.claims, requests, "{events:?}");
+    }
+}
+
+/// Neither release 0.5 nor 0.6 recorded under which declaration it made a first attempt.
 #[test]
 fn no_declaration_covers_an_attempt_from_before_the_upgrade() {
-    let (old, new) = (Version::RELEASE_0_5, Version::RELEASE_0_6);
-    for (first, second, requests) in [(old, new, 1), (old, old, 2), (new, new, 2)] {
+    let (old, last, new) = (Version::RELEASE_0_5, Version::RELEASE_0_6, Version::RELEASE_0_7);
+    for (first, second, requests) in
+        [(old, last, 1), (old, old, 2), (last, last, 2), (old, new, 1), (last, new, 1)]
+    {
         let attempt = if first == old { Claimed(0) } else { Resent(0) };
         let mut case = Case::play_at(first, false, &[attempt, broke(0)]);
         case.rig.version = second;

@@ -1,0 +1,44 @@
+//! What a loss of commits does to the operators' policies.
+//!
+//! The lost commits may have held the withdrawal of a declaration, so none that is older counts.
+
+use std::collections::BTreeMap;
+
+use super::{Revision, Setting, Subject};
+use crate::Name;
+use crate::timeline::RestoreKind;
+use crate::view::{ServicePolicy, View};
+
+impl View {
+    /// Commits may have been lost before the latest revision.
+    pub fn note_loss(&mut self) {
+        let revisions = &mut self.added.revisions;
+        revisions.recent.insert(Subject::Loss, revisions.latest);
+        withdraw_older_declarations(&mut self.services, &revisions.recent);
+    }
+
+    /// For the first view of a restored cluster, once it has the backup's services.
+    pub fn note_restore(&mut self, kind: RestoreKind) {
+        match kind {
+            RestoreKind::Replacement => self.note_loss(),
+            // A copy loses no caller's commit, but its declarations are as old as its backup.
+            RestoreKind::Copy => {
+                self.services.values_mut().for_each(|policy| policy.deduplicates_for_s = None)
+            }
+        }
+    }
+}
+
+/// A shard's copy of the policies can list a declaration of which the recovered directory knows nothing.
+pub(super) fn withdraw_older_declarations(
+    services: &mut BTreeMap<Name, ServicePolicy>,
+    changed: &BTreeMap<Subject, Revision>,
+) {
+    let Some(loss) = changed.get(&Subject::Loss) else { return };
+    for (name, policy) in services {
+        let declared = changed.get(&Subject::Service(name.clone(), Setting::Deduplication));
+        if declared <= Some(loss) {
+            policy.deduplicates_for_s = None;
+        }
+    }
+}
