@@ -409,6 +409,7 @@ impl Task {
             manifest: draft.manifest.clone(),
             parts,
             chain,
+            extras: draft.extras.clone(),
         })
     }
 
@@ -445,8 +446,9 @@ impl Task {
         let Some(cut) = self.last.as_ref().filter(|it| !it.is_partial()) else { return };
         let latest = cut.chain.latest_base;
         self.copied.take_if(|(id, _)| Some(*id) == latest);
-        let is_due =
-            latest.is_none_or(|it| cut.time() - it.begun >= self.settings.archive_base_every);
+        // One that is dated ahead, by clocks that have since been set back, is of no known age.
+        let period = self.settings.archive_base_every;
+        let is_due = latest.is_none_or(|it| !(it.begun..it.begun + period).contains(&cut.time()));
         if !is_due || !self.copying.is_empty() || self.copied.is_some() {
             return;
         }

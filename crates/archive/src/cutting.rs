@@ -12,10 +12,10 @@ use twinrun_keeper::image::Head;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, CutId};
 use twinrun_proto::archive::{ArchiveAsk, Archived, CutMark, Outline};
 use twinrun_proto::disk::{LogEntry, LogId, TERMS_PER_RECOVERY};
-use twinrun_proto::{NodeId, Seal, ShardId, codec};
+use twinrun_proto::{Extras, NodeId, Seal, ShardId, Timestamp, codec};
 use twinrun_replication::{Lineage, entry};
 
-use crate::layout::{Cut, OBJECT_BYTES, Part, Segment};
+use crate::layout::{Cut, CutExtra, OBJECT_BYTES, Part, Segment};
 use crate::timeline::Timeline;
 
 /// Longer than an election. After that, a newer cut is the quicker way.
@@ -28,6 +28,7 @@ const REPLICA_PATIENCE: Patience = Patience::yielding(Duration::from_millis(500)
 pub struct Draft {
     pub id: CutId,
     pub manifest: Manifest,
+    pub extras: Extras<CutExtra>,
     /// Whether a shard has gone on without commits that the cut before has.
     pub has_forgotten: bool,
     /// Why the cut is partial, if it is.
@@ -76,9 +77,9 @@ impl Draft {
             return Self::partial(id, previous.filter(|_| !has_forgotten), tips, why);
         }
         let time = time.context("no two machines agree on the time, so a cut cannot be dated")?;
-        let time = previous.map_or(time, |it| it.time().max(time));
+        let (time, extras) = date(previous, time);
         let (manifest, _) = extent.check(&source.cluster, surveys, time)?;
-        Ok(Self { id, manifest, has_forgotten, silence: None, tips })
+        Ok(Self { id, manifest, extras, has_forgotten, silence: None, tips })
     }
 
     fn partial(
@@ -100,6 +101,7 @@ impl Draft {
         Ok(Self {
             id,
             manifest: previous.manifest.clone(),
+            extras: previous.extras.clone(),
             has_forgotten: false,
             silence: Some(why),
             tips,
@@ -237,6 +239,18 @@ impl Tip {
             _ => bail!("an unexpected answer"),
         }
     }
+}
+
+/// A cut's time, and its note of where the clocks were last set back.
+pub fn date(previous: Option<&Cut>, time: Timestamp) -> (Timestamp, Extras<CutExtra>) {
+    let Some(previous) = previous else { return (time, Extras::default()) };
+    let mut extras = previous.extras.clone();
+    // Sound clocks differ by that much, so any change of leader could otherwise set the time back.
+    if time >= previous.time() || time.is_near(previous.time()) {
+        return (time.max(previous.time()), extras);
+    }
+    extras.set(CutExtra::SetBackAfter(previous.number));
+    (time, extras)
 }
 
 /// The inner error says that the shard has no leader that answers. After any other, a new cut may do.

@@ -55,8 +55,11 @@ async fn keep_cuts_since(timeline: &Timeline, last: &Cut, since: Timestamp) -> a
         return Ok(());
     }
     let known = choosing::oldest(timeline).await;
-    let oldest =
-        timeline.cut(choosing::last_by(timeline, known, last, since).await?.max(known)).await?;
+    let oldest = match choosing::first_needed(timeline, known, last, since).await? {
+        Some(cut) => cut,
+        // An expiry that was interrupted is finished.
+        None => timeline.cut(known).await?,
+    };
     let Some(base) = oldest.chain.latest_base else { return Ok(()) };
     let is_older =
         move |name: &str| field(name, 0).is_some_and(|after_cut| after_cut < base.after_cut);

@@ -27,7 +27,7 @@ use twinrun_proto::admin::CutId;
 use twinrun_proto::archive::CutMark;
 use twinrun_proto::disk::LogId;
 use twinrun_proto::timeline::Beginning;
-use twinrun_proto::{NodeId, Seal, ShardId, TimelineId, Timestamp};
+use twinrun_proto::{Extras, NodeId, Seal, ShardId, TimelineId, Timestamp};
 use twinrun_replication::Lineage;
 
 pub const CUTS: &str = "cuts";
@@ -78,12 +78,19 @@ pub struct Cut {
     pub last_whole: u64,
     pub archiver: NodeId,
     pub beginning: Beginning,
-    /// Of the backup that this cut stands for. Its time never falls from one cut to the next.
+    /// Of the backup that this cut stands for.
     #[serde(with = "as_json")]
     pub manifest: Manifest,
     /// In the order of the shards.
     pub parts: Vec<Part>,
     pub chain: Chain,
+    pub extras: Extras<CutExtra>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum CutExtra {
+    /// The last cut whose successor has an earlier time, as all clocks were set back.
+    SetBackAfter(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -151,6 +158,10 @@ impl Cut {
 
     pub fn time(&self) -> Timestamp {
         self.manifest.taken
+    }
+
+    pub fn set_back_after(&self) -> Option<u64> {
+        self.extras.get(|CutExtra::SetBackAfter(number)| Some(*number))
     }
 
     pub fn part(&self, shard: ShardId) -> Option<&Part> {

@@ -29,7 +29,6 @@ const MARK_TIME: Duration = Duration::from_secs(5);
 /// Names the last cut that the marking keeper found.
 #[derive(Serialize, Deserialize)]
 struct Mark {
-    /// Numbers alone begin again in a place that has lost its cuts.
     time: Timestamp,
     number: u64,
     archive_id: u32,
@@ -43,8 +42,7 @@ impl Mark {
     /// Whether it still holds if this cut is the last. A keeper that was frozen may finish one more cut,
     /// which says nothing of the time since. Only one keeper can have that number.
     fn holds_at(&self, last: &Cut) -> bool {
-        (last.time(), last.number) <= (self.time, self.number)
-            || (last.archive_id, last.number) == (self.archive_id, self.number + 1)
+        last.archive_id == self.archive_id && last.number <= self.number + 1
     }
 }
 

@@ -350,15 +350,11 @@ async fn choose_cut(
     }
     let oldest = choosing::oldest(timeline).await;
     let mut number = match until {
-        Some(until) => choosing::last_by(timeline, oldest, last, until).await?,
+        Some(until) => choosing::last_by(timeline, oldest, last, until).await?.unwrap_or(0),
         None => last.number,
     };
     while number >= oldest {
         let cut = timeline.cut(number).await?;
-        ensure!(
-            until.is_none_or(|it| cut.time() <= it),
-            "the archive has failed a read; try again"
-        );
         if cut.is_partial() {
             number = cut.last_whole;
             continue;

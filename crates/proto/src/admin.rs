@@ -450,8 +450,8 @@ pub struct ShardStatus {
     pub open: u64,
     /// By the last membership in its log.
     pub voters: Vec<NodeId>,
-    /// The time of the last cut that it knows the archive to have, if that can be restored.
-    pub restorable_to: Option<Timestamp>,
+    /// The last cut that it knows the archive to have, if that can be restored.
+    pub restorable: Option<crate::archive::Restorable>,
     /// Whether that cut shows that the cluster has forgotten commits that the archive has.
     pub needs_restore: bool,
     /// It leads, and takes part in no atomic call until a recovery has listed the half-done ones.

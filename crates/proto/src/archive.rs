@@ -32,7 +32,7 @@ pub enum ArchiveAsk {
 }
 
 /// How much of one shard's log the archive has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Archived {
     pub through: LogId,
     /// The time of the last whole cut, unless it has no base to be restored from.
@@ -51,6 +51,14 @@ impl Archived {
         };
         self.through < other.through || self.cut.zip(other.cut).is_some_and(is_earlier)
     }
+}
+
+/// A cut that can be restored, as one replica knows it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Restorable {
+    pub to: Timestamp,
+    /// By the replica's monotonic clock, as all wall clocks may since have been set back.
+    pub known_for: Duration,
 }
 
 /// Names one cut of one archive.

@@ -25,10 +25,10 @@ impl ArchiveReport {
     /// `None` if the cluster has no archive.
     pub fn new<'a>(view: &View, lanes: impl Iterator<Item = &'a LaneStatus>) -> Option<Self> {
         let shards: Vec<_> = lanes.flat_map(|lane| &lane.shards).collect();
-        let latest = shards.iter().filter_map(|it| it.restorable_to).max();
+        let latest = shards.iter().filter_map(|it| it.restorable).min_by_key(|it| it.known_for);
         view.retention.archive.then(|| Self {
-            restorable_to: latest.map(rfc3339),
-            behind_s: latest.map(|at| (wall_clock() - at).as_secs()),
+            restorable_to: latest.map(|it| rfc3339(it.to)),
+            behind_s: latest.map(|it| it.known_for.max(wall_clock() - it.to).as_secs()),
             needs_restore: shards.iter().any(|it| it.needs_restore),
         })
     }

@@ -508,7 +508,7 @@ mod tests {
             agreed: 1,
             open: 0,
             voters: Vec::new(),
-            restorable_to: None,
+            restorable: None,
             are_calls_paused: false,
             is_erasure_late: false,
             stopped_handlers: Vec::new(),

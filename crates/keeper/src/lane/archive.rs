@@ -77,7 +77,7 @@ impl Lane {
             }
             ArchiveAsk::Stored(archived) => {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
-                    replica.note_archived(archived);
+                    replica.note_archived(self.env.now.moment, archived);
                 }
                 AdminAnswer::Done
             }

@@ -1,10 +1,10 @@
 //! What a replica gives the archive, and what it learns from it.
 
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::archive::{Archived, Outline};
+use twinrun_proto::archive::{Archived, Outline, Restorable};
 use twinrun_proto::commits::Span;
 use twinrun_proto::disk::{Damaged, LogEntry, LogId, Table};
-use twinrun_proto::{Seal, codec, limits};
+use twinrun_proto::{Moment, Seal, codec, limits};
 use twinrun_replication::entry;
 use twinrun_shard::history::cold;
 use twinrun_shard::rows::{
@@ -102,8 +102,16 @@ impl Replica {
         self.leader.iter_mut().for_each(|leader| leader.withdraw_held_claims());
     }
 
-    pub fn note_archived(&mut self, archived: Archived) {
+    pub(super) fn restorable(&self, now: Moment) -> Option<Restorable> {
+        let known_for = now - self.upkeep.restorable_since;
+        self.upkeep.archived.restorable_to.map(|to| Restorable { to, known_for })
+    }
+
+    pub fn note_archived(&mut self, now: Moment, archived: Archived) {
         if !archived.precedes(self.upkeep.archived) {
+            if archived.restorable_to != self.upkeep.archived.restorable_to {
+                self.upkeep.restorable_since = now;
+            }
             self.upkeep.archived = archived;
         }
         if let Some(leader) = &mut self.leader {

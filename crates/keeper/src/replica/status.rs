@@ -129,7 +129,7 @@ impl Replica {
             agreed: self.state.head().index(),
             open: self.leader.as_ref().map_or(0, |leader| leader.unanswered() as u64),
             voters: members.into_iter().flat_map(|it| it.voters()).map(|it| it.node).collect(),
-            restorable_to: self.upkeep.archived.restorable_to,
+            restorable: self.restorable(now),
             needs_restore: self.upkeep.archived.needs_restore,
             is_erasure_late: self.upkeep.purge.is_late(
                 env.now.wall,

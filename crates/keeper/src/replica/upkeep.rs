@@ -41,6 +41,8 @@ pub struct Upkeep {
     hold: LogHold,
     pub purge: Purge,
     pub archived: Archived,
+    /// When the time to which that can be restored last changed.
+    pub restorable_since: Moment,
     /// A span of history that is being read for the archive.
     pub span_reading: Option<(Span, RowsToCome)>,
     scrub: Option<Scrub>,
@@ -60,6 +62,7 @@ impl Upkeep {
             hold: LogHold::default(),
             purge: Purge::default(),
             archived: Archived::default(),
+            restorable_since: env.now.moment,
             span_reading: None,
             scrub: None,
             scrub_at,

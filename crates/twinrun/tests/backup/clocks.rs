@@ -1,4 +1,4 @@
-//! One keeper's wrong clock, while no worker is there to contradict it.
+//! The times of an archive's cuts, under wrong clocks.
 
 use std::time::Duration;
 
@@ -6,7 +6,8 @@ use serde_json::Value;
 use twinrun_client::admin::{parse_rfc3339, wall_clock};
 use twinrun_proto::limits::CLOCK_SKEW;
 
-use crate::archive::{await_archive, start};
+use crate::archive::{await_archive, has_metric, restore, sorted_files, start, status};
+use crate::site::{Site, eventually};
 
 #[test]
 fn a_fast_clock_dates_no_cut_and_no_audit_record_and_erases_nothing() {
@@ -36,4 +37,44 @@ fn a_fast_clock_dates_no_cut_and_no_audit_record_and_erases_nothing() {
     );
     let keys = |feed: &str| feed.matches(r#""funds""#).count();
     assert_eq!([keys(&feed), keys(&site.run("changes"))], [1, 1]);
+}
+
+fn run_a_day_ahead(site: &Site) {
+    for nodes in ["keepers", "workers"] {
+        site.run(&format!("fault inject {nodes} clock_skew --ms 86400000"));
+    }
+    eventually("a cut is dated a day ahead", || is_dated_ahead(site) == Some(true));
+}
+
+fn is_dated_ahead(site: &Site) -> Option<bool> {
+    let time = parse_rfc3339(status(site)["archive"]["restorable_to"].as_str()?).unwrap();
+    Some(time > wall_clock() + Duration::from_secs(3600))
+}
+
+#[test]
+fn cuts_get_true_times_again_once_all_clocks_are_corrected() {
+    let (dir, archive, site) = start("24h");
+    site.fund("before", 1);
+    await_archive(&site);
+    run_a_day_ahead(&site);
+    site.run("fault clear");
+    eventually("a cut has a true time", || is_dated_ahead(&site) == Some(false));
+    site.fund("after", 1);
+    let time = await_archive(&site);
+    await_archive(&site);
+    site.fund("mistake", 1);
+    await_archive(&site);
+    let report = restore(&archive, &dir.path().join("new"), &["--copy", "--until", &time]).unwrap();
+    assert_eq!(report["entities"], 2);
+}
+
+#[test]
+fn a_dead_archive_raises_the_alert_although_its_last_cut_is_dated_ahead() {
+    let (dir, archive, site) = start("24h");
+    await_archive(&site);
+    run_a_day_ahead(&site);
+    std::fs::rename(sorted_files(&archive)[0].join("identity"), dir.path().join("away")).unwrap();
+    site.run("fault clear");
+    eventually("the alert is raised", || has_metric(&site, "keeper-0", "twinrun_archive_behind 1"));
+    assert_eq!(is_dated_ahead(&site), Some(true));
 }

@@ -20,7 +20,8 @@ pub struct ArchiveGate {
 impl ArchiveGate {
     /// An index names one of this leader's entries only in its own term.
     pub fn note_archived(&mut self, term: u64, archived: Archived) {
-        if archived.through.term == term && archived > self.archived {
+        let is_news = archived != self.archived && !archived.precedes(self.archived);
+        if archived.through.term == term && is_news {
             (self.archived, self.has_new_cut) = (archived, true);
         }
     }
@@ -61,4 +62,16 @@ fn a_keeper_with_an_archive_holds_claims_while_the_policy_is_off() {
     let mut gate = ArchiveGate { has_archiver: true, ..ArchiveGate::default() };
     gate.review(Moment::default(), &view);
     assert!(!view.retention.archive && gate.is_required && !gate.holds(1));
+}
+
+#[test]
+fn an_idle_leader_hears_of_a_cut_whose_time_was_set_back() {
+    use twinrun_proto::Timestamp;
+
+    let mut gate = ArchiveGate::default();
+    for time in [Timestamp(9), Timestamp(1)] {
+        gate.close_until_next_cut();
+        gate.note_archived(0, Archived { restorable_to: Some(time), ..Archived::default() });
+        assert!(gate.has_new_cut);
+    }
 }
