@@ -23,7 +23,7 @@ use crate::Location;
 use crate::layout::{Cut, GIVEN_UP, identity_name};
 use crate::timeline::{Flaw, Timeline};
 
-/// Less than a client waits, so that it hears of the cause.
+/// Less than a client waits, so that the order follows the mark.
 const MARK_TIME: Duration = Duration::from_secs(5);
 
 /// Names the last cut that the marking keeper found.
@@ -64,21 +64,17 @@ impl Places {
         if let Some(Err(error)) = present.map(|it| self.add(it.address())) {
             tracing::warn!(error = format!("{error:#}"), "cannot note where the archive is");
         }
-        let (name, runtime, begins_anew) =
-            (node.name().clone(), Handle::current(), present.is_some());
-        _ = node.archive_marker().set(Box::new(move |archive_id| {
-            let (name, marking) =
-                (name.clone(), runtime.spawn(self.clone().mark(timeline, archive_id)));
+        let runtime = Handle::current();
+        _ = node.archive_marker().set(Box::new(move || {
+            let marking = runtime.spawn(self.clone().mark(timeline));
             Box::pin(async move {
-                let Err(error) = marking.await.unwrap_or_else(|stopped| Err(stopped.into())) else {
-                    return AdminAnswer::Done;
-                };
-                tracing::warn!(error = format!("{error:#}"), "cannot mark the archive as given up");
-                // Beside `--archive`, the order is how an operator says that the archive is lost.
-                match begins_anew {
-                    true => AdminAnswer::Done,
-                    false => AdminAnswer::Refused(format!("{name}: {error:#}")),
+                if let Err(error) = marking.await.unwrap_or_else(|stopped| Err(stopped.into())) {
+                    tracing::warn!(
+                        error = format!("{error:#}"),
+                        "cannot mark the archive as given up"
+                    );
                 }
+                AdminAnswer::Done
             })
         }));
     }
@@ -98,11 +94,11 @@ impl Places {
         files::replace(&self.0, serde_json::to_vec(&all)?)
     }
 
-    /// Fails unless the latest place is the archive with this ID. The earlier ones may be long gone.
-    async fn mark(self, id: TimelineId, archive_id: Option<u32>) -> anyhow::Result<()> {
+    /// Gives the outcome for the latest place. The earlier ones may be long gone.
+    async fn mark(self, id: TimelineId) -> anyhow::Result<()> {
         let mark = |address: String| async move {
             let timeline = Timeline { location: Location::parse(&address)?, id };
-            let marking = timeout(MARK_TIME, mark(&timeline, archive_id));
+            let marking = timeout(MARK_TIME, mark(&timeline));
             marking.await.map_err(|_| anyhow!("{address} does not answer in time"))?
         };
         let mut outcomes = join_all(self.read()?.into_iter().map(mark)).await;
@@ -110,13 +106,10 @@ impl Places {
     }
 }
 
-async fn mark(timeline: &Timeline, archive_id: Option<u32>) -> anyhow::Result<()> {
-    if let Some(last) = timeline.last_cut().await? {
-        timeline.replace(GIVEN_UP, &Mark::of(&last)).await?;
-    }
-    let Some(id) = archive_id else { return Ok(()) };
-    ensure!(has_identity(timeline, id).await?, "{} is missing", timeline.show(&identity_name(id)));
-    Ok(())
+async fn mark(timeline: &Timeline) -> anyhow::Result<()> {
+    let last = timeline.last_cut().await?;
+    let last = last.with_context(|| format!("{} has no cut", timeline.show("")))?;
+    timeline.replace(GIVEN_UP, &Mark::of(&last)).await
 }
 
 async fn has_identity(timeline: &Timeline, archive_id: u32) -> anyhow::Result<bool> {

@@ -42,6 +42,8 @@ pub struct Recovery {
     runtime: Runtime,
     timeline: Timeline,
     until: Option<Timestamp>,
+    /// When the old cluster stopped, by the operator's word.
+    ended: Option<Timestamp>,
     target: Cut,
     last: Cut,
     /// Other timelines that have carried on the same books since the cut, each with its last cut.
@@ -59,7 +61,22 @@ impl Recovery {
         let (timeline, last) =
             runtime.block_on(choose_timeline(Location::parse(place)?, timeline))?;
         let target = runtime.block_on(choose_cut(&timeline, &last, until))?;
-        Ok(Self { runtime, timeline, until, target, last, successors: Vec::new() })
+        Ok(Self { runtime, timeline, until, ended: None, target, last, successors: Vec::new() })
+    }
+
+    #[must_use]
+    pub fn of_cluster_that_ended(self, ended: Option<Timestamp>) -> Self {
+        Self { ended, ..self }
+    }
+
+    /// Whether the archive goes on to the end of these books, so that it has every effect that was sent.
+    ///
+    /// Nothing in it can show that. An outdated copy, or an archive that was given up while out of reach,
+    /// ends just as one whose cluster was lost. And the operator's word covers no successor.
+    pub fn reaches_the_end(&self) -> bool {
+        let last = self.last.time();
+        self.successors.is_empty()
+            && self.ended.is_some_and(|ended| (ended - last).max(last - ended) <= MISDATED_BY)
     }
 
     pub fn cluster(&self) -> &Name {
@@ -102,9 +119,10 @@ impl Recovery {
     ) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
         let (mut backup, effects) = self.replay(dir, later)?;
         let last_cuts = self.successors.iter().map(|(_, last)| last).chain([&self.last]);
+        let issued = effects.iter().map(|it| it.issued);
         let last_effect = match later {
-            Later::List => effects.iter().map(|it| it.issued).max(),
-            Later::Ignore => last_cuts.map(Cut::time).max(),
+            Later::List if self.reaches_the_end() => issued.max(),
+            Later::List | Later::Ignore => last_cuts.map(Cut::time).chain(issued).max(),
         };
         if let Some(issued) = last_effect {
             let rerun = Rerun::within(issued + MISDATED_BY - self.target.time());
@@ -205,7 +223,11 @@ impl Recovery {
         let with_cause = |entity: Entity| (entity.clone(), findings.deletion_cause(&entity));
         backup.deleted_later.extend(deleted.into_iter().map(with_cause));
         let rows = findings.effects_beyond(&known);
-        Ok((if later == Later::List { backup.followed_by(rows.clone()) } else { backup }, rows))
+        if later == Later::List {
+            backup = backup.followed_by(rows.clone());
+            backup.knows_all_later_effects = self.reaches_the_end();
+        }
+        Ok((backup, rows))
     }
 
     /// A deleted entity keeps a row for ever, so the last cuts have them all. It is empty if the target

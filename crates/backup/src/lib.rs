@@ -52,6 +52,8 @@ pub struct Backup {
     archived_spans: u64,
     /// The effects after the cut that may have been sent, if an archive shows them.
     later: Option<Vec<EffectRow>>,
+    /// Whether that archive is known to go on until the old cluster ended.
+    pub knows_all_later_effects: bool,
     /// The entities that were deleted after the cut, if an archive shows that. Each has its deletion's
     /// cause, if that is known.
     pub deleted_later: BTreeMap<Entity, Option<Name>>,
@@ -100,8 +102,16 @@ impl Backup {
     }
 
     fn new(dir: &Path, manifest: Manifest, cut: Cut, archived_spans: u64) -> Self {
-        let (later, deleted_later) = Default::default();
-        Self { dir: dir.into(), manifest, cut, archived_spans, later, deleted_later }
+        let (later, knows_all_later_effects, deleted_later) = Default::default();
+        Self {
+            dir: dir.into(),
+            manifest,
+            cut,
+            archived_spans,
+            later,
+            knows_all_later_effects,
+            deleted_later,
+        }
     }
 
     /// Adds the effects that the old cluster issued after the cut. Its replacement will not send them again.

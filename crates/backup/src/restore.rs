@@ -127,7 +127,7 @@ impl Backup {
 
     /// Whether an archive shows that the old cluster has sent no effect which the cut lacks.
     fn has_all_effects(&self, kind: RestoreKind) -> bool {
-        self.known_later(kind).is_some_and(<[_]>::is_empty)
+        self.knows_all_later_effects && self.known_later(kind).is_some_and(<[_]>::is_empty)
     }
 
     fn later_services(&self, kind: RestoreKind) -> BTreeSet<Name> {

@@ -106,8 +106,8 @@ struct Shared {
 pub type SampleReader = Box<dyn Fn(Vec<StoredValue>) -> Reading + Send + Sync>;
 /// Answers a question about history from the archive.
 pub type ArchiveReader = Box<dyn Fn(ColdAsk) -> Answering + Send + Sync>;
-/// Marks the archive with this ID as given up.
-pub type ArchiveMarker = Box<dyn Fn(Option<u32>) -> Answering + Send + Sync>;
+/// Marks the archive as given up.
+pub type ArchiveMarker = Box<dyn Fn() -> Answering + Send + Sync>;
 type Answering = Pin<Box<dyn Future<Output = AdminAnswer> + Send>>;
 type Reading = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
 

@@ -65,8 +65,8 @@ async fn answer(node: &Node, ask: NodeAsk) -> AdminAnswer {
             (None, _) => refuse("has no --archive, which is where that history has moved"),
             (_, None) => refuse("got a question that was damaged on its way"),
         },
-        NodeAsk::MarkArchive(id) => match node.archive_marker().get() {
-            Some(mark) => mark(id).await,
+        NodeAsk::MarkArchive => match node.archive_marker().get() {
+            Some(mark) => mark().await,
             None => refuse("does not know where the archive is"),
         },
         _ if !node.allows_faults() => refuse("was started without --allow-faults"),

@@ -147,9 +147,8 @@ pub enum NodeAsk {
     ReadSample(crate::BuildId, Vec<StoredValue>),
     /// For a keeper that has an archive.
     ColdHistory(Box<crate::Sealed<commits::ColdAsk>>),
-    /// For a keeper, before the archive with this ID is given up. It is refused if the keeper can neither
-    /// mark that archive nor begin another.
-    MarkArchive(Option<u32>),
+    /// For a keeper, before the archive is given up.
+    MarkArchive,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

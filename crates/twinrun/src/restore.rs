@@ -68,6 +68,10 @@ struct Point {
     /// Restore the last cut up to this time, such as 2027-01-31T09:30:00Z [default: the last of all]
     #[arg(long, value_name = "TIME", value_parser = parse_rfc3339)]
     until: Option<Timestamp>,
+    /// When the old cluster stopped, by your own records. Unless the archive ends within 15 s of that, it
+    /// may lack effects, so those of the cut's sends and timers become unknown
+    #[arg(long, value_name = "TIME", value_parser = parse_rfc3339, conflicts_with_all = ["copy", "ignore_later"])]
+    ended: Option<Timestamp>,
     /// Which timeline to restore, if the archive has several
     #[arg(long, value_name = "ID")]
     timeline: Option<String>,
@@ -84,6 +88,8 @@ struct Report {
     /// Absent if nothing after the cut is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     later_effects: Option<Vec<LaterEffect>>,
+    /// Whether the archive goes on until `--ended`, so that no later effect is unlisted.
+    knows_all_later_effects: bool,
     /// These were deleted after the cut, and are deleted again.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     later_deletions: Vec<Entity>,
@@ -137,9 +143,10 @@ pub fn run(Args { source, kind, dir, output, point, keeper }: Args) -> anyhow::R
     let report = Report {
         summary: backup.summary(),
         later_effects,
+        knows_all_later_effects: backup.knows_all_later_effects,
         later_deletions: backup.deleted_later.into_keys().collect(),
     };
-    report.advise(kind);
+    report.advise(kind, point.ended);
     output.show(&report, || report.describe())
 }
 
@@ -151,7 +158,8 @@ impl Point {
         scratch: &Path,
     ) -> anyhow::Result<(Backup, Option<Vec<LaterEffect>>)> {
         let mut recovery =
-            Recovery::plan(&archive.to_string_lossy(), self.timeline.as_deref(), self.until)?;
+            Recovery::plan(&archive.to_string_lossy(), self.timeline.as_deref(), self.until)?
+                .of_cluster_that_ended(self.ended);
         // A fence cannot be undone, so a mistake in the flags must be found before it.
         keeper.map(|it| it.check_fit(recovery.cluster())).transpose()?;
         let later = if self.ignore_later { Later::Ignore } else { Later::List };
@@ -165,18 +173,15 @@ impl Point {
 }
 
 impl Report {
-    fn advise(&self, kind: RestoreKind) {
+    fn advise(&self, kind: RestoreKind, ended: Option<Timestamp>) {
         let taken = &self.summary.taken;
         let later = match self.later_effects.as_deref() {
             None => format!(
                 "Nothing that happened after {taken} is known: check each service's own records \
                  before you resume it."
             ),
-            Some([]) => {
-                "The archive shows no other effect that may have been sent. It cannot show \
-                         those of a cluster that gave it up while it was out of reach."
-                    .into()
-            }
+            Some([]) if self.knows_all_later_effects => "No other effect was sent.".into(),
+            Some([]) => "The archive lists no later one.".into(),
             Some(later) => format!(
                 "{} more were issued after {taken} and may have been sent. The restored books lack \
                  them, except perhaps those that are marked as possible repeats. Only this command \
@@ -187,6 +192,20 @@ impl Report {
         remark(&format!(
             "Every service is paused, and effects that were open are unknown. {later}"
         ));
+        let may_lack_effects = self.later_effects.is_some() && !self.knows_all_later_effects;
+        if may_lack_effects && kind == RestoreKind::Replacement {
+            let reason = match ended {
+                None => "`--ended` does not say when the old cluster stopped",
+                Some(_) => {
+                    "it does not end within 15 s of `--ended`, or another timeline has carried on \
+                     these books"
+                }
+            };
+            remark(&format!(
+                "The archive may lack effects, as {reason}. So the effects of the cut's sends and \
+                 timers will be unknown. Check each service's own records before you resume it."
+            ));
+        }
         if let [first, ..] = &self.later_deletions[..] {
             remark(&format!(
                 "Entities that were deleted after {taken} stay closed ({} in all, such as {first}; \

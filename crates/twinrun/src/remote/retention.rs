@@ -28,10 +28,6 @@ pub struct Args {
     /// Give up the archive. Effects go out, unless keepers still have `--archive` and so begin one anew
     #[arg(long)]
     no_archive: bool,
-    /// Do so although no keeper can reach the archive to mark it. If it is found again, restore it only
-    /// with `--ignore-later`
-    #[arg(long, requires = "no_archive")]
-    lost: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -55,7 +51,6 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
     };
     let retention = match edit == RetentionEdit::default() {
         true => client.admin().retention().await?,
-        false if args.lost => client.admin().set_retention_despite_lost_archive(edit).await?,
         false => client.admin().set_retention(edit).await?,
     };
     output.show(&retention, || {

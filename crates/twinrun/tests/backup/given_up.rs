@@ -2,9 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde_json::json;
 use tempfile::TempDir;
+use twinrun_client::admin::{parse_rfc3339, rfc3339};
+use twinrun_proto::Timestamp;
 
 use crate::archive::{archived, await_archive, in_s3, payout, restore, sorted_files, start};
 use crate::forgotten::overwrite_disks;
@@ -33,16 +36,9 @@ fn refusal_to_restore(archive: &Path, flags: &[&str]) -> String {
 }
 
 #[test]
-fn an_archive_is_turned_off_only_once_it_knows_that_it_lacks_later_effects() {
+fn an_archive_that_is_turned_off_knows_that_it_lacks_later_effects() {
     let (dir, archive, time) = stopped_with_funds();
-    let (timeline, away) = (sorted_files(&archive).remove(0), dir.path().join("away"));
-    fs::rename(&timeline, &away).unwrap();
     let site = Site::start(&dir.path().join("old"), |_| {});
-    let refused = site.try_run(&[&"retention", &"--no-archive"]).unwrap_err();
-    assert!(refused.contains("identity") && refused.contains("--lost"), "{refused}");
-    assert!(site.run("retention").contains("effects wait for it"));
-
-    fs::rename(&away, &timeline).unwrap();
     site.run("retention --no-archive");
     pay_and_stop(site);
     assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
@@ -143,15 +139,36 @@ fn a_restore_does_not_go_back_past_a_successor_that_gave_its_archive_up() {
     assert!(refused.contains(&format!("{second}/ was given up")), "{refused}");
 }
 
-/// Its objects are the same as if the cluster had been lost at its last cut.
+/// Its objects are the same as if the cluster had been lost at its last cut. So are an outdated copy's.
 #[test]
-#[should_panic(expected = "the payout is hidden")]
-fn known_issue_an_archive_that_was_given_up_while_out_of_reach_knows_that_it_lacks_effects() {
-    let (dir, archive, _) = stopped_with_funds();
+fn an_archive_that_was_given_up_while_out_of_reach_lets_no_open_work_pay_again() {
+    let (dir, archive, site) = start("24h");
+    site.run("handler pause mandate/pay");
+    site.invoke("mandate/queued order", "first", json!(7));
+    let last_cut = parse_rfc3339(&await_archive(&site)).unwrap();
+    drop(site);
     let away = dir.path().join("away");
     fs::rename(&archive, &away).unwrap();
+    let resume = |site: &Site| {
+        site.run("service resume *");
+        site.run("handler resume mandate/pay");
+    };
     let site = Site::start(&dir.path().join("old"), |_| {});
-    site.run("retention --no-archive --lost");
-    pay_and_stop(site);
-    refusal_to_restore(&away, &[]);
+    site.run("retention --no-archive");
+    resume(&site);
+    eventually("it is paid", || site.payouts() == 1);
+    drop(site);
+
+    let hour = Duration::from_secs(3600);
+    let [early, late] = [Timestamp(0) + hour, last_cut + hour].map(rfc3339);
+    for (name, ended) in
+        [("untold", &[][..]), ("early", &["--ended", &early]), ("late", &["--ended", &late])]
+    {
+        let report = restore(&away, &dir.path().join(name), &[&["--replaces"], ended].concat());
+        let new = Site::start(&dir.path().join(name), |_| {});
+        resume(&new);
+        eventually("it has run again", || new.payouts() + new.effect_keys("unknown").len() == 1);
+        assert_eq!(new.payouts(), 0, "{name}: it is paid again");
+        assert_eq!(report.unwrap()["knows_all_later_effects"], false);
+    }
 }

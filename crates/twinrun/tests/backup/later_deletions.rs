@@ -59,10 +59,11 @@ fn a_deleted_entitys_timer_pays_only_if_an_operator_retries_it() {
     old.invoke("mandate/ann order", "cancelled", json!(2));
     let before = await_archive(&old);
     old.run("delete mandate/ann");
-    await_archive(&old);
+    let ended = await_archive(&old);
     drop(old);
 
-    restore(&archive, &dir.path().join("new"), &["--replaces", "--until", &before]).unwrap();
+    let flags = ["--replaces", "--until", &before, "--ended", &ended];
+    restore(&archive, &dir.path().join("new"), &flags).unwrap();
     let new = Site::start(&dir.path().join("new"), |_| {});
     new.run("handler resume mandate/pay");
     eventually("one timer is cancelled, and the other is parked", || {

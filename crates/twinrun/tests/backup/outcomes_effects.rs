@@ -16,13 +16,14 @@ fn an_outcomes_fee_is_sent_only_if_an_archive_shows_that_the_old_cluster_has_not
     eventually("both are paid", || old.payouts() == 2 && old.export().all("effect").is_empty());
     old.run("service pause bank");
     old.invoke("mandate/m pay_with_fee", "second", json!(8));
-    await_archive(&old);
+    let ended = await_archive(&old);
     drop(old);
 
     for (name, source, flags, is_sent) in [
         ("plain", &backup, &["--replaces"][..], false),
-        ("earlier", &archive, &["--replaces", "--until", &before], false),
-        ("latest", &archive, &["--replaces"], true),
+        ("earlier", &archive, &["--replaces", "--until", &before, "--ended", &ended], false),
+        ("untold", &archive, &["--replaces"], false),
+        ("latest", &archive, &["--replaces", "--ended", &ended], true),
     ] {
         restore(source, &dir.path().join(name), flags).unwrap();
         let new = Site::start(&dir.path().join(name), |_| {});

@@ -350,3 +350,20 @@ fn known_issue_a_predecessor_that_no_keeper_saw_whole_does_not_stop_a_restore() 
     family.replace(1, &[]).unwrap();
     panic!("the restore waits until the deletion is finished");
 }
+
+#[test]
+fn the_end_of_a_timeline_says_nothing_of_its_successors_effects() {
+    let (mut family, first) = Family::found();
+    let ended = await_archive(&first);
+    drop(first);
+    let knows_all = |family: &Family, folder: &str| {
+        let flags = ["--replaces", "--timeline", &family.timelines[0], "--ended", &ended];
+        let report = restore(&family.archive, &family.dir.path().join(folder), &flags).unwrap();
+        report["knows_all_later_effects"] == true
+    };
+    assert!(knows_all(&family, "alone"));
+    family.replace(0, &[]).unwrap();
+    drop(family.start_last());
+    family.replace(1, &[]).unwrap();
+    assert!(!knows_all(&family, "succeeded"));
+}
