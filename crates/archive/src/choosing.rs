@@ -24,25 +24,46 @@ pub async fn oldest(timeline: &Timeline) -> u64 {
 /// The number of the cut that was the last one when the clocks showed `until`.
 ///
 /// Clocks that were wrong and then corrected have passed some times twice, mostly once by a jump. The cut
-/// that is dated closest is from before the other pass.
+/// that is dated closest is from the other pass.
 pub async fn last_by(
     timeline: &Timeline,
     oldest: u64,
     last: &Cut,
     until: Timestamp,
 ) -> anyhow::Result<Option<u64>> {
-    let cuts = before_each_pass(timeline, oldest, last, until).await?;
+    let stretches = Stretch::all(timeline, oldest, last).await?;
+    if stretches.iter().all(|it| it.last.time() < until) {
+        return Ok(Some(last.number));
+    }
+    let cuts = last_of_each_by(timeline, &stretches, until).await?;
     let Some(closest) = cuts.iter().max_by_key(|it| it.time()) else { return Ok(None) };
-    let close = Vec::from_iter(cuts.iter().filter(|it| is_just_before(it, until)));
+    if cuts.len() > 1 && closest.time() != until {
+        check_shown_once(timeline, &cuts, last, until).await?;
+    }
+    Ok(Some(closest.number))
+}
+
+async fn check_shown_once(
+    timeline: &Timeline,
+    cuts: &[Cut],
+    last: &Cut,
+    time: Timestamp,
+) -> anyhow::Result<()> {
+    let mut choices = Vec::new();
+    for cut in cuts.iter().filter(|it| is_just_before(it, time)) {
+        let soon = time..=time + MISDATED_BY;
+        if cut.number == last.number || soon.contains(&timeline.cut(cut.number + 1).await?.time()) {
+            choices.push(format!("`--until {}`", rfc3339(cut.time())));
+        }
+    }
     ensure!(
-        close.len() < 2 || closest.time() == until,
+        choices.len() < 2,
         "the cluster's clocks were set back, and so have shown {} more than once; give the exact time \
          of one of these cuts, of which the first is the oldest: {}",
-        rfc3339(until),
-        Vec::from_iter(close.iter().map(|it| format!("`--until {}`", rfc3339(it.time()))))
-            .join(", ")
+        rfc3339(time),
+        choices.join(", ")
     );
-    Ok(Some(closest.number))
+    Ok(())
 }
 
 /// The first cut that a restore to `since` or a later time may need. `None` if that may be any.
@@ -52,60 +73,64 @@ pub async fn first_needed(
     last: &Cut,
     since: Timestamp,
 ) -> anyhow::Result<Option<Cut>> {
-    let cuts = before_each_pass(timeline, oldest, last, since).await?;
-    // A cut that is dated long before may be a recent one, from clocks that were far behind.
-    let is_steady = last.set_back_after() < Some(oldest);
-    Ok(cuts.into_iter().find(|it| is_steady || is_just_before(it, since)))
+    let stretches = Stretch::all(timeline, oldest, last).await?;
+    let cuts = last_of_each_by(timeline, &stretches, since).await?;
+    // After a setback, a cut that is dated long before may be a recent one from clocks that were behind.
+    Ok(cuts.into_iter().find(|it| stretches.len() == 1 || is_just_before(it, since)))
 }
 
 fn is_just_before(cut: &Cut, time: Timestamp) -> bool {
     time - cut.time() <= MISDATED_BY
 }
 
-/// The last cut before each moment at which the clocks passed `time`, oldest first. If they have yet to
-/// pass it, the last cut of all counts too.
-async fn before_each_pass(
+async fn last_of_each_by(
     timeline: &Timeline,
-    oldest: u64,
-    last: &Cut,
+    stretches: &[Stretch],
     time: Timestamp,
 ) -> anyhow::Result<Vec<Cut>> {
-    let (mut numbers, mut end) = (Vec::new(), last.clone());
-    loop {
-        let before = end.set_back_after().filter(|it| *it >= oldest);
-        let first = before.map_or(oldest, |it| it + 1);
-        if end.number == last.number || time <= end.time() {
-            let number = last_in_stretch(timeline, first, &end, time).await?;
-            numbers.extend(Some(number).filter(|it| *it >= first));
-        }
-        let Some(before) = before else { break };
-        end = readable_cut_up_to(timeline, before).await?;
-    }
-    let cuts = try_join_all(numbers.into_iter().rev().map(|it| timeline.cut(it))).await?;
-    ensure!(cuts.iter().all(|it| it.time() <= time), "the archive has failed a read; try again");
-    Ok(cuts)
+    let cuts = try_join_all(stretches.iter().map(|it| it.last_by(timeline, time))).await?;
+    Ok(cuts.into_iter().flatten().collect())
 }
 
-/// The number of the last cut that is not after `until`. If there is none, it is less than `first`.
-async fn last_in_stretch(
-    timeline: &Timeline,
+/// Consecutive cuts whose times never fall.
+struct Stretch {
     first: u64,
-    last: &Cut,
-    until: Timestamp,
-) -> anyhow::Result<u64> {
-    if last.time() <= until {
-        return Ok(last.number);
-    }
-    // It steps back in growing strides, so that it reads no cut that is far older than it needs.
-    let (mut early, mut late, mut stride) = (first - 1, last.number, 1u64);
-    while early + 1 < late {
-        let probe = late - stride.min((late - early) / 2);
-        match readable_cut_up_to(timeline, probe).await? {
-            cut if cut.time() > until => (late, stride) = (cut.number, stride.saturating_mul(2)),
-            _ => early = probe,
+    last: Cut,
+}
+
+impl Stretch {
+    /// Oldest first.
+    async fn all(timeline: &Timeline, oldest: u64, last: &Cut) -> anyhow::Result<Vec<Self>> {
+        let (mut later, mut last) = (Vec::new(), last.clone());
+        while let Some(before) = last.set_back_after().filter(|it| *it >= oldest) {
+            later.push(Self { first: before + 1, last });
+            last = readable_cut_up_to(timeline, before).await?;
         }
+        Ok([Self { first: oldest, last }].into_iter().chain(later.into_iter().rev()).collect())
     }
-    Ok(early)
+
+    async fn last_by(&self, timeline: &Timeline, until: Timestamp) -> anyhow::Result<Option<Cut>> {
+        if self.last.time() <= until {
+            return Ok(Some(self.last.clone()));
+        }
+        // It steps back in growing strides, so that it reads no cut that is far older than it needs.
+        let (mut early, mut late, mut stride) = (self.first - 1, self.last.number, 1u64);
+        while early + 1 < late {
+            let probe = late - stride.min((late - early) / 2);
+            match readable_cut_up_to(timeline, probe).await? {
+                cut if cut.time() > until => {
+                    (late, stride) = (cut.number, stride.saturating_mul(2))
+                }
+                _ => early = probe,
+            }
+        }
+        if early < self.first {
+            return Ok(None);
+        }
+        let cut = timeline.cut(early).await?;
+        ensure!(cut.time() <= until, "the archive has failed a read; try again");
+        Ok(Some(cut))
+    }
 }
 
 /// A search must get past a damaged record that the restore may not need. One that it does need is

@@ -10,7 +10,7 @@ The lag was the wall clock minus that time, which is zero.
 
 **Fix.** A cut has its own time. If that is over 5 s before the previous cut's, the cut notes the place, and later cuts carry the note on. A search follows those notes, and bisects each stretch between them.
 Of the cuts that it finds, it takes the one that is dated closest before the time. A clock that jumps over a time leaves no cut near it, so that picks the true pass whether the clocks were ahead or behind.
-If two are within 15 s, the restore refuses and prints both. Expiry takes the earlier one, and waits if none is near.
+If both passes have cuts within 15 s on either side, the restore refuses and prints both choices. Expiry takes the earlier one, and waits if none is near.
 
 The lag is the larger of that difference and the time since the replica heard of the cut, by its monotonic clock. The first still shows a slow upload, and a replica that has just restarted.
 

@@ -72,7 +72,8 @@ async fn a_time_is_found_on_either_side_of_clocks_that_were_ahead_or_behind() {
         assert_eq!(archive.restored(9).await, None);
         assert_eq!(archive.kept_from(499).await, None, "no cut is that old");
         assert_eq!(archive.kept_from(503).await, Some(2));
-        assert_eq!(archive.kept_from(513).await, Some(7));
+        assert_eq!(archive.kept_from(513).await, Some(3), "that is within 15 s");
+        assert_eq!(archive.kept_from(520).await, Some(8));
     }
 }
 
