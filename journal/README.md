@@ -37,6 +37,7 @@ Each file is named after its symptom.
 - [What the archive costs the main job](design/archive-cost.md)
 - [Restoring to before a payout](design/restoring-past-payouts.md)
 - [The baseline](design/baseline.md)
+- [The time of a first build](design/build-time.md)
 - [Measuring without fooling ourselves](design/benchmark.md)
 - [Telling a bad machine from a bad handler](design/blame.md)
 - [Clients that trust the keeper less, and a dashboard that diagnoses](design/callers.md)

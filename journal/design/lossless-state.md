@@ -9,7 +9,7 @@ The release encoded state with the user's `Serialize`, and trusted the user's `D
 - A renamed field with `#[serde(default)]` read a balance of 5,000 as 0, and stored the 0.
 - The default migration went through `serde_json::Value`, which holds 20000000000000000001 as a float.
 
-Six of the eight tests in `crates/handler/tests/lossless.rs` fail on `0da52c1`. The other two list what must stay accepted, and
+Six of the eight tests in `testing/handlers/tests/lossless.rs` fail on `0da52c1`. The other two list what must stay accepted, and
 pass on both.
 
 The constraint on every design: `State` has no `PartialEq` or `Debug` bound, and adding one would break every released program.

@@ -11,4 +11,4 @@ A key's row names no handler, so the reply is known by its result: `null` after 
 
 **Cost.** One more byte in a deletion's row. No stored type changes, and no older log has that result. A deletion now waits for its sends in a repeat too.
 
-**Tests.** `a_deletion_and_its_repeats_tell_how_far_its_send_has_come` in `crates/twinrun/tests/api/deletions.rs`, and `a_deletion_whose_send_bounces_is_no_success` in `crates/handler/tests/deletions.rs`.
+**Tests.** `a_deletion_and_its_repeats_tell_how_far_its_send_has_come` in `crates/twinrun/tests/api/deletions.rs`, and `a_deletion_whose_send_bounces_is_no_success` in `testing/handlers/tests/deletions.rs`.

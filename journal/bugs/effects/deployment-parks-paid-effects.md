@@ -26,4 +26,4 @@ and read after it, can all be held up as before. An outcome that is parked in th
 ## Tests
 
 `an_effect_on_trial_goes_first_to_the_build_that_issued_it` and the two tests after it in `crates/scheduler/src/tests/builds.rs`.
-`known_issue_an_open_effect_ends_after_a_build_drops_an_unused_field_of_its_answer` in `crates/handler/tests/wire.rs` is expected to fail.
+`known_issue_an_open_effect_ends_after_a_build_drops_an_unused_field_of_its_answer` in `testing/handlers/tests/wire.rs` is expected to fail.

@@ -13,5 +13,5 @@ Reserving 256 KiB for each open claim was rejected, as it would allow only 256 o
 A worker that can reach no keeper needs a second signal to stop, and then logs the keys that it loses. An undated report leaves its row's time as it was, so an
 invocation that it resumes reads the time of the effect's last dated step. Answers to claims that are already open can take a worker past 64 MiB.
 
-Tests: `no_answer_is_dropped_before_it_is_committed_and_a_full_worker_takes_no_claims` in `crates/handler/tests/claims.rs`, `a_report_needs_no_time_but_it_needs_its_seal`
+Tests: `no_answer_is_dropped_before_it_is_committed_and_a_full_worker_takes_no_claims` in `testing/handlers/tests/claims.rs`, `a_report_needs_no_time_but_it_needs_its_seal`
 in `crates/shard/src/effects/tests/stages.rs`, and `a_stopping_worker_keeps_an_answer_until_a_keeper_takes_it` in `crates/twinrun/tests/worker`.

@@ -28,5 +28,5 @@ A handler that has really left its stored tape is played twice before it is repo
 
 ## Tests
 
-In `crates/handler/tests`: `an_inline_effect_has_the_id_that_was_promised_when_it_was_made`, and `a_tape_of_release_0_3_resumes_with_the_effects_that_it_had`, whose seals were recorded
+In `testing/handlers/tests`: `an_inline_effect_has_the_id_that_was_promised_when_it_was_made`, and `a_tape_of_release_0_3_resumes_with_the_effects_that_it_had`, whose seals were recorded
 before the change. In the shard: `inline_effects_are_issued_in_any_order_and_each_only_once`.

@@ -19,5 +19,5 @@ Rejected: bouncing once the repair has found every effect refused. The send woul
 
 **Cost.** A send that fails after an effect which the service refused now waits for an operator too, and its sender's caller gets 202 meanwhile. So does one that declines on purpose after a harmless effect.
 
-**Tests.** `a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so` in `crates/shard/src/tests/sends.rs`, `crates/handler/tests/bounces.rs`,
+**Tests.** `a_send_that_may_have_paid_bounces_only_if_its_handler_or_an_operator_says_so` in `crates/shard/src/tests/sends.rs`, `testing/handlers/tests/bounces.rs`,
 and `a_bounce_is_refused_for_good_while_its_send_waits_for_an_inline_effect` in `crates/keeper/src/leader/tests.rs`.

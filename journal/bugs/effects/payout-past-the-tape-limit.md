@@ -8,4 +8,4 @@
 
 **Fix.** The limit is also checked before an invocation suspends. A handler that makes no further call still commits.
 
-**Test.** `no_inline_effect_is_performed_whose_answer_could_not_reach_the_handler` in `crates/handler/tests/context.rs`.
+**Test.** `no_inline_effect_is_performed_whose_answer_could_not_reach_the_handler` in `testing/handlers/tests/context.rs`.

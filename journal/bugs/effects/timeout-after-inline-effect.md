@@ -12,5 +12,5 @@ The kit now resumes an invocation that cannot go on after an inline effect for 3
 
 The cost is that a timeout round `n` inline effects may last `n + 1` times its length, besides their own time.
 
-Tests, in `crates/handler/tests/context.rs`: `a_timeout_starts_again_after_an_inline_effect` and
+Tests, in `testing/handlers/tests/context.rs`: `a_timeout_starts_again_after_an_inline_effect` and
 `an_invocation_that_cannot_go_on_after_an_inline_effect_is_tried_for_five_minutes`.

@@ -11,4 +11,4 @@ Storing the tag first was rejected: a keeper canonicalizes requests without know
 
 **Cost.** Such a value is decoded twice and rewritten once. Other values pay nothing. A `RawValue` or an `IndexMap` inside such a value may see two members in the other order.
 
-**Test.** `an_enum_whose_tag_is_stored_after_its_content_holds_any_value` in `crates/handler/tests/lossless.rs`.
+**Test.** `an_enum_whose_tag_is_stored_after_its_content_holds_any_value` in `testing/handlers/tests/lossless.rs`.

@@ -7,4 +7,4 @@ the run has returned would also have done, but a run needs the clock between its
 
 It costs one clock reading for each wait.
 
-Test: `a_sleep_counts_from_its_own_start_and_not_from_its_runs` in `crates/handler/tests/engine.rs`.
+Test: `a_sleep_counts_from_its_own_start_and_not_from_its_runs` in `testing/handlers/tests/engine.rs`.

@@ -13,5 +13,5 @@ Dropping a claim that fails its proof was rejected. The keeper would not learn o
 
 **Cost.** 16 bytes for each run of tokens that are handed back.
 
-**Test.** `a_token_that_a_damaged_message_used_up_is_known_as_unsent_for_good` in `crates/handler/tests/claims.rs`. It replaces an expected failure which required that the worker call a token unsent and later send under it.
+**Test.** `a_token_that_a_damaged_message_used_up_is_known_as_unsent_for_good` in `testing/handlers/tests/claims.rs`. It replaces an expected failure which required that the worker call a token unsent and later send under it.
 That would be unsafe. The seed no longer reaches the bug, with the fix or without.

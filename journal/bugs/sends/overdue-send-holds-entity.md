@@ -12,4 +12,4 @@ A model that tested [the fix for verdicts on uncommitted states](../clients/canc
 One that makes lookups is still tried on one machine after another, as only its lead can name it.
 
 **Tests.** `a_send_that_overruns_its_minute_frees_its_entity_whatever_ran_before_it` and `a_send_that_overruns_its_minute_behind_another_goes_before_the_calls_that_came_meanwhile` in `testing/sim/tests/cases/rooms.rs`,
-and `the_steps_before_an_overdue_one_are_reported_when_it_is_named` in `crates/handler/tests/engine.rs`.
+and `the_steps_before_an_overdue_one_are_reported_when_it_is_named` in `testing/handlers/tests/engine.rs`.

@@ -7,4 +7,4 @@ One that waited 58 s in its turn therefore held the entity for that long, once f
 
 **Fix.** A copy ends its run after a send that needs a prelude. After a client's call it goes on, as those steps count. It costs nothing.
 
-**Tests.** `a_slow_send_behind_one_that_needs_a_prelude_holds_its_entity_only_once` in `testing/sim/tests/cases/rooms.rs`, and `every_copy_stops_after_a_send_that_needs_a_prelude` in `crates/handler/tests/engine.rs`.
+**Tests.** `a_slow_send_behind_one_that_needs_a_prelude_holds_its_entity_only_once` in `testing/sim/tests/cases/rooms.rs`, and `every_copy_stops_after_a_send_that_needs_a_prelude` in `testing/handlers/tests/engine.rs`.

@@ -13,4 +13,4 @@ was rejected, as it misses any wait for a leader or for workers.
 
 It costs a clock reading between two steps of a run, and one more dispatch for each 2 s of work on one entity.
 
-Tests: `a_run_stops_before_its_clock_reading_is_stale` and `a_resumed_handler_is_given_the_time_of_its_dispatch` in `crates/handler/tests/engine.rs`.
+Tests: `a_run_stops_before_its_clock_reading_is_stale` and `a_resumed_handler_is_given_the_time_of_its_dispatch` in `testing/handlers/tests/engine.rs`.

@@ -26,4 +26,4 @@ A `Wire` type whose `to_bytes` is a stub that succeeds passes the check, and can
 ## Tests
 
 `an_answer_is_parked_if_only_the_service_has_an_alias_for_a_field_that_the_effect_reads`, the test after it, and
-`a_call_is_put_off_if_only_the_service_has_an_alias_for_a_field_that_its_lookup_reads` in `crates/handler/tests/wire.rs`.
+`a_call_is_put_off_if_only_the_service_has_an_alias_for_a_field_that_its_lookup_reads` in `testing/handlers/tests/wire.rs`.

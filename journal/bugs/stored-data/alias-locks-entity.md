@@ -9,4 +9,4 @@ Each place is now tried in a small excerpt of the state, so the work grows with 
 [The bug in the same check](new-build-drops-data.md) has the design, the rejected options and the cost. A higher bound alone was rejected, since a state of 1 MiB
 would then hold a handler's thread for minutes.
 
-Test: `an_alias_needs_no_migration_however_the_state_is_nested` in `crates/handler/tests/lossless.rs`.
+Test: `an_alias_needs_no_migration_however_the_state_is_nested` in `testing/handlers/tests/lossless.rs`.

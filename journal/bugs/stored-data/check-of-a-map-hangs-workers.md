@@ -8,4 +8,4 @@ Each key is tried within the whole map. The bound counted only bytes, and 128 Mi
 Each member of a container past its 64th now counts as 64 bytes more, so the build answers 503 and asks for a `migrate`. A bound on time was rejected, as the copies must agree.
 The cost is that a map with several hundred keys that are spelt anew needs a migration.
 
-Test: `the_check_of_a_long_map_gives_up_long_before_a_worker_is_taken_for_hung` in `crates/handler/tests/lossless.rs`.
+Test: `the_check_of_a_long_map_gives_up_long_before_a_worker_is_taken_for_hung` in `testing/handlers/tests/lossless.rs`.

@@ -13,4 +13,4 @@ Rejected: letting a read accept any order that gives an equal value. That is tru
 
 **Cost.** Each write encodes its value once more. Such a map that 0.3 stored needs one `migrate`, like a hash set.
 
-**Test.** `what_commits_can_be_read_by_the_same_build` in `crates/handler/tests/lossless.rs`.
+**Test.** `what_commits_can_be_read_by_the_same_build` in `testing/handlers/tests/lossless.rs`.

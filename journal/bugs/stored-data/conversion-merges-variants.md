@@ -15,7 +15,7 @@ A moved number is tried without its sign. A moved list is tried without a repeat
 
 **What is left.** These are trials, and no proof. [Later fixes](merge-escapes-the-search.md) cover variants whose contents have different shapes.
 
-**Tests.** `a_variant_with_content_is_neither_merged_nor_swallowed_nor_moved` and `a_value_that_a_conversion_moves_keeps_its_sign_its_order_and_its_repeats` in `crates/handler/tests/lossless.rs`.
+**Tests.** `a_variant_with_content_is_neither_merged_nor_swallowed_nor_moved` and `a_value_that_a_conversion_moves_keeps_its_sign_its_order_and_its_repeats` in `testing/handlers/tests/lossless.rs`.
 
 ## What a test of the fix found
 

@@ -11,4 +11,4 @@
 
 **Cost.** An integer that a float holds exactly but prints with other digits, such as 2^63, now needs a migration too.
 
-**Tests.** `a_decimal_is_not_rounded_to_the_nearest_float` and `an_explicit_migration_never_gets_a_rounded_decimal` in `crates/handler/tests/lossless.rs`.
+**Tests.** `a_decimal_is_not_rounded_to_the_nearest_float` and `an_explicit_migration_never_gets_a_rounded_decimal` in `testing/handlers/tests/lossless.rs`.

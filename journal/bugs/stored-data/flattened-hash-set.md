@@ -14,7 +14,7 @@ Sorting the set is not possible: the derived code makes the buffer, and no seria
 **Cost.** A value with a buffered `Vec` is decoded once more and encoded twice more at each check. One with a buffered `BTreeSet` or tuple variant is decoded and encoded 49 times more. Neither was timed.
 A result has no `Deserialize` to try, so there the copies diverge, and nothing is written.
 
-**Test.** `a_hash_set_that_cannot_be_sorted_is_refused_every_time` in `crates/handler/tests/lossless.rs`.
+**Test.** `a_hash_set_that_cannot_be_sorted_is_refused_every_time` in `testing/handlers/tests/lossless.rs`.
 
 **Open.** Such a set is refused although it is sound. So is one that a `Serialize` collects into a `Vec`, whenever it reads back in another order: that list cannot be told from one whose order matters.
 `a_hash_set_in_a_flattened_enum_can_be_stored` and `a_hash_set_that_is_collected_into_a_list_can_be_stored` are expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** The new name must also give the same result in the old one's place. Requiring that the struct reads the old key was rejected, as a conversion may read it and throw it away. It costs one more trial for each renamed field.
 
-**Test.** `an_alias_does_not_excuse_another_field_with_the_same_value` in `crates/handler/tests/lossless.rs`.
+**Test.** `an_alias_does_not_excuse_another_field_with_the_same_value` in `testing/handlers/tests/lossless.rs`.

@@ -12,4 +12,4 @@ Accepting any order from a hash set was rejected, as [a list that it reads](new-
 
 **Cost.** The sort compares byte by byte. It was not timed.
 
-**Test.** `the_elements_of_a_hash_set_may_gain_a_field` in `crates/handler/tests/lossless.rs`.
+**Test.** `the_elements_of_a_hash_set_may_gain_a_field` in `testing/handlers/tests/lossless.rs`.

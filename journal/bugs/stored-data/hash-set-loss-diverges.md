@@ -12,4 +12,4 @@ Keeping positions for lists was rejected: a `Vec` may have been collected from a
 
 **Cost.** A message says `held[..].fee` where it said `held[3].fee`.
 
-**Test.** `every_copy_names_the_same_loss_in_a_hash_set` in `crates/handler/tests/lossless.rs`.
+**Test.** `every_copy_names_the_same_loss_in_a_hash_set` in `testing/handlers/tests/lossless.rs`.

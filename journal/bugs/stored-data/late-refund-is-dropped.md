@@ -11,4 +11,4 @@ The only other use of a user's `==` is in `lossless::checked_copy`, where it can
 
 **Cost.** A commit on a deleted entity encodes its state and the default.
 
-**Test.** `a_late_state_is_dropped_only_if_it_is_stored_as_the_default_is` in `crates/handler/tests/deletions.rs`.
+**Test.** `a_late_state_is_dropped_only_if_it_is_stored_as_the_default_is` in `testing/handlers/tests/deletions.rs`.

@@ -5,7 +5,7 @@
 **How it showed.** A new build read a stored `Debit` through a `From` that gave `Credit`, stored that, and answered 200. Some sound builds got 503.
 [The check](conversion-merges-variants.md) tries each variant's number in the stored name's place, and refuses a build in which two give the same result.
 
-| Find | Cause | Fix | Test in `crates/handler/tests/lossless.rs` |
+| Find | Cause | Fix | Test in `testing/handlers/tests/lossless.rs` |
 | --- | --- | --- | --- |
 | The merge passed if the two had different fields. | The other variant refuses the stored content, so only one gave the result. | A name that is gone must be an alias: the new name must give the same result in its place. A default that is left out is exempt. | `a_conversion_does_not_merge_variants_whose_contents_differ` |
 | It passed with `#[serde(other)]` and 16 variants between the two. | Such an enum does not say how many variants it has, and 16 refusals were taken for its end. | The fallback is the last variant, so its discriminant gives the count. Behind serde's buffer, the first search at each path goes on for 256. | `a_merge_is_not_hidden_by_the_variants_between_the_two` |

@@ -14,6 +14,6 @@
 
 Only the author knows whether the two forms meant the same. A cure would have to ask for a `migrate` for every such conversion.
 
-**Tests.** `known_issue_a_conversion_does_not_merge_the_variants_of_an_untagged_enum` and `known_issue_a_conversion_does_not_merge_a_variant_with_none`, in `crates/handler/tests/lossless.rs`, are expected to fail.
+**Tests.** `known_issue_a_conversion_does_not_merge_the_variants_of_an_untagged_enum` and `known_issue_a_conversion_does_not_merge_a_variant_with_none`, in `testing/handlers/tests/lossless.rs`, are expected to fail.
 
 Closed in 0.5 by [the rule of containment](../../design/containment.md).

@@ -43,4 +43,4 @@ of decoding, past which the build answers 503.
 
 ## Tests
 
-`crates/handler/tests/lossless.rs`: `one_place_that_is_kept_does_not_excuse_another_that_looks_like_it`, `a_value_that_is_validated_is_not_taken_for_kept` and `a_key_of_a_map_is_neither_replaced_nor_merged`.
+`testing/handlers/tests/lossless.rs`: `one_place_that_is_kept_does_not_excuse_another_that_looks_like_it`, `a_value_that_is_validated_is_not_taken_for_kept` and `a_key_of_a_map_is_neither_replaced_nor_merged`.

@@ -48,6 +48,6 @@ A new spelling must also give the same result as the stored one, which shows a r
 
 ## Tests
 
-In `crates/handler/tests/lossless.rs`: `a_stored_list_keeps_its_order`, `text_is_not_cut_or_folded_whatever_its_characters`, `a_new_field_with_the_same_value_does_not_excuse_one_that_is_discarded`,
+In `testing/handlers/tests/lossless.rs`: `a_stored_list_keeps_its_order`, `text_is_not_cut_or_folded_whatever_its_characters`, `a_new_field_with_the_same_value_does_not_excuse_one_that_is_discarded`,
 `an_alias_needs_no_migration_in_an_enum_that_takes_any_text`, `a_stored_list_keeps_its_order_when_a_hash_set_reads_it`, `a_conversion_does_not_turn_one_variant_into_another` and
 `an_alias_of_a_variant_needs_no_migration_unless_it_moves_an_element`. An older test required that `[3,1,2]` be read as a set, and that case is now refused.

@@ -26,6 +26,6 @@ Two `known_issue_` tests in the file below show the first and the last.
 
 ## Tests
 
-`crates/handler/tests/wire.rs`.
+`testing/handlers/tests/wire.rs`.
 
 Closed in 0.5 by [the rule of containment](../../design/containment.md).

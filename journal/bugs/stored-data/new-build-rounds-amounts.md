@@ -14,4 +14,4 @@ More variations alone were rejected: they show only that some edits matter, and 
 
 **Cost.** A harmless new spelling, such as `"1.50"` to `"1.5"`, another form of a date, or an alias in a `TryFrom<String>` written by hand, needs a `migrate`.
 
-**Tests.** `a_number_that_is_stored_as_text_is_neither_rounded_nor_respelt` and `a_list_keeps_its_order_when_its_elements_gain_a_field` in `crates/handler/tests/lossless.rs`.
+**Tests.** `a_number_that_is_stored_as_text_is_neither_rounded_nor_respelt` and `a_list_keeps_its_order_when_its_elements_gain_a_field` in `testing/handlers/tests/lossless.rs`.

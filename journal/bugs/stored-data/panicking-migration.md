@@ -6,4 +6,4 @@ unexpected stored value does, gave a final `handler_failed`, and made a send wit
 The panic was taken for the handler's own. Any panic while state is decoded now gives 503, so the call goes through on a corrected build. The cost is that such a caller repeats its
 call until that build is active.
 
-Test: `a_migration_that_panics_waits_for_another_build` in `crates/handler/tests/lossless.rs`.
+Test: `a_migration_that_panics_waits_for_another_build` in `testing/handlers/tests/lossless.rs`.

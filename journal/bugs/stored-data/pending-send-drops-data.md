@@ -27,4 +27,4 @@ A delivery encodes its input once more. That was not timed.
 
 ## Test
 
-`pending_work_waits_for_a_build_that_reads_all_of_it` in `crates/handler/tests/lossless.rs`.
+`pending_work_waits_for_a_build_that_reads_all_of_it` in `testing/handlers/tests/lossless.rs`.

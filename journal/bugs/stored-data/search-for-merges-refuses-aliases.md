@@ -2,7 +2,7 @@
 
 **Found by** a model that tested [the wider search](merge-escapes-the-search.md) on the real system, before any release had it.
 
-| How it showed | Cause | Fix | Test in `crates/handler/tests/lossless.rs` |
+| How it showed | Cause | Fix | Test in `testing/handlers/tests/lossless.rs` |
 | --- | --- | --- | --- |
 | Behind serde's buffer, one alias or one default that is left out got 503 in a state of 500 KB. At 960 KB the check could pass the hang limit, and the call failed for good. | The search made 256 trials where it had made 16. Each decodes the whole value, and was charged to the main budget. | The trials after the 16th miss have 8 MiB of their own, and the search ends when that is spent. So have the trials that find out which places may share a search. | `a_large_value_behind_a_buffer_may_have_an_alias_or_leave_out_a_default` |
 | A tree of 255 aliased nodes got 503 at 4 KB. | Each node has its own path, and so had its own long search. | The same. | `each_node_of_a_tree_behind_a_buffer_may_have_an_alias` |

@@ -24,4 +24,4 @@ Each write makes one more comparison, which was not timed. Where only `==` finds
 
 ## Tests
 
-`a_loss_that_serde_does_not_show_is_refused` and `a_loss_that_equality_does_not_show_is_refused` in `crates/handler/tests/lossless.rs`.
+`a_loss_that_serde_does_not_show_is_refused` and `a_loss_that_equality_does_not_show_is_refused` in `testing/handlers/tests/lossless.rs`.

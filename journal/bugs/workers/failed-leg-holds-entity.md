@@ -9,12 +9,12 @@ If the handler then misses any other event, it needed a failure to make the call
 
 Failing the call at once, as the tester proposed, was rejected. It would free the entity, but one failed lookup would still be final.
 
-**What is left.** A handler whose effects depend on a failure, and which then gives up because of that same failure, still waits 300 s. So does one that turns a good answer from before the effect into `Error::retry`, or gives up for a `cx.timeout` that ran out before it. Each has an expected failure in `crates/handler/tests/context.rs`.
+**What is left.** A handler whose effects depend on a failure, and which then gives up because of that same failure, still waits 300 s. So does one that turns a good answer from before the effect into `Error::retry`, or gives up for a `cx.timeout` that ran out before it. Each has an expected failure in `testing/handlers/tests/context.rs`.
 The first cannot be fixed: without the failure the handler would make another effect than the one that was performed. Good answers could be left open as failures are, but that was not done. It would break
 the promise that an earlier call gives what it gave before, at every retry and not only where an answer was the cause. A timeout's event has no form that leaves it open.
 
 **Cost.** Such a handler is played up to twice more for each failed lookup, at each resumption.
 
-**Test.** `a_lookup_that_failed_before_another_legs_inline_effect_is_asked_again` in `crates/handler/tests/context.rs`.
+**Test.** `a_lookup_that_failed_before_another_legs_inline_effect_is_asked_again` in `testing/handlers/tests/context.rs`.
 
 The further plays [once overflowed the stack](many-failed-lookups.md).

@@ -14,4 +14,4 @@ A call that cannot go on for another cause, such as a state that its build canno
 **What is left.** The call still fails. To ask a good answer again would break the promise that an earlier call gives what it gave before, so the three tests that want it to recover are still expected to fail.
 A handler that asks something new at each resumption, and gives up whatever the answer, still holds its entity for 300 s.
 
-**Tests.** `a_handler_that_would_give_up_at_every_resumption_frees_its_entity_at_once`, and the one after it in `crates/handler/tests/context.rs`.
+**Tests.** `a_handler_that_would_give_up_at_every_resumption_frees_its_entity_at_once`, and the one after it in `testing/handlers/tests/context.rs`.

@@ -16,6 +16,6 @@ Tests in which it failed last did not recurse, because it was still in flight wh
 
 **Cost.** Needed failures in one join still cost up to two plays each. The plays stop at 16 million events in all, which covers some 2,000 of them. Past that the call can wait 300 s and fail.
 
-**Tests.** In `crates/handler/tests/context.rs`, `a_failed_lookup_is_asked_again_beside_thousands_that_failed_one_after_another` overflowed the stack without the fix.
+**Tests.** In `testing/handlers/tests/context.rs`, `a_failed_lookup_is_asked_again_beside_thousands_that_failed_one_after_another` overflowed the stack without the fix.
 `failed_lookups_are_asked_again_in_any_order_with_those_that_shaped_an_effect` failed.
 `known_issue_a_failed_lookup_is_asked_again_beside_thousands_that_failed_together`, in `invocation/second_try.rs`, shows what is left.

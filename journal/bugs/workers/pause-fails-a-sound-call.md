@@ -10,5 +10,5 @@ deadline once a second, and moves it on by any lateness over 5 s. Leaving out al
 
 It costs one timer a second for each run that waits.
 
-Tests: `a_request_is_not_blamed_for_a_pause_of_its_worker` in `crates/handler/tests/engine.rs`, and
+Tests: `a_request_is_not_blamed_for_a_pause_of_its_worker` in `testing/handlers/tests/engine.rs`, and
 `workers_of_an_attempt_that_was_given_up_cannot_call_its_request_overdue` in `crates/scheduler/src/tests/hazards.rs`.

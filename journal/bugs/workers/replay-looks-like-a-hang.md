@@ -6,4 +6,4 @@ A model that tested the system found it, with no fault: three lookups or inline 
 
 **Fix.** Each event that a handler is given is a sign of life. It costs two stores for each event.
 
-**Test.** `each_event_of_a_replayed_tape_is_a_sign_of_life` in `crates/handler/tests/engine.rs`.
+**Test.** `each_event_of_a_replayed_tape_is_a_sign_of_life` in `testing/handlers/tests/engine.rs`.

@@ -11,4 +11,4 @@ there at 60% of the peak. Release 0.3 held 94 to 99.
 **Fix.** The harm of an old reading was a timer that fired early, and [a delay now counts from the commit](../sends/replay-fires-timer-early.md) if the handler's clock is old. `now()` is the time of the dispatch,
 which lies between the call and its answer, and which every copy checked when it arrived.
 
-**Tests.** `work_starts_however_long_it_has_waited_for_a_thread` in `crates/handler/tests/engine.rs`, and `a_delay_does_not_run_out_while_its_handlers_clock_stands_still`.
+**Tests.** `work_starts_however_long_it_has_waited_for_a_thread` in `testing/handlers/tests/engine.rs`, and `a_delay_does_not_run_out_while_its_handlers_clock_stands_still`.

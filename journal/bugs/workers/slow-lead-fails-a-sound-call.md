@@ -22,4 +22,4 @@ A call whose lead is slow in a thread still waits for the attempt's 60 s before 
 
 ## Tests
 
-`a_follower_does_not_blame_a_request_for_a_slow_lead` and `a_lead_whose_clock_steps_back_during_a_sleep_says_so` in `crates/handler/tests/engine.rs`.
+`a_follower_does_not_blame_a_request_for_a_slow_lead` and `a_lead_whose_clock_steps_back_during_a_sleep_says_so` in `testing/handlers/tests/engine.rs`.

@@ -12,4 +12,4 @@ That left out a handler that needs two failures, of which one comes after the on
 
 **Cost.** Up to two plays for each failed lookup at each resumption, where it was one.
 
-**Tests.** `a_failed_lookup_is_asked_again_beside_one_whose_failure_shaped_an_effect` in `crates/handler/tests/context.rs`.
+**Tests.** `a_failed_lookup_is_asked_again_beside_one_whose_failure_shaped_an_effect` in `testing/handlers/tests/context.rs`.

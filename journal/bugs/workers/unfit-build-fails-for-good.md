@@ -12,4 +12,4 @@ Refusing at the read was rejected, as a handler that shrinks or mends such a sta
 
 **Cost.** One more decoding and check for a commit that fails so.
 
-**Test.** `a_build_that_cannot_store_what_it_has_read_waits_for_another` in `crates/handler/tests/lossless.rs`.
+**Test.** `a_build_that_cannot_store_what_it_has_read_waits_for_another` in `testing/handlers/tests/lossless.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** A `skip_serializing` field that a `PartialEq` written by hand leaves out is taken as intended, as a `skip` field is.
 
-**Test.** `a_variant_that_leaves_out_its_content_is_accepted_by_a_thread_that_has_seen_no_other` in `crates/handler/tests/lossless.rs`.
+**Test.** `a_variant_that_leaves_out_its_content_is_accepted_by_a_thread_that_has_seen_no_other` in `testing/handlers/tests/lossless.rs`.
