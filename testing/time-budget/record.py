@@ -95,6 +95,8 @@ def main() -> None:
     parser.add_argument("--files", type=Path, help="the cluster's credentials, for --metrics")
     args = parser.parse_args()
 
+    # On a machine with one core, a sample would otherwise hold up the worker.
+    os.nice(19)
     threads, samples = Threads(), []
     for second in range(0, args.seconds + 1, args.every):
         time.sleep(max(0, args.start_at + second - time.time()))

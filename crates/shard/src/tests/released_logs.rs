@@ -101,3 +101,8 @@ fn the_logs_of_release_0_4_give_the_digests_that_they_gave_then() {
 fn the_logs_of_release_0_5_give_the_digests_that_they_gave_then() {
     assert_replays("0.5");
 }
+
+#[test]
+fn the_logs_of_release_0_6_give_the_digests_that_they_gave_then() {
+    assert_replays("0.6");
+}

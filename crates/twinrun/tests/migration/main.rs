@@ -39,6 +39,11 @@ macro_rules! for_each_release {
             fn release_0_5() {
                 $case(&Fixture::unpack("0.5"));
             }
+
+            #[test]
+            fn release_0_6() {
+                $case(&Fixture::unpack("0.6"));
+            }
         }
     )*};
 }
