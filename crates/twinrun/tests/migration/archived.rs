@@ -1,4 +1,4 @@
-//! A cluster with an archive, as release 0.5 left it. `write-archive-fixture` says what is in flight.
+//! A cluster with an archive, as a release left it. `write-archive-fixture` says what is in flight.
 
 use serde_json::{Value, json};
 
@@ -6,7 +6,6 @@ use crate::answers::{call, lines};
 use crate::fixture::{Fixture, essence};
 use crate::site::{Site, eventually, twinrun};
 
-const RELEASE: &str = "0.5-archived";
 const FUNDS: u128 = 12 * 100_000;
 
 fn start(fixture: &Fixture, dir: &str) -> Site {
@@ -43,9 +42,8 @@ fn assert_whole(fixture: &Fixture, source: &str, site: &Site) {
     assert!(site.export().all("timer").is_empty());
 }
 
-#[test]
-fn its_cluster_opens_whole_and_carries_on_its_archive() {
-    let fixture = Fixture::unpack(RELEASE);
+fn its_cluster_opens_whole_and_carries_on_its_archive(release: &'static str) {
+    let fixture = Fixture::unpack(release);
     let site = start(&fixture, "cluster");
     assert_whole(&fixture, "cluster", &site);
     site.run("service resume bank");
@@ -54,21 +52,41 @@ fn its_cluster_opens_whole_and_carries_on_its_archive() {
     assert_eq!(restore(&fixture, "archive", &[]).1.export().money(), FUNDS - 2 * 7);
 }
 
-#[test]
-fn its_archive_and_its_backup_restore_whole() {
+fn its_archive_and_its_backup_restore_whole(release: &'static str) {
     for source in ["archive", "backup"] {
-        let fixture = Fixture::unpack(RELEASE);
+        let fixture = Fixture::unpack(release);
         assert_whole(&fixture, source, &restore(&fixture, source, &[]).1);
     }
 }
 
-#[test]
-fn its_archive_restores_to_a_time_with_all_money_and_lists_the_later_payout() {
-    let fixture = Fixture::unpack(RELEASE);
+fn its_archive_restores_to_a_time_with_all_money_and_lists_the_later_payout(release: &'static str) {
+    let fixture = Fixture::unpack(release);
     let time = fixture.lines("earlier.json").remove(0);
     let (report, site) = restore(&fixture, "archive", &["--until", time.as_str().unwrap()]);
     assert_eq!(report["later_effects"][0]["entity"], "account/payer");
     let deposit = Some(("late", &json!({"amount": 1})));
     assert_eq!(call(&site, "account/leaver/deposit", deposit).0, 410);
     assert_eq!(site.export().money(), FUNDS);
+}
+
+macro_rules! for_each_release {
+    ($($case:ident,)*) => {$(
+        mod $case {
+            #[test]
+            fn release_0_5() {
+                super::$case("0.5-archived");
+            }
+
+            #[test]
+            fn release_0_6() {
+                super::$case("0.6-archived");
+            }
+        }
+    )*};
+}
+
+for_each_release! {
+    its_cluster_opens_whole_and_carries_on_its_archive,
+    its_archive_and_its_backup_restore_whole,
+    its_archive_restores_to_a_time_with_all_money_and_lists_the_later_payout,
 }
