@@ -24,6 +24,8 @@ Each file is named after its symptom.
 
 ## Decisions and measurements
 
+- [Where the time goes at full size](design/where-the-time-goes.md)
+- [What protocol 9 holds](design/protocol-9.md)
 - [Atomic calls](design/atomic-calls.md)
 - [The rate of atomic payments](design/atomic-rate.md)
 - [Checking atomic calls from outside](design/checking-atomic-calls.md)

@@ -113,7 +113,10 @@ def print_stages(keepers: Sequence[Span]) -> None:
 
 MEASURES: dict[str, Callable[[Span], float]] = {
     "Cores in Twinrun's own code": lambda it: (
-        it.rate("running ") - it.rate("running other") - it.rate("kernel ") + it.rate("kernel other")
+        it.rate("running ")
+        - it.rate("running other")
+        - it.rate("kernel ")
+        + it.rate("kernel other")
     ),
     "Cores in its system calls": lambda it: it.rate("kernel ") - it.rate("kernel other"),
     "Cores in other programs": lambda it: it.rate("running other"),
@@ -164,7 +167,9 @@ def print_slowest(spans: Sequence[Span]) -> None:
     rows: list[Sequence[str | float]] = [
         [" ".join(stage) + ", ms", *(it.mean_ms(*stage) for it in groups)] for stage in STAGES
     ]
-    rows += [[name, *map(measure, groups)] for name, measure in (MEASURES | KEEPER_MEASURES).items()]
+    rows += [
+        [name, *map(measure, groups)] for name, measure in (MEASURES | KEEPER_MEASURES).items()
+    ]
     slowest = ", ".join(sorted({it.machine for it in last}))
     title = f"Keepers' intervals, ranked by their calls' wait. The slowest 1% were on {slowest}."
     table(title, ["In an interval", "The quickest 90%", "The slowest 10%", "The slowest 1%"], rows)

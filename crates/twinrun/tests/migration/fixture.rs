@@ -123,19 +123,11 @@ impl Fixture {
             assert!(includes(&now, then), "the handled sends are now {now}");
         }
         let expected = essence(&self.lines("recovered.jsonl"));
-        let started = Instant::now();
-        loop {
-            let found = essence(&lines(&site.run("export")));
-            if found == expected {
-                break;
-            }
-            let (lacks, adds) = (&expected - &found, &found - &expected);
-            assert!(started.elapsed().as_secs() < 60, "it lacks {lacks:#?}\nand adds {adds:#?}");
-            sleep(Duration::from_millis(200));
-        }
+        await_export(site, &expected);
 
         self.lines("answers.jsonl").iter().for_each(|call| assert_repeats(site, call));
-        assert_eq!(essence(&lines(&site.run("export"))), expected, "a repeat has run again");
+        // A repeat that ran again would have raised its entity's version for good.
+        await_export(site, &expected);
         assert_eq!(view(site).protocol, Versions::OF_THIS_BUILD.oldest);
 
         let payout = json!({"amount": 7, "destination": "x"});
@@ -173,6 +165,21 @@ impl Fixture {
         if self.has_history() {
             history::assert_whole(self, site);
         }
+    }
+}
+
+/// Any one export may catch a lookup of an unknown effect, as those go on for ever.
+#[track_caller]
+fn await_export(site: &Site, expected: &BTreeSet<String>) {
+    let started = Instant::now();
+    loop {
+        let found = essence(&lines(&site.run("export")));
+        if found == *expected {
+            return;
+        }
+        let (lacks, adds) = (expected - &found, &found - expected);
+        assert!(started.elapsed().as_secs() < 60, "it lacks {lacks:#?}\nand adds {adds:#?}");
+        sleep(Duration::from_millis(200));
     }
 }
 
