@@ -99,6 +99,7 @@ Each file is named after its symptom.
 - [Listings and exports of states](design/listings.md)
 - [Reads](design/reads.md)
 - [`recover` takes a roll call, and nothing erases what it gives up](design/recovery-roll-call.md)
+- [One hold after every possible loss](design/one-hold.md)
 - [Two replaced keepers that start again](design/replaced-keepers.md)
 - [Restarts, repairs and moves are one operation](design/recovery.md)
 - [Evidence for a final rejection](design/rejections.md)

@@ -200,7 +200,7 @@ class Life:
 
         swap(".original", ".moved")
         self.check_held_back(self.ledger, "may be a copy")
-        self.ledger.twinrun("disk", "moved", *KEEPERS)
+        self.call_all_disks_moved()
         self.ledger.await_rollout("keeper", "worker")
         self.check_books()
         swap(".moved", ".original")
@@ -208,6 +208,18 @@ class Life:
         swap(".original", ".moved")
         self.ledger.await_rollout("keeper", "worker")
         self.check_books()
+
+    def call_all_disks_moved(self) -> None:
+        def is_recovered() -> bool:
+            try:
+                self.ledger.twinrun("recover", "--accept-data-loss")
+            except CommandError:
+                return False
+            return True
+
+        self.ledger.twinrun("disk", "moved", *KEEPERS)
+        wait_until("the moved disks are recovered", is_recovered)
+        self.ledger.twinrun("service", "resume", "*")
 
     def copies_in_another_namespace_do_not_start(self) -> None:
         self.ledger.uninstall()
@@ -224,7 +236,7 @@ class Life:
         self.api.become_another_cluster()
         self.ledger.deploy()
         self.check_held_back(self.ledger, "may be a copy")
-        self.ledger.twinrun("disk", "moved", *KEEPERS)
+        self.call_all_disks_moved()
         self.ledger.await_rollout("keeper", "worker")
         self.check_books()
 

@@ -119,10 +119,14 @@ async fn has_identity(timeline: &Timeline, archive_id: u32) -> anyhow::Result<bo
 /// Fails if a cluster that has restarted since this cut, and still takes the archive for its own, may have
 /// given it up and forgotten that. Its next cuts would repeat the effects since, and hide them from a restore.
 pub async fn check_may_go_on(timeline: &Timeline, last: &Cut) -> anyhow::Result<()> {
-    // A damaged mark may have been void for years. A restore still refuses it.
-    let mark = timeline.examine::<Mark>(GIVEN_UP).await?;
+    let may_hold = match timeline.examine::<Mark>(GIVEN_UP).await? {
+        Ok((mark, _)) => mark.holds_at(last),
+        Err(Flaw::Missing) => false,
+        // Nothing shows that a damaged mark was void.
+        Err(_) => true,
+    };
     ensure!(
-        !mark.is_ok_and(|(it, _)| it.holds_at(last)),
+        !may_hold,
         "{} was given up after {time}, but the keepers' disks know of no such order. If they were \
          rolled back, they would repeat the effects since, so restore it with `--replaces --until \
          {time} --ignore-later`. If the order failed or was a rehearsal's, repeat `twinrun retention \

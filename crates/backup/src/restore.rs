@@ -96,13 +96,8 @@ impl Backup {
         view.inherit_retention(self.manifest.retention);
         view.services = self.manifest.services.clone();
         view.note_restore(kind);
-        // With a policy of its own, a service that has later effects is resumed only by its name.
-        for service in self.later_services(kind).into_iter().chain([OTHER_SERVICES.into()]) {
-            view.services.entry(service).or_default();
-        }
-        view.services
-            .values_mut()
-            .for_each(|policy| (policy.paused, policy.paused_by_restore) = (true, true));
+        view.pause_all_services();
+        view.services.values_mut().for_each(|policy| policy.paused_by_restore = true);
         view
     }
 
@@ -128,10 +123,6 @@ impl Backup {
     /// Whether an archive shows that the old cluster has sent no effect which the cut lacks.
     fn has_all_effects(&self, kind: RestoreKind) -> bool {
         self.knows_all_later_effects && self.known_later(kind).is_some_and(<[_]>::is_empty)
-    }
-
-    fn later_services(&self, kind: RestoreKind) -> BTreeSet<Name> {
-        self.later_for(kind).iter().map(|it| it.effect.service.clone()).collect()
     }
 
     pub(crate) fn fill_store(
@@ -161,9 +152,11 @@ impl Backup {
             held.slots
                 .is_some_and(|slots| slots.contains(Slot::of(entity, self.manifest.slots.roots())))
         };
-        let services = self.later_services(kind).into_iter().map(AfterCut::Service);
+        let unbooked =
+            self.later_for(kind).first().map(|_| AfterCut::Service(OTHER_SERVICES.into()));
         let effects = self.later_for(kind).iter().filter(|it| is_held(&it.entity));
-        let mut later: Vec<_> = services.chain(effects.cloned().map(AfterCut::from)).collect();
+        let mut later: Vec<_> =
+            unbooked.into_iter().chain(effects.cloned().map(AfterCut::from)).collect();
         let calls = BTreeSet::from_iter(self.later_for(kind).iter().filter_map(call_behind));
         let calls = calls.into_iter().filter(|(entity, _)| is_held(entity));
         later.extend(calls.map(|(entity, id)| AfterCut::Call { entity, id }));

@@ -33,6 +33,15 @@ impl Access {
         join_all(told).await.into_iter().try_for_each(|answer| answer.map(drop))
     }
 
+    /// Whether these keepers were opened by [`Self::declare_copied`]. One speaks for all, as keepers on
+    /// copies have credentials that no other keeper accepts.
+    pub async fn leads_to_copies(&self) -> Result<bool, FoundError> {
+        let dialer = self.dialer()?;
+        let (_, keeper) = Survey::find_view(&dialer, &self.seeds, Duration::ZERO).await?;
+        let answer = declare(&dialer, &keeper, StandingAsk::TellIfCopy).await?;
+        Ok(matches!(answer, Affiliation::Arriving(it) if it.copy_since.is_some()))
+    }
+
     /// Tells the keeper at every seed that its disk is a copy, and waits until they can be backed
     /// up. Returns the name of the cluster that they were copied from, and when the first of them was
     /// opened, by its own clock. It needs an admin token.

@@ -18,12 +18,12 @@ pub struct Config {
     pub store_forks: crate::StoreForks,
     pub versions: Versions,
     pub incarnation: Incarnation,
-    /// The disk may be a copy, and only its peers have admitted it. Its replicas then take new disk IDs,
+    /// The disk may be a copy, and has yet to vote where it is now. Its replicas then take new disk IDs,
     /// which fences the original. Otherwise the originals of disks that were moved one by one could
     /// start together, and serve without the commits that followed.
     pub is_on_probation: bool,
-    /// An operator has let this process start, by `twinrun disk moved`. The disk then keeps its IDs, so
-    /// the workers are told to [fence](twinrun_proto::fence) its original.
+    /// An operator has let this process start, by `twinrun disk moved`. Copies that pass for being at home
+    /// may follow it and keep their IDs, so the workers are told to [fence](twinrun_proto::fence) the originals.
     pub was_called_moved: bool,
     /// Whether this keeper runs an archiver. Its effects then wait for the archive before the view says
     /// so, as the disks may have been rolled back to a time before the archive began.

@@ -124,6 +124,7 @@ fn of_change(change: &Change) -> Option<Description> {
             ("machine.quarantine", json!({"machine": machine, "note": note}))
         }
         Release { machine } => ("machine.release", json!({"machine": machine})),
+        NoteLoss => ("recover.hold", json!({})),
         ClearAlarm => ("alarm.clear", json!({})),
         FinishUpgrade(version) => ("upgrade.finish", json!({"version": version})),
         ActivateBuild(build) => ("build.activate", json!({"build": build.to_string()})),

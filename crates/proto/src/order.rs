@@ -166,6 +166,7 @@ impl Change {
                 | Self::RollBack(_)
                 | Self::Force(..)
                 | Self::EditRetention(_)
+                | Self::NoteLoss
         )
     }
 }

@@ -141,6 +141,8 @@ pub enum StandingAsk {
     DiskMoved,
     /// Your disk is a copy: open it only to be backed up. This needs an admin token.
     DiskCopied,
+    /// As `Tell`, but a keeper that has opened a copy answers as it did to `DiskCopied`.
+    TellIfCopy,
 }
 
 /// Which of a keeper's processes answers, and what it says. The error says why it did not do as it was asked.

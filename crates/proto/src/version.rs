@@ -34,6 +34,13 @@ impl Version {
 
 /// The version from which each rule holds. An older entry must give the rows that it gave then.
 impl Version {
+    /// The order that turns the archive off pauses every service, and no service is sent an effect that
+    /// was issued while the restored books lacked another's.
+    pub const ONE_HOLD: Self = Self::RELEASE_0_7;
+
+    /// A recovered view is above those of every earlier recovery, even one that its log has forgotten.
+    pub const RANKED_RECOVERIES: Self = Self::RELEASE_0_7;
+
     /// A commit records where its invocation came from.
     pub const COMMIT_ORIGINS: Self = Self::RELEASE_0_3;
 

@@ -356,6 +356,8 @@ pub enum Change {
     EditRetention(RetentionEdit),
     /// A choice of builds that was not checked against stored data. Only the audit log tells it apart.
     Force(BuildId, Deployment),
+    /// A forced recovery may have lost commits. This pauses every service.
+    NoteLoss,
 }
 
 impl ServicePolicy {
@@ -561,6 +563,17 @@ impl View {
     pub fn policy(&self, service: &str) -> ServicePolicy {
         let listed = self.services.get(service).copied();
         listed.unwrap_or_else(|| ServicePolicy::of_unlisted(&self.services))
+    }
+
+    /// The entry for all other services covers those that the cluster has yet to hear of.
+    pub fn pause_all_services(&mut self) {
+        self.services.entry(OTHER_SERVICES.into()).or_default();
+        self.services.values_mut().for_each(|policy| policy.paused = true);
+    }
+
+    /// Those that have no policy of their own included.
+    pub fn are_all_services_paused(&self) -> bool {
+        self.policy(OTHER_SERVICES).paused && self.services.values().all(|it| it.paused)
     }
 
     pub fn trust(&self, machine: MachineId) -> &Trust {

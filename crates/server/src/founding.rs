@@ -92,7 +92,7 @@ impl Newcomer {
 
     async fn answer(self, link: Connection) {
         answer(link, &self.node, async |ask| match ask {
-            StandingAsk::Tell => self.standing().map_err(refused),
+            StandingAsk::Tell | StandingAsk::TellIfCopy => self.standing().map_err(refused),
             StandingAsk::Found => self.found().await,
             _ => Err(refused("it has yet to join a cluster")),
         })
@@ -313,6 +313,7 @@ pub async fn answer_as_member(
     let asker = link.peer.id().filter(|_| link.peer.role() == Some(Role::Keeper));
     answer(link, &node, async |ask| match ask {
         StandingAsk::Tell => Ok(standing),
+        StandingAsk::TellIfCopy => Ok(as_copy.map_or(standing, Affiliation::Arriving)),
         StandingAsk::Found => Err(already_founded(&node, view.history)),
         StandingAsk::FindNamesake => {
             let asker = asker.ok_or_else(|| refused("only a keeper may ask that"))?;

@@ -173,7 +173,7 @@ impl Gate {
         answer(link, &self.node, async |ask| {
             let mut shown = self.shown.lock().clone();
             match ask {
-                StandingAsk::Tell => {}
+                StandingAsk::Tell | StandingAsk::TellIfCopy => {}
                 StandingAsk::Found => return Err(already_founded(&self.node, shown.history)),
                 StandingAsk::FindNamesake => return Err(refused("this keeper has not started")),
                 StandingAsk::DiskMoved => self.take_as_moved().await.map_err(refused)?,
@@ -192,7 +192,7 @@ impl Gate {
         if let Admission::SharesMachine(peer) = arrival.judge(&answers) {
             bail!("{peer} runs on the same machine");
         }
-        self.whereabouts.settle()?;
+        self.whereabouts.put_on_probation();
         tracing::warn!("an operator says that this keeper's disk has moved here");
         self.operators_word.send_replace(Some(Passage::Moved));
         Ok(())

@@ -31,7 +31,7 @@ pub(crate) struct Whereabouts {
     pub has_timeline: bool,
     /// Whose data the directory must hold. A copy may be opened with another cluster's credentials.
     pub owner: Identity,
-    /// Set while the directory is away, and its new home has not been recorded.
+    /// Set while the directory is away or was called moved, and its new home has not been recorded.
     pub probation: Arc<AtomicBool>,
 }
 
@@ -77,8 +77,14 @@ impl Whereabouts {
         (self.has_timeline, self.away, self.probation) = (false, None, Arc::default());
     }
 
+    /// An operator's word does not show that this copy has all that its original had. So it counts as a
+    /// replaced disk, and a shard with two of those waits for a forced recovery.
+    pub fn put_on_probation(&self) {
+        self.probation.store(true, Ordering::Relaxed);
+    }
+
     /// Makes the present place the directory's home. It writes only if that is news.
-    pub fn settle(&self) -> anyhow::Result<()> {
+    fn settle(&self) -> anyhow::Result<()> {
         let home = HomeRecord::new(self.data_dir.present_home(self.machine)?, self.boot);
         if self.data_dir.recorded_home()?.as_ref() != Some(&home) {
             self.data_dir.record_home(&home)?;
@@ -108,7 +114,7 @@ impl Whereabouts {
         Ok((!home.tells_volumes_apart()).then_some(NO_SERIAL))
     }
 
-    /// Never returns. A disk that its peers have admitted is the faulty one of its shards until it
+    /// Never returns. A disk that has been admitted is the faulty one of its shards until it
     /// `votes` in all of them. It gets its home only then, so no second disk is admitted before.
     pub async fn keep_recorded(self, votes: impl Fn() -> bool) {
         let folder = self.data_dir.present_folder();

@@ -5,6 +5,7 @@ use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::order::Policies;
 use twinrun_proto::version::Version;
+use twinrun_proto::view::{OTHER_SERVICES, ServicePolicy};
 
 use crate::context::Context;
 use crate::rows::{ErasableKey, KeyWindow, PoliciesKey, UnbookedKey};
@@ -30,11 +31,21 @@ pub fn log(cx: &mut Context, sealed: Sealed<Policies>) -> Result<AdminAnswer, Da
     cx.tables.replace(&slot, Some(&merged));
     let mut unbooked = cx.tables.open(&UnbookedKey)?;
     if let Some(services) = &mut unbooked.row {
-        services.retain(|name| merged.services.get(name).is_none_or(|it| it.paused_by_restore));
+        services.retain(|name| is_still_unbooked(name, &merged));
         unbooked.row.take_if(|it| it.is_empty());
         cx.tables.save(&unbooked);
     }
     let window = KeyWindow { keep_s: merged.retention.keep_keys_s, ..cx.tables.key_window()? };
     cx.tables.set_key_window(window)?;
     Ok(AdminAnswer::PoliciesLogged { revision, shards: cx.layout().routes.count() })
+}
+
+/// The first resumption of any service shows that every conflict of the restore is closed. Up to release
+/// 0.6 a restore named each service whose effects the books lacked, and only that one's resumption shows it.
+fn is_still_unbooked(name: &str, policies: &Policies) -> bool {
+    let is_held = |policy: &ServicePolicy| policy.paused_by_restore;
+    match name {
+        OTHER_SERVICES => policies.services.values().all(is_held),
+        _ => policies.services.get(name).is_none_or(is_held),
+    }
 }

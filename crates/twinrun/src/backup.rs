@@ -104,7 +104,13 @@ impl Live {
 
     #[tokio::main(flavor = "current_thread")]
     async fn take(&self, dir: &Path, history: ArchivedHistory) -> anyhow::Result<Backup> {
-        let cluster = cluster_named_in(&self.target.access()?.authority()?)?;
+        let access = self.target.access()?;
+        anyhow::ensure!(
+            !access.leads_to_copies().await?,
+            "these keepers run on copies of another cluster's disks, which may be of different \
+             moments; save them with `twinrun disk copied`, which checks that"
+        );
+        let cluster = cluster_named_in(&access.authority()?)?;
         self.take_of((cluster, None), dir, history).await
     }
 

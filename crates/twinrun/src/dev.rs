@@ -135,14 +135,18 @@ async fn advise_on_copies(cluster: &Cluster) -> anyhow::Result<bool> {
     }
     let keepers: Vec<_> = manifest.keepers().map(|keeper| keeper.name.as_str()).collect();
     let config = cluster.config_folder();
-    eprintln!(
-        "This folder has been copied, or moved from another file system. To run a second cluster, \
-         use `twinrun backup` and `twinrun restore --copy`. If the original will never run again, \
-         leave this running, and run:\n  twinrun disk moved {} --seed {} --ca {:?} --token-file {:?}",
-        keepers.join(" "),
+    let target = format!(
+        "--seed {} --ca {:?} --token-file {:?}",
         manifest.seeds.join(","),
         config.authority_file(),
         config.token_file("admin"),
+    );
+    eprintln!(
+        "This folder has been copied, or moved from another file system. To run a second cluster, \
+         use `twinrun backup` and `twinrun restore --copy`. If the original will never run again, \
+         leave this running, and run:\n  twinrun disk moved {} {target}\n  twinrun recover \
+         --accept-data-loss {target}\nThat pauses every service.",
+        keepers.join(" "),
     );
     Ok(true)
 }

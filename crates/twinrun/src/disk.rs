@@ -57,6 +57,10 @@ pub fn run(Args { word }: Args) -> ! {
 async fn moved(keepers: Vec<String>, output: Output, target: Target) -> anyhow::Result<()> {
     target.access()?.declare_moved(&keepers, target.patience()).await.map_err(as_problem)?;
     let done = format!("{} may start", keepers.join(", "));
+    remark(
+        "A moved disk may lack commits, so a shard that has two waits for `twinrun recover`, which \
+         pauses every service. `twinrun status` shows whether any does.",
+    );
     output.show(&serde_json::json!({ "done": done }), || done.clone())
 }
 

@@ -47,10 +47,23 @@ impl Cluster {
         if let Some(keeper) = self.keepers.get_mut(host.index())
             && keeper.arrival.take().is_some()
         {
-            keeper.drive.lock().image.settle();
             keeper.was_called_moved = true;
             self.start_process(host);
         }
+    }
+
+    /// The step that follows `twinrun disk moved`. It leaves alone the shards that have elected a leader.
+    pub fn recover_moved_disks(&mut self) {
+        self.run_for(Duration::from_secs(5));
+        self.recover_all().expect("every keeper answers");
+        self.run_until(Duration::from_secs(20), Self::has_formed);
+        self.search_for_half_done_calls().expect("every shard serves");
+    }
+
+    /// Starts a copy as if nothing told it from its original, so that it keeps its disk's IDs.
+    pub fn let_pass_for_original(&mut self, host: Host) {
+        self.keepers.get(host.index()).inspect(|keeper| keeper.drive.lock().image.settle());
+        self.declare_moved(host);
     }
 
     /// Returns whether the host is a keeper whose disk is away from home, and which therefore waits.

@@ -19,6 +19,7 @@ use crate::hosts::{Job, Purpose};
 use crate::{Cluster, Failure};
 
 const PATIENCE: Patience = Patience::insisting(Duration::from_secs(600));
+pub(crate) const PATIENCE_OF_A_STEP: Duration = Duration::from_secs(30);
 pub(crate) const LATEST_COPY: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
@@ -64,6 +65,7 @@ fn matter(change: &Change) -> Option<Name> {
             Some("builds".into())
         }
         Change::EditRetention(_) => Some("retention".into()),
+        Change::NoteLoss => Some("loss".into()),
         _ => None,
     }
 }
@@ -124,10 +126,20 @@ impl Cluster {
     /// A restored cluster has no drains and no commands under way, and has paused the bank.
     pub(crate) fn note_restore(&mut self) {
         self.orders.latest.remove("bank");
+        self.orders.latest.remove("loss");
         let changes = self.orders.latest.values().map(|command| command.change.clone());
         changes.collect::<Vec<_>>().into_iter().for_each(|change| self.order(change));
         let policy = ServicePolicy { paused: true, ..self.outside.policy };
         self.note_latest(&Change::SetService("bank".into(), policy));
+    }
+
+    /// Ends a hold, unless the operator had paused the bank before it.
+    pub fn resume_after_hold(&mut self) {
+        let own = self.orders.latest.get("bank").map(|command| &command.change);
+        if !matches!(own, Some(Change::SetService(_, policy)) if policy.paused) {
+            self.set_bank_paused(false);
+            self.run_until(PATIENCE_OF_A_STEP, |it| it.is_confirmed("bank"));
+        }
     }
 
     /// Resumes what the operator has left paused, by its own record and not by the cluster's.

@@ -12,9 +12,11 @@ use twinrun_keeper::recovery::{
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, ShardAsk};
 use twinrun_proto::atomic::search::SearchId;
 use twinrun_proto::slots::SlotRange;
+use twinrun_proto::view::Change;
 use twinrun_proto::{NodeId, ShardId};
 
 use crate::audit::unfinished;
+use crate::orders::PATIENCE_OF_A_STEP;
 use crate::{Cluster, Failure, Host};
 
 const ANSWER_WITHIN: Patience = Patience::insisting(Duration::from_secs(1));
@@ -78,8 +80,17 @@ impl Cluster {
         self.record.undone_splits.iter().any(|[parent, _]| *parent == shard)
     }
 
-    /// Ends a recovery, once every shard serves.
+    /// Ends a recovery, once every shard serves, and resumes the bank without a look at its records.
     pub fn search_for_half_done_calls(&mut self) -> Result<(), Failure> {
+        if self.record.shards_to_search.is_some() {
+            self.hold_and_search()?;
+            self.resume_after_hold();
+        }
+        Ok(())
+    }
+
+    /// The last steps of `twinrun recover`.
+    pub fn hold_and_search(&mut self) -> Result<(), Failure> {
         if let Some(shards) = self.record.shards_to_search {
             let id = SearchId(self.world.now.0);
             let search = async { CallSearch::new(&mut *self, id, shards).run().await };
@@ -103,6 +114,12 @@ impl Cluster {
 impl recovery::Leaders for &mut Cluster {
     async fn ask(&mut self, shard: ShardId, ask: ShardAsk) -> Result<AdminAnswer, String> {
         self.ask_past(shard, ask).ok_or_else(|| "no answer".into())
+    }
+
+    async fn note_loss(&mut self) -> Result<(), String> {
+        self.order(Change::NoteLoss);
+        let is_logged = self.run_until(PATIENCE_OF_A_STEP, |it| it.is_confirmed("loss"));
+        is_logged.then_some(()).ok_or_else(|| "some shard does not log the hold".into())
     }
 
     async fn sleep(&mut self, time: Duration) {

@@ -103,8 +103,7 @@ impl Cluster {
             self.keepers().into_iter().for_each(|keeper| self.cut_power(keeper));
             for node in self.nodes() {
                 self.restart(node);
-                // Only this mistake of an operator's lets the copies run.
-                self.declare_moved(node);
+                self.let_pass_for_original(node);
             }
             self.run_until(10 * SECOND, Self::has_formed);
             for _ in 0..deposits {

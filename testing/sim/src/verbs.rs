@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::Rng;
 use tracing::info;
 use twinrun_client::calls::{Destination, Patience};
 use twinrun_client::{Answer, Question};
@@ -14,7 +15,7 @@ use twinrun_proto::view::{Change, ServicePolicy, View};
 use twinrun_proto::{BuildId, Entity, Name, ShardId};
 
 use crate::cluster::keeper_node;
-use crate::hosts::{Purpose, Worker};
+use crate::hosts::{Client, Purpose, Worker};
 use crate::network::Message;
 use crate::workload::PATIENT;
 use crate::world::Status;
@@ -54,6 +55,14 @@ impl Cluster {
         self.kill(host);
         self.workers.iter_mut().filter(|it| it.host == host).for_each(|it| it.saved_fences.clear());
         self.restart(host);
+    }
+
+    /// Replaces the clients with ones that have seen no recovery.
+    pub fn renew_clients(&mut self) {
+        for client in &mut self.clients {
+            let seed = self.world.dice.random();
+            *client = Client::new(&mut self.world, client.host, self.founding.clone(), seed);
+        }
     }
 
     /// Ends the process, and nobody is told.

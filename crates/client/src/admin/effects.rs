@@ -121,20 +121,19 @@ impl Admin {
         .await
     }
 
-    /// Fails while the books lack an effect that a replaced cluster may have sent to this service. Only a
-    /// restore lists such effects, so none can appear after this check.
-    pub(super) async fn check_all_booked(&self, service: &str) -> Result<(), Error> {
-        let is_unbooked = |it: &&EffectReport| {
-            it.service == service && it.settlement.as_ref().is_some_and(|it| it.by == BY_RESTORE)
-        };
+    /// Fails while the books lack an effect that a replaced cluster may have sent. Its money could leave
+    /// again by any service. Only a restore lists such effects, so none can appear after this check.
+    pub(super) async fn check_all_booked(&self) -> Result<(), Error> {
+        let is_unbooked =
+            |it: &&EffectReport| it.settlement.as_ref().is_some_and(|it| it.by == BY_RESTORE);
         let mut next = Some(Cursor::default());
         while let Some(cursor) = next {
             let page = self.effects(EffectState::Conflict, cursor, PAGE_ITEMS).await?;
-            if let Some(EffectReport { key, .. }) = page.items.iter().find(is_unbooked) {
+            if let Some(EffectReport { key, service, .. }) = page.items.iter().find(is_unbooked) {
                 return Err(Error::Conflict(format!(
                     "the books lack effects that the replaced cluster may have sent to {service}, such \
-                     as {key}, so a handler could issue them again; book and close each one that \
-                     `twinrun effects list --state conflict` shows"
+                     as {key}, so that money could go out again by any service; book and close each \
+                     one that `twinrun effects list --state conflict` shows"
                 )));
             }
             next = page.next;

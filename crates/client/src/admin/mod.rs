@@ -131,8 +131,9 @@ impl Admin {
             ));
         }
         let before = self.client.view().services.get(name).copied().unwrap_or_default();
-        if before.paused_by_restore && edit.paused == Some(false) {
-            self.check_all_booked(name).await?;
+        // A forced recovery can open a restore's conflicts again, long after the first resumption.
+        if edit.paused == Some(false) && self.client.view().beginning.is_backup() {
+            self.check_all_booked().await?;
         }
         let is_checked = name != OTHER_SERVICES && services::may_be_misspelt(&edit, before);
         let policies = self.order(Change::EditService(name.into(), edit)).await?;

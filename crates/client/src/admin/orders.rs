@@ -54,6 +54,16 @@ impl Admin {
         Ok(policies)
     }
 
+    /// Pauses every service, in the log of every shard. A forced recovery needs this before its search.
+    pub async fn note_loss(&self) -> Result<(), Error> {
+        self.change(Change::NoteLoss).await?;
+        // A shard may have given a recovered directory back a resumption that a fast clock had dated.
+        match self.directory_view().await?.are_all_services_paused() {
+            true => Ok(()),
+            false => Err(Error::Unavailable("a service has been resumed meanwhile".into())),
+        }
+    }
+
     /// Lists a node, which must be the one whose certificate this client has.
     pub async fn join(&self, node: Node) -> Result<(), Error> {
         self.ask(DIRECTORY, AdminAsk::Directory(Change::Join(node))).await?;

@@ -123,6 +123,7 @@ impl Leader {
         self.follow_policies(env);
         scheduler.follow(self.core.proposal.shard, self.policies.overriding.as_ref());
         self.policies.offer_lost(env, out);
+        self.policies.suggest_hold(env, out);
 
         let cx = &mut self.core.context(env, tables, out);
         self.takeover.poll(cx)?;
@@ -161,11 +162,12 @@ impl Leader {
         self.background.poll(&mut self.core.context(env, tables, out), scheduler, may_work)
     }
 
-    /// Whether a restore has yet to mark the open work, or a recovery may have taken this shard back to
-    /// before a handover. The child has then run the sends and timers of its entities, and what they sent
-    /// from here would be credits with no debit.
+    /// Whether a restore has yet to mark the open work, or a recovery has yet to pause the services or may
+    /// have taken this shard back to before a handover. The child has then run the sends and timers of its
+    /// entities, and what they sent from here would be credits with no debit.
     fn is_work_held(&self, env: &Env) -> bool {
         self.takeover.is_awaited
+            || self.core.queues.loans.awaits_hold()
             || self.splitter.is_salvage_due()
             || self.core.queues.loans.may_have_lost_handover()
                 && !self.splitter.is_sure_of_slots(env)
@@ -233,6 +235,7 @@ impl Leader {
     }
 
     fn follow_policies(&mut self, env: &Env) {
+        self.policies.follow_recovery(self.core.queues.loans.awaits_hold());
         if let Some(view) = self.policies.changed_view(env) {
             self.core.budget.brake.multipliers.follow_pauses(&self.core.queues.view, &view);
             self.core.queues.follow(view.clone());

@@ -9,7 +9,7 @@ use std::time::Duration;
 use twinrun_proto::audit::Operation;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::order::{Policies, Revision};
+use twinrun_proto::order::{Order, Policies, Revision};
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Moment, Sealed, TokenId};
 use twinrun_shard::Tables;
@@ -35,6 +35,9 @@ pub struct ShardPolicies {
     /// When next to tell the directory of `logged`, if that view lacks any of it.
     reinstate_at: Moment,
     offers: u32,
+    /// Whether the shard has been recovered, and some shard may have yet to log the hold.
+    awaits_hold: bool,
+    suggest_hold_at: Moment,
     /// Since when callers have brought policies that the view lacks, and the revision that it then had.
     ahead_since: Option<(Moment, Revision)>,
     /// What the leader follows, if that is not what the view says.
@@ -49,6 +52,8 @@ impl ShardPolicies {
             seen: None,
             reinstate_at: Moment::NEVER,
             offers: 0,
+            awaits_hold: false,
+            suggest_hold_at: Moment::default(),
             ahead_since: None,
             overriding: None,
         })
@@ -73,7 +78,16 @@ impl ShardPolicies {
             Some(merge(own.clone(), logged)).filter(|it| *it != own).map(Arc::new)
         });
         self.overriding.iter().for_each(|policies| policies.apply_to(Arc::make_mut(&mut view)));
+        if self.awaits_hold {
+            Arc::make_mut(&mut view).pause_all_services();
+        }
         Some(view)
+    }
+
+    pub fn follow_recovery(&mut self, awaits_hold: bool) {
+        if std::mem::replace(&mut self.awaits_hold, awaits_hold) != awaits_hold {
+            self.seen = None;
+        }
     }
 
     /// How long the logged policies keep dated keys, or 0 if there are none.
@@ -87,6 +101,22 @@ impl ShardPolicies {
             self.reinstate_at = env.now.moment + REINSTATE_EVERY;
             let sealed = Sealed::new((env.view_seal, logged.clone()));
             out.suggest(Change::Reinstate(Box::new(sealed)), self.offers);
+            self.offers = self.offers.wrapping_add(1);
+        }
+    }
+
+    /// The command that would pause the services may have been killed, and the
+    /// other shards should not pay on meanwhile. An order that comes late cannot undo a resumption.
+    pub fn suggest_hold(&mut self, env: &Env, out: &mut Out) {
+        if self.awaits_hold
+            && env.view_trust.is_proven()
+            && !env.view.are_all_services_paused()
+            && env.now.moment >= self.suggest_hold_at
+        {
+            self.suggest_hold_at = env.now.moment + REINSTATE_EVERY;
+            let (history, issued_at) = (env.view.history, env.view.added.revisions.latest);
+            let order = Order { change: Change::NoteLoss, history, issued_at };
+            out.suggest(Change::Order(Box::new(Sealed::new(order))), self.offers);
             self.offers = self.offers.wrapping_add(1);
         }
     }

@@ -41,6 +41,8 @@ pub trait Leaders {
         shard: ShardId,
         ask: ShardAsk,
     ) -> impl Future<Output = Result<AdminAnswer, String>>;
+    /// Orders [`Change::NoteLoss`](twinrun_proto::view::Change), and waits until every shard has logged it.
+    fn note_loss(&mut self) -> impl Future<Output = Result<(), String>>;
     fn sleep(&mut self, time: Duration) -> impl Future<Output = ()>;
 }
 
@@ -72,6 +74,8 @@ impl<L: Leaders> CallSearch<L> {
 
     /// It begins again whenever a split moves slots meanwhile.
     pub async fn run(&mut self) -> Result<Findings, String> {
+        // The first step lets a recovered shard run its work, which can lead to an effect on any shard.
+        self.leaders.note_loss().await?;
         let findings = loop {
             let shards = self.ask_all(Some(SearchStep::Pause)).await?;
             if shards.iter().all(|shard| shard.lost_since.is_none()) {
@@ -370,6 +374,10 @@ mod tests {
             Ok(AdminAnswer::CallSearch(Sealed::new(answer)))
         }
 
+        async fn note_loss(&mut self) -> Result<(), String> {
+            Ok(())
+        }
+
         async fn sleep(&mut self, _: Duration) {}
     }
 
@@ -404,6 +412,10 @@ mod tests {
                 ..recovered()
             };
             Ok(AdminAnswer::CallSearch(Sealed::new(SearchAnswer::Status(status))))
+        }
+
+        async fn note_loss(&mut self) -> Result<(), String> {
+            Ok(())
         }
 
         async fn sleep(&mut self, _: Duration) {}

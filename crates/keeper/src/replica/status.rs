@@ -200,7 +200,11 @@ impl Replica {
                      `twinrun recover`",
                     view.name_of(third)
                 ),
-                _ => "waiting for an election, which cannot be won if two disks are lost".into(),
+                _ => {
+                    "waiting for an election, which takes `twinrun recover` if two disks are lost \
+                      or have moved"
+                        .into()
+                }
             },
             (_, Some(source)) => format!("copying a snapshot from {}", view.name_of(source)),
             _ if self.is_copying() => "waiting to copy a snapshot".into(),

@@ -4,6 +4,7 @@
 //! A change is offered until its sender hears that it is committed, so a repeat must do nothing.
 
 mod builds;
+mod hold;
 mod members;
 mod orders;
 mod placement;
@@ -27,7 +28,17 @@ const PAUSED_HANDLERS: usize = 64;
 /// Applies a change that was logged at `at`, or says why it is refused and leaves `view` as it was.
 /// The caller raises the view's version.
 pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), String> {
+    let begins_hold = hold::is_begun_by(view, change);
+    apply_own_part(view, change, at)?;
+    if begins_hold {
+        view.pause_all_services();
+    }
+    Ok(())
+}
+
+fn apply_own_part(view: &mut View, change: &Change, at: Timestamp) -> Result<(), String> {
     match change {
+        Change::NoteLoss => Ok(()),
         Change::Join(node) => members::join(view, node, at),
         Change::Remove(name) => members::remove(view, name, at),
         Change::SetService(name, policy) => {

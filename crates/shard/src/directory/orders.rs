@@ -8,7 +8,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, OTHER_SERVICES, View};
 use twinrun_proto::{Name, Seal, Sealed};
 
-use super::{apply, builds, quarantine};
+use super::{apply, builds, hold, quarantine};
 
 /// How many subjects have a revision of their own, apart from policies. An order on such a subject
 /// is refused if it has been on its way for this many changes to others.
@@ -130,7 +130,7 @@ fn apply_for_node(view: &mut View, change: &Change, at: Timestamp) -> Result<(),
 fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
     use Change::*;
     let of_service = |name: &Name, setting| Subject::Service(name.clone(), setting);
-    Some(match change {
+    let mut subjects = match change {
         EditService(name, edit) => edit.settings().map(|it| of_service(name, it)).collect(),
         SetService(name, _) => {
             let all = [Setting::Pause, Setting::Deduplication, Setting::Rate, Setting::InFlight];
@@ -147,6 +147,7 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         Split { .. } | CancelSplit(_) => vec![Subject::Splits],
         // The version only rises, so this undoes nothing.
         FinishUpgrade(_) => Vec::new(),
+        NoteLoss => Vec::new(),
         Join(_)
         | Strike(_)
         | Remand(_)
@@ -159,7 +160,11 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         | Order(_)
         | Reinstate(_)
         | Nothing => return None,
-    })
+    };
+    if hold::is_begun_by(view, change) {
+        subjects.extend(hold::subjects(view));
+    }
+    Some(subjects)
 }
 
 fn is_reset_by_loss(subject: &Subject) -> bool {

@@ -34,8 +34,9 @@ impl ViewRow {
         stored.take_if(|stored| stored.version < leaders.version && (has_recovered || !is_current));
         let view = stored.get_or_insert(leaders);
         if has_recovered {
-            view.version =
-                (view.version / VERSIONS_PER_RECOVERY + 1).saturating_mul(VERSIONS_PER_RECOVERY);
+            let least = if version >= Version::RANKED_RECOVERIES { recoveries } else { 0 };
+            let multiple = least.max(view.version / VERSIONS_PER_RECOVERY + 1);
+            view.version = multiple.saturating_mul(VERSIONS_PER_RECOVERY);
             view.protocol = view.protocol.max(version);
             view.added.recoveries = recoveries;
             super::orders::note_recovery(&mut view.added.revisions, at);

@@ -422,7 +422,6 @@ fn no_kind_of_order_undoes_a_later_one() {
     let handler = |is_paused| Change::PauseHandler { name: "account/credit".into(), is_paused };
     let drain = |is_draining| Change::Drain { keeper: "k3".into(), is_draining };
     let keep = |s| RetentionEdit { keep_history_s: Some(s), ..RetentionEdit::default() };
-    let archive = |is_on| RetentionEdit { archive: Some(is_on), ..RetentionEdit::default() };
     let (old, new) = (BuildId(1), BuildId(2));
     let quarantine = Change::Quarantine { machine: "w0".into(), note: String::new() };
     for (earlier, later) in [
@@ -431,7 +430,7 @@ fn no_kind_of_order_undoes_a_later_one() {
         (handler(false), handler(true)),
         (drain(true), drain(false)),
         (Change::EditRetention(keep(1)), Change::EditRetention(keep(0))),
-        (Change::EditRetention(archive(false)), Change::EditRetention(archive(true))),
+        (archive(false), archive(true)),
         (quarantine, Change::Release { machine: "w0".into() }),
         (Change::ActivateBuild(new), Change::ActivateBuild(old)),
         (Change::TryBuild(Trial { build: new, percent: 5 }), Change::RollBack(new)),
@@ -723,4 +722,52 @@ fn a_declaration_is_the_same_only_while_its_window_has_never_changed() {
         let last = leaders.declaration(&"bank".into());
         assert_eq!((last.is_some(), last == first), (true, is_same), "{between:?}");
     }
+}
+
+fn archive(is_on: bool) -> Change {
+    Change::EditRetention(RetentionEdit { archive: Some(is_on), ..RetentionEdit::default() })
+}
+
+/// It has an archive, and services that run by policies of their own.
+fn running() -> Directory {
+    let mut directory = Directory::new(3);
+    let changes = [archive(true), pause("bank", false), pause("*", false)];
+    changes.into_iter().for_each(|change| directory.command(change));
+    directory
+}
+
+#[test]
+fn a_hold_pauses_every_service_and_no_earlier_resumption_ends_it() {
+    for hold in [Change::NoteLoss, archive(false)] {
+        let mut directory = running();
+        let in_a_shard = directory.lose([pause("forgotten", false)]);
+        let abandoned = ["bank", "*", "unheard"].map(|it| directory.order(pause(it, false)));
+        directory.command(hold);
+        abandoned.iter().for_each(|order| directory.refuse_as_late(order));
+        directory.log(&directory.reinstatement(&in_a_shard)).unwrap();
+        directory.command(Change::EditService("new".into(), ServiceEdit::deduplication(Some(9))));
+        for service in ["bank", "forgotten", "unheard", "new"] {
+            assert!(directory.view.policy(service).paused, "{service}");
+        }
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_hold_undoes_no_resumption() {
+    for hold in [Change::NoteLoss, archive(false)] {
+        let mut directory = running();
+        let order = directory.order(hold);
+        directory.log(&order).unwrap();
+        directory.command(pause("bank", false));
+        _ = directory.log(&order);
+        assert!(!directory.view.policy("bank").paused);
+    }
+}
+
+#[test]
+fn release_0_6_turned_its_archive_off_with_no_hold() {
+    let mut directory = running();
+    directory.view.protocol = Version::RELEASE_0_6;
+    directory.command(archive(false));
+    assert!(!directory.view.policy("bank").paused);
 }

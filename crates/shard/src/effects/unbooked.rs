@@ -1,9 +1,9 @@
 //! Keeps a restored cluster from repeating the effects that the old one issued after the cut.
 //!
 //! The restored books lack those effects, so any call can lead to one of them again: under another key,
-//! with another request, and even on another entity. No comparison can tell that from a new effect. So
-//! each is listed as a conflict, its service cannot be resumed while one is listed, and no effect that is
-//! issued before the service is resumed is ever sent.
+//! with another request, and even on another entity or service. No comparison can tell that from a new effect. So
+//! each is listed as a conflict, no service can be resumed while one is listed, and no effect that is
+//! issued before a service is resumed is ever sent.
 //!
 //! An operator who has booked one by hand has not made its client's key used. So the first effect with
 //! the same entity, service and cause is not sent either, however late it comes. Nor is the first of those
@@ -44,7 +44,9 @@ impl Effects<'_, '_> {
         if self.vacate(new.key)? {
             why.get_or_insert("it is not sent, as the replaced cluster used its key".into());
         }
-        if self.cx.tables.get(&UnbookedKey)?.is_some_and(|it| it.contains(&new.effect.service)) {
+        let covers_all = self.cx.entry.version >= Version::ONE_HOLD;
+        let unbooked = self.cx.tables.get(&UnbookedKey)?;
+        if unbooked.is_some_and(|it| covers_all || it.contains(&new.effect.service)) {
             why.get_or_insert(
                 "it is not sent, as it may repeat an effect that the restored books lacked".into(),
             );

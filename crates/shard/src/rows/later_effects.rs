@@ -9,7 +9,7 @@ use super::{EffectRow, UnendedSend};
 /// What a restore tells a shard about the old cluster's life after the cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AfterCut {
-    /// Every shard is told of each service that had a later effect.
+    /// Every shard is told that there are later effects. The name is `*`, or up to release 0.6 their service's.
     Service(Name),
     /// One of this shard's entities issued it.
     Effect(Box<IssuedEffect>),
@@ -92,7 +92,7 @@ impl From<EffectRow> for AfterCut {
     }
 }
 
-/// Its row has the services that had such effects, and have not been resumed since.
+/// It has a row from a restore with such effects until the books have them. See [`AfterCut::Service`].
 #[derive(Serialize)]
 pub struct UnbookedKey;
 

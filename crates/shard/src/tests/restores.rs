@@ -6,6 +6,7 @@ use twinrun_proto::admin::EffectState::{self, Conflict, Pending, Settled, Unknow
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::effect::{Effect, EffectKey, Findings, Settlement};
+use twinrun_proto::order::Policies;
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
 use twinrun_proto::proof::End;
 use twinrun_proto::reach::{HandlerId, Reach};
@@ -13,7 +14,8 @@ use twinrun_proto::request::{Cancellation, Origin, Request, Subject};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Seal, TokenId, deletion};
+use twinrun_proto::view::{Node, OTHER_SERVICES, Role, ServicePolicy, Shape, View};
+use twinrun_proto::{Seal, Sealed, TokenId, deletion};
 
 use super::sends::{
     accept, batch_in, order, pay_inline, prove, send_inline_payout, suspend_on_payout,
@@ -100,6 +102,32 @@ fn lacking_the_rent() -> (Rig, EffectKey) {
     let [rent] = pay(&mut old, &call("order"), ["rent"]);
     new.apply(vec![later(row(&mut old, rent).into())]);
     (new, rent)
+}
+
+/// Logs the policies of a restored cluster in which these services have been resumed.
+fn log_resumed(rig: &mut Rig, resumed: &[&str]) {
+    let mut view =
+        View::founding(Shape { copies: 2, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
+    for name in [OTHER_SERVICES, "cards", &payout().service] {
+        let paused = !resumed.contains(&name);
+        let policy = ServicePolicy { paused, paused_by_restore: paused, ..Default::default() };
+        view.services.insert(name.into(), policy);
+    }
+    rig.apply(vec![Item::Policies(Box::new(Sealed::new(Policies::of(&view))))]);
+}
+
+#[test]
+fn no_service_is_sent_an_effect_that_was_issued_while_the_books_lacked_one() {
+    // Release 0.6 named the service whose effect the books lack, and let others be resumed before it.
+    for (unbooked, too_early) in [(OTHER_SERVICES, &[][..]), ("cards", &[OTHER_SERVICES])] {
+        let mut rig = start_at(Version::ONE_HOLD, true);
+        rig.apply(vec![later(AfterCut::Service(unbooked.into()))]);
+        log_resumed(&mut rig, too_early);
+        let [before] = pay(&mut rig, &call("before"), ["rent"]);
+        log_resumed(&mut rig, &["cards"]);
+        let [after] = pay(&mut rig, &call("after"), ["rent"]);
+        assert_eq!(states(&mut rig, [before, after]), [Unknown, Pending], "{unbooked}");
+    }
 }
 
 #[test]

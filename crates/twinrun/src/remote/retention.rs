@@ -3,7 +3,7 @@
 use twinrun_client::Client;
 use twinrun_client::admin::{Retention, RetentionEdit};
 
-use super::output::{Output, fields};
+use super::output::{Output, fields, remark};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,7 +25,7 @@ pub struct Args {
     /// How far back the archive can be restored, or `forever`. Older bases, log and cuts are deleted
     #[arg(long, value_name = "TIME", value_parser = seconds_or_forever)]
     keep_archive: Option<u32>,
-    /// Give up the archive. Effects go out, unless keepers still have `--archive` and so begin one anew
+    /// Give up the archive, which pauses every service. Keepers that still have `--archive` begin another
     #[arg(long)]
     no_archive: bool,
 }
@@ -53,6 +53,9 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         true => client.admin().retention().await?,
         false => client.admin().set_retention(edit).await?,
     };
+    if args.no_archive {
+        remark("Giving up an archive pauses every service: see `twinrun service list`.");
+    }
     output.show(&retention, || {
         let time = in_largest_unit(retention.keep_keys_s);
         let undated = if retention.refuse_undated_keys { "refused" } else { "kept for ever" };

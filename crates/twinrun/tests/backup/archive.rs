@@ -111,6 +111,7 @@ fn an_outage_holds_effects_back_and_nothing_else_until_the_archive_is_given_up()
     let site = Site::start(&dir.path().join("old"), |_| {});
     pay_in_vain(&site, "second");
     site.run("retention --no-archive");
+    site.run("service resume *");
     eventually("it is paid", || site.export().all("effect").is_empty());
 }
 
@@ -226,7 +227,10 @@ fn a_later_payout_is_not_sent_again_when_another_call_leads_to_it() {
 
     let new = Site::start(&dir.path().join("new"), |_| {});
     let keys_in = |state| new.effect_keys(state);
-    new.run("service resume *");
+    for other in ["*", "unheard-of"] {
+        let refused = new.try_run(&[&"service", &"resume", &other]).unwrap_err();
+        assert!(refused.contains("the books lack"), "{refused}");
+    }
     new.invoke("specimen/s wire_later", "bob's call", json!(3));
     new.invoke("specimen/t wire_later", "on another entity", json!(3));
     new.invoke("account/a payout", "sweep", payout(2));

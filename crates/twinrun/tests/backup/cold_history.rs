@@ -303,6 +303,7 @@ fn an_empty_folder_in_the_archives_place_takes_no_history_and_releases_no_payout
 
     lose_volume("second");
     site.run("retention --no-archive");
+    site.run("service resume *");
     eventually("another archive is begun", || {
         let scratch = tempfile::tempdir().unwrap();
         site.payouts() == 2 && restore(&archive, scratch.path(), &["--copy"]).is_ok()
@@ -367,6 +368,7 @@ fn an_outdated_copy_of_the_archive_is_refused_until_it_is_up_to_date_or_given_up
 
     let (site, paid) = refuse(&stale, "second");
     site.run("retention --no-archive");
+    site.run("service resume *");
     eventually("it is paid", || site.payouts() == paid + 1);
     let flags = ["--copy", "--until", &copied_at];
     let refused = restore(&stale, &dir.path().join("copy"), &flags).unwrap_err();

@@ -71,7 +71,6 @@ fn assert_nothing_is_repeated_or_hidden(dir: &Path, archive: &Path, site: Site) 
     assert_eq!(Vec::from_iter(later.map(|it| &it["idempotency_key"])), ["lost"]);
 
     let site = Site::start(&dir.join("since"), |_| {});
-    site.run("service resume *");
     site.invoke("account/a payout", "lost", payout(10));
     eventually("both repeats are unknown", || {
         site.export().all("effect").iter().map(|it| &it["state"]).eq(["unknown"; 2])

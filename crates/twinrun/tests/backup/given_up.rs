@@ -11,6 +11,7 @@ use twinrun_proto::Timestamp;
 
 use crate::archive::{archived, await_archive, in_s3, payout, restore, sorted_files, start};
 use crate::forgotten::overwrite_disks;
+use crate::lost_commits::are_services_paused;
 use crate::site::{Site, eventually};
 
 /// Also gives the time of a cut.
@@ -23,6 +24,7 @@ fn stopped_with_funds() -> (TempDir, PathBuf, String) {
 }
 
 fn pay_and_stop(site: Site) {
+    site.run("service resume *");
     site.invoke("account/a payout", "unarchived", payout(10));
     eventually("it is paid", || site.payouts() == 1);
 }
@@ -54,6 +56,15 @@ fn an_archive_that_is_turned_off_knows_that_it_lacks_later_effects() {
 /// A failed order leaves the same disks and the same archive, so this shows its way out too.
 #[test]
 fn disks_that_are_rolled_back_to_before_the_order_wait_until_it_is_repeated() {
+    assert_rolled_back_disks_wait(|_| {}, "was given up");
+}
+
+#[test]
+fn they_wait_too_if_the_mark_is_damaged() {
+    assert_rolled_back_disks_wait(|mark| fs::write(mark, "damaged").unwrap(), "given-up");
+}
+
+fn assert_rolled_back_disks_wait(touch_mark: fn(&Path), why_no_restore: &str) {
     let (dir, archive, _) = stopped_with_funds();
     let (disks, snapshot) = (dir.path().join("old"), dir.path().join("snapshot"));
     overwrite_disks(&disks, &snapshot);
@@ -61,6 +72,7 @@ fn disks_that_are_rolled_back_to_before_the_order_wait_until_it_is_repeated() {
     site.run("retention --no-archive");
     pay_and_stop(site);
     overwrite_disks(&snapshot, &disks);
+    touch_mark(&sorted_files(&archive)[0].join("given-up"));
 
     let site = Site::start(&disks, archived(&archive, "24h"));
     site.invoke("account/a payout", "unarchived", payout(10));
@@ -72,10 +84,13 @@ fn disks_that_are_rolled_back_to_before_the_order_wait_until_it_is_repeated() {
     eventually("the status names the way out", || {
         site.run("status").contains("repeat `twinrun retention --no-archive`")
     });
-    assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
+    assert!(refusal_to_restore(&archive, &[]).contains(why_no_restore));
     assert_eq!(site.payouts(), 0);
 
     site.run("retention --no-archive");
+    await_archive(&site);
+    assert!(are_services_paused(&site) && site.payouts() == 0);
+    site.run("service resume *");
     eventually("it is paid", || site.payouts() == 1);
 }
 

@@ -37,6 +37,16 @@ fn assert_none_starts(cluster: &Cluster, why: &str) {
     }
 }
 
+fn call_all_moved_and_recover(cluster: &mut Cluster, dir: &Path) {
+    let run = |args: &[&str]| twinrun(dir, &[args, &["--cluster", "."]].concat());
+    run(&[&["disk", "moved"], &KEEPERS[..]].concat()).unwrap();
+    eventually("the status asks for a recovery", || {
+        run(&["status"]).unwrap_or_else(|it| it).contains("twinrun recover")
+    });
+    eventually("it has ended", || run(&["recover", "--accept-data-loss"]).is_ok());
+    cluster.wait_until_ready().unwrap();
+}
+
 #[test]
 fn copies_of_every_disk_answer_nobody_until_an_operator_says_that_they_have_moved() {
     let dir = tempfile::tempdir().unwrap();
@@ -56,9 +66,8 @@ fn copies_of_every_disk_answer_nobody_until_an_operator_says_that_they_have_move
     assert!(run(&["disk", "copied", "saved"]).unwrap_err().contains("twinrun init"));
     assert_none_starts(&cluster, "another folder");
 
-    // The third is then the only disk that is away.
-    run(&["disk", "moved", "keeper-0", "keeper-1"]).unwrap();
-    cluster.wait_until_ready().unwrap();
+    call_all_moved_and_recover(&mut cluster, dir.path());
+    assert!(run(&["service", "list"]).unwrap().contains("paused"));
     restart_keepers(&mut cluster);
     cluster.wait_until_ready().unwrap();
     deposit_everywhere(&http, "after", 2);
@@ -72,8 +81,7 @@ fn workers_that_have_all_restarted_still_shut_out_the_originals_of_moved_disks()
     let originals = KEEPERS.map(|keeper| swap_for_copy(&mut cluster, keeper));
     restart_keepers(&mut cluster);
     assert_none_starts(&cluster, "another folder");
-    run(&["disk", "moved", "keeper-0", "keeper-1"]).unwrap();
-    cluster.wait_until_ready().unwrap();
+    call_all_moved_and_recover(&mut cluster, dir.path());
 
     let workers = Vec::from_iter(cluster.manifest().workers().map(|it| it.name.clone()));
     for worker in &workers {
@@ -117,10 +125,7 @@ fn a_disk_whose_home_is_damaged_is_admitted_like_a_copy() {
         body.to_string().contains("has not started")
     });
     assert_none_starts(&cluster, "`home` is damaged");
-    twinrun(dir.path(), &[&["disk", "moved", "--cluster", "."], &KEEPERS[..2]].concat()).unwrap();
-
-    // The third is admitted by its peers.
-    cluster.wait_until_ready().unwrap();
+    call_all_moved_and_recover(&mut cluster, dir.path());
     restart_keepers(&mut cluster);
     cluster.wait_until_ready().unwrap();
     deposit_everywhere(&http, "after", 2);
@@ -193,6 +198,8 @@ fn copies_become_a_cluster_of_their_own_with_its_services_paused() {
     let deposit = ["invoke", "account/a", "deposit", r#"{"amount":1}"#, "--wait", "1", "--json"];
     let refusal = run(&deposit).unwrap_err();
     assert!(!refusal.contains("Usage"), "{refusal}");
+    let unchecked = run(&["backup", "unchecked"]).unwrap_err();
+    assert!(unchecked.contains("save them with `twinrun disk copied`"), "{unchecked}");
     run(&["disk", "copied", "saved", "--wait", "120"]).unwrap();
     drop(copies);
 

@@ -143,6 +143,7 @@ fn a_recovery_that_goes_back_beside_an_empty_disk_puts_effects_in_doubt() {
         cluster.run_for(5 * SECOND);
     }
     cluster.workers().into_iter().for_each(|worker| cluster.restart(worker));
+    cluster.search_for_half_done_calls().unwrap();
     cluster.run_for(10 * SECOND);
     assert!(cluster.effects(EffectState::Pending).unwrap().is_empty(), "they will be sent");
 }

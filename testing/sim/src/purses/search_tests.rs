@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinrun_client::{Answer, Error, Invocation, Question};
 use twinrun_proto::admin::{AdminAnswer, ParkedSend, SendAction, ShardAsk};
-use twinrun_proto::atomic::search::{SearchAnswer, SearchAsk};
+use twinrun_proto::atomic::search::{SearchAnswer, SearchAsk, SearchId, SearchStep};
 use twinrun_proto::retention::RetentionEdit;
 use twinrun_proto::view::Change;
 use twinrun_proto::{Name, Sealed, ShardId, Timestamp};
@@ -336,6 +336,11 @@ fn a_lost_call_whose_send_has_bounced_is_not_refunded_twice() {
     cluster.run_for(SECOND);
     cluster.order_recovery_after(&sender, |it| _ = it.ask(PATIENT, [post().into()]));
     cluster.set_handler_paused("purse/pay", false);
+    // The bounce runs after the first step of a search that is then killed.
+    for shard in [0, 1].map(ShardId) {
+        let step = SearchAsk::Step(SearchId(1), SearchStep::Pause);
+        cluster.ask_past(shard, ShardAsk::CallSearch(Sealed::new(step))).unwrap();
+    }
     cluster.run_for(3 * SECOND);
     assert_eq!(cluster.read_purse(&sender).returned.len(), 1);
     cluster.search_for_half_done_calls().unwrap();
@@ -438,8 +443,7 @@ fn known_issue_a_call_that_two_runs_have_made_whole_is_not_listed() {
 }
 
 #[test]
-#[should_panic(expected = "it is half done, and not listed")]
-fn known_issue_a_call_that_moved_snapshots_of_different_moments_have_torn_is_listed() {
+fn a_call_that_moved_snapshots_of_different_moments_have_torn_is_listed() {
     let mut cluster = start(2, false);
     let ([buyer], [shop]) = (cluster.purses_on(0), cluster.purses_on(1));
     cluster.run_for(5 * SECOND);
@@ -454,6 +458,8 @@ fn known_issue_a_call_that_moved_snapshots_of_different_moments_have_torn_is_lis
         cluster.declare_moved(*keeper);
     }
     cluster.run_for(20 * SECOND);
+    assert!(!cluster.has_formed(), "torn books serve with no recovery");
+    cluster.recover_moved_disks();
     assert_eq!([&buyer, &shop].map(|it| cluster.read_purse(it).lines.len()), [1, 0]);
     assert!(!cluster.half_done().is_empty(), "it is half done, and not listed");
 }

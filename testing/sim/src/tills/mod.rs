@@ -4,6 +4,7 @@
 //! handler, and each credit pays out. The operator discards nothing, so what is listed stays blocked.
 
 mod handlers;
+mod holds;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -68,6 +68,7 @@ fn an_archived_payout_waits_until_the_archive_has_its_claim_too() -> Result<(), 
 fn a_keeper_with_an_archiver_holds_claims_before_the_policy_is_logged() -> Result<(), Failure> {
     script(|cluster| {
         cluster.log_archive_policy(false);
+        cluster.resume_after_hold();
         cluster.set_archive_down(true);
         cluster.run_for(SECOND);
         pay(cluster);

@@ -115,9 +115,12 @@ fn ask_originals(
             replace_disk(cluster, *keeper, copy(disk));
             cluster.declare_moved(*keeper);
         }
+        cluster.recover_moved_disks();
         assert_eq!(deposit(cluster, 1), Some(101));
         cut_all(cluster);
         let copies = [first, second, third].map(|keeper| (keeper, cluster.image(keeper)));
+        // One that has seen the recovery would refuse the originals' answers.
+        cluster.renew_clients();
         cluster.workers().into_iter().for_each(|worker| meanwhile(cluster, worker));
         originals.into_iter().for_each(|(keeper, disk)| replace_disk(cluster, keeper, disk));
         ask(cluster);
@@ -269,6 +272,7 @@ fn a_second_disk_is_not_admitted_until_the_first_votes() -> Result<(), Failure> 
         move_disk(cluster, second);
         assert!(!cluster.run_until(10 * SECOND, |it| !it.awaits_admission(second)));
         cluster.declare_moved(second);
+        cluster.recover_moved_disks();
         assert_eq!(deposit(cluster, 1), Some(101));
     })
 }
@@ -303,7 +307,9 @@ fn a_rehearsals_forced_election_deposes_no_leader_in_production() -> Result<(), 
     copies.recover_all().unwrap();
     copies.run_for(3 * SECOND);
     let is_forced = |it: &PeerMessage| {
-        json!(it).pointer("/Replica/1/Log/message/body/RequestVote/is_forced") == Some(&true.into())
+        // A view that has a service's policy is no JSON.
+        let message = serde_json::to_value(it).unwrap_or_default();
+        message.pointer("/Replica/1/Log/message/body/RequestVote/is_forced") == Some(&true.into())
     };
     let mut strays: VecDeque<_> = overheard.take().into_iter().filter(is_forced).collect();
     assert!(!strays.is_empty());

@@ -178,7 +178,7 @@ fn a_forgotten_child_on_moved_disks_does_not_shut_out_the_next_with_its_number()
             replace_disk(cluster, keeper, cluster.image(keeper).copied());
             cluster.declare_moved(keeper);
         }
-        cluster.run_for(5 * SECOND);
+        cluster.recover_moved_disks();
         split(cluster);
     });
 }

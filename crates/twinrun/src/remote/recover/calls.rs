@@ -1,4 +1,4 @@
-//! Ends a recovery with the search for half-done atomic calls.
+//! Ends a recovery with the pause of all services, and the search for half-done atomic calls.
 
 use std::time::Duration;
 
@@ -9,7 +9,6 @@ use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::atomic::search::SearchId;
 
-use super::services::pause_all;
 use crate::remote::target::Target;
 
 struct Connection(Client);
@@ -17,6 +16,10 @@ struct Connection(Client);
 impl Leaders for Connection {
     async fn ask(&mut self, shard: ShardId, ask: ShardAsk) -> Result<AdminAnswer, String> {
         self.0.admin().ask_past(shard, ask).await.map_err(|error| error.to_string())
+    }
+
+    async fn note_loss(&mut self) -> Result<(), String> {
+        self.0.admin().note_loss().await.map_err(|error| error.to_string())
     }
 
     async fn sleep(&mut self, time: Duration) {
@@ -29,11 +32,6 @@ pub async fn is_search_due(target: &Target, plan: &Plan) -> anyhow::Result<bool>
     Ok(begin(target.connect(None).await?, plan).is_due().await.map_err(Error::Unavailable)?)
 }
 
-pub async fn pause_services(target: &Target) -> anyhow::Result<()> {
-    let client = target.connect(None).await.map_err(unfinished)?;
-    Ok(pause_all(&client).await.map_err(unfinished)?)
-}
-
 pub async fn search(target: &Target, plan: &Plan) -> anyhow::Result<Findings> {
     let client = target.connect(None).await.map_err(unfinished)?;
     Ok(begin(client, plan).run().await.map_err(unfinished)?)
@@ -41,15 +39,15 @@ pub async fn search(target: &Target, plan: &Plan) -> anyhow::Result<Findings> {
 
 fn unfinished(why: impl std::fmt::Display) -> Error {
     Error::Unavailable(format!(
-        "the shards have leaders, but their new calls, their feeds and all atomic calls wait until you \
-         recover again: {why}"
+        "the shards have leaders, but their work, their feeds and all atomic calls wait until you recover \
+         again: {why}"
     ))
 }
 
 /// `None` stands for a search that could not be made.
 pub fn describe(findings: Option<Findings>) -> String {
     let Some(Findings { half_done, unchecked_through }) = findings else {
-        return "Their new calls wait. Recover again once every shard has a leader.".into();
+        return "Their work waits. Recover again once every shard has a leader.".into();
     };
     let found = match half_done {
         0 => "No atomic call is half done.".into(),

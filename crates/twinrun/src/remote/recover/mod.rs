@@ -2,7 +2,6 @@
 
 mod calls;
 mod keepers;
-mod services;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -38,6 +37,11 @@ keeper is missing and can be started on its own disk, start it instead. If that 
 it on an empty one first, and recover only the shards that still wait.
 The old processes of those keepers must have ended. Power off a machine that is only cut off
 or frozen, or it can go on serving its own data.";
+
+const PAUSED: &str = "\
+Every service is paused, as the books may lack payouts that the lost commits made. Compare them with the
+services' records, correct them, and then `twinrun service resume` each service.";
+const MAY_BE_PAUSED: &str = "Every service is paused, or will be once the directory has a leader.";
 
 /// For an election that began just before its order lapsed.
 const LAST_ELECTION: Duration = Duration::from_secs(5);
@@ -108,25 +112,17 @@ pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<
     let served = await_service(&keepers, &plan, roll);
     let served = tokio::time::timeout(target.wait.unwrap_or(Duration::MAX), served).await;
     served.map_err(|_| Error::Unavailable(why.into()))??;
-    // The search's end lets new keys in, so it must not begin unless the pause has ended.
-    let paused = while_all_have_leaders(&keepers, &plan, calls::pause_services(target)).await?;
-    let findings = match paused {
-        Some(()) => while_all_have_leaders(&keepers, &plan, calls::search(target, &plan)).await?,
-        None => None,
-    };
+    let findings = while_all_have_leaders(&keepers, &plan, calls::search(target, &plan)).await?;
     let report = json!({
         "recovered": steps,
         "half_done_calls": findings.map(|it| it.half_done),
         "calls_unchecked_through": findings.and_then(|it| it.unchecked_through).map(rfc3339),
-        "services_paused": paused.map(|()| true),
+        "services_paused": findings.map(|_| true),
     });
     output.show(&report, || {
         let calls = calls::describe(findings);
-        let services = match paused {
-            Some(()) => format!("\n{}", services::PAUSED),
-            None => "\nSome services may have been paused.".into(),
-        };
-        format!("Every shard of the plan serves again.\n{calls}{services}")
+        let paused = if findings.is_some() { PAUSED } else { MAY_BE_PAUSED };
+        format!("Every shard of the plan serves again.\n{calls}\n{paused}")
     })
 }
 

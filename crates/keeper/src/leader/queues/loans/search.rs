@@ -35,6 +35,8 @@ pub struct Search {
     pub is_paused: bool,
     /// The shard has been recovered, and no search has ended since.
     has_unlisted_losses: bool,
+    /// Nor has one begun, so some shard may have yet to log the pause of all services.
+    awaits_hold: bool,
     are_slots_confirmed: bool,
     /// The lines that list half-done calls, by the seal of the caller.
     half_done: BTreeMap<Seal, Vec<(SendId, CauseKey)>>,
@@ -94,6 +96,11 @@ impl Loans {
         self.search.has_unlisted_losses && !self.search.are_slots_confirmed
     }
 
+    /// Whether the shard has been recovered, and its work could still lead to an effect that is sent.
+    pub fn awaits_hold(&self) -> bool {
+        self.search.awaits_hold
+    }
+
     pub fn confirm_slots(&mut self) {
         self.search.are_slots_confirmed = true;
     }
@@ -109,7 +116,7 @@ impl Loans {
     pub fn refusal_if_lost(&self, request: &EncodedRequest) -> Option<Reply> {
         match self.search.objection_if_listed(request, CauseKey::default()) {
             Some(why) => Some(Reply::Unavailable { message: why.into() }),
-            None => self.refusal_of_new_key().filter(|_| !request.is_query()),
+            None => self.refusal_of_new_key().filter(|_| !request.is_query() || self.awaits_hold()),
         }
     }
 
@@ -118,6 +125,7 @@ impl Loans {
         proposal.push(Item::Atomic(Atomic::Recovered));
         self.search.is_paused = true;
         self.search.has_unlisted_losses = true;
+        self.search.awaits_hold = true;
     }
 
     /// A step of a search has been applied to `tables`.
@@ -125,6 +133,8 @@ impl Loans {
         let pause = tables.get(&CallPauseKey)?;
         (self.search.is_paused, self.is_active) = (pause.is_some(), true);
         self.search.has_unlisted_losses = pause.is_some_and(|pause| pause.lost_since.is_some());
+        self.search.awaits_hold =
+            pause.is_some_and(|it| it.lost_since.is_some() && it.search.is_none());
         self.search.half_done.clear();
         for Queued { id, send, .. } in half_done_calls(tables)? {
             let line = (id, CauseKey::of(send.cause.as_deref()));

@@ -1,0 +1,28 @@
+//! The one hold: whatever may have lost commits, or the record of payouts, pauses every service.
+//!
+//! Nothing in a cluster shows what its lost commits have paid, so any work may pay that again. Only an
+//! operator can compare the books with the services' records, and so only an operator ends the hold.
+
+use twinrun_proto::order::{Setting, Subject};
+use twinrun_proto::version::Version;
+use twinrun_proto::view::{Change, OTHER_SERVICES, View};
+
+/// Whether this change pauses every service.
+pub fn is_begun_by(view: &View, change: &Change) -> bool {
+    match change {
+        Change::NoteLoss => true,
+        // The archive may be all that knows of a rollback, and its gate all that keeps the effects back.
+        Change::EditRetention(edit) => {
+            edit.archive == Some(false)
+                && view.retention.archive
+                && view.protocol >= Version::ONE_HOLD
+        }
+        _ => false,
+    }
+}
+
+/// With these revised, no resumption from before the hold can end it, on its way or in a shard's log.
+pub fn subjects(view: &View) -> impl Iterator<Item = Subject> {
+    let named = view.services.keys().filter(|it| *it != OTHER_SERVICES).cloned();
+    named.chain([OTHER_SERVICES.into()]).map(|name| Subject::Service(name, Setting::Pause))
+}
