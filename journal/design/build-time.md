@@ -22,6 +22,8 @@ So the choice of profile matters, and the list of dependencies matters little.
 | The same without debug assertions | 7.9 min | 74 s |
 | **`quick`: level 0, with seven crates at level 1** | **8.5 min** | **55 s** |
 
+From a fresh clone, `cargo run --profile quick -- demo` took 10.2 minutes in all, at a load of about 100. `cargo install --profile quick` then took 2 s.
+
 The unoptimised demo has no hot spot: no function outside the kernel and the C library takes 0.4%. So we added up the samples by the crate that holds each function,
 and optimised the crates that had the most samples for each second of compiling. The next would be `keeper`, with 10% of the samples for 45 s, and `sdk`, with 6% for 34 s.
 
