@@ -16,9 +16,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 use twinrun_backup::Source;
 use twinrun_client::Client;
 use twinrun_net::Node;
-use twinrun_proto::NodeId;
 use twinrun_proto::archive::LONGEST_CUT_PERIOD;
 use twinrun_proto::view::Role;
+use twinrun_proto::{Name, NodeId};
 
 use crate::cutting::{Draft, announce};
 use crate::heartbeat::Heartbeat;
@@ -60,6 +60,12 @@ pub struct Settings {
     archive_base_rate: NonZeroU64,
 }
 
+impl Settings {
+    fn bytes_per_second(&self) -> NonZeroU64 {
+        self.archive_base_rate.saturating_mul(NonZeroU64::new(1_000_000).expect("it is not zero"))
+    }
+}
+
 fn cut_period(text: &str) -> anyhow::Result<Duration> {
     let period = humantime::parse_duration(text)?;
     anyhow::ensure!(
@@ -81,6 +87,17 @@ impl Archiver {
         Ok(location.map(|location| Self { settings, location }))
     }
 
+    /// For a place that no flag can name. It copies bases as fast as it can.
+    pub fn at(location: Location, cut_every: Duration, base_every: Duration) -> Self {
+        let settings = Settings {
+            archive: None,
+            archive_cut_every: cut_every,
+            archive_base_every: base_every,
+            archive_base_rate: NonZeroU64::MAX,
+        };
+        Self { settings, location }
+    }
+
     pub fn location(&self) -> &Location {
         &self.location
     }
@@ -88,17 +105,27 @@ impl Archiver {
     /// Returns only if the keeper must stop, as its cluster has been replaced. It needs a `LocalSet`.
     pub async fn run(self, node: Node, client: Client) -> anyhow::Error {
         let (cluster, keeper) = (node.identity().cluster, node.id());
-        let Self { settings, location } = self;
-        spawn_local(policy::uphold(client.clone()));
-        let timeline = Timeline { location, id: client.view().history };
-        let tending = Keeper { id: keeper, client: client.clone(), timeline: timeline.clone() };
+        let tending = self.keeper(keeper, &client);
         history::serve(&node, tending.clone());
         spawn_local(history::tend_led_shards(tending.clone()));
+        spawn_local(history::scrub(node, tending, self.settings.bytes_per_second()));
+        self.add_cuts(cluster, keeper, client).await
+    }
+
+    fn keeper(&self, id: NodeId, client: &Client) -> Keeper {
+        let timeline = Timeline { location: self.location.clone(), id: client.view().history };
+        Keeper { id, client: client.clone(), timeline }
+    }
+
+    /// All of [`Self::run`] but the tending of old history. The simulator runs it, so it draws its random
+    /// numbers from the client, and each `select!` is biased.
+    pub async fn add_cuts(self, cluster: Name, keeper: NodeId, client: Client) -> anyhow::Error {
+        let tending = self.keeper(keeper, &client);
+        spawn_local(policy::uphold(client.clone()));
         spawn_local(endings::keep(tending.clone()));
         spawn_local(expiry::run(tending.clone()));
-        let megabyte = NonZeroU64::new(1_000_000).expect("it is not zero");
-        let bytes_per_second = settings.archive_base_rate.saturating_mul(megabyte);
-        spawn_local(history::scrub(node, tending.clone(), bytes_per_second));
+        let (settings, timeline) = (self.settings, tending.timeline.clone());
+        let bytes_per_second = settings.bytes_per_second();
         let mut task = Task {
             settings,
             timeline,
@@ -115,8 +142,9 @@ impl Archiver {
             scrubbing: None,
         };
         tokio::select! {
-            fenced = task.run(&tending) => fenced,
+            biased;
             requested = fencing::await_request(&tending.timeline) => requested,
+            fenced = task.run(&tending) => fenced,
         }
     }
 }
@@ -328,6 +356,7 @@ impl Task {
         // A failing read takes seconds, and a keeper that took over meanwhile would know of no suspect.
         let next = *scrubbing.last_cut.borrow() + 1;
         let is_intact = tokio::select! {
+            biased;
             read = self.timeline.examine::<()>(suspect) => matches!(read, Ok(Ok(_))),
             error = self.own_heartbeat.keep_up(&self.timeline, next, BEAT_EVERY) => return Err(error),
         };
@@ -372,6 +401,7 @@ impl Task {
         let last_whole = partial_after.map_or(number, |it| it.last_whole);
         let continued = match previous.filter(|it| is_intact && it.archive_id == self.archive_id) {
             Some(previous) => tokio::select! {
+                biased;
                 parts = draft.upload_log(client, &self.timeline, previous) => parts?.zip(Some(previous.chain)),
                 error = self.own_heartbeat.keep_up(&self.timeline, number, BEAT_EVERY) => return Err(error),
             },
@@ -452,7 +482,8 @@ impl Task {
         if !is_due || !self.copying.is_empty() || self.copied.is_some() {
             return;
         }
-        let id = BaseId { after_cut: cut.number, begun: cut.time(), random: rand::random() };
+        let random = self.source.client.draw();
+        let id = BaseId { after_cut: cut.number, begun: cut.time(), random };
         let (source, timeline) = (self.source.clone(), self.timeline.clone());
         self.copying.spawn_local(async move {
             match base::take(&source, &timeline, id).await {

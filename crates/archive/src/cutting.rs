@@ -50,7 +50,7 @@ type Seam = (Option<LogId>, Option<Seal>);
 
 impl Draft {
     pub async fn take(source: &Source, previous: Option<&Cut>) -> anyhow::Result<Self> {
-        let (extent, id) = (Extent::find(&source.client).await?, CutId(rand::random()));
+        let (extent, id) = (Extent::find(&source.client).await?, CutId(source.client.draw()));
         let is_outage = previous.is_some_and(Cut::is_partial);
         let client =
             source.client.with_patience(if is_outage { OUTAGE_PATIENCE } else { LEADER_PATIENCE });

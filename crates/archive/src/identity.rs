@@ -21,7 +21,7 @@ pub async fn find_or_begin(keeper: &Keeper) -> anyhow::Result<u32> {
     let policies = admin.current_policies().await?;
     let mut logged = policies.retention.archive_id;
     if logged.is_none() {
-        let id = rand::random();
+        let id = keeper.client.draw() as u32;
         keeper.timeline.create(&identity_name(id), &()).await?;
         let edit = RetentionEdit { archive_id: Some(id), ..RetentionEdit::default() };
         logged = admin.as_of(policies.revision).set_retention(edit).await?.archive_id;

@@ -53,3 +53,4 @@ pub use self::archiver::{Archiver, Settings};
 pub use self::leaving::Places;
 pub use self::location::Location;
 pub use self::recovery::{Later, Recovery, is_archive};
+pub use self::timeline::last_heads;

@@ -70,6 +70,18 @@ impl Location {
         })
     }
 
+    /// Any store, such as the simulator's in memory.
+    pub fn in_store(store: Arc<dyn ObjectStore>) -> Self {
+        Self {
+            uploader: store.clone(),
+            shown: store.to_string(),
+            store,
+            folder: None,
+            credentials: Vec::new(),
+            identity: None,
+        }
+    }
+
     fn in_bucket(address: &str, builder: AmazonS3Builder) -> anyhow::Result<Self> {
         use AmazonS3ConfigKey::{
             AccessKeyId, Client, Endpoint, S3Endpoint, SecretAccessKey, Token,

@@ -57,9 +57,16 @@ impl Recovery {
         timeline: Option<&str>,
         until: Option<Timestamp>,
     ) -> anyhow::Result<Self> {
+        Self::plan_in(Location::parse(place)?, timeline, until)
+    }
+
+    pub fn plan_in(
+        location: Location,
+        timeline: Option<&str>,
+        until: Option<Timestamp>,
+    ) -> anyhow::Result<Self> {
         let runtime = Runtime::new()?;
-        let (timeline, last) =
-            runtime.block_on(choose_timeline(Location::parse(place)?, timeline))?;
+        let (timeline, last) = runtime.block_on(choose_timeline(location, timeline))?;
         let target = runtime.block_on(choose_cut(&timeline, &last, until))?;
         Ok(Self { runtime, timeline, until, ended: None, target, last, successors: Vec::new() })
     }

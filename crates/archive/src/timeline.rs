@@ -8,6 +8,7 @@ use bytes::Bytes;
 use object_store::PutMode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinrun_keeper::image::Head;
 use twinrun_proto::archive::CutMark;
 use twinrun_proto::{Seal, TimelineId, codec};
 
@@ -233,6 +234,12 @@ impl Timeline {
     fn path(&self, name: &str) -> String {
         format!("{}/{name}", self.id)
     }
+}
+
+/// Those of the timeline's last cut, in the order of the shards.
+pub async fn last_heads(location: Location, id: TimelineId) -> anyhow::Result<Vec<Head>> {
+    let last = Timeline { location, id }.last_cut().await?;
+    Ok(last.iter().flat_map(|cut| &cut.parts).map(|part| part.head).collect())
 }
 
 pub fn timeline_named(name: &str) -> Option<TimelineId> {

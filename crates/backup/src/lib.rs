@@ -131,6 +131,10 @@ impl Backup {
         Ok(Self { manifest, cut, archived_spans, ..self })
     }
 
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.manifest.shards()
+    }
+
     pub fn copies(&self) -> u8 {
         self.manifest.copies
     }

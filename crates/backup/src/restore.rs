@@ -21,7 +21,7 @@ use twinrun_net::config::Config;
 use twinrun_proto::InvocationId;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::dated::KeyId;
-use twinrun_proto::disk::{Disk, LogWrite, Store};
+use twinrun_proto::disk::{Disk, LogWrite, Row, Store};
 use twinrun_proto::slots::Slot;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::view::{OTHER_SERVICES, View};
@@ -87,7 +87,7 @@ impl Backup {
     }
 
     /// The founding view, with every service paused, and the handlers that were.
-    fn first_view(&self, config: &Config, kind: RestoreKind) -> View {
+    pub fn first_view(&self, config: &Config, kind: RestoreKind) -> View {
         let split = self.cut.split_under_way(&self.manifest.slots, self.manifest.split);
         let mut view = config.view_with(self.manifest.slots.clone(), split);
         view.beginning = self.beginning(kind);
@@ -141,12 +141,18 @@ impl Backup {
         Ok((store, head))
     }
 
-    pub(crate) fn first_log(
-        &self,
-        shard: ShardId,
-        head: &Head,
-        kind: RestoreKind,
-    ) -> Vec<LogWrite> {
+    /// For a disk that is not made of files.
+    pub fn head_and_rows(&self, shard: ShardId) -> anyhow::Result<(Head, Vec<Row>)> {
+        let (reader, mut all) = (self.read_shard(shard)?, Vec::new());
+        let head = reader.head();
+        reader.for_each(|rows| {
+            all.extend_from_slice(rows);
+            Ok(())
+        })?;
+        Ok((head, all))
+    }
+
+    pub fn first_log(&self, shard: ShardId, head: &Head, kind: RestoreKind) -> Vec<LogWrite> {
         let held = self.cut.surveys()[usize::from(shard.0)].held();
         let is_held = |entity: &Entity| {
             held.slots

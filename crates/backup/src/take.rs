@@ -158,7 +158,7 @@ pub async fn copy<S: RowSink>(
     let extent = Extent::find(&source.client).await?;
     let shards = || extent.shards();
     let terms = try_join_all(shards().map(|shard| catch_up(&source.client, shard))).await?;
-    let (cut, taken) = (CutId(rand::random()), wall_clock());
+    let (cut, taken) = (CutId(source.client.draw()), wall_clock());
     let find = |(shard, term)| async move {
         let found = Part::find(&source.client, cut, shard, term).await;
         found.map_err(|error| not_in_cut(shard, error))
@@ -224,11 +224,11 @@ impl<'a> Part<'a> {
             };
             let had_none;
             (writer, survey, had_none) =
-                self.keep_open_during(tokio::task::spawn_blocking(save)).await???;
+                self.keep_open_during(self.client.spawn_blocking(save)).await???;
             self.keep_open_during(sleep_until(if had_none { turn + BREATHER } else { turn }))
                 .await?;
         }
-        tokio::task::spawn_blocking(|| writer.finish()).await??;
+        self.client.spawn_blocking(|| writer.finish()).await??;
         survey.finish()
     }
 
@@ -244,6 +244,7 @@ impl<'a> Part<'a> {
             }
         };
         tokio::select! {
+            biased;
             turn = wait => Ok(turn),
             error = keep_open => Err(error),
         }

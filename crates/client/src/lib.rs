@@ -41,6 +41,8 @@ pub use client::Client;
 pub use committed::{BouncedSend, Committed, Progress, Queried};
 pub use connect::{Access, announce};
 pub use deletion::Deletion;
+#[doc(hidden)]
+pub use driver::{Callback, Relay};
 pub use ended::{Cancel, Ended, State};
 pub use error::{ConnectError, Error};
 pub use found::FoundError;

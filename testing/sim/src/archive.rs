@@ -1,105 +1,67 @@
-//! A stand-in for the archiver, and the check that no effect goes out before the archive has its claim.
-//!
-//! It reads all rows of each cut, where the real one copies the log. So it knows which claims a
-//! restore would find, without relying on the indexes that leaders go by.
+//! The keepers' real archivers, on a store in memory, and the check that no worker is handed a claim
+//! before a cut has it.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
-use tracing::debug;
-use twinrun_client::calls::{Destination, Patience};
-use twinrun_client::{Answer, Error, Question};
-use twinrun_keeper::image::{Content, Head};
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId};
+use object_store::memory::InMemory;
+use tracing::{debug, info};
+use twinrun_archive::{Archiver, Location};
+use twinrun_client::Question;
+use twinrun_proto::admin::AdminAsk;
 use twinrun_proto::archive::{ArchiveAsk, Archived};
-use twinrun_proto::disk::{LogId, Row};
-use twinrun_proto::effect::{Claim, EffectKey, Token};
+use twinrun_proto::proof::Place;
 use twinrun_proto::retention::RetentionEdit;
 use twinrun_proto::view::Change;
-use twinrun_proto::{NodeId, ShardId, Timestamp, codec};
 
-use crate::hosts::{Job, Purpose};
-use crate::{Cluster, Failure};
+use crate::world::Status;
+use crate::{Cluster, Feature, Host};
 
-const PATIENCE: Patience = Patience::insisting(Duration::from_secs(1));
-const CUT_EVERY: Duration = Duration::from_millis(200);
-const UPLOAD: Duration = Duration::from_millis(30);
-const SLOW_UPLOAD: Duration = Duration::from_secs(3);
+pub(crate) const CLUSTER_NAME: &str = "simulated";
+/// For a base and the cut that names it.
+const TIME_TO_ARCHIVE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Archive {
+    store: Arc<InMemory>,
+    /// While this is set, every archiver hangs.
     is_down: bool,
-    /// Of all the cuts that it has.
-    claims: BTreeSet<Token>,
-    first_unarchived: Option<EffectKey>,
-    draft: Draft,
-    is_stalled: bool,
-}
-
-/// The cut that is being copied, one shard after another.
-#[derive(Default)]
-struct Draft {
-    id: u64,
-    time: Timestamp,
-    /// The last is being copied.
-    shards: Vec<ShardId>,
-    /// Its keeper, and the last chunk that was asked for.
-    source: Option<(NodeId, u64)>,
-    heads: Vec<(ShardId, LogId)>,
-    claims: Vec<Token>,
+    /// What the last archiver to add a cut has told the shards.
+    pub announced: Archived,
 }
 
 impl Archive {
-    pub fn note_sent(&mut self, claim: &Claim) {
-        if !self.claims.contains(&claim.token) {
-            self.first_unarchived.get_or_insert(claim.key);
-        }
-    }
-}
-
-impl Draft {
-    /// `None` if the cut has failed.
-    fn take(&mut self, result: &Result<Answer, Error>) -> Option<()> {
-        let (Ok(Answer::Admin(answer)), shard) = (result, *self.shards.last()?) else {
-            return None;
-        };
-        match &**answer {
-            AdminAnswer::Cut { keeper, head } => {
-                self.heads.push((shard, Head::decode(shard, head).ok()?.last_entry()));
-                self.source = Some((*keeper, 0));
-            }
-            AdminAnswer::Rows(Some(rows)) => {
-                for row in codec::decode::<Vec<Row>>(rows).ok()? {
-                    if let Content::Effect(effect) = Content::of(&row).ok()? {
-                        self.claims.extend(effect.claims.iter().map(|it| it.token));
-                    }
-                }
-            }
-            AdminAnswer::Rows(None) => (self.source, _) = (None, self.shards.pop()),
-            _ => return None,
-        }
-        Some(())
+    pub fn location(&self) -> Location {
+        Location::in_store(self.store.clone())
     }
 
-    fn next_question(&mut self) -> Option<Question> {
-        let shard = *self.shards.last()?;
-        let (to, ask) = match &mut self.source {
-            None => (Destination::Leader(shard), BackupAsk::Cut),
-            Some((keeper, chunk)) => {
-                *chunk += 1;
-                (Destination::Keeper(*keeper), BackupAsk::Rows { chunk: *chunk })
-            }
-        };
-        Some(Question::Admin(to, Box::new(AdminAsk::Backup(CutId(self.id), shard, ask))))
+    /// Another archive with the same objects.
+    pub fn copied(&self) -> Self {
+        Self { store: Arc::new(self.store.fork()), ..Self::default() }
     }
 }
 
 impl Cluster {
-    pub(crate) fn start_archive(&mut self) {
-        self.log_archive_policy(true);
-        self.outside.archive = Some(Archive::default());
-        self.begin_cut();
+    pub(crate) fn start_archiver(&mut self, keeper: Host) {
+        if !self.plan.has(Feature::Archive) {
+            return;
+        }
+        let (location, id) = (self.outside.archive.location(), self.world.process(keeper).id);
+        let archiver = Archiver::at(location, self.plan.cut_every, self.plan.base_every);
+        self.start_program(Some(keeper), async move |client| {
+            let why = archiver.add_cuts(CLUSTER_NAME.into(), id, client).await;
+            info!(%why, "archive: a keeper exits");
+        });
+    }
+
+    pub(crate) fn may_archive(&self, keeper: Host) -> bool {
+        self.world.process(keeper).status == Status::Running && !self.outside.archive.is_down
+    }
+
+    /// Waits until a cut from after now can be restored, and says whether one can.
+    pub(crate) fn await_archive(&mut self) -> bool {
+        let now = Some(self.wall_clock(0));
+        self.run_until(TIME_TO_ARCHIVE, |it| it.outside.archive.announced.restorable_to > now)
     }
 
     pub fn log_archive_policy(&mut self, is_on: bool) {
@@ -108,93 +70,41 @@ impl Cluster {
             ..Default::default()
         }));
         self.run_until(Duration::from_secs(30), |it| it.is_confirmed("retention"));
+        // An archiver turns it on again.
+        self.forget_order("retention");
     }
 
     pub fn set_archive_down(&mut self, is_down: bool) {
-        self.archive().is_down = is_down;
-    }
-
-    /// As [`Self::run_until`], but a stalled upload does not count against the limit. It can take half a
-    /// minute, in which no payout may leave.
-    pub fn run_between_stalls_until(
-        &mut self,
-        mut limit: Duration,
-        is_done: impl Fn(&Self) -> bool,
-    ) -> bool {
-        while !limit.is_zero() {
-            if !self.archive().is_stalled {
-                limit = limit.saturating_sub(UPLOAD);
-            }
-            if self.run_until(UPLOAD, &is_done) {
-                return true;
-            }
-        }
-        false
-    }
-
-    pub(crate) fn continue_cut(&mut self, result: &Result<Answer, Error>) {
-        match self.archive().draft.take(result) {
-            Some(()) => self.ask_for_cut(Duration::ZERO),
-            None => self.begin_cut(),
+        if std::mem::replace(&mut self.outside.archive.is_down, is_down) != is_down {
+            info!(is_down, "fault: the archive is down");
         }
     }
 
-    /// The upload has ended.
-    pub(crate) fn publish_cut(&mut self) {
-        let Draft { time, heads, claims, .. } = std::mem::take(&mut self.archive().draft);
-        self.archive().is_stalled = false;
-        if !self.archive().is_down {
-            debug!("archive: a cut is stored");
-            self.archive().claims.extend(claims);
-            let view = self.newest_view();
-            for (shard, through) in heads {
-                let stored = ArchiveAsk::Stored(Archived {
-                    through,
-                    restorable_to: Some(time),
-                    ..Archived::default()
-                });
-                for keeper in view.replicas(shard) {
-                    let ask = Box::new(AdminAsk::Archive(shard, stored));
-                    let question = Question::Admin(Destination::Keeper(keeper), ask);
-                    self.submit(
-                        Duration::ZERO,
-                        Job { question, patience: PATIENCE, purpose: Purpose::Unheeded },
-                    );
-                }
+    /// Is shown each question of a program.
+    pub(crate) fn overhear(&mut self, question: &Question) {
+        if let Question::Admin(_, ask) = question
+            && let AdminAsk::Archive(_, ArchiveAsk::Stored(stored)) = **ask
+            && std::mem::replace(&mut self.outside.archive.announced, stored).cut != stored.cut
+        {
+            debug!(?stored, "archive: a cut is stored");
+        }
+    }
+
+    /// Reads the store, and does not go by what the leaders were told.
+    pub(crate) fn check_handed_claims(&mut self) {
+        let claims = std::mem::take(&mut self.world.network.handed_claims);
+        if claims.is_empty() || !self.plan.has(Feature::Archive) {
+            return;
+        }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+        let heads =
+            twinrun_archive::last_heads(self.outside.archive.location(), self.founding.history);
+        let heads = runtime.expect("it opens no file").block_on(heads).expect("the store is sound");
+        for (key, Place { shard, index, .. }) in claims {
+            if heads.get(usize::from(shard.0)).is_none_or(|head| head.index() < index) {
+                self.record
+                    .fail("Archive", format!("{key} was handed out before a cut had its claim"));
             }
         }
-        self.begin_cut();
-    }
-
-    pub(crate) fn check_archive(&self) -> Result<(), Failure> {
-        match self.outside.archive.as_ref().and_then(|it| it.first_unarchived) {
-            Some(key) => Err(Failure::new(
-                "Archive",
-                format!("{key} was sent before its claim was archived"),
-            )),
-            None => Ok(()),
-        }
-    }
-
-    fn begin_cut(&mut self) {
-        let (view, id, time) = (self.newest_view(), self.world.dice.random(), self.wall_clock(0));
-        let shards = view.shards().filter(|shard| !view.is_unstarted_child(*shard)).collect();
-        self.archive().draft = Draft { id, time, shards, ..Draft::default() };
-        self.ask_for_cut(CUT_EVERY);
-    }
-
-    fn ask_for_cut(&mut self, after: Duration) {
-        if let Some(question) = self.archive().draft.next_question() {
-            return self
-                .submit(after, Job { question, patience: PATIENCE, purpose: Purpose::Archive });
-        }
-        self.archive().is_stalled = self.world.happens(0.05);
-        let upload = if self.archive().is_stalled { SLOW_UPLOAD } else { UPLOAD };
-        let at = self.world.now + self.world.about(upload);
-        self.world.schedule(at, crate::world::Event::Archived);
-    }
-
-    fn archive(&mut self) -> &mut Archive {
-        self.outside.archive.as_mut().expect("the plan has an archive")
     }
 }

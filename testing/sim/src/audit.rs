@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use twinrun_check::{Answer as Noted, BankRequest, Call, ListedEffect, PayoutOutcome, Settled};
 use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::effect::BY_LOOKUP;
@@ -12,7 +13,7 @@ use twinrun_proto::{Moment, Name};
 use crate::brakes::Brake;
 use crate::errands::is_wire;
 use crate::workload::{self, PATIENT};
-use crate::{Cluster, marks};
+use crate::{Cluster, Feature, marks};
 
 /// How long a healthy cluster has for all that is left. It covers an effect's timeout, the window
 /// for its late answer, an attempt's deadline, and the backoff of a parked send.
@@ -63,13 +64,11 @@ impl Cluster {
             Self::finish_splits,
             Self::conclude_invocations,
             Self::conclude_errands,
-            Self::check_diaries,
-            Self::check_tickets,
-            Self::check_lockers,
-            Self::close_purses,
-            Self::close_books,
         ];
-        steps.into_iter().try_for_each(|step| self.persist(deadline, step))?;
+        let of_features = Feature::value_variants().iter().map(|feature| feature.check());
+        for step in steps.into_iter().chain(of_features).chain([Self::close_books as Step]) {
+            self.persist(deadline, step)?;
+        }
         if self.world.now > deadline + 2 * PATIENT.wait {
             return Err(unfinished(TIME_TO_FINISH, "everything ended, but not within"));
         }
@@ -78,7 +77,6 @@ impl Cluster {
         self.persist(deadline, Self::close_books)?;
         self.persist(deadline, Self::check_past_commits)?;
         self.persist(deadline, Self::recover)?;
-        self.check_archive()?;
         self.check_effects()?;
         self.check_rejections()?;
         self.check_views()?;
@@ -89,7 +87,7 @@ impl Cluster {
     /// No audit can follow this one, as it may let all history expire.
     pub(crate) fn last_audit(&mut self) -> Result<(), Failure> {
         self.audit()?;
-        match self.plan.moves_history {
+        match self.plan.has(Feature::ColdHistory) {
             true => self.persist(self.world.now + TIME_TO_FINISH, Self::check_history_expiry),
             false => Ok(()),
         }

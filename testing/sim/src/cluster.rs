@@ -18,7 +18,7 @@ use crate::network::Network;
 use crate::outside::Outside;
 use crate::record::Record;
 use crate::world::{Event, Host, Mail, Port, Status, World};
-use crate::{Dice, Marks, Plan, marks};
+use crate::{Dice, Feature, Marks, Plan, marks};
 
 /// So many events within one virtual second mean that something spins.
 const EVENTS_PER_SECOND_PER_HOST: u64 = 100_000;
@@ -33,6 +33,7 @@ pub struct Cluster {
     pub(crate) clients: Vec<Client>,
     /// A second process under some keeper's name. Its host comes after all of those.
     pub(crate) twin: Option<Keeper>,
+    pub(crate) programs: crate::programs::Programs,
     pub(crate) outside: Outside,
     pub(crate) record: Record,
     pub(crate) orders: crate::orders::Orders,
@@ -85,11 +86,8 @@ impl Cluster {
             cluster.set_bank_paused(false);
         }
         cluster.run_until(Duration::from_secs(30), Self::has_formed);
-        if cluster.plan.moves_history {
-            cluster.start_moving_history();
-        }
-        if cluster.plan.has_archive {
-            cluster.start_archive();
+        for feature in cluster.plan.features.clone() {
+            feature.begin(&mut cluster);
         }
         cluster
     }
@@ -113,7 +111,7 @@ impl Cluster {
             },
             ..View::founding(plan.shape, founders.collect())
         };
-        if plan.has_spare {
+        if plan.has(Feature::Spare) {
             founding.placement.insert(
                 founding.slots.next_shard(),
                 founding.placement[&twinrun_proto::ShardId(0)].clone(),
@@ -152,6 +150,7 @@ impl Cluster {
             workers,
             clients,
             twin: None,
+            programs: Default::default(),
             outside,
             record,
             orders: Default::default(),
@@ -209,7 +208,7 @@ impl Cluster {
             match event {
                 Event::AskAround(keeper) => self.ask_around(keeper),
                 Event::MoveHistory => self.move_history(),
-                Event::Archived => self.publish_cut(),
+                Event::Turn(program) => self.give_turn(program),
                 Event::Bank(call) => self.outside.serve(&mut self.world, call),
                 Event::Arrival(packet) if self.world.is_current(packet.to) => {
                     self.deliver(packet.to.port, Mail::Packet(packet));
@@ -267,6 +266,7 @@ impl Cluster {
         let twin = self.twin.as_mut().filter(|twin| twin.host == to.host);
         if let Some(keeper) = self.keepers.get_mut(index).or(twin) {
             keeper.handle(world, &self.plan, to, mail);
+            self.check_handed_claims();
         } else if let Some(worker) = self.workers.get_mut(index - self.plan.keepers) {
             worker.handle(world, &mut self.outside, mail);
             self.relay_outside_calls();
@@ -282,8 +282,9 @@ impl Cluster {
                 if let Purpose::Move(shard, span) = &finished.purpose {
                     self.continue_move(*shard, span.as_deref().copied(), &finished.result);
                 }
-                if let Purpose::Archive = finished.purpose {
-                    self.continue_cut(&finished.result);
+                if let Purpose::Program(id, question) = finished.purpose {
+                    self.answer_program(id, question, finished.result);
+                    continue;
                 }
                 if let Purpose::Order(step) = &finished.purpose {
                     self.continue_order((**step).clone(), &finished.result);

@@ -3,12 +3,12 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `plan` | what a seed's cluster looks like, and which troubles it meets |
+//! | `plan`, `features` | what a seed's cluster looks like, what it uses, and which troubles it meets |
 //! | `world`, `network`, `disk`, `outside` | time, links, disks and services |
 //! | `hosts`, `cluster` | processes around the production cores, and the loop that runs them |
 //! | `arrivals` | keepers that wait to be admitted on copies of disks |
 //! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
-//! | `archive` | a stand-in for the archiver, and the check that effects wait for it |
+//! | `programs`, `archive`, `restores` | the production code that needs Tokio: archivers, backups and commands |
 //! | `cold_history` | a stand-in for the tasks that move history to the archive |
 //! | `workload`, `errands`, `diaries`, `tickets`, `lockers`, `purses`, `operator` | what clients and an operator ask |
 //! | `audit` | everything must finish, and the record must pass every check |
@@ -29,6 +29,7 @@ mod diaries;
 mod disk;
 mod errands;
 mod excuses;
+mod features;
 pub mod fuzz;
 mod garble;
 mod hosts;
@@ -45,6 +46,7 @@ mod orders;
 mod outside;
 mod past_commits;
 mod plan;
+mod programs;
 mod purses;
 mod record;
 mod recoveries;
@@ -69,6 +71,7 @@ mod world;
 pub use audit::Failure;
 pub use cluster::{Cluster, Tally};
 pub use disk::{Damage, Image};
+pub use features::Feature;
 pub use machine_snapshots::MachineSnapshot;
 pub use marks::Marks;
 pub use network::{Traffic, Weather};

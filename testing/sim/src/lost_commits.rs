@@ -22,7 +22,7 @@ use twinrun_proto::{Entity, ShardId};
 use crate::audit::unfinished;
 use crate::plan::pick;
 use crate::workload::{self, Kind, PATIENT};
-use crate::{Cluster, Failure, Host, Image};
+use crate::{Cluster, Failure, Feature, Host, Image};
 
 const SECOND: Duration = Duration::from_secs(1);
 const UNDONE_SPLIT: &str = "may have only one half";
@@ -78,6 +78,8 @@ impl Cluster {
         self.audit()?;
 
         let kinds = std::mem::replace(&mut self.plan.kinds, vec![Kind::Transfer]);
+        let features = self.plan.features.clone();
+        self.plan.features.retain(|it| *it == Feature::Purses);
         self.record.purses.may_be_torn = true;
         let exposure = self.lose_two_disks();
         self.load(20, Duration::ZERO, 3 * SECOND);
@@ -90,7 +92,7 @@ impl Cluster {
                 return Err(unfinished((shards, planned), "a forced recovery does not end"));
             }
         }
-        self.plan.kinds = kinds;
+        (self.plan.kinds, self.plan.features) = (kinds, features);
         self.record.cut_off_replica = None;
         // The command may be slow to get to its search, or be interrupted.
         self.run_for(SECOND * (self.plan.seed % 3) as u32);
@@ -103,7 +105,9 @@ impl Cluster {
         let lost_calls = self.lost_calls()?;
         let halves = self.strike_out_losses(&exposure, &lost_calls)?;
         self.discard_lost_calls()?;
-        self.discard_lost_sends(&exposure, halves)
+        self.discard_lost_sends(&exposure, halves)?;
+        self.outwait_doubted_tickets();
+        Ok(())
     }
 
     /// Two keepers lose their disks while the third is behind.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use twinrun_sim::{Failure, Load, Plan, Scale, Tally, Timing, Trial, Trouble};
+use twinrun_sim::{Failure, Feature, Load, Plan, Scale, Tally, Timing, Trial, Trouble};
 
 /// Simulates Twinrun clusters under faults, and checks every promise.
 #[derive(Parser)]
@@ -31,35 +31,17 @@ struct Arguments {
     /// Strike only with these, in place of each seed's own choice.
     #[arg(long, value_delimiter = ',', value_parser = trouble, conflicts_with = "fuzz")]
     troubles: Vec<Trouble>,
-    /// Add queries and cancelled timers to the workload.
+    /// Add these features to those that each seed draws.
+    #[arg(long, value_delimiter = ',', value_name = "FEATURES")]
+    with: Vec<Feature>,
+    /// Draw no features.
     #[arg(long)]
-    diaries: bool,
-    /// Add dated keys that expire to the workload.
-    #[arg(long)]
-    tickets: bool,
-    /// Add entities that are deleted to the workload.
-    #[arg(long)]
-    lockers: bool,
-    /// Make effects wait for an archive.
-    #[arg(long)]
-    archive: bool,
-    /// Move history off the disks after a second, and let it expire at the end.
-    #[arg(long)]
-    cold_history: bool,
-    /// Add atomic calls, postings and reads of several entities to the workload.
-    #[arg(long)]
-    purses: bool,
-    /// Add keepers that boot on copies of their disks to the troubles.
-    #[arg(long)]
-    copied_disks: bool,
-    /// Begin with a spare shard of release 0.4, so that the first split copies its rows.
-    #[arg(long)]
-    spare: bool,
+    plain: bool,
     /// Begin with a recovery that loses commits, as otherwise one seed in 16 does.
-    #[arg(long, conflicts_with_all = ["diaries", "tickets", "archive"])]
+    #[arg(long)]
     lost_commits: bool,
     /// Begin with a recovery that takes a shard back to before a split.
-    #[arg(long, conflicts_with = "diaries")]
+    #[arg(long)]
     lost_split: bool,
     /// Print how often each logged path was reached.
     #[arg(long)]
@@ -151,7 +133,7 @@ fn main() -> ExitCode {
 }
 
 fn trouble(name: &str) -> Result<Trouble, String> {
-    let all = [Trouble::ALL, &[Trouble::CopiedDisks]].concat();
+    let all = [Trouble::ALL, &[Trouble::CopiedDisks, Trouble::ArchiveOutage]].concat();
     let found = all.iter().find(|trouble| format!("{trouble:?}") == name);
     found.copied().ok_or_else(|| format!("it must be one of {all:?}"))
 }
@@ -167,34 +149,15 @@ fn write_corpus(folder: &Path) -> std::io::Result<()> {
 }
 
 fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Failure>) {
-    let mut plan = if arguments.fuzz { Plan::fuzzing(seed) } else { Plan::random(seed) };
-    if arguments.copied_disks {
-        plan = plan.with_copied_disks();
-    }
-    if arguments.spare {
-        plan = plan.with_spare();
-    }
+    let plan = match (arguments.fuzz, arguments.plain) {
+        (true, _) => Plan::fuzzing(seed),
+        (_, true) => Plan::plain(seed),
+        _ => Plan::random(seed),
+    };
+    let mut plan = arguments.with.iter().fold(plan, |plan, feature| plan.with(*feature));
     plan.loses_commits |= arguments.lost_commits;
     if arguments.lost_split {
         plan = plan.with_lost_split();
-    }
-    if arguments.purses {
-        plan = plan.with_purses();
-    }
-    if arguments.diaries {
-        plan = plan.with_diaries();
-    }
-    if arguments.cold_history {
-        plan = plan.with_cold_history();
-    }
-    if arguments.archive {
-        plan = plan.with_archive();
-    }
-    if arguments.lockers {
-        plan = plan.with_lockers();
-    }
-    if arguments.tickets {
-        plan = plan.with_tickets();
     }
     if !arguments.troubles.is_empty() {
         plan.troubles.clone_from(&arguments.troubles);

@@ -88,6 +88,8 @@ pub(crate) struct Network {
     pub held: Option<Vec<Packet>>,
     /// The claims on each effect that a keeper has sent to a worker, or asked one about.
     pub claims: BTreeMap<EffectKey, BTreeSet<Token>>,
+    /// Those that have yet to be looked for in the archive, each with the entry that has it.
+    pub handed_claims: Vec<(EffectKey, twinrun_proto::proof::Place)>,
     pub sent: BTreeMap<&'static str, Traffic>,
     /// If set, every message is copied here.
     pub tap: Option<Vec<Bytes>>,

@@ -27,6 +27,8 @@ pub(crate) struct Orders {
     /// The last command on each service, handler, machine and keeper, and on `builds`.
     latest: BTreeMap<Name, Command>,
     issued: u64,
+    /// The steps that ended when the clients were held.
+    pub given_up: Vec<(Step, Result<Answer, Error>)>,
 }
 
 struct Command {
@@ -92,6 +94,10 @@ impl Cluster {
     /// Whether every shard has logged the last command on this matter.
     pub fn is_confirmed(&self, name: &str) -> bool {
         self.orders.latest.get(name).is_some_and(|command| command.confirmed_at.is_some())
+    }
+
+    pub(crate) fn forget_order(&mut self, name: &str) {
+        self.orders.latest.remove(name);
     }
 
     /// Each command that is confirmed and has had no successor is in force, whatever came late.

@@ -105,7 +105,7 @@ pub(crate) struct Outside {
     pub doubted: BTreeSet<EffectKey>,
     pub inherited: Inherited,
     pub(crate) cold_history: crate::cold_history::ColdHistory,
-    pub(crate) archive: Option<crate::archive::Archive>,
+    pub(crate) archive: crate::archive::Archive,
 }
 
 #[derive(Deserialize)]
@@ -136,7 +136,7 @@ impl Outside {
             mangled,
             doubted,
             inherited: Inherited::default(),
-            archive: None,
+            archive: Default::default(),
             cold_history: Default::default(),
         }
     }
@@ -176,7 +176,6 @@ impl Outside {
             return Ok(());
         }
         self.sent.push(claim.key);
-        self.archive.iter_mut().for_each(|archive| archive.note_sent(&claim));
         let (at, life) =
             (world.now + world.about(self.services.connect), world.process(from.host).life);
         world.schedule(at, Event::Bank(BankCall { from, life, claim, has_stalled: false }));

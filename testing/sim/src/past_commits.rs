@@ -136,7 +136,8 @@ impl Cluster {
         let ask = FeedAsk { from: reader.position, filter: FeedFilter::default(), limit: 0 };
         let commit = &reader.commits[nth];
         if self.feed_part(shard, ask)?.is_some_and(|it| it.from_mark == reader.mark)
-            && self.history_of(Entity::decoded(&commit.entity))?.contains(commit)
+            && (self.history_of(Entity::decoded(&commit.entity))?.into_iter())
+                .any(|it| lasting_part(it) == *commit)
         {
             let detail = format!("a cursor expires at a commit that stands: {commit:?}");
             return Err(Failure::new("History", detail));
@@ -197,7 +198,7 @@ impl Cluster {
             return Ok(None);
         }
         (consumer.position, consumer.mark) = (part.next, part.next_mark);
-        consumer.commits.extend(part.commits);
+        consumer.commits.extend(part.commits.into_iter().map(lasting_part));
         Ok(Some(part.is_at_end))
     }
 
@@ -225,6 +226,14 @@ impl Cluster {
                 return Ok(commits);
             }
         }
+    }
+}
+
+/// An erasure may yet take the rest from the commits of the entities that clients delete.
+fn lasting_part(commit: PastCommit) -> PastCommit {
+    match commit.entity.starts_with("locker/") {
+        true => PastCommit { cause: None, events: Default::default(), ..commit },
+        false => commit,
     }
 }
 

@@ -3,8 +3,10 @@
 //! Each seed turns on only some of the troubles and some kinds of request. A run with everything on
 //! keeps interrupting itself, and seldom gets deep into any one path.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use twinrun_keeper::{SplitLimits, Tuning};
@@ -12,7 +14,7 @@ use twinrun_proto::Name;
 use twinrun_proto::view::Shape;
 
 use crate::workload::Kind;
-use crate::{Dice, Trouble};
+use crate::{Dice, Feature, Trouble};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -42,19 +44,10 @@ pub struct Plan {
     pub loses_commits: bool,
     /// That shard splits in the commits that it loses, and the child loses none.
     pub loses_split: bool,
-    /// It begins with a spare shard, as a split that release 0.4 cancelled has left. Its first split copies.
-    pub has_spare: bool,
-    /// Clients also run queries, and set and cancel timers.
-    pub has_diaries: bool,
-    /// Clients also use dated keys, which expire, and some keepers must fetch keys from their disks.
-    pub has_tickets: bool,
-    /// Whether entities are deleted.
-    pub has_lockers: bool,
-    pub has_archive: bool,
-    /// History leaves the disks after a second, and expires at the end.
-    pub moves_history: bool,
-    /// Clients also make atomic calls, and read several entities at once.
-    pub has_purses: bool,
+    pub features: BTreeSet<Feature>,
+    /// How often the archive gets a cut, and how often a base.
+    pub cut_every: Duration,
+    pub base_every: Duration,
     pub tuning: Tuning,
     /// A message's way from one machine to another.
     pub latency: Duration,
@@ -99,13 +92,9 @@ impl Plan {
             bank_answers_lookups: false,
             loses_commits: false,
             loses_split: false,
-            has_spare: false,
-            has_diaries: false,
-            has_tickets: false,
-            has_lockers: false,
-            has_archive: false,
-            moves_history: false,
-            has_purses: false,
+            features: BTreeSet::new(),
+            cut_every: Duration::from_millis(200),
+            base_every: Duration::from_secs(86_400),
             // Scripts get a replica to copy a snapshot by keeping it away.
             tuning: Tuning { log_hold_time: Duration::ZERO, ..Tuning::default() },
             latency: Duration::from_micros(500),
@@ -122,7 +111,23 @@ impl Plan {
         }
     }
 
+    /// A plain plan, with some of the features.
     pub fn random(seed: u64) -> Self {
+        let dice = &mut Dice::seed_from_u64(seed.rotate_left(32));
+        let plan = Self {
+            cut_every: Duration::from_millis(pick(dice, &[200, 1000, 1000])),
+            base_every: Duration::from_secs(pick(dice, &[20, 86_400])),
+            ..Self::plain(seed)
+        };
+        let mut features = Feature::value_variants().to_vec();
+        features.retain(|it| dice.random_bool(it.share()));
+        // The checks of that recovery allow for no other work in the commits that it loses.
+        features.retain(|it| !plan.loses_commits || *it != Feature::Archive);
+        features.iter().fold(plan, |plan, feature| plan.with(*feature))
+    }
+
+    /// Only the ledger and the errands, under the seed's own troubles.
+    pub fn plain(seed: u64) -> Self {
         let dice = &mut Dice::seed_from_u64(!seed);
         let copies = pick(dice, &[2, 3]);
         let keepers = pick(dice, &[3, 3, 3, 4, 5, 6]);
@@ -160,69 +165,34 @@ impl Plan {
         }
     }
 
-    /// As [`Plan::random`], but some messages are replaced by others that decode.
+    /// As [`Plan::plain`], but some messages are replaced by others that decode.
     pub fn fuzzing(seed: u64) -> Self {
-        let mut plan = Self::random(seed);
+        let mut plan = Self::plain(seed);
         plan.troubles.extend(std::iter::repeat_n(Trouble::Garbling, plan.troubles.len()));
         plan
     }
 
-    /// Adds the diaries to the workload. Their checks allow for no lost commit.
     #[must_use]
-    pub fn with_diaries(self) -> Self {
-        Self { has_diaries: true, loses_commits: false, ..self }
-    }
-
-    /// Adds dated keys to the workload. Their checks allow for no lost commit.
-    #[must_use]
-    pub fn with_tickets(self) -> Self {
-        Self { has_tickets: true, loses_commits: false, ..self }
-    }
-
-    pub fn with_lockers(self) -> Self {
-        Self { has_lockers: true, loses_commits: false, ..self }
-    }
-
-    /// Makes effects wait for an archive. That is of one timeline, which a restore would end.
-    #[must_use]
-    pub fn with_archive(mut self) -> Self {
-        self.troubles.retain(|trouble| *trouble != Trouble::Restore);
-        if self.troubles.is_empty() && self.rounds > 0 {
-            self.troubles = Trouble::FAILOVERS.to_vec();
+    pub fn with(mut self, feature: Feature) -> Self {
+        if self.features.insert(feature) {
+            feature.shape(&mut self);
         }
-        Self { has_archive: true, loses_commits: false, ..self }
-    }
-
-    #[must_use]
-    pub fn with_cold_history(self) -> Self {
-        Self { moves_history: true, ..self }
-    }
-
-    /// Adds the purses to the workload.
-    #[must_use]
-    pub fn with_purses(self) -> Self {
-        Self { has_purses: true, ..self }
-    }
-
-    /// Adds that trouble to those which the seed has drawn.
-    #[must_use]
-    pub fn with_copied_disks(mut self) -> Self {
-        let share = self.troubles.len().div_ceil(4);
-        self.troubles.extend(std::iter::repeat_n(Trouble::CopiedDisks, share));
         self
+    }
+
+    pub fn has(&self, feature: Feature) -> bool {
+        self.features.contains(&feature)
+    }
+
+    /// It is added once for every so many that the plan has.
+    pub(crate) fn add_trouble(&mut self, trouble: Trouble, for_every: usize) {
+        let share = self.troubles.len().div_ceil(for_every);
+        self.troubles.extend(std::iter::repeat_n(trouble, share));
     }
 
     #[must_use]
     pub fn with_lost_split(self) -> Self {
         Self { loses_commits: true, loses_split: true, ..self }
-    }
-
-    /// Adds a spare shard, and splits to fill it.
-    #[must_use]
-    pub fn with_spare(mut self) -> Self {
-        let share = self.troubles.len().div_ceil(4);
-        self.troubles.extend(std::iter::repeat_n(Trouble::Split, share));
-        Self { has_spare: true, ..self }
     }
 
     pub(crate) fn machine_of_keeper(&self, keeper: &str) -> Name {

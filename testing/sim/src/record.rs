@@ -57,6 +57,8 @@ pub(crate) struct Record {
     /// When the last of those had ended.
     pub vouched_by: Option<twinrun_proto::Timestamp>,
     pub has_vouched_in_split: bool,
+    /// A backup is being taken for a restore that is to lose nothing.
+    pub stops_at_next_cut: bool,
     /// The first thing that was wrong on its face.
     pub failure: Option<Failure>,
 }
@@ -114,7 +116,7 @@ impl Record {
                 Purpose::Read(_)
                 | Purpose::Errand(_)
                 | Purpose::Diary(_)
-                | Purpose::Archive
+                | Purpose::Program(..)
                 | Purpose::Move(..)
                 | Purpose::Unheeded
                 | Purpose::Report(..)

@@ -43,6 +43,7 @@ impl Cluster {
                 keeper.drive.lock().image = self.image(original.host).copied();
                 keeper.versions = original.versions;
             }
+            copy.outside.archive = self.outside.archive.copied();
             let disks = copy.run_rehearsal(rehearsal);
             look(&mut copy);
             disks

@@ -1,127 +1,120 @@
-//! A backup and a restore, which start a cluster's history anew.
+//! The real backup and the real restore, which starts a cluster's history anew.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use tempfile::TempDir;
 use tracing::info;
-use twinrun_backup::{Cut, Survey};
+use twinrun_backup::{Backup, Manifest, Source, Writer};
 use twinrun_client::calls::{Destination, Patience};
-use twinrun_client::{Answer, Error, Question};
-use twinrun_keeper::image::{Head, restored_log};
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk, CutId, ShardAsk};
-use twinrun_proto::disk::Row;
-use twinrun_proto::timeline::{Beginning, RestoreKind};
-use twinrun_proto::view::{Role, View};
-use twinrun_proto::{ShardId, TimelineId, codec};
+use twinrun_client::{Answer, Client as RealClient, Question};
+use twinrun_keeper::image::Content;
+use twinrun_net::config::{Config, Founder};
+use twinrun_proto::TimelineId;
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk};
+use twinrun_proto::timeline::RestoreKind;
+use twinrun_proto::view::View;
 
-use crate::cluster::node;
+use crate::archive::CLUSTER_NAME;
+use crate::cluster::keeper_node;
 use crate::hosts::{Client, Purpose};
-use crate::orders::Step;
-use crate::world::EPOCH;
-use crate::{Cluster, Failure, Host, Image};
+use crate::{Cluster, Failure, Image};
 
 /// A backup under faults may fail, and the nemesis has better things to do than to wait.
 const PATIENCE: Patience = Patience::insisting(Duration::from_secs(1));
+const TIME_TO_BACK_UP: Duration = Duration::from_secs(60);
 
-/// Each shard's head and rows, in the order of the shards.
-struct Backup {
-    view: Arc<View>,
-    parts: Vec<(Head, Vec<Row>)>,
-    cut: Cut,
+pub(crate) fn scratch_folder() -> TempDir {
+    TempDir::new().expect("the temporary folder takes a backup")
 }
 
 impl Cluster {
     /// Takes a backup under whatever faults are going on, and replaces every keeper's disk with a
     /// restored one. Returns false if no backup could be made.
     ///
-    /// The record stays whole, because nobody hears from the old cluster after the cut: workers are
-    /// killed first, and clients give up their calls.
+    /// The record stays whole, because nobody hears from the old cluster after the cut: just before
+    /// it, workers are killed, and clients give up their calls.
     pub fn back_up_and_restore(&mut self) -> bool {
-        self.back_up_by_view_and_restore(self.newest_view())
+        self.back_up_edit_and_restore(|_| {})
     }
 
-    /// The same with a view that may be old. Like release 0.3, it does not check that for handovers.
-    pub fn back_up_by_view_and_restore(&mut self, view: Arc<View>) -> bool {
-        self.workers().into_iter().for_each(|worker| self.kill(worker));
-        let given_up = self.hold_clients(true);
-        let backup = self.back_up(view);
-        if let Some(backup) = &backup {
-            self.restore(backup);
-            self.note_restore();
+    /// The same, for a manifest that an earlier release would have written otherwise.
+    pub fn back_up_edit_and_restore(&mut self, edit: impl FnOnce(&mut Manifest)) -> bool {
+        self.record.stops_at_next_cut = true;
+        let folder = scratch_folder();
+        let backup = self.back_up(&folder, edit);
+        self.record.stops_at_next_cut = false;
+        let is_made = backup.is_some();
+        if let Some(backup) = backup {
+            let mut backup = backup.followed_by(Vec::new());
+            backup.knows_all_later_effects = true;
+            self.restore(&backup);
         } else {
             // The operator repeats the commands that were cut off, as it does after a restore.
+            let given_up = std::mem::take(&mut self.orders.given_up);
             given_up.into_iter().for_each(|(step, result)| self.continue_order(step, &result));
         }
         self.hold_clients(false);
         self.workers().into_iter().for_each(|worker| self.restart(worker));
-        backup.is_some()
+        is_made
     }
 
-    /// Returns the steps of an operator's commands that this has ended.
-    fn hold_clients(&mut self, is_held: bool) -> Vec<(Step, Result<Answer, Error>)> {
-        let mut steps = Vec::new();
-        for client in &mut self.clients {
-            client.hold(is_held);
-            while let Some(finished) = client.poll_finished() {
+    /// Is shown each question of a program.
+    pub(crate) fn stop_before_cut(&mut self, question: &Question) {
+        if let Question::Admin(_, ask) = question
+            && let AdminAsk::Backup(_, _, BackupAsk::Cut) = **ask
+            && std::mem::take(&mut self.record.stops_at_next_cut)
+        {
+            self.workers().into_iter().for_each(|worker| self.kill(worker));
+            self.hold_clients(true);
+        }
+    }
+
+    pub(crate) fn hold_clients(&mut self, is_held: bool) {
+        for nth in 0..self.clients.len() {
+            self.clients[nth].hold(is_held);
+            while let Some(finished) = self.clients[nth].poll_finished() {
                 match finished.purpose {
-                    Purpose::Order(step) => steps.push((*step, finished.result)),
+                    Purpose::Order(step) => self.orders.given_up.push((*step, finished.result)),
+                    Purpose::Program(id, nth) => self.answer_program(id, nth, finished.result),
                     _ => self.record.note(self.world.now, finished),
                 }
             }
         }
-        steps
     }
 
-    fn back_up(&mut self, view: Arc<View>) -> Option<Backup> {
-        let cut = CutId(self.world.dice.random());
-        // A child that has not started is left out. The cut is inconsistent if it has meanwhile.
-        let shards = || view.shards().filter(|shard| !view.is_forking(*shard));
-        let of_leaders = |ask: &dyn Fn(ShardId) -> AdminAsk| -> Vec<_> {
-            shards().map(|shard| (Destination::Leader(shard), ask(shard))).collect()
-        };
-        let terms = self.ask_all(of_leaders(&|shard| AdminAsk::Shard(shard, ShardAsk::CatchUp)))?;
-        let heads =
-            self.ask_all(of_leaders(&|shard| AdminAsk::Backup(cut, shard, BackupAsk::Cut)))?;
-        let (mut parts, mut surveys) = (Vec::new(), Vec::new());
-        for (shard, answers) in shards().zip(terms.into_iter().zip(heads)) {
-            let (AdminAnswer::CaughtUp { term }, AdminAnswer::Cut { keeper, head }) = answers
-            else {
-                return None;
+    /// Makes one try.
+    pub(crate) fn back_up(
+        &mut self,
+        folder: &TempDir,
+        edit: impl FnOnce(&mut Manifest),
+    ) -> Option<Backup> {
+        let (path, taken) = (folder.path().to_owned(), self.wall_clock(0));
+        let copy = async move |client: RealClient| {
+            let source = Source {
+                client: client.with_patience(PATIENCE),
+                cluster: CLUSTER_NAME.into(),
+                bytes_per_second: NonZeroU64::MAX,
+                copies_opened: None,
             };
-            let head = Head::decode(shard, &head).ok()?;
-            // The real command asks the replicas whether the leader had been deposed.
-            let is_later = |it: &Host| self.image(*it).term(shard) > term;
-            if head.last_entry().term != term || self.keepers().iter().any(is_later) {
-                return None;
-            }
-            let rows = self.pull_rows(Destination::Keeper(keeper), cut, shard)?;
-            let mut survey = Survey::new(shard, &view.slots, view.split(), head);
-            survey.add(&rows).ok()?;
-            surveys.push(survey.finish().ok()?);
-            parts.push((head, rows));
-        }
-        let cut =
-            Cut::check(surveys).inspect_err(|_| info!("a backup's cut is inconsistent")).ok()?;
-        if let Err(Failure { check, detail }) = self.check_purses_in(&cut, &parts) {
+            twinrun_backup::copy(&source, |shard, head| Ok(Writer::create(&path, shard, head)?))
+                .await
+        };
+        let copied = self.command(TIME_TO_BACK_UP, copy)?;
+        let (manifest, cut) =
+            copied.inspect_err(|why| info!(why = format!("{why:#}"), "a backup fails")).ok()?;
+        let mut manifest = Manifest { taken, ..manifest };
+        edit(&mut manifest);
+        manifest.write(folder.path()).expect("the folder takes a manifest");
+        let backup = Backup::open(folder.path()).expect("a backup that was made can be opened");
+        let shards = backup.shards().map(|it| backup.head_and_rows(it).expect("it is verified"));
+        if let Err(Failure { check, detail }) = self.check_purses_in(&cut, &Vec::from_iter(shards))
+        {
             self.record.fail(&check, detail);
         }
-        Some(Backup { view, parts, cut })
-    }
-
-    fn pull_rows(&mut self, from: Destination, cut: CutId, shard: ShardId) -> Option<Vec<Row>> {
-        let mut rows = Vec::new();
-        for chunk in 1.. {
-            let ask = AdminAsk::Backup(cut, shard, BackupAsk::Rows { chunk });
-            match self.ask_all(vec![(from, ask)])?.pop()? {
-                AdminAnswer::Rows(Some(more)) => {
-                    rows.extend(codec::decode::<Vec<Row>>(&more).ok()?)
-                }
-                AdminAnswer::Rows(None) => break,
-                _ => return None,
-            }
-        }
-        Some(rows)
+        Some(backup)
     }
 
     /// Asks them side by side. `None` if one has no answer within a second.
@@ -132,53 +125,53 @@ impl Cluster {
         self.ask(PATIENCE, questions).into_iter().map(admin).collect()
     }
 
-    fn restore(&mut self, Backup { view: old, parts, cut }: &Backup) {
-        info!(is_splitting = old.split().is_some(), "fault: restore");
-        // No real link would let a process of the old history reach the new one.
-        self.stop_twin();
+    /// Starts the keepers of a cluster that replaces this one. The workers must be down.
+    pub(crate) fn restore(&mut self, backup: &Backup) {
+        let view = backup.first_view(&self.config(), RestoreKind::Replacement);
+        let view = Arc::new(View { history: TimelineId(self.world.dice.random()), ..view });
+        info!(is_splitting = view.split().is_some(), "fault: restore");
         let keepers = self.keepers();
-        let names = keepers.iter().map(|keeper| self.world.process(*keeper).name.clone());
-        let founders = names.map(|name| node(name.clone(), Role::Keeper, name)).collect();
-        let mut view = View {
-            history: TimelineId(self.world.dice.random()),
-            beginning: Beginning::of_restore(
-                Default::default(),
-                RestoreKind::Replacement,
-                old.beginning.salt(),
-                old.beginning.salt().is_none(),
-            ),
-            services: old.services.clone(),
-            ..View::dealt(old.shape.copies, old.slots.clone(), old.split(), founders)
-        };
-        view.note_restore(RestoreKind::Replacement);
-        view.inherit_retention(old.retention);
-        view.place_restored(cut.surveys().iter().map(|survey| survey.shard));
-        self.outside.doubted.extend(cut.surveys().iter().flat_map(|it| &it.held().effects));
-        let (salt, roots) = (old.beginning.salt().unwrap_or_default(), old.slots.roots());
-        let decided = cut.decided().flat_map(|part| part.effects(salt, roots));
-        self.outside.doubted.extend(decided.map(|effect| effect.key));
-        parts.iter().for_each(|(_, rows)| self.outside.inherited.note(rows));
-        let view = Arc::new(view);
-        let taken = EPOCH + Duration::from_micros(self.world.now.0);
-        for &keeper in &keepers {
-            self.kill(keeper);
-            self.world.break_links(keeper);
-            let (mut image, id) = (Image::default(), self.world.process(keeper).id);
-            for ((head, rows), survey) in parts.iter().zip(cut.surveys()) {
-                if view.placement[&survey.shard].is_held_by(id) {
-                    let ends = cut.loose_ends(survey.shard, salt);
-                    let log =
-                        restored_log(survey.shard, head, &survey.held().effects, &ends, taken);
-                    image.fill(survey.shard, head.encode(), rows, log);
+        let mut images = vec![Image::default(); keepers.len()];
+        self.outside.doubted.extend(backup.decided_effects().map(|effect| effect.key));
+        for shard in backup.shards() {
+            let (head, rows) = backup.head_and_rows(shard).expect("it is verified");
+            self.outside.inherited.note(&rows);
+            self.outside.doubted.extend(rows.iter().filter_map(|row| match Content::of(row) {
+                Ok(Content::Effect(effect)) => Some(effect.key),
+                _ => None,
+            }));
+            let log = backup.first_log(shard, &head, RestoreKind::Replacement);
+            for (keeper, image) in keepers.iter().zip(&mut images) {
+                if view.placement[&shard].is_held_by(self.world.process(*keeper).id) {
+                    image.fill(shard, head.encode(), &rows, log.clone());
                 }
             }
+        }
+        // No real link would let a process of the old history reach the new one.
+        self.stop_twin();
+        for (&keeper, image) in keepers.iter().zip(images) {
+            self.kill(keeper);
+            self.world.break_links(keeper);
             self.swap_disk(keeper, image);
         }
         for client in &mut self.clients {
             let seed = self.world.dice.random();
             *client = Client::new(&mut self.world, client.host, view.clone(), seed);
         }
-        self.founding = view;
+        (self.founding, self.outside.archive.announced) = (view, Default::default());
         keepers.into_iter().for_each(|keeper| self.restart(keeper));
+        self.orders.given_up.clear();
+        self.note_restore();
+    }
+
+    fn config(&self) -> Config {
+        let founder = |keeper| {
+            let node = keeper_node(&self.plan, self.name(keeper).clone());
+            Founder { name: node.name, address: node.address, zone: node.zone }
+        };
+        let founders = self.keepers().into_iter().map(founder).collect();
+        let (shards, seeds, tokens, revoked, certificates) = Default::default();
+        let copies = self.plan.shape.copies;
+        Config { copies, shards, founders, seeds, tokens, revoked, certificates }
     }
 }

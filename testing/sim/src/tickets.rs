@@ -22,7 +22,7 @@ use crate::hosts::{Job, Purpose};
 use crate::plan::pick;
 use crate::workload::PATIENT;
 use crate::world::EPOCH;
-use crate::{Cluster, Failure};
+use crate::{Cluster, Failure, Feature};
 
 const TURNSTILES: usize = 4;
 const SHORTEST_KEEP_S: u32 = *Retention::KEEP_KEYS_S.start();
@@ -133,6 +133,13 @@ impl Cluster {
                 let after = from + (to - from).mul_f32(self.world.dice.random());
                 self.show_ticket(ticket, after);
             }
+        }
+    }
+
+    /// After a loss, keys that are dated up to 16 s later expire at once. A ticket may be 12 s old.
+    pub(crate) fn outwait_doubted_tickets(&mut self) {
+        if self.plan.has(Feature::Tickets) {
+            self.run_for(Duration::from_secs(16 + 12));
         }
     }
 

@@ -8,8 +8,10 @@ macro_rules! troubles {
             /// Only in [`Plan::fuzzing`](crate::Plan::fuzzing).
             Garbling,
             /// All keepers, or all but one, boot on copies of their disks, and then on their own
-            /// again. Only in [`Plan::with_copied_disks`](crate::Plan::with_copied_disks).
+            /// again. Only with its [`Feature`](crate::Feature).
             CopiedDisks,
+            /// Every archiver hangs. Only with an archive.
+            ArchiveOutage,
         }
 
         impl Trouble {

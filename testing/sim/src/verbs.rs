@@ -94,6 +94,7 @@ impl Cluster {
                 let (versions, name) = (keeper.versions, self.name(host).clone());
                 let node = keeper_node(&self.plan, name);
                 self.change(Change::Join(twinrun_proto::view::Node { versions, ..node }));
+                self.start_archiver(host);
             }
             None => self.start_worker(host),
         }
@@ -310,6 +311,7 @@ impl Cluster {
         self.world.network.scribbler = None;
         self.world.network.tampering = None;
         self.outside.services = Services::SOUND;
+        self.set_archive_down(false);
         self.keepers().into_iter().for_each(|keeper| self.set_disk_full(keeper, false));
         for host in self.nodes() {
             self.clear_faults(host);
@@ -465,6 +467,7 @@ impl Cluster {
         process.backlog.clear();
         if let Some(keeper) = self.keepers.get_mut(host.index()) {
             keeper.stop(&mut self.world);
+            self.end_programs_of(host);
         } else {
             self.worker(host).stop();
         }

@@ -139,17 +139,8 @@ impl Cluster {
 
     /// Has `count` random calls start at random times between these two from now.
     pub fn load(&mut self, count: usize, from: Duration, to: Duration) {
-        if self.plan.has_purses {
-            self.use_purses(count, from, to);
-        }
-        if self.plan.has_diaries {
-            self.write_diaries(count, from, to);
-        }
-        if self.plan.has_lockers {
-            self.use_lockers(count, from, to);
-        }
-        if self.plan.has_tickets {
-            self.show_tickets(count, from, to);
+        for feature in self.plan.features.clone() {
+            feature.load(self, count, from, to);
         }
         for _ in 0..count {
             let after = from + (to - from).mul_f32(self.world.dice.random());

@@ -70,8 +70,7 @@ pub(crate) enum Mail {
 }
 
 pub(crate) enum Event {
-    /// The archive has stored a cut.
-    Archived,
+    Turn(crate::programs::ProgramId),
     MoveHistory,
     /// A keeper that waits to be admitted asks its peers.
     AskAround(Host),

@@ -1,6 +1,6 @@
 //! A quick fixed set of seeds. `twinrun-sim` runs many more.
 
-use twinrun_sim::{Plan, Trouble, run};
+use twinrun_sim::{Feature, Plan, Trouble, run};
 
 #[test]
 fn every_promise_holds() {
@@ -22,7 +22,7 @@ fn every_promise_holds() {
 #[test]
 fn queries_are_linearizable_and_cancelled_timers_never_commit() {
     for seed in 0..30 {
-        if let (_, Err(failure)) = run(Plan::random(seed).with_diaries()) {
+        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Diaries)) {
             panic!("seed {seed} with --diaries fails {failure}");
         }
     }
@@ -31,7 +31,7 @@ fn queries_are_linearizable_and_cancelled_timers_never_commit() {
 #[test]
 fn deleted_entities_lose_no_coin_and_leave_no_secret() {
     for seed in 0..10 {
-        if let (_, Err(failure)) = run(Plan::random(seed).with_lockers()) {
+        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Lockers)) {
             panic!("seed {seed} with --lockers fails {failure}");
         }
     }
@@ -40,7 +40,7 @@ fn deleted_entities_lose_no_coin_and_leave_no_secret() {
 #[test]
 fn dated_keys_expire_and_never_run_twice() {
     for seed in 0..20 {
-        if let (_, Err(failure)) = run(Plan::random(seed).with_tickets()) {
+        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Tickets)) {
             panic!("seed {seed} with --tickets fails {failure}");
         }
     }
@@ -49,7 +49,7 @@ fn dated_keys_expire_and_never_run_twice() {
 #[test]
 fn no_effect_is_sent_before_the_archive_has_it() {
     for seed in 0..12 {
-        if let (_, Err(failure)) = run(Plan::random(seed).with_archive()) {
+        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Archive)) {
             panic!("seed {seed} with --archive fails {failure}");
         }
     }
@@ -58,7 +58,7 @@ fn no_effect_is_sent_before_the_archive_has_it() {
 #[test]
 fn history_is_whole_after_it_has_left_the_disks() {
     for seed in 0..12 {
-        if let (_, Err(failure)) = run(Plan::random(seed).with_cold_history()) {
+        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::ColdHistory)) {
             panic!("seed {seed} with --cold-history fails {failure}");
         }
     }
@@ -67,7 +67,7 @@ fn history_is_whole_after_it_has_left_the_disks() {
 #[test]
 fn atomic_calls_are_strictly_serializable() {
     for seed in 0..16 {
-        if let (_, Err(failure)) = run(Plan::random(seed).with_purses()) {
+        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Purses)) {
             panic!("seed {seed} with --purses fails {failure}");
         }
     }
@@ -76,7 +76,7 @@ fn atomic_calls_are_strictly_serializable() {
 #[test]
 fn copies_of_the_disks_confirm_nothing() {
     for seed in 0..15 {
-        if let (_, Err(failure)) = run(Plan::random(seed).with_copied_disks()) {
+        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::CopiedDisks)) {
             panic!("seed {seed} with --copied-disks fails {failure}");
         }
     }
@@ -85,7 +85,7 @@ fn copies_of_the_disks_confirm_nothing() {
 #[test]
 fn a_split_that_copies_its_rows_to_a_spare_keeps_every_promise() {
     for seed in 0..15 {
-        if let (_, Err(failure)) = run(Plan::random(seed).with_spare()) {
+        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Spare)) {
             panic!("seed {seed} with --spare fails {failure}");
         }
     }
@@ -94,14 +94,14 @@ fn a_split_that_copies_its_rows_to_a_spare_keeps_every_promise() {
 #[test]
 fn a_recovery_to_before_a_split_lists_all_that_it_loses() {
     for seed in 0..4 {
-        assert_eq!(run(Plan::random(seed).with_lost_split()).1, Ok(()), "seed {seed}");
+        assert_eq!(run(Plan::plain(seed).with_lost_split()).1, Ok(()), "seed {seed}");
     }
 }
 
 /// In the first, a spare is recovered and later gets slots. In the second, a parent goes back to its fork.
 #[test]
 fn work_that_begins_after_a_recovery_has_its_effects_sent() {
-    for plan in [Plan::random(2383).with_spare(), Plan::random(318).with_lost_split()] {
+    for plan in [Plan::plain(2383).with(Feature::Spare), Plan::plain(318).with_lost_split()] {
         assert_eq!(run(plan).1, Ok(()));
     }
 }
@@ -110,7 +110,7 @@ fn work_that_begins_after_a_recovery_has_its_effects_sent() {
 fn a_forced_election_beside_an_empty_disk_loses_nothing() {
     let mut recovered = 0;
     for seed in 1000..1012 {
-        let mut plan = Plan::random(seed).with_tickets().with_purses();
+        let mut plan = Plan::plain(seed).with(Feature::Tickets).with(Feature::Purses);
         plan.troubles = vec![Trouble::EmptyDisk, Trouble::Blackout];
         let (tally, verdict) = run(plan);
         assert_eq!(verdict, Ok(()), "seed {seed}");
@@ -122,14 +122,14 @@ fn a_forced_election_beside_an_empty_disk_loses_nothing() {
 
 #[test]
 fn two_voters_are_recovered_beside_a_disk_that_has_only_a_splits_rows() {
-    assert_eq!(run(Plan::random(1004000234).with_copied_disks()).1, Ok(()));
+    assert_eq!(run(Plan::plain(1004000234).with(Feature::CopiedDisks)).1, Ok(()));
 }
 
 /// The lost log closed a page that the recovered one goes on filling.
 #[test]
 #[should_panic(expected = "a cursor expires although nothing is lost")]
 fn known_issue_a_cursor_goes_on_if_a_recovery_has_lost_only_the_end_of_its_page() {
-    run(Plan::random(1005000599).with_lost_split().with_cold_history()).1.unwrap();
+    run(Plan::plain(1005000599).with_lost_split().with(Feature::ColdHistory)).1.unwrap();
 }
 
 #[test]

@@ -194,7 +194,7 @@ impl Admin {
         let caveat = ask(&self.hasty, Destination::Keeper(keeper), question);
         let survey = timeout(SURVEY_UNTIL, async {
             sleep(SURVEY_AFTER).await;
-            survey::find_keeper(self.client.dialer(), view, keeper).await
+            survey::find_keeper(self.client.dialer()?, view, keeper).await
         });
         tokio::select! {
             Ok(AdminAnswer::DiskCaveat(caveat)) = caveat => caveat,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, oneshot};
+use tokio::task::{JoinHandle, spawn_blocking};
 use twinrun_net::Dialer;
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::names::check_key;
@@ -19,7 +20,7 @@ use twinrun_proto::{BuildId, Entity, Name, NodeId, Seal, Sealed, ShardId};
 
 use self::watches::Watches;
 use crate::calls::Destination;
-use crate::driver::{Driver, Running};
+use crate::driver::{Driver, Relay, Running};
 use crate::error::unexpected;
 use crate::{Answer, Ended, Error, Invocation, Outcome, Patience, Query, Question, State, Topic};
 
@@ -49,6 +50,31 @@ impl Client {
         let (watches, entity_types) = Default::default();
         let shared = Arc::new(SharedByClones { running, watches, entity_types });
         Self { shared, patience: Patience::default() }
+    }
+
+    /// A client with no links, for the simulator. It learns of views only by [`Self::adopt_view`].
+    #[doc(hidden)]
+    pub fn relayed(view: Arc<View>, relay: Relay, entropy: [u8; 32]) -> Self {
+        Self::new(Running::relayed(view, relay, entropy))
+    }
+
+    /// A random number. Programs that the simulator runs draw theirs here, so that a seed decides them.
+    #[doc(hidden)]
+    pub fn draw(&self) -> u64 {
+        self.driver().draw()
+    }
+
+    /// As [`spawn_blocking`]. A relayed client waits for the work, so that no race decides what follows it.
+    #[doc(hidden)]
+    pub fn spawn_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> JoinHandle<T> {
+        let task = spawn_blocking(work);
+        while self.dialer().is_none() && !task.is_finished() {
+            std::thread::yield_now();
+        }
+        task
     }
 
     /// A clone whose calls try for this long. By default they insist for 10 seconds.
@@ -257,8 +283,8 @@ impl Client {
         self.patience
     }
 
-    pub(crate) fn dialer(&self) -> &Dialer {
-        &self.driver().dialer
+    pub(crate) fn dialer(&self) -> Option<&Dialer> {
+        self.driver().dialer()
     }
 
     pub(crate) fn driver(&self) -> &Arc<Driver> {

@@ -10,20 +10,21 @@ use twinrun_proto::client::ToClient;
 use super::Driver;
 
 pub(super) async fn keep_up(driver: Arc<Driver>, link: NodeId) {
+    let Some(dialer) = driver.dialer() else { return };
     let mut retries = Retries::default();
     loop {
         let address =
             driver.inspect(|calls| calls.view().nodes.get(&link).map(|node| node.address.clone()));
         let Some(address) = address else { return };
         let purpose = Purpose::Client;
-        let mut dialled = driver.dialer.dial(&address, Some(link), purpose).await;
+        let mut dialled = dialer.dial(&address, Some(link), purpose).await;
         // Just after all keepers have moved, a view may have no address that leads to a newer one.
         if let Some((keeper, seed)) = &driver.seed
             && dialled.is_err()
             && *keeper == link
             && *seed != address
         {
-            dialled = driver.dialer.dial(seed, Some(*keeper), purpose).await.or(dialled);
+            dialled = dialer.dial(seed, Some(*keeper), purpose).await.or(dialled);
         }
         match dialled {
             Ok(connection) => {

@@ -10,6 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -26,13 +28,21 @@ use crate::{Answer, Error, Patience, Question};
 /// would close the link, and be sent whole again on the next one.
 const BACKLOG_BYTES: usize = QUEUE_BYTES / 2;
 
-pub(crate) type Callback = Box<dyn FnOnce(Result<Answer, Error>) + Send>;
+pub type Callback = Box<dyn FnOnce(Result<Answer, Error>) + Send>;
+
+/// Finds the answer to each question of a client that has no links.
+pub type Relay = Box<dyn Fn(Question, Patience, Callback) + Send + Sync>;
+
+enum Transport {
+    Links(Dialer),
+    Relay(Relay),
+}
 
 /// Ends the driver's tasks when it is dropped.
-pub(crate) struct Running(pub Arc<Driver>, AbortHandle);
+pub(crate) struct Running(pub Arc<Driver>, Option<AbortHandle>);
 
 pub(crate) struct Driver {
-    pub dialer: Dialer,
+    transport: Transport,
     /// The keeper that gave the first view, and the address at which it did.
     pub seed: Option<(NodeId, String)>,
     /// If set, links are kept only to the replicas of this shard and of the directory.
@@ -49,6 +59,7 @@ struct State {
     /// When the timer next fires.
     armed: Moment,
     view_version: u64,
+    dice: StdRng,
 }
 
 impl Running {
@@ -58,35 +69,58 @@ impl Running {
         seed: Option<(NodeId, String)>,
         only: Option<ShardId>,
     ) -> Self {
-        let driver = Arc::new(Driver {
-            dialer: dialer.bound_to(view.history),
-            seed,
-            only,
-            epoch: Instant::now(),
-            timer_moved: Notify::new(),
-            view_changed: Notify::new(),
-            state: Mutex::new(State {
-                view_version: view.version,
-                calls: Calls::new(view, rand::random()),
-                senders: BTreeMap::new(),
-                armed: Moment::NEVER,
-            }),
-        });
+        let dialer = dialer.bound_to(view.history);
+        let driver = Driver::new(view, Transport::Links(dialer), rand::random());
+        let driver = Arc::new(Driver { seed, only, ..driver });
         let tasks = driver.clone();
         let task = Handle::current().spawn(async move {
             tokio::join!(tasks.keep_time(), tasks.keep_links());
         });
-        Self(driver, task.abort_handle())
+        Self(driver, Some(task.abort_handle()))
+    }
+
+    pub fn relayed(view: Arc<View>, relay: Relay, entropy: [u8; 32]) -> Self {
+        Self(Arc::new(Driver::new(view, Transport::Relay(relay), entropy)), None)
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.1.abort();
+        self.1.iter().for_each(AbortHandle::abort);
     }
 }
 
 impl Driver {
+    fn new(view: Arc<View>, transport: Transport, entropy: [u8; 32]) -> Self {
+        let mut dice = StdRng::from_seed(entropy);
+        Self {
+            transport,
+            seed: None,
+            only: None,
+            epoch: Instant::now(),
+            timer_moved: Notify::new(),
+            view_changed: Notify::new(),
+            state: Mutex::new(State {
+                view_version: view.version,
+                calls: Calls::new(view, dice.random()),
+                senders: BTreeMap::new(),
+                armed: Moment::NEVER,
+                dice,
+            }),
+        }
+    }
+
+    pub fn dialer(&self) -> Option<&Dialer> {
+        match &self.transport {
+            Transport::Links(dialer) => Some(dialer),
+            Transport::Relay(_) => None,
+        }
+    }
+
+    pub fn draw(&self) -> u64 {
+        self.state.lock().dice.random()
+    }
+
     pub fn submit(
         &self,
         question: Question,
@@ -94,7 +128,12 @@ impl Driver {
         patience: Patience,
         done: Callback,
     ) {
-        self.step(|calls, now| calls.submit_on(now, question, topic, patience, done));
+        match &self.transport {
+            Transport::Links(_) => {
+                self.step(|calls, now| calls.submit_on(now, question, topic, patience, done))
+            }
+            Transport::Relay(relay) => relay(question, patience, done),
+        }
     }
 
     pub fn now(&self) -> Moment {

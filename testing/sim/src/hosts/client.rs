@@ -44,7 +44,8 @@ pub enum Purpose {
     /// A worker's report on a claim, which the worker forgets once it is committed.
     Report(Host, twinrun_proto::ShardId, twinrun_proto::effect::ClaimReport),
     Order(Box<crate::orders::Step>),
-    Archive,
+    /// A program's question with this number.
+    Program(crate::programs::ProgramId, usize),
     /// A step in moving one of this shard's spans of history, with that span once it is known.
     Move(twinrun_proto::ShardId, Option<Box<twinrun_proto::commits::Span>>),
     Unheeded,
@@ -55,7 +56,7 @@ impl Purpose {
     pub fn is_counted(&self) -> bool {
         !matches!(
             self,
-            Self::Unheeded | Self::Archive | Self::Move(..) | Self::Report(..) | Self::Order(_)
+            Self::Unheeded | Self::Program(..) | Self::Move(..) | Self::Report(..) | Self::Order(_)
         )
     }
 }
@@ -129,7 +130,8 @@ impl Client {
                 }
             }
             Mail::Chore(Chore::Submit(job))
-                if self.is_held && !matches!(job.purpose, Purpose::Awaited(_)) =>
+                if self.is_held
+                    && !matches!(job.purpose, Purpose::Awaited(_) | Purpose::Program(..)) =>
             {
                 world.remind(REDIAL, port, Chore::Submit(job));
             }

@@ -16,6 +16,7 @@ use twinrun_proto::worker::ToWorker;
 use twinrun_proto::{Incarnation, Moment, Now};
 
 use super::Chore;
+use crate::Feature;
 use crate::disk::{Image, LaneDisk, SharedDrive};
 use crate::network::{Message, Packet};
 use crate::plan::Plan;
@@ -94,7 +95,7 @@ impl Keeper {
         let last_erasure = twinrun_keeper::LastErasure::default();
         let round_trips = twinrun_keeper::RoundTrips::default();
         let store_forks = twinrun_keeper::StoreForks::default();
-        self.drive.lock().fetches_ids = plan.has_tickets && world.dice.random();
+        self.drive.lock().fetches_ids = plan.has(Feature::Tickets) && world.dice.random();
         let is_on_probation = self.drive.lock().image.is_away();
         let was_called_moved = std::mem::take(&mut self.was_called_moved);
         for lane in self.router.lanes() {
@@ -115,7 +116,7 @@ impl Keeper {
                 incarnation,
                 is_on_probation,
                 was_called_moved,
-                has_archiver: plan.has_archive,
+                has_archiver: plan.has(Feature::Archive),
                 seed,
                 faults,
                 tuning,
@@ -310,7 +311,10 @@ impl Keeper {
 
 fn note_claim(world: &mut World, message: &ToWorker) {
     let (key, token) = match message {
-        ToWorker::Claim(claim) => (claim.statement.key, claim.statement.token),
+        ToWorker::Claim(claim) => {
+            world.network.handed_claims.push((claim.statement.key, claim.proof.place));
+            (claim.statement.key, claim.statement.token)
+        }
         ToWorker::Inquire { token, key } => (*key, *token),
         _ => return,
     };

@@ -143,6 +143,11 @@ impl Nemesis<'_> {
                 let (spared, span) = (self.pick(&[None, Some(keeper)]), self.span() + SECOND);
                 self.cluster.boot_from_copies(spared, span);
             }
+            Trouble::ArchiveOutage => {
+                self.cluster.set_archive_down(true);
+                let at = self.cluster.world.now + self.pick(&[2, 5, 30]) * self.span();
+                self.undos.push((at, Box::new(|it| it.set_archive_down(false))));
+            }
             Trouble::Rehearsal => self.boot_from_rehearsal(keeper),
             Trouble::Blackout => {
                 for keeper in self.cluster.keepers() {

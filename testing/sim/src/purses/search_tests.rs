@@ -18,7 +18,8 @@ const SECOND: Duration = Duration::from_secs(1);
 
 fn start(shards: u16, has_spare: bool) -> Cluster {
     let mut plan = Plan::calm(0);
-    (plan.keepers, plan.shape.shards, plan.has_spare) = (3, shards, has_spare);
+    (plan.keepers, plan.shape.shards) = (3, shards);
+    plan.features.extend(has_spare.then_some(crate::Feature::Spare));
     let mut cluster = Cluster::start(plan);
     cluster.run_for(SECOND);
     cluster
@@ -30,7 +31,7 @@ fn start_on_four_keepers() -> Cluster {
 }
 
 fn start_on_four_keepers_with(mut plan: Plan) -> Cluster {
-    (plan.keepers, plan.shape.shards, plan.has_spare) = (4, 2, false);
+    (plan.keepers, plan.shape.shards) = (4, 2);
     let mut cluster = Cluster::start(plan);
     cluster.run_for(20 * SECOND);
     cluster

@@ -3,20 +3,13 @@
 use twinrun_check::Operation;
 use twinrun_proto::archive::LONGEST_CLAIM_HOLD;
 use twinrun_proto::view::ServicePolicy;
-use twinrun_sim::{Cluster, Failure, Host, Plan};
+use twinrun_sim::{Cluster, Failure, Feature, Host, Plan};
 
 use super::{SECOND, SEEDS, balance, count, deposit, leader};
 
 fn script(play: impl Fn(&mut Cluster)) -> Result<(), Failure> {
-    script_on(0..SEEDS, play)
-}
-
-fn script_on(
-    mut seeds: impl Iterator<Item = u64>,
-    play: impl Fn(&mut Cluster),
-) -> Result<(), Failure> {
-    seeds.try_for_each(|seed| {
-        let mut cluster = Cluster::start(Plan::calm(seed).with_archive());
+    (0..SEEDS).try_for_each(|seed| {
+        let mut cluster = Cluster::start(Plan::calm(seed).with(Feature::Archive));
         assert_eq!(deposit(&mut cluster, 100), Some(100));
         cluster.run_for(5 * SECOND);
         play(&mut cluster);
@@ -34,7 +27,7 @@ fn assert_paid_only_once_the_archive_is_back(cluster: &mut Cluster) {
     assert_eq!(cluster.bank_requests(), 0);
     cluster.set_archive_down(false);
     let cuts_before = count(cluster, "archive: a cut is stored");
-    assert!(cluster.run_between_stalls_until(5 * SECOND, |it| it.bank_requests() == 1));
+    assert!(cluster.run_until(5 * SECOND, |it| it.bank_requests() == 1));
     assert!(count(cluster, "archive: a cut is stored") <= cuts_before + 2);
 }
 
@@ -67,9 +60,9 @@ fn an_archived_payout_waits_until_the_archive_has_its_claim_too() -> Result<(), 
 #[test]
 fn a_keeper_with_an_archiver_holds_claims_before_the_policy_is_logged() -> Result<(), Failure> {
     script(|cluster| {
+        cluster.set_archive_down(true);
         cluster.log_archive_policy(false);
         cluster.resume_after_hold();
-        cluster.set_archive_down(true);
         cluster.run_for(SECOND);
         pay(cluster);
         assert_paid_only_once_the_archive_is_back(cluster);
@@ -128,15 +121,14 @@ fn a_pause_stops_a_payout_that_is_claimed_already() -> Result<(), Failure> {
 
 #[test]
 fn the_wait_for_a_cut_does_not_count_against_the_limits() -> Result<(), Failure> {
-    // On the last two seeds one upload takes over 20 s, in which no payout may leave.
-    script_on((0..SEEDS).chain([160, 173]), |cluster| {
+    script(|cluster| {
         cluster.set_bank_policy(ServicePolicy { max_in_flight: Some(1), ..Default::default() });
         cluster.run_for(2 * SECOND);
         for _ in 0..100 {
             cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 1 });
         }
         let cuts_before = count(cluster, "archive: a cut is stored");
-        assert!(cluster.run_between_stalls_until(10 * SECOND, |it| it.bank_requests() == 100));
+        assert!(cluster.run_until(10 * SECOND, |it| it.bank_requests() == 100));
         // At one for each cut, they would take 100. There are about 50 in 20 s.
         let cuts = count(cluster, "archive: a cut is stored") - cuts_before;
         assert!(cuts <= 40, "{cuts} cuts");

@@ -6,7 +6,7 @@ use twinrun_check::{Answer, Operation};
 use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::view::{Change, Trial};
 use twinrun_proto::{BuildId, Name, NodeId, ShardId};
-use twinrun_sim::{Cluster, Failure, Plan};
+use twinrun_sim::{Cluster, Failure, Feature, Plan};
 
 use crate::{SECOND, SEEDS, count};
 
@@ -151,7 +151,7 @@ fn loans_and_delegations_go_on_through_splits_and_a_restore() -> Result<(), Fail
 #[test]
 fn calls_go_on_after_a_shard_has_lost_commits_in_the_middle_of_them() -> Result<(), Failure> {
     (0..4 * SEEDS).try_for_each(|seed| {
-        let mut plan = Plan::calm(seed).with_purses();
+        let mut plan = Plan::calm(seed).with(Feature::Purses);
         (plan.accounts, plan.shape.shards, plan.keepers) = (6, 4, 4 + seed as usize % 3);
         plan.tuning.open_invocations = 8;
         let mut cluster = Cluster::start(plan);

@@ -5,7 +5,7 @@ use twinrun_keeper::recovery::Refusal;
 use twinrun_proto::ShardId;
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::slots::Slot;
-use twinrun_sim::{Cluster, Host, Image, Plan};
+use twinrun_sim::{Cluster, Feature, Host, Image, Plan};
 
 use crate::known_issues::funded;
 use crate::{SECOND, balance, count, deposit};
@@ -240,7 +240,7 @@ fn the_feed_gives_no_commit_that_only_the_recovered_parent_has() {
 #[test]
 fn the_feed_gives_all_that_stands_before_a_gap_although_that_has_been_archived() {
     for seed in 0..40 {
-        twinrun_sim::run(Plan::random(seed).with_lost_split().with_cold_history()).1.unwrap();
+        twinrun_sim::run(Plan::plain(seed).with_lost_split().with(Feature::ColdHistory)).1.unwrap();
     }
 }
 
@@ -249,7 +249,7 @@ fn the_feed_gives_all_that_stands_before_a_gap_although_that_has_been_archived()
 #[should_panic(expected = "it hides a commit that stands")]
 fn known_issue_the_feed_gives_the_archived_commits_of_a_disk_that_is_many_leaders_behind() {
     let is_fed_after = |leaders| {
-        let mut cluster = funded(|plan| plan.moves_history = true);
+        let mut cluster = funded(|plan| _ = plan.features.insert(Feature::ColdHistory));
         let mut holders = cluster.keepers();
         holders.sort_by_key(|it| *it == crate::leader(&cluster));
         for _ in 0..leaders {
@@ -270,14 +270,14 @@ fn known_issue_the_feed_gives_the_archived_commits_of_a_disk_that_is_many_leader
 /// On these seeds, the recovery commits a delegation of a leader that was cut off.
 #[test]
 fn no_part_of_a_call_stands_twice_after_a_lost_split() -> Result<(), twinrun_sim::Failure> {
-    let run = |seed| twinrun_sim::run(Plan::random(seed).with_lost_split().with_purses()).1;
+    let run = |seed| twinrun_sim::run(Plan::plain(seed).with_lost_split().with(Feature::Purses)).1;
     [731500070, 993000154].into_iter().try_for_each(run)
 }
 
 /// In this run the survivor is a leader that was cut off, and began a salvage before the disks were lost.
 #[test]
 fn a_split_counts_as_undone_although_the_survivor_has_released_the_slots_by_itself() {
-    twinrun_sim::run(Plan::random(992000082).with_spare().with_lost_split()).1.unwrap();
+    twinrun_sim::run(Plan::plain(992000082).with(Feature::Spare).with_lost_split()).1.unwrap();
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use twinrun_check::Operation;
 use twinrun_proto::{NodeId, ShardId};
-use twinrun_sim::{Cluster, Failure, Image, Plan, Trouble};
+use twinrun_sim::{Cluster, Failure, Feature, Image, Plan, Trouble};
 
 use crate::rehearsals::{cut_all, replace_disk};
 use crate::{SECOND, SEEDS, count};
@@ -191,7 +191,7 @@ fn a_cluster_that_is_restored_in_the_middle_of_a_split_finishes_it() -> Result<(
 #[test]
 fn after_a_recovery_that_lost_commits_every_200_is_credited() -> Result<(), Failure> {
     (0..2 * SEEDS).try_for_each(|seed| {
-        let mut plan = Plan::random(seed);
+        let mut plan = Plan::plain(seed);
         (plan.loses_commits, plan.troubles) = (true, vec![Trouble::KeeperCrash, Trouble::Split]);
         twinrun_sim::run(plan).1
     })
@@ -389,9 +389,7 @@ fn a_restored_parent_brings_back_a_handover_that_its_backup_lacks() -> Result<()
     cluster.split(ShardId(0), 1 << 14);
     cluster.run_for(2 * SECOND);
     // A view from before the order has the child too, if that was a spare.
-    let mut with_a_spare = cluster.views().next().unwrap().clone();
-    with_a_spare.splitting = Default::default();
-    assert!(cluster.is_splitting() && cluster.back_up_by_view_and_restore(with_a_spare.into()));
+    assert!(cluster.is_splitting() && cluster.back_up_edit_and_restore(|it| it.split = None));
     cluster.calm_down();
     assert!(cluster.run_until(10 * SECOND, |it| it.shard_count() == 3), "the split is lost");
     cluster.audit()
@@ -401,7 +399,7 @@ fn a_restored_parent_brings_back_a_handover_that_its_backup_lacks() -> Result<()
 fn a_spare_of_an_earlier_release_is_filled_by_a_copy_that_outlasts_crashes() -> Result<(), Failure>
 {
     (0..2 * SEEDS).try_for_each(|seed| {
-        let mut cluster = start(seed, 3, |plan| plan.has_spare = true);
+        let mut cluster = start(seed, 3, |plan| _ = plan.features.insert(Feature::Spare));
         let copies = |it: &Cluster| count(it, "a shard begins to copy its rows for a split");
         cluster.load(300, Duration::ZERO, SECOND / 2);
         cluster.await_calls();

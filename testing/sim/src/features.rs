@@ -1,0 +1,86 @@
+//! The features that a seed draws from. To join, a feature adds a variant here, and an arm to each
+//! `match` below that concerns it.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+
+use crate::{Cluster, Failure, Plan, Trouble};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Feature {
+    /// Atomic calls, postings and reads of several entities.
+    Purses,
+    /// Queries and cancelled timers.
+    Diaries,
+    /// Entities that are deleted, and their erasure.
+    Lockers,
+    /// Dated keys that expire. Some keepers must fetch keys from their disks.
+    Tickets,
+    /// Every keeper runs the archiver, and effects wait for it.
+    Archive,
+    /// History leaves the disks after a second, and expires at the end.
+    ColdHistory,
+    /// Keepers boot on copies of their disks.
+    CopiedDisks,
+    /// A spare shard, as a split that release 0.4 cancelled has left. The first split copies its rows.
+    Spare,
+}
+
+impl Feature {
+    /// The share of the seeds that have it.
+    pub(crate) fn share(self) -> f64 {
+        match self {
+            Self::Archive => 0.4,
+            Self::Purses | Self::Diaries | Self::Lockers | Self::Tickets => 0.3,
+            Self::ColdHistory | Self::CopiedDisks => 0.15,
+            Self::Spare => 0.05,
+        }
+    }
+
+    /// Changes a plan that has just been given it.
+    pub(crate) fn shape(self, plan: &mut Plan) {
+        match self {
+            Self::Archive => {
+                // Logs that are never held for it would leave a gap before each cut.
+                plan.tuning.log_hold_time = plan.tuning.log_hold_time.max(Duration::from_secs(2));
+                plan.add_trouble(Trouble::ArchiveOutage, 8);
+            }
+            Self::CopiedDisks => plan.add_trouble(Trouble::CopiedDisks, 4),
+            Self::Spare => plan.add_trouble(Trouble::Split, 4),
+            _ => {}
+        }
+    }
+
+    /// Sets it up in a cluster that has just formed.
+    pub(crate) fn begin(self, cluster: &mut Cluster) {
+        match self {
+            Self::Archive => _ = cluster.await_archive(),
+            Self::ColdHistory => cluster.start_moving_history(),
+            _ => {}
+        }
+    }
+
+    /// Has about `count` calls start at random times between these two from now.
+    pub(crate) fn load(self, cluster: &mut Cluster, count: usize, from: Duration, to: Duration) {
+        match self {
+            Self::Purses => cluster.use_purses(count, from, to),
+            Self::Diaries => cluster.write_diaries(count, from, to),
+            Self::Lockers => cluster.use_lockers(count, from, to),
+            Self::Tickets => cluster.show_tickets(count, from, to),
+            _ => {}
+        }
+    }
+
+    /// Its step of the audit, which is repeated until it passes. A script may have used the workload
+    /// of a feature that its plan lacks, so every audit takes every step.
+    pub(crate) fn check(self) -> fn(&mut Cluster) -> Result<(), Failure> {
+        match self {
+            Self::Purses => Cluster::close_purses,
+            Self::Diaries => Cluster::check_diaries,
+            Self::Lockers => Cluster::check_lockers,
+            Self::Tickets => Cluster::check_tickets,
+            _ => |_| Ok(()),
+        }
+    }
+}
