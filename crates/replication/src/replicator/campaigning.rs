@@ -5,47 +5,64 @@ use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::LogId;
 use twinrun_proto::{Moment, NodeId};
 
+use super::election_timer::ElectionTimer;
 use super::{Host, Replicator};
 use crate::message::{Body, Fitness, Health, Message};
 use crate::timing::{CAMPAIGN_AGAIN, CAUGHT_DELAY, ORDER_LASTS, STAGGER, UNFIT_DELAY};
+
+pub struct Elections {
+    pub timer: ElectionTimer,
+    /// An operator's order that is in force, and when it lapses.
+    pub order: Option<(RecoveryOrder, Moment)>,
+    /// The shard has had a log, whatever its placement says.
+    was_founded: bool,
+}
+
+impl Elections {
+    pub fn new(first_campaign: Moment) -> Self {
+        let mut timer = ElectionTimer::default();
+        timer.restart(first_campaign);
+        Self { timer, order: None, was_founded: false }
+    }
+}
 
 impl Replicator {
     /// Whether the next [`poll`](Self::poll) may start an election.
     pub fn is_due_to_campaign(&self, host: &Host) -> bool {
         !self.is_leader()
-            && self.timer.has_expired(host.now)
+            && self.elections.timer.has_expired(host.now)
             && host.now >= self.campaign_at(host.health)
     }
 
     /// An operator's override: this replica stands for election, and needs only the order's voters.
     pub fn force_election(&mut self, now: Moment, order: RecoveryOrder) {
         // An order that is repeated must not keep putting off this replica's turn.
-        if self.order.replace((order, now + ORDER_LASTS)).is_none() {
-            self.timer.restart(now);
+        if self.elections.order.replace((order, now + ORDER_LASTS)).is_none() {
+            self.elections.timer.restart(now);
         }
     }
 
     /// From now on, an empty log wins only a forced election.
     pub fn note_founded(&mut self) {
-        self.was_founded = true;
+        self.elections.was_founded = true;
     }
 
     pub(super) fn campaign(&mut self, host: &Host) {
         let now = host.now;
         // The operator has judged the cluster as it was, and a keeper that was gone may be back.
-        if self.order.take_if(|(_, until)| now > *until).is_some() {
+        if self.elections.order.take_if(|(_, until)| now > *until).is_some() {
             tracing::warn!(shard = %self.log().shard(), "a forced recovery could not act, and lapses");
         }
         // Empty disks that found the shard again would deny all that it has committed.
-        let was_founded = self.was_founded || self.placement.has_started;
+        let was_founded = self.elections.was_founded || self.placement.has_started;
         let would_found_again = was_founded && self.log().last().index == 0;
         self.consensus.counts_empty_third = false;
         // Two voters beside an empty disk are forced too. They may have lost nothing, but they look the
         // same if an earlier recovery has replaced them, and its run has sent their open effects.
-        if let Some((order, _)) = &self.order {
+        if let Some((order, _)) = &self.elections.order {
             tracing::info!(shard = %self.log().shard(), "a replica stands in a forced election");
             // The operator's latest choice must outrank the one that has shut this log out.
-            self.known_fence.inspect(|fence| self.consensus.raise_term(fence.election.term));
+            self.origin.known_fence.inspect(|fence| self.consensus.raise_term(fence.election.term));
             self.consensus.campaign(Some(order));
         } else if would_found_again || self.is_shut_out() {
             // This only shows the peers that it is there.
@@ -54,7 +71,7 @@ impl Replicator {
         } else {
             self.consensus.campaign(None);
         }
-        self.timer.restart(now + self.rng.random_range(CAMPAIGN_AGAIN));
+        self.elections.timer.restart(now + self.rng.random_range(CAMPAIGN_AGAIN));
     }
 
     /// No two holders share a turn. One that has no vote, or that has been a slow leader, lets a whole round
@@ -67,7 +84,7 @@ impl Replicator {
             Fitness::Fit | Fitness::Unfit => UNFIT_DELAY,
             Fitness::Caught => CAUGHT_DELAY,
         };
-        self.timer.campaign_at(turn, delay)
+        self.elections.timer.campaign_at(turn, delay)
     }
 
     /// The order of campaigns differs between shards, to share out the load.

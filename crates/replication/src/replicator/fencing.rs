@@ -22,8 +22,8 @@ impl Replicator {
         if fence.timeline != self.history || is_of_another_child {
             return;
         }
-        if self.known_fence.is_none_or(|known| known.election.term < fence.election.term) {
-            self.known_fence = Some(fence);
+        if self.origin.known_fence.is_none_or(|known| known.election.term < fence.election.term) {
+            self.origin.known_fence = Some(fence);
         }
         if self.is_leader() && self.is_shut_out() {
             tracing::error!(shard = %fence.shard, "a leader steps down, as its disk was replaced");
@@ -34,6 +34,6 @@ impl Replicator {
 
     /// Whether the shard has gone on without this log. It may still catch up from one that has.
     pub fn is_shut_out(&self) -> bool {
-        self.known_fence.is_some_and(|fence| self.lineage().is_shut_out_by(&fence))
+        self.origin.known_fence.is_some_and(|fence| self.lineage().is_shut_out_by(&fence))
     }
 }

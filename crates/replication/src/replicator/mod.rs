@@ -8,33 +8,35 @@ mod followers;
 mod handover;
 mod leading;
 mod lineage_checks;
+mod origin;
+mod peers;
 mod reconcile;
 mod results;
 mod reverts;
+mod standing;
 mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::{Damaged, LogId, LogWrite};
-use twinrun_proto::fence::Fence;
 use twinrun_proto::proof::{Agreement, Proof};
 use twinrun_proto::view::Placement;
 use twinrun_proto::{Incarnation, MachineId, Moment, NodeId, Seal, TimelineId};
 
-use self::election_timer::ElectionTimer;
+use self::campaigning::Elections;
 use self::leading::{Exit, Leading};
+use self::origin::Origin;
+use self::peers::PeerWatch;
 use self::results::Results;
-use self::reverts::{RevertWatch, Screening};
+use self::standing::Standing;
+pub use self::standing::VotingStatus;
 use crate::consensus::{Consensus, Output, Peers};
-use crate::forks::Forks;
 use crate::log::Reader;
 use crate::membership::{DiskId, ReplicaId};
-use crate::message::{Ack, Ages, Body, Health, Message, Packet, Piggyback, Verdicts};
+use crate::message::{Ack, Body, Health, Message, Packet, Piggyback, Verdicts};
 use crate::timing::*;
 use crate::{Checkpoint, Lineage, Log, Membership};
 
@@ -69,18 +71,6 @@ pub enum Action {
     LeaderServes(NodeId, u64),
 }
 
-/// What a replica counts for at the moment.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum VotingStatus {
-    Voter,
-    /// It follows a leader, and will count as a voter once it is level, if it is wanted.
-    Learner,
-    /// Another disk has taken this one's place.
-    Fenced,
-    /// There is no leader, and these nodes do not answer. If all do, disks have been lost.
-    Leaderless(Vec<NodeId>),
-}
-
 /// For each turn of the thread: [`handle`](Self::handle) every packet, [`poll`](Self::poll), prove,
 /// propose and apply entries, [`flush`](Self::flush), [`submit`](Self::submit), and then carry out the actions.
 pub struct Replicator {
@@ -89,46 +79,17 @@ pub struct Replicator {
     machines: Arc<Machines>,
     history: TimelineId,
     results: Results,
-    forks: Forks,
-    abstains: bool,
-    /// The latest that a worker has shown.
-    known_fence: Option<Fence>,
-    revert_watch: RevertWatch,
-    /// The last term that this process has led, and how far any follower has said that it has the log.
-    shared: Option<LogId>,
-    /// It has been absent, and no leader has found it level since.
-    is_catching_up: bool,
-    /// As its leader last said in [`Piggyback::Leader`].
-    misses_elector: bool,
-    timer: ElectionTimer,
+    elections: Elections,
+    peers: PeerWatch,
+    origin: Origin,
+    standing: Standing,
     /// While the consensus says that this replica leads.
     leading: Option<Leading>,
     /// The term that all of the above belong to.
     term: u64,
-    /// When each peer was last heard, in any role.
-    heard: BTreeMap<NodeId, Moment>,
-    /// The peers that have sent a packet, and whose links have neither broken nor fallen silent since.
-    /// Such a peer runs, even if it says nothing for seconds between campaigns.
-    linked: Peers,
-    opened_at: Moment,
-    /// When it last led, or heard from a leader.
-    led_at: Option<Moment>,
-    /// The same, for a leader that takes requests.
-    served_at: Option<Moment>,
-    fenced_at: Option<Moment>,
-    /// This replica, as it was when a leader last named it in [`Piggyback::Leader`].
-    cleared: Option<Incarnation>,
-    /// The shard has begun to move here while the process was running.
-    is_newcomer: bool,
-    /// The shard has had a log, whatever its placement says.
-    was_founded: bool,
     /// When the leader must be answered, and what it was last told.
     ack_at: Moment,
     acked: u64,
-    /// An operator's order that is in force, and when it lapses.
-    order: Option<(RecoveryOrder, Moment)>,
-    /// A term that begins at or before this index may have been logged without an election.
-    doubted: Option<u64>,
     rng: ChaCha8Rng,
     actions: VecDeque<Action>,
 }
@@ -136,7 +97,8 @@ pub struct Replicator {
 impl Replicator {
     /// `seed` must be new at each start, for the incarnation is drawn from it.
     pub fn new(
-        (node, history): (NodeId, TimelineId),
+        node: NodeId,
+        history: TimelineId,
         log: Log,
         placement: Placement,
         now: Moment,
@@ -144,17 +106,13 @@ impl Replicator {
     ) -> Self {
         let mut rng = ChaCha8Rng::from_seed(seed);
         let results = Results::new(history, log.committed().index);
-        let forks = Forks::new(Lineage::unknown(log.committed()), &log);
+        let origin = Origin::new(Lineage::unknown(log.committed()), &log);
         let mut consensus =
             Consensus::new(node, Incarnation(rng.random()), DiskId(rng.random()), log);
         consensus.set_placement(&placement);
         // A leader that is already there makes itself heard within one heartbeat.
-        let mut timer = ElectionTimer::default();
-        timer.restart(if placement.preferred_node() == node {
-            now
-        } else {
-            now + ELECTION_TIMEOUT
-        });
+        let is_preferred = placement.preferred_node() == node;
+        let elections = Elections::new(if is_preferred { now } else { now + ELECTION_TIMEOUT });
         Self {
             term: consensus.term(),
             consensus,
@@ -162,38 +120,15 @@ impl Replicator {
             machines: Arc::default(),
             history,
             results,
-            forks,
-            abstains: false,
-            known_fence: None,
-            revert_watch: RevertWatch::default(),
-            shared: None,
-            is_catching_up: false,
-            misses_elector: false,
-            timer,
+            elections,
+            peers: PeerWatch::default(),
+            origin,
+            standing: Standing::new(now),
             leading: None,
-            heard: BTreeMap::new(),
-            linked: Peers::new(),
-            opened_at: now,
-            led_at: None,
-            served_at: None,
-            fenced_at: None,
-            cleared: None,
-            is_newcomer: false,
-            was_founded: false,
             ack_at: Moment::NEVER,
             acked: 0,
-            order: None,
-            doubted: Some(u64::MAX),
             rng,
             actions: VecDeque::new(),
-        }
-    }
-
-    /// Whether the shard's leader has yet to log out an elector that is absent.
-    pub fn misses_elector(&self, now: Moment) -> bool {
-        match &self.leading {
-            Some(leading) => leading.misses_elector(),
-            None => self.misses_elector && self.has_leader(now),
         }
     }
 
@@ -248,39 +183,6 @@ impl Replicator {
         log.membership().filter(|_| log.membership_index() <= log.committed().index)
     }
 
-    pub fn standing(&self, now: Moment) -> VotingStatus {
-        let is_recent = |at: Option<Moment>| at.is_some_and(|at| now - at < LEADERLESS_GRACE);
-        if self.is_voter() && !self.is_catching_up && is_recent(self.led_at) {
-            VotingStatus::Voter
-        } else if is_recent(self.fenced_at) {
-            VotingStatus::Fenced
-        } else if is_recent(self.led_at) {
-            VotingStatus::Learner
-        } else {
-            let mut absent = self.silent_peers(now, LEADERLESS_GRACE);
-            absent.retain(|peer| !self.linked.contains(peer));
-            VotingStatus::Leaderless(absent)
-        }
-    }
-
-    /// The shard has only now been placed on this node, so no membership lists the node yet.
-    pub fn note_newcomer(&mut self) {
-        self.is_newcomer = true;
-    }
-
-    /// Whether the group, which is moving, can do without all that this node held before this replica
-    /// started. Until it can, a disk that this node has lost is still one of the group's faults.
-    pub fn is_spared(&self, now: Moment) -> bool {
-        let is_cleared = self.cleared == Some(self.consensus.me().incarnation);
-        is_cleared && self.standing(now) == VotingStatus::Learner
-            || self.is_newcomer && now - self.opened_at < LEADERLESS_GRACE
-    }
-
-    /// Whether the group has taken requests lately. One election is no reason to say no.
-    pub fn has_served_lately(&self, now: Moment) -> bool {
-        self.served_at.is_some_and(|at| now - at < LEADERLESS_GRACE)
-    }
-
     pub fn set_placement(&mut self, placement: Placement) {
         self.consensus.set_placement(&placement);
         self.placement = placement;
@@ -305,63 +207,58 @@ impl Replicator {
         }
         // Two logs that are both shut out must commit nothing, even if only this one knows it.
         if self.is_shut_out()
-            && descent.tip == self.forks.tip()
+            && descent.tip == self.origin.forks.tip()
             && matches!(message.body, Body::Append { .. } | Body::Ack(..) | Body::Pulse)
         {
             return;
         }
         let is_of_this_log = match piggyback {
-            Piggyback::Abstention => self.forks.takes_abstention(now, &self.consensus, from),
+            Piggyback::Abstention => self.origin.forks.takes_abstention(now, &self.consensus, from),
             _ => self.compare_lineages(now, (from, descent), &mut message),
         };
-        if !is_of_this_log || self.abstains || !self.admits(host, from, &message) {
+        if !is_of_this_log || self.origin.abstains || !self.admits(host, from, &message) {
             return;
         }
         self.consensus.counts_empty_third |= matches!(piggyback, Piggyback::Abstention);
-        self.heard.insert(from, now);
-        self.note_link(from);
+        self.peers.note_packet(now, from);
         let (term, sender, is_heartbeat) =
             (message.term, message.body.sender(), message.entries.is_empty());
         match message.body {
             Body::Abdicate if term == self.term => self.handle_link_lost(now, from),
             Body::Ack(_, Ack::Accepted { received, .. }) => {
-                let shared = self.shared.iter_mut().filter(|it| it.term == term);
+                let shared = self.origin.shared.iter_mut().filter(|it| it.term == term);
                 shared.for_each(|it| it.index = it.index.max(received));
             }
             Body::Unelected(first) => self.doubt_elections(first.index),
             Body::RequestVote(candidacy) if candidacy.last < self.log().last() => {
-                self.timer.note_stale_candidate(now);
+                self.elections.timer.note_stale_candidate(now);
             }
             _ => {}
         }
         let is_spoiler = self.spoils_election(&message);
         let is_from_leader = self.consensus.handle(from, message);
         if is_from_leader {
-            self.forks.note_leader(from);
+            self.origin.forks.note_leader(from);
         }
         self.follow_consensus(host);
         if is_spoiler {
-            self.timer.note_spoiled_election(now, self.rivals_ahead());
+            self.elections.timer.note_spoiled_election(now, self.rivals_ahead());
         }
         match (piggyback, &mut self.leading, sender) {
             (
                 Piggyback::Leader { is_serving, repeat_after, cleared, is_level, misses_elector },
                 ..,
             ) if is_from_leader => {
-                // What has waited in its sockets through a pause is no news of how it stands now.
-                let was_absent = self.led_at.is_some_and(|at| now - at > ABSENT_AFTER);
-                let is_level = is_level && now - host.resumed_at > BUSY_BEAT;
-                self.is_catching_up = was_absent || self.is_catching_up && !is_level;
-                self.misses_elector = misses_elector;
+                self.standing.note_leader(host, is_level, misses_elector);
                 if cleared == Some(self.consensus.me().incarnation) {
-                    self.cleared = cleared;
+                    self.standing.cleared = cleared;
                 }
-                self.timer.note_leader(now);
-                (self.led_at, self.order) = (Some(now), None);
+                self.elections.timer.note_leader(now);
+                self.elections.order = None;
                 self.results.repeat_after(repeat_after.unwrap_or(u64::MAX));
                 let ack_at = if is_heartbeat { now } else { now + ACK_EVERY };
                 self.ack_at = self.ack_at.min(ack_at);
-                if is_serving && self.served_at.replace(now) != Some(now) {
+                if is_serving && self.standing.served_at.replace(now) != Some(now) {
                     self.actions.push_back(Action::LeaderServes(from, term));
                 }
             }
@@ -372,35 +269,11 @@ impl Replicator {
         }
     }
 
-    /// Something has come from this node, although perhaps not from its replica.
-    pub fn note_link(&mut self, node: NodeId) {
-        if !self.linked.contains(&node) {
-            self.linked.push(node);
-        }
-    }
-
-    /// The link to this node has broken.
-    pub fn handle_link_lost(&mut self, now: Moment, node: NodeId) {
-        self.revert_watch.note_link_lost(node);
-        self.linked.retain(|peer| *peer != node);
-        if self.consensus.leader() == Some(node) {
-            self.timer.note_leader_lost(now);
-        }
-    }
-
-    /// Not even keepalives come from this node.
-    pub fn handle_silence(&mut self, now: Moment, node: NodeId) {
-        self.linked.retain(|peer| *peer != node);
-        if self.consensus.leader() == Some(node) {
-            self.timer.note_leader_silent(now);
-        }
-    }
-
     /// Acts on timers, and on the writes up to the ticket `synced` being durable.
     pub fn poll(&mut self, host: &Host, synced: u64, read: Reader) {
         self.consensus.note_synced(synced);
         self.follow_consensus(host);
-        if let Some(through) = self.doubted.take() {
+        if let Some(through) = self.origin.doubted.take() {
             self.check_elections(host, through, read);
         }
         if self.leading.is_some() {
@@ -408,7 +281,7 @@ impl Replicator {
         } else {
             self.drop_abandoned_elections(host);
             // A thread that was itself paused has not given the leader a chance to be heard.
-            self.timer.postpone(host.resumed_at + BUSY_BEAT * 2);
+            self.elections.timer.postpone(host.resumed_at + BUSY_BEAT * 2);
             if self.is_due_to_campaign(host) {
                 self.campaign(host);
             }
@@ -486,7 +359,7 @@ impl Replicator {
             Some(leading) => leading.repeat_after = None,
             None => self.acknowledge(host),
         }
-        while let Some(peer) = self.revert_watch.next_unanswered() {
+        while let Some(peer) = self.origin.revert_watch.next_unanswered() {
             let message = Message { term: 0, body: Body::Ages, entries: Vec::new() };
             self.send(host.now, peer, message, Piggyback::None);
         }
@@ -509,7 +382,7 @@ impl Replicator {
     pub fn compact(&mut self, now: Moment, index: u64, retained: u64, has_room: bool) {
         let leading = self.leading.as_ref().filter(|_| has_room);
         let needed = leading.and_then(|it| it.needs_log_after(now, self.log())).unwrap_or(index);
-        self.forks.follow(self.consensus.log());
+        self.origin.forks.follow(self.consensus.log());
         self.consensus.log_mut().compact(index.min(needed), retained);
     }
 
@@ -517,7 +390,7 @@ impl Replicator {
     pub fn install(&mut self, host: &Host, snapshot: Checkpoint, lineage: Lineage) {
         self.results = Results::new(self.history, snapshot.id.index);
         self.consensus.install(snapshot);
-        self.forks.install(lineage, self.consensus.log());
+        self.origin.forks.install(lineage, self.consensus.log());
         self.follow_consensus(host);
     }
 
@@ -526,7 +399,11 @@ impl Replicator {
         let lineage = Lineage::chartered(&membership);
         self.install(host, Checkpoint { id: LogId::FIRST, membership }, lineage);
         let is_preferred = self.placement.preferred_node() == self.me().node;
-        self.timer.restart(if is_preferred { host.now } else { host.now + AWAIT_PREFERRED });
+        self.elections.timer.restart(if is_preferred {
+            host.now
+        } else {
+            host.now + AWAIT_PREFERRED
+        });
     }
 
     /// The entry at this index is damaged.
@@ -534,7 +411,7 @@ impl Replicator {
         tracing::error!(shard = %self.log().shard(), index, "a replica repairs its log");
         if index <= self.log().committed().index {
             // A store has it, and whoever needs it gets a snapshot.
-            self.forks.follow(self.consensus.log());
+            self.origin.forks.follow(self.consensus.log());
             self.consensus.log_mut().forget_through(index);
         } else {
             self.consensus.drop_from(index, Incarnation(self.rng.random()));
@@ -562,13 +439,7 @@ impl Replicator {
     }
 
     fn has_leader(&self, now: Moment) -> bool {
-        self.is_leader() || self.timer.trusts_leader(now)
-    }
-
-    fn silent_peers(&self, now: Moment, span: Duration) -> Vec<NodeId> {
-        let mut peers = self.consensus.peers();
-        peers.retain(|peer| self.heard.get(peer).is_none_or(|heard| now - *heard > span));
-        peers.into_vec()
+        self.is_leader() || self.elections.timer.trusts_leader(now)
     }
 
     /// Whether the consensus should see a message. Dropping one is always safe.
@@ -578,9 +449,9 @@ impl Replicator {
             && self.log().membership().is_some_and(|members| members.is_fenced(sender.disk))
         {
             // Followers do not hear each other, so they cannot tell whether its successor is there.
-            let heard = self.heard.get(&from).copied().unwrap_or(self.opened_at);
+            let heard = self.peers.heard_at(from).unwrap_or(self.standing.opened_at);
             let watched =
-                self.leading.as_ref().map_or(self.led_at.unwrap_or(heard), Leading::since);
+                self.leading.as_ref().map_or(self.standing.led_at.unwrap_or(heard), Leading::since);
             let is_vacant = now - heard.max(watched) > VACANT_AFTER;
             // A rehearsal may have replaced a disk that production still counts on.
             if !self.is_in_doubt() {
@@ -601,58 +472,11 @@ impl Replicator {
         }
     }
 
-    fn admits_ages(&mut self, host: &Host, from: NodeId, ages: Ages) -> bool {
-        let (own, members) = ((host.now, self.me().incarnation), self.consensus.log().membership());
-        let is_elector =
-            |process| members.is_some_and(|all| all.electors().any(|it| it.incarnation == process));
-        let screening = self.revert_watch.screen(own, (from, ages), is_elector);
-        if screening == Screening::Reincarnate {
-            let cause = "its machine was reverted or suspended, or a peer's clock has leapt";
-            self.give_up_vote(host, cause);
-        }
-        screening == Screening::Admit
-    }
-
-    /// A reverted leader may have given new entries the IDs of ones that it has forgotten. So it also
-    /// drops those of its own that no follower has acknowledged, none of which it can have proven.
-    pub fn give_up_vote(&mut self, host: &Host, cause: &str) {
-        let (incarnation, log) = (Incarnation(self.rng.random()), self.consensus.log());
-        tracing::warn!(shard = %log.shard(), cause, "a replica has lost time, and gives up its vote");
-        let shared = self.shared.filter(|it| it.term == log.last().term);
-        match shared.map(|it| it.index.max(log.committed().index)) {
-            Some(kept) if kept < log.last().index => {
-                self.consensus.drop_from(kept + 1, incarnation)
-            }
-            _ => self.consensus.reincarnate(incarnation, None),
-        }
-        self.follow_consensus(host);
-    }
-
-    /// Goes on as a disk that has replaced this one, and keeps its log.
-    pub fn renew_disk_id(&mut self) {
-        let (incarnation, disk) = (Incarnation(self.rng.random()), DiskId(self.rng.random()));
-        self.consensus.reincarnate(incarnation, Some(disk));
-    }
-
-    fn handle_fenced(&mut self, now: Moment, disk: DiskId, is_vacant: bool) {
-        let shard = self.log().shard();
-        if disk != self.consensus.me().disk {
-            return;
-        }
-        if is_vacant {
-            tracing::warn!(%shard, "a replaced disk joins as a new one, as its successor is gone");
-            self.renew_disk_id();
-            self.fenced_at = None;
-        } else if self.fenced_at.replace(now).is_none() {
-            tracing::error!(%shard, "another disk has replaced this one, which counts for nothing");
-        }
-    }
-
     fn poll_leader(&mut self, host: &Host) {
         let (now, Some(leading)) = (host.now, &mut self.leading) else { return };
-        (self.led_at, self.is_catching_up) = (Some(now), false);
+        (self.standing.led_at, self.standing.is_catching_up) = (Some(now), false);
         if leading.tally.has_proven() {
-            self.served_at = Some(now);
+            self.standing.served_at = Some(now);
         }
         let mut review = leading.review(host, &mut self.consensus, &self.placement, &self.machines);
         if leading.is_beat_due(now)
@@ -697,21 +521,21 @@ impl Replicator {
     /// Keeps the timers in step with the term and the role, and turns outputs into actions.
     fn follow_consensus(&mut self, host: &Host) {
         let (now, leads) = (host.now, self.consensus.is_leader());
-        self.forks.follow(self.consensus.log());
+        self.origin.forks.follow(self.consensus.log());
         if self.term != self.consensus.term() || self.leading.is_some() && !leads {
             (self.term, self.leading, self.acked) = (self.consensus.term(), None, 0);
             self.results.repeat_after(0);
-            self.timer.note_new_term(now, &mut self.rng);
+            self.elections.timer.note_new_term(now, &mut self.rng);
             // An unelected entry makes a stale log look the newest, and those after it may have the IDs
             // of a real leader's. Nobody may have refused it yet, so each new term or start checks.
             self.doubt_elections(self.log().last().index);
         }
         if self.log().is_term_durable() {
-            self.timer.note_term_durable(now);
+            self.elections.timer.note_term_durable(now);
         }
         if leads && self.leading.is_none() {
             self.leading = Some(Leading::new(now, self.log().last().index));
-            (self.order, self.shared) = (None, Some(self.log().last()));
+            (self.elections.order, self.origin.shared) = (None, Some(self.log().last()));
         }
         while let Some(output) = self.consensus.poll_output() {
             match output {
@@ -747,8 +571,8 @@ impl Replicator {
     fn send(&mut self, now: Moment, to: NodeId, message: Message, piggyback: Piggyback) {
         let me = self.consensus.me().node;
         let has_had_log = self.placement.counts_on_log_of(me);
-        let descent = self.forks.descent_for(self.log(), to, &message.body, has_had_log);
-        let ages = self.revert_watch.ages_for(now, self.consensus.me().incarnation, to);
+        let descent = self.origin.forks.descent_for(self.log(), to, &message.body, has_had_log);
+        let ages = self.origin.revert_watch.ages_for(now, self.consensus.me().incarnation, to);
         let packet = Packet::new(self.log().shard(), (me, Some(ages)), message, piggyback, descent);
         self.actions.push_back(Action::Send(to, packet));
     }
