@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use twinrun_net::{DialError, Dialer, Purpose, Token};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk};
 use twinrun_proto::client::{Ask, Call, Reply, ToClient};
-use twinrun_proto::view::{Change, Node, REPLICAS, View};
+use twinrun_proto::view::{Change, Node, View};
 use twinrun_proto::{Entity, NodeId, ShardId};
 
 use crate::driver::Running;
@@ -112,8 +112,9 @@ pub async fn announce<F: Future<Output = ()>>(
     own.bind(view.history);
     check(view.clone()).await;
     let mut replicas: Vec<_> = view.replicas(ShardId::DIRECTORY).collect();
-    let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| usize::from(it.preferred));
-    replicas.rotate_left(preferred.map_or(0, |nth| nth % REPLICAS));
+    let preferred = view.placement.get(&ShardId::DIRECTORY).map(|it| it.preferred_node());
+    let first = replicas.iter().position(|keeper| Some(*keeper) == preferred);
+    replicas.rotate_left(first.unwrap_or(0));
     let address = |keeper: &NodeId| match &seed {
         // Just after a keeper has moved, the view has its old address.
         Some((seed, address)) if seed == keeper => Some(address.clone()),

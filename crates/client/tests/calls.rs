@@ -232,14 +232,16 @@ fn a_reading_must_be_fresh_intact_and_of_the_right_entity() {
 
 #[test]
 fn a_sound_proof_from_another_history_is_not_believed() {
-    use twinrun_proto::proof::{Quorum, Verdict};
+    use twinrun_proto::proof::{Electorate, Scope, Verdict};
     let mut rig = Rig::new();
     let call = rig.submit(Question::Read(alice()));
     let Ask::Read { nonce, .. } = call.ask else { panic!() };
     let ours = prove(Reading { entity: alice(), nonce, record: None });
-    let quorum = Quorum { history: twinrun_proto::TimelineId(7), ..ours.proof.quorum };
-    let by = |it: Verdict| Verdict::new(it.keeper, ours.proof.place, quorum, ours.statement.seal());
-    let proof = Proof { quorum, verdicts: ours.proof.verdicts.map(by), ..ours.proof };
+    let electorate = Electorate { history: twinrun_proto::TimelineId(7), ..ours.proof.electorate };
+    let scope = Scope { electorate, ..ours.proof.scope() };
+    let by = |it: Verdict| Verdict::new(it.keeper, scope, ours.statement.seal());
+    let proof =
+        Proof { electorate, verdicts: ours.proof.verdicts.iter().map(by).collect(), ..ours.proof };
     let theirs = Proven { proof, ..ours.clone() };
     assert!(theirs.is_valid(SHARD));
     rig.reply(0, &call, theirs);

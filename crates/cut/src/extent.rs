@@ -12,8 +12,8 @@ use twinrun_keeper::image::Head;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, ReplicaRole, ShardAsk};
 use twinrun_proto::order::Policies;
 use twinrun_proto::slots::Split;
-use twinrun_proto::view::{REPLICAS, View};
-use twinrun_proto::{Name, NodeId, ShardId, Timestamp};
+use twinrun_proto::view::View;
+use twinrun_proto::{Name, NodeId, Quorum, ShardId, Timestamp};
 
 use crate::cut::{Cut, Inconsistent};
 use crate::manifest::Manifest;
@@ -102,25 +102,74 @@ pub async fn catch_up(client: &Client, shard: ShardId) -> anyhow::Result<u64> {
 /// Whether a copy with this head has every commit that was acknowledged before [`catch_up`] gave `term`.
 ///
 /// A leader that was deposed without knowing it would lack some. It was not, if after the cut a majority
-/// has still seen no later term.
+/// of its membership has still seen no later term.
 pub async fn is_current(client: &Client, shard: ShardId, head: &Head, term: u64) -> bool {
-    let confirms = async |keeper: NodeId| {
+    let status_on = async |keeper: NodeId| {
         let lanes = client.admin().lanes_of(keeper).await;
-        lanes.iter().flat_map(|lane| &lane.shards).any(|replica| {
-            (replica.shard, replica.term) == (shard, term)
-                && !matches!(replica.role, ReplicaRole::Recovering(_))
+        let mut replicas = lanes.iter().flat_map(|lane| &lane.shards);
+        let status = replicas.find(|it| (it.shard, it.term) == (shard, term))?;
+        Some(Confirmation {
+            keeper,
+            role: status.role.clone(),
+            voters: status.voters.clone(),
+            quorum: status.quorum,
         })
     };
     let view = client.view();
-    let answers: FuturesUnordered<_> = view.replicas(shard).map(confirms).collect();
-    let majority = REPLICAS / 2 + 1;
-    let confirmations = answers.filter(|confirms| std::future::ready(*confirms)).take(majority);
-    head.last_entry().term == term && confirmations.count().await == majority
+    let mut answers: FuturesUnordered<_> = view.replicas(shard).map(status_on).collect();
+    let mut confirmations = Vec::new();
+    while !uphold_leader(&confirmations)
+        && let Some(answer) = answers.next().await
+    {
+        confirmations.extend(answer);
+    }
+    head.last_entry().term == term && uphold_leader(&confirmations)
+}
+
+/// What a replica says of itself, while it is still in the leader's term.
+struct Confirmation {
+    keeper: NodeId,
+    role: ReplicaRole,
+    voters: Vec<NodeId>,
+    quorum: Quorum,
+}
+
+/// Only the leader is sure to have its term's last membership.
+fn uphold_leader(confirmations: &[Confirmation]) -> bool {
+    confirmations.iter().find(|it| it.role == ReplicaRole::Leader).is_some_and(|leader| {
+        let voting = confirmations.iter().filter(|it| {
+            leader.voters.contains(&it.keeper) && !matches!(it.role, ReplicaRole::Recovering(_))
+        });
+        voting.count() >= leader.quorum.majority()
+    })
 }
 
 pub fn not_in_cut(shard: ShardId, error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
         Some(Error::Forbidden(_)) => error.context("backups and exports need an admin token"),
         _ => error.context(format!("shard {shard} is not in the cut")),
+    }
+}
+
+#[test]
+fn a_leader_is_upheld_only_by_a_majority_of_its_own_seats() {
+    // The first keeper leads, and the voters are numbered from it.
+    for (seats, voters, confirming, is_upheld) in [
+        (3, 3, &[0, 2][..], true),
+        (3, 3, &[0], false),
+        (3, 3, &[0, 3], false),
+        (5, 5, &[0, 1], false),
+        (5, 3, &[0, 1], false),
+        (5, 5, &[1, 2, 3], false),
+        (5, 5, &[0, 3, 4], true),
+    ] {
+        let confirm = |&keeper: &u32| Confirmation {
+            keeper: NodeId(keeper),
+            role: if keeper == 0 { ReplicaRole::Leader } else { ReplicaRole::Follower },
+            voters: (0..voters).map(NodeId).collect(),
+            quorum: Quorum::of(seats),
+        };
+        let confirmations: Vec<_> = confirming.iter().map(confirm).collect();
+        assert_eq!(uphold_leader(&confirmations), is_upheld, "{confirming:?} of {seats}");
     }
 }

@@ -443,12 +443,14 @@ pub struct ShardStatus {
     pub role: ReplicaRole,
     pub term: u64,
     pub leader: Option<NodeId>,
-    /// The last index on which two replicas are known to agree.
+    /// The last index on which a quorum of replicas is known to agree.
     pub agreed: u64,
     /// Invocations that are queued or running here.
     pub open: u64,
     /// By the last membership in its log.
     pub voters: Vec<NodeId>,
+    /// Of that membership.
+    pub quorum: crate::Quorum,
     /// The last cut that it knows the archive to have, if that can be restored.
     pub restorable: Option<crate::archive::Restorable>,
     /// Whether that cut shows that the cluster has forgotten commits that the archive has.

@@ -57,7 +57,7 @@ impl Bundle {
         Self { proof: proven.proof, items: items.into() }
     }
 
-    /// Whether two voters of the shard that its proof names vouch for all its statements.
+    /// Whether enough voters of the shard that its proof names vouch for all its statements.
     pub fn is_valid(&self) -> bool {
         let sum = self.items().fold(Seal::default(), |sum, (_, it)| sum + Seal::of_bytes(it));
         self.proof.proves(self.proof.place.shard, sum)

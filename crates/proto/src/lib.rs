@@ -7,7 +7,7 @@
 //! | [`request`], [`tape`], [`outcome`], [`effect`] | a handler's inputs and outputs |
 //! | [`archive`] | what an archiver and the shards say to each other |
 //! | [`dated`], [`retention`] | keys that carry their date, and how long they are kept |
-//! | [`proof`] | what two replicas vouch for |
+//! | [`quorum`], [`proof`] | how many replicas must agree, and what they vouch for |
 //! | [`stream`] | how sends travel between shards |
 //! | [`client`], [`admin`], [`activity`], [`commits`], [`worker`] | messages to and from keepers |
 //! | [`history`], [`slots`] | which cluster this is, and which shard holds an entity |
@@ -57,6 +57,7 @@ pub mod outcome;
 pub mod positions;
 mod prefetch;
 pub mod proof;
+pub mod quorum;
 pub mod reach;
 pub mod request;
 pub mod retention;
@@ -79,6 +80,7 @@ pub use backoff::Backoff;
 pub use extras::Extras;
 pub use names::{BuildId, Entity, Incarnation, InvocationId, MachineId, Name, NodeId, ShardId};
 pub use prefetch::{prefetch, prefetch_at};
+pub use quorum::Quorum;
 pub use seal::{Seal, Sealed};
 pub use time::{Moment, Now, Timestamp};
 pub use timeline::TimelineId;

@@ -1,24 +1,27 @@
-//! What two replicas vouch for. No result is accepted from one machine alone.
+//! What a shard's replicas vouch for. No result is accepted from one machine alone.
 //!
 //! Every replica applies each log entry to its own data, and so derives the [`Statement`]s that the
 //! entry gives rise to. Once the entry is on its disk, and only in the entry's own term, each voter
-//! issues a [`Verdict`] on the sum of their seals. Two verdicts therefore show both that the entry
-//! is committed and that two machines computed the same things from it.
+//! issues a [`Verdict`] on the sum of their seals. A [`Quorum`] of verdicts therefore shows both that
+//! the entry is committed and that several machines computed the same things from it.
 //!
 //! The recipient of one statement is also told the sum of the others. A statement that differs from
-//! the one that the voters computed changes the total, and so fails both verdicts.
+//! the one that the voters computed changes the total, and so fails every verdict.
+
+mod verdicts;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::verdicts::Verdicts;
 use crate::atomic::EntityState;
 use crate::client::Sends;
 use crate::dated::KeyId;
 use crate::effect::{Claim, EffectKey};
 use crate::request::Record;
 use crate::stream::{Batch, Receipt, Report};
-use crate::{Entity, InvocationId, NodeId, Seal, ShardId, TimelineId};
+use crate::{Entity, InvocationId, NodeId, Quorum, Seal, ShardId, TimelineId};
 
 /// A position in a shard's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,54 +33,80 @@ pub struct Place {
 
 /// Whose word a verdict is: that of a voter of this membership, in this history of the cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Quorum {
+pub struct Electorate {
     pub history: TimelineId,
     /// The seal of the membership that was in force at the entry.
     pub membership: Seal,
 }
 
+/// What a verdict is bound to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Scope {
+    pub place: Place,
+    pub electorate: Electorate,
+    /// How many verdicts prove the entry.
+    pub needed: usize,
+}
+
 /// One voter's word that an entry gave rise to statements whose seals add up to a total.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Verdict {
     pub keeper: NodeId,
     pub seal: Seal,
 }
 
 impl Verdict {
-    pub fn new(keeper: NodeId, place: Place, quorum: Quorum, total: Seal) -> Self {
-        let names = u64::from(keeper.0) << 32 | u64::from(place.shard.0);
-        let (Place { term, index, .. }, Quorum { history, membership }) = (place, quorum);
+    /// It seals how many are needed, so a faulty leader cannot make a proof of fewer. A two is left
+    /// out, as the proofs that earlier releases stored have none.
+    #[inline]
+    pub fn new(keeper: NodeId, scope: Scope, total: Seal) -> Self {
+        let Scope { place: Place { shard, term, index }, electorate, needed } = scope;
+        let names = u64::from(keeper.0) << 32 | u64::from(shard.0);
+        let Electorate { history, membership } = electorate;
         let seal = Seal::of_words([total.0, names, term, index, history.0, membership.0]);
-        Self { keeper, seal }
+        Self {
+            keeper,
+            seal: if needed == 2 { seal } else { Seal::of_words([seal.0, needed as u64]) },
+        }
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof {
     pub place: Place,
-    pub quorum: Quorum,
+    pub electorate: Electorate,
     /// The sum of the seals of the entry's other statements.
     pub rest: Seal,
-    pub verdicts: [Verdict; 2],
+    pub verdicts: Verdicts,
 }
 
 impl Proof {
-    /// What two keepers would give for an entry with this one statement. It is for tests.
-    pub fn of(place: Place, keepers: [NodeId; 2], statement: Seal) -> Self {
-        let (quorum, rest) = Default::default();
-        let verdicts = keepers.map(|keeper| Verdict::new(keeper, place, quorum, statement));
-        Self { place, quorum, rest, verdicts }
+    /// What these keepers would give for an entry with this one statement. It is for tests.
+    pub fn of<const N: usize>(place: Place, keepers: [NodeId; N], statement: Seal) -> Self {
+        let (electorate, rest) = Default::default();
+        let scope = Scope { place, electorate, needed: N };
+        let verdicts = keepers.into_iter().map(|it| Verdict::new(it, scope, statement)).collect();
+        Self { place, electorate, rest, verdicts }
     }
 
-    /// Whether two different voters of `shard` vouch for the statement with this seal, or for
+    pub fn scope(&self) -> Scope {
+        Scope {
+            place: self.place,
+            electorate: self.electorate,
+            needed: self.verdicts.keepers().len(),
+        }
+    }
+
+    /// Whether enough different voters of `shard` vouch for the statement with this seal, or for
     /// several statements of one entry whose seals add up to it.
     pub fn proves(&self, shard: ShardId, statement: Seal) -> bool {
-        let Self { place, quorum, rest, verdicts } = *self;
-        place.shard == shard
-            && verdicts[0].keeper != verdicts[1].keeper
-            && verdicts
-                .iter()
-                .all(|it| *it == Verdict::new(it.keeper, place, quorum, statement + rest))
+        let (scope, keepers) = (self.scope(), self.verdicts.keepers());
+        scope.place.shard == shard
+            && scope.needed >= Quorum::ONE_IS_SOUND
+            && self.verdicts.iter().enumerate().all(|(nth, it)| {
+                !keepers[..nth].contains(&it.keeper)
+                    && it == Verdict::new(it.keeper, scope, statement + self.rest)
+            })
     }
 
     /// Turns a proof of `whole` into one of a `part` of it. Both must be the seals that were made
@@ -102,7 +131,7 @@ impl EntryProof {
     }
 }
 
-/// Two replicas reached this digest by applying the log up to the proof's index.
+/// A quorum of replicas reached this digest by applying the log up to the proof's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Agreement {
     pub digest: Seal,

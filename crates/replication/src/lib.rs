@@ -3,7 +3,7 @@
 //! It is Raft, changed in three ways for machines that cannot be trusted. A vote belongs to one
 //! replica that forgets nothing, so a clone or an old disk never inherits it. Every follower checks the votes
 //! that elected its leader. And an entry counts as committed only with a
-//! [`Proof`](twinrun_proto::proof::Proof) that two voters have synced it and computed the same
+//! [`Proof`](twinrun_proto::proof::Proof) that a majority of voters have synced it and computed the same
 //! result from it. `docs/internals/replication.md` gives the rules, and the argument that they are safe.
 //!
 //! | Module | Job |

@@ -2,10 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinrun_proto::view::REPLICAS;
-use twinrun_proto::{Incarnation, NodeId, Seal};
-
-/// Both a commit and an ordinary election take this many voters, of two or three.
-pub const QUORUM: usize = 2;
+use twinrun_proto::{Incarnation, NodeId, Quorum, Seal};
 
 /// Drawn at random when a replica is first stored on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -79,9 +76,19 @@ impl Membership {
         self.voters().chain(self.with_role(Role::Standby))
     }
 
+    /// The two standbys of a move share one seat.
+    pub fn quorum(&self) -> Quorum {
+        Quorum::of(self.electors().count().min(REPLICAS))
+    }
+
+    /// Whether these include a majority of the seats, each by the very process that is listed as its voter.
+    pub fn has_majority_in(&self, replicas: &[ReplicaId]) -> bool {
+        self.voters().filter(|voter| replicas.contains(voter)).count() >= self.quorum().majority()
+    }
+
     /// False at the start of a term that no majority elected, until standbys are promoted.
     pub fn can_commit(&self) -> bool {
-        self.voters().count() >= QUORUM
+        self.voters().count() >= self.quorum().verdicts()
     }
 
     /// Whether it has some voter and at least four electors, as it does in the middle of a move.

@@ -50,7 +50,7 @@ impl Head {
     /// For such a head: whether its charter is of this timeline, and names these voters.
     pub fn has_charter_of(&self, timeline: TimelineId, voters: &[ChildReplica]) -> Option<bool> {
         let Basis::Forked(proof) = self.basis else { return None };
-        Some(proof.quorum.history == timeline && self.chain == Seal::of(&voters))
+        Some(proof.electorate.history == timeline && self.chain == Seal::of(&voters))
     }
 
     /// `None` unless the shard's own replicas have proven this head.

@@ -508,6 +508,7 @@ mod tests {
             agreed: 1,
             open: 0,
             voters: Vec::new(),
+            quorum: twinrun_proto::Quorum::of(3),
             restorable: None,
             are_calls_paused: false,
             is_erasure_late: false,

@@ -350,7 +350,7 @@ impl<T> Calls<T> {
     /// A proof holds whichever keeper brings it.
     fn handle_bundle(&mut self, now: Moment, link: NodeId, bundle: &Bundle) {
         // The proof of another history may be sound, but says nothing of this one.
-        if bundle.proof.quorum.history != self.view().history {
+        if bundle.proof.electorate.history != self.view().history {
             return;
         }
         let (shard, is_valid) = (bundle.proof.place.shard, bundle.is_valid());

@@ -267,10 +267,12 @@ impl Import {
 
 fn is_proven(shard: ShardId, history: TimelineId, Chunk { head, membership, .. }: &Chunk) -> bool {
     // A store from the first release, or from a backup, comes before this group's first membership.
-    let quorum = head.agreement().map(|it| it.proof.quorum).filter(|it| it.history == history);
+    let electorate =
+        head.agreement().map(|it| it.proof.electorate).filter(|it| it.history == history);
     let names_membership = head.has_charter_of(history, &charter_voters(membership));
     head.is_valid(shard)
-        && names_membership.unwrap_or(quorum.unwrap_or_default().membership == membership.seal())
+        && names_membership
+            .unwrap_or(electorate.unwrap_or_default().membership == membership.seal())
 }
 
 /// A later leader's log holds every commit. One that it lacks was lost in a forced recovery.

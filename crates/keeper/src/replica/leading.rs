@@ -72,7 +72,7 @@ impl Replica {
         Ok(())
     }
 
-    /// As the leader, moves each entry that two voters vouch for from the overlay to the store, and
+    /// As the leader, moves each entry that enough voters vouch for from the overlay to the store, and
     /// has the [`Leader`] send its results. Followers learn of that proof from a later entry.
     pub(super) fn prove(
         &mut self,

@@ -2,9 +2,9 @@
 
 use twinrun_proto::admin::{ReplicaRole, ShardStatus};
 use twinrun_proto::fence::Fence;
-use twinrun_proto::view::{REPLICAS, ShardEpoch, View};
-use twinrun_proto::{Moment, NodeId};
-use twinrun_replication::{Fork, VotingStatus};
+use twinrun_proto::view::{ShardEpoch, View};
+use twinrun_proto::{Moment, NodeId, Quorum};
+use twinrun_replication::{Fork, Membership, VotingStatus};
 
 use super::Replica;
 use crate::env::Env;
@@ -79,7 +79,7 @@ impl Replica {
         let is_awaited = self.leader.is_some() && (placement.is_moving() || !placement.has_started);
         let membership = self.replicator.settled_membership().filter(|_| is_awaited)?;
         let wanted = membership.voters().filter(|voter| placement.replicas.contains(&voter.node));
-        (wanted.count() == REPLICAS && membership.epoch == placement.epoch)
+        (wanted.count() == placement.replicas.len() && membership.epoch == placement.epoch)
             .then_some(ShardEpoch { shard: self.shard, epoch: placement.epoch })
     }
 
@@ -129,6 +129,7 @@ impl Replica {
             agreed: self.state.head().index(),
             open: self.leader.as_ref().map_or(0, |leader| leader.unanswered() as u64),
             voters: members.into_iter().flat_map(|it| it.voters()).map(|it| it.node).collect(),
+            quorum: members.map_or(Quorum::of(0), Membership::quorum),
             restorable: self.restorable(now),
             needs_restore: self.upkeep.archived.needs_restore,
             is_erasure_late: self.upkeep.purge.is_late(

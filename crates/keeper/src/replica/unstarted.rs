@@ -100,7 +100,7 @@ impl Unstarted {
     pub fn handle_charter(&mut self, env: &Env, charter: Proven<Charter>) {
         if self.charter.is_none()
             && charter.statement.child == self.shard
-            && charter.proof.quorum.history == env.view.history
+            && charter.proof.electorate.history == env.view.history
             && charter.is_valid(charter.proof.place.shard)
         {
             self.charter = Some(charter);

@@ -4,7 +4,7 @@ use twinrun_proto::NodeId;
 use twinrun_proto::view::REPLICAS;
 
 use crate::Membership;
-use crate::membership::{QUORUM, ReplicaId, Role};
+use crate::membership::{ReplicaId, Role};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Change {
@@ -51,7 +51,7 @@ impl Change {
     pub fn apply(&self, knowledge: &Knowledge) -> Option<Membership> {
         let Knowledge { current, holding, incumbents, before_demotion } = *knowledge;
         let voters = current.voters().count();
-        let is_committed = current.voters().filter(|it| holding.contains(it)).count() >= QUORUM;
+        let is_committed = current.has_majority_in(holding);
         let mut next = current.clone();
         match self {
             Self::Undo => return before_demotion.cloned(),
@@ -79,7 +79,7 @@ impl Change {
                     next.set(is_ready.then_some(*standby)?, Role::Voter);
                 }
                 match next.voters().count() {
-                    QUORUM if may_follow => {}
+                    count if may_follow && count == next.quorum().verdicts() => {}
                     REPLICAS if may_follow => next.reassign(Role::Standby, Role::Learner),
                     _ => return None,
                 }

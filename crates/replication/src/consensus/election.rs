@@ -1,11 +1,11 @@
 //! Whose votes elect a leader.
 
-use twinrun_proto::NodeId;
 use twinrun_proto::view::REPLICAS;
+use twinrun_proto::{NodeId, Quorum};
 
 use crate::Membership;
 use crate::entry::Vote;
-use crate::membership::{QUORUM, ReplicaId, Role};
+use crate::membership::{ReplicaId, Role};
 use crate::message::Candidacy;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,7 +93,7 @@ impl Campaign {
         let is_heard = |node| supporters.iter().any(|it| it.node == node);
         let mut nodes = founders.iter().copied().chain(membership.electors().map(|it| it.node));
         let has_all = nodes.all(|node| is_heard(node) || self.excused.contains(&node));
-        (has_all && supporters.len() >= QUORUM).then_some(Victory::Unanimous)
+        (has_all && supporters.len() >= Quorum::ONE_IS_SOUND).then_some(Victory::Unanimous)
     }
 }
 
@@ -102,7 +102,7 @@ fn victory(
     founders: &[NodeId],
     supporters: &[ReplicaId],
 ) -> Option<Victory> {
-    if membership.voters().filter(|voter| supporters.contains(voter)).count() >= QUORUM {
+    if membership.has_majority_in(supporters) {
         return Some(Victory::Majority);
     }
     let absent = membership.electors().filter(|elector| !supporters.contains(elector));
@@ -113,7 +113,8 @@ fn victory(
         supporters.iter().find(|it| it.node == node && !membership.is_fenced(it.disk)).copied()
     };
     if !membership.is_founded() {
-        let has_all = founders.len() >= QUORUM && founders.iter().all(|it| of_node(*it).is_some());
+        let has_all = founders.len() >= Quorum::ONE_IS_SOUND
+            && founders.iter().all(|it| of_node(*it).is_some());
         return has_all.then_some(Victory::Unanimous);
     }
     let mut replaced_disks = 0;
@@ -124,7 +125,7 @@ fn victory(
     let may_be_given_up =
         supporters.len() < REPLICAS && !supporters.iter().any(|it| membership.is_elector(*it));
     // Two disks may have held the only copies of a commit.
-    (replaced_disks < QUORUM && !may_be_given_up).then_some(Victory::Unanimous)
+    (replaced_disks < Quorum::ONE_IS_SOUND && !may_be_given_up).then_some(Victory::Unanimous)
 }
 
 /// The absent voter stays an elector, as it may yet commit with a supporter that lacks this entry. The

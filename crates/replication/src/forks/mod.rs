@@ -11,16 +11,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinrun_proto::disk::LogId;
-use twinrun_proto::{Moment, NodeId, Seal};
+use twinrun_proto::{Moment, NodeId, Quorum, Seal};
 
 use self::hearsay::Hearsay;
 pub use self::landmarks::Landmarks;
 use self::witnesses::{Witnesses, is_first_voter};
 use crate::consensus::Consensus;
-use crate::membership::{QUORUM, ReplicaId};
+use crate::membership::ReplicaId;
 use crate::message::{Body, Descent, Message};
 use crate::timing::FORK_HEARD_WITHIN;
-use crate::{Lineage, Log, Membership, entry};
+use crate::{Lineage, Log, entry};
 
 /// Why a replica doubts its own disk, or a peer's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,9 +189,10 @@ impl Forks {
     pub fn takes_abstention(&mut self, now: Moment, consensus: &Consensus, from: NodeId) -> bool {
         self.hearsay.note_faulty(now, from);
         self.witnesses.note_emptied(from, true);
-        // The winner must be able to promote two voters without that peer.
-        let electors = consensus.log().membership().into_iter().flat_map(Membership::electors);
-        electors.filter(|it| it.node != from).count() >= QUORUM
+        // The winner must be able to commit without that peer.
+        consensus.log().membership().is_some_and(|members| {
+            members.electors().filter(|it| it.node != from).count() >= members.quorum().verdicts()
+        })
     }
 
     /// Whether this log may hold a rehearsal's work, for all that its peers have shown.
@@ -227,7 +228,7 @@ impl Forks {
             Some(_) => None,
             None => self.witnesses.fork(now, (&self.ours, log), has_heard_all()).or_else(|| {
                 let unwitting = self.unwitting_voters(log);
-                let is_alone = unwitting.len() < QUORUM;
+                let is_alone = unwitting.len() < Quorum::ONE_IS_SOUND;
                 let heals = |it: &NodeId| is_alone && self.witnesses.is_emptied(*it);
                 let is_heard = |it: &NodeId| self.has_heard(now, *it, FORK_HEARD_WITHIN + backoff);
                 let mut heard = unwitting.iter().copied().filter(is_heard);
@@ -272,7 +273,7 @@ impl Forks {
         let unwitting = self.unwitting_voters(log);
         candidacy.is_forced
             || self.witnesses.counts(now, (&self.ours, log), candidacy, ballot)
-                && !(unwitting.len() >= QUORUM && unwitting.contains(&from))
+                && !(unwitting.len() >= Quorum::ONE_IS_SOUND && unwitting.contains(&from))
     }
 
     /// The voters that lack this log's last established election, although it was on their disks.

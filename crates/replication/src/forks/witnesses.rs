@@ -9,11 +9,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinrun_proto::disk::LogId;
-use twinrun_proto::{Moment, NodeId};
+use twinrun_proto::{Moment, NodeId, Quorum};
 
 use super::Fork;
 use crate::lineage::Generation;
-use crate::membership::QUORUM;
 use crate::message::Candidacy;
 use crate::timing::FORK_HEARD_WITHIN;
 use crate::{Lineage, Log};
@@ -82,7 +81,7 @@ impl Witnesses {
         }
         // A child that has started was on two of its first voters' disks, so one of these two is faulty.
         let first_voters = self.logless.iter().filter(|it| is_first_voter(ours, log, **it));
-        if self.logless.contains(&voter) && first_voters.count() >= QUORUM {
+        if self.logless.contains(&voter) && first_voters.count() >= Quorum::ONE_IS_SOUND {
             return true;
         }
         // A standby may have been behind all along, and the witness may have lost its disk.
@@ -135,7 +134,7 @@ impl Witnesses {
         // By this log a voter holds the first election. A sound one then has no other entry in its place.
         let contradicts =
             |(node, last): &(_, LogId)| is_voter(log, *node) && last.index >= first.begins.index;
-        if doubters.clone().filter(contradicts).count() >= QUORUM {
+        if doubters.clone().filter(contradicts).count() >= Quorum::ONE_IS_SOUND {
             return Some(Fork::Outvoted);
         }
         let mut nodes = doubters.map(|(node, _)| node);

@@ -9,7 +9,6 @@ use super::{Action, Host, Replicator};
 use crate::Lineage;
 use crate::forks::Fork;
 use crate::log::Reader;
-use crate::membership::QUORUM;
 use crate::message::{Body, Descent, Message, Packet, Piggyback};
 use crate::timing::LEADERLESS_GRACE;
 
@@ -54,7 +53,7 @@ impl Replicator {
 
     /// If the shard has only two electors: a third keeper whose vote does not count, as it has no log.
     pub fn third_with_no_log(&self) -> Option<NodeId> {
-        let members = self.log().membership().filter(|it| it.electors().count() == QUORUM)?;
+        let members = self.log().membership().filter(|it| it.electors().count() == 2)?;
         let is_third = |peer: &NodeId| members.electors().all(|it| it.node != *peer);
         self.peers().into_iter().filter(is_third).find(|peer| self.origin.forks.has_no_log(*peer))
     }

@@ -332,7 +332,7 @@ impl Replicator {
         // Nothing waits for a term's first entries, and some have no voters to prove them.
         let candidates = if tally.has_proven() { 1 } else { usize::MAX };
         for (id, total) in results.of_term(consensus.term()).take(candidates) {
-            if tally.has_two_verdicts(id.index)
+            if tally.has_several_verdicts(id.index)
                 && let Some(members) = consensus.log().membership_at(id.index)
                 && let Some(proof) = tally.prove(results.scope(consensus, id, members), total)?
             {
@@ -488,7 +488,7 @@ impl Replicator {
                 let mut awaited = self.results.of_term(self.term);
                 if awaited.any(|(id, total)| leading.tally.is_disputed(id.index, total)) {
                     self.actions.push_back(Action::Recheck);
-                } else if leading.tally.is_overtaken(next.index) {
+                } else if leading.tally.is_overtaken(next.index, self.consensus.log()) {
                     review = Err(Exit::Campaign);
                 }
             }

@@ -8,7 +8,7 @@ use super::Machines;
 use super::followers::ReplicaState;
 use crate::Membership;
 use crate::consensus::Change;
-use crate::membership::{QUORUM, ReplicaId, Role};
+use crate::membership::{ReplicaId, Role};
 use crate::timing::{ABSENT_AFTER, CHANGE_PATIENCE, ISOLATION};
 
 pub struct Survey<'a> {
@@ -67,9 +67,10 @@ impl Survey<'_> {
         match self.current.voters().count() {
             0 | 1 => {
                 !incumbents.iter().all(is_there)
-                    || self.current.electors().filter(is_there).count() < QUORUM
+                    || self.current.electors().filter(is_there).count()
+                        < self.current.quorum().majority()
             }
-            _ => self.current.voters().filter(is_there).count() < QUORUM,
+            _ => self.current.voters().filter(is_there).count() < self.current.quorum().majority(),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use twinrun_proto::disk::LogId;
-use twinrun_proto::proof::{Place, Quorum, Verdict};
+use twinrun_proto::proof::{Electorate, Place, Scope, Verdict};
 use twinrun_proto::{Seal, TimelineId};
 
 use crate::Membership;
@@ -54,9 +54,10 @@ impl Results {
     }
 
     /// What a verdict on this entry is bound to.
-    pub fn scope(&self, consensus: &Consensus, id: LogId, members: &Membership) -> (Place, Quorum) {
+    pub fn scope(&self, consensus: &Consensus, id: LogId, members: &Membership) -> Scope {
         let place = Place { shard: consensus.log().shard(), term: id.term, index: id.index };
-        (place, Quorum { history: self.history, membership: members.seal() })
+        let electorate = Electorate { history: self.history, membership: members.seal() };
+        Scope { place, electorate, needed: members.quorum().verdicts() }
     }
 
     /// This replica's verdicts on the entries that it has applied and synced since the last call.
@@ -70,8 +71,8 @@ impl Results {
             self.totals.range(first..).take_while(|(id, _)| id.index <= consensus.durable());
         for &(id, total) in synced {
             if let Some(members) = consensus.may_vouch(id) {
-                let (place, quorum) = self.scope(consensus, id, members);
-                let seal = Verdict::new(consensus.me().node, place, quorum, total).seal;
+                let scope = self.scope(consensus, id, members);
+                let seal = Verdict::new(consensus.me().node, scope, total).seal;
                 verdicts.push(EntryVerdict { index: id.index, total, seal });
             }
             self.vouched = id.index;

@@ -1,14 +1,15 @@
-//! A leader's count of verdicts. Two that match its own result prove an entry.
+//! A leader's count of verdicts. A quorum that match its own result prove an entry.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::proof::{Place, Proof, Quorum, Verdict};
+use twinrun_proto::proof::{Proof, Scope, Verdict, Verdicts};
 use twinrun_proto::view::REPLICAS;
-use twinrun_proto::{Moment, NodeId, Seal};
+use twinrun_proto::{Moment, NodeId, Quorum, Seal};
 
+use crate::Log;
 use crate::message::EntryVerdict;
 
 #[derive(Default)]
@@ -37,35 +38,33 @@ impl Tally {
     }
 
     /// Until it has, [`Tally::prove`] can neither prove the entry nor fail.
-    pub fn has_two_verdicts(&self, index: u64) -> bool {
-        self.verdicts.get(&index).is_some_and(|given| given.len() >= 2)
+    pub fn has_several_verdicts(&self, index: u64) -> bool {
+        self.verdicts.get(&index).is_some_and(|given| given.len() >= Quorum::ONE_IS_SOUND)
     }
 
-    /// Proves that the entry at `place` gave rise to statements whose seals add up to `total`.
-    /// Fails if two other voters agree with each other, and not with that.
-    pub fn prove(
-        &mut self,
-        (place, quorum): (Place, Quorum),
-        total: Seal,
-    ) -> Result<Option<Proof>, Damaged> {
+    /// Proves that an entry gave rise to statements whose seals add up to `total`. Fails if two other
+    /// voters agree with each other, and not with that, as one of them is sound.
+    pub fn prove(&mut self, scope: Scope, total: Seal) -> Result<Option<Proof>, Damaged> {
+        let Scope { place, electorate, needed } = scope;
         let given = self.verdicts.get(&place.index).map_or(&[][..], SmallVec::as_slice);
         // A damaged verdict would make a proof that its receiver refuses for the rest of the term.
-        let mut agreeing =
+        let agreeing =
             (given.iter().map(|(keeper, it)| Verdict { keeper: *keeper, seal: it.seal }))
-                .filter(|verdict| *verdict == Verdict::new(verdict.keeper, place, quorum, total));
-        if let Some(verdicts) = agreeing.next().zip(agreeing.next()).map(<[_; 2]>::from) {
+                .filter(|verdict| *verdict == Verdict::new(verdict.keeper, scope, total));
+        let verdicts: Verdicts = agreeing.take(needed).collect();
+        if verdicts.keepers().len() == needed {
             (self.proven, self.waiting_since) = (place.index, None);
             while self.verdicts.first_key_value().is_some_and(|(index, _)| *index <= place.index) {
                 self.verdicts.pop_first();
             }
-            return Ok(Some(Proof { place, quorum, rest: Seal::default(), verdicts }));
+            return Ok(Some(Proof { place, electorate, rest: Seal::default(), verdicts }));
         }
-        let mut dissent = given.iter().map(|(_, it)| it.total).filter(|other| *other != total);
-        match dissent.next().zip(dissent.next()) {
-            Some((one, other)) if one == other => {
-                Err(Damaged(format!("both followers disagree at entry {}", place.index)))
-            }
-            _ => Ok(None),
+        let dissent = given.iter().map(|(_, it)| it.total).filter(|other| *other != total);
+        let is_shared =
+            |one| dissent.clone().filter(|it| *it == one).count() >= Quorum::ONE_IS_SOUND;
+        match dissent.clone().any(is_shared) {
+            true => Err(Damaged(format!("two followers disagree at entry {}", place.index))),
+            false => Ok(None),
         }
     }
 
@@ -78,33 +77,39 @@ impl Tally {
         self.verdicts.get(&index).is_some_and(|given| given.iter().any(|(_, it)| it.total != total))
     }
 
-    /// Whether a later entry has two verdicts, as when a voter died just after it was replaced.
-    pub fn is_overtaken(&self, index: u64) -> bool {
-        self.verdicts.range(index + 1..).any(|(_, given)| given.len() >= 2)
+    /// Whether a later entry has its verdicts, as when a voter died just after it was replaced.
+    pub fn is_overtaken(&self, index: u64, log: &Log) -> bool {
+        self.verdicts.range(index + 1..).any(|(later, given)| {
+            log.membership_at(*later).is_some_and(|it| given.len() >= it.quorum().verdicts())
+        })
     }
 }
 
 #[test]
-fn two_matching_verdicts_prove_and_two_that_match_only_each_other_outvote() {
-    let (place, quorum) =
-        (Place { shard: twinrun_proto::ShardId(0), term: 1, index: 7 }, Quorum::default());
+fn a_quorum_of_matching_verdicts_proves_and_two_that_match_only_each_other_outvote() {
+    let place = twinrun_proto::proof::Place { shard: twinrun_proto::ShardId(0), term: 1, index: 7 };
     // Each verdict is a voter, the total that it states, and the total that it sealed.
-    for (verdicts, expected) in [
-        (&[(1, 5, 5)][..], Ok(false)),
-        (&[(1, 5, 5), (1, 5, 5)], Ok(false)),
-        (&[(1, 5, 5), (2, 5, 5)], Ok(true)),
-        (&[(1, 5, 5), (2, 5, 6)], Ok(false)),
-        (&[(1, 5, 5), (2, 6, 6), (3, 5, 5)], Ok(true)),
-        (&[(1, 5, 5), (2, 6, 6), (3, 7, 7)], Ok(false)),
-        (&[(1, 5, 5), (2, 6, 6), (3, 6, 6)], Err(())),
-        (&[(1, 5, 5), (2, 6, 6), (2, 5, 5)], Ok(true)),
+    for (needed, verdicts, expected) in [
+        (2, &[(1, 5, 5)][..], Ok(false)),
+        (2, &[(1, 5, 5), (1, 5, 5)], Ok(false)),
+        (2, &[(1, 5, 5), (2, 5, 5)], Ok(true)),
+        (2, &[(1, 5, 5), (2, 5, 6)], Ok(false)),
+        (2, &[(1, 5, 5), (2, 6, 6), (3, 5, 5)], Ok(true)),
+        (2, &[(1, 5, 5), (2, 6, 6), (3, 7, 7)], Ok(false)),
+        (2, &[(1, 5, 5), (2, 6, 6), (3, 6, 6)], Err(())),
+        (2, &[(1, 5, 5), (2, 6, 6), (2, 5, 5)], Ok(true)),
+        (3, &[(1, 5, 5), (2, 5, 5)], Ok(false)),
+        (3, &[(1, 5, 5), (2, 5, 5), (3, 6, 6)], Ok(false)),
+        (3, &[(1, 5, 5), (2, 5, 5), (3, 6, 6), (4, 5, 5), (5, 5, 5)], Ok(true)),
+        (3, &[(1, 5, 5), (2, 7, 7), (3, 6, 6), (4, 6, 6)], Err(())),
     ] {
-        let mut tally = Tally::default();
+        let (mut tally, scope) =
+            (Tally::default(), Scope { place, electorate: Default::default(), needed });
         for &(voter, total, sealed) in verdicts {
-            let seal = Verdict::new(NodeId(voter), place, quorum, Seal(sealed)).seal;
+            let seal = Verdict::new(NodeId(voter), scope, Seal(sealed)).seal;
             tally.record(NodeId(voter), EntryVerdict { index: 7, total: Seal(total), seal });
         }
-        let proof = tally.prove((place, quorum), Seal(5));
+        let proof = tally.prove(scope, Seal(5));
         let proves =
             proof.map(|it| it.is_some_and(|it| it.proves(place.shard, Seal(5)))).map_err(drop);
         assert_eq!(proves, expected, "{verdicts:?}");

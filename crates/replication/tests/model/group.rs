@@ -12,11 +12,11 @@ use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::{Ballot, LogEntry, LogId, LogWrite, Tombstone};
 use twinrun_proto::proof::Place;
 use twinrun_proto::view::Placement;
-use twinrun_proto::{Incarnation, Moment, NodeId, Seal, ShardId};
+use twinrun_proto::{Incarnation, Moment, NodeId, Quorum, Seal, ShardId};
 use twinrun_replication::consensus::{Change, Consensus, Output, TERMS_PER_RECOVERY};
 use twinrun_replication::entry::Header;
 use twinrun_replication::forks::{Forks, Ruling};
-use twinrun_replication::membership::{DiskId, QUORUM, ReplicaId};
+use twinrun_replication::membership::{DiskId, ReplicaId};
 use twinrun_replication::message::{Body, Descent, Message};
 use twinrun_replication::{Checkpoint, Lineage, Log, Membership, entry};
 
@@ -226,7 +226,9 @@ impl Group {
         let Origin::Reporting(reported) = &self.origin else { return Vec::new() };
         let are_distinct = |voters: &[ReplicaId]| voters.is_sorted_by(|a, b| a.node < b.node);
         let reported: Vec<_> = reported.iter().copied().collect();
-        crate::subsets(&reported).filter(|it| it.len() >= QUORUM && are_distinct(it)).collect()
+        crate::subsets(&reported)
+            .filter(|it| it.len() >= Quorum::ONE_IS_SOUND && are_distinct(it))
+            .collect()
     }
 
     pub fn grant_charter(&mut self, voters: Vec<ReplicaId>) {

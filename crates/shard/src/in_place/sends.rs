@@ -213,7 +213,7 @@ impl<'a> ProvenBatchRef<'a> {
         Some(Self { batch, encoded_batch, proof: rest.decode()? })
     }
 
-    /// Whether two voters of its sender vouch for it.
+    /// Whether enough voters of its sender vouch for it.
     pub fn is_valid(&self) -> bool {
         self.proof.proves(self.batch.stream.from, seal_batch(self.encoded_batch))
     }

@@ -1,5 +1,6 @@
 //! How a parent starts its child: it forks its store, and then grants one charter.
 
+use twinrun_proto::Quorum;
 use twinrun_proto::Sealed;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::slots::ForkOrder;
@@ -11,9 +12,6 @@ use crate::entry::split::ChildReport;
 use crate::output::{AnyStatement, Note};
 use crate::rows::{Charter, CharterKey, ForkId, Phase, Splitting};
 use crate::sends::{Outbox, catch_up};
-
-/// As many disks as hold any commit.
-pub const SAVED_FORKS_MIN: usize = 2;
 
 /// Returns the fork that each replica is to make before it stores this entry.
 pub(super) fn begin(
@@ -46,7 +44,9 @@ pub(super) fn grant_charter(
     let Some(Splitting { child, phase, .. }) = splitting else { return Ok(()) };
     let Phase::Forking(fork) = *phase else { return Ok(()) };
     ensure(reports.iter().all(|it| it.child == *child), "the report of another child")?;
-    if reports.iter().filter(|it| it.has_saved(fork)).count() < SAVED_FORKS_MIN {
+    // The fork is the child's first commit, so it must be on as many disks as any other.
+    let saved = reports.iter().filter(|it| it.has_saved(fork)).count();
+    if saved < Quorum::of(reports.len()).verdicts() {
         return Ok(());
     }
     let voters = reports.iter().map(|it| it.replica).collect();

@@ -50,7 +50,6 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
 
 pub(crate) use self::child::{leave_parent, note_searched};
-pub use self::fork::SAVED_FORKS_MIN;
 pub(crate) use self::parent::{Parent, StoreWork};
 pub use self::salvage::{heirs, later_heirs};
 pub use self::shed::SurplusSum;

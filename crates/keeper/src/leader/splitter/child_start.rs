@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use twinrun_proto::proof::Proven;
 use twinrun_proto::slots::ForkOrder;
-use twinrun_proto::view::{Placement, REPLICAS, View};
-use twinrun_proto::{Moment, NodeId, Sealed, ShardId};
+use twinrun_proto::view::{Placement, View};
+use twinrun_proto::{Moment, NodeId, Quorum, Sealed, ShardId};
 use twinrun_shard::entry::Item;
-use twinrun_shard::split::{Charter, ChildReport, ForkId, Phase, SAVED_FORKS_MIN, Step};
+use twinrun_shard::split::{Charter, ChildReport, ForkId, Phase, Step};
 
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{AWAIT_THIRD_FORK, CHARTER_AGAIN, CHILD_REPORT_LASTS, FORK_AGAIN};
@@ -36,7 +36,7 @@ struct Heard {
 struct Attempts {
     order: Option<ForkOrder>,
     forks: u32,
-    /// When it last logged a fork, or first found one in the log, or last saw two replicas have it.
+    /// When it last logged a fork, or first found one in the log, or last saw a quorum have it.
     hopeful_at: Option<Moment>,
     saved_since: Option<Moment>,
 }
@@ -69,7 +69,8 @@ impl ChildStart {
         self.reports.retain(|node, Heard { report, at, .. }| {
             report.child == child && placement.is_held_by(*node) && now - *at < CHILD_REPORT_LASTS
         });
-        if needs_all && self.reports.len() < REPLICAS {
+        let quorum = Quorum::of(placement.replicas.len());
+        if needs_all && self.reports.len() < quorum.seats() {
             return None;
         }
         let count = |such: &dyn Fn(&ChildReport) -> bool| {
@@ -77,23 +78,23 @@ impl ChildStart {
         };
         if let Some(&Phase::Forking(fork)) = phase {
             if attempts.hopeful_at.is_none()
-                || count(&|it| it.fork == Some(fork)) >= SAVED_FORKS_MIN
+                || count(&|it| it.fork == Some(fork)) >= quorum.verdicts()
             {
                 attempts.hopeful_at = Some(now);
             }
             let saved = count(&|it| it.has_saved(fork));
             attempts.saved_since =
-                attempts.saved_since.or(Some(now)).filter(|_| saved >= SAVED_FORKS_MIN);
+                attempts.saved_since.or(Some(now)).filter(|_| saved >= quorum.verdicts());
             if attempts
                 .saved_since
-                .is_some_and(|at| saved >= REPLICAS || now - at > AWAIT_THIRD_FORK)
+                .is_some_and(|at| saved >= quorum.seats() || now - at > AWAIT_THIRD_FORK)
             {
                 self.chartered = Some(child);
                 return Some(Step::Charter(self.first_voters(placement, fork)));
             }
         }
         let is_due = match attempts.hopeful_at {
-            None => self.reports.len() >= SAVED_FORKS_MIN,
+            None => self.reports.len() >= quorum.verdicts(),
             // Forking again also deletes the changes that have piled up for the child.
             Some(at) => now - at > FORK_AGAIN.pause(attempts.forks.saturating_sub(1)),
         };
@@ -136,7 +137,7 @@ impl ChildStart {
         voters.sort_by_key(|(node, it)| {
             (!it.report.has_saved(fork), !placement.replicas.contains(node))
         });
-        voters.truncate(REPLICAS);
+        voters.truncate(placement.replicas.len());
         voters.sort_by_key(|(node, _)| *node);
         voters.into_iter().map(|(_, heard)| heard.sealed).collect()
     }
