@@ -351,6 +351,44 @@ fn a_refusal_is_believed_only_once_every_send_is_known_to_have_started_nothing()
     }
 }
 
+/// A new client guesses a leader, and often hears of the real one before its guess is answered.
+#[test]
+fn a_keeper_that_the_call_has_left_still_answers_for_its_own_send() {
+    let refusal = || Reply::refused(Refusal::BadRequest, "no".into());
+    let redirects = [Reply::NotLeader(Some(led_by(1, 2))), Reply::Moving, Reply::AwaitsWorker];
+    for late in redirects.into_iter().chain(claims_that_nothing_ran()) {
+        let replies = [(0, late), (1, refusal())];
+        for order in [[0, 1], [1, 0]] {
+            let mut rig = Rig::new();
+            let call = rig.submit(deposit(5));
+            rig.announce(1, led_by(1, 2));
+            for (keeper, reply) in order.map(|nth| replies[nth].clone()) {
+                assert!(rig.result().is_none(), "{replies:?} in the order {order:?}");
+                rig.reply(keeper, &call, reply);
+            }
+            assert_eq!(rig.outcome(), Err(Error::bad_request("no")), "{replies:?}, {order:?}");
+        }
+    }
+}
+
+#[test]
+fn no_keeper_answers_for_a_send_to_another() {
+    let mut rig = Rig::new();
+    let call = rig.submit(deposit(5));
+    rig.announce(1, led_by(1, 2));
+    // Another call's number can be damaged into this one's.
+    rig.reply(2, &call, Reply::NotLeader(None));
+    rig.reply(1, &call, Reply::Joined);
+    rig.reply(1, &call, Reply::refused(Refusal::BadRequest, "no".into()));
+    for damaged in flips(&call.answer(Reply::NotLeader(None))) {
+        rig.calls.handle_message(rig.now, link(0), damaged);
+    }
+    rig.reply(0, &call, Reply::Unavailable { message: "later".into() });
+    assert!(rig.result().is_none());
+    rig.reply(0, &call, concluded(Sends::Committed));
+    assert!(rig.outcome().is_ok());
+}
+
 #[test]
 fn that_an_entity_is_deleted_is_believed_whatever_became_of_earlier_sends() {
     let mut rig = Rig::new();
@@ -406,6 +444,11 @@ fn overloaded_is_said_only_if_no_send_may_have_started() {
         rig.wait(SECOND / 10);
     });
     assert_eq!(garbled, Error::Overloaded);
+    let redirected = overloaded_after(|rig, call| {
+        rig.reply(0, call, Reply::NotLeader(None));
+        rig.announce(0, led_by(0, 2));
+    });
+    assert_eq!(redirected, Error::Overloaded);
     assert!(matches!(overloaded_after(|rig, _| rig.wait(SECOND)), Error::Unavailable(_)));
     let reelected = overloaded_after(|rig, _| rig.announce(0, led_by(0, 2)));
     assert!(matches!(reelected, Error::Unavailable(_)));

@@ -292,27 +292,26 @@ impl<T> Calls<T> {
         {
             return;
         }
+        let Some(open) = self.open.get_mut(&number) else { return };
+        let is_intact = seal == reply.seal(number, open.call.ask.request_seal());
+        if is_intact {
+            open.note_reply(link, &reply);
+        }
         // An outcome counts whichever keeper brings it, and so must what qualifies it.
-        match (&reply, self.open.get_mut(&number)) {
-            (Reply::Repeated, Some(open)) => return open.note_repeated(),
-            (Reply::SendQueued, Some(open)) if seal == reply.seal(number, None) => {
+        match reply {
+            Reply::Repeated => return open.note_repeated(),
+            Reply::SendQueued if is_intact => {
                 let next = open.note_send_queued(now);
                 return self.proceed(now, link, number, next);
             }
-            // A follower forbids a call too, and its answer may come after the call has gone to the leader.
-            (Reply::Forbidden { .. }, Some(open))
-                if open.sent_on != Some(link)
-                    && seal == reply.seal(number, open.call.ask.request_seal()) =>
-            {
-                return open.note_idle_send();
-            }
             _ => {}
         }
-        // A keeper that the call has left has no say.
-        let Some(open) = self.open.get_mut(&number).filter(|it| it.sent_on == Some(link)) else {
-            return;
-        };
-        if seal != reply.seal(number, open.call.ask.request_seal()) {
+        // A keeper that the call has left has no say in what happens next.
+        if open.sent_on != Some(link) {
+            let next = open.judge_held_refusal();
+            return self.proceed(now, link, number, next);
+        }
+        if !is_intact {
             open.obstacle = "the call or its reply was damaged on its way".into();
             return self.retry_later(now, number);
         }

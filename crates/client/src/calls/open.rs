@@ -45,11 +45,10 @@ pub(super) struct Open<T> {
     pub sent_on: Option<NodeId>,
     pub sent_at: Moment,
     pub tries: u32,
-    /// Sends of which no keeper has said that they started nothing.
-    live_sends: u32,
-    /// How many of those were redirected, refused or joined to an earlier one. A refusal is believed
-    /// once that is all of them.
-    idle_sends: u32,
+    /// The link of each send of which its keeper has not said that it started nothing.
+    live_sends: SmallVec<[NodeId; 2]>,
+    /// The latest send's refusal, which is believed once no send is live.
+    held_refusal: Option<Box<Error>>,
     /// The commit, while its sends are on their way.
     pending: Option<Outcome>,
     /// Whether the invocation had ended before a keeper got this call.
@@ -125,8 +124,8 @@ impl<T> Open<T> {
             sent_on: None,
             sent_at: now,
             tries: 0,
-            live_sends: 0,
-            idle_sends: 0,
+            live_sends: SmallVec::new(),
+            held_refusal: None,
             pending: None,
             unproven: SmallVec::new(),
             early_receipts: Vec::new(),
@@ -150,7 +149,7 @@ impl<T> Open<T> {
     /// A fault that arrived twice would be injected twice. Everything else is safe to repeat.
     pub fn may_send(&self) -> bool {
         let Ask::Admin(ask, ..) = &self.call.ask else { return true };
-        self.live_sends == 0 || !matches!(**ask, AdminAsk::Node(_, NodeAsk::Inject(_)))
+        self.live_sends.is_empty() || !matches!(**ask, AdminAsk::Node(_, NodeAsk::Inject(_)))
     }
 
     /// Returns how long to wait for a reply.
@@ -164,7 +163,8 @@ impl<T> Open<T> {
             self.obstacle = UNANSWERED.into();
         }
         self.tries += 1;
-        self.live_sends += 1;
+        self.live_sends.push(link);
+        self.held_refusal = None;
         silence
     }
 
@@ -208,13 +208,22 @@ impl<T> Open<T> {
         Next::Finish(Ok(answer))
     }
 
-    /// Takes a reply whose seal holds.
+    /// Takes every reply whose seal holds. Even a keeper that the call has left knows what became of
+    /// the sends that it got.
+    pub fn note_reply(&mut self, link: NodeId, reply: &Reply) {
+        if has_started_nothing(reply)
+            && let Some(send) = self.live_sends.iter().position(|it| *it == link)
+        {
+            self.live_sends.swap_remove(send);
+        }
+    }
+
+    /// Takes a reply of the keeper that the call waits for, after [`Self::note_reply`].
     pub fn judge_reply(&mut self, reply: Reply) -> Next {
         use Reply::{AwaitsWorker, Joined, Moving, NotLeader};
-        self.idle_sends +=
-            u32::from(matches!(reply, Joined | Moving | NotLeader(_) | AwaitsWorker));
         match (reply, &self.call.ask) {
-            (Joined | Reply::Repeated | Reply::SendQueued, _) => Next::Wait,
+            (Joined, _) => self.judge_held_refusal(),
+            (Reply::Repeated | Reply::SendQueued, _) => Next::Wait,
             (Reply::View(view, _), Ask::Subscribe) => Next::Finish(Ok(Answer::View(view))),
             (Reply::Admin(_), ask) if verify::list_of(ask).is_some() => self.distrust(),
             (Reply::Admin(answer), Ask::Admin(..)) => Next::Finish(Ok(Answer::Admin(answer))),
@@ -231,10 +240,7 @@ impl<T> Open<T> {
             (Reply::Overloaded | Reply::Full | Reply::EntityFull, _) => self.overloaded(),
             (Reply::Unavailable { message }, _) if self.insists => self.retry(message),
             (Reply::Unavailable { message }, _) => self.fail(Error::Unavailable(message)),
-            (Reply::Garbled, _) => {
-                self.live_sends = self.live_sends.saturating_sub(1);
-                self.retry("the request was damaged on its way")
-            }
+            (Reply::Garbled, _) => self.retry("the request was damaged on its way"),
             (Moving, _) => self.retry("its shard is splitting"),
             (AwaitsWorker, _) => self.retry(AWAITS_WORKER),
             (NotLeader(_), _) => self.retry("the shard has no leader in reach"),
@@ -323,24 +329,28 @@ impl<T> Open<T> {
         }
     }
 
-    /// One of its sends is known to have started nothing.
-    pub fn note_idle_send(&mut self) {
-        self.idle_sends += 1;
+    /// Ends the call if its refusal has only waited for the other sends.
+    pub fn judge_held_refusal(&mut self) -> Next {
+        self.held_refusal.take().map_or(Next::Wait, |refusal| self.refused(*refusal))
+    }
+
+    fn may_have_started(&self) -> bool {
+        may_write(&self.call.ask) && !self.live_sends.is_empty()
     }
 
     /// A refusal speaks for one send only. Another may lie at a paused keeper, or have run already.
     fn refused(&mut self, refusal: Error) -> Next {
-        self.idle_sends += 1;
-        if may_write(&self.call.ask) && self.idle_sends < self.live_sends {
+        if self.may_have_started() {
             self.obstacle =
                 format!("an earlier send may have started, though the last got: {refusal}").into();
+            self.held_refusal = Some(refusal.into());
             return Next::Wait;
         }
         self.fail(refusal)
     }
 
     fn overloaded(&mut self) -> Next {
-        if may_write(&self.call.ask) && self.live_sends > 1 {
+        if self.may_have_started() {
             let doubt = "the cluster is overloaded, and an earlier send may have started";
             return self.fail(Error::Unavailable(doubt.into()));
         }
@@ -355,6 +365,18 @@ impl<T> Open<T> {
     fn retry(&mut self, obstacle: impl Into<Cow<'static, str>>) -> Next {
         self.obstacle = obstacle.into();
         Next::Retry
+    }
+}
+
+/// Whether the send that got this reply has changed nothing, and never will.
+fn has_started_nothing(reply: &Reply) -> bool {
+    use Reply::*;
+    match reply {
+        Refused { .. } | Forbidden { .. } | Garbled | Overloaded | Full | EntityFull => true,
+        NotLeader(_) | Moving | AwaitsWorker => true,
+        // The send that it has joined is still live.
+        Joined => true,
+        Unavailable { .. } | Repeated | SendQueued | View(..) | Admin(_) => false,
     }
 }
 
