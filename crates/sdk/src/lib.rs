@@ -2,6 +2,7 @@
 
 mod allocator;
 mod headroom;
+mod math;
 mod replay;
 pub mod service;
 mod worker;
