@@ -10,6 +10,19 @@ tests:
     promql_expr_test: [{expr: 'count(ALERTS{alertname="KeeperDown",alertstate="firing"})', eval_time: 12m, exp_samples: &fired [{labels: "{}", value: 1}]}]
   - interval: 1m
     input_series:
+      - {series: 'up{instance="k0",job="twinrun"}', values: 1x90}
+      - {series: 'up{instance="k1",job="twinrun"}', values: 1x9 stale}
+      - {series: 'twinrun_keepers{instance="k0"}', values: 2x90}
+    alert_rule_test: [{alertname: KeeperMissing, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="KeeperMissing",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
+      - {series: 'up{instance="k0",job="twinrun"}', values: 1x9 stale}
+      - {series: 'twinrun_keepers{instance="k0"}', values: 1x9 stale}
+    alert_rule_test: [{alertname: KeeperMissing, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="KeeperMissing",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
       - {series: 'twinrun_leaderless_replicas{instance="k0"}', values: 1x9 2x80}
       - {series: 'twinrun_replicas{instance="k0",role="recovering"}', values: 1x90}
     alert_rule_test: [{alertname: ShardWithoutLeader, eval_time: 9m}]
@@ -173,6 +186,7 @@ tests:
   - name: One burst of failures pages nobody
     interval: 1m
     input_series:
+      - {series: 'up{instance="k0",job="twinrun"}', values: 1x90}
       - {series: 'twinrun_http_failed_calls_total{instance="k0"}', values: 0x9 5000x80}
       - {series: 'twinrun_effects_blocked{instance="k0"}', values: 0x9 500 0x80}
     promql_expr_test: [{expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}]

@@ -9,6 +9,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
 
+      # A pod that cannot be placed has no address, so it is no target, and has no `up` to be 0.
+      - alert: KeeperMissing
+        expr: max(twinrun_keepers) > count(up{job="twinrun"}) or absent(up{job="twinrun"})
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Prometheus does not scrape every keeper of the cluster"}
+
       # One burst of failures, as at a failover, leaves the window before this fires.
       - alert: CallsFailing
         expr: sum(rate(twinrun_http_failed_calls_total[2m])) > 0 or sum(rate(twinrun_unavailable_total[2m])) > 0

@@ -17,7 +17,7 @@ use twinrun_proto::activity::{
     Activity, CallResult, HandlerActivity, LATENCY_BOUNDS_US, Latency, STAGES,
 };
 use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus, WaitReason};
-use twinrun_proto::view::View;
+use twinrun_proto::view::{Role, View};
 use twinrun_proto::{Name, NodeId, ShardId};
 
 use crate::response::{self, Response};
@@ -228,6 +228,8 @@ impl Page {
     }
 
     fn directory(&mut self, view: &View) {
+        let keepers = view.with_role(Role::Keeper).count();
+        self.gauge("keepers", "The cluster's keepers, up or down", [(None, keepers as u64)]);
         let quarantined = view.machines_in_quarantine().len();
         self.gauge("quarantined_machines", "In the whole cluster", [(None, quarantined as u64)]);
         let help = "Whether so many machines look guilty that quarantine has stopped";
