@@ -99,6 +99,11 @@ impl Api {
         }
     }
 
+    /// Whether a load balancer would send new connections here.
+    pub(crate) fn is_serving(&self) -> bool {
+        (self.host.passes)(HealthCheck::Serving)
+    }
+
     fn health(&self, check: HealthCheck) -> Result<Response, Problem> {
         let (status, lack) = match check {
             HealthCheck::Ready => ("ready", "has a shard with no leader"),

@@ -1,8 +1,8 @@
 //! Takes one HTTP request from its head to its answer.
 
-use hyper::Method;
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, HeaderValue};
+use hyper::{Method, StatusCode};
 
 use crate::access::Need;
 use crate::api::Api;
@@ -18,6 +18,16 @@ use crate::{Problem, binding, metrics, preconditions};
 enum Answer {
     Whole(Response),
     Streamed(Message),
+}
+
+impl Answer {
+    /// A batch's head leaves before any of its calls has an answer.
+    fn may_say_unavailable(&self) -> bool {
+        match self {
+            Self::Whole(response) => response.status == StatusCode::SERVICE_UNAVAILABLE,
+            Self::Streamed(_) => true,
+        }
+    }
 }
 
 pub(crate) async fn respond(
@@ -61,7 +71,10 @@ pub(crate) async fn respond(
         need.check_after_running(rights())?;
         preconditions::apply_to_read(&head, answer?).map(Answer::Whole)
     };
-    let message = match answered.await.unwrap_or_else(|problem| Answer::Whole(problem.into())) {
+    let answer = answered.await.unwrap_or_else(|problem| Answer::Whole(problem.into()));
+    // A TCP balancer moves no open connection, so its caller would come back here for ever.
+    let should_move = answer.may_say_unavailable() && !api.is_serving();
+    let mut message = match answer {
         Answer::Streamed(message) => message,
         Answer::Whole(mut response) => {
             let mut lease = None;
@@ -73,9 +86,6 @@ pub(crate) async fn respond(
                     Err(NoRoom) => response = Problem::no_room_for_answer(&head.method).into(),
                 }
             }
-            if !is_body_read {
-                response.headers.push((CONNECTION, HeaderValue::from_static("close")));
-            }
             // The refusal of a damaged request does not answer the one that the caller sent.
             if !is_damaged {
                 binding::bind_answer(&head, &mut response);
@@ -83,6 +93,9 @@ pub(crate) async fn respond(
             response.into_message(lease)
         }
     };
+    if should_move || !is_body_read {
+        message.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
     metrics::count_response(&head.method, head.uri.path(), message.status());
     message
 }

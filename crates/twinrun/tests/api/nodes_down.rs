@@ -153,3 +153,28 @@ fn a_stopped_shard_leaves_a_load_balancer_the_keepers_of_the_others() {
         all_answer(&rig, "/healthz/voting", status);
     }
 }
+
+/// A TCP balancer moves no open connection.
+#[test]
+fn only_a_keeper_that_does_not_serve_hangs_up_after_a_503_or_a_batch() {
+    let mut rig = Rig::start(|_| {});
+    rig.order("/v1/handlers/account/withdraw/pause", json!({})).ok();
+    let hangs_up = |rig: &Rig| {
+        let call = rig.invocation("account/alice/withdraw", "key").header("prefer", "wait=1");
+        let put_off = call.send(r#"{"amount": 1}"#);
+        assert_eq!(put_off.status, 503);
+        let batch = rig
+            .agent
+            .post(format!("{}/v1/batch", rig.url()))
+            .header("authorization", format!("Bearer {}", rig.token()))
+            .header("prefer", "wait=1")
+            .send(r#"{"method": "GET", "path": "/v1/entities/account/alice"}"#);
+        [&put_off.headers, batch.unwrap().headers()].map(|it| it.contains_key("connection"))
+    };
+    eventually("it keeps connections", || (hangs_up(&rig) == [false; 2]).then_some(()));
+    for keeper in rig.keepers.split_off(1) {
+        rig.cluster.kill(&keeper).unwrap();
+    }
+    eventually("it fails its check", || (rig.get("/healthz/serving").status == 503).then_some(()));
+    assert_eq!(hangs_up(&rig), [true; 2]);
+}
