@@ -1007,9 +1007,10 @@ components:
               disk_full_in_days: {type: number, description: "At the rate of the last hours, if a keeper's disk has been filling"}
               build: *text
               counters: {type: object, description: "A keeper's own, since its process started", additionalProperties: *count}
-              answers: {type: object, description: How often that process has answered an invocation with each HTTP status, additionalProperties: *count}
+              answers: {type: object, description: "How often that process has answered an invocation with each HTTP status. A Rust client counts as 401 for each connection with an unknown token, and as 403 for each forbidden invocation", additionalProperties: *count}
               disk: {type: string, description: "Why a keeper has not opened its disk, or that its volume has no serial number"}
               effects_answered: {type: object, description: "By service, since the keeper's process started", additionalProperties: *count}
+              effects_failed: {type: object, description: "Attempts that ended with no decision, by service", additionalProperties: *count}
               sync_ms: {type: integer, description: "How long the latest sync of a keeper's log took"}
         last_error:
           description: The latest invocation that failed, was put off or was refused
@@ -1064,7 +1065,11 @@ components:
         request: {type: string, description: What is sent to the service. Lists leave it out}
         settlement:
           type: [object, 'null']
-          properties: {performed: *flag, by: *text, note: *text, at: *time}
+          properties: &settlement {performed: *flag, by: *text, note: *text, at: *time}
+        first_settlement:
+          description: The one that `settlement` replaced when the effect was closed. Lists leave it out
+          type: object
+          properties: *settlement
     Send:
       type: object
       required: [id, from, to, handler, state, reason, since]

@@ -1,7 +1,7 @@
 // Shows effects in doubt and parked sends, and lets an operator settle an effect.
 
 import { call, list } from './api.js';
-import { code, counted, facts, link, note, openDialog, show, table, tag, time } from './elements.js';
+import { code, counted, facts, link, note, openDialog, show, table, tag, time, utc } from './elements.js';
 import { entityLink } from './lookup.js';
 
 const MORE_ROWS = 50;
@@ -50,27 +50,37 @@ export async function pollEffects() {
 
 /** @param {Effect} effect */
 export function settleLink(effect) {
-  const [action, title] = effect.state === 'conflict' ? ['Resolve', 'An effect that contradicts its settlement'] : ['Settle', 'An effect in doubt'];
-  return link(action, () => openDialog(title, call(`effects/${effect.key}`).then(details)));
+  // The effect may have ended since its link was drawn, so only the answer says what it needs.
+  const ended = (/** @type {import('./api.js').Problem} */ problem) => (problem.code === 'not_found' ? [note('It is not open any more, and needs no settlement.')] : Promise.reject(problem));
+  return link(effect.state === 'conflict' ? 'Resolve' : 'Settle', () => openDialog(`An effect through ${effect.service}`, call(`effects/${effect.key}`).then(details, ended)));
 }
 
-/** @param {{note: string}} settlement */
-export const evidenceOf = ({ note }) => (note.trim() ? `, with the evidence “${note}”` : ', with no evidence');
+/** @param {Settlement} settlement */
+const settledAs = ({ performed, by, at, note }) => `settled as ${performed ? 'performed' : 'not performed'} by ${by} at ${utc(at)}, with ${note.trim() ? `the evidence “${note}”` : 'no evidence'}`;
+
+/** An effect's settlements, in order. Only the answer about one effect has the first of two. @param {Effect} effect */
+export function settlementsOf({ first_settlement: first, settlement }) {
+  if (!first || !settlement) return settlement ? settledAs(settlement) : '';
+  const reversal = first.performed === settlement.performed ? '' : '. That reversed the first settlement and ran no handler, so any correction is a commit of its own';
+  return `first ${settledAs(first)}; then ${settledAs(settlement)}${reversal}`;
+}
 
 /** @param {Effect} effect */
-function details({ key, entity, idempotency_key, service, request, issued, state, detail, settlement }) {
+function details(effect) {
+  const { key, entity, idempotency_key, service, request, issued, state, detail } = effect;
   const known = facts([
     ['Key', code(key)],
     ['Entity', code(entity)],
     ['Idempotency key', code(idempotency_key ?? '–')],
     ['Issued', time(issued)],
     [`Request to ${service}`, code(request ?? '–')],
-    ['State', `${state}: ${detail}`],
+    ['State', state === 'settled' ? state : `${state}: ${detail}`],
   ]);
-  if (!settlement) return [known, settlementForm(key, service)];
-  const settled = `${settlement.by} settled it as ${settlement.performed ? 'performed' : 'not performed'} at `;
-  const advice = ". The entity's state is wrong, or may be. Look the request up again, correct the entity with a handler of your own if need be, and then record below what really happened. That closes the conflict, and runs no handler.";
-  return [known, note(settled, time(settlement.at), evidenceOf(settlement), advice), settlementForm(key, service, true)];
+  if (state === 'settled') return [known, tag('p', { className: 'up' }, `Already settled. It was ${settlementsOf(effect)}.`)];
+  if (state === 'pending') return [known, note('It is not in doubt just now, as it is being sent or its answer is being judged.')];
+  if (state !== 'conflict') return [known, settlementForm(key, service)];
+  const advice = "The entity's state is wrong, or may be. Look the request up again, correct the entity with a handler of your own if need be, and then record below what really happened. That closes the conflict, and runs no handler.";
+  return [known, note(`It was ${settlementsOf(effect)}. ${advice}`), settlementForm(key, service, true)];
 }
 
 /** @param {string} key @param {string} service @param {boolean} close */

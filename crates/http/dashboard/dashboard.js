@@ -4,7 +4,7 @@ import { call } from './api.js';
 import { pollEffects, pollSends } from './backlog.js';
 import { pollDivergences } from './divergences.js';
 import { byId, holdStillWhilePressed, input, show, unavailable, utc } from './elements.js';
-import { diagnose, silence } from './health.js';
+import { diagnose, lateness, silence } from './health.js';
 import { lookUp, pollLookup } from './lookup.js';
 import { showCluster, showFindings, showMachines } from './overview.js';
 import { Traffic } from './traffic.js';
@@ -13,20 +13,33 @@ import { Traffic } from './traffic.js';
 
 const WRONG_TOKEN = 'The cluster does not accept this token.';
 
+const STATUS_PAUSE_MS = 1000;
+/** A status takes a second while another keeper is paused. With the pause, the page is marked within 3 s. */
+const STATUS_LATE_MS = 1800;
+
 const traffic = new Traffic();
 /** @type {import('./health.js').Backlog} */
 const backlog = {};
-/** @type {{cluster?: Cluster, at: string}} */
-let last = { at: '' };
+/** @type {{cluster?: Cluster, at: string, findings: Finding[]}} */
+let last = { at: '', findings: [] };
 
 async function pollCluster() {
+  const late = setTimeout(showLateness, STATUS_LATE_MS);
   /** @type {Cluster} */
-  const cluster = await call('cluster');
-  last = { cluster, at: utc(Date.now()) };
+  const cluster = await call('cluster').finally(() => clearTimeout(late));
   traffic.record(cluster);
+  last = { cluster, at: utc(Date.now()), findings: diagnose(cluster, traffic, backlog) };
   byId('main').classList.remove('stale');
   showCluster(cluster, traffic);
-  showFindings(diagnose(cluster, traffic, backlog));
+  showFindings(last.findings);
+}
+
+/** Good news is withdrawn. An outage stays first, as it may be why the status is late. */
+function showLateness() {
+  const { cluster, at, findings } = last;
+  if (!cluster || byId('main').classList.contains('stale')) return;
+  byId('main').classList.add('stale');
+  showFindings([...findings.filter(({ level }) => level === 'stopped'), lateness(cluster, at)]);
 }
 
 /** @param {Problem} problem */
@@ -52,7 +65,7 @@ function start() {
   byId('main').hidden = byId('sign-out').hidden = false;
   /** @param {string} id @param {() => Promise<unknown>} poll */
   const panel = (id, poll) => every(3000, poll, (problem) => show(id, problem.message, () => unavailable(problem)));
-  every(1000, pollCluster, showSilence);
+  every(STATUS_PAUSE_MS, pollCluster, showSilence);
   panel('divergences', pollDivergences);
   panel('effects', async () => Object.assign(backlog, await pollEffects()));
   panel('found-at', pollLookup);

@@ -1,7 +1,7 @@
 // Says whether payments are going through and, if they are not, why and what to do.
 
 import { counted, joined, plural, whole } from './elements.js';
-import { ERRORS, WINDOW_MS, endingsIn, errorsIn, sum } from './traffic.js';
+import { BAD_KEYS, DECIDED, ERRORS, WINDOW_MS, allErrors, endingsIn, errorsIn, otherFailures, sum, total } from './traffic.js';
 
 const DIRECTORY = 65535;
 const RECENT_MS = 10_000;
@@ -16,15 +16,16 @@ const SLOW_SYNC_MS = 200;
 const LEVELS = ['stopped', 'impaired', 'well', 'idle', 'risk'];
 const STOPPED = 'Payments are not going through.';
 
-/** The statuses with which a handler's own decision reaches a caller: a commit, a decline, a bounce and a cancelled key. */
-const DECIDED = ['200', '409', '424', '410'];
-/** What other statuses mean. @type {Record<string, string>} */
+/** The leaders' counters of calls that failed by their callers' own fault. */
+const MISTAKES = { ...BAD_KEYS, refused: ERRORS.refused };
+/** What the statuses of failed requests mean. @type {Record<string, string>} */
 const FAILURES = {
   202: 'A send of theirs had not arrived when they stopped waiting.',
   400: 'Their input is bad.',
   401: 'Their token is missing or wrong.',
   403: 'Their token lacks the invoke scope.',
   404: 'They name a type or a handler that the active build lacks.',
+  410: 'Their key was cancelled, or their entity was deleted.',
   422: 'They use one idempotency key for different requests.',
   429: 'The cluster is overloaded.',
   503: 'They stopped waiting, or were put off.',
@@ -52,7 +53,7 @@ export const WAIT_REASONS = {
 export function diagnose(cluster, traffic, backlog) {
   const failures = worse(errors(cluster, traffic), failedCallers(traffic, backlog));
   const refusals = [...refusedEffects(traffic), ...bounces(traffic)];
-  const silences = silentServices(cluster, traffic);
+  const outages = [...failingServices(cluster, traffic), ...silentServices(cluster, traffic)];
   const troubles = [
     ...leaderlessShards(cluster),
     ...missingWorkers(cluster),
@@ -60,7 +61,7 @@ export function diagnose(cluster, traffic, backlog) {
     ...refusals,
     ...stuckEffects(cluster),
     ...stall(cluster, traffic),
-    ...silences,
+    ...outages,
     ...mistakenCallers(traffic),
     ...unfinished(backlog),
     ...pausedHandlers(backlog),
@@ -69,7 +70,7 @@ export function diagnose(cluster, traffic, backlog) {
     ...quarantines(cluster),
     ...warnings(cluster),
   ];
-  const isWell = failures.length + refusals.length + silences.length === 0 && troubles.every(({ level }) => level !== 'stopped');
+  const isWell = failures.length + refusals.length + outages.length === 0 && troubles.every(({ level }) => level !== 'stopped');
   return [...(isWell ? [flow(traffic)] : []), ...troubles].sort((a, b) => LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level));
 }
 
@@ -86,13 +87,19 @@ export const dataShards = ({ shards }) => shards.filter(({ shard }) => shard !==
 /** A quiet cluster is judged by its whole last minute, so that rare requests that all fail still show.
  * @param {Traffic} traffic */
 function lately(traffic) {
-  const ms = endingsIn(traffic.counts(RECENT_MS)) + sum(Object.values(traffic.answers(RECENT_MS))) > 0 ? RECENT_MS : WINDOW_MS;
-  const seconds = Math.round(Math.min(ms, sum(traffic.within(ms).map((sample) => sample.ms))) / 1000);
+  const [recentCounts, recentAnswers] = [traffic.counts(RECENT_MS), traffic.answers(RECENT_MS)];
+  const ms = endingsIn(recentCounts) + sum(Object.values(recentAnswers)) + total(allErrors(recentCounts, recentAnswers)) > 0 ? RECENT_MS : WINDOW_MS;
   const [counts, answers] = [traffic.counts(ms), traffic.answers(ms)];
   // Rust clients do not use HTTP, so only leaders see their calls.
   const atLeaders = sum(traffic.within(ms).map((sample) => sample.calls)) - sum(['failed', 'rejected'].map((name) => counts[name] ?? 0));
   const decided = Math.max(Math.min(atLeaders, (counts.committed ?? 0) + (counts.declined ?? 0)), sum(DECIDED.map((status) => answers[status] ?? 0)));
-  return { counts, answers, decided, period: `in the last ${seconds > 1 ? `${seconds} seconds` : 'second'}` };
+  return { counts, answers, decided, period: periodOf(traffic, ms) };
+}
+
+/** The page may not have been open for that long. @param {Traffic} traffic @param {number} ms */
+function periodOf(traffic, ms) {
+  const seconds = Math.round(Math.min(ms, sum(traffic.within(ms).map((sample) => sample.ms))) / 1000);
+  return `in the last ${seconds > 1 ? `${seconds} seconds` : 'second'}`;
 }
 
 /** @param {Traffic} traffic @returns {Finding} */
@@ -144,33 +151,35 @@ function errors({ last_error: last }, traffic) {
   return [isOutage ? { level: 'stopped', title: STOPPED, ...words } : { level: 'impaired', title: 'Some payments are failing.', ...words }];
 }
 
-/** The statuses of failed requests with their counts, the commonest first. @param {Counts} answers */
-const failuresIn = (answers) => Object.entries(answers).filter(([status, count]) => count > 0 && !DECIDED.includes(status)).sort(([, a], [, b]) => b - a);
-
-/** Whether the fault is in the request, such as its token. @param {[string, number]} failure */
-const isMistake = ([status]) => status.startsWith('4') && status !== '429';
+/** The kinds of requests that failed, the commonest first. In a mistake the fault is the request's own, such as its token.
+ * @param {Counts} counts @param {Counts} answers */
+function failuresIn(counts, answers) {
+  const ofLeaders = Object.entries(MISTAKES).map(([name, { status, advice }]) => ({ status, count: counts[name] ?? 0, cause: advice, isMistake: true }));
+  const others = otherFailures(MISTAKES, counts, answers).map(([status, count]) => ({ status, count, cause: FAILURES[status] ?? '', isMistake: status.startsWith('4') && status !== '429' }));
+  return [...ofLeaders, ...others].filter(({ count }) => count > 0).sort((a, b) => b.count - a.count);
+}
 
 /** One caller can repeat a mistake any number of times, so that is no outage while others are served.
  * @param {Traffic} traffic @returns {Finding[]} */
 function mistakenCallers(traffic) {
-  const { answers, decided, period } = lately(traffic);
-  const mistakes = failuresIn(answers).filter(isMistake);
+  const { counts, answers, decided, period } = lately(traffic);
+  const mistakes = failuresIn(counts, answers).filter(({ isMistake }) => isMistake);
   if (decided === 0 || mistakes.length === 0) return [];
-  const [[[status]], count] = [mistakes, sum(mistakes.map(([, count]) => count))];
-  const text = `Keepers turned away ${plural(count, 'request')} ${period}, most with ${status}, and served ${whole(decided)}. ${FAILURES[status] ?? ''}`;
+  const [[{ status, cause }], count] = [mistakes, total(mistakes)];
+  const text = `Keepers turned away ${plural(count, 'request')} ${period}, most with ${status}, and served ${whole(decided)}. ${cause}`;
   return [{ level: count > decided ? 'impaired' : 'risk', title: 'Some callers are turned away.', text }];
 }
 
-/** Judges by the answers that HTTP callers got. @param {Traffic} traffic @param {Backlog} backlog @returns {Finding[]} */
+/** Judges by the answers that callers got. @param {Traffic} traffic @param {Backlog} backlog @returns {Finding[]} */
 function failedCallers(traffic, { paused = [] }) {
-  const { answers, decided, period } = lately(traffic);
-  const failures = failuresIn(answers).filter((failure) => decided === 0 || !isMistake(failure));
-  const failed = sum(failures.map(([, count]) => count));
+  const { counts, answers, decided, period } = lately(traffic);
+  const failures = failuresIn(counts, answers).filter(({ isMistake }) => decided === 0 || !isMistake);
+  const failed = total(failures);
   const all = failed + decided;
   if (!(failed / all >= NOTABLE_ERRORS)) return [];
-  const [[status]] = failures;
-  const cause = status === '503' && paused.length > 0 ? `${joined(paused)} ${paused.length > 1 ? 'are' : 'is'} paused.` : (FAILURES[status] ?? '');
-  const text = `${whole(failed)} of ${plural(all, 'request')} failed ${period}, most with ${status}. ${cause}`;
+  const [{ status, cause, isMistake }] = failures;
+  const why = status === '503' && !isMistake && paused.length > 0 ? `${joined(paused)} ${paused.length > 1 ? 'are' : 'is'} paused.` : cause;
+  const text = `${whole(failed)} of ${plural(all, 'request')} failed ${period}, most with ${status}. ${why}`;
   if (failed < OUTAGE_ERRORS || failed / all <= MOST) return [{ level: 'impaired', title: 'Some payments are failing.', text }];
   return [{ level: 'stopped', title: failed === all ? STOPPED : 'Most payments are not going through.', text }];
 }
@@ -190,6 +199,22 @@ function bounces(traffic) {
   if (!(share >= NOTABLE_ERRORS)) return [];
   const text = `${plural(bounced, 'send')} bounced ${period}, beside ${plural(committed, 'commit')}, refunds included. Look up a payment's key for the receiver's reason.`;
   return [share > MOST && bounced >= OUTAGE_ERRORS ? { level: 'stopped', title: 'Payments are bouncing.', text } : { level: 'impaired', title: 'Some payments are bouncing.', text }];
+}
+
+/** A failed attempt can leave its payout in doubt, and its caller has long had a commit.
+ * @param {Cluster} cluster @param {Traffic} traffic @returns {Finding[]} */
+function failingServices({ effects }, traffic) {
+  const services = new Set(traffic.samples.flatMap((sample) => Object.keys(sample.effectsFailed)));
+  return [...services].filter((service) => !effects[service]?.waiting.paused).flatMap((service) => {
+    // A service with few payouts is judged by all that has followed its last decision.
+    const decidedAt = traffic.samples.findLast((sample) => sample.effectsAnswered[service])?.at ?? -Infinity;
+    const ms = Math.min(Math.max(performance.now() - decidedAt, RECENT_MS), WINDOW_MS);
+    const { answered, failed } = traffic.attempts(service, ms);
+    if (!(failed / (failed + answered) > MOST)) return [];
+    const text = `${whole(failed)} of ${plural(failed + answered, 'attempt')} failed ${periodOf(traffic, ms)}. Check the service.`;
+    const advice = `Until it works, run \`twinrun service pause ${service}\`, as a failed attempt can leave its payment in doubt.`;
+    return [failed < OUTAGE_ERRORS ? { level: 'impaired', title: `Some payments through ${service} have failed.`, text } : { level: 'stopped', title: `Payments through ${service} are failing.`, text: `${text} ${advice}` }];
+  });
 }
 
 /** No effect fails until its timeout has passed. @param {Cluster} cluster @param {Traffic} traffic @returns {Finding[]} */
@@ -288,6 +313,9 @@ function warnings(cluster) {
   const isExplained = (/** @type {string} */ text) => text.endsWith('no leader') && leaderlessShards(cluster).length > 0;
   return cluster.warnings.filter((text) => !isExplained(text)).map((text) => ({ level: 'risk', text: `Warning: ${text}.` }));
 }
+
+/** The finding for when the next status is late, but may still come. @param {Cluster} cluster @param {string} since @returns {Finding} */
+export const lateness = ({ served_by }, since) => ({ level: 'impaired', title: 'This page is out of date.', text: `All below is what ${served_by} said at ${since}, and its next status is late.` });
 
 /** The finding for when there is no status. `cluster` is the last one.
  * @param {Error} error @param {Cluster | undefined} cluster @param {string} since

@@ -1,7 +1,7 @@
 // Looks up an entity, its history, and one of its idempotency keys with its effects.
 
 import { call, list } from './api.js';
-import { evidenceOf, settleLink } from './backlog.js';
+import { settleLink, settlementsOf } from './backlog.js';
 import { byId, code, facts, input, joined, link, note, show, table, tag, time, unavailable, utc, whole } from './elements.js';
 
 const HISTORY_ROWS = 10;
@@ -83,21 +83,36 @@ async function sequel(path, entity, key, version) {
 
 /** A payment's key is its payer's. The payee has only commits that name it, and may have a key of its own by that name.
  * @param {string} path @param {string} entity @param {string} key */
-async function searchOthers(path, entity, key) {
+async function searchKey(path, entity, key) {
   const { searched, hasMore, isCut } = await searchHistory(path, {});
-  const reach = hasMore ? `Its latest ${whole(searched.length)} commits have` : isCut ? 'What is still kept of its history has' : 'Its history has';
-  return { found: searched.filter((it) => it.idempotency_key === key && it.origin !== entity), reach };
+  const isErased = searched.some((it) => it.deleted);
+  const kept = isErased ? 'Its history was erased when it was deleted, and what has come since has' : isCut ? 'What is still kept of its history has' : 'Its history has';
+  const underKey = searched.filter((it) => it.idempotency_key === key);
+  return {
+    own: underKey.filter((it) => it.origin === entity).reverse(),
+    found: underKey.filter((it) => it.origin !== entity),
+    isWhole: !hasMore && !isCut && !isErased,
+    reach: hasMore ? `Its latest ${whole(searched.length)} commits have` : kept,
+  };
 }
 
-/** @param {Awaited<ReturnType<typeof searchOthers>>} others @param {string} key */
+/** @typedef {Awaited<ReturnType<typeof searchKey>>} Search */
+
+/** @param {Search} search @param {string} key */
 function fromOthers({ found, reach }, key) {
   if (found.length === 0) return note(`${reach} nothing under that key from another entity. Look a payment up at its payer.`);
   const origins = [...new Set(found.flatMap((it) => it.origin ?? []))].flatMap((it) => [' ', entityLink(it, key)]);
   return tag('div', { id: 'from-others' }, tag('p', {}, "Another entity's invocation with this key has committed here:", ...origins), commitTable(found));
 }
 
-/** @param {string} path @param {string} entity @param {string} key @param {ReturnType<typeof searchOthers>} others */
-async function invocation(path, entity, key, others) {
+/** An expired key has no reply any more, but its commits may still be in the history. @param {Search} search */
+function expired({ own, reach }) {
+  if (own.length === 0) return note(`This key has expired, and never runs from now on. ${reach} no commit of its own under it.`);
+  return tag('div', { id: 'expired' }, tag('p', {}, 'This key has expired, so its reply is gone. It has committed, and the history has these commits under it:'), commitTable(own));
+}
+
+/** @param {string} path @param {string} entity @param {string} key @param {Promise<Search>} search */
+async function invocation(path, entity, key, search) {
   /** @param {Committed} commit */
   const withSequel = (commit) => {
     const later = sequel(path, entity, key, commit.version).then((content) => tag('div', { id: 'sequel' }, ...content));
@@ -107,8 +122,11 @@ async function invocation(path, entity, key, others) {
     return withSequel(await call(`${path}/invocations/${encodeURIComponent(key)}`));
   } catch (thrown) {
     const { code: ending, message, document } = /** @type {import('./api.js').Problem} */ (thrown);
-    // The API's message says that a call may still arrive, which would read as if the credit had not.
-    if (ending === 'not_found' && (await others.then(({ found }) => found.length > 0, () => false))) return note('This entity has not been called under that key itself.');
+    // The API's message says that a call may still arrive, which would read as if a credit had not.
+    const mayHaveCredit = () => search.then(({ found, isWhole }) => found.length > 0 || !isWhole, () => true);
+    if (ending === 'not_found' && (await mayHaveCredit())) return note('This entity has not been called under that key itself.');
+    if (ending === 'key_expired') return expired(await search);
+    if (ending === 'reply_erased') return facts([['Outcome', message]]);
     if (ending === 'bounced') return withSequel(/** @type {Committed & typeof document} */ (document));
     if (!['declined', 'diverged', 'handler_failed', 'cancelled'].includes(ending)) throw thrown;
     return facts([['Outcome', `${ending}: ${message}`], ['Effects', document.effects?.length ? code(document.effects.join(', ')) : 'none']]);
@@ -120,16 +138,16 @@ async function effects(entity, key) {
   /** @type {Listed<Effect>[]} */
   const lists = await Promise.all(EFFECT_STATES.map((state) => list('effects', state, EFFECTS_SEARCHED)));
   const all = lists.flatMap((it) => it.items);
-  const own = all.filter((it) => it.entity === entity && it.idempotency_key === key);
+  const inFull = (/** @type {Effect[]} */ listed) => Promise.all(listed.map(async (it) => (it.settlement ? call(`effects/${it.key}`) : it)));
+  const own = await inFull(all.filter((it) => it.entity === entity && it.idempotency_key === key));
   // An effect has no key if a timer, a send or a callee issued it, and that can be on any entity.
   const keyless = all.filter((it) => it.idempotency_key === null);
-  const near = keyless.filter((it) => it.entity === entity);
+  const near = await inFull(keyless.filter((it) => it.entity === entity));
   const far = keyless.filter((it) => it.entity !== entity && it.state !== 'settled').length;
   /** @param {Effect} effect */
   const row = (effect) => {
-    const { service, state, detail, settlement } = effect;
-    const settled = settlement && `settled as ${settlement.performed ? 'performed' : 'not performed'} by ${settlement.by} at ${utc(settlement.at)}${evidenceOf(settlement)}`;
-    const outcome = [state === 'settled' ? '' : `${state}: ${detail}`, settled].filter(Boolean).join('; ');
+    const { service, state, detail } = effect;
+    const outcome = [state === 'settled' ? '' : `${state}: ${detail}`, settlementsOf(effect)].filter(Boolean).join('; ');
     return [service, code(effect.key), tag('span', { className: 'text' }, outcome), ['pending', 'settled'].includes(state) ? '' : settleLink(effect)];
   };
   const rest = lists.some((it) => it.hasMore)
@@ -166,17 +184,17 @@ async function history(path, newer = [], cursor = '') {
 /** Each part is drawn when its own answer comes. @param {string} title @param {Promise<Content>} content */
 function part(title, content) {
   const body = tag('div', {}, note('Loading…'));
-  content.catch((problem) => (['not_found', 'unknown_type'].includes(problem.code) ? note(`${problem.message}.`) : unavailable(problem))).then((it) => body.replaceChildren(it));
+  content.catch((problem) => (['not_found', 'unknown_type', 'entity_deleted'].includes(problem.code) ? note(`${problem.message}.`) : unavailable(problem))).then((it) => body.replaceChildren(it));
   return [tag('h3', {}, title), body];
 }
 
 /** @param {string} path @param {string} entity @param {string} key */
 function aboutKey(path, entity, key) {
-  const others = searchOthers(path, entity, key);
+  const search = searchKey(path, entity, key);
   return [
-    ...part('Invocation', invocation(path, entity, key, others)),
+    ...part('Invocation', invocation(path, entity, key, search)),
     ...part('Its effects', effects(entity, key)),
-    ...part('From other entities', others.then((it) => fromOthers(it, key))),
+    ...part('From other entities', search.then((it) => fromOthers(it, key))),
   ];
 }
 

@@ -5,7 +5,7 @@ import { showEvidence } from './divergences.js';
 import { byId, code, link, note, plural, show, table, tag, time, whole } from './elements.js';
 import { WAIT_REASONS, dataShards } from './health.js';
 import { entityLink } from './lookup.js';
-import { ERRORS, WINDOW_MS, errorsIn } from './traffic.js';
+import { WINDOW_MS, allErrors, total } from './traffic.js';
 
 const SHARD_ROWS = 8;
 
@@ -35,18 +35,19 @@ export function showCluster(cluster, traffic) {
 
 /** @param {import('./traffic.js').Traffic} traffic @param {Cluster['last_error']} last */
 function showTraffic(traffic, last) {
-  const points = traffic.samples.map(({ at, ms, counts, p50, p99 }) => {
+  const points = traffic.samples.map(({ at, ms, counts, answers, p50, p99 }) => {
     const rate = (count = 0) => (count * 1000) / ms;
-    return { at, p50, p99, committed: rate(counts.committed), declined: rate(counts.declined), errors: rate(errorsIn(counts)) };
+    return { at, p50, p99, committed: rate(counts.committed), declined: rate(counts.declined), errors: rate(total(allErrors(counts, answers))) };
   });
   byId('rate').replaceChildren(chart(points, ['committed', 'declined', 'errors']));
   byId('latency').replaceChildren(chart(points, ['p50', 'p99']));
 
   const [latest, minute] = [points.at(-1), traffic.counts(WINDOW_MS)];
+  const errors = allErrors(minute, traffic.answers(WINDOW_MS));
   const figures = [
     ['Commits a second', latest ? whole(latest.committed) : '–'],
     ['p99, ms', latest?.p99?.toFixed(1) ?? '–'],
-    ['Errors, 1 min', whole(errorsIn(minute))],
+    ['Errors, 1 min', whole(total(errors))],
     ['Bounces, 1 min', whole(minute.bounced ?? 0)],
     ['Divergences, 1 min', whole(minute.divergences ?? 0)],
     ['Retries, 1 min', whole(minute.retries ?? 0)],
@@ -54,10 +55,10 @@ function showTraffic(traffic, last) {
   ];
   show('figures', figures, (all) => all.map(([name, value]) => tag('div', {}, tag('dt', {}, name), tag('dd', {}, value))));
 
-  const rows = Object.entries(ERRORS).map(([name, { kind, status }]) => [kind, status, whole(minute[name] ?? 0)]);
+  const rows = errors.filter(({ count }) => count > 0).map(({ kind, status, count }) => [kind, status, whole(count)]);
   show('errors', [rows, last], () => [
     table(['Kind', 'Status', 'Count'], rows),
-    note('Leaders count these, so a request that finds no leader or stops waiting is not among them. The first line counts those too.'),
+    note("Each try counts. A Rust client's call that finds no leader or stops waiting is not among these."),
     ...(last ? [note('The latest message, from ', code(last.handler), ' at ', time(last.at), `: ${last.message}`)] : []),
   ]);
 }

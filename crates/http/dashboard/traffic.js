@@ -13,6 +13,16 @@ export const ERRORS = {
   refused: { status: '400 or 404', kind: 'Bad input or no such handler', advice: 'Check that the callers and the active build agree.' },
 };
 
+/** The counters of calls that leaders turned away for their idempotency keys. */
+export const BAD_KEYS = {
+  undated_keys: { status: '400', kind: 'An undated key', advice: 'Their keys have no date, and this cluster takes only dated ones.' },
+  early_keys: { status: '503', kind: 'A key from the future', advice: "Their keys are dated in the future. Check the callers' clocks." },
+  expired_keys: { status: '410', kind: 'An expired key', advice: "Their keys have expired. Check the callers' clocks, and `twinrun retention`." },
+};
+
+/** The statuses with which a handler's own decision reaches a caller: a commit, a decline and a bounce. */
+export const DECIDED = ['200', '409', '424'];
+
 /** @param {number[]} numbers */
 export const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 
@@ -21,6 +31,32 @@ export const errorsIn = (counts) => sum(Object.keys(ERRORS).map((name) => counts
 
 /** @param {Counts} counts */
 export const endingsIn = (counts) => errorsIn(counts) + (counts.committed ?? 0) + (counts.declined ?? 0);
+
+/** By status, the failed answers that these counters do not account for. A leader counts an HTTP call too.
+ * @param {Record<string, {status: string}>} counters @param {Counts} counts @param {Counts} answers
+ * @returns {[string, number][]} */
+export function otherFailures(counters, counts, answers) {
+  const rest = { ...answers };
+  for (const [name, { status }] of Object.entries(counters)) {
+    let count = counts[name] ?? 0;
+    for (const each of status.split(' or ').filter((it) => rest[it])) {
+      const taken = Math.min(count, rest[each]);
+      [count, rest[each]] = [count - taken, rest[each] - taken];
+    }
+  }
+  return Object.entries(rest).filter(([status, count]) => count > 0 && !DECIDED.includes(status));
+}
+
+/** Every request that did not go through, counted once. @param {Counts} counts @param {Counts} answers */
+export function allErrors(counts, answers) {
+  const counters = { ...ERRORS, ...BAD_KEYS };
+  const ofLeaders = Object.entries(counters).map(([name, { kind, status }]) => ({ kind, status, count: counts[name] ?? 0 }));
+  const others = otherFailures(counters, counts, answers).map(([status, count]) => ({ kind: 'Other answers', status, count }));
+  return [...ofLeaders, ...others];
+}
+
+/** @param {{count: number}[]} errors */
+export const total = (errors) => sum(errors.map(({ count }) => count));
 
 /** @param {Counts[]} all @returns {Counts} */
 function add(all) {
@@ -72,7 +108,7 @@ export class Traffic {
     const [p50, p99] = [0.5, 0.99].map((share) => quantileMs(share, latencies, bounds_us));
     const counts = add(growths.map((it) => it ?? {}));
     const earlier = new Map(previous.cluster.nodes.map((node) => [node.name, node]));
-    /** @param {'answers' | 'effects_answered'} name */
+    /** @param {'answers' | 'effects_answered' | 'effects_failed'} name */
     const grown = (name) => add(cluster.nodes.map((node) => growth(earlier.get(node.name)?.[name], node[name]) ?? {}));
     this.samples.push({
       at,
@@ -81,6 +117,7 @@ export class Traffic {
       answers: grown('answers'),
       calls: sum(latencies),
       effectsAnswered: grown('effects_answered'),
+      effectsFailed: grown('effects_failed'),
       effects: cluster.effects,
       open: sum(cluster.shards.map((shard) => shard.open)),
       p50,
@@ -96,6 +133,12 @@ export class Traffic {
   /** @param {number} ms */
   counts(ms) {
     return add(this.within(ms).map((sample) => sample.counts));
+  }
+
+  /** How many attempts at one service's effects got its decision, and how many failed. @param {string} service @param {number} ms */
+  attempts(service, ms) {
+    const count = (/** @type {'effectsAnswered' | 'effectsFailed'} */ name) => sum(this.within(ms).map((sample) => sample[name][service] ?? 0));
+    return { answered: count('effectsAnswered'), failed: count('effectsFailed') };
   }
 
   /** @param {number} ms */

@@ -11,6 +11,7 @@ interface Member {
   counters?: Counts;
   answers?: Counts;
   effects_answered?: Counts;
+  effects_failed?: Counts;
   sync_ms?: number;
 }
 
@@ -27,6 +28,13 @@ interface Cluster {
   warnings: string[];
 }
 
+interface Settlement {
+  performed: boolean;
+  by: string;
+  note: string;
+  at: string;
+}
+
 interface Effect {
   key: string;
   entity: string;
@@ -36,7 +44,8 @@ interface Effect {
   issued: string;
   detail: string;
   request?: string;
-  settlement: { performed: boolean; by: string; note: string; at: string } | null;
+  settlement: Settlement | null;
+  first_settlement?: Settlement;
 }
 
 interface ParkedSend {
@@ -63,6 +72,7 @@ interface Commit {
   origin: string | null;
   idempotency_key: string | null;
   events: unknown[];
+  deleted?: boolean;
 }
 
 interface Difference {
@@ -107,12 +117,13 @@ interface Sample {
   at: number;
   ms: number;
   counts: Counts;
-  /** The HTTP answers to invocations, by status. */
+  /** The keepers' answers to invocations, by HTTP status. */
   answers: Counts;
   /** How many clients' calls ended, over HTTP or not. */
   calls: number;
-  /** By service, how many effects got an answer, and what was still open at the end. */
+  /** By service, how many attempts at effects got a decision, how many failed, and what was still open at the end. */
   effectsAnswered: Counts;
+  effectsFailed: Counts;
   effects: Cluster['effects'];
   open: number;
   p50?: number;

@@ -33,6 +33,7 @@ mod own_address;
 mod poller;
 mod ports;
 pub mod provision;
+mod refused_callers;
 pub mod register;
 mod reload;
 pub mod resolver;

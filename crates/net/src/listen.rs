@@ -93,6 +93,9 @@ async fn greet(node: &Node, socket: TcpStream) -> anyhow::Result<Connection> {
         Ok(caller) => check_history(node, &caller.0, &caller.1).await.map(|()| caller),
         refused => refused,
     };
+    if admitted.as_ref().is_err_and(|why| why == hello::UNKNOWN_TOKEN) {
+        node.refused_callers().note_unknown_token();
+    }
     let welcome: Welcome = admitted.as_ref().map(drop).map_err(String::clone);
     hello::write(&mut stream, ours, &welcome).await?;
     let (hello, evidence, version) = admitted.map_err(|why| anyhow!(why))?;

@@ -28,6 +28,7 @@ use crate::config::{Config, KEEPER_PORT, WORKER_PORT, split_address};
 use crate::dial_turns::DialTurns;
 use crate::identity::role_name;
 use crate::ports::reserve;
+use crate::refused_callers::RefusedCallers;
 use crate::reload::{Files, FilesInForce};
 use crate::{Clock, Identity, Rights, TokenDigest, files, own_address};
 
@@ -93,6 +94,7 @@ struct Shared {
     archive_reader: OnceLock<ArchiveReader>,
     archive_marker: OnceLock<ArchiveMarker>,
     http_answers: OnceLock<fn() -> BTreeMap<u16, u64>>,
+    refused_callers: RefusedCallers,
     disk_caveat: OnceLock<&'static str>,
     lost_spans: AtomicU64,
     shuns_workers: AtomicBool,
@@ -200,6 +202,7 @@ impl Node {
             archive_reader: OnceLock::new(),
             archive_marker: OnceLock::new(),
             http_answers: OnceLock::new(),
+            refused_callers: RefusedCallers::default(),
             disk_caveat: OnceLock::new(),
             lost_spans: AtomicU64::new(0),
             shuns_workers: AtomicBool::new(false),
@@ -332,6 +335,10 @@ impl Node {
     /// A keeper sets this to what counts its HTTP port's answers to invocations, by status.
     pub fn http_answers(&self) -> &OnceLock<fn() -> BTreeMap<u16, u64>> {
         &self.0.http_answers
+    }
+
+    pub fn refused_callers(&self) -> &RefusedCallers {
+        &self.0.refused_callers
     }
 
     /// A keeper sets this if an operator should know something about its disk.

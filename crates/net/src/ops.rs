@@ -54,7 +54,7 @@ async fn answer(node: &Node, ask: NodeAsk) -> AdminAnswer {
             }
         }
         NodeAsk::HttpAnswers => match node.http_answers().get() {
-            Some(count) => AdminAnswer::HttpAnswers(count()),
+            Some(count) => AdminAnswer::HttpAnswers(node.refused_callers().add_to(count())),
             None => refuse("serves no HTTP"),
         },
         NodeAsk::DiskCaveat => {

@@ -38,6 +38,8 @@ pub struct Activity {
     pub by_shard: BTreeMap<ShardId, u64>,
     /// How many effects each service has performed, accepted or refused since the process started.
     pub effects_answered: BTreeMap<Name, u64>,
+    /// How many attempts at each service's effects have ended with no decision since then.
+    pub effects_failed: BTreeMap<Name, u64>,
     pub last_error: Option<LastError>,
     /// By [`EncodedRequest::kind`], since the process started.
     pub by_handler: BTreeMap<Seal, HandlerActivity>,
@@ -215,6 +217,10 @@ impl Meter {
 
     pub fn record_answered_effect(&mut self, service: Name) {
         *self.activity.effects_answered.entry(service).or_default() += 1;
+    }
+
+    pub fn record_failed_effect(&mut self, service: Name) {
+        *self.activity.effects_failed.entry(service).or_default() += 1;
     }
 
     pub fn record_error(&mut self, at: Timestamp, request: &EncodedRequest, message: &str) {

@@ -168,7 +168,8 @@ pub enum AdminAnswer {
     Parts(Vec<AdminAnswer>),
     Faults(Vec<FiredFault>),
     Catalog(Catalog),
-    /// How often a keeper's process has answered an invocation with each HTTP status.
+    /// How often a keeper's process has answered an invocation with each HTTP status. A Rust client
+    /// counts as 401 for each link with an unknown token, and as 403 for each forbidden invocation.
     HttpAnswers(std::collections::BTreeMap<u16, u64>),
     Divergences(Vec<Divergence>),
     Divergence(Box<Divergence>),
@@ -222,6 +223,7 @@ pub enum AdminAnswer {
     /// The cluster's archive has answered, and a span is missing or damaged there, as this text says.
     LostSpan(String),
     Erasable(crate::Sealed<commits::Erasable>),
+    FirstSettlement(Option<Settlement>),
 }
 
 /// A page may be short, or even empty, and still have a next.
@@ -421,6 +423,12 @@ pub struct Counters {
     pub unavailable: u64,
     /// Invocations with an unknown handler, or with input that the handler does not accept.
     pub refused: u64,
+    /// Calls that were turned away because their key has no date,
+    pub undated_keys: u64,
+    /// a date that has yet to come,
+    pub early_keys: u64,
+    /// or one that is too long ago.
+    pub expired_keys: u64,
     pub reads: u64,
     /// Attempts at effects that their service performed or accepted,
     pub effects_taken: u64,

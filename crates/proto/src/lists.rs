@@ -29,6 +29,8 @@ pub enum ListAsk {
         limit: u32,
     },
     Effect(EffectKey),
+    /// The settlement of this effect that a later one has replaced, if any.
+    FirstSettlement(EffectKey),
 }
 
 /// The answer to the question with this [seal](ListAsk::seal).
@@ -55,6 +57,7 @@ impl ListAsk {
     pub fn shows_commits(&self) -> bool {
         match self {
             Self::Effect(_) => true,
+            Self::FirstSettlement(_) => false,
             Self::Page { list: List::Effects(_) | List::ParkedSends | List::Timers, .. } => true,
             Self::Page { list: List::Interventions | List::Audit(_) | List::Loans, .. } => false,
         }

@@ -96,6 +96,9 @@ impl Version {
     /// The row of a key names the handler that used it.
     pub const HANDLERS_OF_KEYS: Self = Self::RELEASE_0_6;
 
+    /// An effect that is closed by hand keeps its first settlement.
+    pub const FIRST_SETTLEMENTS: Self = Self::RELEASE_0_7;
+
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;
     /// Replicas check the order of the sends between two entities.

@@ -131,7 +131,8 @@ fn scope_needed(ask: &Ask) -> Scope {
                     ListAsk::Page { list: List::Loans, .. } => Scope::Admin,
                     ListAsk::Page { list: List::Effects(_) | List::ParkedSends, .. }
                     | ListAsk::Page { list: List::Interventions | List::Timers, .. }
-                    | ListAsk::Effect(_) => Scope::Read,
+                    | ListAsk::Effect(_)
+                    | ListAsk::FirstSettlement(_) => Scope::Read,
                 }
             }
             AdminAsk::Export(..) | AdminAsk::Shard(_, ShardAsk::CatchUp) => Scope::Feed,

@@ -49,6 +49,11 @@ impl ListQuestion {
                 let found = tables.get(&key)?.map(|row| self.describe_effect(row));
                 return Ok(found.map_or_else(no_such_effect, AdminAnswer::Effect));
             }
+            ListAsk::FirstSettlement(key) => {
+                let first = |row: EffectRow| row.first_settlement().cloned();
+                let found = tables.get(&key)?.map(first);
+                return Ok(found.map_or_else(no_such_effect, AdminAnswer::FirstSettlement));
+            }
         };
         let through = self.through.as_ref().filter(|it| **it > seen);
         let (rows, item_bytes, has_more) = Default::default();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, join3};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
-use twinrun_proto::activity::{HOT_WINDOW, LATENCY_BOUNDS_US, LastError, Latency};
+use twinrun_proto::activity::{Activity, HOT_WINDOW, LATENCY_BOUNDS_US, LastError, Latency};
 use twinrun_proto::admin::{
     AdminAnswer, AdminAsk, Counters, Health, LaneStatus, NodeAsk, ReplicaRole,
 };
@@ -75,6 +75,9 @@ pub struct NodeReport {
     /// How many of a keeper's effects each service has answered since its process started.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub effects_answered: Option<BTreeMap<Name, u64>>,
+    /// How many attempts at them have ended with no decision.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub effects_failed: Option<BTreeMap<Name, u64>>,
 }
 
 /// The latest invocation that failed, was put off or was refused.
@@ -395,7 +398,8 @@ fn nodes(view: &View, statuses: &Statuses, mut opinions: Opinions) -> Vec<NodeRe
         answers: None,
         disk: None,
         sync_ms: lanes(id).and_then(|it| it.iter().map(|lane| lane.sync_ms).max()),
-        effects_answered: lanes(id).map(effects_answered),
+        effects_answered: lanes(id).map(|it| by_service(it, |it| &it.effects_answered)),
+        effects_failed: lanes(id).map(|it| by_service(it, |it| &it.effects_failed)),
     };
     let mut nodes: Vec<_> = view.nodes.iter().map(report).collect();
     nodes.sort_by_key(|node| (node.role == Role::Worker, natural(&node.name)));
@@ -428,9 +432,12 @@ fn worker_health(mut opinions: Vec<Health>) -> Health {
     opinions.get(opinions.len().saturating_sub(1) / 2).copied().unwrap_or(Health::Down)
 }
 
-fn effects_answered(lanes: &[LaneStatus]) -> BTreeMap<Name, u64> {
+fn by_service(
+    lanes: &[LaneStatus],
+    counts: fn(&Activity) -> &BTreeMap<Name, u64>,
+) -> BTreeMap<Name, u64> {
     let mut sums = BTreeMap::new();
-    for (service, count) in lanes.iter().flat_map(|lane| &lane.activity.effects_answered) {
+    for (service, count) in lanes.iter().flat_map(|lane| counts(&lane.activity)) {
         *sums.entry(service.clone()).or_default() += count;
     }
     sums

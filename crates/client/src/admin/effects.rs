@@ -35,6 +35,9 @@ pub struct EffectReport {
     #[serde(skip)]
     pub request: Bytes,
     pub settlement: Option<SettlementReport>,
+    /// The one that `settlement` has replaced, when the effect was closed. Lists leave it out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_settlement: Option<SettlementReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -142,10 +145,20 @@ impl Admin {
     }
 
     pub async fn effect(&self, key: EffectKey) -> Result<EffectReport, Error> {
-        match self.ask_about(key, ShardAsk::List(ListAsk::Effect(key))).await? {
-            AdminAnswer::Effect(info) => Ok(EffectReport::new(info, &self.client.view())),
-            other => Err(unexpected(&other)),
+        let mut report = match self.ask_about(key, ShardAsk::List(ListAsk::Effect(key))).await? {
+            AdminAnswer::Effect(info) => EffectReport::new(info, &self.client.view()),
+            other => return Err(unexpected(&other)),
+        };
+        if report.settlement.is_some() {
+            let first =
+                match self.ask_about(key, ShardAsk::List(ListAsk::FirstSettlement(key))).await? {
+                    AdminAnswer::FirstSettlement(first) => first.map(SettlementReport::new),
+                    other => return Err(unexpected(&other)),
+                };
+            // The effect may have been closed between the two answers.
+            report.first_settlement = first.filter(|it| Some(it) != report.settlement.as_ref());
         }
+        Ok(report)
     }
 
     /// Settles an unknown or orphaned effect, which invokes its outcome handler once. Settling
@@ -191,10 +204,15 @@ impl EffectReport {
             detail: info.detail,
             memo: shown(&info.memo),
             request: info.request,
-            settlement: info.settlement.map(|Settlement { performed, by, note, at }| {
-                SettlementReport { performed, by, note, at: rfc3339(at) }
-            }),
+            settlement: info.settlement.map(SettlementReport::new),
+            first_settlement: None,
         }
+    }
+}
+
+impl SettlementReport {
+    fn new(Settlement { performed, by, note, at }: Settlement) -> Self {
+        Self { performed, by, note, at: rfc3339(at) }
     }
 }
 

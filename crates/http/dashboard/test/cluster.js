@@ -16,6 +16,12 @@ export async function until(holds) {
   for (const deadline = Date.now() + 60_000; !(await holds()); await sleep(100)) assert.ok(Date.now() < deadline, `${holds} never held`);
 }
 
+/** A key of a caller whose clock shows this time. @param {number} ms */
+export function datedKey(ms) {
+  const time = ms.toString(16).padStart(12, '0');
+  return `dated_${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+}
+
 /** Stands for both `bank` and `risk`. It gives every request the same answer. */
 class Service {
   status = 200;
@@ -91,6 +97,13 @@ export class LocalCluster {
     const headers = { authorization: `Bearer ${this.token}`, 'idempotency-key': key, prefer: 'wait=2' };
     const text = typeof body === 'string' ? body : JSON.stringify(body);
     return (await fetch(`${this.nodes[0].http}/v1/${path}`, { method, headers, body: text })).json();
+  }
+
+  /** Runs `twinrun invoke`, which is a Rust client, and waits for it to end however it does.
+   * @param {{key?: string, token?: string, input?: object}} options */
+  invokeFromRust({ key = datedKey(Date.now()), token = this.token, input = { amount: 1 } }) {
+    const words = ['invoke', '--cluster', this.folder, '--wait', '1', '--key', key, 'account/rust', 'deposit', JSON.stringify(input)];
+    return once(spawn(process.env.TWINRUN ?? '', words, { stdio: 'ignore', env: { ...process.env, TWINRUN_TOKEN: token } }), 'exit');
   }
 
   /** Makes an operator's change as of the present revision, and repeats it until it is taken.

@@ -11,10 +11,11 @@ import { chromium } from 'playwright-core';
 
 import { diagnose } from '../health.js';
 import { Traffic } from '../traffic.js';
-import { LocalCluster, until } from './cluster.js';
+import { LocalCluster, datedKey, until } from './cluster.js';
 
 const MARKUP = '<img src=x onerror=alert(1)>';
 const LONGEST_KEY = 'W'.repeat(256);
+const DAY_MS = 86_400_000;
 const DEPOSIT = { amount: 1 };
 const AUTHORIZATION = { merchant: 'shop', amount: 1, currency: 'EUR' };
 const PAYOUT = { amount: 1, destination: 'iban' };
@@ -39,6 +40,7 @@ after(() => Promise.all([browser?.close(), cluster.stop()]));
 const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 /** @param {string | RegExp} text */
 const headline = (text) => shows('#findings p:first-child', text);
+const errorCount = () => page.locator('#figures div', { hasText: 'Errors' }).locator('dd');
 /** @param {string} token */
 const signIn = (token) => page.fill('#token', token).then(() => page.click('#sign-in button'));
 /** @param {string} name */
@@ -118,6 +120,45 @@ scenario('the headline follows what callers get, at whichever keeper they ask', 
   await cluster.order('handlers/account/withdraw/resume', {});
 });
 
+scenario('a wrong token counts as an error', async () => {
+  await headline('The cluster is ready');
+  await Promise.all(Array.from({ length: 7 }, stranger));
+  await errorCount().filter({ hasText: /^7$/ }).waitFor();
+  await shows('#errors tr', /4017$/);
+});
+
+/** Repeats a call until the first line is red and names the cause. @param {() => Promise<unknown>} call @param {RegExp} cause */
+async function failUntilRed(call, cause) {
+  await until(async () => {
+    await Promise.all(Array.from({ length: 5 }, call));
+    return page.locator('#findings p:first-child.stopped', { hasText: 'Payments are not going through' }).filter({ hasText: cause }).count();
+  });
+  assert.notEqual(await errorCount().innerText(), '0');
+}
+
+scenario('Rust clients that all have a stale token are an outage', () => failUntilRed(() => cluster.invokeFromRust({ token: 'stale' }), /401.*token/));
+
+scenario('Rust clients whose token may not invoke are an outage', () => {
+  const token = readFileSync(join(cluster.folder, 'config/tokens/read.token'), 'utf8').trim();
+  return failUntilRed(() => cluster.invokeFromRust({ token }), /403.*scope/);
+});
+
+scenario('Rust clients that all send bad input are an outage', () => failUntilRed(() => cluster.invokeFromRust({ input: {} }), /400.*active build/));
+
+scenario('Rust clients whose clocks are all fast are an outage', () => failUntilRed(() => cluster.invokeFromRust({ key: datedKey(Date.now() + DAY_MS) }), /future.*clocks/));
+
+scenario('Rust clients whose undated keys are all refused are an outage', async () => {
+  await cluster.order('retention', { refuse_undated_keys: true });
+  await failUntilRed(() => cluster.invokeFromRust({ key: crypto.randomUUID() }), /only dated/).finally(() => cluster.order('retention', { refuse_undated_keys: false }));
+});
+
+scenario('callers whose keys have all expired are an outage', async () => {
+  const key = () => datedKey(Date.now() - 30 * DAY_MS);
+  await failUntilRed(() => cluster.invokeFromRust({ key: key() }), /410.*expired/);
+  await page.reload();
+  await failUntilRed(() => cluster.invoke('a', 'deposit', DEPOSIT, key()), /410.*expired/);
+});
+
 scenario('a bank that refuses every payout is no success', async () => {
   await cluster.invoke('refused', 'deposit', { amount: 1_000_000 });
   Object.assign(cluster.service, { status: 402, outcome: 'refused' });
@@ -173,6 +214,32 @@ scenario("a payee's own key of the same name hides no credit", async () => {
     await shows('#found', new RegExp(`Outcome${key}`));
     await shows('#from-others', new RegExp(`has committed here: account/giver.*${key}`));
   }
+});
+
+scenario('a credit that was erased with its payee is not awaited', async () => {
+  await cluster.invoke('donor', 'deposit', DEPOSIT);
+  await cluster.invoke('donor', 'transfer', { to: 'erased', amount: 1 }, 'gift');
+  await awaitCredit('erased', 'donor', 'gift');
+  await cluster.invoke('erased', 'withdraw', DEPOSIT, 'emptied');
+  await until(async () => (await cluster.call('entities/account/erased', undefined, { method: 'DELETE', key: 'deletion' })).deleted);
+  for (const [key, outcome] of [['emptied', 'has committed, and its reply was erased'], ['gift', 'has not been called under that key itself']]) {
+    await lookUp('account/erased', key);
+    await shows('#found', new RegExp(`deleted.*${outcome}.*Its history was erased`));
+    assert.doesNotMatch(await page.innerText('#found'), /may still arrive|Not available/);
+  }
+});
+
+scenario('an expired key shows its commit from the history', async () => {
+  const { keep_keys_s } = await cluster.call('retention');
+  await cluster.order('retention', { keep_keys_s: 10 });
+  const [used, unused] = [0, 1].map(() => datedKey(Date.now()));
+  await cluster.invoke('forgetful', 'deposit', { amount: 17 }, used);
+  await until(async () => (await cluster.call(`entities/account/forgetful/invocations/${used}`)).code === 'key_expired');
+  await cluster.order('retention', { keep_keys_s });
+  await lookUp('account/forgetful', unused);
+  await shows('#found', /has expired.*Its history has no commit of its own under it/);
+  await lookUp('account/forgetful', used);
+  await shows('#expired', /It has committed.*deposit.*"amount":17/);
 });
 
 scenario('transfers that all bounce are no success', async () => {
@@ -411,8 +478,8 @@ scenario('an effect in doubt shows its request, and can be settled', async () =>
   await until(async () => (await cluster.call(`entities/account/${LONGEST_KEY}`)).state.balance === 5);
 });
 
-/** @param {string} finding */
-async function settle(finding, answer = 'Settled as') {
+/** @param {string} finding @param {string | RegExp} answer */
+async function settle(finding, answer = /Settled as/) {
   await page.getByLabel(finding).check();
   await page.getByLabel('Evidence').fill('the statement');
   await page.getByLabel('Your name').fill('ops');
@@ -433,6 +500,36 @@ scenario('a settlement needs evidence, and shows it afterwards', async () => {
   await settle('It was performed');
   await lookUp('account/doubter', 'doubted');
   await shows('#found tr', /settled as performed by ops.* at .* UTC, with the evidence “the statement”/);
+});
+
+scenario('a link that outlives its doubt says that the effect is already settled', async () => {
+  await cluster.invoke('outdated', 'deposit', DEPOSIT);
+  cluster.service.status = 418;
+  await cluster.invoke('outdated', 'payout', PAYOUT, 'outdated');
+  await shows('#effects tr', 'account/outdated');
+  cluster.service.status = 200;
+  await lookUp('account/outdated', 'outdated');
+  await shows('#found button', 'Settle');
+  await page.click('#effects button:text("Settle")');
+  await settle('It was performed');
+  await page.click('#found button:text("Settle")');
+  await shows('#dialog', /Already settled.*as performed by ops/);
+  assert.equal(await page.locator('#dialog form').count(), 0);
+  assert.doesNotMatch(await page.innerText('#dialog'), /wrong|correct/);
+});
+
+scenario('a settlement that was reversed is shown before its reversal', async () => {
+  await cluster.invoke('reversed', 'deposit', DEPOSIT);
+  cluster.service.status = 418;
+  await cluster.invoke('reversed', 'payout', PAYOUT, 'reversed');
+  await page.click('#effects button:text("Settle")');
+  cluster.service.status = 200;
+  await settle('It was not performed');
+  await until(async () => (await cluster.call('entities/account/reversed')).state?.balance === 1);
+  await page.click('#effects button:text("Resolve")');
+  await settle('It was performed');
+  await lookUp('account/reversed', 'reversed');
+  await shows('#found tr', /first settled as not performed by ops.*then settled as performed by ops.*reversed the first/);
 });
 
 scenario('a key that has passed to another request is shown with that request', async () => {
@@ -480,6 +577,27 @@ scenario('every effect in doubt can be reached', async () => {
   await page.locator('#effects button:text("Settle")').nth(11).click();
   await settle('It was performed');
   for (const { key } of await unknown()) await cluster.call(`effects/${key}/settle`, { performed: true });
+  await shows('#effects', 'None.');
+});
+
+scenario('a bank that answers every payout with 503 is an outage', async () => {
+  const listed = async (/** @type {string} */ state) => /** @type {Effect[]} */ ((await cluster.call(`effects?state=${state}`)).effects);
+  await cluster.invoke('payer', 'deposit', { amount: 100 });
+  cluster.service.status = 503;
+  try {
+    // A 503 opens no circuit breaker, which has a finding of its own.
+    await until(async () => {
+      await cluster.invoke('payer', 'payout', PAYOUT);
+      await page.waitForRequest('**/v1/cluster');
+      return page.locator('#findings p:first-child.stopped', { hasText: /through bank are failing.*twinrun service pause bank/ }).count();
+    });
+    assert.doesNotMatch(await page.innerText('#findings'), /are going through/);
+    await picture('a failing bank');
+  } finally {
+    cluster.service.status = 200;
+    await awaitNoPendingEffect();
+    for (const { key } of await listed('unknown')) await cluster.call(`effects/${key}/settle`, { performed: true });
+  }
   await shows('#effects', 'None.');
 });
 
@@ -564,7 +682,7 @@ scenario('slow disks are named, and the network is not blamed', async () => {
 });
 
 scenario('losing keepers is explained at each step', async () => {
-  const errors = page.locator('#figures div', { hasText: 'Errors' }).locator('dd');
+  const errors = errorCount();
   await headline(/ready|going through/);
   for (let account = 0; account < 30; account++) await cluster.invoke(`${account}`, 'deposit', { amuont: 1 });
   await errors.filter({ hasText: /^30$/ }).waitFor();
@@ -581,6 +699,28 @@ scenario('losing keepers is explained at each step', async () => {
   assert.equal(await errors.innerText(), '30', 'the count changed when its keepers restarted');
   await picture('a keeper waits');
   cluster.restart('keeper-2');
+  await until(async () => (await page.locator('.node.up', { hasText: 'keeper' }).count()) === 3);
+});
+
+scenario('a page whose keeper is frozen is out of date within 3 s', async () => {
+  // Only the test moves this page's time.
+  await page.clock.install({ time: 0 });
+  await page.clock.pauseAt(DAY_MS);
+  await page.reload();
+  await shows('#summary', '8 workers');
+  await page.clock.runFor(1000);
+  await headline('The cluster is ready');
+  process.kill(cluster.node('keeper-0').pid, 'SIGSTOP');
+  try {
+    await page.clock.runFor(3000);
+    assert.equal(await page.locator('main.stale').count(), 1);
+    assert.match(await page.innerText('#findings'), /^This page is out of date[^\n]*keeper-0[^\n]*$/);
+    await picture('a frozen keeper');
+  } finally {
+    process.kill(cluster.node('keeper-0').pid, 'SIGCONT');
+  }
+  await page.clock.resume();
+  await page.locator('main:not(.stale)').waitFor();
   await until(async () => (await page.locator('.node.up', { hasText: 'keeper' }).count()) === 3);
 });
 

@@ -219,8 +219,10 @@ impl Admission {
                     }
                 } else if cx.proposal.ending.contains_key(&id)
                     || is_used(&request, cx.tables, &mut needs_exemption)?
-                    || self.expiry.refuses(key.date, retention, cx.tables, cx.proposal)?
                 {
+                    repeat(cx, asker, seal, &request)?;
+                } else if self.expiry.refuses(key.date, retention, cx.tables, cx.proposal)? {
+                    cx.out.counters.expired_keys += 1;
                     repeat(cx, asker, seal, &request)?;
                 } else if let Some(padded) =
                     padded_keys::of_request(cx.env, &request, cx.queues, cx.tables)?
@@ -235,9 +237,14 @@ impl Admission {
                     cx.proposal.note_ending(id);
                 } else if let Some(refusal) = cx.queues.loans.refusal_if_lost(&request) {
                     cx.out.reply(asker, refusal);
-                } else if let Some(objection) =
-                    self.expiry.objection(cx.env, &request, key.date, retention)
-                    && !request.is_query()
+                } else if !request.is_query()
+                    && let Some(objection) = self.expiry.objection(
+                        cx.env,
+                        &request,
+                        key.date,
+                        retention,
+                        &mut cx.out.counters,
+                    )
                 {
                     cx.proposal.refuse_once_proven(asker, seal, objection, cx.out);
                 } else if let Err(refusal) =

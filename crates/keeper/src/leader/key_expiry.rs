@@ -5,6 +5,7 @@
 //! a year ahead, new keys work again as soon as the clocks are right.
 
 use twinrun_proto::Moment;
+use twinrun_proto::admin::Counters;
 use twinrun_proto::client::Reply;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::encoded_request::EncodedRequest;
@@ -143,13 +144,15 @@ impl KeyExpiry {
         request: &EncodedRequest,
         date: Option<Date>,
         retention: Retention,
+        counters: &mut Counters,
     ) -> Option<Reply> {
         if date.is_none() && retention.refuse_undated_keys && !request.is_deletion() {
+            counters.undated_keys += 1;
             let message = "this cluster takes only dated idempotency keys: make one with the \
                            client's `new_key`, or write `dated_` and a UUIDv7";
             return Some(Reply::refused(Refusal::BadRequest, message.into()));
         }
-        too_early(env, date).or_else(|| self.doubt(date))
+        too_early(env, date).inspect(|_| counters.early_keys += 1).or_else(|| self.doubt(date))
     }
 
     /// A change of policy reaches the view, the log and the rows at different times, and the longest holds.

@@ -80,6 +80,9 @@ impl Client {
         if let Err(message) = permission::check(&self.caller, &call.ask)
             && !permission::is_check_before_joining(&self.caller, &call.ask, &network.view())
         {
+            if matches!(call.ask, Ask::Invoke(_)) {
+                network.node.refused_callers().note_forbidden_invocation();
+            }
             self.replies.send(&call.answer(Reply::Forbidden { message }));
             return None;
         }

@@ -9,6 +9,7 @@ use twinrun_proto::admin::{AdminAnswer, EffectState};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{BY_LOOKUP, EffectKey, News, Settlement};
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal, Timestamp};
 
 use super::checks::{
@@ -157,6 +158,12 @@ impl Effects<'_, '_> {
     fn close(&mut self, key: EffectKey, settlement: Settlement) -> Result<(), Damaged> {
         self.cx.output.note(Note::Notable(key, "an effect is closed by hand"));
         self.change_effect(key, |this, row| {
+            if let Some(first) = row.stage.settlement()
+                && row.first_settlement().is_none()
+                && this.cx.entry.version >= Version::FIRST_SETTLEMENTS
+            {
+                row.extras.set(EffectExtra::FirstSettlement(first.clone()));
+            }
             this.record_settlement(row, settlement)?;
             row.extras.remove(|it| *it == EffectExtra::Discarded);
             this.call_off_repair(row).map(|()| Row::Keep)

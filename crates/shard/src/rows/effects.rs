@@ -93,6 +93,8 @@ pub enum EffectExtra {
     FirstWindow(u64),
     /// Its service's declaration at [`EffectRow::first_sent`].
     Declared(Declaration),
+    /// The settlement that its entity's books were made by, which an operator has since closed with another.
+    FirstSettlement(Settlement),
 }
 
 /// The questions to an effect's service about what became of it.
@@ -315,6 +317,11 @@ impl EffectRow {
     pub fn report_as_performed(&self) -> Option<&Settlement> {
         self.extras
             .get(|it| if let EffectExtra::ReportedPerformed(it) = it { Some(it) } else { None })
+    }
+
+    pub fn first_settlement(&self) -> Option<&Settlement> {
+        self.extras
+            .get(|it| if let EffectExtra::FirstSettlement(it) = it { Some(it) } else { None })
     }
 
     /// Whether a restore has listed it, and no operator has closed it yet.

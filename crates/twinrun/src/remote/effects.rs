@@ -127,6 +127,10 @@ async fn list(admin: &Admin, mut states: Vec<EffectState>, output: Output) -> an
 
 fn describe(effect: &EffectReport) -> String {
     let settlement = effect.settlement.as_ref();
+    let first = effect.first_settlement.as_ref().map(|it| {
+        let way = if it.performed { "performed" } else { "not performed" };
+        format!("as {way} by {} at {}: {}", it.by, it.at, it.note)
+    });
     fields([
         ("state", word(&effect.state)),
         ("detail", effect.detail.clone()),
@@ -139,6 +143,7 @@ fn describe(effect: &EffectReport) -> String {
         ("performed", or_blank(&settlement.map(|it| it.performed))),
         ("settled by", or_blank(&settlement.map(|it| format!("{} at {}", it.by, it.at)))),
         ("note", or_blank(&settlement.map(|it| &it.note))),
+        ("first settled", or_blank(&first)),
     ])
 }
 

@@ -261,8 +261,11 @@ impl Effects {
         cx.out.counters.effects_taken += u64::from(result == AttemptResult::Succeeded);
         cx.out.counters.effects_refused += u64::from(result == AttemptResult::Refused);
         self.claims.note_attempt(cx.now(), &service, sender, result);
-        if !matches!(result, AttemptResult::Busy(_) | AttemptResult::Failed { .. }) {
-            cx.out.meter.record_answered_effect(service);
+        match result {
+            AttemptResult::Busy(_) | AttemptResult::Failed { .. } => {
+                cx.out.meter.record_failed_effect(service)
+            }
+            _ => cx.out.meter.record_answered_effect(service),
         }
     }
 

@@ -141,6 +141,21 @@ fn a_closed_effect_is_listed_again_if_its_answer_comes_after_all() {
 }
 
 #[test]
+fn closing_keeps_the_first_settlement_unless_an_earlier_release_logged_it() {
+    let refunded = [Claimed(0), lost(), GaveUp, Waited(60), Operator(false)];
+    let reversed = [Heard(Some(false)), Closed(false), answered(0), Judged(true), Closed(true)];
+    for (version, is_kept) in [(Version::RELEASE_0_6, false), (Version::FIRST_SETTLEMENTS, true)] {
+        let mut case = Case::play_at(version, false, &refunded);
+        let row = case.row().unwrap();
+        assert_eq!(row.first_settlement(), None);
+        reversed.iter().for_each(|event| case.apply(event.clone()));
+        let closed = case.row().unwrap();
+        assert!(closed.stage.settlement().unwrap().performed);
+        assert_eq!(closed.first_settlement(), row.stage.settlement().filter(|_| is_kept));
+    }
+}
+
+#[test]
 fn a_refund_is_listed_if_its_late_answer_proves_nothing() {
     for setback in [Setback::Transient, Setback::Accepted, Setback::Unreadable] {
         for (performed, cell) in [(false, "h+"), (true, "y+")] {
