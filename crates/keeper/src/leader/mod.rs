@@ -16,7 +16,7 @@
 //! | `endings` | Turns what comes back from a crew into log items. |
 //! | `proposal` | Gathers log items into entries. `until_proven` holds the answers that wait for one. |
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
-//! | `effects`, `splitter` | Claims effects, and leads a split. |
+//! | `effects`, `splitter` | Claims effects, and leads a split. `lookup_pace` spaces the lookups of unknown effects. |
 //! | `background` | Timers, erasure, history and scans. |
 //! | `fences` | Stops the writes of a build that is being withdrawn. |
 //! | `policies` | Says which pauses, declarations, builds and quarantines the other parts follow. |
@@ -38,6 +38,7 @@ mod fences;
 mod invocation;
 mod key_expiry;
 mod listing;
+mod lookup_pace;
 mod observation;
 mod office;
 mod operator;

@@ -104,7 +104,7 @@ impl Leader {
         let Self { core, sends, effects, splitter, background, .. } = self;
         let cx = &mut core.context(env, tables, out);
         match note {
-            Note::Send(note) => sends.note(cx, note, splitter)?,
+            Note::Send(note) => sends.note(cx, note, |entity| splitter.note_invocation(entity))?,
             Note::TimerSet(due) => background.timers.note_set(due),
             Note::TimerFired => background.timers.note_fired(),
             Note::SplitCancelled => sends.outbox.stop_withholding(cx.tables, cx.proposal)?,

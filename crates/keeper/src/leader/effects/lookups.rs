@@ -4,14 +4,13 @@
 //! service gets none, and one that an operator has limited gets them no faster than it gets effects.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use twinrun_proto::effect::{EffectKey, LOOK_UP};
+use twinrun_proto::effect::EffectKey;
 use twinrun_proto::view::{ServicePolicy, View};
 use twinrun_proto::{Moment, Name, Now};
 use twinrun_shard::rows::{EffectRow, EffectStage};
 
-use super::timing::{LEAST_LOOKUP_RATE, LOOKUP_RATE, LOOKUP_TIME};
+use crate::leader::lookup_pace::lookup_interval;
 
 #[derive(Default)]
 pub struct LookupSchedule(BTreeMap<Name, Line>);
@@ -42,16 +41,6 @@ impl Line {
             self.overdue.remove(&(due, key));
         }
     }
-}
-
-/// The time between two of a shard's lookups. A service that stalls holds each for its whole timeout.
-pub fn lookup_interval(policy: ServicePolicy, shards: u16) -> Duration {
-    let shards = f64::from(shards.max(1));
-    let in_flight = policy.max_in_flight.map(|it| f64::from(it) / LOOKUP_TIME.as_secs_f64());
-    let limits = in_flight.into_iter().chain(policy.max_per_s.map(f64::from));
-    let usual = (LOOKUP_RATE / shards).max(LEAST_LOOKUP_RATE);
-    let rate = limits.fold(usual, |rate, limit| rate.min(limit / shards));
-    Duration::from_secs_f64((1.0 / rate).min(LOOK_UP.pause(u32::MAX).as_secs_f64()))
 }
 
 impl LookupSchedule {

@@ -33,7 +33,6 @@ pub use self::claims::Backlog;
 use self::claims::{Action, Claims, Workers};
 use self::coordinator::Coordinator;
 use self::lookups::LookupSchedule;
-pub use self::lookups::lookup_interval;
 use self::timing::{AVOID_SENDER, IN_FLIGHT_LAPSES};
 use super::context::Context;
 use super::proposal::Proposal;

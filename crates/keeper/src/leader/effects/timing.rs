@@ -65,9 +65,3 @@ pub const AVOID_SENDER: Backoff = Backoff::new(ms(60_000), ms(3_600_000));
 /// For this long after it issued an inline effect, a build may send it although another was activated.
 /// An effect that has waited longer, as at a pause, may be waiting for the new build's service.
 pub const JUST_SUSPENDED: Duration = Duration::from_secs(5);
-/// Lookups of unknown effects a second, for the whole cluster and one service. Any service should take that.
-pub const LOOKUP_RATE: f64 = 50.0;
-/// A shard's least share of that.
-pub const LEAST_LOOKUP_RATE: f64 = 2.0;
-/// The timeout that workers give such a lookup.
-pub const LOOKUP_TIME: Duration = Duration::from_secs(5);

@@ -13,8 +13,8 @@ use twinrun_shard::Tables;
 use super::open::Open;
 use super::{Queues, Slot};
 use crate::leader::budget::{Account, Amount, Budget, Class, Lines, Permit};
-use crate::leader::effects::lookup_interval;
 use crate::leader::invocation::Stage;
+use crate::leader::lookup_pace::lookup_interval;
 use crate::{Map, Set};
 
 pub struct Preludes {

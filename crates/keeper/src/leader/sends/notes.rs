@@ -1,5 +1,6 @@
 //! Follows what a proven entry has done to sends.
 
+use twinrun_proto::Entity;
 use twinrun_proto::activity::CallResult;
 use twinrun_proto::disk::Damaged;
 use twinrun_shard::sends::SendNote;
@@ -7,7 +8,6 @@ use twinrun_shard::sends::SendNote;
 use super::Sends;
 use crate::leader::budget::Class;
 use crate::leader::context::Context;
-use crate::leader::splitter::Splitter;
 
 impl Sends {
     #[inline]
@@ -15,7 +15,7 @@ impl Sends {
         &mut self,
         cx: &mut Context,
         note: SendNote,
-        splitter: &mut Splitter,
+        note_invocation: impl FnOnce(&Entity),
     ) -> Result<(), Damaged> {
         let now = cx.now();
         let Context { tables, out, queues, budget, proposal, .. } = cx;
@@ -33,7 +33,7 @@ impl Sends {
                         let name = || format!("{}/{handler}", to.kind()).into();
                         budget.brake.note_ended(ended.request.kind(), name);
                     }
-                    splitter.note_invocation(ended.request.entity());
+                    note_invocation(ended.request.entity());
                     ended.record_stages(&mut out.meter, now);
                     out.meter.record_outcome(
                         &ended.request,
