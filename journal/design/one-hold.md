@@ -38,4 +38,4 @@ A recovered view's version now also rises with the number of the recovery. `a_fo
 **Two smaller holes.** A plain `backup` saved copies that `disk copied` had refused as torn, and under the name of the wrong cluster. It now refuses all copies, which is simpler than to repeat the check.
 A damaged `given-up` mark counted as void, so rolled-back disks repeated their payouts. It now holds effects like a whole one, at the cost of one more `--no-archive`.
 
-**Tests.** `testing/sim/src/tills/holds.rs` kills each order at each of its steps.
+**Tests.** `testing/sim/src/tills/holds.rs` kills each order at each of its steps. The `hold-*` patches plant its holes again.

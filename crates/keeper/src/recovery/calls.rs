@@ -327,6 +327,7 @@ mod tests {
         /// The questions during which neither has them.
         handover: Range<u32>,
         questions: u32,
+        is_held: bool,
         is_lost_listed: bool,
         is_half_done_listed: bool,
     }
@@ -334,6 +335,7 @@ mod tests {
     impl Leaders for &mut Splitting {
         async fn ask(&mut self, shard: ShardId, ask: ShardAsk) -> Result<AdminAnswer, String> {
             let ShardAsk::CallSearch(ask) = ask else { unreachable!() };
+            assert!(self.is_held, "the search begins before the services are paused");
             self.questions += 1;
             let is_owner = match shard {
                 ShardId(0) => self.questions < self.handover.start,
@@ -375,6 +377,7 @@ mod tests {
         }
 
         async fn note_loss(&mut self) -> Result<(), String> {
+            self.is_held = true;
             Ok(())
         }
 

@@ -81,6 +81,15 @@ impl Command<'_> {
         Ok(())
     }
 
+    /// A keeper whose restore has not finished does not start.
+    fn restore(&mut self) -> Result<(), String> {
+        for keeper in self.cluster.keepers() {
+            self.step()?;
+            self.cluster.restart(keeper);
+        }
+        Ok(())
+    }
+
     fn turn_archive_off(&mut self) -> Result<(), String> {
         let edit = RetentionEdit { archive: Some(false), ..RetentionEdit::default() };
         self.change_policy(Change::EditRetention(edit))
@@ -169,6 +178,17 @@ fn kill_at_each_step(prepare: fn(&mut Shop), order: fn(&mut Command) -> Result<(
 #[test]
 fn recover_holds_every_effect_wherever_it_is_killed() {
     kill_at_each_step(Shop::lose_all_disks_but_one, |command| command.recover());
+}
+
+#[test]
+fn restore_holds_every_effect_wherever_it_is_killed() {
+    let fill_disks = |shop: &mut Shop| {
+        shop.start_every_kind_of_work(SECOND / 50);
+        shop.cluster.run_for(SECOND / 100);
+        assert!(shop.cluster.back_up_and_restore());
+        shop.cluster.keepers().into_iter().for_each(|keeper| shop.cluster.kill(keeper));
+    };
+    kill_at_each_step(fill_disks, |command| command.restore());
 }
 
 #[test]
