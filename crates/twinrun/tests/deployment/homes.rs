@@ -40,6 +40,8 @@ fn assert_none_starts(cluster: &Cluster, why: &str) {
 fn call_all_moved_and_recover(cluster: &mut Cluster, dir: &Path) {
     let run = |args: &[&str]| twinrun(dir, &[args, &["--cluster", "."]].concat());
     run(&[&["disk", "moved"], &KEEPERS[..]].concat()).unwrap();
+    let read = run(&["get", "account/a", "--wait", "5"]);
+    assert!(read.as_ref().is_err_and(|it| it.contains("leader")), "the copies serve: {read:?}");
     eventually("the status asks for a recovery", || {
         run(&["status"]).unwrap_or_else(|it| it).contains("twinrun recover")
     });
