@@ -548,6 +548,10 @@ paths:
                 type: object
                 required: [keep_keys_s, erase_within_s, refuse_undated_keys, archive, keep_history_s, keep_history_on_disk_s, keep_archive_s]
                 additionalProperties: false
+                patternProperties:
+                  ^undated_keys_in_doubt$:
+                    const: true
+                    description: After a restore or a forced recovery, a new undated key gets 503 until `refuse_undated_keys` is set to false
                 properties: &retentionSettings
                   keep_keys_s:
                     type: integer

@@ -219,6 +219,7 @@ class Life:
 
         self.ledger.twinrun("disk", "moved", *KEEPERS)
         wait_until("the moved disks are recovered", is_recovered)
+        self.ledger.twinrun("retention", "--undated-keys", "accept")
         self.ledger.twinrun("service", "resume", "*")
 
     def copies_in_another_namespace_do_not_start(self) -> None:
@@ -272,6 +273,7 @@ class Life:
         self.ledger.init("worker", "next-0", "next-1", "next-2")
         self.ledger.deploy("pools.next.replicas=3", "pools.next.image=two")
         self.ledger.await_rollout("next")
+        self.ledger.twinrun("retention", "--undated-keys", "accept")
         self.check_books()
 
 

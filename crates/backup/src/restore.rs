@@ -166,6 +166,7 @@ impl Backup {
         let calls = BTreeSet::from_iter(self.later_for(kind).iter().filter_map(call_behind));
         let calls = calls.into_iter().filter(|(entity, _)| is_held(entity));
         later.extend(calls.map(|(entity, id)| AfterCut::Call { entity, id }));
+        later.push(AfterCut::UndatedKeys { are_in_doubt: kind == RestoreKind::Replacement });
         if kind == RestoreKind::Replacement && !self.has_all_effects(kind) {
             later.push(AfterCut::UnlistedEffects);
         }

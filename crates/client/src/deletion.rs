@@ -69,6 +69,7 @@ impl Client {
             }
             // A refusal would tell a repeat that it has changed nothing.
             Ok(Some(_)) | Err(Error::ReplyErased { .. }) => Error::KeyReused,
+            Err(Error::KeyExpired) => Error::KeyExpired,
             Err(error) => return Err(error),
         };
         if rest().get_raw(entity).await?.is_some_and(|record| record.is_tombstone()) {

@@ -125,8 +125,11 @@ pub(crate) async fn run(
             admin.pause_handler(&name, is_paused).await.map_err(Problem::of_policy)?;
             json!({"paused": admin.directory_view().await?.paused_handlers})
         }
-        Command::Retention => json!(admin.retention().await?),
-        Command::SetRetention => json!(admin.set_retention(request.json()?).await?),
+        Command::Retention => json!(admin.retention_report().await?),
+        Command::SetRetention => {
+            admin.set_retention(request.json()?).await?;
+            json!(admin.retention_report().await?)
+        }
         Command::Revision => json!({"revision": admin.current_policies().await?.revision}),
         Command::Services => json!({"services": policies(&*admin.directory_view().await?)}),
         Command::SetService(name) => {

@@ -131,6 +131,8 @@ impl Content {
             LostSinceKey | LostTimeKey => Self::Other,
             // The restored shard's leaders replace it.
             LostKeysKey | ReachedKey => Self::Other,
+            // The restore itself does.
+            UndatedDoubtKey => Self::Other,
             // A restored split goes on from these as after a restart.
             CharterKey | KeptKey | UnsettledReleaseKey | SalvageKey | InheritanceKey
             | CancellationKey | ClaimedInKey | ForcedInKey | ParentsEndsKey | LostReleaseKey

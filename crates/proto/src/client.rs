@@ -21,9 +21,10 @@ pub const AWAITS_WORKER: &str = "a keeper that has just started gives no data un
 
 /// Why a recall is unavailable while its key has yet to end. A client tells that from silence by this text.
 pub const STILL_RUNNING: &str = "this invocation is still running";
-/// Why a recall, or a limited token's cancellation, is put off until the key has ended again.
-pub const OUTCOME_LOST: &str = "this key has run in commits that a restore or a forced recovery has \
-    lost; repeat its request, or ask an operator, and do not use a new key";
+/// Why a request about an undated key with no outcome is put off after a loss.
+pub const OUTCOME_LOST: &str = "this key may have run in commits that a restore or a forced recovery \
+    has lost, so do not use a new key; repeat it once an operator has run \
+    `twinrun retention --undated-keys accept`";
 /// Why every request about a key with no outcome is put off after a forced recovery.
 pub const MAY_BE_LOST: &str = "a recovered shard takes no new key until `twinrun recover` has listed the \
     calls that it has lost; if that command has ended, run it again";

@@ -45,6 +45,8 @@ pub enum Subject {
     Declaration(Name),
     /// The last forced recovery or restore.
     Loss,
+    /// Has the revision of the last loss after which an operator has accepted undated keys.
+    UndatedKeys,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -110,6 +112,7 @@ impl Subject {
                 | Self::Archive
                 | Self::Declaration(_)
                 | Self::Loss
+                | Self::UndatedKeys
         )
     }
 
@@ -183,7 +186,7 @@ impl fmt::Display for Subject {
             Self::Machine(_) => f.write_str("the machine's quarantine"),
             Self::Alarm => f.write_str("the alarm"),
             Self::Builds => f.write_str("the choice of builds"),
-            Self::Retention => f.write_str("the retention policy"),
+            Self::Retention | Self::UndatedKeys => f.write_str("the retention policy"),
             Self::Archive => f.write_str("the archive"),
             Self::Splits => f.write_str("the order to split"),
         }

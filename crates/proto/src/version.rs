@@ -74,6 +74,8 @@ impl Version {
     pub const LOGGED_RECOVERIES: Self = Self::RELEASE_0_6;
     /// A recovered shard refuses the dated keys that its lost commits can have taken.
     pub const REFUSED_LOST_KEYS: Self = Self::RELEASE_0_6;
+    /// A key that is known to have run in lost commits has ended, and never runs again.
+    pub const ENDED_LOST_KEYS: Self = Self::RELEASE_0_7;
     /// The key of a lost or half-done call has a row, so that it is never said to be unused or cancelled.
     pub const REMEMBERED_LOST_CALLS: Self = Self::RELEASE_0_6;
 

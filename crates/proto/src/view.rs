@@ -356,7 +356,8 @@ pub enum Change {
     EditRetention(RetentionEdit),
     /// A choice of builds that was not checked against stored data. Only the audit log tells it apart.
     Force(BuildId, Deployment),
-    /// A forced recovery may have lost commits. This pauses every service.
+    /// A forced recovery may have lost commits. This pauses every service, withdraws every declaration
+    /// of deduplication, and puts undated keys in doubt.
     NoteLoss,
 }
 

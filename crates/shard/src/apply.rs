@@ -234,7 +234,10 @@ impl<'e> Parts<'_, 'e> {
                 AfterCut::DecidedEffect(it) => Effects { cx, outbox }.expect_decided(*it)?,
                 AfterCut::Began => lost_time::begin(cx, false)?,
                 AfterCut::UnlistedEffects => lost_time::begin(cx, true)?,
-                AfterCut::Call { entity, id } => lost_time::expect_repeat(cx, entity, id)?,
+                AfterCut::Call { entity, id } => lost_time::note_later_call(cx, entity, id)?,
+                AfterCut::UndatedKeys { are_in_doubt } => {
+                    crate::lost_keys::set_doubt(cx, are_in_doubt)?
+                }
                 AfterCut::MayBeTold(key) => Effects { cx, outbox }.may_be_told(key)?,
                 AfterCut::UnendedSend(it) => sends::reopening::reopen(cx, *it)?,
                 AfterCut::Resumed(entity) => {

@@ -1,8 +1,6 @@
 //! Items about an idempotency key that run no handler.
 //!
-//! A key that is [known to have run](Tables::has_run_in_lost_commits) in commits that are lost is never
-//! said to be unused or cancelled, as its caller would pay again under another. It can be cancelled all the
-//! same, and is then answered as an expired key is: it never runs again, and may have committed.
+//! [`crate::lost_keys`] has the rule for those that may have run in commits which are lost.
 
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
@@ -17,11 +15,10 @@ use twinrun_proto::{Entity, InvocationId, Name, Seal, TimelineId, Timestamp};
 use crate::context::{Context, Halt, ensure};
 use crate::output::Answer;
 use crate::rows::{
-    Bar, DelegationKey, KeyRow, KeyWindow, LaterCall, LaterCallKey, LostCallKey, LostKeysKey,
-    Uncancelled, UncancelledKey,
+    Bar, DelegationKey, KeyRow, KeyWindow, LostKeysKey, Uncancelled, UncancelledKey,
 };
 use crate::tables::Tables;
-use crate::{deletion, sends};
+use crate::{deletion, lost_keys, sends};
 
 const DAMAGED_REACH: &str = "a damaged list of handlers";
 
@@ -50,35 +47,24 @@ impl Tables {
         let found = self.conclusion(entity, KeyId::of(entity, padded))?;
         Ok(found.filter(|it| it.request == seal()))
     }
-
-    /// Whether a restore has listed an effect of this key, or a forced recovery has found its remains.
-    pub(crate) fn has_run_in_lost_commits(&mut self, id: InvocationId) -> Result<bool, Damaged> {
-        Ok(self.size_of(&LaterCallKey(id))? > 0 || self.size_of(&LostCallKey(id))? > 0)
-    }
 }
 
-/// A search has found what this key's invocation has left elsewhere. That outlasts the line which lists it.
-pub fn note_remains(cx: &mut Context, entity: &Entity, key: KeyId) -> Result<(), Damaged> {
-    if cx.entry.version >= Version::REMEMBERED_LOST_CALLS
-        && cx.layout().owns(entity)
-        && cx.tables.conclusion(entity, key)?.is_none_or(|it| it.end == End::Cancelled)
-    {
-        let slot = cx.tables.open(&LostCallKey(key.id))?;
-        cx.tables.replace(&slot, Some(&LaterCall { entity: entity.clone() }));
-    }
-    Ok(())
+/// Whether no request with this key can start, although nobody knows how an earlier one has ended.
+fn is_closed(cx: &mut Context, key: KeyId) -> Result<bool, Damaged> {
+    Ok(cx.tables.has_expired(key)?
+        || (cx.entry.version >= Version::ENDED_LOST_KEYS && cx.tables.is_lost(key.id)?))
 }
 
 pub fn recall(cx: &mut Context, entity: Entity, key: KeyId, nonce: Seal) -> Result<(), Damaged> {
     let answer = match cx.tables.conclusion(&entity, key)? {
         Some(conclusion) => concluded(cx, entity, key, conclusion)?,
-        None if cx.tables.has_expired(key)?
+        None if is_closed(cx, key)?
             && !is_suspended(cx, &entity, key.id)?
             && cx.tables.size_of(&DelegationKey(key.id))? == 0 =>
         {
             Answer::Expired(Expired { key })
         }
-        None if cx.tables.has_run_in_lost_commits(key.id)? => Answer::Lost(key.id),
+        None if cx.tables.may_have_run(key)? => Answer::Lost(key.id),
         None => Answer::Unused(Unused { id: key.id, nonce: key.nonce_of_answer(nonce) }),
     };
     cx.output.answer(answer);
@@ -127,7 +113,7 @@ pub fn repeat(
                 false => Answer::Taken(Taken { id: key.id, request, handler }),
             }
         }
-        Some(KeyRow::Barred(_)) if !cx.tables.has_expired(key)? => Answer::NoRepeat(key.id),
+        Some(KeyRow::Barred(_)) if !is_closed(cx, key)? => Answer::NoRepeat(key.id),
         _ => return recall(cx, entity, key, Seal::default()),
     };
     cx.output.answer(answer);
@@ -164,7 +150,7 @@ fn concluded(
     key @ KeyId { id, date }: KeyId,
     mut conclusion: Conclusion,
 ) -> Result<Answer, Damaged> {
-    if conclusion.end == End::Cancelled && cx.tables.has_run_in_lost_commits(id)? {
+    if conclusion.end == End::Cancelled && cx.tables.is_lost(id)? {
         return Ok(Answer::Expired(Expired { key }));
     }
     if cx.entry.version >= Version::DELETIONS && cx.tables.is_deleted(&entity)? {
@@ -226,17 +212,20 @@ pub fn end_for_all(cx: &mut Context, entity: &Entity, key: KeyId) -> Result<(), 
     if cx.tables.conclusion(entity, key)?.is_none() && !cx.tables.has_expired(key)? {
         let conclusion = Conclusion::cancelled(cx.tables.clear_strikes(key.id)?);
         cx.tables.insert_conclusion(cx.entry.version, (entity, key), None, &conclusion)?;
+        if cx.tables.is_in_doubt(key)? {
+            lost_keys::note_as_lost(cx, entity, key.id)?;
+        }
     }
     Ok(())
 }
 
-/// Keeps this token and its handlers from a key, unless it has ended or expired, or has run in lost
+/// Keeps this token and its handlers from a key, unless it has ended or expired, or may have run in lost
 /// commits. Nothing says which handler ran then, so it may have been one of these, or another's.
 ///
 /// The key's divergences stay, as they may be those of another handler's request.
 fn bar(cx: &mut Context, (entity, key): (&Entity, KeyId), reach: &Reach) -> Result<(), Damaged> {
     let mut handlers = match cx.tables.key_row(entity, key)? {
-        _ if cx.tables.has_expired(key)? || cx.tables.has_run_in_lost_commits(key.id)? => {
+        _ if cx.tables.has_expired(key)? || cx.tables.may_have_run(key)? => {
             return Ok(());
         }
         Some(KeyRow::Ended(..)) => return Ok(()),

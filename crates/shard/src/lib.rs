@@ -27,6 +27,7 @@ mod keys;
 mod last_cut;
 mod lists;
 mod lookahead;
+mod lost_keys;
 mod lost_time;
 pub mod migration;
 mod output;

@@ -50,13 +50,14 @@ pub fn end(
     Ok(())
 }
 
-pub fn expect_repeat(cx: &mut Context, entity: Entity, id: InvocationId) -> Result<(), Damaged> {
-    let slot = cx.tables.open(&LaterCallKey(id))?;
+pub fn note_later_call(cx: &mut Context, entity: Entity, id: InvocationId) -> Result<(), Damaged> {
+    let slot = cx.tables.open_lock(&LaterCallKey(id))?;
     cx.tables.replace(&slot, Some(&LaterCall { entity }));
     Ok(())
 }
 
 /// The mark of a client's call, if it led the replaced cluster to an effect that the cut lacks.
+/// Such a call runs only if it was under way at the cut, or in the log of release 0.6.
 #[cold]
 pub fn rerun_of_call(cx: &mut Context, id: InvocationId) -> Result<Option<Rerun>, Damaged> {
     if cx.tables.size_of(&LaterCallKey(id))? == 0 {

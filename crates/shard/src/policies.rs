@@ -8,6 +8,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::{OTHER_SERVICES, ServicePolicy};
 
 use crate::context::Context;
+use crate::lost_keys;
 use crate::rows::{ErasableKey, KeyWindow, PoliciesKey, UnbookedKey};
 
 pub fn log(cx: &mut Context, sealed: Sealed<Policies>) -> Result<AdminAnswer, Damaged> {
@@ -29,6 +30,7 @@ pub fn log(cx: &mut Context, sealed: Sealed<Policies>) -> Result<AdminAnswer, Da
         cx.tables.replace(&slot, Some(&erasable.through(cx.entry.at)));
     }
     cx.tables.replace(&slot, Some(&merged));
+    lost_keys::set_doubt(cx, merged.doubt_undated_keys())?;
     let mut unbooked = cx.tables.open(&UnbookedKey)?;
     if let Some(services) = &mut unbooked.row {
         services.retain(|name| is_still_unbooked(name, &merged));

@@ -141,7 +141,7 @@ impl<'e> Turns<'_, 'e> {
     pub fn cancel_withdrawn(&mut self, admitted: &Admitted, reason: String) -> Result<(), Damaged> {
         let key = admitted.subject.id.key_id();
         // Those who wait for it must not hear that it is cancelled. They learn more when they ask again.
-        if self.cx.tables.has_run_in_lost_commits(key.id)? {
+        if self.cx.tables.may_have_run(key)? {
             self.cx.output.note(Note::Withdrawn { id: key.id, reason });
             return crate::keys::end_for_all(self.cx, &admitted.entity(), key);
         }
@@ -154,14 +154,14 @@ impl<'e> Turns<'_, 'e> {
 
     /// Turns a client's call away and leaves its key unused.
     ///
-    /// A deleted entity's refusal is final and says that nothing ran. So a key that has run in lost commits
+    /// A deleted entity's refusal is final and says that nothing ran. So a key that may have run in lost commits
     /// is ended instead, as a cancellation would end it. To a deletion that refusal means success.
     pub fn refuse(&mut self, of: &Admitted, why: Refusal, message: String) -> Result<(), Damaged> {
         let id = of.subject.id.id;
         if why == Refusal::Deleted
             && !of.subject.is_query()
             && of.handler != Some(HandlerId::of(deletion::HANDLER))
-            && self.cx.tables.has_run_in_lost_commits(id)?
+            && self.cx.tables.may_have_run(of.subject.id.key_id())?
         {
             return self.cancel_withdrawn(of, OUTCOME_LOST.into());
         }

@@ -190,8 +190,15 @@ impl Report {
             ),
         };
         remark(&format!(
-            "Every service is paused, and effects that were open are unknown. {later}"
+            "Every service is paused, and effects that were open are unknown. {later} No service is \
+             declared to deduplicate."
         ));
+        if kind == RestoreKind::Replacement {
+            remark(
+                "New undated keys get 503 until you have cancelled those that paid after the cut, \
+                 and run `twinrun retention --undated-keys accept`.",
+            );
+        }
         let may_lack_effects = self.later_effects.is_some() && !self.knows_all_later_effects;
         if may_lack_effects && kind == RestoreKind::Replacement {
             let reason = match ended {

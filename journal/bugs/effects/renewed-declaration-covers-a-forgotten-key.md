@@ -25,5 +25,5 @@ This was the third fix of the same comparison, after a declaration that came lat
 
 **Cost.** Any change of a window leaves the effects that are then in doubt `unknown`, and so does the upgrade. After a disaster the operator declares again. The old comparison stays, but only to replay the entries of releases 0.5 and 0.6.
 
-**Tests.** `a_renewed_declaration_does_not_cover_a_payout_that_was_sent_under_the_first` in the simulator, which catches `declaration-renewed.patch`.
+**Tests.** `a_renewed_declaration_does_not_cover_a_payout_that_was_sent_under_the_first` in the simulator, which catches `declaration-renewed.patch`, and `a_recovery_brings_back_no_declaration_whose_withdrawal_it_has_lost`, which catches `declaration-revived.patch`.
 `a_declaration_covers_only_the_effects_that_were_first_sent_under_it` and `a_declaration_is_the_same_only_while_its_window_has_never_changed` in the shard, and `a_restore_brings_back_no_declaration_of_deduplication` on real processes.

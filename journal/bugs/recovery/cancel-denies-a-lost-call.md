@@ -12,10 +12,10 @@ A cancellation still ends it, as the runbooks need, and it is then answered with
 
 So does a limited token's cancellation. Nothing says which handler ran, so that token may not end the key for others, and `key_expired` would be untrue if it ended it only for itself.
 
-**Tests.** `a_key_that_led_to_a_later_effect_is_never_said_to_be_unused_or_cancelled`, `the_withdrawn_repeat_of_a_lost_call_is_ended_but_not_said_to_be_cancelled` and
-`the_key_of_a_lost_or_half_done_call_can_be_ended_but_is_never_said_to_be_cancelled`.
+**Tests.** `a_key_that_may_have_run_in_lost_commits_is_never_said_to_be_unused_or_cancelled`, `the_withdrawn_repeat_of_a_lost_call_is_ended_but_not_said_to_be_cancelled` and
+`the_key_of_a_lost_or_half_done_call_has_ended_but_is_never_said_to_be_cancelled`.
 The simulator's check of lost commits and the audit of a lost site took "unused" for the recall of a listed key. They now require the 503, and still require an answer for every other key.
 
 **Cost.** One row for each listed call, kept for good, and two lookups for a recall of an unused or cancelled key. `twinrun cancel` of such a key exits with 11.
 
-**What is left.** Of an undated key that is [lost whole](repeat-of-a-lost-call-pays-again.md) the cluster knows nothing, so its cancellation says true. The same holds for what release 0.5 has listed.
+**Since then.** Release 0.7 ends such a key at once, and [doubts every other undated key](repeat-of-a-lost-call-pays-again.md) too.

@@ -22,5 +22,5 @@ To keep the search short, it now begins at the time that an idle shard's leader 
 | Refuse every new key on a recovered shard until the search has ended | Turned down at first for that cost, and then chosen. |
 | Have the receiver refuse the second send | Not built. A repeat may run on other states, and send something else. |
 
-**Tests.** In `testing/sim/src/purses`: `a_lost_invocation_whose_sends_remain_is_listed_and_runs_again_only_once_that_is_discarded`, `a_lost_invocation_that_is_repeated_before_the_search_makes_its_sends_once`,
+**Tests.** In `testing/sim/src/purses`: `a_lost_invocation_whose_sends_remain_is_listed_and_never_runs_again`, `a_lost_invocation_that_is_repeated_before_the_search_makes_its_sends_once`,
 `a_lost_call_whose_send_is_still_queued_makes_it_once` and `a_lost_call_whose_send_has_bounced_is_not_refunded_twice`.

@@ -230,7 +230,7 @@ impl Cluster {
     }
 
     /// Asks all the questions at once, and runs until each has its result.
-    pub(crate) fn ask(
+    pub fn ask(
         &mut self,
         patience: Patience,
         questions: impl IntoIterator<Item = Question>,

@@ -13,7 +13,6 @@ use tracing::info;
 use twinrun_check::{Answer as Noted, Call, Operation};
 use twinrun_client::{Error, Patience};
 use twinrun_proto::admin::{ParkedSend, SendAction};
-use twinrun_proto::client::OUTCOME_LOST;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::stream::PendingSend;
 use twinrun_proto::view::{REPLICAS, View};
@@ -80,7 +79,7 @@ impl Cluster {
         let kinds = std::mem::replace(&mut self.plan.kinds, vec![Kind::Transfer]);
         let features = self.plan.features.clone();
         self.plan.features.retain(|it| *it == Feature::Purses);
-        self.record.purses.may_be_torn = true;
+        (self.record.purses.may_be_torn, self.record.has_lost_commits) = (true, true);
         let exposure = self.lose_two_disks();
         self.load(20, Duration::ZERO, 3 * SECOND);
         self.run_for(SECOND);
@@ -200,7 +199,7 @@ impl Cluster {
         Ok(listed)
     }
 
-    /// Lets the lost transfers that are listed by name be repeated. Each must really have lost its debit.
+    /// Takes the lost transfers that are listed by name off the list. Each must really have lost its debit.
     fn discard_lost_calls(&mut self) -> Result<(), Failure> {
         for line @ ParkedSend { id, reason, .. } in &self.lost_calls()? {
             if !self.record.history.lost_debits.iter().any(|call| names(line, call)) {
@@ -277,7 +276,7 @@ impl Cluster {
             (Patience::yielding(PATIENT.wait), self.world.now + PATIENT.wait);
         while self.world.now < deadline {
             match self.ask(patience, [workload::recall(call, patience).question]).remove(0) {
-                Err(Error::Unavailable(why)) if why == OUTCOME_LOST => return Ok(()),
+                Err(Error::KeyExpired) => return Ok(()),
                 Err(Error::Unavailable(_) | Error::Overloaded) => self.run_for(SECOND / 10),
                 other => {
                     return Err(Failure::new(

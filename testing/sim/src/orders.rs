@@ -12,6 +12,7 @@ use twinrun_client::{Answer, Error, Question};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, ShardAsk};
 use twinrun_proto::deployment::Fence;
 use twinrun_proto::order::{Order, Policies};
+use twinrun_proto::retention::RetentionEdit;
 use twinrun_proto::view::{Change, ServicePolicy};
 use twinrun_proto::{BuildId, Name, Sealed, ShardId};
 
@@ -56,6 +57,10 @@ enum Stage {
     Logging(ShardId, Policies),
 }
 
+fn acceptance() -> Change {
+    Change::EditRetention(RetentionEdit { refuse_undated_keys: Some(false), ..Default::default() })
+}
+
 fn matter(change: &Change) -> Option<Name> {
     match change {
         Change::SetService(name, _)
@@ -65,6 +70,9 @@ fn matter(change: &Change) -> Option<Name> {
         | Change::Drain { keeper: name, .. } => Some(name.clone()),
         Change::ActivateBuild(_) | Change::TryBuild(_) | Change::RollBack(_) => {
             Some("builds".into())
+        }
+        Change::EditRetention(edit) if edit.refuse_undated_keys.is_some() => {
+            Some("undated keys".into())
         }
         Change::EditRetention(_) => Some("retention".into()),
         Change::NoteLoss => Some("loss".into()),
@@ -130,13 +138,22 @@ impl Cluster {
     }
 
     /// A restored cluster has no drains and no commands under way, and has paused the bank.
+    /// Its operator accepts undated keys at once.
     pub(crate) fn note_restore(&mut self) {
         self.orders.latest.remove("bank");
         self.orders.latest.remove("loss");
+        self.note_latest(&acceptance());
+        self.record.may_doubt_keys = true;
         let changes = self.orders.latest.values().map(|command| command.change.clone());
         changes.collect::<Vec<_>>().into_iter().for_each(|change| self.order(change));
         let policy = ServicePolicy { paused: true, ..self.outside.policy };
         self.note_latest(&Change::SetService("bank".into(), policy));
+    }
+
+    /// The operator cancels no key first.
+    pub fn accept_undated_keys(&mut self) {
+        self.order(acceptance());
+        self.run_until(PATIENCE_OF_A_STEP, |it| it.is_confirmed("undated keys"));
     }
 
     /// Ends a hold, unless the operator had paused the bank before it.

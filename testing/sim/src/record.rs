@@ -59,6 +59,12 @@ pub(crate) struct Record {
     pub has_vouched_in_split: bool,
     /// A backup is being taken for a restore that is to lose nothing.
     pub stops_at_next_cut: bool,
+    /// A restore or a recovery has been ordered. The cluster cannot know whether that lost a key, and so
+    /// may say that a cancelled one has expired. The audit holds such a key to never having run.
+    pub may_doubt_keys: bool,
+    pub cancelled: BTreeSet<Name>,
+    /// A listed key then expires too. The audit holds the surviving books to having no commit of it.
+    pub has_lost_commits: bool,
     /// The first thing that was wrong on its face.
     pub failure: Option<Failure>,
 }
@@ -78,7 +84,12 @@ impl Record {
         }
         match (purpose, result) {
             (Purpose::Ledger { account, key, operation }, result) => {
-                let answer = self.interpret(result);
+                let is_ended =
+                    self.has_lost_commits || (self.may_doubt_keys && self.cancelled.contains(&key));
+                let answer = match self.interpret(result) {
+                    Noted::Expired if is_ended => Noted::Cancelled,
+                    answer => answer,
+                };
                 let call = Call { account, key, operation, sent, answered, answer };
                 debug!(?call, "client: {}", describe(&call.answer));
                 self.history.calls.push(call);
@@ -97,6 +108,11 @@ impl Record {
                     let detail = format!("one ID had two outcomes: {first:?} and {outcome:?}");
                     self.fail("Repeats", detail);
                 }
+            }
+            (Purpose::Payment(nth), Err(Error::KeyExpired))
+                if self.may_doubt_keys && self.purses.is_unended_and_cancelled(nth) =>
+            {
+                self.purses.note_cancelled(nth, now)
             }
             (Purpose::Payment(nth), result) => {
                 let noted = self.purses.note_order(nth, (Moment(sent), now), result);

@@ -80,10 +80,11 @@ impl Cluster {
         self.record.undone_splits.iter().any(|[parent, _]| *parent == shard)
     }
 
-    /// Ends a recovery, once every shard serves, and resumes the bank without a look at its records.
+    /// Ends a recovery, once every shard serves, and lets undated keys and payouts go with no look at the bank's records.
     pub fn search_for_half_done_calls(&mut self) -> Result<(), Failure> {
         if self.record.shards_to_search.is_some() {
             self.hold_and_search()?;
+            self.accept_undated_keys();
             self.resume_after_hold();
         }
         Ok(())
@@ -107,6 +108,7 @@ impl Cluster {
     pub fn order_recovery(&mut self, plan: &recovery::Plan) {
         let shards = (!plan.shards.is_empty()).then_some(plan.begun_shards);
         self.record.shards_to_search = shards.or(self.record.shards_to_search);
+        self.record.may_doubt_keys |= shards.is_some();
         plan.asks().for_each(|ask| _ = self.ask(ANSWER_WITHIN, [question(ask)]));
     }
 }

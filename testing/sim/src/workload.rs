@@ -149,6 +149,9 @@ impl Cluster {
             if kind == Kind::Cancel {
                 let gap = random_gap(&mut self.world.dice);
                 self.submit(after + gap, cancel(&job));
+                if let Purpose::Ledger { key, .. } = &job.purpose {
+                    self.record.cancelled.insert(key.clone());
+                }
             }
             self.submit(after, job);
         }

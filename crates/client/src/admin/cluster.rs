@@ -254,6 +254,7 @@ impl Cluster {
         cluster.warnings.extend(waiting_split(view));
         cluster.warnings.extend(lanes().any(|it| it.awaits_worker).then(|| AWAITS_WORKER.into()));
         cluster.warnings.extend(paused_calls(lanes()));
+        cluster.warnings.extend(undated_keys_in_doubt(view));
         cluster.warnings.extend(stopped_handlers(lanes()));
         cluster.warnings.extend(view.alarm.as_ref().map(|alarm| alarm.message.clone()));
         cluster
@@ -350,6 +351,19 @@ fn paused_calls<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Option<Strin
             "atomic calls wait in {count} of the shards until `twinrun recover` has listed those \
              that are half done, and a recovered shard takes no new key; if that command has ended, run \
              it again"
+        )
+    })
+}
+
+fn undated_keys_in_doubt(view: &View) -> Option<String> {
+    let again =
+        if view.retention.refuse_undated_keys { ", and then refuse them again" } else { "" };
+    view.doubts_undated_keys().then(|| {
+        format!(
+            "calls with a new undated key, and deletions with no key, get 503, as a restore or a \
+             forced recovery may have lost their first run; `twinrun cancel` the key of each lost \
+             call that a service's records show, and then run \
+             `twinrun retention --undated-keys accept`{again}"
         )
     })
 }

@@ -54,13 +54,14 @@ impl Admin {
         Ok(policies)
     }
 
-    /// Pauses every service, in the log of every shard. A forced recovery needs this before its search.
+    /// Has every shard log [`Change::NoteLoss`]. A forced recovery needs this before its search.
     pub async fn note_loss(&self) -> Result<(), Error> {
         self.change(Change::NoteLoss).await?;
-        // A shard may have given a recovered directory back a resumption that a fast clock had dated.
-        match self.directory_view().await?.are_all_services_paused() {
+        // A shard may have given a recovered directory back an order that a fast clock had dated.
+        let view = self.directory_view().await?;
+        match view.are_all_services_paused() && view.is_guarded_against_loss() {
             true => Ok(()),
-            false => Err(Error::Unavailable("a service has been resumed meanwhile".into())),
+            false => Err(Error::Unavailable("another order has undone the hold meanwhile".into())),
         }
     }
 

@@ -14,7 +14,24 @@ use crate::{Error, Patience};
 /// A keeper whose archive is silent says so within this time.
 const MARK_PATIENCE: Patience = Patience::yielding(Duration::from_secs(10));
 
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub struct RetentionReport {
+    #[serde(flatten)]
+    pub policy: Retention,
+    /// A restore or a forced recovery may have lost their calls, and no operator has accepted them since.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub undated_keys_in_doubt: bool,
+}
+
 impl Admin {
+    pub async fn retention_report(&self) -> Result<RetentionReport, Error> {
+        let view = self.directory_view().await?;
+        Ok(RetentionReport {
+            policy: view.retention,
+            undated_keys_in_doubt: view.doubts_undated_keys(),
+        })
+    }
+
     pub async fn retention(&self) -> Result<Retention, Error> {
         Ok(self.directory_view().await?.retention)
     }

@@ -23,7 +23,7 @@ use super::budget::Budget;
 use super::context::Context;
 use super::key_expiry::{KeyExpiry, too_early};
 use super::padded_keys;
-use super::questions::{out_of_reach, still_running};
+use super::questions::{lost, out_of_reach, still_running};
 use super::queues::Queues;
 use super::timing::EASE_IN_FOR;
 use super::waiting_calls::WaitingCalls;
@@ -221,7 +221,9 @@ impl Admission {
                     || is_used(&request, cx.tables, &mut needs_exemption)?
                 {
                     repeat(cx, asker, seal, &request)?;
-                } else if self.expiry.refuses(key.date, retention, cx.tables, cx.proposal)? {
+                } else if cx.tables.is_lost(id)?
+                    || self.expiry.refuses(key.date, retention, cx.tables, cx.proposal)?
+                {
                     cx.out.counters.expired_keys += 1;
                     repeat(cx, asker, seal, &request)?;
                 } else if let Some(padded) =
@@ -237,6 +239,9 @@ impl Admission {
                     cx.proposal.note_ending(id);
                 } else if let Some(refusal) = cx.queues.loans.refusal_if_lost(&request) {
                     cx.out.reply(asker, refusal);
+                } else if cx.tables.is_in_doubt(key)? && !request.is_query() {
+                    cx.out.counters.doubted_keys += 1;
+                    cx.out.reply(asker, lost());
                 } else if !request.is_query()
                     && let Some(objection) = self.expiry.objection(
                         cx.env,

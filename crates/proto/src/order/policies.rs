@@ -157,7 +157,7 @@ impl Policies {
             Subject::Retention => self.retention = from.retention.with_archive_of(self.retention),
             Subject::Archive => self.retention = self.retention.with_archive_of(from.retention),
             // Their revisions are all that there is to them.
-            Subject::Declaration(_) | Subject::Loss => {}
+            Subject::Declaration(_) | Subject::Loss | Subject::UndatedKeys => {}
             Subject::Node(_) | Subject::Alarm | Subject::Splits => {}
         }
     }

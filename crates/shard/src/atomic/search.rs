@@ -5,8 +5,9 @@
 //! Nor does it take a new key until then, as it cannot tell one from the repeat of a key that it has lost.
 //!
 //! Such a call is listed as a parked send to its caller. So it moves, is backed up, raises an alert and is
-//! discarded as any other is. Until then its caller makes no atomic call when it is repeated.
-//! An invocation that is lost, while what it sent remains, is listed in the same way, and does not run at all.
+//! discarded as any other is. Until then a send that started it makes no atomic call when it runs again.
+//! An invocation that is lost, while what it sent remains, is listed in the same way. A client's key of
+//! either kind [has ended](crate::lost_keys).
 
 use std::collections::BTreeSet;
 
@@ -33,7 +34,7 @@ use crate::rows::{
 };
 use crate::split::note_searched;
 use crate::tables::Tables;
-use crate::{keys, reruns};
+use crate::{lost_keys, reruns};
 
 /// The first item of a recovered shard.
 pub(super) fn note_recovery(cx: &mut Context) -> Result<(), Damaged> {
@@ -106,7 +107,7 @@ fn list(cx: &mut Context, found: &FoundCall) -> Result<(), Damaged> {
     };
     let Some(holder) = holder else { return Ok(()) };
     if let Some(Caller::Client { key, .. }) = call.caller() {
-        keys::note_remains(cx, &holder.0, KeyId::of(&holder.0, key))?;
+        lost_keys::note_remains(cx, &holder.0, KeyId::of(&holder.0, key))?;
     }
     let mut reason = format!(
         "{}{} is half done, as a shard has lost commits; of its {} parts, these remain: {}",
@@ -146,7 +147,7 @@ fn list_if_lost(cx: &mut Context, sequel: &Sequel, listed: &BTreeSet<u64>) -> Re
     {
         return Ok(());
     }
-    keys::note_remains(cx, origin, id)?;
+    lost_keys::note_remains(cx, origin, id)?;
     if listed.contains(&caller.0)
         || cx.tables.conclusion(origin, id)?.is_some()
         || cx.tables.is_deleted(origin)?
@@ -157,9 +158,13 @@ fn list_if_lost(cx: &mut Context, sequel: &Sequel, listed: &BTreeSet<u64>) -> Re
         Some(version) => format!("version {version} of {entity}"),
         None => format!("a send that waited for {entity}"),
     };
+    let repeat = match cx.entry.version >= Version::ENDED_LOST_KEYS {
+        true => "its key never runs again",
+        false => "a repeat would send that again",
+    };
     let reason = format!(
         "the invocation under the key {key:?} of {origin} is gone, as its shard has lost commits; \
-         what it sent remains, such as {kept}, and a repeat would send that again"
+         what it sent remains, such as {kept}, and {repeat}"
     );
     let cause = Cause::new(None, key, origin.as_str(), cx.entry.version).text("");
     let holder = (origin.clone(), caller);

@@ -38,7 +38,10 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
 
 fn apply_own_part(view: &mut View, change: &Change, at: Timestamp) -> Result<(), String> {
     match change {
-        Change::NoteLoss => Ok(()),
+        Change::NoteLoss => {
+            view.note_loss();
+            Ok(())
+        }
         Change::Join(node) => members::join(view, node, at),
         Change::Remove(name) => members::remove(view, name, at),
         Change::SetService(name, policy) => {
@@ -50,7 +53,11 @@ fn apply_own_part(view: &mut View, change: &Change, at: Timestamp) -> Result<(),
             apply(view, &Change::SetService(name.clone(), edit.applied_to(view.policy(name))), at)
         }
         Change::EditRetention(edit) => {
-            edit.applied_to(view.retention).map(|it| view.retention = it)
+            view.retention = edit.applied_to(view.retention)?;
+            if edit.refuse_undated_keys == Some(false) {
+                view.accept_undated_keys();
+            }
+            Ok(())
         }
         Change::Order(_) | Change::Nothing => Err("this is no change to the view".into()),
         Change::Reinstate(sealed) => orders::reinstate(view, sealed),

@@ -147,7 +147,7 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         Split { .. } | CancelSplit(_) => vec![Subject::Splits],
         // The version only rises, so this undoes nothing.
         FinishUpgrade(_) => Vec::new(),
-        NoteLoss => Vec::new(),
+        NoteLoss => vec![Subject::Loss],
         Join(_)
         | Strike(_)
         | Remand(_)
@@ -168,7 +168,7 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
 }
 
 fn is_reset_by_loss(subject: &Subject) -> bool {
-    matches!(subject, Subject::Service(_, Setting::Deduplication))
+    matches!(subject, Subject::Service(_, Setting::Deduplication) | Subject::Retention)
 }
 
 /// Any change of a window begins another declaration, even a longer one.

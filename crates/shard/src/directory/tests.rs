@@ -771,3 +771,35 @@ fn release_0_6_turned_its_archive_off_with_no_hold() {
     directory.command(archive(false));
     assert!(!directory.view.policy("bank").paused);
 }
+
+fn accept_undated_keys() -> Change {
+    Change::EditRetention(RetentionEdit { refuse_undated_keys: Some(false), ..Default::default() })
+}
+
+#[test]
+fn no_order_from_before_a_loss_declares_a_service_or_accepts_undated_keys() {
+    for change in [declare(Some(60)), accept_undated_keys()] {
+        let mut directory = Directory::new(3);
+        let late = directory.order(change.clone());
+        directory.command(Change::NoteLoss);
+        directory.refuse_as_late(&late);
+        assert!(directory.view.is_guarded_against_loss());
+
+        // Nor does a shard give back one that the directory has lost.
+        let logged = directory.lose([change.clone()]);
+        directory.command(Change::NoteLoss);
+        directory.log(&directory.reinstatement(&logged)).unwrap();
+        assert!(directory.view.is_guarded_against_loss(), "{change:?}");
+
+        directory.command(change);
+        assert!(!directory.view.is_guarded_against_loss());
+    }
+}
+
+#[test]
+fn a_loss_that_a_pause_has_overtaken_is_not_taken_for_noted() {
+    let mut directory = Directory::new(3);
+    let loss = directory.order(Change::NoteLoss);
+    directory.command(pause("*", true));
+    directory.refuse_as_late(&loss);
+}

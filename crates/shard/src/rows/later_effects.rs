@@ -37,6 +37,8 @@ pub enum AfterCut {
     Call { entity: Entity, id: InvocationId },
     /// As `Effect`, for one that [the books may have](EffectRow::may_be_booked).
     StoppedEffect(Box<IssuedEffect>),
+    /// Its callers come here, so any undated key may have run. A copy ends a doubt that its backup has.
+    UndatedKeys { are_in_doubt: bool },
 }
 
 /// The last time that a leader has logged as proven. A forced recovery counts the lost time from it.
@@ -96,14 +98,18 @@ impl From<EffectRow> for AfterCut {
 #[derive(Serialize)]
 pub struct UnbookedKey;
 
-/// A repeat of this call is a rerun, as it can pay on any entity and through any service.
+/// This call led the replaced cluster to an effect that the cut lacks.
 #[derive(Serialize)]
 pub struct LaterCallKey(pub InvocationId);
 
-/// A forced recovery has lost this call, and kept some of its sends or parts. Unlike a later call, its
-/// repeat is no rerun, as an operator lets it run only once those are undone.
+/// A forced recovery has lost this call and kept some of its sends or parts, or it was cancelled while in doubt.
 #[derive(Serialize)]
 pub struct LostCallKey(pub InvocationId);
+
+/// The shard has this row while undated keys are in doubt. Its own policies cannot say so, as those of a
+/// restored shard are of another timeline until an operator changes one.
+#[derive(Serialize)]
+pub struct UndatedDoubtKey;
 
 #[derive(Serialize, Deserialize)]
 pub struct LaterCall {

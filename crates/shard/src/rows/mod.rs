@@ -41,6 +41,7 @@ pub use self::key::{BookKey, Key, RawKey};
 pub use self::later_effects::{
     AfterCut, DecidedEffect, DecidedEffectKey, IssuedEffect, LaterCall, LaterCallKey, LaterEffects,
     LaterEffectsKey, LostCallKey, LostSince, LostSinceKey, LostTimeKey, ReachedKey, UnbookedKey,
+    UndatedDoubtKey,
 };
 pub use self::loans::{
     Borrowed, BorrowedKey, CallPause, CallPauseKey, Delegation, DelegationKey, Loan, LoanKey,
@@ -145,6 +146,7 @@ book! {
         b'd' StrikesKey => Strikes,
         b'k' KeyWindowKey => KeyWindow,
         b'6' LostKeysKey => u64,
+        b'%' UndatedDoubtKey => bool,
         b'p' PoliciesKey => twinrun_proto::order::Policies,
         b'u' UnbookedKey => Vec<twinrun_proto::Name>,
         b'9' LostTimeKey => std::time::Duration,

@@ -28,7 +28,8 @@ use self::subtotal::Subtotal;
 use crate::address::{Address, EntityRef};
 use crate::rows::{
     BookKey, DelegationKey, Deletion, DeletionKey, ErasableKey, Hold, HoldKey, Key, KeyWindow,
-    KeyWindowKey, Layout, LayoutKey, LoanKey, PoliciesKey, RawKey, StrikesKey, decode,
+    KeyWindowKey, LaterCallKey, Layout, LayoutKey, LoanKey, LostCallKey, PoliciesKey, RawKey,
+    StrikesKey, UndatedDoubtKey, decode,
 };
 use crate::sum::{Sum, row_digest};
 
@@ -43,7 +44,14 @@ pub(crate) const PORTION_BYTES: usize = 4 << 20;
 const COPIED_AT_A_TIME: usize = 16;
 
 /// The kinds of row that keep an invocation from its turn.
-const LOCKS: [u8; 3] = [HoldKey::PREFIX, LoanKey::PREFIX, DelegationKey::PREFIX];
+const LOCKS: [u8; 6] = [
+    HoldKey::PREFIX,
+    LoanKey::PREFIX,
+    DelegationKey::PREFIX,
+    LaterCallKey::PREFIX,
+    LostCallKey::PREFIX,
+    UndatedDoubtKey::PREFIX,
+];
 
 /// One step of a listing.
 pub struct Portion<R> {

@@ -163,35 +163,57 @@ fn the_repeat_of_a_call_that_led_to_a_later_effect_pays_on_no_entity() {
     }
 }
 
-#[test]
-fn a_key_that_led_to_a_later_effect_is_never_said_to_be_unused_or_cancelled() {
-    let (mut rig, order) = (start(true), request(&account("ann"), "order"));
+/// What a limited token's cancellation and recall, a repeat and a recall of ann's key "order" are told.
+fn answers_about_the_order(rig: &mut Rig) -> Vec<Answer> {
+    let order = request(&account("ann"), "order");
     let (ann, key, nonce) = (|| account("ann"), order.subject.key_id(), Seal(1));
-    rig.apply(vec![later(AfterCut::Call { entity: ann(), id: key.id })]);
     let reach = || Reach::of(&TokenId::decoded("shop").unwrap(), [&*order.handler]);
-    let cancellation = || Cancellation::new(ann(), "order".into());
-    let questions = || {
-        let (request, handler) = (order.subject.seal, HandlerId::of(&order.handler));
-        let steps = [
-            KeyStep::CancelWithin { cancellation: cancellation(), nonce, reach: reach() },
-            KeyStep::RecallWithin { entity: ann(), key, nonce, reach: reach() },
-            KeyStep::Repeat { entity: ann(), key, request, handler, token: None },
-        ];
-        steps.map(Item::Keys).into_iter().chain([Item::recall(ann(), key, nonce)])
-    };
-    let mut answer = |question| match rig.apply(vec![question]).statements.pop() {
+    let cancellation = Cancellation::new(ann(), "order".into());
+    let (request, handler) = (order.subject.seal, HandlerId::of(&order.handler));
+    let steps = [
+        KeyStep::CancelWithin { cancellation, nonce, reach: reach() },
+        KeyStep::RecallWithin { entity: ann(), key, nonce, reach: reach() },
+        KeyStep::Repeat { entity: ann(), key, request, handler, token: None },
+    ];
+    let questions = steps.map(Item::Keys).into_iter().chain([Item::recall(ann(), key, nonce)]);
+    questions.map(|it| answer_to(rig, it)).collect()
+}
+
+fn answer_to(rig: &mut Rig, question: Item) -> Answer {
+    match rig.apply(vec![question]).statements.pop() {
         Some(AnyStatement::Answer(answer)) => answer,
         other => panic!("{other:?}"),
-    };
-    for answer in questions().map(&mut answer) {
-        assert!(matches!(answer, Answer::Lost(_)), "{answer:?}");
     }
-    for answer in [Item::Cancel(cancellation())].into_iter().chain(questions()).map(&mut answer) {
-        assert!(matches!(answer, Answer::Expired(_)), "{answer:?}");
+}
+
+#[test]
+fn a_key_that_may_have_run_in_lost_commits_is_never_said_to_be_unused_or_cancelled() {
+    let listed = AfterCut::Call { entity: account("ann"), id: call("order").id() };
+    let doubt = |are_in_doubt| AfterCut::UndatedKeys { are_in_doubt };
+    for (version, loss, has_ended) in [
+        (Version::RELEASE_0_6, listed.clone(), false),
+        (Version::ENDED_LOST_KEYS, listed, true),
+        (Version::ENDED_LOST_KEYS, doubt(true), false),
+    ] {
+        let mut rig = start_at(version, true);
+        rig.apply(vec![later(loss)]);
+        for answer in answers_about_the_order(&mut rig) {
+            let is_expired = matches!(answer, Answer::Expired(_));
+            assert!(
+                if has_ended { is_expired } else { matches!(answer, Answer::Lost(_)) },
+                "{answer:?}"
+            );
+        }
+        let cancellation = Cancellation::new(account("ann"), "order".into());
+        let cancelled = answer_to(&mut rig, Item::Cancel(cancellation));
+        rig.apply(vec![later(doubt(false))]);
+        for answer in [cancelled].into_iter().chain(answers_about_the_order(&mut rig)) {
+            assert!(matches!(answer, Answer::Expired(_)), "{answer:?}");
+        }
+        let repeat = Ending::Commit(rig.commit(&account("ann")));
+        let repeat = rig.turn(&call("order"), repeat);
+        assert_eq!(rig.apply(vec![repeat]).voided, 1);
     }
-    let repeat = Ending::Commit(rig.commit(&ann()));
-    let repeat = rig.turn(&order.subject, repeat);
-    assert_eq!(rig.apply(vec![repeat]).voided, 1);
 }
 
 #[test]

@@ -13,7 +13,8 @@ pub struct Args {
     /// How soon after its deletion an entity's data is out of the keepers' files, such as 7d
     #[arg(long, value_name = "TIME", value_parser = whole_seconds)]
     erase_within: Option<u32>,
-    /// What to do with a new key that has no date. Those that are accepted are kept for ever
+    /// What to do with a new key that has no date. Those that are accepted are kept for ever. After a
+    /// restore or a forced recovery they wait for `accept`, so first cancel those that have paid
     #[arg(long, value_name = "ACTION")]
     undated_keys: Option<Undated>,
     /// How long commits are kept at all, such as 2555d, or `forever`. Older ones are deleted for good
@@ -49,16 +50,23 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         keep_archive_s: args.keep_archive,
         archive_id: None,
     };
-    let retention = match edit == RetentionEdit::default() {
-        true => client.admin().retention().await?,
-        false => client.admin().set_retention(edit).await?,
-    };
+    if edit != RetentionEdit::default() {
+        client.admin().set_retention(edit).await?;
+    }
     if args.no_archive {
         remark("Giving up an archive pauses every service: see `twinrun service list`.");
     }
-    output.show(&retention, || {
+    let report = client.admin().retention_report().await?;
+    let retention = report.policy;
+    output.show(&report, || {
         let time = in_largest_unit(retention.keep_keys_s);
-        let undated = if retention.refuse_undated_keys { "refused" } else { "kept for ever" };
+        let undated = match retention.refuse_undated_keys {
+            _ if report.undated_keys_in_doubt => {
+                "in doubt after a loss, so new ones get 503 until `twinrun retention --undated-keys accept`"
+            }
+            true => "refused",
+            false => "kept for ever",
+        };
         let archive = match retention.archive {
             true => {
                 format!("kept for {}, and effects wait for it", lifetime(retention.keep_archive_s))

@@ -118,16 +118,21 @@ fn an_outage_holds_effects_back_and_nothing_else_until_the_archive_is_given_up()
 #[test]
 fn a_restore_to_an_earlier_time_lists_what_came_later_and_never_sends_it_again() {
     let (dir, archive, mut old) = start("300ms");
-    let pay_all = |site: &Site| {
-        site.invoke("account/a payout", "later", payout(1));
-        site.invoke("specimen/s wire_later", "by a timer", json!(3));
-        site.invoke("account/b payout_now", "inline", payout(2))
+    let calls = [
+        ("account/a payout", "later", payout(1)),
+        ("specimen/s wire_later", "by a timer", json!(3)),
+        ("account/b payout_now", "inline", payout(2)),
+    ];
+    let repeat_all = |site: &Site| {
+        calls
+            .iter()
+            .for_each(|(target, key, input)| site.repeat_in_vain(target, key, input.clone()))
     };
     ["a", "b"].iter().for_each(|account| old.fund(account, 100));
     let time = await_archive(&old);
     await_archive(&old);
     old.halve(1);
-    pay_all(&old);
+    calls.iter().for_each(|(target, key, input)| _ = old.invoke(target, key, input.clone()));
     eventually("all are paid", || old.payouts() == 3);
     let timeline = sorted_files(&archive).remove(0);
     eventually("there are more bases", || sorted_files(&timeline.join("bases")).len() > 2);
@@ -153,34 +158,27 @@ fn a_restore_to_an_earlier_time_lists_what_came_later_and_never_sends_it_again()
         stopped == 3
     });
 
-    // Repeats that come only once the service runs are not sent either.
+    // Repeats that come only once the service runs do not run either.
     restore(&archive, &dir.path().join("late"), &["--replaces", "--until", &time]).unwrap();
     let late = Site::start(&dir.path().join("late"), |_| {});
     for key in &keys[0] {
         late.run(&format!("effects settle {key} --performed true --close --by test"));
     }
     resume_bank(&late).unwrap();
-    assert_eq!(pay_all(&late), json!({"balance": 98, "outcome": "unknown"}));
-    eventually("the repeats are unknown", || {
-        assert_eq!(late.payouts(), 0);
-        late.export().all("effect").iter().filter(|it| it["state"] == "unknown").count() == 3
-    });
+    repeat_all(&late);
+    assert_eq!((late.payouts(), late.effect_keys("settled").len()), (0, 3));
     drop(late);
 
     let new = Site::start(&dir.path().join("new"), archived(&archive, "24h"));
-    assert_eq!(pay_all(&new), json!({"balance": 98, "outcome": "unknown"}));
-    // The timer's repeat has another key, so its payout stays listed under the one that the bank has.
-    eventually("all three are repeated", || new.export().all("effect").len() == 4);
-    resume_bank(&new).unwrap_err();
-    let mut later = report["later_effects"].as_array().unwrap().iter();
-    let timers = later.find(|it| it["entity"] == "specimen/s").unwrap()["key"].as_str().unwrap();
-    new.run(&format!("effects settle {timers} --performed true --close --by test"));
-    resume_bank(&new).expect("the calls' repeats have booked the other two");
+    repeat_all(&new);
+    for key in &keys[0] {
+        resume_bank(&new).unwrap_err();
+        new.run(&format!("effects settle {key} --performed true --close --by test"));
+    }
+    resume_bank(&new).unwrap();
     new.invoke("account/a payout", "new", payout(4));
-    eventually("the repeats are unknown, and the new one is paid", || {
-        new.export().all("effect").len() == 4 && new.effect_keys("unknown").len() == 3
-    });
-    assert_eq!(new.effect_keys("settled"), [timers]);
+    eventually("the new one is paid", || new.export().all("effect").len() == 3);
+    assert_eq!(new.effect_keys("settled").len(), 3);
     assert_eq!(new.payouts(), 1);
     let refused = restore(&archive, &dir.path().join("third"), &["--copy"]).unwrap_err();
     assert!(refused.contains("several timelines"), "{refused}");
@@ -206,8 +204,7 @@ fn a_later_payout_is_not_sent_again_when_its_calls_repeat_makes_it_on_another_en
     let new = Site::start(&dir.path().join("new"), |_| {});
     new.run(&format!("effects settle {paid} --performed true --close --by test"));
     resume_bank(&new).unwrap();
-    new.invoke("specimen/payer give", "rent", json!([["second", "everything"]]));
-    eventually("it is sent or listed", || new.payouts() + new.effect_keys("unknown").len() > 0);
+    new.repeat_in_vain("specimen/payer give", "rent", json!([["second", "everything"]]));
     assert_eq!(new.payouts(), 0);
     new.invoke("specimen/payer give", "tax", json!([["second", "everything"]]));
     eventually("a new one is paid", || new.payouts() == 1);
@@ -233,7 +230,8 @@ fn a_later_payout_is_not_sent_again_when_another_call_leads_to_it() {
     }
     new.invoke("specimen/s wire_later", "bob's call", json!(3));
     new.invoke("specimen/t wire_later", "on another entity", json!(3));
-    new.invoke("account/a payout", "sweep", payout(2));
+    new.repeat_in_vain("account/a payout", "sweep", payout(2));
+    new.invoke("account/a payout", "another sweep", payout(2));
     eventually("all three are unknown", || {
         assert_eq!(new.payouts(), 0);
         keys_in("unknown").len() == 3
@@ -246,9 +244,9 @@ fn a_later_payout_is_not_sent_again_when_another_call_leads_to_it() {
         new.run(&format!("effects settle {key} --performed {performed} --close --by test"));
     }
     resume_bank(&new).unwrap();
-    new.invoke("specimen/s wire_later", "ann's call", json!(3));
+    new.repeat_in_vain("specimen/s wire_later", "ann's call", json!(3));
     new.invoke("account/a payout", "new", payout(4));
-    eventually("only the new one is paid", || keys_in("unknown").len() == 4 && new.payouts() == 1);
+    eventually("only the new one is paid", || keys_in("unknown").len() == 3 && new.payouts() == 1);
 }
 
 #[test]
@@ -326,6 +324,7 @@ pub fn force_a_recovery(site: &mut Site, disks: &Path) {
         _ = site.try_run(&[&"recover", &"--gone=keeper-0", &"--accept-data-loss"]);
         has_recovery_ended(site)
     });
+    site.accept_undated_keys();
     site.cluster.restart("keeper-0").unwrap();
 }
 

@@ -22,7 +22,8 @@ fn a_restored_cluster_has_the_audit_log_with_its_own_restore_and_the_tokens_of_o
 
     let new = Site::restore(&backup, &dir.path().join("new"), |_| {});
     let after = records(&new);
-    assert_eq!(Vec::from_iter(after.iter().map(|it| &it["action"])), ["handler.pause", "restore"]);
+    let actions = Vec::from_iter(after.iter().map(|it| &it["action"]));
+    assert_eq!(actions, ["handler.pause", "restore", "retention.edit"]);
     assert_eq!(after[..1], before);
     assert!(history.contains(before[0]["token"].as_str().unwrap()));
     assert_eq!(new.run("history account/ann"), history);
@@ -63,5 +64,5 @@ fn keepers_that_have_heard_no_worker_give_a_backup_with_its_audit_log_but_no_exp
     drop(old);
 
     let log = Site::restore(&backup, &dir.path().join("new"), |_| {}).run("audit");
-    assert!(log.contains("retention.edit"), "{log}");
+    assert!(log.contains("keep_history_s"), "{log}");
 }

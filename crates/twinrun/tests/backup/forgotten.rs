@@ -71,11 +71,11 @@ fn assert_nothing_is_repeated_or_hidden(dir: &Path, archive: &Path, site: Site) 
     assert_eq!(Vec::from_iter(later.map(|it| &it["idempotency_key"])), ["lost"]);
 
     let site = Site::start(&dir.join("since"), |_| {});
-    site.invoke("account/a payout", "lost", payout(10));
-    eventually("both repeats are unknown", || {
-        site.export().all("effect").iter().map(|it| &it["state"]).eq(["unknown"; 2])
+    site.repeat_in_vain("account/a payout", "lost", payout(10));
+    eventually("the retry is unknown, and the lost payout is listed", || {
+        ["unknown", "conflict"].map(|state| site.effect_keys(state).len()) == [1, 1]
     });
-    assert_eq!((site.balance("a"), site.balance("since"), site.payouts()), (69, 7, 0));
+    assert_eq!((site.balance("a"), site.balance("since"), site.payouts()), (79, 7, 0));
 }
 
 #[test]

@@ -63,7 +63,13 @@ pub fn has_recovery_ended(site: &mut Site) -> bool {
         && site.try_run(&[&"status"]).is_ok_and(|it| !it.contains("`twinrun recover` has listed"))
 }
 
+/// The operator then accepts undated keys at once, and cancels none first.
 pub fn accept_the_loss(site: &mut Site) {
+    end_recovery(site);
+    site.accept_undated_keys();
+}
+
+pub fn end_recovery(site: &mut Site) {
     eventually("the recovery has ended", || {
         let _ = site.try_run(&[&"recover", &"--accept-data-loss"]);
         has_recovery_ended(site)
@@ -192,8 +198,8 @@ fn a_recovery_pauses_the_services_of_a_cluster_that_refuses_undated_keys() {
     site.cluster.signal("keeper-1", Signal::STOP).unwrap();
     site.run("retention --undated-keys refuse");
     lose_two_disks(&mut site, dir.path());
-    accept_the_loss(&mut site);
-    assert!(site.run("retention").contains("refused"));
+    end_recovery(&mut site);
+    assert!(site.run("retention --json").contains(r#""refuse_undated_keys":true"#));
     assert!(are_services_paused(&site), "a lost deletion would pay again");
 }
 

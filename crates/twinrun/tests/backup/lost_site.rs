@@ -11,7 +11,6 @@ use tempfile::TempDir;
 use tokio::task::JoinSet;
 use twinrun_client::admin::{parse_rfc3339, wall_clock};
 use twinrun_client::{Entity, Error, Invocation, Patience};
-use twinrun_proto::client::OUTCOME_LOST;
 
 use crate::archive::{archived, await_archive, in_s3, restore};
 use crate::calls::{balanced_tokens, keep_giving};
@@ -133,7 +132,7 @@ async fn is_booked(site: &Site, entity: &Entity, key: &str) -> bool {
     loop {
         match site.client.with_patience(patience).recall_raw(entity, key).await {
             Ok(Some(_)) => return true,
-            Err(Error::Unavailable(why)) if why == OUTCOME_LOST => return false,
+            Err(Error::KeyExpired) => return false,
             Err(Error::Unavailable(_) | Error::Overloaded) if began.elapsed() < patience.wait => {
                 tokio::time::sleep(Duration::from_millis(20)).await
             }

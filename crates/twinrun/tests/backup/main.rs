@@ -21,6 +21,7 @@ mod late_senders;
 mod later_deletions;
 mod leftovers;
 mod lost_commits;
+mod lost_keys;
 mod lost_site;
 mod outcomes_effects;
 mod refusals;

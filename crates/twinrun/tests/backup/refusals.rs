@@ -188,7 +188,7 @@ fn an_incomplete_or_newer_backup_is_refused() {
     assert_refused(&backup, "shard-2.rows ends early");
     fs::remove_file(&shard).unwrap();
     assert_refused(&backup, "shard-2.rows");
-    fs::write(&manifest, r#"{"format": 7}"#).unwrap();
+    fs::write(&manifest, r#"{"format": 8}"#).unwrap();
     assert_refused(&backup, "run a newer build");
     fs::remove_file(&manifest).unwrap();
     assert_refused(&backup, "incomplete");

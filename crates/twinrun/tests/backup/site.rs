@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
-use twinrun_client::{Client, Ended, Invocation, Patience};
+use twinrun_client::{Client, Ended, Error, Invocation, Patience};
 use twinrun_local::{Cluster, Options};
 use twinrun_mocks::bank::{Action, Entry, LogPage};
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_twinrun");
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_twinrun");
 const PATIENCE: Duration = Duration::from_secs(60);
 const ATTEMPTS: u32 = 300;
 const TIME_FOR_ATTEMPTS: Duration = Duration::from_secs(600);
@@ -36,7 +36,20 @@ pub fn options(dir: &Path) -> Options {
 }
 
 impl Site {
+    /// The operator of a restored cluster accepts undated keys at once, and cancels none first.
     pub fn start(dir: &Path, adjust: impl FnOnce(&mut Options)) -> Self {
+        let site = Self::start_unattended(dir, adjust);
+        if site.client.view().doubts_undated_keys() {
+            site.accept_undated_keys();
+        }
+        site
+    }
+
+    pub fn accept_undated_keys(&self) {
+        self.run("retention --undated-keys accept");
+    }
+
+    pub fn start_unattended(dir: &Path, adjust: impl FnOnce(&mut Options)) -> Self {
         let mut options = options(dir);
         adjust(&mut options);
         let (cluster, runtime) = (Cluster::start(options).unwrap(), Runtime::new().unwrap());
@@ -97,6 +110,14 @@ impl Site {
             Ended::Committed(committed) => committed.result,
             other => panic!("{target} ended as {other:?}"),
         }
+    }
+
+    /// Repeats a call whose key is known to have run in lost commits, and so must never run again.
+    #[track_caller]
+    pub fn repeat_in_vain(&self, target: &str, key: &str, input: Value) {
+        let ended =
+            self.runtime.block_on(self.client.invoke::<Value>(invocation(target, key, input)));
+        assert!(matches!(ended, Err(Error::KeyExpired)), "{key}: {ended:?}");
     }
 
     /// Does not wait for an answer.

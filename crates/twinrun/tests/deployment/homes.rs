@@ -47,6 +47,7 @@ fn call_all_moved_and_recover(cluster: &mut Cluster, dir: &Path) {
     });
     eventually("it has ended", || run(&["recover", "--accept-data-loss"]).is_ok());
     cluster.wait_until_ready().unwrap();
+    run(&["retention", "--undated-keys", "accept"]).unwrap();
 }
 
 #[test]

@@ -83,6 +83,8 @@ struct Order {
     /// When it was first sent, and when a client first learned how it ended.
     sent: Moment,
     end: Option<(Moment, End)>,
+    /// A client was told that it may have run in lost commits, and never runs again.
+    is_lost: bool,
 }
 
 #[derive(Debug)]
@@ -103,7 +105,18 @@ fn jars(generation: usize) -> [Name; 2] {
 
 impl Order {
     fn new(leg: Leg) -> Self {
-        Self { leg, is_posted: false, is_cancelled: false, sent: Moment::NEVER, end: None }
+        Self {
+            leg,
+            is_posted: false,
+            is_cancelled: false,
+            sent: Moment::NEVER,
+            end: None,
+            is_lost: false,
+        }
+    }
+
+    fn is_open(&self) -> bool {
+        self.end.is_none() && !self.is_lost
     }
 
     fn job(&self, patience: Patience) -> Job {
@@ -132,9 +145,24 @@ impl Purses {
                 }
                 Ok(())
             }
+            Err(Error::KeyExpired) if self.may_be_torn => {
+                order.is_lost = true;
+                Ok(())
+            }
             Ok(Answer::Underway) | Err(Error::Overloaded | Error::Unavailable(_)) => Ok(()),
             other => Err(Failure::new("Replies", format!("an order was answered with {other:?}"))),
         }
+    }
+
+    pub fn is_unended_and_cancelled(&self, order: usize) -> bool {
+        let Order { is_cancelled, end, .. } = &self.orders[order];
+        *is_cancelled && matches!(end, None | Some((_, End::Cancelled)))
+    }
+
+    pub fn note_cancelled(&mut self, order: usize, now: Moment) {
+        let order = &mut self.orders[order];
+        order.sent = order.sent.min(now);
+        order.end.get_or_insert((now, End::Cancelled));
     }
 
     /// `one` is the purse that was asked for, unless all were.
@@ -231,7 +259,7 @@ impl Cluster {
 
     /// How many of those payments no client knows the end of.
     pub fn open_orders(&self) -> usize {
-        self.record.purses.orders.iter().filter(|order| order.end.is_none()).count()
+        self.record.purses.orders.iter().filter(|order| order.is_open()).count()
     }
 
     pub fn read_purses(&mut self) {
@@ -275,12 +303,12 @@ impl Cluster {
     fn conclude_orders(&mut self) -> Result<(), Failure> {
         let mut before = usize::MAX;
         while self.open_orders() < std::mem::replace(&mut before, self.open_orders()) {
-            let open = self.record.purses.orders.iter().filter(|order| order.end.is_none());
+            let open = self.record.purses.orders.iter().filter(|order| order.is_open());
             let jobs: Vec<Job> = open.map(|order| order.job(PATIENT)).collect();
             jobs.into_iter().for_each(|job| self.submit(Duration::ZERO, job));
             self.await_calls();
         }
-        let open = self.record.purses.orders.iter().find(|order| order.end.is_none());
+        let open = self.record.purses.orders.iter().find(|order| order.is_open());
         open.map_or(Ok(()), |order| Err(unfinished(order, "an order does not end")))
     }
 

@@ -235,7 +235,7 @@ fn a_lost_call_whose_send_is_still_queued_makes_it_once() {
 }
 
 #[test]
-fn the_key_of_a_lost_or_half_done_call_can_be_ended_but_is_never_said_to_be_cancelled() {
+fn the_key_of_a_lost_or_half_done_call_has_ended_but_is_never_said_to_be_cancelled() {
     for (handler, is_discarded) in [("post", false), ("post", true), ("pay", false), ("pay", true)]
     {
         let mut cluster = start(2, false);
@@ -258,9 +258,9 @@ fn the_key_of_a_lost_or_half_done_call_can_be_ended_but_is_never_said_to_be_canc
         }
         let recall = || Question::Recall { entity: purse(&caller), key: "k".into(), reach: None };
         let cancel = || Question::Cancel { entity: purse(&caller), key: "k".into(), reach: None };
-        let recalled = cluster.ask(PATIENT, [recall()]).remove(0);
-        assert!(matches!(recalled, Err(Error::Unavailable(_))), "{handler}: {recalled:?}");
-        for question in [cancel(), invocation().into(), recall(), cancel()] {
+        for question in
+            [recall(), invocation().into(), cancel(), invocation().into(), recall(), cancel()]
+        {
             let answer = cluster.ask(PATIENT, [question]).remove(0);
             assert!(matches!(answer, Err(Error::KeyExpired)), "{handler}: {answer:?}");
         }
@@ -305,8 +305,7 @@ fn a_recovered_shard_calls_no_key_unused_until_the_search_has_ended() {
 
 /// The shop has been paid by the first run. The operator books the debit, which leaves too little for a second.
 #[test]
-#[should_panic(expected = "the caller is only told of a decline")]
-fn known_issue_the_declined_repeat_of_a_half_done_call_mentions_the_first_run() {
+fn the_repeat_of_a_half_done_call_is_not_told_that_it_was_declined() {
     let mut cluster = start(2, false);
     let ([buyer], [shop]) = (cluster.purses_on(0), cluster.purses_on(1));
     let pay = |key, leg: &Leg| Invocation::new(purse(&buyer), "pay", key, leg).unwrap();

@@ -72,7 +72,7 @@ fn lose_two_orders() -> (Cluster, impl Fn(&mut Cluster) -> ([usize; 4], i64)) {
 }
 
 #[test]
-fn a_lost_invocation_whose_sends_remain_is_listed_and_runs_again_only_once_that_is_discarded() {
+fn a_lost_invocation_whose_sends_remain_is_listed_and_never_runs_again() {
     let (mut cluster, run_orders) = lose_two_orders();
     cluster.search_for_half_done_calls().unwrap();
     assert_eq!(run_orders(&mut cluster), ([0, 0, 1, 1], 1));
@@ -85,7 +85,7 @@ fn a_lost_invocation_whose_sends_remain_is_listed_and_runs_again_only_once_that_
     listed.retain(|it| it.reason.starts_with("the invocation under the key \"k\" of purse/"));
     assert_eq!(listed.len(), 2);
     listed.iter().for_each(|it| _ = cluster.intervene(it.id, SendAction::Discard));
-    assert_eq!(run_orders(&mut cluster), ([1, 1, 2, 2], 2));
+    assert_eq!(run_orders(&mut cluster), ([0, 0, 1, 1], 1));
 }
 
 #[test]

@@ -50,6 +50,7 @@ impl Cluster {
     fn check_torn_orders(&mut self) -> Result<(), Failure> {
         let parked = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
         let mut listed = BTreeMap::<usize, Vec<String>>::new();
+        self.check_lost_orders(&parked)?;
         for ParkedSend { send, reason, .. } in parked {
             let cause = send.filter(|it| it.handler == "(half done)").and_then(|it| it.cause);
             if let Some(order) =
@@ -96,6 +97,21 @@ impl Cluster {
             return Err(Failure::new("Atomicity", format!("order {order} {wrong}: {lines:?}")));
         }
         Ok(())
+    }
+
+    /// An order's key is ended as lost only if a line names it, or if it was cancelled while in doubt.
+    fn check_lost_orders(&self, parked: &[ParkedSend]) -> Result<(), Failure> {
+        let lines = parked.iter().flat_map(|it| &it.send).filter(|it| it.handler.starts_with('('));
+        let causes = lines.filter_map(|it| it.cause.as_deref());
+        let listed = BTreeSet::from_iter(causes.map(|it| Cause::parse(it, "").idempotency_key));
+        let mut orders =
+            self.record.purses.orders.iter().filter(|it| it.is_lost && !it.is_cancelled);
+        match orders.find(|it| !listed.contains(&*it.leg.order.to_string())) {
+            Some(order) => {
+                Err(Failure::new("Replies", format!("no line names the lost {order:?}")))
+            }
+            None => Ok(()),
+        }
     }
 
     /// Whether the order's parts are of different runs, and each run has a line that warns of that and names them all.

@@ -19,6 +19,7 @@ mod foundings;
 mod known_issues;
 mod lineages;
 mod lists;
+mod lost_keys;
 mod membership;
 mod moves;
 mod policies;

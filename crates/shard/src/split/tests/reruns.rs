@@ -311,17 +311,6 @@ fn an_archive_spares_neither_the_open_effects_nor_the_work_that_runs_again() {
     assert!(open.is_of_rerun(), "its outcome handler may have run");
 }
 
-/// Without an archive, nothing tells the repeat of an undated key from a new call.
-#[test]
-#[should_panic(expected = "the repeat is sent")]
-fn known_issue_a_clients_repeat_of_a_lost_call_sends_no_effect_again() {
-    let [mut lost, mut kept] = [(); 2].map(|()| Shards::new().at(Version::MARKED_RERUNS));
-    let call = request(&entity_of(PARENT), "order").subject;
-    assert_eq!(lost.pay(PARENT, &call, vec![]).state(), Pending);
-    kept.recover(PARENT);
-    assert_eq!(kept.pay(PARENT, &call, vec![]).state(), Unknown, "the repeat is sent");
-}
-
 /// The third payout of a standing order, which a send starts on a shard that was recovered after a long
 /// time with no commit.
 fn third_payout_after_idling(before_the_marks: impl FnOnce(&mut Shards)) -> EffectState {

@@ -24,14 +24,13 @@ use super::target::Target;
 const RISK: &str = "\
 Each shard will go on from the log of its source.
   - A commit that only the lost or gone disks hold is lost, although it was acknowledged.
-  - Its idempotency key is forgotten. A dated one gets 410, as new ones do for 16 s, and an undated
-    one runs again. So does a send or a timer that is back in its queue, and its own sends are then
-    made a second time.
+  - Its idempotency key is forgotten. A dated one gets 410, as new ones do for 16 s, and every new
+    undated one gets 503 until you accept those again.
+  - A send or a timer that is back in its queue runs again, and makes its own sends a second time.
   - A send or an atomic call may keep only some of its commits. `twinrun sends` lists those,
-    and the lost calls whose sends remain, which do not run again while they are listed.
+    and the lost calls whose sends remain, which never run again.
   - Effects that were open become unknown, and so do those that such sends and timers lead to.
-    `twinrun effects` lists them. A lost call that runs again would send its effects again, so every
-    service is paused.
+    `twinrun effects` lists them. Every service is paused, and no longer declared to deduplicate.
 Do this only if the missing keepers, or two of a shard's disks, are gone for good. If one
 keeper is missing and can be started on its own disk, start it instead. If that disk is lost, start
 it on an empty one first, and recover only the shards that still wait.
@@ -40,7 +39,9 @@ or frozen, or it can go on serving its own data.";
 
 const PAUSED: &str = "\
 Every service is paused, as the books may lack payouts that the lost commits made. Compare them with the
-services' records, correct them, and then `twinrun service resume` each service.";
+services' records, correct them, and `twinrun cancel` the keys of the lost calls that have paid. Then run
+`twinrun retention --undated-keys accept`, declare again which services deduplicate, and
+`twinrun service resume` each service.";
 const MAY_BE_PAUSED: &str = "Every service is paused, or will be once the directory has a leader.";
 
 /// For an election that began just before its order lapsed.

@@ -111,7 +111,7 @@ impl Loans {
         self.search.has_unlisted_losses.then(|| Reply::Unavailable { message: MAY_BE_LOST.into() })
     }
 
-    /// For an invocation that has no outcome. It may not run at all while a line names it, or may yet.
+    /// For an invocation that has no outcome. Release 0.5 listed lost calls without ending their keys.
     #[inline]
     pub fn refusal_if_lost(&self, request: &EncodedRequest) -> Option<Reply> {
         match self.search.objection_if_listed(request, CauseKey::default()) {

@@ -1,0 +1,114 @@
+//! What a forced recovery does to undated keys and to declarations of deduplication.
+
+use twinrun_check::{Answer as Noted, Operation};
+use twinrun_client::calls::Patience;
+use twinrun_client::{Answer, Error, Question};
+use twinrun_proto::ShardId;
+use twinrun_proto::client::OUTCOME_LOST;
+use twinrun_proto::view::{Change, ServicePolicy};
+use twinrun_sim::{Cluster, Image, Services};
+
+use super::known_issues::funded;
+use super::{SECOND, answers, leader};
+
+/// The one keeper that keeps its disk has missed `lost`. The recovery ends, and the operator does no more.
+fn recover_after(cluster: &mut Cluster, lost: impl FnOnce(&mut Cluster)) {
+    let keepers = cluster.keepers();
+    cluster.run_for(SECOND);
+    cluster.cut_power(keepers[0]);
+    lost(cluster);
+    keepers[1..].iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
+    keepers.iter().for_each(|keeper| cluster.restart(*keeper));
+    cluster.run_for(2 * SECOND);
+    cluster.recover_all().unwrap();
+    cluster.hold_and_search().unwrap();
+}
+
+fn pay(cluster: &mut Cluster, key: &str) -> Noted {
+    cluster.invoke_with_key(
+        "ann",
+        key,
+        Operation::Payout { destination: "iban".into(), amount: 10 },
+    );
+    let answer = answers(cluster, key).pop().unwrap();
+    cluster.run_for(3 * SECOND);
+    answer
+}
+
+fn recall(cluster: &mut Cluster, key: &str) -> Result<Answer, Error> {
+    let recall = Question::Recall { entity: Cluster::account("ann"), key: key.into(), reach: None };
+    cluster.ask(Patience::insisting(10 * SECOND), [recall]).remove(0)
+}
+
+fn cancel(cluster: &mut Cluster, key: &str) -> Result<Answer, Error> {
+    let cancel = Question::Cancel { entity: Cluster::account("ann"), key: key.into(), reach: None };
+    cluster.ask(Patience::insisting(10 * SECOND), [cancel]).remove(0)
+}
+
+/// The lost call leaves nothing in any shard.
+#[test]
+fn an_undated_key_that_has_paid_in_lost_commits_neither_pays_again_nor_is_denied() {
+    let mut cluster = funded(|plan| plan.keepers = 3);
+    let kept = pay(&mut cluster, "kept");
+    recover_after(&mut cluster, |cluster| _ = pay(cluster, "rent"));
+    cluster.resume_after_hold();
+    let check_doubt = |cluster: &mut Cluster| {
+        assert!(!pay(cluster, "rent").is_final());
+        assert_eq!((pay(cluster, "kept"), cluster.payouts().len()), (kept.clone(), 2));
+        let recalled = recall(cluster, "rent");
+        assert!(
+            matches!(&recalled, Err(Error::Unavailable(why)) if why == OUTCOME_LOST),
+            "{recalled:?}"
+        );
+    };
+    check_doubt(&mut cluster);
+
+    let failed = leader(&cluster);
+    cluster.cut_power(failed);
+    check_doubt(&mut cluster);
+    cluster.restart(failed);
+    // All slots but the first move.
+    cluster.split(ShardId(0), 1);
+    assert!(cluster.run_until(60 * SECOND, |it| it.shard_count() == 2));
+    check_doubt(&mut cluster);
+
+    let dated = cluster.dated_key(0);
+    assert!(matches!(pay(&mut cluster, &dated), Noted::Committed { .. }));
+    assert!(matches!(cancel(&mut cluster, "rent"), Err(Error::KeyExpired)));
+    cluster.accept_undated_keys();
+    assert_eq!(pay(&mut cluster, "rent"), Noted::Expired);
+    assert!(matches!(cancel(&mut cluster, "rent"), Err(Error::KeyExpired)));
+    assert!(matches!(recall(&mut cluster, "new"), Ok(Answer::Unused)));
+    assert!(matches!(pay(&mut cluster, "new"), Noted::Committed { .. }));
+    assert_eq!(cluster.payouts().len(), 4);
+}
+
+#[test]
+fn an_acceptance_of_undated_keys_ends_no_later_doubt() {
+    let mut cluster = funded(|plan| plan.keepers = 3);
+    recover_after(&mut cluster, |_| {});
+    cluster.accept_undated_keys();
+    cluster.resume_after_hold();
+    assert!(cluster.run_until(60 * SECOND, |it| it.keepers().into_iter().all(|k| it.is_ready(k))));
+    recover_after(&mut cluster, |cluster| _ = pay(cluster, "rent"));
+    cluster.resume_after_hold();
+    assert!(!pay(&mut cluster, "rent").is_final());
+    assert_eq!(cluster.payouts().len(), 1);
+}
+
+#[test]
+fn a_recovery_brings_back_no_declaration_whose_withdrawal_it_has_lost() {
+    let mut cluster = funded(|plan| plan.keepers = 3);
+    cluster.set_bank_policy(ServicePolicy { deduplicates_for_s: Some(3600), ..Default::default() });
+    recover_after(&mut cluster, |cluster| {
+        cluster.set_bank_policy(ServicePolicy::default());
+        assert!(cluster.run_until(10 * SECOND, |it| it.is_confirmed("bank")));
+    });
+    cluster.accept_undated_keys();
+    // The operator only resumes the bank.
+    let held = cluster.views().max_by_key(|it| it.version).unwrap().policy("bank");
+    cluster.order(Change::SetService("bank".into(), ServicePolicy { paused: false, ..held }));
+    cluster.set_services(Services { bank_hangs_up: 1.0, ..Services::SOUND });
+    pay(&mut cluster, "rent");
+    assert_eq!(cluster.bank_requests(), 1);
+}
