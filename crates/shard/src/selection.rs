@@ -54,11 +54,11 @@ impl Tables {
             let is_wanted = |name: &[u8]| prefixes.iter().any(|it| name.starts_with(it.as_bytes()));
             let is_send_wanted = |PendingSend { from, to, purpose, .. }| {
                 !purpose.is_step_of_call()
-                    && !opens_with(purpose)
                     && [from, to].iter().any(|it| is_wanted(it.as_str().as_bytes()))
             };
             match (table, key.first()) {
                 (Table::State, _) => is_wanted(key),
+                _ if is_in_opening(table, key, row) => false,
                 (_, Some(&QueuedKey::PREFIX)) => queued_send(row).is_some_and(is_send_wanted),
                 (_, Some(&TimerKey::PREFIX)) => {
                     codec::decode(row).is_ok_and(|it: Timer| is_send_wanted(it.into_send()))

@@ -20,4 +20,11 @@ different shards. Both then go into the first page's rows, and the reader matche
 While an export of types is open, its keeper holds 40 bytes, plus a hash table's slack, for each timer of the shard that can be cancelled. Whoever checks a backup holds about as much. An export's cursor has a new field. No stored format changes.
 
 Tests: `a_timer_that_is_cancelled_after_it_has_fired_is_in_no_export` and `an_export_has_just_the_timers_of_its_states_while_atomic_calls_cancel_them` in `crates/twinrun/tests/backup/timers.rs`,
-and `a_fired_timer_is_in_flight_unless_a_stored_commit_or_a_part_has_cancelled_it` in `crates/cut/src/tests.rs`. No test has an export during a split's rerouting.
+and `a_fired_timer_is_in_flight_unless_a_stored_commit_or_a_part_has_cancelled_it` in `crates/cut/src/tests.rs`.
+
+## That fix dropped timers during a split
+
+While a split rerouted sends, the export's body left out every row whose send was a timer's, as those had moved to the opening. But only the queued sends had moved, so timers that had yet to fire were in neither part.
+An independent tester (a model) found it by exporting all through 40 splits. The body now leaves out exactly the rows that the opening's own test picks.
+
+Test: `an_export_has_each_timer_once_while_a_split_reroutes_sends` in `crates/shard/src/tests/timers.rs`.

@@ -4,18 +4,22 @@ use std::time::Duration;
 
 use twinrun_proto::admin::SendAction;
 use twinrun_proto::deletion::{HANDLER, NO_STATE, TOMBSTONE};
+use twinrun_proto::disk::{Row, Table};
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
 use twinrun_proto::request::{Record, Subject};
+use twinrun_proto::slots::SlotRange;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
+use twinrun_proto::{ShardId, codec};
 
 use super::sends::{accept, batch_in, credit, order, pay_inline, prove};
 use crate::entry::Item;
-use crate::rig::{Rig, account, attestors, request, turn};
-use crate::rows::{BookKey, LiveTimerKey, QueuedKey, TimerKey};
+use crate::rig::{Rig, SHAPE, SHARD, account, attestors, request, turn};
+use crate::rows::{BookKey, Key, LiveTimerKey, QueuedKey, TimerKey};
 use crate::sends::{Receiving, Sending};
+use crate::split::{Phase, Splitting, SplittingKey};
 
 /// Ann sets two timers under this version, and the cluster is then upgraded.
 fn start(version: Version) -> (Rig, [TimerId; 2]) {
@@ -138,6 +142,28 @@ fn an_export_has_the_rows_of_a_fired_timer_only_until_it_is_cancelled() {
         let count = |prefix| rows.iter().filter(|row| row.key.first() == Some(&prefix)).count();
         assert_eq!([LiveTimerKey::PREFIX, QueuedKey::PREFIX].map(count), [left; 2]);
     }
+}
+
+/// The rows of fired timers then move to the opening, and those that have yet to fire must not go missing.
+#[test]
+fn an_export_has_each_timer_once_while_a_split_reroutes_sends() {
+    let (mut rig, _) = start(Version::CANCELLABLE_TIMERS);
+    let (child, moving) = (ShardId(1), SlotRange::whole(SHARD));
+    let splitting =
+        Splitting { child, moving, phase: Phase::Rerouting { awaited: Default::default() } };
+    fire(&mut rig);
+    let (handler, body, delay) = ("ring".into(), "2".into(), Some(Duration::from_secs(3600)));
+    let later = Outgoing { to: account("ann"), handler, body, delay, bounce: None };
+    commit(&mut rig, "ann", "set again", vec![later; 3]);
+    let (key, value) = (SplittingKey.raw().to_vec().into(), codec::encode(&splitting));
+    let (mut head, added) = (*rig.state.head(), vec![Row { table: Table::Metadata, key, value }]);
+    head.sum.add_rows(&added);
+    let mut rig = Rig::holding(SHARD, SHAPE, head, &[rig.store.rows(), added].concat());
+
+    let mut scan = rig.state.tables.scan_types(&["account".into()]);
+    let rows = Vec::from_iter(std::iter::from_fn(|| scan.next(usize::MAX).unwrap()).flatten());
+    let count = |prefix| rows.iter().filter(|row| row.key.first() == Some(&prefix)).count();
+    assert_eq!([QueuedKey::PREFIX, TimerKey::PREFIX].map(count), [2, 3]);
 }
 
 /// Only such a send runs on a deleted entity.
