@@ -12,9 +12,9 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
-use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use twinrun_backup::{Backup, RowSink, Writer, wait_while};
+use twinrun_files::Scratch;
 use twinrun_keeper::image::{EffectRow, Head, apply, parse};
 use twinrun_proto::audit::AuditKey;
 use twinrun_proto::disk::{Disk, LogEntry, LogId, Row, Store, StoreFork};
@@ -56,7 +56,7 @@ pub struct Replay<'a> {
     /// The shards whose claims are collected, each with the index after which they are.
     wanted: BTreeMap<ShardId, u64>,
     storage: Storage,
-    _scratch: TempDir,
+    _scratch: Scratch,
 }
 
 struct Shard {
@@ -78,7 +78,7 @@ impl<'a> Replay<'a> {
         let Reader { timeline, runtime } = reader;
         let Base { heads } = runtime.block_on(timeline.read(&base.manifest_name()))?;
         let cut = runtime.block_on(timeline.cut(base.after_cut))?;
-        let scratch = tempfile::tempdir()?;
+        let scratch = Scratch::new()?;
         let storage = Storage::open(scratch.path(), Default::default())?;
         let load = |(shard, head): (usize, Head)| {
             let (shard, mut disk) = (ShardId(shard as u16), Box::new(storage.lane(|| {})));

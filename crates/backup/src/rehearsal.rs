@@ -16,7 +16,7 @@ use crate::Backup;
 impl Backup {
     /// Fails unless every shard can replicate and apply the log that a restore gives it.
     pub fn rehearse_start(&self, kind: RestoreKind) -> anyhow::Result<()> {
-        let scratch = tempfile::tempdir()?;
+        let scratch = twinrun_files::Scratch::new()?;
         let storage = Storage::open(scratch.path(), Default::default())?;
         Vec::from_iter(self.manifest.shards()).into_par_iter().try_for_each(|shard| {
             let started = self.rehearse_shard(&storage, shard, kind);

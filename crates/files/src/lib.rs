@@ -4,9 +4,13 @@
 //! there. So a path is absent only if the system says that no such name exists. Any other failure is
 //! an error, and so is a symbolic link that leads nowhere, as its volume may not be mounted.
 
+mod scratch;
+
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+
+pub use crate::scratch::{Scratch, remove_abandoned_scratch};
 
 /// The system refused or failed an operation. That says nothing about the file's content.
 #[derive(Debug, thiserror::Error)]

@@ -85,7 +85,7 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
     );
     page.vitals((host.vitals)());
     page.counters(&lanes);
-    page.replicas(&replicas);
+    page.replicas(&replicas, &lanes);
     page.workers(&lanes, &view);
     page.backlog(&backlogs);
     page.queues(&lanes);
@@ -145,7 +145,7 @@ impl Page {
         );
     }
 
-    fn replicas(&mut self, replicas: &[&ShardStatus]) {
+    fn replicas(&mut self, replicas: &[&ShardStatus], lanes: &[LaneStatus]) {
         let count = |chosen: &dyn Fn(&ShardStatus) -> bool| {
             replicas.iter().filter(|replica| chosen(replica)).count() as u64
         };
@@ -159,8 +159,9 @@ impl Page {
         self.gauge("replicas", "This keeper's replicas", roles);
         let leaderless = count(&|replica| replica.leader.is_none());
         self.gauge("leaderless_replicas", "Replicas that know of no leader", [(None, leaderless)]);
-        let help = "Replicas whose files may have a deleted entity past its time";
-        self.gauge("late_erasures", help, [(None, count(&|replica| replica.is_erasure_late))]);
+        let help = "Replicas and stray folders whose files may have a deleted entity past its time";
+        let folders = lanes.iter().flat_map(|lane| &lane.unerased_folders).count() as u64;
+        self.gauge("late_erasures", help, [(None, count(&|it| it.is_erasure_late) + folders)]);
         let help = "Shards that it leads which have stopped a handler's sends, as they multiply";
         let stopped = count(&|replica| !replica.stopped_handlers.is_empty());
         self.gauge("shards_with_stopped_sends", help, [(None, stopped)]);

@@ -398,6 +398,8 @@ pub struct LaneStatus {
     pub is_stopping: bool,
     /// It leads a shard, and gives none of its data until a worker has said that this disk was not replaced.
     pub awaits_worker: bool,
+    /// In its data directory. They may have deleted entities, and may also be the last copy of a shard.
+    pub unerased_folders: Vec<Name>,
 }
 
 /// Since the process started. Each event is counted by the leader alone.

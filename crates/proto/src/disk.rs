@@ -6,6 +6,7 @@
 
 use std::any::Any;
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::listing::FirstKeys;
 use crate::time::Date;
-use crate::{ShardId, Timestamp};
+use crate::{Name, ShardId, Timestamp};
 
 /// Stored bytes failed their checksum, or are known to be gone. The keeper repairs from its peers.
 /// An error from the system is never this, as the data behind it may be whole.
@@ -103,8 +104,13 @@ pub struct Opened {
 pub trait Disk: Send {
     fn open(&mut self, shard: ShardId) -> Opened;
 
-    /// Whether it has a replica of the shard that has not been removed.
-    fn holds(&self, shard: ShardId) -> bool;
+    /// The shards of which it has a log or a store. A crash in [`Disk::remove`] can leave either alone.
+    fn shards(&self) -> BTreeSet<ShardId>;
+
+    /// The names of the folders beside those, with shards that no keeper will open again.
+    fn set_aside(&self) -> Vec<Name> {
+        Vec::new()
+    }
 
     /// An empty store. When its first checkpoint is saved, it atomically takes the place of the
     /// shard's store on disk, and no checkpoint begun earlier can undo that. Dropped before that,
@@ -392,6 +398,11 @@ pub trait Store: Send {
     }
 
     fn is_rewriting(&mut self) -> bool {
+        false
+    }
+
+    /// Whether a checkpoint or a reader still keeps a file that was replaced before the rewrite ended.
+    fn has_unpurged_files(&self) -> bool {
         false
     }
 

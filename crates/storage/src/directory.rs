@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use twinrun_files::{AccessError, if_present};
+use twinrun_proto::Name;
 use walkdir::WalkDir;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,11 +22,16 @@ pub const FORMAT: u32 = 8;
 /// The first format that was released.
 pub const OLDEST_FORMAT: u32 = 2;
 
+/// Of the folders into which a keeper has moved shards whose owner it does not know.
+pub const UNOWNED_PREFIX: &str = "unowned-";
+
 pub struct Directory {
     path: PathBuf,
     lock: File,
     /// As it was found. `None` if its file was absent or damaged.
     format: Option<u32>,
+    /// Such folders are made only before the directory is opened.
+    unowned: Vec<Name>,
 }
 
 impl Directory {
@@ -39,7 +45,11 @@ impl Directory {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(path.to_owned())),
             Err(TryLockError::Error(cause)) => return Err(failed(cause)),
         }
-        let mut directory = Self { path: path.to_owned(), lock, format: None };
+        let entries = twinrun_files::list(path).map_err(|error| failed(error.into()))?;
+        let names = entries.iter().filter_map(|entry| entry.file_name()?.to_str());
+        let unowned =
+            names.filter(|name| name.starts_with(UNOWNED_PREFIX)).map(Name::from).collect();
+        let mut directory = Self { path: path.to_owned(), lock, format: None, unowned };
         directory.format = directory.read_format().map_err(failed)?;
         match directory.format {
             Some(found) if !(OLDEST_FORMAT..=FORMAT).contains(&found) => {
@@ -63,6 +73,13 @@ impl Directory {
 
     pub fn stores(&self) -> PathBuf {
         self.path.join("stores")
+    }
+
+    /// Those that an operator has yet to delete.
+    pub fn unowned(&self) -> Vec<Name> {
+        let is_there =
+            |name: &&Name| twinrun_files::exists(&self.path.join(&***name)).unwrap_or(true);
+        self.unowned.iter().filter(is_there).cloned().collect()
     }
 
     fn format_file(&self) -> PathBuf {

@@ -1,13 +1,14 @@
 //! One lane's handle on the log and the stores.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use twinrun_proto::ShardId;
 use twinrun_proto::disk::{
     Damaged, Disk, LogEntry, LogWrite, Opened, Store, StoreFork, Task, Tombstone, Usage,
 };
+use twinrun_proto::{Name, ShardId};
 
 use crate::log::SyncProgress;
 use crate::store::{Loaded, ShardStore, load_fork};
@@ -34,8 +35,12 @@ impl Disk for Lane {
         Opened { store: Box::new(store), head, ballot, log, tombstone }
     }
 
-    fn holds(&self, shard: ShardId) -> bool {
-        self.shared.log.held(shard).0 != Default::default()
+    fn shards(&self) -> BTreeSet<ShardId> {
+        &self.shared.log.shards() | &self.shared.stores.shards()
+    }
+
+    fn set_aside(&self) -> Vec<Name> {
+        self.shared.directory.unowned()
     }
 
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {

@@ -32,7 +32,7 @@ use twinrun_proto::disk::Disk;
 
 pub use crate::damage::{last_damage, note_damage};
 use crate::directory::Directory;
-pub use crate::directory::has_first_format;
+pub use crate::directory::{UNOWNED_PREFIX, has_first_format};
 use crate::lane::Lane;
 use crate::log::Log;
 pub use crate::store::vain_reads;
@@ -103,7 +103,7 @@ struct Shared {
     log: Log,
     stores: Stores,
     volume: Arc<Volume>,
-    _directory: Directory,
+    directory: Directory,
 }
 
 impl Drop for Shared {
@@ -136,7 +136,7 @@ impl Storage {
         };
         let (volume, log, stores) =
             load().map_err(|cause| Error::Io { path: dir.to_owned(), cause })?;
-        Ok(Self { shared: Arc::new(Shared { log, stores, volume, _directory: directory }) })
+        Ok(Self { shared: Arc::new(Shared { log, stores, volume, directory }) })
     }
 
     /// A handle for one lane. `wake` is called, from another thread, when the lane's writes become

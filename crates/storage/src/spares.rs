@@ -54,14 +54,18 @@ impl Spares {
     /// case when the disk is full or the storage closes.
     pub fn keep(&self, path: PathBuf, file: File, time: Option<Duration>) {
         let Ok(metadata) = file.metadata() else { return volume::delete(&path) };
+        if time == Some(Duration::ZERO) {
+            volume::delete(&path);
+        }
         let until = time.map(|time| Instant::now() + time);
         self.pool.lock().push(Spare { path, file, bytes: metadata.len(), until });
         self.sweeper.send(());
     }
 
-    /// Has the files that held data deleted, and reuses none of them meanwhile.
+    /// Deletes the files that held data. Only their blocks are left for the sweeper, which may take minutes.
     pub fn discard(&self) {
         for spare in self.pool.lock().iter_mut().filter(|spare| spare.until.is_some()) {
+            volume::delete(&spare.path);
             spare.until = spare.until.min(Some(Instant::now()));
         }
         self.sweeper.send(());

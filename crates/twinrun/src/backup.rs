@@ -68,7 +68,7 @@ pub fn export(ExportArgs { backup, types, live }: ExportArgs) -> anyhow::Result<
         Some(dir) => Backup::open(&dir)?.export(out),
         None if types.is_empty() => {
             live.await_current_data()?;
-            let scratch = tempfile::tempdir()?;
+            let scratch = twinrun_files::Scratch::new()?;
             live.take(&scratch.path().join("cut"), ArchivedHistory::LeaveOut)?.export(out)
         }
         None => {

@@ -79,6 +79,9 @@ fn run(command: Command) -> anyhow::Result<()> {
     if matches!(command, Command::Keeper(_) | Command::Bench(_) | Command::Mocks(_)) {
         twinrun_sdk::Allocator::keep_headroom()?;
     }
+    if let Err(error) = twinrun_files::remove_abandoned_scratch() {
+        eprintln!("warning: a process that was killed has left users' data: {error}");
+    }
     match command {
         Command::Demo => demo::run(),
         Command::Bench(args) => bench::run(args),

@@ -1,6 +1,5 @@
 //! `twinrun restore`, from a backup or an archive.
 
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -128,8 +127,7 @@ pub fn run(Args { source, kind, dir, output, point, keeper }: Args) -> anyhow::R
         .try_for_each(|it| check_writable(it))?;
     let scratch;
     let (backup, later_effects) = if is_archive(&source) {
-        scratch =
-            tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o700)).tempdir()?;
+        scratch = twinrun_files::Scratch::new()?;
         point.replay(&source, (kind, keeper.as_ref()), scratch.path())?
     } else {
         ensure!(point == Point::default(), "{} is not an archive", source.display());

@@ -16,4 +16,4 @@
 **Tests.** `an_erasure_takes_an_entitys_input_out_of_the_last_error`, `an_erasure_reaches_the_divergence_reports_from_a_run_on_more_cores` and `a_purge_of_the_log_deletes_the_segments_that_a_recovery_set_aside`.
 
 Two cures for `unowned-*` were weighed, and neither was coded. To delete the folder at an erasure would trade a leftover for a loss. To rewrite it, a keeper would have to open shards of an unknown timeline, in which the same name may be a living entity.
-`known_issue_an_erasure_reaches_the_shards_that_a_keeper_has_set_aside` is expected to fail.
+So the folder stays, and [the status and the alert name it](files-that-no-erasure-reached.md).

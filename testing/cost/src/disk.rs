@@ -1,5 +1,6 @@
 //! The real stores, with a log that is kept in memory and syncs in one tick.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -32,8 +33,8 @@ impl<D: Disk> Disk for TickingDisk<D> {
         self.0.open(shard)
     }
 
-    fn holds(&self, shard: ShardId) -> bool {
-        self.0.holds(shard)
+    fn shards(&self) -> BTreeSet<ShardId> {
+        self.0.shards()
     }
 
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {

@@ -199,12 +199,10 @@ impl Cluster {
     }
 
     fn check_erased(&mut self, deleted: &[usize]) -> Result<(), Failure> {
-        let (view, secrets) =
-            (self.newest_view(), Vec::from_iter(deleted.iter().copied().map(secret_of)));
+        let secrets = Vec::from_iter(deleted.iter().copied().map(secret_of));
         for keeper in self.keepers() {
-            let (id, drive) =
-                (self.world.process(keeper).id, self.keepers[keeper.index()].drive.lock());
-            for shard in view.slots.shards().filter(|it| view.placement[it].is_held_by(id)) {
+            let drive = self.keepers[keeper.index()].drive.lock();
+            for shard in drive.image.shards() {
                 if let Some(found) = drive.image.find_any(shard, &secrets) {
                     return Err(wrong(format!("shard {shard} on {keeper:?} still has {found}")));
                 }

@@ -250,6 +250,7 @@ impl Cluster {
         }
         cluster.warnings.extend(full_disks(view, statuses));
         cluster.warnings.extend(late_erasures(view, statuses));
+        cluster.warnings.extend(unerased_folders(view, statuses));
         cluster.warnings.extend(cluster.archive.as_ref().and_then(ArchiveReport::warning));
         cluster.warnings.extend(waiting_split(view));
         cluster.warnings.extend(lanes().any(|it| it.awaits_worker).then(|| AWAITS_WORKER.into()));
@@ -323,6 +324,17 @@ fn late_erasures(view: &View, statuses: &Statuses) -> impl Iterator<Item = Strin
         let name = view.name_of(*keeper);
         (!shards.is_empty())
             .then(|| format!("{name} is late in erasing deleted entities, in shards {shards}"))
+    })
+}
+
+fn unerased_folders(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> {
+    statuses.iter().flat_map(move |(keeper, lanes)| {
+        let name = view.name_of(*keeper);
+        lanes.iter().flat_map(|lane| &lane.unerased_folders).map(move |folder| {
+            format!(
+                "no erasure reaches the folder {folder} of {name}, which may have deleted entities"
+            )
+        })
     })
 }
 

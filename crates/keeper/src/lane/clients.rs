@@ -146,6 +146,7 @@ impl Lane {
 
     fn status(&mut self) -> LaneStatus {
         let awaits_worker = self.awaits_fences() && self.replicas.values().any(Replica::is_leader);
+        let unerased_folders = self.unerased_folders();
         let Self { env, scheduler, out, .. } = self;
         let leaders = self.replicas.values_mut().filter_map(Replica::leader);
         let queues = leaders.flat_map(|(leader, _)| leader.service_queues(env)).collect();
@@ -166,6 +167,7 @@ impl Lane {
             sync_ms: self.local.disk.sync_time().unwrap_or_default().as_millis() as u64,
             is_stopping: self.local.fitness.is_draining,
             awaits_worker,
+            unerased_folders,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Erases what a lane still has of the shards that it has held. Each replica sees to its own files.
 
-use twinrun_proto::{ShardId, Timestamp};
+use twinrun_proto::{Name, ShardId, Timestamp};
 
 use super::Lane;
 
@@ -33,6 +33,16 @@ impl Lane {
             self.scheduler.reports().erase_through(through);
             self.out.meter.erase_through(through);
         }
+    }
+
+    /// The folders whose data no erasure reaches, from when the keeper knows of one.
+    pub(super) fn unerased_folders(&self) -> Vec<Name> {
+        if self.env.config.last_erasure.through() == Timestamp::default() {
+            return Vec::new();
+        }
+        let strays = self.holdings.strays().map(|shard| format!("stores/{shard}").into());
+        let set_aside = (self.env.config.lane == 0).then(|| self.local.disk.set_aside());
+        strays.chain(set_aside.into_iter().flatten()).collect()
     }
 
     /// Whether this lane has no shard of entities, and no other lane is to have one.

@@ -28,9 +28,24 @@ pub struct Holdings {
     unopened: BTreeMap<ShardId, bool>,
     /// Set while the lane has a replica that a proven view does not give it.
     ask_discharge_at: Option<Moment>,
+    /// What the disk had of this lane's shards at the start, and no replica has opened since.
+    unclaimed: BTreeMap<ShardId, Unclaimed>,
+}
+
+#[derive(PartialEq)]
+enum Unclaimed {
+    /// The view may yet come to know the shard.
+    Unexamined,
+    /// A proven view lacks the shard, and this may be its last copy.
+    Kept,
 }
 
 impl Holdings {
+    /// The shards that have data here, and no replica to erase any of it.
+    pub fn strays(&self) -> impl Iterator<Item = ShardId> {
+        self.unclaimed.iter().filter(|(_, it)| **it == Unclaimed::Kept).map(|(shard, _)| *shard)
+    }
+
     pub fn next_wake(&self) -> Moment {
         self.ask_discharge_at.unwrap_or(Moment::NEVER)
     }
@@ -75,6 +90,8 @@ impl Lane {
                 }
             }
         }
+        self.claim_leftovers();
+        let Self { env, replicas, holdings, .. } = self;
         let keepers = env.view.with_role(Role::Keeper);
         let machines = Arc::new(keepers.map(|(id, node)| (id, node.machine_id())).collect());
         replicas.values_mut().for_each(|replica| replica.set_machines(Arc::clone(&machines)));
@@ -82,12 +99,37 @@ impl Lane {
         holdings.ask_discharge_at = Some(now);
     }
 
-    /// A replica that its shard has left may not have been discharged before a restart. It may also have
-    /// commits that a recovery gave up, which only an open replica can report.
-    pub(super) fn open_left_replicas(&mut self) {
-        for (&shard, placement) in &self.env.view.clone().placement {
-            if !placement.is_held_by(self.env.config.node) && self.local.disk.holds(shard) {
-                self.open_unplaced(shard, placement);
+    /// For a lane that has just opened the replicas which its view gives it.
+    pub(super) fn find_leftovers(&mut self) {
+        let (config, shards) = (&self.env.config, self.local.disk.shards());
+        config.router.place(shards.iter().map(|shard| (*shard, false)));
+        let own = shards.into_iter().filter(|shard| config.router.lane_of(*shard) == config.lane);
+        self.holdings.unclaimed = own.map(|shard| (shard, Unclaimed::Unexamined)).collect();
+        self.claim_leftovers();
+    }
+
+    /// A replica that its shard has left may not have been discharged before a restart, or only half
+    /// deleted. It may also have commits that a recovery gave up, which only an open replica can report.
+    fn claim_leftovers(&mut self) {
+        let view = self.env.view.clone();
+        for (shard, mut state) in std::mem::take(&mut self.holdings.unclaimed) {
+            match view.placement.get(&shard) {
+                Some(placement) if !placement.is_held_by(self.env.config.node) => {
+                    self.open_unplaced(shard, placement)
+                }
+                None if state == Unclaimed::Unexamined
+                    && self.env.view_trust.is_proven()
+                    && !self.replicas.contains_key(&shard) =>
+                {
+                    if Replica::remove_if_only_forked(&mut self.local, shard) {
+                        continue;
+                    }
+                    state = Unclaimed::Kept;
+                }
+                _ => {}
+            }
+            if !self.replicas.contains_key(&shard) {
+                self.holdings.unclaimed.insert(shard, state);
             }
         }
     }

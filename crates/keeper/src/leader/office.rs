@@ -7,6 +7,7 @@ use twinrun_proto::stream::Epoch;
 use twinrun_proto::view::View;
 use twinrun_proto::{Sealed, ShardId, TokenId};
 use twinrun_shard::Tables;
+use twinrun_shard::deletion::Search;
 use twinrun_shard::entry::Item;
 use twinrun_shard::rows::{ReachedKey, SearchedKey};
 
@@ -35,6 +36,15 @@ pub fn publication(env: &Env) -> Item {
 }
 
 impl Leader {
+    /// An erasure's search is slow, so it waits for this replica's next term.
+    pub fn pause_search(&mut self) -> Option<Search> {
+        self.background.eraser.pause()
+    }
+
+    pub fn resume_search(&mut self, paused: Search, tables: &mut Tables) -> Result<(), Damaged> {
+        self.background.eraser.resume(paused, tables)
+    }
+
     pub fn into_backlog(self) -> Backlog {
         self.effects.claims.into_backlog()
     }

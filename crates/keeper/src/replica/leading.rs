@@ -131,6 +131,9 @@ impl Replica {
             let epoch = Epoch(local.rng.random_range(1..=u64::MAX));
             let mut leader =
                 Leader::take_office(env, self.shard, term, epoch, suspensions, tables, out)?;
+            if let Some(search) = self.upkeep.purge.paused_search.take() {
+                leader.resume_search(search, tables)?;
+            }
             leader.record_interruptions(env, self.recovered_by.take(), tables)?;
             let recoveries = self.replicator.lineage().recoveries();
             let proven = self.proven_before_recovery.take();

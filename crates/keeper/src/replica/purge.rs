@@ -8,6 +8,7 @@ use std::time::Duration;
 use twinrun_proto::disk::{Damaged, Disk};
 use twinrun_proto::{Moment, Timestamp};
 use twinrun_shard::ShardState;
+use twinrun_shard::deletion::Search;
 use twinrun_shard::rows::{DeletionKey, ErasedKey};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -23,6 +24,8 @@ pub struct Purge {
     stage: Stage,
     poll_at: Moment,
     has_news: bool,
+    /// From when this replica last led.
+    pub paused_search: Option<Search>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -44,13 +47,20 @@ impl Purge {
     pub fn poll(
         &mut self,
         now: Moment,
-        (state, disk): (&mut ShardState, &mut dyn Disk),
+        state: &mut ShardState,
+        disk: &mut dyn Disk,
         log_base: u64,
     ) -> Result<(), Damaged> {
         if now < self.poll_at {
             return Ok(());
         }
         self.poll_at = now + LOOK_EVERY;
+        // Its scan keeps the files that are to be purged.
+        if let Some(search) = &self.paused_search
+            && search.is_outdated(&mut state.tables)?
+        {
+            self.paused_search = None;
+        }
         let (index, erased_at) = (state.head().index(), state.tables.get_agreed(&ErasedKey)?);
         let oldest =
             state.tables.list::<DeletionKey>(&[], 1)?.pop().map(|(_, it)| Timestamp(it.at));
@@ -64,6 +74,7 @@ impl Purge {
                 if let Some(erased_at) = erased_at
                     && erased_at != std::mem::replace(&mut self.erased_at, erased_at)
                 {
+                    tracing::debug!("an erasure has ended");
                     self.has_news = true;
                     if state.tables.begin_purge(erased_at)? {
                         self.stage = Stage::Rewriting(index);
@@ -74,7 +85,7 @@ impl Purge {
                 self.stage = Stage::Checkpointing(index);
             }
             Stage::Compacting(index) if log_base >= index => self.stage = Stage::Compacted,
-            Stage::Compacted => {
+            Stage::Compacted if !store.has_unpurged_files() => {
                 disk.purge_log();
                 self.stage = Stage::PurgingLog;
             }

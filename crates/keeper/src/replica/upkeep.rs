@@ -85,7 +85,7 @@ impl Upkeep {
         }
         let (tuning, head) = (&env.config.tuning, *state.head());
         let now = env.now.moment;
-        self.purge.poll(now, (state, &mut *local.disk), replicator.log().base().index)?;
+        self.purge.poll(now, state, &mut *local.disk, replicator.log().base().index)?;
         let is_any_away = replicator.misses_elector(now) || lacks_a_voter(env, replicator.log());
         let are_away = [is_any_away, self.is_archive_behind(env, replicator.log())];
         let is_held = self.hold.review(now, are_away, tuning.log_hold_time);

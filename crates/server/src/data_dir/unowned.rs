@@ -5,6 +5,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
 use twinrun_files::exists;
+use twinrun_storage::UNOWNED_PREFIX;
 
 use super::{DataDir, OWNER, RESTORING, VIEW};
 
@@ -19,7 +20,7 @@ impl DataDir {
         if !self.has_unowned_shards()? {
             return Ok(());
         }
-        let aside = self.0.join(format!("unowned-{}", UNIX_EPOCH.elapsed()?.as_millis()));
+        let aside = self.0.join(format!("{UNOWNED_PREFIX}{}", UNIX_EPOCH.elapsed()?.as_millis()));
         fs::create_dir(&aside).with_context(|| format!("cannot make {}", aside.display()))?;
         // The stores go last, so that the next start finishes what a crash has interrupted.
         for name in ["log", "stores"] {

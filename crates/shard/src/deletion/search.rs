@@ -1,15 +1,18 @@
 //! A leader's pass over its rows, which finds those that have something of a deleted entity.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use twinrun_proto::Timestamp;
 use twinrun_proto::disk::{Damaged, Row, Scan, Table};
+use twinrun_proto::slots::SlotRange;
 
 use super::due::Due;
 use crate::entry::Erasure;
 use crate::history::erased::whole_commits;
 use crate::rows::{
-    Deletion, DeletionKey, ErasedKey, IdRow, KeptKey, Key, OpenPageKey, PageId, SalvageKey,
-    SplittingKey,
+    Deletion, DeletionKey, ErasedKey, IdRow, KeptKey, Key, OpenPageKey, PageId, Salvage,
+    SalvageKey, SplittingKey,
 };
 use crate::split::Surplus;
 use crate::tables::Tables;
@@ -19,10 +22,34 @@ const BYTES_PER_STEP: usize = 64 << 10;
 const DELETIONS_PER_STEP: usize = 512;
 const ROWS_PER_ITEM: usize = 16;
 
+/// Each replica scans in an order of its own, so no other can go on with it. But it outlasts its leader's term.
 pub struct Search {
     through: Timestamp,
+    premise: Premise,
     deletions: Vec<Deletion>,
     stage: Stage,
+    /// What it has found, in order, until the log is proven to have it.
+    unproven: VecDeque<Erasure>,
+    /// How many of those the present leader has been given.
+    given: usize,
+}
+
+/// A search is of no use once any of this has changed, as it may then know too few rows.
+#[derive(PartialEq)]
+struct Premise {
+    erased_at: Option<Timestamp>,
+    owned: Option<SlotRange>,
+    salvage: Option<Salvage>,
+}
+
+impl Premise {
+    fn of(tables: &mut Tables) -> Result<Self, Damaged> {
+        Ok(Self {
+            erased_at: tables.get_agreed(&ErasedKey)?,
+            owned: tables.layout()?.owned,
+            salvage: tables.get(&SalvageKey)?,
+        })
+    }
 }
 
 enum Stage {
@@ -34,13 +61,37 @@ enum Stage {
 impl Search {
     /// For the deletions up to this time. `None` while a split is in the way, or the last erasure has no proof.
     pub fn start(tables: &mut Tables, through: Timestamp) -> Result<Option<Self>, Damaged> {
-        let search = Self { through, deletions: Vec::new(), stage: Stage::Listing };
+        let search = Self {
+            through,
+            premise: Premise::of(tables)?,
+            deletions: Vec::new(),
+            stage: Stage::Listing,
+            unproven: VecDeque::new(),
+            given: 0,
+        };
         let is_proven = tables.get(&ErasedKey)? == tables.get_agreed(&ErasedKey)?;
         Ok((is_proven && is_settled(tables)?).then_some(search))
     }
 
+    /// Whether the present leader has been given every item.
     pub fn is_over(&self) -> bool {
-        matches!(self.stage, Stage::Ending) && self.deletions.is_empty()
+        self.has_found_all() && self.given == self.unproven.len()
+    }
+
+    /// Whether another leader's erasure, or a split, has overtaken it while it was paused.
+    pub fn is_outdated(&self, tables: &mut Tables) -> Result<bool, Damaged> {
+        Ok(self.premise != Premise::of(tables)?)
+    }
+
+    /// For when its leader's term ends. The items that have no proof may be lost, and are given again.
+    pub fn pause(&mut self) {
+        self.given = 0;
+    }
+
+    /// The oldest item that the present leader has been given is proven.
+    pub fn note_proven(&mut self) {
+        self.unproven.pop_front();
+        self.given = self.given.saturating_sub(1);
     }
 
     /// Each item must be logged before the next step is taken.
@@ -48,8 +99,19 @@ impl Search {
         if !is_settled(tables)? {
             // Replicas may have ignored some items, so the next search begins afresh.
             (self.stage, self.deletions) = (Stage::Ending, Vec::new());
-            return Ok(None);
+            (self.unproven, self.given) = Default::default();
+        } else if self.given == self.unproven.len() && !self.has_found_all() {
+            let found = self.go_on(tables)?;
+            self.unproven.extend(found);
         }
+        Ok(self.unproven.get(self.given).cloned().inspect(|_| self.given += 1))
+    }
+
+    fn has_found_all(&self) -> bool {
+        matches!(self.stage, Stage::Ending) && self.deletions.is_empty()
+    }
+
+    fn go_on(&mut self, tables: &mut Tables) -> Result<Option<Erasure>, Damaged> {
         match &mut self.stage {
             Stage::Listing => self.list(tables)?,
             Stage::Scanning { due, unread, .. } if !unread.is_empty() => return find(due, unread),
@@ -72,8 +134,17 @@ impl Search {
         let after = self.deletions.last().map(|last| DeletionKey(last).raw()).unwrap_or_default();
         let listed = tables.list::<DeletionKey>(&after, DELETIONS_PER_STEP)?.into_iter();
         let before = self.deletions.len();
-        self.deletions.extend(listed.map(|(_, row)| row).filter(|it| it.at <= self.through.0));
-        if self.deletions.len() < before + DELETIONS_PER_STEP {
+        for (_, deletion) in listed {
+            // One that has no proof may leave the log. Replicas would ignore its rows, and yet end it later.
+            if deletion.at > self.through.0 || tables.get_agreed(&DeletionKey(&deletion))?.is_none()
+            {
+                break;
+            }
+            self.deletions.push(deletion);
+        }
+        if self.deletions.is_empty() {
+            self.stage = Stage::Ending;
+        } else if self.deletions.len() < before + DELETIONS_PER_STEP {
             let (scan, due) = (tables.scan(), Due::new(&self.deletions));
             self.stage = Stage::Scanning { scan, due, unread: Vec::new() };
         }

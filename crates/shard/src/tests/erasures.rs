@@ -79,19 +79,31 @@ fn known_issue_a_decline_of_release_0_4_is_erased() {
     assert_eq!(row_with_the_secret(&rig).map(|row| row.table), None, "the reason is left");
 }
 
-/// A search is believed only if the rows of one whole pass add up, so no leader can go on with another's.
+/// Each term lasts one step. Its item is lost every other time, and the rest are proven.
 #[test]
-#[should_panic(expected = "the new leader begins again")]
-fn known_issue_an_erasure_ends_although_no_leader_lasts_for_a_whole_search() {
-    let steps_of = |rig: &mut Rig, most: usize| {
-        let mut search = Search::start(&mut rig.state.tables, rig.now).unwrap().unwrap();
-        (1..=most).find(|_| {
-            let mut log = Vec::from_iter(search.step(&mut rig.state.tables).unwrap());
-            apply(rig, &mut log);
-            search.is_over()
-        })
-    };
-    let term = steps_of(&mut with_a_deleted_entity(), usize::MAX).unwrap() - 1;
+fn a_search_goes_on_over_many_terms_and_gives_its_lost_items_again() {
     let mut rig = with_a_deleted_entity();
-    assert!((0..10).any(|_| steps_of(&mut rig, term).is_some()), "the new leader begins again");
+    let mut search = Search::start(&mut rig.state.tables, rig.now).unwrap().unwrap();
+    let mut is_lost = false;
+    let has_ended = (0..100).any(|_| {
+        search.pause();
+        assert!(!search.is_outdated(&mut rig.state.tables).unwrap());
+        let Some(item) = search.step(&mut rig.state.tables).unwrap() else { return false };
+        is_lost = !is_lost;
+        if !is_lost {
+            apply(&mut rig, &mut vec![item]);
+            search.note_proven();
+        }
+        !is_lost && search.is_over()
+    });
+    assert!(has_ended && row_with_the_secret(&rig).is_none());
+}
+
+#[test]
+fn a_paused_search_is_outdated_by_another_leaders_erasure() {
+    let (mut rig, mut log) = (with_a_deleted_entity(), Vec::new());
+    let paused = Search::start(&mut rig.state.tables, rig.now).unwrap().unwrap();
+    search(&mut rig, &mut log).unwrap();
+    apply(&mut rig, &mut log);
+    assert!(paused.is_outdated(&mut rig.state.tables).unwrap());
 }

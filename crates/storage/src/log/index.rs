@@ -1,6 +1,6 @@
 //! What the durable records add up to: each shard's ballot and tombstone, and where its entries are.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -135,6 +135,13 @@ impl Index {
 
     fn visible(&self, shard: ShardId) -> Option<&ShardLog> {
         self.shards.get(&shard.0).filter(|_| !self.hidden.contains(&shard.0))
+    }
+
+    pub fn shards(&self) -> BTreeSet<ShardId> {
+        let has_ballot = |shard: &ShardId| {
+            self.visible(*shard).is_some_and(|log| log.ballot != Ballot::default())
+        };
+        self.shards.keys().copied().map(ShardId).filter(has_ballot).collect()
     }
 
     /// A shard's ballot and its last stretch of consecutive entries. Only damage leaves a gap.

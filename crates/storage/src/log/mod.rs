@@ -11,6 +11,7 @@ mod segment;
 mod supply;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -38,8 +39,8 @@ pub struct Log {
     _scrub: Worker<()>,
     writer: Worker<Job>,
     segment_bytes: u64,
-    /// The newest segment at the last purge.
-    purged: AtomicU64,
+    /// Each purge that has not ended holds a reference.
+    purges: Arc<()>,
 }
 
 /// How far one lane's writes are durable.
@@ -79,8 +80,7 @@ impl Log {
     ) -> io::Result<Self> {
         let recovered = recovery::recover(&dir, segments)?;
         let index = Arc::new(Mutex::new(recovered.index));
-        let mut supply = Supply::new(dir, volume, segment_bytes)?;
-        supply.take_back(recovered.retired);
+        let supply = Supply::new(dir, volume, segment_bytes)?;
         let writer = Writer::new(
             index.clone(),
             recovered.end,
@@ -97,7 +97,7 @@ impl Log {
             _scrub: Worker::spawn("log-scrub", |closed| scrub.run(closed))?,
             writer,
             segment_bytes,
-            purged: AtomicU64::new(0),
+            purges: Arc::default(),
         })
     }
 
@@ -106,15 +106,15 @@ impl Log {
     }
 
     pub fn purge(&self) {
-        let index = self.index.lock();
-        let end = index.oldest_segment().unwrap_or(1) + index.segment_count() as u64;
-        self.purged.store(end - 1, Ordering::Relaxed);
-        self.writer.send(Job::Purge);
+        self.writer.send(Job::Purge(self.purges.clone()));
     }
 
     pub fn is_purging(&self) -> bool {
-        let oldest = self.index.lock().oldest_segment();
-        oldest.is_some_and(|oldest| oldest <= self.purged.load(Ordering::Relaxed))
+        Arc::strong_count(&self.purges) > 1
+    }
+
+    pub fn shards(&self) -> BTreeSet<ShardId> {
+        self.index.lock().shards()
     }
 
     pub fn held(&self, shard: ShardId) -> (Ballot, Range<u64>) {

@@ -25,7 +25,6 @@ const READERS: usize = 8;
 pub struct Recovered {
     pub index: Index,
     pub end: End,
-    pub retired: Vec<Arc<Segment>>,
 }
 
 /// What a segment's file held, once all of it had been read.
@@ -62,11 +61,10 @@ pub fn recover(dir: &Path, found: Vec<(u64, Found)>) -> io::Result<Recovered> {
     let floor = found.iter().filter_map(|(_, found)| floor_in(found)).max().unwrap_or(1);
 
     let mut chain: Vec<(Segment, Contents)> = Vec::new();
-    let mut retired = Vec::new();
     let mut cut_off = Vec::new();
     for (number, read) in found {
         match read {
-            Found::Started(segment, _) if number < floor => retired.push(Arc::new(segment)),
+            // A crash may have kept a purge from deleting it, so it is not reused.
             _ if number < floor => volume::delete(&numbered_file(dir, number, EXTENSION)),
             Found::Unstarted => {
                 tracing::warn!(
@@ -95,7 +93,7 @@ pub fn recover(dir: &Path, found: Vec<(u64, Found)>) -> io::Result<Recovered> {
 
     let no_segment = End { number: floor - 1, ..End::default() };
     let end = chain.last().map_or(no_segment, |(_, contents)| contents.end);
-    Ok(Recovered { index: replay(chain), end, retired })
+    Ok(Recovered { index: replay(chain), end })
 }
 
 fn floor_in(found: &Found) -> Option<u64> {

@@ -41,7 +41,8 @@ pub enum Job {
     /// Moves the entries out of this damaged segment and all before it, so that they leave the log.
     Vacate(u64),
     /// The same for all present segments, and no file that has held entries is used again.
-    Purge,
+    /// The reference is dropped once they are gone.
+    Purge(Arc<()>),
 }
 
 pub struct Writer {
@@ -60,6 +61,8 @@ pub struct Writer {
     next_job: Option<Job>,
     /// The newest segment that must leave the log for good, or 0.
     vacated: u64,
+    /// Each with the newest segment that it waits for.
+    purges: Vec<(u64, Arc<()>)>,
 }
 
 #[derive(Default)]
@@ -91,6 +94,7 @@ impl Writer {
             batch,
             next_job: None,
             vacated: 0,
+            purges: Vec::new(),
         }
     }
 
@@ -183,6 +187,7 @@ impl Writer {
         let (vacated, sound) = retired.into_iter().partition(|it| it.number <= self.vacated);
         self.supply.delete(vacated);
         self.supply.take_back(sound);
+        self.purges.retain(|(newest, _)| *newest >= floor);
         Ok(())
     }
 
@@ -251,9 +256,10 @@ impl Writer {
     fn add_job(&mut self, job: Job) {
         match job {
             Job::Vacate(segment) => self.vacated = self.vacated.max(segment),
-            Job::Purge => {
+            Job::Purge(purge) => {
                 self.supply.discard_retired();
                 self.vacated = self.end.number;
+                self.purges.push((self.vacated, purge));
             }
             Job::Remove(ShardId(shard), tombstone) => {
                 self.add(Record::Tombstone { shard, tombstone }, &[]);

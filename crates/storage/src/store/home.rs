@@ -140,6 +140,11 @@ impl Home {
         Ok((home, unused))
     }
 
+    /// A shard that has been removed leaves such a folder.
+    pub fn is_empty(&self) -> bool {
+        self.manifest.is_none() && self.files.is_empty()
+    }
+
     /// Has the runs' own locators loaded in place of the one on the disk.
     pub fn forget_disk_locator(&mut self) {
         self.manifest.iter_mut().for_each(|manifest| manifest.disk_locator = None);

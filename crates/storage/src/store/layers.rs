@@ -1,7 +1,8 @@
 //! The immutable part of a store, which its lane shares with the background threads.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use twinrun_proto::ShardId;
@@ -111,6 +112,8 @@ pub struct Layers {
     pub hasher: Hasher,
     /// For each table, oldest first: its bundles of runs, and then its frozen changes.
     tables: PerTable<Mutex<Vec<Layer>>>,
+    /// The file of each run that has been among them, until it has left the folder.
+    files: Mutex<BTreeMap<u64, Weak<()>>>,
     pub frozen_bytes: AtomicUsize,
     /// Of the keys and values of the live state rows, when a table was last frozen.
     pub state_bytes: AtomicU64,
@@ -136,6 +139,7 @@ impl Layers {
             shard,
             hasher,
             tables: tables.map(Mutex::new),
+            files: Mutex::default(),
             frozen_bytes: AtomicUsize::new(0),
             state_bytes: AtomicU64::new(0),
             is_saving: AtomicBool::new(false),
@@ -148,6 +152,7 @@ impl Layers {
             reads_often: AtomicBool::new(false),
             damage: OnceLock::new(),
         };
+        Table::ALL.into_iter().for_each(|table| this.note_files(&this.runs(table)));
         this.estimate_reads();
         this
     }
@@ -168,6 +173,25 @@ impl Layers {
         self.bundles(table).iter().flat_map(|bundle| bundle.runs.clone()).collect()
     }
 
+    fn note_files(&self, runs: &[Arc<Run>]) {
+        let mut files = self.files.lock();
+        files.retain(|_, file| file.strong_count() > 0);
+        files.extend(runs.iter().map(|run| (run.file.id, run.file.presence())));
+    }
+
+    /// The files of the runs that have been replaced or dropped. A checkpoint or a reader may keep them.
+    pub fn outdated_files(&self) -> Vec<Weak<()>> {
+        let mut files = self.files.lock().clone();
+        for table in &self.tables {
+            for layer in &*table.lock() {
+                if let Layer::Saved(bundle) = layer {
+                    bundle.runs.iter().for_each(|run| _ = files.remove(&run.file.id));
+                }
+            }
+        }
+        files.into_values().collect()
+    }
+
     pub fn push_frozen(&self, table: Table, changes: Arc<Changes>) {
         self.tables[table as usize].lock().push(Layer::Frozen(changes));
     }
@@ -183,6 +207,7 @@ impl Layers {
         let _freed_after_the_lock: Vec<_> =
             layers.splice(start..start + sources.len(), new).collect();
         drop(layers);
+        self.note_files(&bundle.runs);
         self.estimate_reads();
     }
 

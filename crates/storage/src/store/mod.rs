@@ -36,7 +36,7 @@ mod shard_store;
 mod tables;
 mod tournament;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -97,6 +97,7 @@ impl Checkpoints {
             Home::read(&dir, shard, &recycler).map(|(home, unused)| ((shard, home), unused))
         });
         let (mut homes, unused): (Vec<_>, Vec<_>) = read.into_iter().collect::<io::Result<_>>()?;
+        homes.retain(|(_, home)| !home.is_empty());
         let footprints = homes.iter().flat_map(|(_, home)| home.footprints());
         if footprints.map(Footprint::wanted_bytes).sum::<u64>() <= cache_bytes {
             homes.iter_mut().for_each(|(_, home)| home.forget_disk_locator());
@@ -166,6 +167,10 @@ impl Stores {
     fn mark_in_use(&self, shard: ShardId) {
         let unclaimed = self.known.lock().insert(shard, None);
         self.queue(shard, Job::Discard(Box::new(unclaimed)));
+    }
+
+    pub fn shards(&self) -> BTreeSet<ShardId> {
+        self.known.lock().keys().copied().collect()
     }
 
     pub fn remove(&self, shard: ShardId) {

@@ -97,12 +97,8 @@ impl Output<'_> {
     pub fn finish(mut self) -> Result<RunFile, Failure> {
         self.write_out()?;
         // The file may be a spare that was chosen for all the sources' rows, of which many were shed.
-        if self
-            .file
-            .file
-            .metadata()
-            .is_ok_and(|it| it.len() > self.to.recycler.longest_file_for(self.written))
-        {
+        let longest = self.to.recycler.longest_file_for(self.to.dir, self.written);
+        if self.file.file.metadata().is_ok_and(|it| it.len() > longest) {
             self.to.attempt(|| self.file.file.set_len(self.written))?;
         }
         Ok(self.file)

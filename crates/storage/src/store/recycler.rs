@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use twinrun_proto::ShardId;
+
 use super::home;
 use crate::directory::{delete_numbered_files, numbered_file};
 use crate::spares::Spares;
@@ -48,9 +50,15 @@ impl Recycler {
         self.leaves_no_remains.store(true, Relaxed);
     }
 
-    /// How long the file of a run of this length may stay.
-    pub fn longest_file_for(&self, bytes: u64) -> u64 {
-        if self.leaves_no_remains.load(Relaxed) { bytes } else { bytes + bytes / 2 }
+    /// How long the file of a run of this length may stay in this folder.
+    pub fn longest_file_for(&self, folder: &Path, bytes: u64) -> u64 {
+        // The directory has no entities, so nothing would ever purge its files of another shard's.
+        let is_never_purged = folder == home::folder(&self.dir, ShardId::DIRECTORY);
+        if is_never_purged || self.leaves_no_remains.load(Relaxed) {
+            bytes
+        } else {
+            bytes + bytes / 2
+        }
     }
 
     pub fn discard_spares(&self) {
@@ -92,4 +100,13 @@ fn a_file_is_reused_only_by_a_run_that_nearly_fills_it() {
     volume.close();
     drop(recycler);
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 3);
+}
+
+#[test]
+fn a_run_of_the_directory_keeps_nothing_of_the_spare_that_it_was() {
+    let dir = tempfile::tempdir().unwrap();
+    let volume = Arc::new(Volume::new(dir.path()).unwrap());
+    let recycler = Recycler::open(dir.path(), &volume).unwrap();
+    let longest = |shard| recycler.longest_file_for(&home::folder(dir.path(), shard), 1000);
+    assert_eq!([ShardId::DIRECTORY, ShardId(0)].map(longest), [1000, 1500]);
 }

@@ -13,8 +13,8 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
@@ -44,6 +44,8 @@ pub struct RunFile {
     path: PathBuf,
     is_saved: AtomicBool,
     recycler: Arc<Recycler>,
+    /// Is dropped only after the recycler has the file.
+    presence: Arc<()>,
 }
 
 impl RunFile {
@@ -52,7 +54,15 @@ impl RunFile {
         let id = rand::random();
         let path = numbered_file(dir, id, EXTENSION);
         let file = recycler.take(&path, bytes)?;
-        Ok(Self { id, salt: id, file, path, is_saved: false.into(), recycler: recycler.clone() })
+        Ok(Self {
+            id,
+            salt: id,
+            file,
+            path,
+            is_saved: false.into(),
+            recycler: recycler.clone(),
+            presence: Arc::default(),
+        })
     }
 
     pub fn open_saved(
@@ -63,7 +73,15 @@ impl RunFile {
     ) -> io::Result<Self> {
         let path = numbered_file(dir, id, EXTENSION);
         let file = twinrun_files::access(&path, volume::open)?;
-        Ok(Self { id, salt, file, path, is_saved: true.into(), recycler: recycler.clone() })
+        Ok(Self {
+            id,
+            salt,
+            file,
+            path,
+            is_saved: true.into(),
+            recycler: recycler.clone(),
+            presence: Arc::default(),
+        })
     }
 
     /// The same file in another shard's folder. It gets a new name, because an earlier fork may have
@@ -88,6 +106,11 @@ impl RunFile {
         let linked = volume.retry("link a run", || link().inspect_err(|_| volume::delete(&path)));
         let linked = linked.map_err(|_| Damaged("the storage is closed".into()))?;
         linked.inspect(|file| file.set_saved(false)).ok_or_else(|| self.damaged("it is missing"))
+    }
+
+    /// Has a strong count for as long as the file is in its folder.
+    pub fn presence(&self) -> Weak<()> {
+        Arc::downgrade(&self.presence)
     }
 
     pub fn set_saved(&self, is_saved: bool) {

@@ -129,6 +129,8 @@ impl Saver {
             Job::Remove(shard) => {
                 self.owners.remove(&shard);
                 self.home(shard).clear(&volume)?;
+                // It may have been the last shard here, and no erasure would then reach its spares.
+                self.recycler.discard_spares();
             }
             Job::Verify(layers) => self.verify(&layers),
             Job::Discard(garbage) => drop(garbage),

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::mem;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use twinrun_proto::disk::{
@@ -34,6 +34,8 @@ pub struct ShardStore {
     fetches: Fetches,
     /// True until the first checkpoint of a staged store.
     is_staged: bool,
+    /// What the last rewrite has left to go.
+    unpurged_files: Vec<Weak<()>>,
     wake: Wake,
     shared: Arc<Shared>,
 }
@@ -43,7 +45,18 @@ impl ShardStore {
         let Loaded { layers, tables, head } = shared.stores.load(shard);
         shared.stores.cache.track(&layers);
         shared.stores.queue(shard, Job::Adopt(layers.clone()));
-        (Self { layers, tables, fetches: Fetches::new(), is_staged: false, wake, shared }, head)
+        (
+            Self {
+                layers,
+                tables,
+                fetches: Fetches::new(),
+                is_staged: false,
+                unpurged_files: Vec::new(),
+                wake,
+                shared,
+            },
+            head,
+        )
     }
 
     /// `loaded` is empty, or a fork of another store.
@@ -51,7 +64,15 @@ impl ShardStore {
         let Loaded { layers, tables, .. } = loaded;
         shared.stores.mark_in_use(layers.shard);
         shared.stores.cache.track(&layers);
-        let store = Self { layers, tables, fetches: Fetches::new(), is_staged: true, wake, shared };
+        let store = Self {
+            layers,
+            tables,
+            fetches: Fetches::new(),
+            is_staged: true,
+            unpurged_files: Vec::new(),
+            wake,
+            shared,
+        };
         for table in Table::ALL {
             for layer in store.layers.of(table) {
                 if let Layer::Frozen(changes) = layer {
@@ -272,7 +293,15 @@ impl Store for ShardStore {
         for (table, _) in stages.iter().filter(|(_, stage)| *stage == Stage::Failed) {
             self.rewrite_table(*table);
         }
-        stages.iter().any(|(_, stage)| *stage != Stage::Done)
+        let is_done = stages.iter().all(|(_, stage)| *stage == Stage::Done);
+        if is_done {
+            self.unpurged_files = self.layers.outdated_files();
+        }
+        !is_done
+    }
+
+    fn has_unpurged_files(&self) -> bool {
+        self.unpurged_files.iter().any(|file| file.strong_count() > 0)
     }
 
     fn finish_purge(&mut self, erased_at: Timestamp) {

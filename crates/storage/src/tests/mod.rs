@@ -2,6 +2,7 @@
 
 mod access;
 mod damage;
+mod erasure;
 mod expiry;
 mod forks;
 mod formats;

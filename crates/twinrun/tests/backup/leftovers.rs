@@ -55,8 +55,7 @@ fn no_draft_that_a_crash_has_left_outlives_an_erasure() {
 
 /// Those shards may be the last copy of another timeline, so no keeper opens or deletes them.
 #[test]
-#[should_panic(expected = "the text is left in shards that were set aside")]
-fn known_issue_an_erasure_reaches_the_shards_that_a_keeper_has_set_aside() {
+fn the_status_names_the_shards_that_a_keeper_has_set_aside_once_an_erasure_has_missed_them() {
     let dir = TempDir::new().unwrap();
     let mut site = Site::start(dir.path(), |options| options.shards = Some(1));
     let (keeper, folder) = register_ann(&site);
@@ -68,18 +67,19 @@ fn known_issue_an_erasure_reaches_the_shards_that_a_keeper_has_set_aside() {
     site.cluster.restart(&keeper).unwrap();
     site.cluster.wait_until_ready().unwrap();
 
+    let is_named = || site.run("status").contains("no erasure reaches the folder unowned-");
+    assert!(!is_named());
     erase_ann(&site);
     let is_set_aside = |file: &PathBuf| file.to_str().unwrap().contains("/unowned-");
     eventually("the replicas are purged", || files_with(dir.path(), ANN).iter().all(is_set_aside));
-    assert!(
-        files_with(dir.path(), ANN).is_empty(),
-        "the text is left in shards that were set aside"
-    );
+    eventually("the status warns", is_named);
+    let aside = twinrun_files::list(&folder).unwrap().into_iter().filter(is_set_aside);
+    aside.for_each(|it| fs::remove_dir_all(it).unwrap());
+    assert!(!is_named() && files_with(dir.path(), ANN).is_empty());
 }
 
 #[test]
-#[should_panic(expected = "its scratch folder is left")]
-fn known_issue_an_export_that_is_killed_leaves_no_data_behind() {
+fn the_next_command_deletes_what_an_export_that_was_killed_has_left() {
     let (dir, scratch) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let site = Site::start(dir.path(), |options| options.shards = Some(1));
     register_ann(&site);
@@ -93,10 +93,19 @@ fn known_issue_an_export_that_is_killed_leaves_no_data_behind() {
     let mut export =
         command.env("TMPDIR", scratch.path()).stdout(OwnedFd::from(output)).spawn().unwrap();
     let has_cut =
-        |folder: &PathBuf| twinrun_files::exists(&folder.join("cut/manifest.json")).unwrap();
+        |folder: &PathBuf| twinrun_files::exists(&folder.join("data/cut/manifest.json")).unwrap();
     let folders = || twinrun_files::list(scratch.path()).unwrap();
     eventually("it has taken its cut", || folders().iter().any(has_cut));
+    let run_another = || {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_twinrun"));
+        assert!(
+            command.arg("key").env("TMPDIR", scratch.path()).output().unwrap().status.success()
+        );
+    };
+    run_another();
+    assert!(folders().iter().any(has_cut), "a running export has lost its folder");
     export.kill().unwrap();
     export.wait().unwrap();
+    run_another();
     assert!(folders().is_empty(), "its scratch folder is left");
 }

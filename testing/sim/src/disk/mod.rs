@@ -3,7 +3,7 @@
 mod failed_sync;
 mod store;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -250,6 +250,8 @@ pub(crate) struct Drive {
     pub sync_times: BTreeMap<u16, Duration>,
     lanes: BTreeMap<u16, Queue>,
     checkpoints: VecDeque<Checkpoint>,
+    /// The stores of the shards that were removed since the last save. Their logs may go first.
+    removed_stores: BTreeMap<ShardId, (Rows, Option<Bytes>)>,
 }
 
 #[derive(Default)]
@@ -289,6 +291,7 @@ impl Drive {
 
     /// Makes the oldest checkpoint durable. Checkpoints and log writes may overtake each other.
     pub fn save(&mut self) {
+        self.removed_stores.clear();
         let oldest = self.checkpoints.pop_front_if(|_| !self.is_full);
         if let Some(checkpoint) = oldest.filter(Checkpoint::is_wanted) {
             let shard = self.image.shards.entry(checkpoint.shard).or_default();
@@ -309,6 +312,10 @@ impl Drive {
             self.save();
         }
         self.checkpoints.clear();
+        for (shard, store) in std::mem::take(&mut self.removed_stores) {
+            let held = self.image.shards.entry(shard).or_default();
+            (held.rows, held.head) = store;
+        }
     }
 }
 
@@ -326,8 +333,14 @@ impl Disk for LaneDisk {
         Opened { store, head, ballot, log, tombstone }
     }
 
-    fn holds(&self, shard: ShardId) -> bool {
-        self.drive.lock().image.shards.get(&shard).is_some_and(|it| it.ballot != Ballot::default())
+    fn shards(&self) -> BTreeSet<ShardId> {
+        let drive = self.drive.lock();
+        let held = drive
+            .image
+            .shards
+            .iter()
+            .filter(|(_, it)| it.ballot != Ballot::default() || it.head.is_some());
+        held.map(|(shard, _)| *shard).collect()
     }
 
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
@@ -341,7 +354,9 @@ impl Disk for LaneDisk {
     fn remove(&mut self, shard: ShardId, tombstone: Tombstone) {
         let mut drive = self.drive.lock();
         let held = drive.image.shards.entry(shard).or_default();
-        *held = Shard { tombstone: held.tombstone.merge(tombstone), ..Shard::default() };
+        let left = Shard { tombstone: held.tombstone.merge(tombstone), ..Shard::default() };
+        let Shard { rows, head, .. } = std::mem::replace(held, left);
+        drive.removed_stores.entry(shard).or_insert((rows, head));
         drive.checkpoints.retain(|checkpoint| checkpoint.shard != shard);
         for writes in &mut drive.lanes.entry(self.lane).or_default().writes {
             writes.retain(|(written, _)| *written != shard);

@@ -3,11 +3,12 @@
 use serde_json::{Value, json};
 use twinrun_client::{Answer, Invocation, Question};
 use twinrun_ledger::Account;
+use twinrun_proto::ShardId;
 use twinrun_proto::retention::RetentionEdit;
 use twinrun_proto::view::Change;
 
 use super::puppets::Step;
-use super::stage::{SECOND, one_schema, puppet, stage};
+use super::stage::{SECOND, one_schema, puppet, stage, stage_on};
 use crate::{Cluster, Plan};
 
 fn delete_ann(cluster: &mut Cluster) {
@@ -71,6 +72,72 @@ fn a_replica_says_that_an_erasure_is_late_until_its_files_are_purged() {
     assert!(is_late_after(&mut cluster, 10));
     cluster.heal();
     assert!(!is_late_after(&mut cluster, 30));
+}
+
+/// Its log goes first, so the store is all that the keeper has of the shard.
+#[test]
+fn a_keeper_that_crashes_as_a_shard_leaves_it_deletes_the_store_later() {
+    let mut plan = Plan::calm(0);
+    (plan.keepers, plan.tuning.checkpoint_bytes) = (4, 1);
+    let mut cluster = stage_on(plan, one_schema, &[6]);
+    let (keeper, shard) = (cluster.keepers()[1], ShardId(0));
+    cluster.run_for(5 * SECOND);
+    let store = cluster.image(keeper).without_logs();
+    assert!(store.has_store(shard));
+    cluster.evacuate(keeper, true);
+    assert!(cluster.run_until(60 * SECOND, |it| !it.image(keeper).has_store(shard)));
+
+    cluster.kill(keeper);
+    cluster.swap_disk(keeper, cluster.image(keeper).with_shard_of(shard, &store));
+    assert!(cluster.image(keeper).has_store(shard));
+    cluster.restart(keeper);
+    assert!(cluster.run_until(60 * SECOND, |it| !it.image(keeper).has_store(shard)));
+}
+
+#[test]
+fn a_keeper_that_crashes_as_a_split_is_cancelled_deletes_the_fork_later() {
+    let mut cluster = stage(one_schema, &[6]);
+    let (keeper, child) = (cluster.keepers()[0], ShardId(1));
+    let has_fork = |it: &Cluster| it.image(keeper).end(child).1.is_some();
+    cluster.split(ShardId(0), 100);
+    assert!(
+        cluster
+            .run_until(60 * SECOND, |it| it.tally().marks.contains_key("a shard begins to split"))
+    );
+    // The parent then never hears that the child could start.
+    cluster.tamper(|_, _, message| {
+        if message.get("Split").is_some() {
+            *message = "Pong".into();
+        }
+    });
+    assert!(cluster.run_until(60 * SECOND, has_fork));
+    let fork = cluster.image(keeper);
+    cluster.cancel_split();
+    assert!(cluster.run_until(60 * SECOND, |it| !has_fork(it)));
+    cluster.run_for(SECOND);
+
+    cluster.kill(keeper);
+    cluster.swap_disk(keeper, cluster.image(keeper).with_shard_of(child, &fork));
+    cluster.restart(keeper);
+    assert!(cluster.run_until(60 * SECOND, |it| !has_fork(it)));
+}
+
+#[test]
+fn an_erasure_ends_although_no_leader_lasts_for_a_whole_search() {
+    let mut cluster = stage(one_schema, &[6]);
+    // A search takes 4 ms for each of these.
+    for nth in 0..600 {
+        cluster.play(&format!("p{nth}"), &[Step::Grow(64 << 10)]).unwrap();
+    }
+    let soon = RetentionEdit { erase_within_s: Some(20), ..Default::default() };
+    cluster.enact(Change::EditRetention(soon));
+    delete_ann(&mut cluster);
+    for keeper in cluster.keepers().into_iter().cycle().take(45) {
+        cluster.isolate(&[keeper]);
+        cluster.run_for(SECOND * 4 / 3);
+        cluster.heal();
+    }
+    assert!(cluster.tally().marks.contains_key("an erasure has ended"));
 }
 
 #[test]

@@ -17,6 +17,7 @@ use twinrun_shard::rows::{DeletionKey, ErasedKey};
 use crate::env::Env;
 use crate::leader::context::Context;
 use crate::leader::expiry_time::expiry_time;
+use crate::leader::until_proven::UntilProven;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const SEARCH_PACE: Duration = Duration::from_millis(4);
@@ -24,12 +25,25 @@ const SEARCH_PACE: Duration = Duration::from_millis(4);
 #[derive(Default)]
 pub struct Eraser {
     search: Option<Search>,
+    /// The entry of each of its items that has no proof.
+    logged: UntilProven<()>,
     poll_at: Moment,
     /// The last erasure whose proof this leader has passed on.
     announced: Option<Timestamp>,
 }
 
 impl Eraser {
+    /// Goes on with the search that an earlier leader on this replica has left.
+    pub fn resume(&mut self, paused: Search, tables: &mut Tables) -> Result<(), Damaged> {
+        self.search = (!paused.is_outdated(tables)?).then_some(paused);
+        Ok(())
+    }
+
+    pub fn pause(&mut self) -> Option<Search> {
+        self.search.iter_mut().for_each(Search::pause);
+        self.search.take()
+    }
+
     pub fn poll(&mut self, cx: &mut Context, scheduler: &Scheduler) -> Result<(), Damaged> {
         let Context { env, tables, proposal, .. } = cx;
         if env.now.moment < self.poll_at {
@@ -39,8 +53,10 @@ impl Eraser {
             Some(search) => {
                 if let Some(item) = search.step(tables)? {
                     proposal.push(Item::Erasure(item.into()));
+                    self.logged.hold(proposal.next_entry(), ());
                 }
-                self.search.take_if(|search| search.is_over());
+                self.logged.release(proposal.proven(), |()| search.note_proven());
+                self.search.take_if(|search| search.is_over() && self.logged.len() == 0);
             }
             None => {
                 // Followers purge their files once a later entry brings them the proof, and the shard may be quiet.

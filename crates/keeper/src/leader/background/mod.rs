@@ -39,7 +39,7 @@ pub struct Background {
     pub censuses: Censuses,
     /// The leader polls this one by itself, so that its item is logged ahead of the admitted calls.
     pub history: HistoryUpkeep,
-    eraser: Eraser,
+    pub eraser: Eraser,
     time_marks: TimeMarks,
 }
 
