@@ -27,7 +27,8 @@ use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_na
 use crate::scrub::Scrub;
 use crate::timeline::{NotIntact, Timeline};
 use crate::{
-    Location, base, endings, expiry, fencing, freshness, history, identity, leaving, policy,
+    Location, base, cold_start, endings, expiry, fencing, freshness, history, identity, leaving,
+    policy,
 };
 
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
@@ -124,6 +125,7 @@ impl Archiver {
         spawn_local(policy::uphold(client.clone()));
         spawn_local(endings::keep(tending.clone()));
         spawn_local(expiry::run(tending.clone()));
+        spawn_local(cold_start::answer_waiting_shards(tending.clone()));
         let (settings, timeline) = (self.settings, tending.timeline.clone());
         let bytes_per_second = settings.bytes_per_second();
         let mut task = Task {

@@ -278,22 +278,31 @@ pub fn announce(
     cut: &Cut,
     shards: &[ShardId],
 ) -> impl Future<Output = ()> + use<> {
-    let (view, admin) = (client.view(), client.with_patience(REPLICA_PATIENCE).admin());
     let needs_restore = cut.chain.abandoned.is_some();
     let restorable_to = cut.chain.latest_base.filter(|_| !needs_restore).map(|_| cut.time());
+    let parts = cut.manifest.shards().zip(&cut.parts).filter(|(it, _)| shards.contains(it));
+    let news = parts.map(|(shard, part)| {
+        let through = part.head.last_entry();
+        let archived = Archived { through, restorable_to, needs_restore, cut: Some(cut.mark()) };
+        (shard, ArchiveAsk::Stored(archived))
+    });
+    tell_replicas(client, news.collect())
+}
+
+/// Gives each piece of news to every replica of its shard that answers at once.
+pub fn tell_replicas(
+    client: &Client,
+    news: Vec<(ShardId, ArchiveAsk)>,
+) -> impl Future<Output = ()> + use<> {
+    let (view, admin) = (client.view(), client.with_patience(REPLICA_PATIENCE).admin());
     let mut asks = Vec::new();
-    for (shard, part) in cut.manifest.shards().zip(&cut.parts).filter(|(it, _)| shards.contains(it))
-    {
-        let stored = ArchiveAsk::Stored(Archived {
-            through: part.head.last_entry(),
-            restorable_to,
-            needs_restore,
-            cut: Some(cut.mark()),
-        });
+    for (shard, ask) in news {
         let holders = view.nodes.keys().filter(|node| {
             view.placement.get(&shard).is_some_and(|placement| placement.is_held_by(**node))
         });
-        asks.extend(holders.map(|it| (Destination::Keeper(*it), AdminAsk::Archive(shard, stored))));
+        asks.extend(
+            holders.map(|it| (Destination::Keeper(*it), AdminAsk::Archive(shard, ask.clone()))),
+        );
     }
     async move { drop(join_all(asks.into_iter().map(|(to, ask)| admin.ask(to, ask))).await) }
 }

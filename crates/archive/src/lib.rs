@@ -13,6 +13,7 @@
 //! | `identity` | Begins the archive, and tells it from an empty folder in its place. |
 //! | `freshness` | Tells it from an outdated copy. |
 //! | `archiver`, `heartbeat` | A keeper's loop: which keeper archives, and when. |
+//! | `cold_start` | Shows the last cut to shards that must not serve without it. |
 //! | `policy` | Makes the shards hold their effects for the archive. |
 //! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
 //! | `scrub` | Reads back what a restore of the last cut needs. |
@@ -29,6 +30,7 @@
 mod archiver;
 mod base;
 mod choosing;
+mod cold_start;
 mod cutting;
 mod drafts;
 mod endings;

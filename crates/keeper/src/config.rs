@@ -25,13 +25,33 @@ pub struct Config {
     /// An operator has let this process start, by `twinrun disk moved`. Copies that pass for being at home
     /// may follow it and keep their IDs, so the workers are told to [fence](twinrun_proto::fence) the originals.
     pub was_called_moved: bool,
-    /// Whether this keeper runs an archiver. Its effects then wait for the archive before the view says
-    /// so, as the disks may have been rolled back to a time before the archive began.
-    pub has_archiver: bool,
+    pub archiving: Archiving,
     /// Seeds nonces and the random draws of handlers. It must be secret, and new at each start.
     pub seed: [u8; 32],
     pub faults: Faults,
     pub tuning: Tuning,
+}
+
+/// Whether effects, and shards after a cold start, wait for an archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Archiving {
+    #[default]
+    ByPolicy,
+    /// This keeper runs an archiver. They then wait before the view says so, as the disks may have been
+    /// rolled back to a time before the archive began.
+    Always,
+    /// It has opened a copy of another cluster's disk for a backup, and that cluster's archive has gone on.
+    Never,
+}
+
+impl Archiving {
+    pub fn is_required_under(self, view: &twinrun_proto::view::View) -> bool {
+        match self {
+            Self::ByPolicy => view.retention.archive,
+            Self::Always => true,
+            Self::Never => false,
+        }
+    }
 }
 
 /// Sizes and intervals. The simulator shrinks them to reach rare paths often.

@@ -142,7 +142,7 @@ impl Content {
             // The shard's own records and upkeep.
             AuditKey | RecordedKey | OpenPageKey | ExtentKey | SpanKey | BucketKey
             | KeyWindowKey | DeletionKey | ErasedKey | ErasableKey | FencesKey | LastCutKey
-            | ViewKey => Self::Other,
+            | ServedStartKey | ViewKey => Self::Other,
         })
     }
 }

@@ -36,7 +36,7 @@ mod store_forks;
 mod view_trust;
 
 pub use asker::ClientId;
-pub use config::{Config, SplitLimits, Tuning};
+pub use config::{Archiving, Config, SplitLimits, Tuning};
 pub use forked::Forked;
 pub use io::{Input, Output, Survey};
 pub use lane::Lane;

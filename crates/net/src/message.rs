@@ -33,11 +33,16 @@ impl Message for Call {
 
 impl Message for ToClient {
     fn passes_cut(&self) -> bool {
-        use Reply::{Admin, AwaitsWorker, Forbidden, NotLeader, View};
+        use Reply::{Admin, AwaitsArchive, AwaitsWorker, Forbidden, NotLeader, View};
         matches!(
             self,
             Self::Reply {
-                reply: Admin(_) | View(..) | NotLeader(_) | AwaitsWorker | Forbidden { .. },
+                reply: Admin(_)
+                    | View(..)
+                    | NotLeader(_)
+                    | AwaitsWorker
+                    | AwaitsArchive
+                    | Forbidden { .. },
                 ..
             }
         )

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::CutId;
 use crate::disk::{LogId, Row};
-use crate::{NodeId, Seal, Timestamp};
+use crate::{NodeId, Seal, Sealed, Timestamp};
 
 /// A leader withdraws a claim that it has held for this long, and makes none this long after it last
 /// heard of a cut. It leaves a worker some of the claim's [lifetime](crate::effect::claim_lifetime).
@@ -17,7 +17,7 @@ pub const LONGEST_CUT_PERIOD: Duration = Duration::from_secs(3);
 /// An inline effect waits this much longer than its timeout to be sent, if it needs a cut first.
 pub const CUT_ALLOWANCE: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ArchiveAsk {
     /// For the shard's leader. Takes the cut, unless it is taken. Answered with `Outline`.
     Outline(CutId),
@@ -29,6 +29,34 @@ pub enum ArchiveAsk {
     Stored(Archived),
     /// For any replica. Answered with the span's `Rows`, which are `None` while it reads them.
     Span(crate::commits::Span),
+    /// For every replica of a shard that [waits](ArchiveWait) for this.
+    End(Box<Sealed<ArchiveEnd>>),
+}
+
+/// What a keeper has just read of one shard in the archive's last cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchiveEnd {
+    /// The archive that the place was found to be. `None` if the keeper's view names none.
+    pub archive_id: Option<u32>,
+    /// `None` if there is no cut, or the shard is younger.
+    pub log: Option<ArchivedLog>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchivedLog {
+    pub last: LogId,
+    pub last_seal: Option<Seal>,
+    /// The encoded lineage of the log up to that entry.
+    pub lineage: Bytes,
+}
+
+/// Why a shard does not serve after a cold start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveWait {
+    /// No keeper has read the archive's last cut yet.
+    Unread,
+    /// Its log lacks commits of that cut.
+    Forgotten,
 }
 
 /// How much of one shard's log the archive has.

@@ -19,6 +19,10 @@ use crate::{Entity, Name, NodeId, Seal, ShardId};
 pub const AWAITS_WORKER: &str = "a keeper that has just started gives no data until a worker says \
     that its disk was not replaced: start a worker, or `twinrun node remove` those that are gone";
 
+/// The same for [`Reply::AwaitsArchive`].
+pub const AWAITS_ARCHIVE: &str = "after a full stop a shard serves only once a keeper has read the \
+    archive's last cut: `twinrun status` says what to do";
+
 /// Why a recall is unavailable while its key has yet to end. A client tells that from silence by this text.
 pub const STILL_RUNNING: &str = "this invocation is still running";
 /// Why a request about an undated key with no outcome is put off after a loss.
@@ -138,6 +142,8 @@ pub enum Reply {
     EntityFull,
     /// This leader has just started, and no worker has yet said that its disk was not replaced. Ask again.
     AwaitsWorker,
+    /// The shard has had a cold start, and its log has yet to be compared with the archive. Ask again.
+    AwaitsArchive,
 }
 
 impl Ask {
@@ -195,7 +201,7 @@ impl Reply {
             | Forbidden { .. }
             | Joined => request,
             Unavailable { .. } | NotLeader(_) | Admin(_) | Moving | Repeated | SendQueued => None,
-            AwaitsWorker => None,
+            AwaitsWorker | AwaitsArchive => None,
         };
         Seal::of(&(number, request, self))
     }

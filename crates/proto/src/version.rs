@@ -100,6 +100,8 @@ impl Version {
 
     /// An effect that is closed by hand keeps its first settlement.
     pub const FIRST_SETTLEMENTS: Self = Self::RELEASE_0_7;
+    /// A shard logs that it has served after a cold start.
+    pub const SERVED_STARTS: Self = Self::RELEASE_0_7;
 
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;

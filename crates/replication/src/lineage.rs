@@ -307,6 +307,29 @@ impl Lineage {
         Some(first_own(earlier, self).map_or(own, |theirs| theirs.min(own)) - 1)
     }
 
+    /// Names the last election that rested on disks alone, which may have been old ones or copies. `None`
+    /// if that founded the group, or if an operator has chosen this log since.
+    pub fn unforced_cold_start(&self) -> Option<Seal> {
+        self.last_unforced_cold_start().map(Generation::name)
+    }
+
+    fn last_unforced_cold_start(&self) -> Option<&Generation> {
+        let last = self.generations.iter().rposition(Generation::is_cold_start)?;
+        let (before, start) = (&self.generations[..last], &self.generations[last]);
+        let is_forced = self.forced.last().is_some_and(|it| it.term >= start.begins.term);
+        let is_restart = before.iter().any(|it| it.is_established);
+        (is_restart && !is_forced).then_some(start)
+    }
+
+    /// Whether that election has gone on without entries of this committed log, and no operator has
+    /// accepted their loss. `has_other_end` says that this log has another entry in place of its last.
+    pub fn has_forgotten(&self, committed: &Self, has_other_end: bool) -> bool {
+        let Some(start) = self.last_unforced_cold_start() else { return false };
+        !committed.has(start)
+            && self.recoveries() <= committed.recoveries()
+            && (has_other_end || !self.through(start.begins).supersedes(committed))
+    }
+
     /// Whether only one of the two logs can have begun this term with a certain generation. If both have
     /// entries of the term, those are different entries, although they may have the same IDs.
     pub(crate) fn differs_in_term(&self, other: &Self, term: u64) -> bool {
@@ -377,6 +400,33 @@ mod tests {
         ] {
             assert_eq!(log.diverges_after(&earlier), expected, "{case}");
         }
+    }
+
+    #[test]
+    fn a_cold_start_has_forgotten_what_no_operator_has_given_up() {
+        let (founding, restart, term) = ((1, 1, 7), (2, 50, 8), TERMS_PER_RECOVERY);
+        let archived = lineage(&[founding, restart], 2, 100);
+        let recovered = |since: &[(u64, u64, u64)]| Lineage {
+            forced: vec![Recovery { term, source: LogId { term: 1, index: 40 } }],
+            ..lineage(&[&[founding, (term, 41, 9)], since].concat(), term + 1, 60)
+        };
+        for (case, log, is_checked, has_forgotten) in [
+            ("restored", lineage(&[founding], 1, 40), false, false),
+            ("a follower that is behind", lineage(&[founding, restart], 2, 60), true, false),
+            ("restarted", lineage(&[founding, restart, (3, 101, 9)], 3, 102), true, false),
+            ("one entry lost", lineage(&[founding, restart, (3, 100, 9)], 3, 102), true, true),
+            ("not committed", lineage(&[founding, restart, (3, 101, 0)], 3, 89), true, false),
+            ("longer, from an old disk", lineage(&[founding, (5, 150, 9)], 5, 200), true, true),
+            ("recovered", recovered(&[]), false, false),
+            ("recovered, and restarted", recovered(&[(term + 1, 50, 6)]), true, false),
+        ] {
+            assert_eq!(log.unforced_cold_start().is_some(), is_checked, "{case}");
+            assert_eq!(log.has_forgotten(&archived, false), has_forgotten, "{case}");
+        }
+        let replaced = lineage(&[founding, (2, 45, 5)], 2, 500);
+        assert!(replaced.has_forgotten(&recovered(&[]), false));
+        let other_tail = lineage(&[founding, restart, (3, 101, 9)], 3, 102);
+        assert!(other_tail.has_forgotten(&archived, true));
     }
 
     #[test]

@@ -122,8 +122,12 @@ async fn serve(
     let arrival = (whereabouts.probation.clone(), matches!(passage, Passage::Moved));
     // A copy of a disk has the timeline of its original, and must not write to that one's archive.
     let sidecar = sidecar.filter(|_| !matches!(passage, Passage::Copy(_)));
-    let has_archiver = sidecar.as_ref().is_some_and(|it| it.is_archiver);
-    let lanes = Lanes::start(&node, storage, &data_dir, view, arrival, has_archiver)?;
+    let archiving = match (&passage, &sidecar) {
+        (Passage::Copy(_), _) => twinrun_keeper::Archiving::Never,
+        (_, Some(Sidecar { is_archiver: true, .. })) => twinrun_keeper::Archiving::Always,
+        _ => twinrun_keeper::Archiving::ByPolicy,
+    };
+    let lanes = Lanes::start(&node, storage, &data_dir, view, arrival, archiving)?;
     let as_copy = match passage {
         Passage::Copy(answer) => Some(answer),
         Passage::Member | Passage::Moved => {

@@ -287,6 +287,7 @@ impl<'e> Parts<'_, 'e> {
             Item::Barrier => answer(cx, |_| Ok::<_, Halt>(AdminAnswer::Done))?,
             Item::Policies(sealed) => answer(cx, |cx| policies::log(cx, *sealed))?,
             Item::Fence(sealed) => answer(cx, |cx| fences::log(cx, *sealed))?,
+            Item::ServedAfter(start) => last_cut::note_served(cx, start)?,
             Item::LastCut(sealed) => answer(cx, |cx| last_cut::apply(cx, *sealed))?,
             Item::List(question) => cx.output.answer(Answer::Listed(question.state(cx.tables)?)),
             Item::Publish(view, seal) => self.view.publish(cx, *view, seal)?,

@@ -1,12 +1,13 @@
-//! The shard's note of a cut that the archive has, by which keepers know an outdated copy of that.
+//! The shard's note of a cut that the archive has, by which keepers know an outdated copy of that, and of
+//! the cold start that it has been compared with.
 
-use twinrun_proto::Sealed;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::archive::LastCutAsk;
 use twinrun_proto::disk::Damaged;
+use twinrun_proto::{Seal, Sealed};
 
 use crate::context::Context;
-use crate::rows::LastCutKey;
+use crate::rows::{LastCutKey, ServedStartKey};
 
 pub fn apply(cx: &mut Context, sealed: Sealed<LastCutAsk>) -> Result<AdminAnswer, Damaged> {
     let mut slot = cx.tables.open(&LastCutKey)?;
@@ -17,4 +18,10 @@ pub fn apply(cx: &mut Context, sealed: Sealed<LastCutAsk>) -> Result<AdminAnswer
         cx.tables.save(&slot);
     }
     Ok(AdminAnswer::LastCut(Sealed::new(slot.row)))
+}
+
+pub fn note_served(cx: &mut Context, start: Seal) -> Result<(), Damaged> {
+    let slot = cx.tables.open(&ServedStartKey)?;
+    cx.tables.replace(&slot, Some(&start));
+    Ok(())
 }

@@ -139,7 +139,7 @@ impl Cluster {
                     store_forks: Default::default(),
                     is_on_probation: false,
                     was_called_moved: false,
-                    has_archiver: false,
+                    archiving: Default::default(),
                     tuning: Tuning::default(),
                 };
                 let log = Arc::new(Log::default());

@@ -1,10 +1,11 @@
 //! How far behind the archive is.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::Serialize;
-use twinrun_proto::admin::LaneStatus;
-use twinrun_proto::archive::CUT_ALLOWANCE;
+use twinrun_proto::admin::{LaneStatus, ReplicaRole, ShardStatus};
+use twinrun_proto::archive::{ArchiveWait, CUT_ALLOWANCE};
 use twinrun_proto::view::View;
 
 use super::{rfc3339, wall_clock};
@@ -19,6 +20,9 @@ pub struct ArchiveReport {
     pub behind_s: Option<u64>,
     #[serde(skip)]
     needs_restore: bool,
+    /// Why shards do not serve, if they wait for the archive.
+    #[serde(skip)]
+    wait: Option<String>,
 }
 
 impl ArchiveReport {
@@ -30,10 +34,14 @@ impl ArchiveReport {
             restorable_to: latest.map(|it| rfc3339(it.to)),
             behind_s: latest.map(|it| it.known_for.max(wall_clock() - it.to).as_secs()),
             needs_restore: shards.iter().any(|it| it.needs_restore),
+            wait: describe_wait(&shards),
         })
     }
 
     pub fn warning(&self) -> Option<String> {
+        if self.wait.is_some() {
+            return self.wait.clone();
+        }
         if self.needs_restore {
             return Some(
                 "the keepers' disks have forgotten commits that the archive has, so no effect is sent \
@@ -52,4 +60,29 @@ impl ArchiveReport {
              `twinrun retention --no-archive`"
         ))
     }
+}
+
+fn describe_wait(replicas: &[&ShardStatus]) -> Option<String> {
+    // A follower that is catching up has yet to learn that the wait is over.
+    let led = replicas.iter().filter(|it| it.role == ReplicaRole::Leader);
+    let led = BTreeSet::from_iter(led.map(|it| it.shard));
+    let shards_with = |wait| {
+        let waiting = replicas.iter().filter(|it| it.archive_wait == Some(wait));
+        let shards = BTreeSet::from_iter(waiting.map(|it| it.shard));
+        let names = Vec::from_iter(shards.difference(&led).map(ToString::to_string));
+        (!names.is_empty()).then(|| names.join(", "))
+    };
+    if let Some(shards) = shards_with(ArchiveWait::Forgotten) {
+        return Some(format!(
+            "the disks have forgotten commits that the archive has, so these shards do not serve: \
+             {shards}. Start the keepers on the disks that served last or, if those are lost, restore \
+             the archive with `twinrun restore --replaces`. `twinrun recover` gives those commits up"
+        ));
+    }
+    let shards = shards_with(ArchiveWait::Unread)?;
+    Some(format!(
+        "the archive must be read after a full stop, to show that the disks are not old ones, and \
+         these shards wait for that: {shards}. The keepers' logs say why it fails. Give them their \
+         `--archive` or, if it is lost, restart them without it and run `twinrun retention --no-archive`"
+    ))
 }

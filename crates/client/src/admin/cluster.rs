@@ -547,6 +547,7 @@ mod tests {
             is_erasure_late: false,
             stopped_handlers: Vec::new(),
             needs_restore: false,
+            archive_wait: None,
         }
     }
 

@@ -8,7 +8,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::admin::{AdminAsk, NodeAsk, ShardAsk};
 use twinrun_proto::audit::Sender;
 use twinrun_proto::bundle::ClientStatement;
-use twinrun_proto::client::{AWAITS_WORKER, Ask, Call, Reply, Sends};
+use twinrun_proto::client::{AWAITS_ARCHIVE, AWAITS_WORKER, Ask, Call, Reply, Sends};
 use twinrun_proto::commits::WATCH_TIME;
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::{Concluded, End};
@@ -220,7 +220,7 @@ impl<T> Open<T> {
 
     /// Takes a reply of the keeper that the call waits for, after [`Self::note_reply`].
     pub fn judge_reply(&mut self, reply: Reply) -> Next {
-        use Reply::{AwaitsWorker, Joined, Moving, NotLeader};
+        use Reply::{AwaitsArchive, AwaitsWorker, Joined, Moving, NotLeader};
         match (reply, &self.call.ask) {
             (Joined, _) => self.judge_held_refusal(),
             (Reply::Repeated | Reply::SendQueued, _) => Next::Wait,
@@ -243,6 +243,7 @@ impl<T> Open<T> {
             (Reply::Garbled, _) => self.retry("the request was damaged on its way"),
             (Moving, _) => self.retry("its shard is splitting"),
             (AwaitsWorker, _) => self.retry(AWAITS_WORKER),
+            (AwaitsArchive, _) => self.retry(AWAITS_ARCHIVE),
             (NotLeader(_), _) => self.retry("the shard has no leader in reach"),
         }
     }
@@ -373,7 +374,7 @@ fn has_started_nothing(reply: &Reply) -> bool {
     use Reply::*;
     match reply {
         Refused { .. } | Forbidden { .. } | Garbled | Overloaded | Full | EntityFull => true,
-        NotLeader(_) | Moving | AwaitsWorker => true,
+        NotLeader(_) | Moving | AwaitsWorker | AwaitsArchive => true,
         // The send that it has joined is still live.
         Joined => true,
         Unavailable { .. } | Repeated | SendQueued | View(..) | Admin(_) => false,

@@ -75,6 +75,13 @@ impl Lane {
                 });
                 rows.unwrap_or_else(|| AdminAnswer::NotFound("the replica lacks that span".into()))
             }
+            ArchiveAsk::End(sealed) => {
+                let Self { env, local, out, replicas, .. } = self;
+                if let Some((replica, end)) = replicas.get_mut(&shard).zip(sealed.open()) {
+                    replica.compare_with_archive(env, local, out, end);
+                }
+                AdminAnswer::Done
+            }
             ArchiveAsk::Stored(archived) => {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.note_archived(self.env.now.moment, archived);

@@ -100,6 +100,7 @@ pub struct Leader {
     background: Background,
     /// For the directory: a keeper waits for an entry that states the view.
     must_restate_view: bool,
+    has_logged_start: bool,
 }
 
 impl Leader {

@@ -5,7 +5,7 @@ use twinrun_proto::commits::FeedPosition;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::view::View;
-use twinrun_proto::{Sealed, ShardId, TokenId};
+use twinrun_proto::{Seal, Sealed, ShardId, TokenId};
 use twinrun_shard::Tables;
 use twinrun_shard::deletion::Search;
 use twinrun_shard::entry::Item;
@@ -77,6 +77,7 @@ impl Leader {
             takeover: Takeover::load(tables)?,
             splitter: Splitter::load(now, shard, tables)?,
             must_restate_view: false,
+            has_logged_start: false,
             core: Core { queues, budget, proposal },
         };
         leader.follow_policies(env);
@@ -94,6 +95,13 @@ impl Leader {
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
         audit::record_interruptions(env, recovered_by, tables, &mut self.core.proposal)
+    }
+
+    /// Logs once that the shard has served after the cold start of this name.
+    pub fn note_served_after(&mut self, start: Seal) {
+        if !std::mem::replace(&mut self.has_logged_start, true) {
+            self.core.proposal.push(Item::ServedAfter(start));
+        }
     }
 
     /// Must come before a new leader's first poll. Its log has been through so many forced recoveries.

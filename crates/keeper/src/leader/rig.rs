@@ -43,7 +43,7 @@ pub fn keeper_with(book: Book) -> (Env, ShardState) {
         store_forks: Default::default(),
         is_on_probation: false,
         was_called_moved: false,
-        has_archiver: false,
+        archiving: Default::default(),
         versions: Versions::OF_THIS_BUILD,
         incarnation,
         seed,

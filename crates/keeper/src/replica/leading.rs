@@ -25,13 +25,12 @@ pub(super) struct Succession {
     ends_lost_time: bool,
 }
 
-impl Succession {
-    pub fn can_go_on(&self, env: &Env) -> bool {
-        !self.ends_lost_time || env.agreed_time().is_some()
-    }
-}
-
 impl Replica {
+    pub(super) fn can_succeed(&self, env: &Env) -> bool {
+        self.succession.as_ref().is_some_and(|it| !it.ends_lost_time || env.agreed_time().is_some())
+            && self.archive_wait(env).is_none()
+    }
+
     /// As the leader, logs all that has gathered.
     pub(super) fn propose(
         &mut self,
@@ -122,7 +121,8 @@ impl Replica {
         local: &mut Local,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        let Some(mut succession) = self.succession.take_if(|it| it.can_go_on(env)) else {
+        let can_go_on = self.can_succeed(env);
+        let Some(mut succession) = self.succession.take_if(|_| can_go_on) else {
             return Ok(());
         };
         let tables = &mut self.state.tables;

@@ -132,6 +132,7 @@ impl Replica {
             quorum: members.map_or(Quorum::of(0), Membership::quorum),
             restorable: self.restorable(now),
             needs_restore: self.upkeep.archived.needs_restore,
+            archive_wait: self.archive_wait(env),
             is_erasure_late: self.upkeep.purge.is_late(
                 env.now.wall,
                 std::time::Duration::from_secs(view.retention.erase_within_s.into()),
@@ -182,6 +183,9 @@ impl Replica {
             }
             (VotingStatus::Fenced, _) => {
                 "another disk has replaced this one: stop this process".into()
+            }
+            _ if self.replicator.is_cold_start_refused() => {
+                "its disk has forgotten commits that the archive has".into()
             }
             (VotingStatus::Leaderless(_), _) if self.replicator.is_shut_out() => {
                 "the shard went on without this disk, by `recover` or `disk moved`: start the \

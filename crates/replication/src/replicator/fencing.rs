@@ -1,7 +1,7 @@
 //! Keeps a log from leading once another has taken its place. See [`twinrun_proto::fence`].
 
-use twinrun_proto::Moment;
 use twinrun_proto::fence::Fence;
+use twinrun_proto::{Moment, Seal};
 
 use super::{Host, Replicator};
 
@@ -25,8 +25,23 @@ impl Replicator {
         if self.origin.known_fence.is_none_or(|known| known.election.term < fence.election.term) {
             self.origin.known_fence = Some(fence);
         }
+        self.step_down_if_shut_out(host);
+    }
+
+    /// Shuts this log out while its [cold start](crate::Lineage::unforced_cold_start) has this name.
+    pub fn refuse_cold_start(&mut self, host: &Host, name: Option<Seal>) {
+        self.origin.refused_start = name;
+        self.step_down_if_shut_out(host);
+    }
+
+    pub fn is_cold_start_refused(&self) -> bool {
+        self.origin.refused_start.is_some_and(|it| self.lineage().unforced_cold_start() == Some(it))
+    }
+
+    fn step_down_if_shut_out(&mut self, host: &Host) {
         if self.is_leader() && self.is_shut_out() {
-            tracing::error!(shard = %fence.shard, "a leader steps down, as its disk was replaced");
+            let shard = self.log().shard();
+            tracing::error!(%shard, "a leader steps down, as the shard has gone on without its disk");
             self.consensus.step_down();
             self.follow_consensus(host);
         }
@@ -35,5 +50,6 @@ impl Replicator {
     /// Whether the shard has gone on without this log. It may still catch up from one that has.
     pub fn is_shut_out(&self) -> bool {
         self.origin.known_fence.is_some_and(|fence| self.lineage().is_shut_out_by(&fence))
+            || self.is_cold_start_refused()
     }
 }

@@ -17,6 +17,8 @@ pub struct Origin {
     pub abstains: bool,
     /// The latest that a worker has shown.
     pub known_fence: Option<Fence>,
+    /// Names a cold start that has forgotten commits which the archive has.
+    pub refused_start: Option<twinrun_proto::Seal>,
     pub revert_watch: RevertWatch,
     /// The last term that this process has led, and how far any follower has said that it has the log.
     pub shared: Option<LogId>,
@@ -31,6 +33,7 @@ impl Origin {
             forks: Forks::new(stored, log),
             abstains: false,
             known_fence: None,
+            refused_start: None,
             revert_watch: RevertWatch::default(),
             shared: None,
             doubted: Some(u64::MAX),

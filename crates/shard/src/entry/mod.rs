@@ -173,6 +173,8 @@ pub enum Item {
     PutOff(Entity, PutOff),
     /// For a recovered shard that has logged no time: its feed was proven this far before the recovery.
     ProvenUntil(twinrun_proto::Sealed<twinrun_proto::commits::FeedPosition>),
+    /// A leader has taken office after the cold start of this name, so no later one waits for the archive.
+    ServedAfter(Seal),
 }
 
 /// The items by which history leaves a shard.

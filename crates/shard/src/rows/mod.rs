@@ -125,6 +125,7 @@ book! {
         b'Y' InheritanceKey => Inheritance,
         b'Z' CancellationKey => twinrun_proto::slots::Cancellation,
         b'a' LastCutKey => twinrun_proto::archive::CutMark,
+        b'(' ServedStartKey => twinrun_proto::Seal,
         b'1' CatchUpKey => CatchUp,
         b'+' ForcedInKey => u64,
         b'4' ClaimedInKey => u64,
@@ -221,6 +222,10 @@ pub struct FencesKey;
 
 #[derive(Serialize)]
 pub struct LastCutKey;
+
+/// Names the last cold start after which a leader has taken office.
+#[derive(Serialize)]
+pub struct ServedStartKey;
 
 #[derive(Serialize)]
 pub struct HoldKey<'a>(pub &'a Entity);

@@ -10,6 +10,7 @@ use twinrun_client::admin::{parse_rfc3339, wall_clock};
 use twinrun_local::Options;
 use twinrun_proto::ShardId;
 
+use crate::cold_start::{give_keepers, restart_keepers_in_turn};
 use crate::lost_commits::{has_recovery_ended, lose_two_disks_and_a_keeper};
 use crate::site::{Site, eventually, twinrun};
 
@@ -79,7 +80,7 @@ pub fn sorted_files(dir: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn an_outage_holds_effects_back_and_nothing_else_until_the_archive_is_given_up() {
-    let (dir, archive, site) = start("24h");
+    let (dir, archive, mut site) = start("24h");
     await_archive(&site);
     let log: Value = site.run("audit --json").parse().unwrap();
     let actions = log["records"].as_array().unwrap().iter().map(|it| &it["action"]);
@@ -106,9 +107,9 @@ fn an_outage_holds_effects_back_and_nothing_else_until_the_archive_is_given_up()
     fs::remove_file(&archive).unwrap();
     fs::rename(&away, &archive).unwrap();
     eventually("it is paid", || site.payouts() == 1 && site.export().all("effect").is_empty());
-    drop(site);
 
-    let site = Site::start(&dir.path().join("old"), |_| {});
+    give_keepers(&mut site, None);
+    restart_keepers_in_turn(&mut site);
     pay_in_vain(&site, "second");
     site.run("retention --no-archive");
     site.run("service resume *");

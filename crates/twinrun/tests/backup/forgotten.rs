@@ -7,10 +7,11 @@ use std::process::Command;
 use serde_json::json;
 
 use crate::archive::{archived, await_archive, payout, restore, sorted_files, start, status};
+use crate::cold_start::start_on_forgetful_disks;
 use crate::lost_commits::{accept_the_loss, are_services_paused, lose_two_disks};
 use crate::site::{Site, eventually};
 
-const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
+pub const KEEPERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
 
 /// The folders themselves stay, so no keeper can tell that it has been given a copy.
 pub fn overwrite_disks(from: &Path, to: &Path) {
@@ -22,6 +23,15 @@ pub fn overwrite_disks(from: &Path, to: &Path) {
         }
         assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
     }
+}
+
+/// Has the disks go on, without the commits that they have forgotten.
+fn recover(disks: &Path, archive: &Path) -> Site {
+    let mut site = start_on_forgetful_disks(disks, archive);
+    accept_the_loss(&mut site);
+    site.run("retention --undated-keys accept");
+    site.run("service resume *");
+    site
 }
 
 fn pay(site: &Site, key: &str, amount: u64) {
@@ -89,12 +99,7 @@ fn disks_that_are_rolled_back_repeat_no_payout_and_hide_none() {
     pay_twice(&Site::start(&disks, archived(&archive, "300ms")));
     overwrite_disks(&snapshot, &disks);
 
-    // The logs grow past the archive's, with the same terms and indexes, before an archiver sees them.
-    let site = Site::start(&disks, |_| {});
-    (0..100).for_each(|_| assert_eq!(site.balance("a"), 99));
-    (0..400).for_each(|account| assert_eq!(site.balance(&account.to_string()), 0));
-    drop(site);
-    let site = Site::start(&disks, archived(&archive, "24h"));
+    let site = recover(&disks, &archive);
     assert_nothing_is_repeated_or_hidden(dir.path(), &archive, site);
 }
 
@@ -126,7 +131,7 @@ fn a_forgotten_payout_is_listed_although_its_key_has_since_had_another_request()
     pay(&Site::start(&disks, archived(&archive, "24h")), "sweep", 10);
     overwrite_disks(&snapshot, &disks);
 
-    let site = Site::start(&disks, archived(&archive, "24h"));
+    let site = recover(&disks, &archive);
     site.invoke("account/a payout", "sweep", payout(30));
     let (copy, mut report) = (dir.path().join("copy"), json!(null));
     eventually("a cut holds the second request", || {
@@ -157,7 +162,7 @@ fn disks_from_before_the_oldest_base_leave_one_choice_and_the_restore_names_it()
     drop(site);
     overwrite_disks(&snapshot, &disks);
 
-    let _site = Site::start(&disks, archived(&archive, "24h"));
+    let _site = recover(&disks, &archive);
     let restore_to = |time: &str| {
         restore(&archive, tempfile::tempdir().unwrap().path(), &["--copy", "--until", time])
     };
@@ -184,7 +189,7 @@ fn disks_from_before_the_archive_began_leave_one_choice_and_the_restore_names_it
     await_archive(&Site::start(&disks, archived(&archive, "24h")));
     overwrite_disks(&snapshot, &disks);
 
-    let _site = Site::start(&disks, archived(&archive, "24h"));
+    let _site = recover(&disks, &archive);
     let restore_with = |flags: &[&str]| {
         restore(&archive, tempfile::tempdir().unwrap().path(), &[&["--copy"], flags].concat())
     };
@@ -211,7 +216,7 @@ fn a_restore_to_before_a_deletion_applies_it_although_the_disks_have_forgotten_i
     drop(site);
     overwrite_disks(&snapshot, &disks);
 
-    let _site = Site::start(&disks, archived(&archive, "24h"));
+    let _site = recover(&disks, &archive);
     let restore_with = |flags: &[&str]| {
         restore(&archive, tempfile::tempdir().unwrap().path(), &[&["--copy"], flags].concat())
     };

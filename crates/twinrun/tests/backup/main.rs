@@ -6,6 +6,7 @@ mod callees_effects;
 mod calls;
 mod clocks;
 mod cold_history;
+mod cold_start;
 mod crossing;
 mod cuts;
 mod deletion;

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use twinrun_keeper::arrival::Arrival;
-use twinrun_keeper::{Bookings, ClientId, Config, Forked, Input, Lane, Output, Router, ViewRank};
+use twinrun_keeper::{
+    Archiving, Bookings, ClientId, Config, Forked, Input, Lane, Output, Router, ViewRank,
+};
 use twinrun_proto::client::Ask;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::version::Versions;
@@ -116,7 +118,11 @@ impl Keeper {
                 incarnation,
                 is_on_probation,
                 was_called_moved,
-                has_archiver: plan.has(Feature::Archive),
+                archiving: if plan.has(Feature::Archive) {
+                    Archiving::Always
+                } else {
+                    Archiving::ByPolicy
+                },
                 seed,
                 faults,
                 tuning,

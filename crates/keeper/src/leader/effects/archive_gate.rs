@@ -4,10 +4,11 @@ use twinrun_proto::Moment;
 use twinrun_proto::archive::{Archived, LONGEST_CLAIM_HOLD};
 use twinrun_proto::view::View;
 
+use crate::Archiving;
+
 #[derive(Default)]
 pub struct ArchiveGate {
-    /// As in [`crate::Config`].
-    pub has_archiver: bool,
+    pub archiving: Archiving,
     archived: Archived,
     has_new_cut: bool,
     open_until: Moment,
@@ -42,7 +43,7 @@ impl ArchiveGate {
     }
 
     pub fn is_required_under(&self, view: &View) -> bool {
-        self.has_archiver || view.retention.archive
+        self.archiving.is_required_under(view)
     }
 
     pub fn holds(&self, index: u64) -> bool {
@@ -59,7 +60,7 @@ fn a_keeper_with_an_archive_holds_claims_while_the_policy_is_off() {
     use twinrun_proto::view::{Node, Role, Shape};
 
     let view = View::founding(Shape { copies: 2, shards: 1 }, vec![Node::named("k", Role::Keeper)]);
-    let mut gate = ArchiveGate { has_archiver: true, ..ArchiveGate::default() };
+    let mut gate = ArchiveGate { archiving: Archiving::Always, ..ArchiveGate::default() };
     gate.review(Moment::default(), &view);
     assert!(!view.retention.archive && gate.is_required && !gate.holds(1));
 }

@@ -145,7 +145,7 @@ impl Effects {
             counts_moved_until: has_released.then_some(Moment::NEVER),
             via: None,
         };
-        effects.claims.archive.has_archiver = env.config.has_archiver;
+        effects.claims.archive.archiving = env.config.archiving;
         effects.follow_rows(env, tables).map(|()| effects)
     }
 
