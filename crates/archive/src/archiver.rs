@@ -3,6 +3,7 @@
 //! The keeper that wrote the last cut writes the next. The others watch, and try when nothing has
 //! come for a while. Two may try at once, as only one can have the next number. So there is no
 //! election, and a keeper that cannot reach the archive or the cluster is passed over like a dead one.
+//! One that is passed over while it copies a base goes on with that, and tries for the next cuts too.
 
 use std::num::NonZeroU64;
 use std::rc::Rc;
@@ -20,15 +21,15 @@ use twinrun_proto::archive::LONGEST_CUT_PERIOD;
 use twinrun_proto::view::Role;
 use twinrun_proto::{Name, NodeId};
 
+use crate::base::NewBase;
 use crate::cutting::{Draft, announce};
 use crate::heartbeat::Heartbeat;
 use crate::keeper::Keeper;
-use crate::layout::{Base, BaseId, Chain, Cut, HEARTBEAT, Part, Record, record_name};
+use crate::layout::{Base, BaseId, Chain, Cut, CutExtra, HEARTBEAT, Part, Record, record_name};
 use crate::scrub::Scrub;
 use crate::timeline::{NotIntact, Timeline};
 use crate::{
-    Location, base, cold_start, endings, expiry, fencing, freshness, history, identity, leaving,
-    policy,
+    Location, cold_start, endings, expiry, fencing, freshness, history, identity, leaving, policy,
 };
 
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
@@ -39,7 +40,8 @@ const BEAT_EVERY: Duration = TAKE_OVER_AFTER.checked_div(2).unwrap();
 const STAGGER: Duration = Duration::from_millis(250);
 /// The pause after a cut that failed. Most fail for a change of leader, which is soon over.
 const RETRY_CUT_AFTER: Duration = Duration::from_millis(100);
-const RETRY_BASE_AFTER: Duration = Duration::from_secs(1);
+/// A base is late once it has been due for its whole period, and this much longer.
+const BASE_ALLOWANCE: Duration = Duration::from_secs(60);
 const WARN_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -139,8 +141,7 @@ impl Archiver {
             progress_at: Instant::now(),
             own_heartbeat: Heartbeat::default(),
             has_checked_storage: false,
-            copying: JoinSet::new(),
-            copied: None,
+            new_base: None,
             scrubbing: None,
         };
         tokio::select! {
@@ -164,10 +165,7 @@ struct Task {
     progress_at: Instant,
     own_heartbeat: Heartbeat,
     has_checked_storage: bool,
-    /// One base at most.
-    copying: JoinSet<Option<(BaseId, Base)>>,
-    /// A base that no cut names yet.
-    copied: Option<(BaseId, Base)>,
+    new_base: Option<NewBase>,
     scrubbing: Option<Scrubbing>,
 }
 
@@ -280,9 +278,8 @@ impl Task {
         let is_own_chain = cut.as_ref().zip(self.last.as_ref()).is_some_and(|(new, old)| {
             new.archiver == self.keeper && new.chain.first_cut == old.chain.first_cut
         });
-        if !is_own_chain {
-            (self.copying, self.copied) = (JoinSet::new(), None);
-        }
+        let seen = self.last.as_ref().zip(cut.as_ref());
+        self.new_base.take_if(|it| seen.is_none_or(|(old, new)| outdates_base(it.id, old, new)));
         let base = cut.as_ref().and_then(|it| it.chain.latest_base).filter(|_| is_own_chain);
         self.scrubbing.take_if(|it| Some(it.base) != base);
         self.last = cut;
@@ -291,7 +288,9 @@ impl Task {
     async fn take_turn(&mut self) -> anyhow::Result<()> {
         // The shard that a partial cut lacks may be out of only that archiver's reach.
         let is_its_turn = self.is_its_turn().await;
-        if !is_its_turn && !self.last.as_ref().is_some_and(Cut::is_partial) {
+        self.new_base.take_if(|it| !it.poll());
+        let is_partial = self.last.as_ref().is_some_and(Cut::is_partial);
+        if !is_its_turn && !is_partial && self.new_base.is_none() {
             return Ok(());
         }
         if !self.has_checked_storage {
@@ -303,9 +302,6 @@ impl Task {
                 tracing::warn!(%error, "other users may be able to read the archive");
             }
             self.has_checked_storage = true;
-        }
-        if let Some(ended) = self.copying.try_join_next() {
-            self.copied = ended?;
         }
         let draft = Draft::take(&self.source, self.last.as_ref()).await?;
         if draft.silence.is_some() && !is_its_turn {
@@ -326,7 +322,8 @@ impl Task {
                 tracing::warn!(error = format!("{why:#}"), "the archive gets only partial cuts");
             }
             freshness::log(&self.source.client, draft.logged_cuts(), cut.mark()).await?;
-            spawn_local(announce(&self.source.client, &cut, &Vec::from_iter(draft.shards())));
+            let shards = Vec::from_iter(draft.shards());
+            spawn_local(announce(&self.source.client, &cut, &shards, self.is_base_late(&cut)));
             self.note_cut(Some(cut));
             self.review_base();
             self.review_scrub();
@@ -411,9 +408,8 @@ impl Task {
         };
         let (chain, parts) = match continued {
             Some((parts, chain)) if last_whole != number => (chain, parts),
-            // A base that is ahead of the last cut may hold commits that a restart has since lost.
             Some((parts, chain)) if previous.is_some_and(|it| has_restarted(it, &parts)) => {
-                (self.copying, self.copied) = (JoinSet::new(), None);
+                self.new_base = None;
                 (chain, parts)
             }
             Some((parts, chain)) => (self.with_new_base(chain, &parts), parts),
@@ -430,6 +426,9 @@ impl Task {
                 )
             }
         };
+        let mut extras = draft.extras.clone();
+        extras.remove(|it| matches!(it, CutExtra::NewBase(_)));
+        self.new_base.iter().for_each(|it| extras.set(CutExtra::NewBase(it.id)));
         let (archiver, beginning) = (self.keeper, client.view().beginning);
         Ok(Cut {
             number,
@@ -441,7 +440,7 @@ impl Task {
             manifest: draft.manifest.clone(),
             parts,
             chain,
-            extras: draft.extras.clone(),
+            extras,
         })
     }
 
@@ -453,7 +452,9 @@ impl Task {
                     .zip(parts)
                     .all(|(head, it)| head.last_entry() <= it.head.last_entry())
         };
-        let new = self.copied.as_ref().filter(|(_, base)| is_reached(base)).map(|(id, _)| *id);
+        let ready =
+            self.new_base.as_ref().filter(|it| it.manifest.as_ref().is_some_and(is_reached));
+        let new = ready.map(|it| it.id);
         Chain {
             first_base: chain.first_base.or(new),
             latest_base: new.or(chain.latest_base),
@@ -477,25 +478,30 @@ impl Task {
     fn review_base(&mut self) {
         let Some(cut) = self.last.as_ref().filter(|it| !it.is_partial()) else { return };
         let latest = cut.chain.latest_base;
-        self.copied.take_if(|(id, _)| Some(*id) == latest);
         // One that is dated ahead, by clocks that have since been set back, is of no known age.
         let period = self.settings.archive_base_every;
         let is_due = latest.is_none_or(|it| !(it.begun..it.begun + period).contains(&cut.time()));
-        if !is_due || !self.copying.is_empty() || self.copied.is_some() {
+        if !is_due || self.new_base.is_some() {
             return;
         }
         let random = self.source.client.draw();
         let id = BaseId { after_cut: cut.number, begun: cut.time(), random };
-        let (source, timeline) = (self.source.clone(), self.timeline.clone());
-        self.copying.spawn_local(async move {
-            match base::take(&source, &timeline, id).await {
-                Ok(base) => return Some((id, base)),
-                Err(error) => tracing::warn!(error = format!("{error:#}"), "a base is begun again"),
-            }
-            sleep(RETRY_BASE_AFTER).await;
-            None
-        });
+        self.new_base = Some(NewBase::begin(self.source.clone(), self.timeline.clone(), id));
     }
+
+    fn is_base_late(&self, cut: &Cut) -> bool {
+        let longest = self.settings.archive_base_every.saturating_mul(2) + BASE_ALLOWANCE;
+        cut.chain.latest_base.is_some_and(|it| cut.time() - it.begun > longest)
+    }
+}
+
+/// Whether a base that was of use at the cut `old` is of none at `new`. If two keepers copy one, the older
+/// goes on.
+fn outdates_base(base: BaseId, old: &Cut, new: &Cut) -> bool {
+    (old.chain.first_cut, old.chain.latest_base) != (new.chain.first_cut, new.chain.latest_base)
+        // A base that is ahead of the last cut may hold commits that a restart has since lost.
+        || has_restarted(old, &new.parts)
+        || new.new_base().is_some_and(|other| other.after_cut < base.after_cut)
 }
 
 /// Whether most keepers of some shard have restarted since the cut `previous`.

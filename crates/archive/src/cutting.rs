@@ -277,13 +277,15 @@ pub fn announce(
     client: &Client,
     cut: &Cut,
     shards: &[ShardId],
+    is_base_late: bool,
 ) -> impl Future<Output = ()> + use<> {
     let needs_restore = cut.chain.abandoned.is_some();
     let restorable_to = cut.chain.latest_base.filter(|_| !needs_restore).map(|_| cut.time());
     let parts = cut.manifest.shards().zip(&cut.parts).filter(|(it, _)| shards.contains(it));
     let news = parts.map(|(shard, part)| {
         let through = part.head.last_entry();
-        let archived = Archived { through, restorable_to, needs_restore, cut: Some(cut.mark()) };
+        let archived =
+            Archived { through, restorable_to, needs_restore, is_base_late, cut: Some(cut.mark()) };
         (shard, ArchiveAsk::Stored(archived))
     });
     tell_replicas(client, news.collect())

@@ -91,6 +91,8 @@ pub struct Cut {
 pub enum CutExtra {
     /// The last cut whose successor has an earlier time, as all clocks were set back.
     SetBackAfter(u64),
+    /// The base that its archiver has begun, and that no cut names yet.
+    NewBase(BaseId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -161,7 +163,17 @@ impl Cut {
     }
 
     pub fn set_back_after(&self) -> Option<u64> {
-        self.extras.get(|CutExtra::SetBackAfter(number)| Some(*number))
+        self.extras.get(|it| match it {
+            CutExtra::SetBackAfter(number) => Some(*number),
+            CutExtra::NewBase(_) => None,
+        })
+    }
+
+    pub fn new_base(&self) -> Option<BaseId> {
+        self.extras.get(|it| match it {
+            CutExtra::NewBase(id) => Some(*id),
+            CutExtra::SetBackAfter(_) => None,
+        })
     }
 
     pub fn part(&self, shard: ShardId) -> Option<&Part> {

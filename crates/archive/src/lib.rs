@@ -16,6 +16,7 @@
 //! | `cold_start` | Shows the last cut to shards that must not serve without it. |
 //! | `policy` | Makes the shards hold their effects for the archive. |
 //! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
+//! | `patience` | Repeats one upload of a long job. |
 //! | `scrub` | Reads back what a restore of the last cut needs. |
 //! | `history` | Moves old history here, and serves it. |
 //! | `expiry` | Deletes what the retention policy no longer wants. |
@@ -45,6 +46,7 @@ mod keeper;
 mod layout;
 mod leaving;
 mod location;
+mod patience;
 mod policy;
 mod recovery;
 mod replay;

@@ -467,6 +467,7 @@ pub struct ShardStatus {
     pub restorable: Option<crate::archive::Restorable>,
     /// Whether that cut shows that the cluster has forgotten commits that the archive has.
     pub needs_restore: bool,
+    pub is_base_late: bool,
     pub archive_wait: Option<crate::archive::ArchiveWait>,
     /// It leads, and takes part in no atomic call until a recovery has listed the half-done ones.
     pub are_calls_paused: bool,

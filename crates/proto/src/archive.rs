@@ -67,6 +67,8 @@ pub struct Archived {
     pub restorable_to: Option<Timestamp>,
     /// Whether the cluster has forgotten commits that the archive has, so that only a restore releases effects.
     pub needs_restore: bool,
+    /// Whether the next base has long been due.
+    pub is_base_late: bool,
     /// A shard has logged it. While one shard is down, nothing else tells an idle one that cuts still come.
     pub cut: Option<CutMark>,
 }

@@ -15,6 +15,7 @@ use twinrun_proto::{Seal, ShardId, TimelineId, codec};
 use twinrun_shard::history::cold::{Block, Index, StoredCommit};
 
 use super::objects::Objects;
+use crate::patience::patiently;
 use crate::timeline::Timeline;
 
 const PARTS: usize = 16;
@@ -82,7 +83,8 @@ pub fn merge(
             let (seal, commits) = (Seal::of_bytes(&block), StoredCommit::all_in(&block)?);
             let (entity, version) = commits[0].key();
             written = written + sum_of(&commits);
-            runtime.block_on(unsealed.write_block(&index, block))?;
+            let write = async || unsealed.write_block(&index, block.clone()).await;
+            runtime.block_on(patiently(|| true, write))?;
             index.blocks.push(Block { first: (entity.into(), version), seal });
         }
     }
@@ -91,7 +93,8 @@ pub fn merge(
 
     let index = codec::encode(&index);
     let merged = span(Seal::of_bytes(&index))?;
-    runtime.block_on(Objects::of(&timeline.location, merged)?.write_index(index))?;
+    let objects = Objects::of(&timeline.location, merged)?;
+    runtime.block_on(patiently(|| true, async || objects.write_index(index.clone()).await))?;
     Ok(merged)
 }
 

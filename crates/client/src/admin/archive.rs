@@ -13,6 +13,9 @@ use super::{rfc3339, wall_clock};
 /// A cut and a change of archiver take less.
 const LATE_AFTER: Duration = CUT_ALLOWANCE.saturating_mul(2);
 
+const LATE_BASE: &str = "the archive's next base is late, so a restore takes longer and nothing \
+    expires; the keepers' logs say if it fails, and otherwise raise `--archive-base-rate`";
+
 #[derive(Clone, Debug, Serialize)]
 pub struct ArchiveReport {
     /// The time of the last cut that can be restored, if a keeper has heard of one since it started.
@@ -20,6 +23,8 @@ pub struct ArchiveReport {
     pub behind_s: Option<u64>,
     #[serde(skip)]
     needs_restore: bool,
+    #[serde(skip)]
+    is_base_late: bool,
     /// Why shards do not serve, if they wait for the archive.
     #[serde(skip)]
     wait: Option<String>,
@@ -34,6 +39,7 @@ impl ArchiveReport {
             restorable_to: latest.map(|it| rfc3339(it.to)),
             behind_s: latest.map(|it| it.known_for.max(wall_clock() - it.to).as_secs()),
             needs_restore: shards.iter().any(|it| it.needs_restore),
+            is_base_late: shards.iter().any(|it| it.is_base_late),
             wait: describe_wait(&shards),
         })
     }
@@ -50,7 +56,9 @@ impl ArchiveReport {
             );
         }
         let state = match self.behind_s {
-            Some(seconds) if seconds < LATE_AFTER.as_secs() => return None,
+            Some(seconds) if seconds < LATE_AFTER.as_secs() => {
+                return self.is_base_late.then(|| LATE_BASE.into());
+            }
             Some(seconds) => format!("is {seconds} s behind"),
             None => "has no recent cut that can be restored".into(),
         };

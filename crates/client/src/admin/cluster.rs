@@ -547,7 +547,27 @@ mod tests {
             is_erasure_late: false,
             stopped_handlers: Vec::new(),
             needs_restore: false,
+            is_base_late: false,
             archive_wait: None,
+        }
+    }
+
+    #[test]
+    fn a_late_base_is_warned_of_although_cuts_keep_coming() {
+        let mut view = View::founding(
+            twinrun_proto::view::Shape { copies: 2, shards: 1 },
+            vec![twinrun_proto::view::Node::named("k", twinrun_proto::view::Role::Keeper)],
+        );
+        view.retention.archive = true;
+        for is_base_late in [false, true] {
+            let to = twinrun_proto::Timestamp(u64::MAX);
+            let restorable =
+                Some(twinrun_proto::archive::Restorable { to, known_for: Duration::ZERO });
+            let shards =
+                vec![ShardStatus { restorable, is_base_late, ..replica(ShardId(0), None) }];
+            let lanes = [LaneStatus { shards, ..LaneStatus::default() }];
+            let warning = ArchiveReport::new(&view, lanes.iter()).unwrap().warning();
+            assert_eq!(warning.is_some(), is_base_late, "{warning:?}");
         }
     }
 

@@ -132,6 +132,7 @@ impl Replica {
             quorum: members.map_or(Quorum::of(0), Membership::quorum),
             restorable: self.restorable(now),
             needs_restore: self.upkeep.archived.needs_restore,
+            is_base_late: self.upkeep.archived.is_base_late,
             archive_wait: self.archive_wait(env),
             is_erasure_late: self.upkeep.purge.is_late(
                 env.now.wall,

@@ -6,8 +6,11 @@ use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
-use crate::archive::{await_archive, sorted_files, start};
-use crate::site::eventually;
+use twinrun_local::Signal;
+
+use crate::archive::{archived, await_archive, sorted_files, start};
+use crate::forgotten::KEEPERS;
+use crate::site::{Site, eventually};
 
 #[test]
 fn an_answer_that_keeps_coming_is_awaited_however_long_it_takes() {
@@ -45,4 +48,42 @@ fn expiry_makes_room_before_it_writes() {
     fs::create_dir_all(timeline.join("oldest-cut/in-the-way")).unwrap();
     site.run("retention --keep-archive 1s");
     eventually("the first base's rows are deleted", || fs::metadata(&first_rows).is_err());
+}
+
+/// The base of each upload that this keeper has repeated.
+fn repeated_bases(site: &Site, keeper: &str) -> Vec<String> {
+    let log = fs::read_to_string(&site.cluster.manifest().node(keeper).unwrap().log).unwrap();
+    let lines = log.lines().filter(|it| it.contains("an upload to the archive is repeated"));
+    lines.filter_map(|it| Some(it.split("/bases/").nth(1)?.split('/').next()?.into())).collect()
+}
+
+#[test]
+fn a_base_outlasts_failing_uploads_and_a_takeover() {
+    let dir = tempfile::tempdir().unwrap();
+    let [disks, archive] = ["old", "archive"].map(|it| dir.path().join(it));
+    let timeline = archive.join(Site::start(&disks, |_| {}).client.view().history.to_string());
+    fs::create_dir_all(&timeline).unwrap();
+    fs::write(timeline.join("bases"), "in the way").unwrap();
+    let site = Site::start(&disks, archived(&archive, "24h"));
+    let last_of = |keeper| Some((repeated_bases(&site, keeper).pop()?, keeper));
+    let oldest = || KEEPERS.into_iter().filter_map(last_of).min();
+    eventually("an upload is repeated", || oldest().is_some());
+    let (base, copier) = oldest().unwrap();
+
+    let repeats_elsewhere = || {
+        let others = KEEPERS.iter().filter(|it| **it != copier);
+        others.map(|it| repeated_bases(&site, it).len()).sum::<usize>()
+    };
+    let before = repeats_elsewhere();
+    site.cluster.signal(copier, Signal::STOP).unwrap();
+    eventually("another keeper takes over", || repeats_elsewhere() > before);
+    let before = repeated_bases(&site, copier).len();
+    site.cluster.signal(copier, Signal::CONT).unwrap();
+    // Each of the four shards repeats its own upload.
+    eventually("the first keeper goes on", || repeated_bases(&site, copier).len() > before + 8);
+    assert_eq!(repeated_bases(&site, copier).last(), Some(&base));
+
+    fs::remove_file(timeline.join("bases")).unwrap();
+    await_archive(&site);
+    assert!(twinrun_files::exists(&timeline.join(format!("bases/{base}/manifest"))).unwrap());
 }
