@@ -41,7 +41,7 @@ impl Replicator {
     fn step_down_if_shut_out(&mut self, host: &Host) {
         if self.is_leader() && self.is_shut_out() {
             let shard = self.log().shard();
-            tracing::error!(%shard, "a leader steps down, as the shard has gone on without its disk");
+            tracing::error!(%shard, "a leader steps down, as its disk was replaced");
             self.consensus.step_down();
             self.follow_consensus(host);
         }

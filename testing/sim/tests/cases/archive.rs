@@ -7,7 +7,7 @@ use twinrun_sim::{Cluster, Failure, Feature, Host, Plan};
 
 use super::{SECOND, SEEDS, balance, count, deposit, leader};
 
-fn script(play: impl Fn(&mut Cluster)) -> Result<(), Failure> {
+pub fn script(play: impl Fn(&mut Cluster)) -> Result<(), Failure> {
     (0..SEEDS).try_for_each(|seed| {
         let mut cluster = Cluster::start(Plan::calm(seed).with(Feature::Archive));
         assert_eq!(deposit(&mut cluster, 100), Some(100));

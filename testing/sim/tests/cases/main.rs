@@ -4,6 +4,7 @@ mod archive;
 mod calls;
 mod cancels;
 mod clocks;
+mod cold_starts;
 mod copied_disks;
 mod counters;
 mod dated_keys;
