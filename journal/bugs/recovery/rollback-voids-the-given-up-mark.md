@@ -19,4 +19,4 @@ For those two cuts a restore needs `--ignore-later`.
 
 **Tests.** `disks_that_are_rolled_back_to_before_the_order_wait_until_it_is_repeated` and `a_cut_that_a_frozen_keeper_finishes_after_the_order_does_not_void_the_mark`.
 
-**Limits, by reading.** Keepers that are all reverted with their memory to the very last cut have not restarted, so they do not read the mark. A damaged mark stops a restore, but no cut.
+**Limits, by reading.** Keepers that are all reverted with their memory to the very last cut have not restarted, so they do not read the mark. A damaged mark [counts as a whole one](../../design/one-hold.md).
