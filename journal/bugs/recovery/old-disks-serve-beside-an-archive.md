@@ -20,7 +20,8 @@ Meanwhile `status` said that the disks had forgotten commits. The originals of m
 The check writes nothing, so stray copies cannot stop production. Keepers that open copies for `twinrun disk copied` skip it.
 
 **Cost.** After a full stop, a cluster whose archive is down serves nothing until the archive is back or is turned off. That includes backups and changes to policies, which shards must log.
-RESTART_TIMES
+With four shards and an archive in a folder, deposits to eight accounts were confirmed 355 to 530 ms after a restart of all keepers before this change, and 380 to 517 ms with it.
+That is 14 restarts each, of the dev profile on a busy host, so a cost of under about 50 ms would not show. S3 adds about six requests, one after another.
 
 **Tests.** Those in `crates/twinrun/tests/backup/cold_start.rs`, and `a_cold_start_has_forgotten_what_no_operator_has_given_up`.
 
