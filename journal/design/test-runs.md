@@ -392,9 +392,9 @@ The 26 planted bugs of the model, and the 24 others in code that had changed, we
 | --- | --- | --- | --- |
 | `d241c49d` | 10,000 from 1004000000 | 4 | Two showed a bug of the product, one of the injected faults and one of the simulated operator. All are fixed |
 | `4ea81a04` | 11,000 from 1005000000 | 7 | Four showed a rehearsal's view, and two the bug above. Those are fixed. One cursor expired early, which is open |
-| `f582fbe5` | 11,000 from 1006000000 | 7 | None is traced. All had a lost split |
+| `f582fbe5` | 11,000 from 1006000000 | 7 | All had a lost split. Five were errors of the checkers, one [is fixed](../bugs/recovery/recall-waits-for-a-send-that-both-ends-lost.md), and one [is open](../bugs/recovery/cursor-expires-at-a-lost-end-of-a-page.md) |
 
-Of the last seven, 1006000191, 1006000396, 1006000584 and 1006000788 of `--lost-split --purses` had an order answered with `key_expired`, which a lost call's key now gets.
+Of the last seven, 1006000191, 1006000396, 1006000584 and 1006000788 of `--lost-split --purses` had an order answered with `key_expired`, which a lost call's key now gets. The checker now allows that after a recovery, for a key that is listed or was cancelled.
 A cursor expired early in 1006000875 of that mode, and in 1006000156 of `--lost-split --cold-history`. A recall was not answered in 1006000291 of `--lost-split --spare`.
 
 ### What the fixes cost in the end

@@ -163,6 +163,10 @@ impl Version {
     pub const MARKED_RERUNS: Self = Self::RELEASE_0_6;
     /// A child can tell its recovered parent how many sends between their entities may be torn.
     pub const COUNTED_TORN_SENDS: Self = Self::RELEASE_0_6;
+    /// A recovered parent lists one line for all sends of the entities that its child has kept, and no count.
+    pub const ONE_LINE_FOR_TORN_SENDS: Self = Self::RELEASE_0_7;
+    /// A recovered shard reports a send as lost if only a child of its sender's shard remembers it.
+    pub const REPORTED_TORN_SENDS: Self = Self::RELEASE_0_7;
     /// A recovered shard's feed waits for the search, and gives no commit that a child has undone.
     pub const UNFED_UNDONE_COMMITS: Self = Self::RELEASE_0_6;
     /// Leaders log for how long they have put a suspended invocation off.

@@ -15,4 +15,6 @@ the positions that only the child remembers, and one that has lost commits at th
 
 **Cost.** A recovered shard keeps one small row for each other shard. A child that split off under release 0.5 knows no positions, and the parent's one line then covers any send of the child's entities.
 
+Release 0.7 [lists one line with no count](grandchild-that-no-view-shows.md) instead.
+
 **Test.** `half_transfers_are_listed_if_only_a_child_has_kept_what_both_ends_have_lost`. The seed has taken another course since `700d55da`.

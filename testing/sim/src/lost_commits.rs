@@ -24,7 +24,7 @@ use crate::workload::{self, Kind, PATIENT};
 use crate::{Cluster, Failure, Feature, Host, Image};
 
 const SECOND: Duration = Duration::from_secs(1);
-const UNDONE_SPLIT: &str = "may have only one half";
+pub(crate) const UNDONE_SPLIT: &str = "may have only one half";
 
 /// What a recovery may lose.
 struct Exposure {
@@ -52,9 +52,8 @@ impl Exposure {
     }
 }
 
-/// A transfer that has only one half, by the families of its payer and its payee. Shards may split
-/// before the loss is listed.
-type Half = [ShardId; 2];
+/// A transfer that has only one half, by its payer and its payee.
+type Half = [Entity; 2];
 
 fn names(lost_call: &ParkedSend, call: &Call) -> bool {
     lost_call.send.as_ref().is_some_and(|PendingSend { to, cause, .. }| {
@@ -223,7 +222,7 @@ impl Cluster {
             let Operation::Transfer { to, .. } = &call.operation else { continue };
             let accounts = [&call.account, to];
             let [may_lose_debit, may_lose_credit] = accounts.map(|it| exposure.may_lose(&call, it));
-            let families = accounts.map(|account| self.root_of(self.shard_of(account)));
+            let half = accounts.map(|account| Self::account(account));
             if !may_lose_debit && !may_lose_credit {
                 continue;
             }
@@ -256,7 +255,7 @@ impl Cluster {
             } else {
                 continue;
             }
-            halves.push(families);
+            halves.push(half);
         }
         Ok(halves)
     }
@@ -316,15 +315,17 @@ impl Cluster {
         mut halves: Vec<Half>,
     ) -> Result<(), Failure> {
         let listed = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
+        let is_kept = |entity| listed.iter().any(|line| self.is_kept_under(line, entity));
+        halves = halves.iter().filter(|half| !half.iter().any(is_kept)).cloned().collect();
+        // Shards may split before the loss is listed.
+        let view = self.newest_view();
         for range in listed.into_iter().filter(|it| it.send.is_none()) {
             let (from, to) = (range.id.stream.from, range.id.stream.to);
             let is_of_split = range.reason.contains(UNDONE_SPLIT);
             let is_senders = range.reason.contains("which then lost")
                 || range.reason.starts_with(&format!("shard {from} lost"));
             let loser = if is_senders { from } else { to };
-            let is_true_of_split = self.has_undone_split(loser)
-                && [from, to].iter().all(|it| exposure.shards.contains(it));
-            if !exposure.shards.contains(&loser) || is_of_split && !is_true_of_split {
+            if !exposure.shards.contains(&loser) || is_of_split && !self.has_undone_split(loser) {
                 return Err(Failure::new(
                     "Losses",
                     format!("{loser} had no such loss as {range:?}"),
@@ -332,7 +333,10 @@ impl Cluster {
             }
             let size = size_of_range(&range);
             let families = [from, to].map(|shard| self.root_of(shard));
-            halves.extract_if(.., |it| *it == families).take(size).for_each(drop);
+            let is_in_range = |half: &mut Half| {
+                half.each_ref().map(|it| self.root_of(view.shard_of(it))) == families
+            };
+            halves.extract_if(.., is_in_range).take(size).for_each(drop);
             self.intervene(range.id, SendAction::Discard);
         }
         match halves.is_empty() {

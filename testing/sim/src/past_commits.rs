@@ -16,6 +16,15 @@ struct Feed {
     gap: Option<usize>,
 }
 
+impl Feed {
+    /// How many of these commits, which were read before a loss, it still has in their places. An equal
+    /// one behind the gap does not count, as two leaders can each commit the same part of an atomic call.
+    fn kept_of(&self, read: &[PastCommit]) -> usize {
+        let before_gap = &self.commits[..self.gap.unwrap_or(self.commits.len())];
+        read.iter().zip(before_gap).take_while(|(a, b)| a == b).count()
+    }
+}
+
 /// A consumer of one shard's feed.
 #[derive(Clone, Debug)]
 pub(crate) struct Consumer {
@@ -156,7 +165,7 @@ impl Cluster {
     }
 
     /// Reads the shard's feed, and leaves a consumer after each page for the audit to resume.
-    pub(crate) fn leave_consumers(&mut self, shard: ShardId) {
+    pub fn leave_consumers(&mut self, shard: ShardId) {
         let mut consumer = Consumer::of(shard);
         while let Ok(Some(is_at_end)) = self.consume(&mut consumer, 5) {
             self.record.consumers.push(consumer.clone());
@@ -169,18 +178,15 @@ impl Cluster {
     /// A consumer may go on exactly if the shard still has all that it read. It then misses nothing.
     /// A gap excuses only one that had read every commit that the shard has kept.
     fn check_resumption(&mut self, shard: ShardId, feed: &Feed) -> Result<(), Failure> {
-        let Feed { commits: feed, gap } = feed;
         let mut consumers = self.record.consumers.clone();
         consumers.retain(|it| it.shard == shard);
-        let kept_of =
-            |it: &Consumer| it.commits.iter().zip(feed).take_while(|(a, b)| a == b).count();
-        let kept = consumers.iter().map(kept_of).max();
+        let kept = consumers.iter().map(|it| feed.kept_of(&it.commits)).max();
         for mut consumer in consumers {
-            let is_kept = feed.starts_with(&consumer.commits);
-            let is_at_loss = gap.is_some() && Some(consumer.commits.len()) == kept;
+            let is_kept = feed.commits.starts_with(&consumer.commits);
+            let is_at_loss = feed.gap.is_some() && Some(consumer.commits.len()) == kept;
             match self.consume(&mut consumer, 5)? {
                 None if is_kept && !is_at_loss => return Err(expired(&consumer)),
-                Some(_) if !feed.starts_with(&consumer.commits) => {
+                Some(_) if !feed.commits.starts_with(&consumer.commits) => {
                     let detail = format!("the feed skips commits for {consumer:?}");
                     return Err(Failure::new("History", detail));
                 }
@@ -244,4 +250,19 @@ fn expired(consumer: &Consumer) -> Failure {
 fn amount(commit: &PastCommit) -> i64 {
     let events: Vec<serde_json::Value> = serde_json::from_slice(&commit.events).unwrap_or_default();
     events.iter().filter_map(|event| event["amount"].as_i64()).sum()
+}
+
+#[test]
+fn a_commit_that_was_made_again_behind_an_undone_one_is_not_kept_in_its_place() {
+    let commit = |version| PastCommit {
+        entity: "purse/p".into(),
+        version,
+        at: Default::default(),
+        handler: "pay".into(),
+        cause: None,
+        events: Default::default(),
+    };
+    let read = [1, 2, 3].map(commit);
+    assert_eq!(Feed { commits: read.to_vec(), gap: None }.kept_of(&read), 3);
+    assert_eq!(Feed { commits: read.to_vec(), gap: Some(1) }.kept_of(&read), 1);
 }

@@ -9,13 +9,14 @@ use twinrun_client::{Answer, Question};
 use twinrun_keeper::recovery::{
     self, CallSearch, Presence, Refusal, ReplicaReport, RollCall, ShardPlan,
 };
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, ParkedSend, ShardAsk};
 use twinrun_proto::atomic::search::SearchId;
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::view::Change;
-use twinrun_proto::{NodeId, ShardId};
+use twinrun_proto::{Entity, NodeId, ShardId};
 
 use crate::audit::unfinished;
+use crate::lost_commits::UNDONE_SPLIT;
 use crate::orders::PATIENCE_OF_A_STEP;
 use crate::{Cluster, Failure, Host};
 
@@ -78,6 +79,15 @@ impl Cluster {
 
     pub(crate) fn has_undone_split(&self, shard: ShardId) -> bool {
         self.record.undone_splits.iter().any(|[parent, _]| *parent == shard)
+    }
+
+    /// Whether this line is about a split that a recovery has undone, and its child has kept the entity.
+    pub(crate) fn is_kept_under(&self, line: &ParkedSend, entity: &Entity) -> bool {
+        let view = self.newest_view();
+        let parent = |shard: &ShardId| view.slots.origin_of(*shard).map(|(parent, _)| parent);
+        let mut owners = std::iter::successors(Some(view.shard_of(entity)), parent);
+        line.reason.contains(UNDONE_SPLIT)
+            && owners.any(|it| self.record.undone_splits.contains(&[line.id.stream.to, it]))
     }
 
     /// Ends a recovery, once every shard serves, and lets undated keys and payouts go with no look at the bank's records.

@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use twinrun_check::{Answer, BankRequest, Call, History, Operation};
 use twinrun_client::calls::Patience;
 use twinrun_client::{Invocation, Question};
+use twinrun_proto::client::Sends;
 use twinrun_proto::{Entity, Name};
 
 use crate::errands::Task;
@@ -117,6 +118,16 @@ impl Cluster {
     pub fn answer(&self, key: &str) -> Option<&Answer> {
         let calls = self.record.history.calls.iter().filter(|call| call.key == key);
         calls.map(|call| &call.answer).find(|answer| answer.is_final())
+    }
+
+    /// What a recall says of the sends of an invocation, if it gives its outcome.
+    pub fn recall_sends(&mut self, account: &str, key: &str) -> Option<Sends> {
+        let recall =
+            Question::Recall { entity: Self::account(account), key: key.into(), reach: None };
+        match self.ask(PATIENT, [recall]).remove(0) {
+            Ok(twinrun_client::Answer::Concluded(outcome)) => Some(outcome.sends),
+            _ => None,
+        }
     }
 
     /// Starts a read.

@@ -125,13 +125,6 @@ fn two_voters_are_recovered_beside_a_disk_that_has_only_a_splits_rows() {
     assert_eq!(run(Plan::plain(1004000234).with(Feature::CopiedDisks)).1, Ok(()));
 }
 
-/// The lost log closed a page that the recovered one goes on filling.
-#[test]
-#[should_panic(expected = "a cursor expires although nothing is lost")]
-fn known_issue_a_cursor_goes_on_if_a_recovery_has_lost_only_the_end_of_its_page() {
-    run(Plan::plain(1005000599).with_lost_split().with(Feature::ColdHistory)).1.unwrap();
-}
-
 #[test]
 fn a_seed_replays_exactly_on_any_thread() {
     for seed in 0..15 {

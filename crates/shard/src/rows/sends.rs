@@ -269,7 +269,7 @@ pub enum Side {
     /// The sender has forgotten sends on the strength of receipts whose commits are gone.
     Receiver,
     /// The shard has gone back to before a split, and the child has kept its own rows. Those have their
-    /// side of the sends between the halves. A child of release 0.5 or earlier does not know the positions.
+    /// side of their entities' sends. Only release 0.6 gave positions.
     Parent,
     /// Both shards have lost these positions, and the child of this one has kept its side of them.
     BothBesideChildOf(ShardId),

@@ -5,7 +5,7 @@
 
 use twinrun_proto::ShardId;
 use twinrun_proto::commits::Rerun;
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::limits::MISDATED_BY;
 
 use super::{Control, Outbox, torn};
@@ -78,6 +78,14 @@ pub fn note_answer(cx: &mut Context, from: ShardId, term: u64) -> Result<(), Dam
         cx.tables.save(&slot);
     }
     Ok(())
+}
+
+/// Whether this shard has been recovered, and has since taken all that the other still had for it.
+pub(super) fn has_ended_with(cx: &mut Context, shard: ShardId) -> Result<bool, Damaged> {
+    let recoveries = cx.entry.term / TERMS_PER_RECOVERY;
+    // A child asks the others only once it has its slots.
+    let has_asked = recoveries > 0 && !cx.tables.has_new_recovery(recoveries)?;
+    Ok(has_asked && awaiting(cx, shard)?.is_none())
 }
 
 fn awaiting(cx: &mut Context, shard: ShardId) -> Result<Option<CatchUp>, Damaged> {

@@ -19,7 +19,7 @@ use super::progress::refusal;
 use super::queue::{Queue, Received};
 use super::timers;
 use super::torn::keep_loss;
-use super::{disowned, forwarding};
+use super::{catch_up, disowned, forwarding};
 use crate::context::{Context, Halt, ensure};
 use crate::in_place::{BatchRef, ContentRef, ProvenBatchRef, SubjectRef};
 use crate::output::{AnyStatement, Note, SendNote};
@@ -239,7 +239,7 @@ impl<'e> Inbox<'e> {
             Epoch::RELEASED => Some(cx.tables.get(&ReleasedKey(stream.from))?.unwrap_or_default()),
             _ => None,
         };
-        let rerun = super::catch_up::rerun_of_sends_from(cx, stream.from)?;
+        let rerun = catch_up::rerun_of_sends_from(cx, stream.from)?;
         for send in batch.sends() {
             let (id, mut send) = send?;
             if send.is_disowned() {
@@ -432,11 +432,30 @@ impl<'e> Inbox<'e> {
             let has_it = |it: &&Loss| it.side == Side::Receiver && it.positions.contains(&position);
             refusal = losses.iter().find(has_it).map(Loss::describe);
             if refusal.is_none() && position >= self.taken(cx, stream)? {
-                return Ok(());
+                if !self.is_lost_by_both_ends(cx, &send)? {
+                    return Ok(());
+                }
+                refusal =
+                    Some(format!("shard {} lost commits, and with them this send", stream.to));
             }
         }
         self.reports.push(Report { send, refusal });
         Ok(())
+    }
+
+    /// For a send that this shard has not taken. If the stream's sender has lost it too, only a child of
+    /// that shard can ask about it, and no range has its position. It will never come, as the sender has
+    /// delivered all that it had, and has gone on to another stream.
+    fn is_lost_by_both_ends(
+        &mut self,
+        cx: &mut Context,
+        send: &TrackedSend,
+    ) -> Result<bool, Damaged> {
+        let StreamId { from, epoch, .. } = send.id.stream;
+        Ok(cx.entry.version >= Version::REPORTED_TORN_SENDS
+            && cx.layout().routes.shard_of(&send.from) != from
+            && catch_up::has_ended_with(cx, from)?
+            && self.cursor(cx, from)?.slot.row.as_ref().is_some_and(|it| it.epoch != epoch))
     }
 
     /// For a send that is known not to be on its way here.

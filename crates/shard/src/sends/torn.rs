@@ -1,13 +1,17 @@
 //! Lists the sends that both ends of a stream have lost, while a split's child has kept one half.
 //!
-//! No comparison of the two ends can show those. So a parent tells its child where its streams ended at the
-//! release, and a salvage compares that with where the recovery has left each end.
+//! No comparison of the two ends can show those. So a parent whose child has kept its rows lists one line for
+//! all sends of that child's entities. It covers too much, and cannot miss.
+//!
+//! Entries of release 0.6 count them instead: a parent tells its child where its streams ended at the release,
+//! and a salvage compares that with where the recovery has left each end.
 
 use std::ops::Range;
 
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, TERMS_PER_RECOVERY};
 use twinrun_proto::stream::{Epoch, StreamId};
+use twinrun_proto::version::Version;
 
 use super::outbox::first_position;
 use super::{Control, Outbox};
@@ -17,6 +21,10 @@ use crate::rows::{
     CatchUpKey, InboundKey, Loss, LossesKey, LostRelease, RecoveredEnds, RecoveredEndsKey, Side,
     StreamEnds,
 };
+
+pub fn are_counted(cx: &Context) -> bool {
+    cx.entry.version < Version::ONE_LINE_FOR_TORN_SENDS
+}
 
 /// `sent` is where the stream to the peer ends, or 0 if that has yet to begin.
 pub fn ends(cx: &mut Context, peer: ShardId, sent: u64) -> Result<StreamEnds, Damaged> {
@@ -29,6 +37,9 @@ pub fn ends(cx: &mut Context, peer: ShardId, sent: u64) -> Result<StreamEnds, Da
 /// Comes before the recovered shard sends anything. `shards` is the leader's count, as the log may have
 /// lost the latest splits.
 pub fn note_recovery(cx: &mut Context, outbox: &Outbox, shards: u16) -> Result<(), Damaged> {
+    if !are_counted(cx) {
+        return Ok(());
+    }
     let awaited = cx.tables.get(&CatchUpKey)?.map(|it| it.awaited).unwrap_or_default();
     for peer in (0..shards.max(cx.layout().routes.count())).map(ShardId) {
         // If the last recovery has yet to be answered, its ends are the earlier ones.
@@ -54,9 +65,20 @@ pub(super) fn note_joint_recovery(
     Ok(())
 }
 
-/// For a parent whose child has kept its rows. It has lost both ends of its stream to itself, and only the
-/// other shards know whether they have lost theirs.
-pub fn list_with_peers(
+pub fn list_for_kept_child(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    lost: &LostRelease,
+) -> Result<(), Damaged> {
+    match are_counted(cx) {
+        true => list_with_peers(cx, outbox, lost),
+        false => list(cx, cx.entry.shard, 0..0, Side::Parent),
+    }
+}
+
+/// The parent has lost both ends of its stream to itself, and only the other shards know whether they have
+/// lost theirs.
+fn list_with_peers(
     cx: &mut Context,
     outbox: &mut Outbox,
     lost: &LostRelease,

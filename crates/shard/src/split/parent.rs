@@ -16,7 +16,7 @@ use crate::history;
 use crate::rows::{
     CancellationKey, CharterKey, ForkId, Layout, ParentsEnds, Phase, Splitting, SplittingKey,
 };
-use crate::sends::{Control, Outbox};
+use crate::sends::{Control, Outbox, torn};
 
 #[derive(Default)]
 pub struct Parent {
@@ -108,8 +108,9 @@ impl Parent {
             Phase::Draining { ends } if are_acknowledged(cx, outbox, ends)? => {
                 let routes = cx.layout().routes.clone();
                 if cx.entry.version >= Version::COUNTED_TORN_SENDS {
-                    let others = ends.iter().filter(|(peer, _)| peer != child);
-                    let ends = others.map(|&(peer, sent)| crate::sends::torn::ends(cx, peer, sent));
+                    let are_counted = torn::are_counted(cx);
+                    let others = ends.iter().filter(|(peer, _)| are_counted && peer != child);
+                    let ends = others.map(|&(peer, sent)| torn::ends(cx, peer, sent));
                     let streams = ends.collect::<Result<_, _>>()?;
                     let ends = ParentsEnds { streams, feed: history::terms::until_now(cx.tables)? };
                     Control::StreamsEnded(cx.entry.shard, ends).send(cx, outbox, *child)?;

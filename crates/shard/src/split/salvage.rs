@@ -122,7 +122,7 @@ pub(super) fn step(
                         let end = FeedPosition { page: next_page, read: 0 };
                         history::undone::mark(cx, shared_until..end)?;
                     }
-                    torn::list_with_peers(cx, outbox, &lost.row.unwrap_or_default())?;
+                    torn::list_for_kept_child(cx, outbox, &lost.row.unwrap_or_default())?;
                 }
             }
             salvage.is_under_way = false;

@@ -163,13 +163,18 @@ impl Shop {
             }
         }
         let (mut named, mut in_ranges) = (BTreeSet::new(), 0);
-        for line in self.cluster.parked_sends().unwrap() {
-            match line.send {
+        let listed = self.cluster.parked_sends().unwrap();
+        let is_kept = |key| listed.iter().any(|line| self.cluster.is_kept_under(line, &till(key)));
+        for line in &listed {
+            match &line.send {
                 Some(send) => {
                     let cause = Cause::parse(send.cause.as_deref().unwrap(), "");
-                    named.insert((cause.idempotency_key.parse::<usize>().unwrap(), send.handler));
+                    named.insert((
+                        cause.idempotency_key.parse::<usize>().unwrap(),
+                        send.handler.clone(),
+                    ));
                 }
-                None => in_ranges += crate::lost_commits::size_of_range(&line),
+                None => in_ranges += crate::lost_commits::size_of_range(line),
             }
         }
         let mut halves = Vec::new();
@@ -178,13 +183,15 @@ impl Shop {
             assert_eq!(rounds.len(), 1, "order {order} has run again, although commits remain");
             let is_whole = runs.values().all(|sum| *sum == 0);
             let is_named = |handler: &str| named.contains(&(order, handler.into()));
+            let is_of_child =
+                self.orders.get(order).is_some_and(|it| is_kept(&it.from) || is_kept(&it.to));
             if CALLS[order % CALLS.len()] == "move" {
                 assert_ne!(
                     is_whole,
                     is_named("(half done)"),
                     "call {order} is whole and listed, or neither"
                 );
-            } else if !is_whole && !is_named("credit") {
+            } else if !is_whole && !is_named("credit") && !is_of_child {
                 halves.push(order);
             }
         }

@@ -3,8 +3,10 @@
 use twinrun_check::Operation;
 use twinrun_keeper::recovery::Refusal;
 use twinrun_proto::ShardId;
-use twinrun_proto::admin::SendAction;
+use twinrun_proto::admin::{ParkedSend, SendAction};
+use twinrun_proto::client::Sends;
 use twinrun_proto::slots::Slot;
+use twinrun_proto::stream::Undelivered;
 use twinrun_sim::{Cluster, Feature, Host, Image, Plan};
 
 use crate::known_issues::funded;
@@ -319,10 +321,70 @@ fn half_transfers_are_listed_if_only_a_child_has_kept_what_both_ends_have_lost()
     assert_eq!(cluster.history().reads.last().unwrap().state.balance, 0);
 
     let listed = cluster.parked_sends().unwrap();
-    for ends in [(parent, other), (other, parent)] {
-        let mut ranges = listed.iter().filter(|it| it.send.is_none()).map(|it| it.id.stream);
-        assert!(ranges.any(|it| (it.from, it.to) == ends), "{ends:?} is not among {listed:?}");
-    }
+    let lines = listed.iter().filter(|it| covers_all_that_a_child_has_kept(it));
+    assert!(lines.map(|it| it.id.stream.to).eq([parent]), "{listed:?}");
+}
+
+fn covers_all_that_a_child_has_kept(line: &ParkedSend) -> bool {
+    line.reason.contains("any send of that time from or to the child's entities")
+}
+
+/// Ann's credit is still queued when her account moves to the child, which alone keeps the transfer.
+fn assert_recall_names_the_lost_credit(mut cluster: Cluster, payee: &str) {
+    let view = cluster.views().next().unwrap().clone();
+    let (ann, roots) = (Cluster::account("ann"), view.slots.count());
+    let mut holders = cluster.keepers();
+    holders.sort_by_key(|it| *it == crate::leader(&cluster));
+    cluster.set_handler_paused("account/credit", true);
+    cluster.run_for(SECOND);
+    cluster.withhold_logs(view.slots.shards().collect(), holders[0]);
+    cluster.run_for(5 * SECOND);
+    let key = cluster.invoke("ann", Operation::Transfer { to: payee.into(), amount: 30 });
+    cluster.await_calls();
+    cluster.split(view.shard_of(&ann), Slot::of(&ann, roots).offset);
+    assert!(cluster.run_until(60 * SECOND, |it| count(it, SHEDS) >= 5));
+    cluster.cut_power(holders[0]);
+    cluster.tamper(|_, _, _| {});
+    lose_all_disks_but_the_first(&mut cluster, &holders);
+    assert_eq!(cluster.recover_all(), Ok(()));
+    cluster.run_for(6 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(970));
+    let sends = cluster.recall_sends("ann", &key);
+    let is_lost = |it: &[Undelivered]| matches!(it, [send] if send.reason.contains("lost commits"));
+    assert!(matches!(&sends, Some(Sends::Bounced(it)) if is_lost(it)), "{sends:?}");
+}
+
+#[test]
+fn a_recall_names_a_credit_that_the_parent_of_its_shard_has_lost() {
+    assert_recall_names_the_lost_credit(funded(|_| {}), &payee_below_ann());
+}
+
+#[test]
+fn a_recall_names_a_credit_that_another_shard_has_lost_along_with_the_parent() {
+    let cluster = funded(|plan| plan.shape.shards = 2);
+    let (_, _, payee) = payee_on_other_shard(&cluster);
+    assert_recall_names_the_lost_credit(cluster, &payee);
+}
+
+/// The lost log closes a page, to which a leader that is cut off has added a commit.
+#[test]
+#[should_panic(expected = "a cursor expires although nothing is lost")]
+fn known_issue_a_cursor_goes_on_if_a_recovery_has_lost_only_the_end_of_its_page() {
+    let mut cluster = funded(|plan| _ = plan.features.insert(Feature::ColdHistory));
+    let (mut holders, survivor) = (cluster.keepers(), crate::leader(&cluster));
+    holders.sort_by_key(|it| *it != survivor);
+    assert_eq!(deposit(&mut cluster, 1), Some(1001));
+    cluster.withhold_log(ShardId(0), survivor);
+    cluster.invoke_and_give_up("ann", Operation::Deposit { amount: 2 });
+    cluster.run_for(10 * SECOND);
+    cluster.leave_consumers(ShardId(0));
+    cluster.cut_power(survivor);
+    cluster.tamper(|_, _, _| {});
+    lose_all_disks_but_the_first(&mut cluster, &holders);
+    assert_eq!(cluster.recover_all(), Ok(()));
+    cluster.run_for(6 * SECOND);
+    assert_eq!(balance(&mut cluster), Some(1003));
+    cluster.audit().unwrap();
 }
 
 /// The first holder misses two splits of shard 0, which take ann's account to the second child and leave all
@@ -356,11 +418,13 @@ fn offset_of(account: &str) -> u16 {
     Slot::of(&Cluster::account(account), 1).offset
 }
 
+fn payee_below_ann() -> String {
+    (0..).map(|nth| format!("bob{nth}")).find(|it| offset_of(it) < offset_of("ann")).unwrap()
+}
+
 /// Ann pays an account of the first child, and `lose` leaves only her debit.
 fn assert_half_transfer_is_listed_after(lose: impl FnOnce(&mut Cluster, &[Host])) {
-    let mut cluster = funded(|_| {});
-    let mut names = (0..).map(|nth| format!("bob{nth}"));
-    let bob = names.find(|it| offset_of(it) < offset_of("ann")).unwrap();
+    let (mut cluster, bob) = (funded(|_| {}), payee_below_ann());
     let mut holders = cluster.keepers();
     holders.sort_by_key(|it| *it == crate::leader(&cluster));
     cluster.withhold_log(ShardId(0), holders[0]);
@@ -373,7 +437,7 @@ fn assert_half_transfer_is_listed_after(lose: impl FnOnce(&mut Cluster, &[Host])
     assert_eq!(cluster.history().reads.last().unwrap().state.balance, 0);
 
     let listed = cluster.parked_sends().unwrap();
-    let is_listed = listed.iter().any(|it| it.reason.contains("from shard 0 to itself"));
+    let is_listed = listed.iter().any(covers_all_that_a_child_has_kept);
     assert!(is_listed, "the half transfer is not listed: {listed:?}");
 }
 
@@ -403,42 +467,60 @@ fn a_half_transfer_is_listed_although_no_view_shows_that_the_grandchild_has_its_
     });
 }
 
-/// The survivor has the grandchild's log, and misses the view that says that it has started.
-#[test]
-#[should_panic(expected = "the half transfer is not listed")]
-fn known_issue_a_half_transfer_is_listed_although_no_view_shows_that_the_grandchild_has_started() {
-    assert_half_transfer_is_listed_after(|cluster, holders| {
-        split_to_the_end(cluster, 0, 1);
-        let (starts, survivor) = (count(cluster, STARTS), holders[0]);
-        cluster.split(ShardId(1), offset_of("ann"));
-        assert!(cluster.run_until(60 * SECOND, |it| count(it, STARTS) > starts));
-        cluster.tamper(move |from, to, message| {
-            let is_of = |shard: ShardId| message.pointer("/Replica/0") == Some(&shard.0.into());
-            let has_view = is_of(ShardId::DIRECTORY) || message.get("View").is_some();
-            if (has_view || is_of(ShardId(0))) && [from, to].contains(&survivor) {
-                *message = "Pong".into();
-            }
-        });
-        cluster.run_for(3 * SECOND);
-        assert_eq!(cluster.views().filter(|it| it.is_unstarted_child(ShardId(2))).count(), 1);
-        lose_the_first_child(cluster, holders);
+/// As [`lose_all_but_a_grandchild`], but the survivor misses the view that says that the grandchild has started.
+fn lose_all_but_an_unknown_grandchild(cluster: &mut Cluster, holders: &[Host]) {
+    split_to_the_end(cluster, 0, 1);
+    // A count of the first child's own sends would take these whole transfers for the loss.
+    let mut names = (0..).map(|nth| format!("cy{nth}"));
+    let cy = names.find(|it| offset_of(it) > offset_of("ann")).unwrap();
+    for (from, to) in [("ann", &*cy), (&cy, "ann")].repeat(5) {
+        cluster.invoke(from, Operation::Transfer { to: to.into(), amount: 1 });
+        cluster.await_calls();
+    }
+    let (starts, survivor) = (count(cluster, STARTS), holders[0]);
+    cluster.split(ShardId(1), offset_of("ann"));
+    assert!(cluster.run_until(60 * SECOND, |it| count(it, STARTS) > starts));
+    cluster.tamper(move |from, to, message| {
+        let is_of = |shard: ShardId| message.pointer("/Replica/0") == Some(&shard.0.into());
+        let has_view = is_of(ShardId::DIRECTORY) || message.get("View").is_some();
+        if (has_view || is_of(ShardId(0))) && [from, to].contains(&survivor) {
+            *message = "Pong".into();
+        }
     });
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.views().filter(|it| it.is_unstarted_child(ShardId(2))).count(), 1);
+    lose_the_first_child(cluster, holders);
 }
 
 #[test]
-fn the_feed_gives_no_commit_that_a_grandchild_never_had() {
+fn a_half_transfer_is_listed_although_no_view_shows_that_the_grandchild_has_started() {
+    assert_half_transfer_is_listed_after(lose_all_but_an_unknown_grandchild);
+}
+
+/// Only a leader that is cut off has ann's debit, and `lose` leaves her account with a grandchild.
+fn assert_feed_gives_no_undone_debit_after(lose: impl FnOnce(&mut Cluster, &[Host])) {
     let mut cluster = funded(|_| {});
     let (mut holders, survivor) = (cluster.keepers(), crate::leader(&cluster));
     holders.sort_by_key(|it| *it != survivor);
     cluster.withhold_log(ShardId(0), survivor);
     cluster.invoke_and_give_up("ann", Operation::Transfer { to: "bob".into(), amount: 30 });
     cluster.run_for(3 * SECOND);
-    lose_all_but_a_grandchild(&mut cluster, &holders);
+    lose(&mut cluster, &holders);
     assert_eq!(balance(&mut cluster), Some(1000));
     cluster.search_for_half_done_calls().unwrap();
     let fed = cluster.fed_commits(ShardId(0)).unwrap();
     assert!(fed.iter().all(|it| it.handler == "deposit"), "the feed gives an undone commit");
     assert!(!fed.is_empty(), "it hides a commit that stands");
+}
+
+#[test]
+fn the_feed_gives_no_commit_that_a_grandchild_never_had() {
+    assert_feed_gives_no_undone_debit_after(lose_all_but_a_grandchild);
+}
+
+#[test]
+fn the_feed_gives_no_commit_that_an_unknown_grandchild_never_had() {
+    assert_feed_gives_no_undone_debit_after(lose_all_but_an_unknown_grandchild);
 }
 
 #[test]
