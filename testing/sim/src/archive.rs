@@ -19,7 +19,7 @@ use crate::{Cluster, Feature, Host};
 
 pub(crate) const CLUSTER_NAME: &str = "simulated";
 /// For a base and the cut that names it.
-const TIME_TO_ARCHIVE: Duration = Duration::from_secs(60);
+pub(crate) const TIME_TO_ARCHIVE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Archive {

@@ -11,6 +11,7 @@ use twinrun_proto::effect::BY_LOOKUP;
 use twinrun_proto::{Moment, Name};
 
 use crate::brakes::Brake;
+use crate::coins::is_coin;
 use crate::errands::is_wire;
 use crate::workload::{self, PATIENT};
 use crate::{Cluster, Feature, marks};
@@ -115,7 +116,7 @@ impl Cluster {
         }
     }
 
-    fn recover(&mut self) -> Result<(), Failure> {
+    pub(crate) fn recover(&mut self) -> Result<(), Failure> {
         let waiting = self.keepers().into_iter().find(|keeper| !self.is_ready(*keeper));
         waiting.map_or(Ok(()), |keeper| Err(unfinished(keeper, "a keeper is not ready")))
     }
@@ -217,14 +218,16 @@ impl Cluster {
         accounts.iter().for_each(|account| self.read(account));
         self.await_calls();
         let history = &mut self.record.history;
-        history.bank = self.outside.payouts.iter().filter(|p| !is_wire(p)).cloned().collect();
+        let of_accounts = self.outside.payouts.iter().filter(|it| !is_wire(it) && !is_coin(it));
+        history.bank = of_accounts.cloned().collect();
         let reads = history.reads[first_read..].iter();
         history.closing = reads.map(|read| (read.account.clone(), read.state)).collect();
         if let Some(violation) = twinrun_check::check(history).violations.first() {
             let detail = format!("account {}: {}", violation.account, violation.detail);
             return Err(Failure::new(&format!("{:?}", violation.check), detail));
         }
-        self.check_errands()
+        self.check_errands()?;
+        self.check_coins()
     }
 
     /// Crashes, pauses and lost messages must never pass for corruption.
@@ -257,7 +260,9 @@ impl Cluster {
                 ]);
             }
         }
-        let may_fork = self.plan.loses_commits || marks.contains_key("fault: a rehearsal");
+        let may_fork = self.plan.loses_commits
+            || !self.record.coins.losses.is_empty()
+            || marks.contains_key("fault: a rehearsal");
         if !may_fork && self.keepers.iter().all(|keeper| !keeper.was_corrupt) {
             alarms.push("a peer's log has forked from this one, and is refused");
         }

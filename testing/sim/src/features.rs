@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 
+use crate::coins::Way;
 use crate::{Cluster, Failure, Plan, Trouble};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Feature {
+    /// Coins that take any way to the bank. A disaster has them in any case.
+    Coins,
     /// Atomic calls, postings and reads of several entities.
     Purses,
     /// Queries and cancelled timers.
@@ -32,9 +35,8 @@ impl Feature {
     pub(crate) fn share(self) -> f64 {
         match self {
             Self::Archive => 0.4,
-            Self::Purses | Self::Diaries | Self::Lockers | Self::Tickets => 0.3,
-            Self::ColdHistory | Self::CopiedDisks => 0.15,
-            Self::Spare => 0.05,
+            Self::Coins | Self::Purses | Self::Diaries | Self::Lockers | Self::Tickets => 0.3,
+            Self::ColdHistory | Self::CopiedDisks | Self::Spare => 0.2,
         }
     }
 
@@ -64,6 +66,7 @@ impl Feature {
     /// Has about `count` calls start at random times between these two from now.
     pub(crate) fn load(self, cluster: &mut Cluster, count: usize, from: Duration, to: Duration) {
         match self {
+            Self::Coins => cluster.mint_coins(count, from, to),
             Self::Purses => cluster.use_purses(count, from, to),
             Self::Diaries => cluster.write_diaries(count, from, to),
             Self::Lockers => cluster.use_lockers(count, from, to),
@@ -76,6 +79,7 @@ impl Feature {
     /// of a feature that its plan lacks, so every audit takes every step.
     pub(crate) fn check(self) -> fn(&mut Cluster) -> Result<(), Failure> {
         match self {
+            Self::Coins => |cluster| cluster.end_keys(Way::Invoke),
             Self::Purses => Cluster::close_purses,
             Self::Diaries => Cluster::check_diaries,
             Self::Lockers => Cluster::check_lockers,

@@ -11,6 +11,7 @@
 //! | `programs`, `archive`, `restores` | the production code that needs Tokio: archivers, backups and commands |
 //! | `cold_history` | a stand-in for the tasks that move history to the archive |
 //! | `workload`, `errands`, `diaries`, `tickets`, `lockers`, `purses`, `operator` | what clients and an operator ask |
+//! | `coins`, `disasters` | the operations that lose commits, and the one workload that goes on through them |
 //! | `audit` | everything must finish, and the record must pass every check |
 //! | `excuses`, `runbook`, `lost_commits` | what the audit lets pass, and after which fault |
 //! | [`fuzz`] | what the fuzz targets run |
@@ -24,8 +25,10 @@ mod bank_faults;
 mod brakes;
 mod clocks;
 mod cluster;
+mod coins;
 mod cold_history;
 mod diaries;
+mod disasters;
 mod disk;
 mod errands;
 mod excuses;
@@ -70,6 +73,7 @@ mod world;
 
 pub use audit::Failure;
 pub use cluster::{Cluster, Tally};
+pub use disasters::Disaster;
 pub use disk::{Damage, Image};
 pub use features::Feature;
 pub use machine_snapshots::MachineSnapshot;
@@ -88,9 +92,9 @@ type Dice = rand_chacha::ChaCha8Rng;
 /// Runs a plan's traffic and troubles, and then its audit.
 pub fn run(plan: Plan) -> (Tally, Result<(), Failure>) {
     let mut cluster = Cluster::start(plan);
-    if cluster.plan.loses_commits
-        && let Err(failure) = cluster.lose_commits()
-    {
+    let mut disasters = cluster.plan.disasters.clone().into_iter();
+    let lost = if cluster.plan.loses_commits { cluster.lose_commits() } else { Ok(()) };
+    if let Err(failure) = lost.and_then(|()| disasters.try_for_each(|it| cluster.survive(it))) {
         return (cluster.tally(), Err(failure));
     }
     nemesis::torment(&mut cluster);

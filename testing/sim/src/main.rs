@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use twinrun_sim::{Failure, Feature, Load, Plan, Scale, Tally, Timing, Trial, Trouble};
+use twinrun_sim::{Disaster, Failure, Feature, Load, Plan, Scale, Tally, Timing, Trial, Trouble};
 
 /// Simulates Twinrun clusters under faults, and checks every promise.
 #[derive(Parser)]
@@ -34,7 +34,10 @@ struct Arguments {
     /// Add these features to those that each seed draws.
     #[arg(long, value_delimiter = ',', value_name = "FEATURES")]
     with: Vec<Feature>,
-    /// Draw no features.
+    /// Meet these disasters, in place of each seed's own.
+    #[arg(long, value_delimiter = ',')]
+    disasters: Vec<Disaster>,
+    /// Draw no features and no disaster.
     #[arg(long)]
     plain: bool,
     /// Begin with a recovery that loses commits, as otherwise one seed in 16 does.
@@ -155,6 +158,11 @@ fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Fail
         _ => Plan::random(seed),
     };
     let mut plan = arguments.with.iter().fold(plan, |plan, feature| plan.with(*feature));
+    if !arguments.disasters.is_empty() {
+        (plan.disasters, plan.loses_commits) = (Vec::new(), false);
+        plan.features.remove(&Feature::Spare);
+        plan = arguments.disasters.iter().fold(plan, |plan, it| plan.with_disaster(*it));
+    }
     plan.loses_commits |= arguments.lost_commits;
     if arguments.lost_split {
         plan = plan.with_lost_split();

@@ -9,7 +9,7 @@ use twinrun_client::{Answer, Question};
 use twinrun_ledger::BankPayout;
 use twinrun_proto::admin::{
     AdminAnswer, AdminAsk, EffectInfo, EffectState, Intervention, Page, ParkedSend, SendAction,
-    ShardAsk,
+    ShardAsk, TimerInfo,
 };
 use twinrun_proto::effect::{EffectKey, Settlement};
 use twinrun_proto::lists::{List, ListAsk};
@@ -52,6 +52,14 @@ impl Cluster {
         let ask = |after| List::ParkedSends.page(after, PAGE);
         self.list(PATIENT, ask, |answer| match answer {
             AdminAnswer::ParkedSends(page) => Some(page),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn timers(&mut self) -> Option<Vec<TimerInfo>> {
+        let ask = |after| List::Timers.page(after, 100);
+        self.list(PATIENT, ask, |answer| match answer {
+            AdminAnswer::Timers(page) => Some(page),
             _ => None,
         })
     }

@@ -57,7 +57,7 @@ enum Stage {
     Logging(ShardId, Policies),
 }
 
-fn acceptance() -> Change {
+pub(crate) fn acceptance() -> Change {
     Change::EditRetention(RetentionEdit { refuse_undated_keys: Some(false), ..Default::default() })
 }
 
@@ -138,14 +138,9 @@ impl Cluster {
     }
 
     /// A restored cluster has no drains and no commands under way, and has paused the bank.
-    /// Its operator accepts undated keys at once.
     pub(crate) fn note_restore(&mut self) {
-        self.orders.latest.remove("bank");
-        self.orders.latest.remove("loss");
-        self.note_latest(&acceptance());
         self.record.may_doubt_keys = true;
-        let changes = self.orders.latest.values().map(|command| command.change.clone());
-        changes.collect::<Vec<_>>().into_iter().for_each(|change| self.order(change));
+        self.repeat_orders();
         let policy = ServicePolicy { paused: true, ..self.outside.policy };
         self.note_latest(&Change::SetService("bank".into(), policy));
     }
@@ -163,6 +158,17 @@ impl Cluster {
             self.set_bank_paused(false);
             self.run_until(PATIENCE_OF_A_STEP, |it| it.is_confirmed("bank"));
         }
+    }
+
+    /// A loss may have undone any of them.
+    pub(crate) fn repeat_orders(&mut self) {
+        self.forget_orders_that_a_loss_overrides();
+        let changes = self.orders.latest.values().map(|command| command.change.clone());
+        changes.collect::<Vec<_>>().into_iter().for_each(|change| self.order(change));
+    }
+
+    pub(crate) fn forget_orders_that_a_loss_overrides(&mut self) {
+        ["bank", "loss", "undated keys"].into_iter().for_each(|name| self.forget_order(name));
     }
 
     /// Resumes what the operator has left paused, by its own record and not by the cluster's.

@@ -86,6 +86,8 @@ pub(crate) struct Outside {
     /// What the operator has declared about the bank, pauses aside.
     pub policy: ServicePolicy,
     pub payouts: Vec<BankRequest>,
+    /// Where `payouts` has each key.
+    booked: BTreeMap<EffectKey, usize>,
     pub answers_lookups: bool,
     /// How many each service has been asked.
     pub lookups: BTreeMap<Name, usize>,
@@ -126,6 +128,7 @@ impl Outside {
             deduplicates,
             policy,
             payouts,
+            booked: BTreeMap::new(),
             answers_lookups: false,
             lookups: BTreeMap::new(),
             decided: BTreeMap::new(),
@@ -182,13 +185,16 @@ impl Outside {
         Ok(())
     }
 
-    fn book(&mut self, request: BankRequest) {
-        let is_repeat = |earlier: &&mut BankRequest| earlier.reference == request.reference;
-        match self.payouts.iter_mut().filter(|_| self.deduplicates).find(is_repeat) {
+    fn book(&mut self, key: EffectKey, request: BankRequest) {
+        let earlier = self.booked.get(&key).filter(|_| self.deduplicates);
+        match earlier.map(|nth| &mut self.payouts[*nth]) {
             Some(earlier) if earlier.outcome == PayoutOutcome::Unknown => *earlier = request,
             Some(earlier) if request.outcome == PayoutOutcome::Paid => *earlier = request,
             Some(_) => {}
-            None => self.payouts.push(request),
+            None => {
+                self.booked.insert(key, self.payouts.len());
+                self.payouts.push(request);
+            }
         }
     }
 
@@ -250,7 +256,7 @@ impl Outside {
             self.decided.entry(claim.key).or_insert(record.to_string());
         }
         if let Some(outcome) = outcome {
-            self.book(BankRequest { account, reference, destination, amount, outcome });
+            self.book(claim.key, BankRequest { account, reference, destination, amount, outcome });
         }
 
         if hangs_up || outcome == Some(PayoutOutcome::Unknown) {

@@ -14,7 +14,7 @@ use twinrun_proto::Name;
 use twinrun_proto::view::Shape;
 
 use crate::workload::Kind;
-use crate::{Dice, Feature, Trouble};
+use crate::{Dice, Disaster, Feature, Trouble};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -44,6 +44,8 @@ pub struct Plan {
     pub loses_commits: bool,
     /// That shard splits in the commits that it loses, and the child loses none.
     pub loses_split: bool,
+    /// These come before its troubles too.
+    pub disasters: Vec<Disaster>,
     pub features: BTreeSet<Feature>,
     /// How often the archive gets a cut, and how often a base.
     pub cut_every: Duration,
@@ -92,6 +94,7 @@ impl Plan {
             bank_answers_lookups: false,
             loses_commits: false,
             loses_split: false,
+            disasters: Vec::new(),
             features: BTreeSet::new(),
             cut_every: Duration::from_millis(200),
             base_every: Duration::from_secs(86_400),
@@ -111,7 +114,7 @@ impl Plan {
         }
     }
 
-    /// A plain plan, with some of the features.
+    /// A plain plan, with some of the features, and in every other seed with a disaster.
     pub fn random(seed: u64) -> Self {
         let dice = &mut Dice::seed_from_u64(seed.rotate_left(32));
         let plan = Self {
@@ -119,11 +122,18 @@ impl Plan {
             base_every: Duration::from_secs(pick(dice, &[20, 86_400])),
             ..Self::plain(seed)
         };
+        let has_disaster = !plan.loses_commits && dice.random();
         let mut features = Feature::value_variants().to_vec();
-        features.retain(|it| dice.random_bool(it.share()));
-        // The checks of that recovery allow for no other work in the commits that it loses.
-        features.retain(|it| !plan.loses_commits || *it != Feature::Archive);
-        features.iter().fold(plan, |plan, feature| plan.with(*feature))
+        features.retain(|feature| match feature {
+            // An archive would demand a restore, for which the checks of that recovery do not allow.
+            Feature::Archive if plan.loses_commits => false,
+            // A restored spare doubts the work that it is given, however late. That is a known issue.
+            Feature::Spare if has_disaster => false,
+            _ => dice.random_bool(feature.share()),
+        });
+        let plan = features.into_iter().fold(plan, Self::with);
+        let count = if has_disaster { pick(dice, &[1, 1, 1, 1, 2]) } else { 0 };
+        (0..count).map(|_| pick(dice, Disaster::value_variants())).fold(plan, Self::with_disaster)
     }
 
     /// Only the ledger and the errands, under the seed's own troubles.
@@ -178,6 +188,12 @@ impl Plan {
             feature.shape(&mut self);
         }
         self
+    }
+
+    #[must_use]
+    pub fn with_disaster(mut self, disaster: Disaster) -> Self {
+        self.disasters.push(disaster);
+        if disaster.needs_archive() { self.with(Feature::Archive) } else { self }
     }
 
     pub fn has(&self, feature: Feature) -> bool {
@@ -238,7 +254,7 @@ pub(crate) fn pick<T: Clone>(dice: &mut Dice, choices: &[T]) -> T {
 }
 
 /// At least one.
-fn some_of<T: Copy>(dice: &mut Dice, all: &[T], share: f64) -> Vec<T> {
+pub(crate) fn some_of<T: Copy>(dice: &mut Dice, all: &[T], share: f64) -> Vec<T> {
     let some: Vec<T> = all.iter().copied().filter(|_| dice.random_bool(share)).collect();
     if some.is_empty() { vec![pick(dice, all)] } else { some }
 }

@@ -25,6 +25,7 @@ pub(crate) struct Record {
     pub tickets: Vec<crate::tickets::Ticket>,
     pub lockers: crate::lockers::Lockers,
     pub purses: Purses,
+    pub coins: crate::coins::Coins,
     pub awaited: Vec<Option<Result<Answer, Error>>>,
     pub open_calls: usize,
     /// How many idempotency keys have been given out.
@@ -116,6 +117,10 @@ impl Record {
             }
             (Purpose::Payment(nth), result) => {
                 let noted = self.purses.note_order(nth, (Moment(sent), now), result);
+                self.failure = self.failure.take().or(noted.err());
+            }
+            (Purpose::Coin(key, way), result) => {
+                let noted = self.coins.note(key, way, Moment(sent), now, result);
                 self.failure = self.failure.take().or(noted.err());
             }
             (Purpose::Purses(one), result) => {

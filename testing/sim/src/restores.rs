@@ -51,6 +51,7 @@ impl Cluster {
             let mut backup = backup.followed_by(Vec::new());
             backup.knows_all_later_effects = true;
             self.restore(&backup);
+            self.order(crate::orders::acceptance());
         } else {
             // The operator repeats the commands that were cut off, as it does after a restore.
             let given_up = std::mem::take(&mut self.orders.given_up);

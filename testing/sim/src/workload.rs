@@ -150,6 +150,9 @@ impl Cluster {
 
     /// Has `count` random calls start at random times between these two from now.
     pub fn load(&mut self, count: usize, from: Duration, to: Duration) {
+        if self.record.coins.are_alone {
+            return self.mint_coins(count, from, to);
+        }
         for feature in self.plan.features.clone() {
             feature.load(self, count, from, to);
         }

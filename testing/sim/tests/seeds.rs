@@ -1,93 +1,36 @@
 //! A quick fixed set of seeds. `twinrun-sim` runs many more.
 
-use twinrun_sim::{Feature, Plan, Trouble, run};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use clap::ValueEnum;
+use twinrun_sim::{Disaster, Feature, Plan, Trouble, run};
+
+const SEEDS: u64 = 150;
 
 #[test]
 fn every_promise_holds() {
-    /// Each then has about as many seeds as one of the other tests.
     const THREADS: usize = 10;
-    std::thread::scope(|scope| {
-        for thread in 0..THREADS {
-            scope.spawn(move || {
-                for seed in (0..150).skip(thread).step_by(THREADS) {
-                    if let (_, Err(failure)) = run(Plan::random(seed)) {
-                        panic!("seed {seed} fails {failure}");
-                    }
-                }
-            });
+    let next = AtomicU64::new(0);
+    let work = || {
+        while let seed @ ..SEEDS = next.fetch_add(1, Ordering::Relaxed) {
+            if let (_, Err(failure)) = run(Plan::random(seed)) {
+                panic!("seed {seed} fails {failure}");
+            }
         }
-    });
+    };
+    std::thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(work))));
 }
 
+/// So the seeds above cannot miss one, whatever else is added.
 #[test]
-fn queries_are_linearizable_and_cancelled_timers_never_commit() {
-    for seed in 0..30 {
-        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Diaries)) {
-            panic!("seed {seed} with --diaries fails {failure}");
-        }
+fn those_seeds_have_each_feature_and_each_disaster_several_times() {
+    let plans = Vec::from_iter((0..SEEDS).map(Plan::random));
+    for feature in Feature::value_variants() {
+        assert!(plans.iter().filter(|it| it.has(*feature)).count() >= 10, "{feature:?}");
     }
-}
-
-#[test]
-fn deleted_entities_lose_no_coin_and_leave_no_secret() {
-    for seed in 0..10 {
-        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Lockers)) {
-            panic!("seed {seed} with --lockers fails {failure}");
-        }
-    }
-}
-
-#[test]
-fn dated_keys_expire_and_never_run_twice() {
-    for seed in 0..20 {
-        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Tickets)) {
-            panic!("seed {seed} with --tickets fails {failure}");
-        }
-    }
-}
-
-#[test]
-fn no_effect_is_sent_before_the_archive_has_it() {
-    for seed in 0..12 {
-        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Archive)) {
-            panic!("seed {seed} with --archive fails {failure}");
-        }
-    }
-}
-
-#[test]
-fn history_is_whole_after_it_has_left_the_disks() {
-    for seed in 0..12 {
-        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::ColdHistory)) {
-            panic!("seed {seed} with --cold-history fails {failure}");
-        }
-    }
-}
-
-#[test]
-fn atomic_calls_are_strictly_serializable() {
-    for seed in 0..16 {
-        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Purses)) {
-            panic!("seed {seed} with --purses fails {failure}");
-        }
-    }
-}
-
-#[test]
-fn copies_of_the_disks_confirm_nothing() {
-    for seed in 0..15 {
-        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::CopiedDisks)) {
-            panic!("seed {seed} with --copied-disks fails {failure}");
-        }
-    }
-}
-
-#[test]
-fn a_split_that_copies_its_rows_to_a_spare_keeps_every_promise() {
-    for seed in 0..15 {
-        if let (_, Err(failure)) = run(Plan::plain(seed).with(Feature::Spare)) {
-            panic!("seed {seed} with --spare fails {failure}");
-        }
+    for disaster in Disaster::value_variants() {
+        let count = plans.iter().filter(|it| it.disasters.contains(disaster)).count();
+        assert!(count >= 5, "{disaster:?}");
     }
 }
 

@@ -63,7 +63,7 @@ pub fn app(worker: Host) -> App {
     };
     let app = crate::diaries::register(crate::tickets::register(twinrun_ledger::app()));
     let app = crate::lockers::register(app);
-    let app = crate::purses::register(app);
+    let app = crate::coins::register(crate::purses::register(app));
     #[cfg(test)]
     let app = crate::tills::register(app);
     super::floods::register(super::order::register(super::slow::register(app)))

@@ -99,10 +99,11 @@ impl Cluster {
     /// A send that the parent of a split must pass on can be overtaken by one that goes straight to the
     /// child. That is seldom seen, so any such send fails, unless a shard has gone back or computed wrongly.
     fn check_routes(&self) -> Result<(), Failure> {
-        let excuses = [Trouble::Restore, Trouble::KeeperCorruption, Trouble::Scribbling];
+        let excuses = [Trouble::KeeperCorruption, Trouble::Scribbling];
         let is_excused = marks::count_of(crate::runbook::FORCED_ELECTION)
             > self.record.lossless_elections
             || self.record.replays_recovery
+            || self.founding.beginning.is_backup()
             || self.plan.troubles.iter().any(|it| excuses.contains(it));
         let late = "a send comes to a shard that its entity has left";
         // A shard that is recovered in the middle of a split has them parked, and parked sends step aside.

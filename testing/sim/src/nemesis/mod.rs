@@ -39,6 +39,11 @@ struct Nemesis<'a> {
 
 pub(crate) fn torment(cluster: &mut Cluster) {
     cluster.fund();
+    strike(cluster, cluster.plan.rounds);
+}
+
+/// Strikes so many times with the plan's troubles, and then ends them.
+pub(crate) fn strike(cluster: &mut Cluster, rounds: usize) {
     let (keepers, workers, nodes) = (cluster.keepers(), cluster.workers(), cluster.nodes());
     let dice = &mut cluster.world.dice;
     let (suspect, bad_worker, bad_clock) =
@@ -55,7 +60,7 @@ pub(crate) fn torment(cluster: &mut Cluster) {
         bad_clock,
         backups,
     };
-    for _ in 0..nemesis.cluster.plan.rounds {
+    for _ in 0..rounds {
         nemesis.round();
     }
     nemesis.pass(Duration::from_millis(300));

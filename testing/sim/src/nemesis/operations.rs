@@ -83,7 +83,9 @@ impl Nemesis<'_> {
         }
         let span = self.pick(&[10, 40, 100]) * (self.cluster.plan.latency + self.cluster.plan.sync);
         self.cluster.load(20, Duration::ZERO, span);
-        self.cluster.deal(30, 2 * span);
+        if !self.cluster.record.coins.are_alone {
+            self.cluster.deal(30, 2 * span);
+        }
         let into_split = span.mul_f32(self.cluster.world.dice.random());
         self.pass(into_split);
         let [keeper, other] = [(); 2].map(|()| self.pick(&self.cluster.keepers()));

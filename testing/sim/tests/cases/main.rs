@@ -9,6 +9,7 @@ mod copied_disks;
 mod counters;
 mod dated_keys;
 mod directory_restarts;
+mod disasters;
 mod effects;
 mod elections;
 mod exports;
