@@ -285,6 +285,22 @@ fn the_withdrawn_repeat_of_a_lost_call_is_ended_but_not_said_to_be_cancelled() {
     assert!(is_void(&mut rig, at_home));
 }
 
+/// A caller who goes by the code takes `handler_failed` to mean that nothing has committed.
+#[test]
+#[should_panic(expected = "it is said to have failed")]
+fn known_issue_a_delegated_call_whose_host_has_lost_it_ends_as_expired() {
+    let mut rig = Rig::new();
+    let put_off = delegate(&mut rig);
+    // The host's answer is never delivered.
+    post(&mut rig, put_off);
+    let id = request(&account("ann"), "pay").subject.id();
+    let inquiry = post(&mut rig, Item::Atomic(Atomic::Inquire(id))).remove(0);
+    let answer = post(&mut rig, deliver(&inquiry)).remove(0);
+    let told = rig.apply(vec![deliver(&answer)]).statements;
+    let has_failed = |it: &AnyStatement| format!("{it:?}").contains("Failed");
+    assert!(!told.iter().any(has_failed), "it is said to have failed");
+}
+
 #[test]
 fn a_delegated_invocation_can_be_ended_only_by_its_host() {
     for (version, end_if_cancelled) in [

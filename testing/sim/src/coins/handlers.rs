@@ -25,6 +25,17 @@ pub enum Hop {
     InlinePayout,
 }
 
+impl Hop {
+    /// The other pouch that it involves.
+    pub fn pouch(&self) -> Option<&Name> {
+        match self {
+            Self::Send(to) | Self::DelayedSend(to, _) | Self::Posting(to) => Some(to),
+            Self::Call(to) | Self::Bounce(to) | Self::Rest(to, _) => Some(to),
+            Self::Timer(_) | Self::Refusal | Self::Payout | Self::InlinePayout => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Coin {
     pub id: usize,
@@ -92,8 +103,10 @@ async fn mint(cx: Context<Pouch>, Ask { call, coin }: Ask) -> Result<Reply> {
     Ok(Reply { has_run: true, at })
 }
 
+/// If the coin is not here, it declines with the time.
 async fn release(cx: Context<Pouch>, Ask { call, coin }: Ask) -> Result<Reply> {
-    let (coin, timer) = take(&cx, coin.id).await.ok_or_else(|| Error::decline("it is not here"))?;
+    let (coin, timer) =
+        take(&cx, coin.id).await.ok_or_else(|| Error::decline(cx.now().0.to_string()))?;
     timer.into_iter().for_each(|timer| cx.cancel(timer));
     mint(cx, Ask { call, coin }).await
 }

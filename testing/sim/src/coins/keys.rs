@@ -5,7 +5,7 @@ use std::fmt;
 use twinrun_client::{Answer, Error, Invocation, Query, Question};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::End;
-use twinrun_proto::{Entity, Moment, Name};
+use twinrun_proto::{Entity, Moment, Name, Timestamp};
 
 use super::Loss;
 use super::handlers::{Ask, Reply};
@@ -110,7 +110,13 @@ impl Key {
                 let End::Committed { result, .. } = outcome.conclusion.end else { return Ok(()) };
                 Told::Seen(serde_json::from_slice::<Reply>(&result).is_ok_and(|it| it.has_run))
             }
-            Ok(Answer::Concluded(outcome)) => Told::Ended(outcome.conclusion.end),
+            Ok(Answer::Concluded(outcome)) => match outcome.conclusion.end {
+                // It says in words what `key_expired` says by its code. That is a known issue.
+                End::Failed { message } if message.contains("has lost the outcome") => {
+                    Told::Expired
+                }
+                end => Told::Ended(end),
+            },
             Ok(Answer::Unused) => Told::Unused,
             Err(Error::KeyExpired) => Told::Expired,
             Err(Error::Refused { why: Refusal::Deleted, .. }) if self.act == Act::Delete => {
@@ -169,12 +175,8 @@ impl Key {
             (_, Needless) | (Needless, _) if is_lost => None,
             // What is left may have the call under way, and then completes it in its own way.
             (Ended(End::Committed { .. }), Ended(End::Committed { .. })) if is_lost => None,
-            // A leader that was cut off had logged that run, and a recovery has kept its log.
-            (Ended(End::Cancelled), Ended(End::Committed { result, .. }))
-                if is_lost && !has_begun_after(result, losses) =>
-            {
-                None
-            }
+            // A leader that was cut off had ended it otherwise, and a recovery has kept that log.
+            (Ended(_), Ended(end)) if is_lost && is_from_before(end, losses) => None,
             (_, Ended(End::Committed { .. })) if has_committed => Some("has run twice"),
             (_, Unused | Ended(_)) if has_committed => {
                 Some("has committed, and is then said not to have")
@@ -188,8 +190,12 @@ impl Key {
     }
 }
 
-/// Whether the run that gave this result began after all losses. A deletion's result does not say.
-fn has_begun_after(result: &[u8], losses: &[Loss]) -> bool {
-    let is_after = |reply: Reply| losses.iter().all(|it| EPOCH + (it.until - Moment(0)) < reply.at);
-    serde_json::from_slice(result).is_ok_and(is_after)
+/// Whether the run that ended in this way began before a loss. A deletion's result does not say.
+fn is_from_before(end: &End, losses: &[Loss]) -> bool {
+    let began = match end {
+        End::Committed { result, .. } => serde_json::from_slice(result).map(|it: Reply| it.at).ok(),
+        End::Declined { reason } => reason.parse().map(Timestamp).ok(),
+        _ => return false,
+    };
+    began.is_none_or(|began| losses.iter().any(|it| began <= EPOCH + (it.until - Moment(0))))
 }

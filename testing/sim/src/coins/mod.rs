@@ -84,8 +84,7 @@ impl Coins {
         self.keys[key].note(way, sent, came, result).map_err(|why| Failure::new("Replies", why))
     }
 
-    /// An operator has read this line, and takes it off the list.
-    pub fn note_listed(&mut self, line: &ParkedSend) {
+    fn note_listed(&mut self, line: &ParkedSend) {
         let Some(send) = &line.send else {
             return self.unnamed_sends += crate::lost_commits::size_of_range(line);
         };
@@ -104,6 +103,19 @@ impl Coins {
 }
 
 impl Cluster {
+    /// An operator has read this line, and takes it off the list.
+    pub(crate) fn note_listed_coins(&mut self, line: &ParkedSend) {
+        // The line of an undone split names no send, but all the entities whose sends may be torn.
+        let is_covered = |key: &&Key| {
+            let pouches = key.ask.coin.route.iter().filter_map(Hop::pouch).map(|it| entity(it));
+            pouches.chain([key.entity.clone()]).any(|it| self.is_kept_under(line, &it))
+        };
+        let covered = self.record.coins.keys.iter().filter(is_covered);
+        let covered = Vec::from_iter(covered.map(|key| key.ask.coin.id));
+        self.record.coins.listed_sends.extend(covered);
+        self.record.coins.note_listed(line);
+    }
+
     /// Has `count` coins minted at random times between these two from now.
     pub(crate) fn mint_coins(&mut self, count: usize, from: Duration, to: Duration) {
         for _ in 0..count {

@@ -130,7 +130,7 @@ impl Cluster {
         for line in &lines {
             if !WAITS.iter().any(|wait| line.reason.starts_with(wait)) {
                 info!(?line, "operator: discards a line");
-                self.record.coins.note_listed(line);
+                self.note_listed_coins(line);
                 self.intervene(line.id, SendAction::Discard);
             }
         }
@@ -155,6 +155,8 @@ impl Cluster {
             let mut repeats = it.listed(EffectState::Pending)?;
             // An inline effect holds its entity, and so hides the work that waits there.
             repeats.retain(|effect| !seen.insert(reference_of(effect)) || effect.inline);
+            // One that this cluster has sent itself is no repeat.
+            repeats.retain(|effect| effect.claimed_by.is_none());
             for effect in &repeats {
                 info!(?effect, "operator: withholds a repeat");
                 let key = effect.key;
