@@ -1,4 +1,5 @@
 //! The one hold: whatever may have lost commits, or the record of payouts, pauses every service.
+//! It also withdraws their declarations, and puts undated keys in doubt.
 //!
 //! Nothing in a cluster shows what its lost commits have paid, so any work may pay that again. Only an
 //! operator can compare the books with the services' records, and so only an operator ends the hold.
@@ -7,7 +8,6 @@ use twinrun_proto::order::{Setting, Subject};
 use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, OTHER_SERVICES, View};
 
-/// Whether this change pauses every service.
 pub fn is_begun_by(view: &View, change: &Change) -> bool {
     match change {
         Change::NoteLoss => true,
@@ -24,5 +24,18 @@ pub fn is_begun_by(view: &View, change: &Change) -> bool {
 /// With these revised, no resumption from before the hold can end it, on its way or in a shard's log.
 pub fn subjects(view: &View) -> impl Iterator<Item = Subject> {
     let named = view.services.keys().filter(|it| *it != OTHER_SERVICES).cloned();
-    named.chain([OTHER_SERVICES.into()]).map(|name| Subject::Service(name, Setting::Pause))
+    let services = named.chain([OTHER_SERVICES.into()]);
+    services.map(|name| Subject::Service(name, Setting::Pause)).chain([Subject::Loss])
+}
+
+/// A restore by an earlier release only paused the services. If none has been resumed, the upgrade
+/// completes its hold.
+pub fn complete_at_upgrade(view: &mut View, before: Version) {
+    if before < Version::ONE_HOLD
+        && view.protocol >= Version::ONE_HOLD
+        && view.are_all_services_paused()
+        && view.services.values().any(|policy| policy.paused_by_restore)
+    {
+        view.note_loss();
+    }
 }

@@ -31,6 +31,7 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
     let begins_hold = hold::is_begun_by(view, change);
     apply_own_part(view, change, at)?;
     if begins_hold {
+        view.note_loss();
         view.pause_all_services();
     }
     Ok(())
@@ -38,10 +39,7 @@ pub fn apply(view: &mut View, change: &Change, at: Timestamp) -> Result<(), Stri
 
 fn apply_own_part(view: &mut View, change: &Change, at: Timestamp) -> Result<(), String> {
     match change {
-        Change::NoteLoss => {
-            view.note_loss();
-            Ok(())
-        }
+        Change::NoteLoss => Ok(()),
         Change::Join(node) => members::join(view, node, at),
         Change::Remove(name) => members::remove(view, name, at),
         Change::SetService(name, policy) => {

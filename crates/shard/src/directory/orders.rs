@@ -147,7 +147,8 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         Split { .. } | CancelSplit(_) => vec![Subject::Splits],
         // The version only rises, so this undoes nothing.
         FinishUpgrade(_) => Vec::new(),
-        NoteLoss => vec![Subject::Loss],
+        // Its subjects are those of any hold.
+        NoteLoss => Vec::new(),
         Join(_)
         | Strike(_)
         | Remand(_)

@@ -765,6 +765,37 @@ fn a_late_copy_of_a_hold_undoes_no_resumption() {
 }
 
 #[test]
+fn every_hold_withdraws_declarations_and_doubts_undated_keys() {
+    for hold in [Change::NoteLoss, archive(false)] {
+        let mut directory = running();
+        directory.command(declare(Some(60)));
+        let in_a_shard = directory.lose([declare(Some(90)), accept_undated_keys()]);
+        directory.command(hold);
+        directory.log(&directory.reinstatement(&in_a_shard)).unwrap();
+        assert!(directory.view.is_guarded_against_loss());
+    }
+}
+
+#[test]
+fn an_upgrade_completes_the_hold_of_a_restore_that_nobody_has_ended() {
+    for is_resumed in [false, true] {
+        let mut directory = running();
+        directory.view.protocol = Version::RELEASE_0_6;
+        directory.command(declare(Some(60)));
+        directory.view.pause_all_services();
+        directory.view.services.values_mut().for_each(|policy| policy.paused_by_restore = true);
+        if is_resumed {
+            directory.command(pause("bank", false));
+        }
+        let in_a_shard = directory.lose([]);
+        let node = directory.view.nodes.values().next().unwrap().clone();
+        directory.accept(Change::Join(Node { versions: Versions::OF_THIS_BUILD, ..node }));
+        directory.log(&directory.reinstatement(&in_a_shard)).unwrap();
+        assert_eq!(directory.view.is_guarded_against_loss(), !is_resumed);
+    }
+}
+
+#[test]
 fn release_0_6_turned_its_archive_off_with_no_hold() {
     let mut directory = running();
     directory.view.protocol = Version::RELEASE_0_6;

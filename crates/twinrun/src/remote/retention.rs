@@ -26,7 +26,7 @@ pub struct Args {
     /// How far back the archive can be restored, or `forever`. Older bases, log and cuts are deleted
     #[arg(long, value_name = "TIME", value_parser = seconds_or_forever)]
     keep_archive: Option<u32>,
-    /// Give up the archive, which pauses every service. Keepers that still have `--archive` begin another
+    /// Give up the archive, which pauses every service and doubts undated keys. Keepers that still have `--archive` begin another
     #[arg(long)]
     no_archive: bool,
 }
@@ -54,7 +54,10 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         client.admin().set_retention(edit).await?;
     }
     if args.no_archive {
-        remark("Giving up an archive pauses every service: see `twinrun service list`.");
+        remark(
+            "Giving up an archive pauses every service, withdraws its declaration of deduplication, \
+             and puts undated keys in doubt: see `twinrun status`.",
+        );
     }
     let report = client.admin().retention_report().await?;
     let retention = report.policy;

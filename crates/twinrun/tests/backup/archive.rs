@@ -111,7 +111,7 @@ fn an_outage_holds_effects_back_and_nothing_else_until_the_archive_is_given_up()
     give_keepers(&mut site, None);
     restart_keepers_in_turn(&mut site);
     pay_in_vain(&site, "second");
-    site.run("retention --no-archive");
+    site.give_up_archive();
     site.run("service resume *");
     eventually("it is paid", || site.export().all("effect").is_empty());
 }

@@ -302,7 +302,7 @@ fn an_empty_folder_in_the_archives_place_takes_no_history_and_releases_no_payout
     assert_eq!(feed(&site, FeedCursor::default()).unwrap().0["account/b"], all["account/b"]);
 
     lose_volume("second");
-    site.run("retention --no-archive");
+    site.give_up_archive();
     site.run("service resume *");
     eventually("another archive is begun", || {
         let scratch = tempfile::tempdir().unwrap();
@@ -367,7 +367,7 @@ fn an_outdated_copy_of_the_archive_is_refused_until_it_is_up_to_date_or_given_up
     drop(site);
 
     let (site, paid) = refuse(&stale, "second");
-    site.run("retention --no-archive");
+    site.give_up_archive();
     site.run("service resume *");
     eventually("it is paid", || site.payouts() == paid + 1);
     let flags = ["--copy", "--until", &copied_at];

@@ -10,7 +10,7 @@ use twinrun_client::{Error, Patience};
 
 use crate::archive::{archived, await_archive, payout, restore, sorted_files, start};
 use crate::forgotten::{KEEPERS, overwrite_disks};
-use crate::site::{Site, eventually, invocation};
+use crate::site::{Site, eventually, invocation, twinrun};
 
 const UNREAD: &str = "the archive must be read after a full stop";
 const FORGOTTEN: &str = "have forgotten commits that the archive has, so these shards do not serve";
@@ -70,12 +70,16 @@ fn assert_serves_nothing(site: &Site) -> String {
     why
 }
 
-/// The account has 100 on the disks, and nothing in the archive. `latest` has the disks that served last.
 fn roll_back_a_withdrawal(dir: &Path, archive: &Path) -> PathBuf {
+    roll_back_a_withdrawal_under("all", dir, archive)
+}
+
+/// The account has 100 on the disks, and nothing in the archive. `latest` has the disks that served last.
+fn roll_back_a_withdrawal_under(key: &str, dir: &Path, archive: &Path) -> PathBuf {
     let [disks, snapshot, latest] = ["old", "snapshot", "latest"].map(|it| dir.join(it));
     overwrite_disks(&disks, &snapshot);
     let site = Site::start(&disks, archived(archive, "24h"));
-    site.invoke("account/a withdraw", "all", json!({"amount": 100}));
+    site.invoke("account/a withdraw", key, json!({"amount": 100}));
     await_archive(&site);
     drop(site);
     overwrite_disks(&disks, &latest);
@@ -155,4 +159,27 @@ fn a_cluster_whose_archive_is_lost_serves_again_once_that_is_turned_off() {
     await_warning(&site, UNREAD);
     site.run("retention --no-archive");
     assert_eq!(site.balance("a"), 100);
+}
+
+fn assert_no_repeat_once_a_lost_archive_is_turned_off(key: &str) {
+    let (dir, archive) = stopped_with_funds();
+    let disks = roll_back_a_withdrawal_under(key, dir.path(), &archive);
+    fs::remove_dir_all(archive).unwrap();
+    let site = Site::start(&disks, |_| {});
+    site.run("retention --no-archive");
+    assert_eq!(site.balance("a"), 100);
+    let client = site.client.with_patience(Patience::insisting(Duration::from_secs(5)));
+    let repeat = invocation("account/a withdraw", key, json!({"amount": 100}));
+    assert!(site.runtime.block_on(client.invoke_raw(repeat)).is_err(), "it runs again");
+}
+
+#[test]
+fn an_undated_key_does_not_run_again_on_old_disks_whose_archive_is_turned_off() {
+    assert_no_repeat_once_a_lost_archive_is_turned_off("all");
+}
+
+#[test]
+#[should_panic(expected = "it runs again")]
+fn known_issue_a_dated_key_does_not_run_again_on_old_disks_whose_archive_is_turned_off() {
+    assert_no_repeat_once_a_lost_archive_is_turned_off(twinrun(&[&"key"]).unwrap().trim());
 }

@@ -41,7 +41,7 @@ fn refusal_to_restore(archive: &Path, flags: &[&str]) -> String {
 fn an_archive_that_is_turned_off_knows_that_it_lacks_later_effects() {
     let (dir, archive, time) = stopped_with_funds();
     let site = Site::start(&dir.path().join("old"), |_| {});
-    site.run("retention --no-archive");
+    site.give_up_archive();
     pay_and_stop(site);
     assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
     let flags = ["--copy", "--until", &time, "--ignore-later"];
@@ -69,7 +69,7 @@ fn assert_rolled_back_disks_wait(touch_mark: fn(&Path), why_no_restore: &str) {
     let (disks, snapshot) = (dir.path().join("old"), dir.path().join("snapshot"));
     overwrite_disks(&disks, &snapshot);
     let site = Site::start(&disks, |_| {});
-    site.run("retention --no-archive");
+    site.give_up_archive();
     pay_and_stop(site);
     overwrite_disks(&snapshot, &disks);
     touch_mark(&sorted_files(&archive)[0].join("given-up"));
@@ -87,7 +87,7 @@ fn assert_rolled_back_disks_wait(touch_mark: fn(&Path), why_no_restore: &str) {
     assert!(refusal_to_restore(&archive, &[]).contains(why_no_restore));
     assert_eq!(site.payouts(), 0);
 
-    site.run("retention --no-archive");
+    site.give_up_archive();
     await_archive(&site);
     assert!(are_services_paused(&site) && site.payouts() == 0);
     site.run("service resume *");
@@ -102,7 +102,7 @@ fn a_cut_that_a_frozen_keeper_finishes_after_the_order_does_not_void_the_mark() 
     let unfinished = dir.path().join("unfinished");
     fs::rename(last, &unfinished).unwrap();
     let site = Site::start(&dir.path().join("old"), |_| {});
-    site.run("retention --no-archive");
+    site.give_up_archive();
     pay_and_stop(site);
     fs::rename(&unfinished, last).unwrap();
     assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
@@ -113,7 +113,7 @@ fn a_cut_that_a_frozen_keeper_finishes_after_the_order_does_not_void_the_mark() 
 fn a_restore_from_s3_knows_that_the_archive_was_turned_off() {
     let (dir, archive) = (TempDir::new().unwrap(), in_s3());
     await_archive(&Site::start(dir.path(), archived(&archive, "24h")));
-    Site::start(dir.path(), |_| {}).run("retention --no-archive");
+    Site::start(dir.path(), |_| {}).give_up_archive();
     assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
 }
 
@@ -123,7 +123,7 @@ fn an_archive_that_is_given_up_for_one_in_another_place_knows_that() {
     let other = dir.path().join("other");
     fs::create_dir(&other).unwrap();
     let site = Site::start(&dir.path().join("old"), archived(&other, "24h"));
-    site.run("retention --no-archive");
+    site.give_up_archive();
     pay_and_stop(site);
     assert!(refusal_to_restore(&archive, &[]).contains("was given up"));
 }
@@ -145,7 +145,7 @@ fn a_restore_does_not_go_back_past_a_successor_that_gave_its_archive_up() {
     let (first, disks) = (name(&sorted_files(&archive)[0]), dir.path().join("second"));
     restore(&archive, &disks, &["--replaces"]).unwrap();
     let time = await_archive(&Site::start(&disks, archived(&archive, "24h")));
-    Site::start(&disks, |_| {}).run("retention --no-archive");
+    Site::start(&disks, |_| {}).give_up_archive();
 
     let second = sorted_files(&archive).iter().map(|it| name(it)).find(|it| *it != first).unwrap();
     let flags = ["--replaces", "--timeline", &second, "--until", &time, "--ignore-later"];
@@ -169,7 +169,7 @@ fn an_archive_that_was_given_up_while_out_of_reach_lets_no_open_work_pay_again()
         site.run("handler resume mandate/pay");
     };
     let site = Site::start(&dir.path().join("old"), |_| {});
-    site.run("retention --no-archive");
+    site.give_up_archive();
     resume(&site);
     eventually("it is paid", || site.payouts() == 1);
     drop(site);

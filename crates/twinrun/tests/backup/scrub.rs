@@ -49,7 +49,7 @@ fn an_archive_whose_last_cut_is_damaged_can_be_given_up_and_no_other_user_can_re
 
     let site = Site::start(&dir.path().join("old"), archived(&archive, "24h"));
     site.invoke("account/ann payout", "rent", payout(1));
-    site.run("retention --no-archive");
+    site.give_up_archive();
     site.run("service resume *");
     await_archive(&site);
     eventually("the payout is sent", || site.payouts() == 1);

@@ -49,7 +49,7 @@ fn a_replacement_finds_damage_in_its_predecessors_history() {
 fn known_issue_a_backup_needs_no_flag_once_a_lost_archive_has_been_given_up() {
     let (dir, archive, site) = with_archived_history();
     fs::rename(&sorted_files(&archive)[0], dir.path().join("lost")).unwrap();
-    site.run("retention --no-archive");
+    site.give_up_archive();
     await_archive(&site);
     site.backup(&dir.path().join("backup"));
 }

@@ -49,6 +49,11 @@ impl Site {
         self.run("retention --undated-keys accept");
     }
 
+    pub fn give_up_archive(&self) {
+        self.run("retention --no-archive");
+        self.accept_undated_keys();
+    }
+
     pub fn start_unattended(dir: &Path, adjust: impl FnOnce(&mut Options)) -> Self {
         let mut options = options(dir);
         adjust(&mut options);

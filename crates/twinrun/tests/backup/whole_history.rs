@@ -90,7 +90,7 @@ fn after_a_lost_archive_a_backup_can_hold_the_history_of_the_next() {
     let neighbour = people.find(|it| shard_of(it) == shard_of("person/bob")).unwrap();
     register_and_move(&neighbour);
     fs::rename(&sorted_files(&archive)[0], dir.path().join("lost")).unwrap();
-    site.run("retention --no-archive");
+    site.give_up_archive();
     await_archive(&site);
     register_and_move("person/bob");
 

@@ -1,0 +1,17 @@
+# Two ways into a hold left keys and declarations as they were
+
+An independent tester (a model) found both, on real processes. In each, a paid key's recall got 404, its `cancel` said true, its repeat paid again, and a withdrawn declaration of deduplication stood again.
+
+**Turning the archive off.** That order paused the services, and did no more, as it was thought to lose no key. But it is also the way out when a lost archive keeps shards from serving after a full stop, and the disks may then be old ones.
+Every hold now has the same three parts, in one place: `directory::apply`. The cost is that an ordinary `--no-archive` keeps undated keys out until the operator accepts them.
+Doing so only while a shard waits would have missed disks from before an earlier such order, which pass the check at a cold start.
+
+**An upgrade during a hold of 0.6.** That release's restore only paused the services. The upgrade now completes that hold, if no service has been resumed.
+Completing it whenever one service is still paused would stop the callers of a cluster that was restored months ago. A recovery by 0.6 leaves ordinary pauses, so the changelog has a step for it.
+
+## What is left
+
+A dated key runs again on old disks whose lost archive is turned off. Only a forced election or a restore refuses the dated keys of the lost time, and neither has happened.
+
+The cure is that only `recover` sets the check at a cold start aside. A shard whose own logged policy names an archive, which its view no longer has, would be shut out as one that has forgotten commits is.
+That needs no new row. Its cost is a forced recovery for sound disks whose archive is lost during a full stop. It has not been tried.
