@@ -71,6 +71,7 @@ impl Cluster {
             self.run_until(10 * SECOND, |it| it.is_ready(keeper));
         }
         let deadline = self.world.now + TIME_TO_FINISH;
+        self.record.may_doubt_keys = true;
         self.persist(deadline, |it| {
             let edit = RetentionEdit { archive: Some(false), ..RetentionEdit::default() };
             it.run_command(async move |client| client.admin().set_retention(edit).await)
@@ -79,6 +80,7 @@ impl Cluster {
         self.stir();
         self.run_for(2 * SECOND);
         self.check_nothing_sent(sent)?;
+        self.accept_undated_keys();
         self.persist(deadline, Self::resume_bank)
     }
 
