@@ -65,7 +65,7 @@ pub fn run(args: Args, sidecar: Option<Sidecar>) -> anyhow::Result<()> {
     }
     identify_restore(&mut past, &data_dir, &node)?;
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = threads::runtime_builder().build()?;
     let served = runtime.block_on(async {
         let mut told_to_stop = pin!(shutdown_signal());
         let mut listener = node.listen().await?;

@@ -9,6 +9,7 @@ use twinrun_client::Client;
 use twinrun_net::Node;
 
 use crate::lane::Lanes;
+use crate::threads::runtime_builder;
 
 pub struct Sidecar {
     pub work: Work,
@@ -27,7 +28,7 @@ pub(crate) fn start(
 ) -> io::Result<oneshot::Receiver<anyhow::Error>> {
     let (end, ended) = oneshot::channel();
     if let Some(Sidecar { work, .. }) = sidecar {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = runtime_builder().build()?;
         let (node, lanes) = (node.clone(), lanes.clone());
         std::thread::Builder::new().name("sidecar".into()).spawn(move || {
             twinrun_storage::give_way();

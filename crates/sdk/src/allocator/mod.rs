@@ -12,7 +12,9 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
 
-use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
+use libmimalloc_sys::{
+    mi_option_purge_delay, mi_option_set_default, mi_theap_get_default, mi_theap_quiescent_abandon,
+};
 
 pub(crate) use self::counted::Allocated;
 use self::counted::Counted;
@@ -46,6 +48,14 @@ impl Allocator {
     pub fn keep_headroom() -> std::io::Result<()> {
         Self::keep_freed_memory();
         std::thread::Builder::new().name("headroom".into()).spawn(crate::headroom::keep).map(drop)
+    }
+
+    /// Lets other threads have the free memory that this one holds, and whatever is freed later among
+    /// the blocks that it has allocated. Only the owner of a page can reuse that, and only while it runs.
+    pub(crate) fn leave_memory_to_other_threads() {
+        CACHE.with(Cache::empty);
+        // SAFETY: these pages are the calling thread's own. Their live blocks stay where they are.
+        unsafe { mi_theap_quiescent_abandon(mi_theap_get_default()) };
     }
 }
 
@@ -110,16 +120,20 @@ impl Cache {
         bytes.set(total);
         true
     }
-}
 
-impl Drop for Cache {
-    fn drop(&mut self) {
+    fn empty(&self) {
         for class in (0..CLASSES).map(Class) {
             while let Some(block) = self.take(class) {
                 // SAFETY: `keep` takes only mimalloc's blocks of this layout.
                 unsafe { Counted.dealloc(block, class.layout()) };
             }
         }
+    }
+}
+
+impl Drop for Cache {
+    fn drop(&mut self) {
+        self.empty();
     }
 }
 
@@ -165,6 +179,33 @@ unsafe impl GlobalAlloc for Allocator {
                 }
                 moved
             },
+        }
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod probe {
+    use libmimalloc_sys::mi_thread_id_of;
+
+    use super::*;
+
+    /// How many bytes the calling thread's cache holds after `rest`, and how many of its pages it still
+    /// owns. Before that, it has a page with a live and a freed block for each of many sizes.
+    pub fn held_after(rest: impl FnOnce()) -> (usize, usize) {
+        let layouts = (4..16).map(|bits| Layout::from_size_align(1 << bits, GRAIN).unwrap());
+        // SAFETY: each block is freed once, with its own layout, and is asked about only before that.
+        unsafe {
+            let owner = |block: *mut u8| mi_thread_id_of(block.cast());
+            let live = Vec::from_iter(layouts.map(|layout| {
+                let [live, freed] = [(); 2].map(|()| Allocator.alloc(layout));
+                Allocator.dealloc(freed, layout);
+                (live, layout, owner(live))
+            }));
+            rest();
+            let cached = CACHE.with(|cache| cache.0.iter().map(|stack| stack.bytes.get()).sum());
+            let pages = live.iter().filter(|(block, _, was)| owner(*block) == *was).count();
+            live.into_iter().for_each(|(block, layout, _)| Allocator.dealloc(block, layout));
+            (cached, pages)
         }
     }
 }

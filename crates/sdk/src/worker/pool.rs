@@ -208,6 +208,10 @@ impl Pool {
         self.asleep.retain(|it| *it != executor);
     }
 
+    pub fn is_asleep(&self, executor: ExecutorId) -> bool {
+        self.asleep.contains(&executor)
+    }
+
     pub fn is_costly(&self) -> bool {
         self.cost >= COSTLY
     }

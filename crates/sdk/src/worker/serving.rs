@@ -5,8 +5,8 @@
 //! links, and only in the way that the runtime does. If a handler keeps it from them, the
 //! [`runner`](super::runner) reads and writes in its place.
 
-use std::thread::Thread;
-use std::time::Duration;
+use std::thread::{Thread, park_timeout};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -20,10 +20,13 @@ use super::cost::CostMeter;
 use super::effects::Effects;
 use super::front::{Calls, Front, runs_turns};
 use super::watchdog::{Pulse, Watchdog};
+use crate::Allocator;
 use crate::service::Services;
 
 /// A thread with a long queue of cheap runs stops this often to send reports and answer pings.
 const EXCHANGE_EVERY: Duration = Duration::from_micros(500);
+/// A thread that has slept this long is a spare, and may sleep for days.
+const SPARE_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Setting {
     pub app: App,
@@ -161,10 +164,47 @@ impl Shared {
         self.flush(front);
         match listens {
             true => self.read(front, longest),
-            false => MutexGuard::unlocked(front, || std::thread::park_timeout(longest)),
+            false => park(front, longest, |front| front.pool(id).is_asleep(id)),
         }
         front.note_awake(id);
         // Pongs must not wait for the runs that came with their pings.
         self.flush(front);
+    }
+}
+
+/// Sleeps without the lock, until the thread is roused or `longest` has passed.
+///
+/// Each stall leaves the work with another thread. If the spares kept their memory, a worker would grow
+/// by one thread's working set at every stall.
+fn park<T>(lock: &mut MutexGuard<T>, longest: Duration, is_asleep: impl Fn(&mut T) -> bool) {
+    let began = Instant::now();
+    MutexGuard::unlocked(lock, || park_timeout(longest.min(SPARE_AFTER)));
+    // A thread that was roused just as its time ran out has used up its token.
+    if longest > SPARE_AFTER && began.elapsed() >= SPARE_AFTER && is_asleep(lock) {
+        MutexGuard::unlocked(lock, || {
+            Allocator::leave_memory_to_other_threads();
+            park_timeout(longest - SPARE_AFTER);
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::allocator::probe::held_after;
+
+    fn held_after_parking(longest: Duration, is_asleep: bool) -> (usize, usize) {
+        held_after(|| park(&mut Mutex::new(()).lock(), longest, |()| is_asleep))
+    }
+
+    #[test]
+    fn a_spare_thread_holds_no_memory() {
+        assert_eq!(held_after_parking(SPARE_AFTER + Duration::from_millis(1), true), (0, 0));
+    }
+
+    #[test]
+    fn a_thread_that_is_roused_as_its_time_runs_out_goes_back_to_work_with_its_memory() {
+        let (cached_bytes, pages) = held_after_parking(Duration::MAX, false);
+        assert!(cached_bytes > 0 && pages > 0);
     }
 }

@@ -11,7 +11,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::net::TcpListener;
-use tokio::runtime::Builder;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -84,9 +83,9 @@ impl Server {
         let count = twinrun_net::cores().div_ceil(CORES_PER_THREAD).max(THREADS_MIN);
         let apis: Vec<Arc<OnceLock<Api>>> = (0..count).map(|_| Arc::default()).collect();
         let runtimes = apis.iter().map(|api| {
-            let mut runtime = Builder::new_current_thread();
+            let mut runtime = crate::threads::runtime_builder();
             twinrun_http::take_turns(&mut runtime, api.clone());
-            runtime.enable_all().build()
+            runtime.build()
         });
         let threads = Threads::start(runtimes)?;
         let port = Arc::new(Port { keeper, is_https: args.serves_https(), apis });
