@@ -80,6 +80,7 @@ Each file is named after its symptom.
 - [Batches over HTTP, in the clients and from files](design/batches.md)
 - [HTTP/2 lookups against real servers](design/http2-against-real-servers.md)
 - [Bounding the memory for IDs](design/id-cache.md)
+- [Cold rows: states as a cache, and an ordered table on the disk](design/cold-rows.md)
 - [Where a keeper's time goes](design/keeper-speed.md)
 - [What a leader spends on a commit](design/leader-speed.md)
 - [A leader's cache misses, and a profile that never saw a keeper](design/leader-cache-misses.md)
