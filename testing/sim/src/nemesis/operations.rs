@@ -56,9 +56,9 @@ impl Nemesis<'_> {
         self.cluster.load(10, Duration::ZERO, 2 * SECOND);
         // The voters change within a few round trips, which a strike at a random time would miss.
         if self.pass_until(2 * SECOND, has_moved) && self.cluster.world.happens(0.5) {
-            let demotions = || marks::count_of("a voter is demoted");
-            let before = demotions();
-            self.pass_until(SECOND, |_| demotions() != before);
+            let additions = || marks::count_of("a seat is added");
+            let before = additions();
+            self.pass_until(SECOND, |_| additions() != before);
             let lag = self.pick(&[0, 1, 3]) * (self.cluster.plan.latency + self.cluster.plan.sync);
             self.pass(lag);
         }

@@ -1,0 +1,100 @@
+use twinrun_proto::MachineId;
+
+use super::Change::*;
+use super::*;
+use crate::membership::tests::{membership, replica, replicas};
+use crate::replicator::followers::tests::replica_states;
+
+fn vacate(name: &str) -> Option<Change> {
+    Some(Vacate(replica(name)))
+}
+
+fn fill(names: &str) -> Option<Change> {
+    Some(Fill(replicas(names)))
+}
+
+fn add(name: &str) -> Option<Change> {
+    Some(Add(replica(name)))
+}
+
+fn remove(name: &str) -> Option<Change> {
+    Some(Remove(replica(name).node))
+}
+
+/// The leader is a1, and every replica that answers has its membership.
+fn next_change(current: &str, wanted: &str, seen: &str, machines: &Machines) -> Option<Change> {
+    let wanted: Vec<_> = wanted.bytes().map(|letter| NodeId(letter.into())).collect();
+    let (members, replica_states) = (membership(current), replica_states(seen));
+    let answering = replica_states.iter().filter(|it| it.is_responsive);
+    let survey = Survey {
+        me: replica("a1"),
+        current: &members,
+        placement: &Placement::new(wanted.try_into().unwrap()),
+        machines,
+        replica_states: &replica_states,
+        age: Duration::from_secs(1),
+        holding: &answering.filter_map(|it| it.replica).collect::<Vec<_>>(),
+    };
+    survey.next_change()
+}
+
+#[test]
+fn three_seats_follow_the_placement_and_who_is_there() {
+    for (current, wanted, seen, expected) in [
+        ("a1 b1 c1", "abc", "a1 b1 c1?", None),
+        ("a1 b1 c1", "abc", "a1 b1 c1!", vacate("c1")),
+        ("a1 b1 c1", "abc", "a1 b1? c1!", None),
+        ("a1 b1 c1", "abc", "a1 b1 c1#", vacate("c1")),
+        ("a1 b1 c1", "abc", "a1 b1# c1#", None),
+        ("a1 b1 c1", "abc", "a1# b1 c1", None),
+        ("a1 b1 c1", "abc", "a1 b1 c2-", vacate("c1")),
+        ("a1 b1 c1", "abc", "a1 b1 c2", vacate("c1")),
+        ("a1 b1 c1", "abc", "a1 b1? c2", None),
+        ("a1 b1; c1", "abc", "a1 b1 c1!", remove("c1")),
+        ("a1 b1; c1", "abc", "a1 b1 c2-", remove("c1")),
+        ("a1 b1; c1", "abc", "a1 b1 c1", fill("c1")),
+        ("a1 b1; c1", "abc", "a1 b1 c2", fill("c2")),
+        ("a1 b1; c1", "abc", "a1 b1 C2", Some(Relist(replica("C2")))),
+        ("a1 b1", "abc", "a1 b1 C2-", None),
+        ("a1 b1", "abc", "a1 b1 C2", add("C2")),
+        ("a1 b1", "abc", "a1 b1- C2", add("C2")),
+        ("a1 b1", "abd", "a1 b1 c1", None),
+        ("a1 b1 c1", "abd", "a1 b1 c1 d1-", None),
+        ("a1 b1 c1", "abd", "a1 b1 c1 d1", add("d1")),
+        ("a1 b1 c1", "abd", "a1 b1- c1 d1", add("d1")),
+        ("a1 b1 c1", "abd", "a1 b1 c1? d1", add("d1")),
+        ("a1 b1 c1", "abd", "a1 b1- c1- d1", None),
+        ("a1 b1 c1", "abd", "a1 b1? c1 d1", None),
+        ("a1 b1 c1", "abd", "a1 b1! c1 d1", vacate("b1")),
+        ("a1 b1 c1", "bcd", "a1 b1 c1 d1", None),
+        ("a1 b1 c1 d1", "abd", "a1 b1 c1 d1", remove("c1")),
+        ("a1 b1 c1 d1", "abd", "a1 b1 c1 d1?", None),
+        ("a1 b1 c1 d1", "abd", "a1 b1 c1 d1!", remove("d1")),
+        ("a1 b1 c1 d1", "abd", "a1 b1! c1 d1", remove("b1")),
+        ("a1 b1 c1 d1", "bcd", "a1 b1 c1 d1", None),
+        ("; a1 b1 c1 d1", "abd", "a1 b1 c1 d1", fill("a1 b1 d1 c1")),
+        ("; a1 b1 c1", "abc", "a1 b1- c1?", fill("a1 b1")),
+    ] {
+        let found = next_change(current, wanted, seen, &Machines::new());
+        assert_eq!(found, expected, "{current}, seeing {seen}");
+    }
+}
+
+#[test]
+fn a_move_within_a_machine_never_lets_it_commit_alone() {
+    let machines = replicas("c1 d1").iter().map(|it| (it.node, MachineId(0))).collect();
+    for (current, wanted, seen, expected) in [
+        ("a1 b1 c1", "abd", "a1 b1 c1 d1", add("d1")),
+        ("a1 b1 c1 d1", "abd", "a1 b1 c1 d1", remove("c1")),
+        ("a1 b1 c1 d1", "abd", "a1 b1! c1 d1", remove("c1")),
+        ("a1 b1 c1", "abd", "a1 b1! c1 d1", vacate("b1")),
+        ("a1 c1", "abd", "a1 b1! c1 d1", None),
+        ("a1 c1", "abd", "a1 b1 c1 d1", add("b1")),
+        ("a1 d1; c1", "abd", "a1 b1! c1 d1", remove("c1")),
+        ("; a1 c1 d1", "abd", "a1 b1! c1 d1", fill("a1 d1")),
+        ("; a1 c1 d1", "acd", "a1 c1 d1", fill("a1 c1 d1")),
+    ] {
+        let found = next_change(current, wanted, seen, &machines);
+        assert_eq!(found, expected, "{current}, seeing {seen}");
+    }
+}
