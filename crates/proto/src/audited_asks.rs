@@ -147,6 +147,7 @@ fn of_change(change: &Change) -> Option<Description> {
         | FinishSplit(_)
         | DropSplit(_)
         | Move { .. }
+        | Resize { .. }
         | Settle(_)
         | Prefer { .. }
         | EndCancellation { .. }

@@ -215,6 +215,10 @@ impl Group {
             assert!(group.change(0, &Change::Add(group.me(at))));
         }
         group.settle(&followers);
+        group.place(|it| {
+            (it.replicas, it.leaving) =
+                ((0..5).map(NodeId).collect(), (5..nodes).map(NodeId).collect());
+        });
         group
     }
 

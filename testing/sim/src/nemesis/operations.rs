@@ -49,6 +49,10 @@ impl Nemesis<'_> {
     }
 
     fn strike_during_move(&mut self, drained: Host) {
+        if self.cluster.plan.has(crate::Feature::FiveReplicas) && self.cluster.world.happens(0.5) {
+            let size = self.cluster.newest_view().replica_count();
+            self.cluster.order_size(if size == 5 { 3 } else { 5 });
+        }
         self.cluster.evacuate(drained, true);
         // The balancer looks once a second, and the next strike should meet what it starts.
         let placement = self.cluster.newest_view().placement.clone();

@@ -29,7 +29,7 @@ fn next_change(current: &str, wanted: &str, seen: &str, machines: &Machines) -> 
     let survey = Survey {
         me: replica("a1"),
         current: &members,
-        placement: &Placement::new(wanted.try_into().unwrap()),
+        placement: &Placement::new(wanted),
         machines,
         replica_states: &replica_states,
         age: Duration::from_secs(1),
@@ -74,6 +74,35 @@ fn three_seats_follow_the_placement_and_who_is_there() {
         ("a1 b1 c1 d1", "bcd", "a1 b1 c1 d1", None),
         ("; a1 b1 c1 d1", "abd", "a1 b1 c1 d1", fill("a1 b1 d1 c1")),
         ("; a1 b1 c1", "abc", "a1 b1- c1?", fill("a1 b1")),
+    ] {
+        let found = next_change(current, wanted, seen, &Machines::new());
+        assert_eq!(found, expected, "{current}, seeing {seen}");
+    }
+}
+
+#[test]
+fn five_seats_bear_one_absent_keeper_and_go_down_to_three_for_two() {
+    const FIVE: &str = "a1 b1 c1 d1 e1";
+    for (current, wanted, seen, expected) in [
+        (FIVE, "abcde", "a1 b1 c1 d1 e1!", None),
+        (FIVE, "abcde", "a1 b1 c1 d1? e1!", None),
+        (FIVE, "abcde", "a1 b1 c1 d1! e1!", remove("d1")),
+        (FIVE, "abcde", "a1 b1 c1 d2- e1!", vacate("d1")),
+        (FIVE, "abcde", "a1 b1 c1? d1! e1!", None),
+        ("a1 b1 c1 e1", "abcde", "a1 b1 c1 d1! e1!", remove("e1")),
+        ("a1 b1 c1", "abcde", "a1 b1 c1! d1! e1!", None),
+        ("a1 b1; c1", "abcde", "a1 b1 c2- d1! e1!", None),
+        ("a1 b1; c1", "abcde", "a1 b1 c2- d1 e1!", add("d1")),
+        ("a1 b1 c1", "abcde", "a1 b1 c1 d1 e1", add("d1")),
+        ("a1 b1 c1 d1", "abcde", "a1 b1 c1 d1 e1!", None),
+        ("a1 b1 c1 d1; e0", "abcde", "a1 b1 c1 d1 e2!", None),
+        ("a1 b1 c1 d1; e0", "abcde", "a1 b1 c1 d1 e2", fill("e2")),
+        (FIVE, "abcdf", "a1 b1 c1 d1 e1! f1", add("f1")),
+        (FIVE, "abcdf", "a1 b1 c1 d1! e1 f1", add("f1")),
+        ("a1 b1 c1 d1 e1 f1", "abcdf", "a1 b1 c1 d1 e1 f1", remove("e1")),
+        ("a1 b1 c1 d1 e1 f1", "abcdf", "a1 b1 c1 d1! e1 f1", remove("d1")),
+        (FIVE, "abc", "a1 b1 c1 d1 e1", remove("d1")),
+        ("a1 b1 c1 e1", "abc", "a1 b1 c1 d1 e1", remove("e1")),
     ] {
         let found = next_change(current, wanted, seen, &Machines::new());
         assert_eq!(found, expected, "{current}, seeing {seen}");
