@@ -1,6 +1,6 @@
 # Cold rows: states as a cache, and an ordered table on the disk
 
-This is a design, with the measurements behind it. None of it is built yet.
+This is a design, with the measurements behind it. Only the files of the ordered table are built, in [a patch](cold-rows.patch), and nothing uses them yet.
 
 ## The problem
 
@@ -139,11 +139,11 @@ The budget is a keeper's own, so it may refuse a call but never void an item.
 
 ## The order of work
 
-Step 0 comes first. A, B and C then go side by side, and each step can land alone. Paths are under `crates/`.
+Step 0 comes first. A, B and C then go side by side, and each step can land alone unless it says otherwise. A and C both change `home.rs`, `merger.rs` and `fetches.rs`, so A1 and A3 should land before C2. Paths are under `crates/`.
 
 | Step | Files | Work |
 | --- | --- | --- |
-| 0 | `proto/src/disk.rs`, `shard/src/rig.rs`, `keeper/src/leader/rig.rs`, and `testing/sim/src/disk/store.rs` | Add `Store::release(ticket)`, `fetch_range` and `range`, each with its first user. The simulator's store gets a cache of a few rows, and counts reads that were not fetched. |
+| 0 | `proto/src/disk.rs`, `shard/src/rig.rs`, `keeper/src/leader/rig.rs`, and `testing/sim/src/disk/store.rs` | Agree on `Store::release(ticket)`, `fetch_range` and `range`, and land each with its first user. The simulator's store gets a cache of a few rows, and counts reads that were not fetched. |
 
 **A. The cache of states**
 
@@ -169,8 +169,8 @@ Step 0 comes first. A, B and C then go side by side, and each step can land alon
 
 | Step | Files | Work |
 | --- | --- | --- |
-| C1 | new `storage/src/store/ordered/{changes,run,cursor}.rs`, `merge.rs`, `run_writer.rs` | Changes in a `BTreeMap`. Runs in key order, on today's `RunFile`, `Output` and frames, with the blocks' first keys packed in one buffer. A cursor that seeks. |
-| C2 | `proto/src/disk.rs`, `home.rs`, `merger.rs`, `scan.rs`, `fetches.rs` | Append `Table::Ordered` to `ALL` and `DIVIDED`. Pad older manifests. It is merged by eights, and whole when it is stale, as the book is. |
+| C1 | `storage/src/store/ordered/` | **In the patch, with its tests:** runs in key order on today's files and frames, and a merged pass from any key. `git apply` it, and land it with C2, without its `allow(dead_code)`. |
+| C2 | `proto/src/disk.rs`, `home.rs`, `merger.rs`, `scan.rs`, `fetches.rs` | Append `Table::Ordered` to `ALL` and `DIVIDED`. Its changes gather in a `BTreeMap`, and `layers.rs` and `saver.rs` take its kind of layer. Pad older manifests. It is merged by eights, and whole when it is stale, as the book is. |
 | C3 | `shard/src/rows/{mod,timers}.rs`, `sends/timers.rs`, `entry/mod.rs`, `reruns.rs`, `lookahead.rs`, `keeper/src/leader/background/timers.rs` | The horizon, which a split copies, and `Load`. |
 | C4 | `shard/src/{lists,selection,sample}.rs`, `sends/fired.rs`, `tables/subtotal.rs`, `deletion/search.rs`, `keeper/src/image.rs`, `cut/src/parts.rs` | Whatever reads timers reads both tables. Lands with C3. |
 | C5 | `storage/src/store/tables.rs`, `shard/src/selection.rs`, `keeper/src/leader/background/names.rs` | Derived names and logged pages. Delete `first_keys` and the cached scans. |
