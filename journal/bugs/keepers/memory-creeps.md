@@ -53,6 +53,9 @@ So this shows what stalls leave behind, and is no steady load. Each cell is the 
 | Of those, the threads' for blocking work | 201 | under 7 |
 | Keepers' threads | 87 | 54 |
 
+The fixed build committed fewer calls than release 0.6 in that run, by 7%, and in a second one, by a third. It had other changes too. So we ran it three times for 79 s beside a build of the same day that lacked the fix.
+It committed 164, 19 and 87 thousand calls, against 148, 17 and 66 for that build, and 216, 15 and 53 for release 0.6. The host's load was over 200, so this shows no cost, but could have missed one.
+
 ## Open
 
 The second cause remains, and was most of the keepers' growth in that run. It is bounded by the work that a keeper admits, and does not grow with the number of calls. [One budget](../../design/cold-rows.md#one-budget) is to bound it by a setting.
