@@ -313,8 +313,8 @@ mod tests {
         builder.with_access_key_id("the-id").with_secret_access_key("the-secret")
     }
 
-    #[tokio::test]
-    async fn a_write_that_conflicts_with_a_failed_one_does_not_count_as_stored() {
+    /// A server whose status and body depend on the head of the request.
+    async fn served_by(answer: fn(&str) -> (&'static str, &'static str)) -> Location {
         use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -324,14 +324,42 @@ mod tests {
                 let (mut socket, mut head) =
                     (BufReader::new(listener.accept().await.unwrap().0), String::new());
                 while socket.read_line(&mut head).await.unwrap() > "\r\n".len() {}
-                let status = if head.starts_with("PUT") { "409 Conflict" } else { "404 Not Found" };
-                let answer =
-                    format!("HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: 0\r\n\r\n");
+                let (status, body) = answer(&head);
+                let length = body.len();
+                let answer = format!(
+                    "HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}"
+                );
                 socket.write_all(answer.as_bytes()).await.unwrap();
             }
         });
         let builder = builder().with_endpoint(endpoint).with_allow_http(true);
-        let location = Location::in_bucket("bucket/ledger", builder).unwrap();
+        Location::in_bucket("bucket/ledger", builder).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_gateways_page_does_not_pass_for_an_archive_with_no_cut() {
+        const PAGE: (&str, &str) = ("200 OK", "<html><body>Back soon</body></html>");
+        const EMPTY: (&str, &str) = ("200 OK", "<ListBucketResult></ListBucketResult>");
+        const MISSING: (&str, &str) = ("404 Not Found", "");
+        let last_number = async |answer| {
+            let (location, id) = (served_by(answer).await, twinrun_proto::TimelineId(7));
+            crate::timeline::Timeline { location, id }.last_number().await
+        };
+        let refusal = last_number(|_| PAGE).await.unwrap_err().to_string();
+        assert!(refusal.contains("cannot tell whether"), "{refusal}");
+        let flapping = last_number(|head| if head.contains("oldest-cut") { MISSING } else { PAGE });
+        let refusal = flapping.await.unwrap_err().to_string();
+        assert!(refusal.ends_with("cuts/000000/000/001"), "{refusal}");
+        let empty = last_number(|head| if head.contains("list-type") { EMPTY } else { MISSING });
+        assert_eq!(empty.await.unwrap(), None);
+    }
+
+    #[tokio::test]
+    async fn a_write_that_conflicts_with_a_failed_one_does_not_count_as_stored() {
+        let location = served_by(|head| {
+            (if head.starts_with("PUT") { "409 Conflict" } else { "404 Not Found" }, "")
+        })
+        .await;
         let refusal = location.put("x", Vec::new(), PutMode::Create).await.unwrap_err();
         assert_eq!(refusal.to_string(), "s3://bucket/ledger/x is not there after its write");
     }

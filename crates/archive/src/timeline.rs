@@ -14,7 +14,7 @@ use twinrun_proto::{Seal, TimelineId, codec};
 
 use crate::Location;
 use crate::layout::{
-    CUT_LEVELS, CUTS, Cut, FAN_OUT, HEARTBEAT, Record, identity_name, record_name,
+    CUT_LEVELS, CUTS, Cut, FAN_OUT, HEARTBEAT, OLDEST_CUT, Record, identity_name, record_name,
 };
 
 const FORMAT: u32 = 1;
@@ -180,7 +180,8 @@ impl Timeline {
             if level == CUT_LEVELS {
                 return Ok(Some(number));
             }
-            let mut names = self.location.list(&folder).await?;
+            let first = number.saturating_mul(FAN_OUT.pow(CUT_LEVELS - level));
+            let mut names = self.list_records(&folder, first).await?;
             names.sort_unstable();
             unvisited.extend(names.iter().filter_map(|name| {
                 let digits = u64::from(name.parse::<u32>().ok()?);
@@ -188,6 +189,27 @@ impl Timeline {
             }));
         }
         Ok(None)
+    }
+
+    /// Lists a folder whose records would begin with the number `first`.
+    ///
+    /// The library takes any page that comes with the status 200, such as a gateway's, for an empty listing.
+    /// So that counts only if the storage also says that the folder's first record is missing.
+    async fn list_records(&self, folder: &str, first: u64) -> anyhow::Result<Vec<String>> {
+        let names = self.location.list(folder).await?;
+        if !names.is_empty() {
+            return Ok(names);
+        }
+        let doubt = || format!("cannot tell whether {} is empty", self.location.show(folder));
+        let oldest = self.find(OLDEST_CUT).await.with_context(doubt)?.unwrap_or(1);
+        let first = record_name(first.max(oldest));
+        if self.location.get(&self.path(&first)).await?.is_none() {
+            return Ok(names);
+        }
+        // It may have been written since.
+        let names = self.location.list(folder).await?;
+        ensure!(!names.is_empty(), "the storage lists nothing, and yet has {}", self.show(&first));
+        Ok(names)
     }
 
     /// If the very last cut is not intact, this is the one before it.
