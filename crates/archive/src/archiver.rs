@@ -27,6 +27,7 @@ use crate::heartbeat::Heartbeat;
 use crate::keeper::Keeper;
 use crate::layout::{Base, BaseId, Chain, Cut, CutExtra, HEARTBEAT, Part, Record, record_name};
 use crate::scrub::Scrub;
+use crate::succession;
 use crate::timeline::{NotIntact, Timeline};
 use crate::{
     Location, cold_start, endings, expiry, fencing, freshness, history, identity, leaving, policy,
@@ -430,6 +431,9 @@ impl Task {
         extras.remove(|it| matches!(it, CutExtra::NewBase(_)));
         self.new_base.iter().for_each(|it| extras.set(CutExtra::NewBase(it.id)));
         let (archiver, beginning) = (self.keeper, client.view().beginning);
+        if previous.is_none() && succession::is_replacement(beginning) {
+            extras.set(CutExtra::BeganAfter(succession::ends_of_others(&self.timeline).await?));
+        }
         Ok(Cut {
             number,
             id: draft.id,

@@ -93,6 +93,8 @@ pub enum CutExtra {
     SetBackAfter(u64),
     /// The base that its archiver has begun, and that no cut names yet.
     NewBase(BaseId),
+    /// The number of each other timeline's last record, when this one added its first cut.
+    BeganAfter(Vec<(TimelineId, u64)>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -165,15 +167,24 @@ impl Cut {
     pub fn set_back_after(&self) -> Option<u64> {
         self.extras.get(|it| match it {
             CutExtra::SetBackAfter(number) => Some(*number),
-            CutExtra::NewBase(_) => None,
+            _ => None,
         })
     }
 
     pub fn new_base(&self) -> Option<BaseId> {
         self.extras.get(|it| match it {
             CutExtra::NewBase(id) => Some(*id),
-            CutExtra::SetBackAfter(_) => None,
+            _ => None,
         })
+    }
+
+    /// Whether that record of another timeline is known to be older than all cuts of this one.
+    pub fn began_after(&self, other: TimelineId, record: u64) -> bool {
+        let end = self.extras.get(|it| match it {
+            CutExtra::BeganAfter(ends) => ends.iter().find(|(id, _)| *id == other),
+            _ => None,
+        });
+        end.is_some_and(|(_, last)| record <= *last)
     }
 
     pub fn part(&self, shard: ShardId) -> Option<&Part> {

@@ -25,6 +25,7 @@
 //! | `fencing` | Stops a timeline for good. |
 //! | `leaving` | Marks an archive that its cluster gives up. |
 //! | `endings` | Remembers when the other timelines ended. |
+//! | `succession` | Tells which of them have carried on the books of a cut. |
 //! | `recovery` | Chooses a cut, and finds what came later. |
 //! | `forgotten` | Finds the effects that disks forgot, when they were rolled back or lost. |
 
@@ -51,6 +52,7 @@ mod policy;
 mod recovery;
 mod replay;
 mod scrub;
+mod succession;
 mod timeline;
 
 pub use self::archiver::{Archiver, Settings};

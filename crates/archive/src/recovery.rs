@@ -10,14 +10,14 @@ use twinrun_client::admin::rfc3339;
 use twinrun_keeper::image::EffectRow;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::limits::MISDATED_BY;
-use twinrun_proto::timeline::{Beginning, RestoreKind};
-use twinrun_proto::{Entity, Name, Timestamp};
+use twinrun_proto::timeline::RestoreKind;
+use twinrun_proto::{Entity, Name, TimelineId, Timestamp};
 
 use crate::fencing::{fence, is_fenced};
 use crate::layout::{Cut, Record};
 use crate::replay::{Deletions, Findings, Reader, Replay, effects_of_damaged_cut};
 use crate::timeline::{Timeline, timeline_named, timelines};
-use crate::{Location, choosing, endings, forgotten, leaving};
+use crate::{Location, choosing, endings, forgotten, leaving, succession};
 
 const END_OF_TIME: &str = "2200-01-01T00:00:00Z";
 const CANNOT_LIST: &str =
@@ -146,7 +146,7 @@ impl Recovery {
                 Err(error) => {
                     let id = timeline.id;
                     let ending = endings::noted(&self.timeline, id).await;
-                    if ending.is_some_and(|last| !self.is_of_successor(&last)) {
+                    if ending.is_some_and(|last| !self.is_successor(id, &last)) {
                         continue;
                     }
                     ensure!(
@@ -163,15 +163,12 @@ impl Recovery {
                 }
             }
         }
-        found.retain(|(_, last)| self.is_of_successor(last));
+        found.retain(|(timeline, last)| self.is_successor(timeline.id, last));
         Ok(found)
     }
 
-    /// A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.
-    fn is_of_successor(&self, last: &Cut) -> bool {
-        matches!(last.beginning, Beginning::Restore { kind: RestoreKind::Replacement, .. })
-            && last.manifest.salt == self.target.manifest.salt
-            && last.time() > self.target.time()
+    fn is_successor(&self, other: TimelineId, last: &Cut) -> bool {
+        succession::is_successor(other, last, self.timeline.id, &self.target)
     }
 
     /// The successors, if all of them are fenced.

@@ -39,7 +39,7 @@ fn a_fast_clock_dates_no_cut_and_no_audit_record_and_erases_nothing() {
     assert_eq!([keys(&feed), keys(&site.run("changes"))], [1, 1]);
 }
 
-fn run_a_day_ahead(site: &Site) {
+pub fn run_a_day_ahead(site: &Site) {
     for nodes in ["keepers", "workers"] {
         site.run(&format!("fault inject {nodes} clock_skew --ms 86400000"));
     }

@@ -8,6 +8,7 @@ use tempfile::TempDir;
 
 use crate::archive::{archived, await_archive, payout, restore, sorted_files, start};
 use crate::callees_effects::{assert_all_unknown, pay_across_a_cut_with_parts};
+use crate::clocks::run_a_day_ahead;
 use crate::site::{Site, eventually};
 
 /// The timelines of one set of books, which share an archive.
@@ -366,4 +367,55 @@ fn the_end_of_a_timeline_says_nothing_of_its_successors_effects() {
     drop(family.start_last());
     family.replace(1, &[]).unwrap();
     assert!(!knows_all(&family, "succeeded"));
+}
+
+/// The first timeline ends a day ahead. The second has true clocks, has paid the rent, and is not fenced.
+/// Also gives the time of its last cut before that.
+fn successor_of_a_cut_that_is_dated_ahead() -> (Family, String) {
+    let (mut family, first) = Family::found();
+    run_a_day_ahead(&first);
+    drop(first);
+    family.replace(0, &[]).unwrap();
+    let second = family.start_last();
+    second.run("service resume *");
+    let before = await_archive(&second);
+    pay(&second, "rent", 1);
+    (family, before)
+}
+
+#[test]
+fn a_cut_that_is_dated_ahead_hides_no_successor() {
+    let (mut family, _) = successor_of_a_cut_that_is_dated_ahead();
+    let refused = family.replace(0, &[]).unwrap_err();
+    assert!(refused.contains(&format!("--timeline {}", family.timelines[1])), "{refused}");
+    family.replace(1, &[]).unwrap();
+    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"]);
+}
+
+#[test]
+fn a_predecessor_that_is_dated_ahead_does_not_pass_for_a_successor() {
+    let (mut family, first) = Family::found();
+    drop(first);
+    family.replace(0, &[]).unwrap();
+    let second = family.start_last();
+    second.run("service resume *");
+    pay(&second, "rent", 1);
+    run_a_day_ahead(&second);
+    drop(second);
+    family.replace(1, &[]).unwrap();
+    drop(family.start_last());
+    assert_eq!(family.replace(2, &[]).unwrap(), [""; 0]);
+}
+
+/// A note does not name the timeline that sent its effect, so only its time tells it from one of the
+/// restored timeline's own.
+#[test]
+#[should_panic(expected = "the payout is hidden")]
+fn known_issue_a_cut_that_is_dated_ahead_hides_no_payout_of_a_deleted_successor() {
+    let (mut family, before) = successor_of_a_cut_that_is_dated_ahead();
+    assert_eq!(family.replace(1, &["--until", &before]).unwrap(), ["rent"]);
+    drop(family.start_last());
+    family.replace(2, &[]).unwrap();
+    fs::remove_dir_all(family.archive.join(&family.timelines[1])).unwrap();
+    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"], "the payout is hidden");
 }
