@@ -117,12 +117,17 @@ fn disks_that_are_rolled_back_serve_nothing_and_do_the_right_ones_no_harm() {
     eventually("it is paid", || site.payouts() == 1);
 }
 
-#[test]
-fn disks_from_before_the_archive_serve_nothing_although_their_logs_have_grown_past_it() {
+fn stopped_before_its_archive() -> (TempDir, PathBuf) {
     let dir = TempDir::new().unwrap();
     let archive = dir.path().join("archive");
     fs::create_dir(&archive).unwrap();
     Site::start(&dir.path().join("old"), |_| {}).fund("a", 100);
+    (dir, archive)
+}
+
+#[test]
+fn disks_from_before_the_archive_serve_nothing_although_their_logs_have_grown_past_it() {
+    let (dir, archive) = stopped_before_its_archive();
     let disks = roll_back_a_withdrawal(dir.path(), &archive);
     let site = Site::start(&disks, |_| {});
     (0..400).for_each(|_| assert_eq!(site.balance("a"), 100));
@@ -182,4 +187,20 @@ fn an_undated_key_does_not_run_again_on_old_disks_whose_archive_is_turned_off() 
 #[should_panic(expected = "it runs again")]
 fn known_issue_a_dated_key_does_not_run_again_on_old_disks_whose_archive_is_turned_off() {
     assert_no_repeat_once_a_lost_archive_is_turned_off(twinrun(&[&"key"]).unwrap().trim());
+}
+
+/// Such disks have no timeline yet. They draw a new one, in whose folder the archive has no cut.
+#[test]
+#[should_panic(expected = "a read gives Ok")]
+fn known_issue_restored_disks_that_are_rolled_back_to_before_their_first_start_serve_nothing() {
+    let (dir, archive) = stopped_with_funds();
+    let (disks, snapshot) = (dir.path().join("new"), dir.path().join("snapshot"));
+    restore(&archive, &disks, &["--replaces"]).unwrap();
+    overwrite_disks(&disks, &snapshot);
+    let site = Site::start(&disks, archived(&archive, "24h"));
+    site.invoke("account/a withdraw", "all", json!({"amount": 100}));
+    await_archive(&site);
+    drop(site);
+    overwrite_disks(&snapshot, &disks);
+    assert_serves_nothing(&Site::start(&disks, archived(&archive, "24h")));
 }
