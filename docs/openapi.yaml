@@ -552,6 +552,9 @@ paths:
                   ^undated_keys_in_doubt$:
                     const: true
                     description: After a restore or a forced recovery, a new undated key gets 503 until `refuse_undated_keys` is set to false
+                  ^warning$:
+                    type: string
+                    description: This request has turned the archive off, and no keeper could mark it as given up
                 properties: &retentionSettings
                   keep_keys_s:
                     type: integer

@@ -24,7 +24,7 @@ pub async fn find_or_begin(keeper: &Keeper) -> anyhow::Result<u32> {
         let id = keeper.client.draw() as u32;
         keeper.timeline.create(&identity_name(id), &()).await?;
         let edit = RetentionEdit { archive_id: Some(id), ..RetentionEdit::default() };
-        logged = admin.as_of(policies.revision).set_retention(edit).await?.archive_id;
+        logged = admin.as_of(policies.revision).set_retention(edit).await?.policy.archive_id;
     }
     logged.context("the archive is turned off")
 }

@@ -68,13 +68,12 @@ impl Places {
         _ = node.archive_marker().set(Box::new(move || {
             let marking = runtime.spawn(self.clone().mark(timeline));
             Box::pin(async move {
-                if let Err(error) = marking.await.unwrap_or_else(|stopped| Err(stopped.into())) {
-                    tracing::warn!(
-                        error = format!("{error:#}"),
-                        "cannot mark the archive as given up"
-                    );
-                }
-                AdminAnswer::Done
+                let Err(error) = marking.await.unwrap_or_else(|stopped| Err(stopped.into())) else {
+                    return AdminAnswer::Done;
+                };
+                let error = format!("{error:#}");
+                tracing::warn!(error, "cannot mark the archive as given up");
+                AdminAnswer::Refused(error)
             })
         }));
     }

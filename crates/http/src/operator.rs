@@ -126,10 +126,7 @@ pub(crate) async fn run(
             json!({"paused": admin.directory_view().await?.paused_handlers})
         }
         Command::Retention => json!(admin.retention_report().await?),
-        Command::SetRetention => {
-            admin.set_retention(request.json()?).await?;
-            json!(admin.retention_report().await?)
-        }
+        Command::SetRetention => json!(admin.set_retention(request.json()?).await?),
         Command::Revision => json!({"revision": admin.current_policies().await?.revision}),
         Command::Services => json!({"services": policies(&*admin.directory_view().await?)}),
         Command::SetService(name) => {

@@ -13,14 +13,19 @@ use crate::{Error, Patience};
 
 /// A keeper whose archive is silent says so within this time.
 const MARK_PATIENCE: Patience = Patience::yielding(Duration::from_secs(10));
+const UNMARKED: &str = "no keeper could mark the archive as given up, and their logs say why. If it \
+    still exists, never start disks from before now, as they would repeat the effects since";
 
-#[derive(Clone, Copy, Debug, serde::Serialize)]
+#[derive(Clone, Debug, serde::Serialize)]
 pub struct RetentionReport {
     #[serde(flatten)]
     pub policy: Retention,
     /// A restore or a forced recovery may have lost their calls, and no operator has accepted them since.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub undated_keys_in_doubt: bool,
+    /// What the operator must know about the edit that led to this policy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub warning: Option<&'static str>,
 }
 
 impl Admin {
@@ -29,6 +34,7 @@ impl Admin {
         Ok(RetentionReport {
             policy: view.retention,
             undated_keys_in_doubt: view.doubts_undated_keys(),
+            warning: None,
         })
     }
 
@@ -37,24 +43,25 @@ impl Admin {
     }
 
     /// Returns the resulting policy once every shard has logged it. Before an edit turns the archive off,
-    /// the keepers that can reach it mark it as given up.
-    pub async fn set_retention(&self, edit: RetentionEdit) -> Result<Retention, Error> {
+    /// the keepers that can reach it mark it as given up. It goes ahead even if none can, as the archive may
+    /// be lost for good.
+    pub async fn set_retention(&self, edit: RetentionEdit) -> Result<RetentionReport, Error> {
         edit.applied_to(Retention::default()).map_err(Error::bad_request)?;
-        if edit.archive == Some(false) && self.retention().await?.archive {
-            self.mark_archive().await;
-        }
+        let gives_up_archive = edit.archive == Some(false) && self.retention().await?.archive;
+        let warning = (gives_up_archive && !self.mark_archive().await).then_some(UNMARKED);
         self.change(Change::EditRetention(edit)).await?;
-        self.retention().await
+        Ok(RetentionReport { warning, ..self.retention_report().await? })
     }
 
-    /// A keeper that fails logs why.
-    async fn mark_archive(&self) {
+    /// Whether any keeper has done so. One that fails logs why.
+    async fn mark_archive(&self) -> bool {
         let admin = Self { client: self.client.with_patience(MARK_PATIENCE), ..self.clone() };
         let ask = |keeper| {
             admin.ask(Destination::Keeper(keeper), AdminAsk::Node(keeper, NodeAsk::MarkArchive))
         };
         let view = self.client.view();
-        join_all(view.with_role(Role::Keeper).map(|(keeper, _)| ask(keeper))).await;
+        let answers = join_all(view.with_role(Role::Keeper).map(|(keeper, _)| ask(keeper))).await;
+        answers.iter().any(Result::is_ok)
     }
 
     /// Returns once every shard has logged that its effects wait for the archive. It makes no change if

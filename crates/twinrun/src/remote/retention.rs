@@ -50,16 +50,19 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
         keep_archive_s: args.keep_archive,
         archive_id: None,
     };
-    if edit != RetentionEdit::default() {
-        client.admin().set_retention(edit).await?;
-    }
+    let report = match edit == RetentionEdit::default() {
+        true => client.admin().retention_report().await?,
+        false => client.admin().set_retention(edit).await?,
+    };
     if args.no_archive {
         remark(
             "Giving up an archive pauses every service, withdraws its declaration of deduplication, \
              and puts undated keys in doubt: see `twinrun status`.",
         );
     }
-    let report = client.admin().retention_report().await?;
+    if let Some(warning) = report.warning {
+        remark(&format!("warning: {warning}"));
+    }
     let retention = report.policy;
     output.show(&report, || {
         let time = in_largest_unit(retention.keep_keys_s);

@@ -187,3 +187,17 @@ fn an_archive_that_was_given_up_while_out_of_reach_lets_no_open_work_pay_again()
         assert_eq!(report.unwrap()["knows_all_later_effects"], false);
     }
 }
+
+#[test]
+fn the_order_warns_only_if_no_keeper_could_mark_the_archive() {
+    for is_in_reach in [true, false] {
+        let (dir, archive, _) = stopped_with_funds();
+        if !is_in_reach {
+            fs::rename(&archive, dir.path().join("away")).unwrap();
+        }
+        let site = Site::start(&dir.path().join("old"), |_| {});
+        let report = site.run("retention --no-archive --json");
+        assert_eq!(report.contains("no keeper could mark the archive"), !is_in_reach, "{report}");
+        assert_eq!(report.parse::<serde_json::Value>().unwrap()["archive"], false);
+    }
+}
