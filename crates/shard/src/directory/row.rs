@@ -29,6 +29,8 @@ impl ViewRow {
         let stored = self.view(cx)?;
         let has_recovered =
             is_current && recoveries != stored.as_ref().map_or(0, |stored| stored.added.recoveries);
+        let begins_restore =
+            stored.is_none() && beginning.is_backup() && version >= Version::ONE_HOLD;
         // Only after lost commits can a keeper have a true view that is newer than the directory's.
         // Shards have acted on that one, and going back could forget a split, and a shard with it.
         stored.take_if(|stored| stored.version < leaders.version && (has_recovered || !is_current));
@@ -39,6 +41,10 @@ impl ViewRow {
             view.version = multiple.saturating_mul(VERSIONS_PER_RECOVERY);
             view.protocol = view.protocol.max(version);
             view.added.recoveries = recoveries;
+            super::orders::note_recovery(&mut view.added.revisions, at);
+        } else if begins_restore {
+            // An order that was meant for the old cluster must not end this one's hold.
+            view.version += 1;
             super::orders::note_recovery(&mut view.added.revisions, at);
         }
         // A view that the release stored names no history.

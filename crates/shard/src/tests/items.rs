@@ -5,13 +5,15 @@ use std::time::Duration;
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::evidence::{Disagreement, Testimony};
 use twinrun_proto::incident::{Harm, Incident};
+use twinrun_proto::order::{Order, ServiceEdit};
 use twinrun_proto::outcome::{Commit, Ending, Execution, Outgoing};
 use twinrun_proto::proof::{End, Statement};
 use twinrun_proto::request::{Record, Subject};
 use twinrun_proto::time::WitnessedTime;
+use twinrun_proto::timeline::{Beginning, RestoreKind};
 use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, Node, Role, Shape, View};
-use twinrun_proto::{MachineId, Seal, ShardId, Timestamp};
+use twinrun_proto::{MachineId, Seal, Sealed, ShardId, Timestamp};
 
 use crate::entry::{Attestors, Item, Turn};
 use crate::rig::{self, Rig, SHAPE, account, request};
@@ -274,6 +276,31 @@ fn the_directory_counts_each_change_and_takes_a_keepers_view_only_after_a_recove
         rig.term = recoveries * TERMS_PER_RECOVERY;
         assert_eq!(summary(&rig.apply(vec![publish(offered)])), format!("view {expected}"));
     }
+}
+
+#[test]
+fn a_restored_directory_refuses_every_order_from_before_its_first_entry() {
+    let mut rig = Rig::of(ShardId::DIRECTORY, SHAPE);
+    rig.version = Version::ONE_HOLD;
+    let mut view = View::founding(SHAPE, vec![Node::named("k", Role::Keeper)]);
+    view.beginning = Beginning::of_restore(Seal(1), RestoreKind::Replacement, None, false);
+    view.pause_all_services();
+    let publish = || Item::Publish(Box::new(view.clone()), Statement::seal(&view));
+    let resume = |rig: &mut Rig, issued_at| {
+        let change = Change::EditService("bank".into(), ServiceEdit::pause(false));
+        let order = Sealed::new(Order { change, history: view.history, issued_at });
+        summary(&rig.apply(vec![Item::Change(Box::new(Change::Order(Box::new(order))))]))
+    };
+    let restored_at = rig.now.0;
+    assert_eq!(summary(&rig.apply(vec![publish()])), "view 1");
+    let late = resume(&mut rig, restored_at - 1);
+    assert!(late.contains("recovered since"), "{late}");
+
+    // A later leader's first entry refuses nothing.
+    rig.now = rig.now + HOUR;
+    assert_eq!(summary(&rig.apply(vec![publish()])), "view 1");
+    let timely = resume(&mut rig, restored_at);
+    assert!(timely.ends_with("view 2"), "{timely}");
 }
 
 #[test]
