@@ -1,11 +1,11 @@
 //! Logs the operators' policies in a shard, so that each later leader of it has them.
 
-use twinrun_proto::Sealed;
 use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::order::Policies;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::{OTHER_SERVICES, ServicePolicy};
+use twinrun_proto::{Name, Sealed};
 
 use crate::context::Context;
 use crate::lost_keys;
@@ -40,6 +40,24 @@ pub fn log(cx: &mut Context, sealed: Sealed<Policies>) -> Result<AdminAnswer, Da
     let window = KeyWindow { keep_s: merged.retention.keep_keys_s, ..cx.tables.key_window()? };
     cx.tables.set_key_window(window)?;
     Ok(AdminAnswer::PoliciesLogged { revision, shards: cx.layout().routes.count() })
+}
+
+/// Whether a new effect of this service may repeat one that the restored books still lack.
+pub fn awaits_books(cx: &mut Context, service: &Name) -> Result<bool, Damaged> {
+    let Some(unbooked) = cx.tables.get(&UnbookedKey)? else { return Ok(false) };
+    if cx.entry.version < Version::ONE_HOLD {
+        return Ok(unbooked.contains(service));
+    }
+    if unbooked.iter().any(|name| name == OTHER_SERVICES || name == service) {
+        return Ok(true);
+    }
+    // Release 0.6 let a service be resumed before those that it named, and such a one pays on.
+    let Some(Policies { services, .. }) = cx.tables.get(&PoliciesKey)? else { return Ok(true) };
+    let unlisted = ServicePolicy::of_unlisted(&services);
+    let is_held = |name: &Name| services.get(name).unwrap_or(&unlisted).paused_by_restore;
+    // Until the first order the logged policies are the old cluster's, which show no resumption.
+    let are_since_restore = unbooked.iter().all(is_held);
+    Ok(is_held(service) || !are_since_restore)
 }
 
 /// The first resumption of any service shows that every conflict of the restore is closed. Up to release

@@ -16,6 +16,7 @@ use twinrun_proto::{Name, Seal};
 
 use super::{EffectRow, Effects, Row, Stage};
 use crate::output::Note;
+use crate::policies;
 use crate::rows::{EffectExtra, IssuedEffect, Kind, LaterEffects, LaterEffectsKey, UnbookedKey};
 
 impl Effects<'_, '_> {
@@ -44,9 +45,7 @@ impl Effects<'_, '_> {
         if self.vacate(new.key)? {
             why.get_or_insert("it is not sent, as the replaced cluster used its key".into());
         }
-        let covers_all = self.cx.entry.version >= Version::ONE_HOLD;
-        let unbooked = self.cx.tables.get(&UnbookedKey)?;
-        if unbooked.is_some_and(|it| covers_all || it.contains(&new.effect.service)) {
+        if policies::awaits_books(self.cx, &new.effect.service)? {
             why.get_or_insert(
                 "it is not sent, as it may repeat an effect that the restored books lacked".into(),
             );

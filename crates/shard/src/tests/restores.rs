@@ -131,6 +131,19 @@ fn no_service_is_sent_an_effect_that_was_issued_while_the_books_lacked_one() {
 }
 
 #[test]
+fn a_service_that_release_0_6_has_resumed_pays_on_after_the_upgrade() {
+    let (mut rig, bank) = (start(true), payout().service);
+    // These are the old cluster's policies, which the backup holds.
+    log_resumed(&mut rig, &[OTHER_SERVICES, "cards", &bank]);
+    rig.apply(vec![later(AfterCut::Service("cards".into()))]);
+    rig.version = Version::ONE_HOLD;
+    let [held] = pay(&mut rig, &call("held"), ["rent"]);
+    log_resumed(&mut rig, &[OTHER_SERVICES, &bank]);
+    let [resumed] = pay(&mut rig, &call("resumed"), ["rent"]);
+    assert_eq!(states(&mut rig, [held, resumed]), [Unknown, Pending]);
+}
+
+#[test]
 fn another_payout_of_the_same_call_does_not_let_the_repeat_through() {
     let (mut rig, rent) = lacking_the_rent();
     rig.apply(vec![close(rent, true)]);
