@@ -7,7 +7,7 @@ use std::path::Path;
 use tempfile::TempDir;
 use twinrun_archive::{Later, Recovery};
 use twinrun_backup::Backup;
-use twinrun_client::admin::parse_rfc3339;
+use twinrun_client::admin::{parse_rfc3339, rfc3339, wall_clock};
 
 use crate::archive::{await_archive, restore, start};
 use crate::calls::keep_giving_with;
@@ -68,9 +68,13 @@ fn a_callees_effect_that_an_archives_cut_has_is_unknown_and_is_not_listed_as_lat
     let (backup, new) = (dir.path().join("backup"), dir.path().join("new"));
     await_archive(&site);
     let until = pay_across_a_cut_with_parts(&site, &archive, &backup);
+    let ended = rfc3339(wall_clock());
     drop(site);
 
-    let report = restore(&archive, &new, &["--replaces", "--until", &until]).unwrap().to_string();
+    let flags = ["--replaces", "--until", &until, "--ended", &ended];
+    let report = restore(&archive, &new, &flags).unwrap();
+    assert_eq!(report["knows_all_later_effects"], true);
+    let report = report.to_string();
     for effect in Export::of(&backup).all("effect") {
         assert!(!report.contains(effect["key"].as_str().unwrap()), "the books have {effect}");
     }

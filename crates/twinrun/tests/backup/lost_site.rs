@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::task::JoinSet;
-use twinrun_client::admin::{parse_rfc3339, wall_clock};
+use twinrun_client::admin::{parse_rfc3339, rfc3339, wall_clock};
 use twinrun_client::{Entity, Error, Invocation, Patience};
 
 use crate::archive::{archived, await_archive, in_s3, restore};
@@ -74,7 +74,10 @@ fn lose_site(archive: &Path) {
     }
     drop((transfers, calls, storm));
 
-    let report = restore(archive, &dir.path().join("new"), &["--replaces"]).unwrap();
+    let ended = rfc3339(lost_at);
+    let flags = ["--replaces", "--ended", &ended];
+    let report = restore(archive, &dir.path().join("new"), &flags).unwrap();
+    assert_eq!(report["knows_all_later_effects"], true);
     println!("{:?} were lost", lost_at - parse_rfc3339(report["taken"].as_str().unwrap()).unwrap());
     let new = Site::start(&dir.path().join("new"), |_| {});
     let paid_before = old.payout_references();
@@ -98,7 +101,8 @@ fn lose_site(archive: &Path) {
 
     for (nth, time) in times.iter().enumerate().take(3) {
         let earlier = dir.path().join(nth.to_string());
-        let report = restore(archive, &earlier, &["--replaces", "--until", time]).unwrap();
+        let report =
+            restore(archive, &earlier, &[&flags[..], &["--until", time]].concat()).unwrap();
         assert_eq!(report["taken"], **time);
         audit(&Site::start(&earlier, |_| {}), &report, &paid_before);
     }

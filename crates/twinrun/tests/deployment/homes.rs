@@ -132,6 +132,13 @@ fn a_disk_whose_home_is_damaged_is_admitted_like_a_copy() {
     restart_keepers(&mut cluster);
     cluster.wait_until_ready().unwrap();
     deposit_everywhere(&http, "after", 2);
+
+    // Beside running peers, it needs no operator.
+    cluster.kill("keeper-2").unwrap();
+    damage_home(&cluster, "keeper-2");
+    cluster.restart("keeper-2").unwrap();
+    cluster.wait_until_ready().unwrap();
+    deposit_everywhere(&Http::of(cluster.manifest(), "keeper-2"), "admitted", 3);
 }
 
 #[test]
