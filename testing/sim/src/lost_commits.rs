@@ -78,7 +78,7 @@ impl Cluster {
         let kinds = std::mem::replace(&mut self.plan.kinds, vec![Kind::Transfer]);
         let features = self.plan.features.clone();
         self.plan.features.retain(|it| *it == Feature::Purses);
-        (self.record.purses.may_be_torn, self.record.has_lost_commits) = (true, true);
+        self.record.purses.may_be_torn = true;
         let exposure = self.lose_two_disks();
         self.load(20, Duration::ZERO, 3 * SECOND);
         self.run_for(SECOND);
@@ -101,6 +101,7 @@ impl Cluster {
         self.abandon_purses()?;
         self.resolve_parked_sends()?;
         let lost_calls = self.lost_calls()?;
+        self.record.note_lost_calls(|call| lost_calls.iter().any(|line| names(line, call)));
         let halves = self.strike_out_losses(&exposure, &lost_calls)?;
         self.discard_lost_calls()?;
         self.discard_lost_sends(&exposure, halves)?;

@@ -64,8 +64,8 @@ pub(crate) struct Record {
     /// may say that a cancelled one has expired. The audit holds such a key to never having run.
     pub may_doubt_keys: bool,
     pub cancelled: BTreeSet<Name>,
-    /// A listed key then expires too. The audit holds the surviving books to having no commit of it.
-    pub has_lost_commits: bool,
+    /// The keys of lost calls expire too. The audit holds the surviving books to having no commit of them.
+    listed_as_lost: BTreeSet<Name>,
     /// The first thing that was wrong on its face.
     pub failure: Option<Failure>,
 }
@@ -73,6 +73,16 @@ pub(crate) struct Record {
 impl Record {
     pub fn fail(&mut self, check: &str, detail: String) {
         self.failure.get_or_insert(Failure::new(check, detail));
+    }
+
+    /// Clients may have been told that these keys have expired before the operator has read the list.
+    pub fn note_lost_calls(&mut self, is_listed: impl Fn(&Call) -> bool) {
+        for call in self.history.calls.iter_mut().filter(|call| is_listed(call)) {
+            self.listed_as_lost.insert(call.key.clone());
+            if call.answer == Noted::Expired {
+                call.answer = Noted::Cancelled;
+            }
+        }
     }
 
     pub fn note(&mut self, now: Moment, Finished { purpose, sent, result }: Finished) {
@@ -85,8 +95,8 @@ impl Record {
         }
         match (purpose, result) {
             (Purpose::Ledger { account, key, operation }, result) => {
-                let is_ended =
-                    self.has_lost_commits || (self.may_doubt_keys && self.cancelled.contains(&key));
+                let is_ended = self.listed_as_lost.contains(&key)
+                    || (self.may_doubt_keys && self.cancelled.contains(&key));
                 let answer = match self.interpret(result) {
                     Noted::Expired if is_ended => Noted::Cancelled,
                     answer => answer,

@@ -9,9 +9,10 @@ use twinrun_client::{Answer, Question};
 use twinrun_handler::State;
 use twinrun_proto::admin::{ParkedSend, SendAction};
 use twinrun_proto::commits::Cause;
+use twinrun_proto::proof::End;
 
 use super::handlers::{Line, Purse};
-use super::{Purses, purse};
+use super::{Order, Purses, purse};
 use crate::audit::{TIME_TO_FINISH, unfinished};
 use crate::workload::PATIENT;
 use crate::{Cluster, Failure};
@@ -50,8 +51,7 @@ impl Cluster {
     fn check_torn_orders(&mut self) -> Result<(), Failure> {
         let parked = self.parked_sends().ok_or_else(|| unfinished((), "a list is not answered"))?;
         let mut listed = BTreeMap::<usize, Vec<String>>::new();
-        self.check_lost_orders(&parked)?;
-        for ParkedSend { send, reason, .. } in parked {
+        for ParkedSend { send, reason, .. } in parked.clone() {
             let cause = send.filter(|it| it.handler == "(half done)").and_then(|it| it.cause);
             if let Some(order) =
                 cause.and_then(|it| Cause::parse(&it, "").idempotency_key.parse().ok())
@@ -70,6 +70,7 @@ impl Cluster {
                 kept.entry(line.order).or_default().push(line);
             }
         }
+        self.check_lost_orders(&parked, &kept)?;
         for (order, lines) in kept {
             let mut missing_callees = BTreeMap::<_, isize>::new();
             for line in &lines {
@@ -99,14 +100,28 @@ impl Cluster {
         Ok(())
     }
 
-    /// An order's key is ended as lost only if a line names it, or if it was cancelled while in doubt.
-    fn check_lost_orders(&self, parked: &[ParkedSend]) -> Result<(), Failure> {
+    /// An order's key is ended as lost only if a line names it, or if it was cancelled while in doubt and
+    /// the books have no part of it.
+    fn check_lost_orders(
+        &self,
+        parked: &[ParkedSend],
+        kept: &BTreeMap<usize, Vec<Line>>,
+    ) -> Result<(), Failure> {
         let lines = parked.iter().flat_map(|it| &it.send).filter(|it| it.handler.starts_with('('));
         let causes = lines.filter_map(|it| it.cause.as_deref());
         let listed = BTreeSet::from_iter(causes.map(|it| Cause::parse(it, "").idempotency_key));
-        let mut orders =
-            self.record.purses.orders.iter().filter(|it| it.is_lost && !it.is_cancelled);
-        match orders.find(|it| !listed.contains(&*it.leg.order.to_string())) {
+        let mut unlisted = self
+            .record
+            .purses
+            .orders
+            .iter()
+            .filter(|it| !listed.contains(&*it.leg.order.to_string()));
+        let needs_line = |order: &&Order| {
+            let has_no_outcome = order.is_lost || matches!(order.end, Some((_, End::Cancelled)));
+            (order.is_lost && !order.is_cancelled)
+                || (has_no_outcome && kept.contains_key(&order.leg.order))
+        };
+        match unlisted.find(needs_line) {
             Some(order) => {
                 Err(Failure::new("Replies", format!("no line names the lost {order:?}")))
             }

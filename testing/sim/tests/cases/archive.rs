@@ -119,8 +119,8 @@ fn a_pause_stops_a_payout_that_is_claimed_already() -> Result<(), Failure> {
     })
 }
 
-#[test]
-fn the_wait_for_a_cut_does_not_count_against_the_limits() -> Result<(), Failure> {
+/// Pays a burst with one effect in flight at a time.
+fn burst(meanwhile: impl Fn(&mut Cluster)) -> Result<(), Failure> {
     script(|cluster| {
         cluster.set_bank_policy(ServicePolicy { max_in_flight: Some(1), ..Default::default() });
         cluster.run_for(2 * SECOND);
@@ -128,10 +128,28 @@ fn the_wait_for_a_cut_does_not_count_against_the_limits() -> Result<(), Failure>
             cluster.invoke("ann", Operation::Payout { destination: "iban".into(), amount: 1 });
         }
         let cuts_before = count(cluster, "archive: a cut is stored");
+        meanwhile(cluster);
         assert!(cluster.run_until(10 * SECOND, |it| it.bank_requests() == 100));
         // At one for each cut, they would take 100. There are about 50 in 20 s.
         let cuts = count(cluster, "archive: a cut is stored") - cuts_before;
         assert!(cuts <= 40, "{cuts} cuts");
+    })
+}
+
+#[test]
+fn the_wait_for_a_cut_does_not_count_against_the_limits() -> Result<(), Failure> {
+    burst(|_| {})
+}
+
+#[test]
+fn claims_that_wait_through_a_long_stall_do_not_then_leave_at_one_for_each_cut()
+-> Result<(), Failure> {
+    burst(|cluster| {
+        assert!(cluster.run_until(10 * SECOND, |it| it.bank_requests() > 0));
+        cluster.set_archive_down(true);
+        cluster.run_for(25 * SECOND);
+        assert!(cluster.bank_requests() < 50, "most must wait through the stall");
+        cluster.set_archive_down(false);
     })
 }
 
