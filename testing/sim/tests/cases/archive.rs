@@ -62,6 +62,7 @@ fn a_keeper_with_an_archiver_holds_claims_before_the_policy_is_logged() -> Resul
     script(|cluster| {
         cluster.set_archive_down(true);
         cluster.log_archive_policy(false);
+        cluster.accept_undated_keys();
         cluster.resume_after_hold();
         cluster.run_for(SECOND);
         pay(cluster);
