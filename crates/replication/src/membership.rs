@@ -102,7 +102,10 @@ impl Membership {
         let heard = replicas.iter().filter(|it| !self.is_fenced(it.disk));
         let are_listed = heard.filter_map(|it| Some(self.seat_of(it.node)?.disk == it.disk));
         let (all, listed) = (are_listed.clone().count(), are_listed.filter(|it| *it).count());
-        self.is_founded() && all.min(listed + 1) >= self.quorum().cold()
+        // Only release 0.6 stored so few voters, and its commits may be on two disks of five.
+        let needs_all = self.voters().next().is_some() && !self.can_commit();
+        let needed = if needs_all { self.quorum().seats() } else { self.quorum().cold() };
+        self.is_founded() && all.min(listed + 1) >= needed
     }
 
     /// False at the start of a term that no majority elected, until seats are filled.
