@@ -37,15 +37,19 @@ A replica whose pledge has outlived its leader takes a new incarnation at its ne
   elected a leader and gave an old balance. The old steps had prevented that by accident, as both other voters held the nomination. A new disk is now listed as a standby first.
 - **Every step waits, and none leaves too few voters.** The design let Vacate go at once. That helps nobody, as it only takes quorums away, and the lineage takes any voter for a sign that an election is permanent.
 - **A leaver goes only once all that stay have synced the step before.** Otherwise a keeper that had just died still looked well, and the shard ended with two voters. Undo used to mend that.
+  A voter that answers but is not level is not awaited. It was at first, and an independent reviewer (a model) saw that four seats then lasted for its whole lag, with no bound.
+  To hold back `Add` until it is level would have let it block a drain, or needed another threshold.
 
 ## What three replicas gain and lose
 
 - A move never has fewer than three voters, and a slow voter no longer has to step aside for it.
 - Two quick restarts beside a rehearsal's disk stopped a scripted shard at a gap of 200 ms. None of 58 gaps does now. We did not find out why, so the stop may only be rarer.
-- For about one sync in a move, the shard has four seats, and stops if any two keepers fail. Before, it bore the loss of the leaver and the newcomer together, and so of their machine in a move within one.
+- In a move the shard has four seats, and stops if any two keepers fail. With three zones the leaver and the newcomer share one, so the loss of one zone stops it, as does that of one machine in a move within it. The old steps bore both.
+  By the rules, four seats last for about one sync, or for the second after which a slow voter no longer counts as level. They last longer while two of the three that stay are not level. None of this was timed. A `known_issue_` test of the model shows the stop.
 - Without Undo, a shard waits for a voter that dies up to 150 ms before an absent one is vacated, even if the absent one returns. It always did if the death came just after.
 - A cold start stops if its third supporter dies within one sync and a round trip of its vote. It always did if that one died before voting.
-- Release 0.6 could leave two voters beside three standbys, for 0.3 s after a founding or a recovery with five holders. The new cold quorum is too small for that membership, so no shard may be moving at the upgrade.
+- Release 0.6 could leave two voters beside three standbys, for 0.3 s after a founding or a recovery with five holders. Its commits may be on two disks, so a membership that has voters, but too few to commit, needs every seat for a cold election.
+  That does not help if the other three hold only the entry before, with five standbys, which looks like any cold start of five. So no shard may be moving at the upgrade.
 
 ## What was checked
 
@@ -63,7 +67,7 @@ Forced recovery and splits with five seats have only scripts in the simulator.
 ## Five replicas
 
 The directory's own number of replicas is the cluster's setting, so the view needs no field. `Change::Resize` gives one shard two more or two fewer, and the balancer makes every shard follow the directory.
-A zone counts for no more replicas than the shard can lose, which deals five as 2, 2 and 1, and three as before. No command or page offers five yet. These parts are missing:
+A zone counts for no more replicas than the shard can lose, which deals five as 2, 2 and 1, and three as before. No command or page offers five yet, and a keeper refuses `Resize` from every client. That lock is in the server's permissions, which the simulator does not use. A switch in the directory would have had to be the same on every replica. These parts are missing:
 
 - **Followers do not repeat the count of votes.** They check only that there is one, which is a majority of three. A candidate that miscounts could lead five with two.
 - **Founding and restoring** give three replicas, and nothing grows them afterwards. A forced recovery of the directory may take the setting back.

@@ -105,11 +105,13 @@ impl Survey<'_> {
         let (seats, wanted) = (self.current.quorum().seats(), self.placement.replicas.len());
         let has_surplus = seats > wanted;
         // A seat that is about to be filled or to fail decides which step is right. So a leaver goes
-        // only once all that stay have synced the step before.
+        // only once all that stay have synced the step before. One that answers but lags is not
+        // awaited, as four seats stop if the zone of the leaver and the newcomer is lost.
         let is_undecided = |seat: ReplicaId| {
-            let is_sound = self.current.is_voter(seat)
-                && self.is(seat, |it| it.is_responsive)
-                && (self.holding.contains(&seat) || !has_surplus);
+            let is_awaited =
+                has_surplus && !self.holding.contains(&seat) && self.is(seat, |it| it.is_level);
+            let is_sound =
+                self.current.is_voter(seat) && self.is(seat, |it| it.is_responsive) && !is_awaited;
             self.is_wanted(seat.node) && !is_sound && !self.is_failing(seat)
         };
         if self.current.electors().any(is_undecided) {

@@ -80,6 +80,25 @@ fn three_seats_follow_the_placement_and_who_is_there() {
     }
 }
 
+/// Four seats stop with the zone of the leaver and the newcomer, so they must not last.
+#[test]
+fn a_leaver_does_not_wait_for_a_voter_that_answers_but_lags() {
+    for (seen, expected) in
+        [("a1 b1- c1 d1", remove("c1")), ("a1 b1 c1 d1", None), ("a1 b1? c1 d1", None)]
+    {
+        let survey = Survey {
+            me: replica("a1"),
+            current: &membership("a1 b1 c1 d1"),
+            placement: &Placement::new(b"abd".map(|letter| NodeId(letter.into()))),
+            machines: &Machines::new(),
+            replica_states: &replica_states(seen),
+            age: Duration::ZERO,
+            holding: &replicas("a1 c1 d1"),
+        };
+        assert_eq!(survey.next_change(), expected, "seeing {seen}");
+    }
+}
+
 #[test]
 fn five_seats_bear_one_absent_keeper_and_go_down_to_three_for_two() {
     const FIVE: &str = "a1 b1 c1 d1 e1";
