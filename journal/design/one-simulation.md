@@ -35,3 +35,17 @@ as a later one is [work that no mark can cover](../bugs/recovery/later-work-pays
 One rule was wrong at first. It said that a key whose commit is lost never commits again, and it failed about one seed in ten. The cut had those calls under way:
 suspended on an inline effect, delegated to another entity, or unproven in the survivor's log. Each is completed once in the books that remain, and its effects
 are not sent. The rule now says only that such a key never passes for one that has not run.
+
+A second rule was too strict as well. A recovery keeps whatever a cut-off leader had logged, so a key that the next leader cancelled can commit, and one that it committed can be declined.
+The survivor cannot know which of those entries were ever proven. The judge allows that only for a run that began before the loss.
+
+## What it found
+
+On the code before undated keys were doubted after a loss, six seeds of each disaster were run. Each of the six showed a double payout or a false answer.
+Before shards checked the archive at a cold start, 3 of 8 rollbacks gave a false answer about a committed key. Three faults of the product were new, and each has a test that is expected to fail:
+
+| Fault | Harm |
+| --- | --- |
+| A delegated call whose host has lost it ends as `handler_failed` | Only the message says that it may have committed |
+| A child that gets the number of a forgotten one repeats its claims' tokens | Payouts that were never sent become `unknown` |
+| A restored spare doubts the work that a split later gives it | The same |

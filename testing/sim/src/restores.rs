@@ -133,12 +133,11 @@ impl Cluster {
         info!(is_splitting = view.split().is_some(), "fault: restore");
         let keepers = self.keepers();
         let mut images = vec![Image::default(); keepers.len()];
-        self.outside.doubted.extend(backup.decided_effects().map(|effect| effect.key));
+        let mut effects = Vec::from_iter(backup.decided_effects());
         for shard in backup.shards() {
             let (head, rows) = backup.head_and_rows(shard).expect("it is verified");
-            self.outside.inherited.note(&rows);
-            self.outside.doubted.extend(rows.iter().filter_map(|row| match Content::of(row) {
-                Ok(Content::Effect(effect)) => Some(effect.key),
+            effects.extend(rows.iter().filter_map(|row| match Content::of(row) {
+                Ok(Content::Effect(effect)) => Some(*effect),
                 _ => None,
             }));
             let log = backup.first_log(shard, &head, RestoreKind::Replacement);
@@ -147,6 +146,10 @@ impl Cluster {
                     image.fill(shard, head.encode(), &rows, log.clone());
                 }
             }
+        }
+        for effect in &effects {
+            self.outside.doubted.insert(effect.key);
+            self.outside.inherited.note(effect);
         }
         // No real link would let a process of the old history reach the new one.
         self.stop_twin();

@@ -96,6 +96,12 @@ pub fn coin_in(reference: &str) -> Option<usize> {
     reference.strip_prefix("coin ")?.parse().ok()
 }
 
+/// The coin of a payout or of a refusal.
+pub fn coin_behind(reference: &str) -> Option<usize> {
+    coin_in(reference)
+        .or_else(|| reference.strip_prefix("refusal ")?.split(' ').next()?.parse().ok())
+}
+
 async fn mint(cx: Context<Pouch>, Ask { call, coin }: Ask) -> Result<Reply> {
     cx.state().await.calls.push(call);
     let at = cx.now();

@@ -176,7 +176,7 @@ impl Key {
             // What is left may have the call under way, and then completes it in its own way.
             (Ended(End::Committed { .. }), Ended(End::Committed { .. })) if is_lost => None,
             // A leader that was cut off had ended it otherwise, and a recovery has kept that log.
-            (Ended(_), Ended(end)) if is_lost && is_from_before(end, losses) => None,
+            (Ended(_) | Seen(true), Ended(end)) if is_lost && is_from_before(end, losses) => None,
             (_, Ended(End::Committed { .. })) if has_committed => Some("has run twice"),
             (_, Unused | Ended(_)) if has_committed => {
                 Some("has committed, and is then said not to have")

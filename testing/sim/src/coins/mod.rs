@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use handlers::{Ask, Coin, Hop, Pouch};
-pub(crate) use handlers::{coin_in, register};
+pub(crate) use handlers::{coin_behind, coin_in, register};
 pub(crate) use keys::Way;
 use keys::{Act, Key};
 use rand::Rng;

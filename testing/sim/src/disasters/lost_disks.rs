@@ -20,7 +20,8 @@ impl Cluster {
         let since = self.let_replicas_catch_up()?;
         let view = self.newest_view();
         let shard = ShardId(self.world.dice.random_range(0..view.slots.count()));
-        let mut holders = view.placement[&shard].replicas.map(|it| self.world.network.hosts[&it]);
+        let replicas = view.placement[&shard].replicas;
+        let mut holders = Vec::from_iter(replicas.iter().map(|it| self.world.network.hosts[it]));
         holders.shuffle(&mut self.world.dice);
         let mut logs = vec![shard, shard, shard, view.slots.next_shard(), ShardId::DIRECTORY];
         logs.extend(view.slots.shards());
