@@ -34,6 +34,29 @@ fn those_seeds_have_each_feature_and_each_disaster_several_times() {
     }
 }
 
+/// A disaster excuses forks and late routes, so each feature also runs with none.
+macro_rules! with_no_disaster {
+    ($($name:ident: $feature:ident, $seeds:literal;)*) => {$(
+        #[test]
+        fn $name() {
+            for seed in 0..$seeds {
+                assert_eq!(run(Plan::plain(seed).with(Feature::$feature)).1, Ok(()), "seed {seed}");
+            }
+        }
+    )*};
+}
+
+with_no_disaster! {
+    queries_are_linearizable_and_cancelled_timers_never_commit: Diaries, 30;
+    deleted_entities_lose_no_coin_and_leave_no_secret: Lockers, 10;
+    dated_keys_expire_and_never_run_twice: Tickets, 20;
+    no_effect_is_sent_before_the_archive_has_it: Archive, 12;
+    history_is_whole_after_it_has_left_the_disks: ColdHistory, 12;
+    atomic_calls_are_strictly_serializable: Purses, 16;
+    copies_of_the_disks_confirm_nothing: CopiedDisks, 15;
+    a_split_that_copies_its_rows_to_a_spare_keeps_every_promise: Spare, 15;
+}
+
 #[test]
 fn a_recovery_to_before_a_split_lists_all_that_it_loses() {
     for seed in 0..4 {

@@ -18,6 +18,7 @@ use twinrun_proto::{Entity, InvocationId, TokenId, codec, deletion};
 
 use crate::admitted::Admitted;
 use crate::context::{Halt, ensure};
+use crate::lost_keys;
 use crate::output::Note;
 use crate::rows::{Delegation, DelegationKey, Strikes, StrikesKey, decode};
 use crate::sends::Received;
@@ -138,6 +139,14 @@ impl<'e> Turns<'_, 'e> {
             ) => {
                 let admitted = self.readmit(&request.subject, diverged)?;
                 self.cancel_withdrawn(&admitted, message)?;
+            }
+            // It may have committed in what its host has lost, so its key ends as any such key does.
+            (HostedEnd::Unknown(_), Some(Delegation { request, .. }))
+                if self.cx.entry.version >= Version::ENDED_LOST_KEYS =>
+            {
+                let admitted = self.readmit(&request.subject, diverged)?;
+                lost_keys::note_as_lost(self.cx, &request.subject.entity, id)?;
+                self.cancel_withdrawn(&admitted, LOST_AT_HOST.into())?;
             }
             (HostedEnd::Unknown(_), Some(Delegation { request, .. })) => {
                 let admitted = self.readmit(&request.subject, diverged)?;

@@ -287,9 +287,9 @@ fn the_withdrawn_repeat_of_a_lost_call_is_ended_but_not_said_to_be_cancelled() {
 
 /// A caller who goes by the code takes `handler_failed` to mean that nothing has committed.
 #[test]
-#[should_panic(expected = "it is said to have failed")]
-fn known_issue_a_delegated_call_whose_host_has_lost_it_ends_as_expired() {
+fn a_delegated_call_whose_host_has_lost_it_ends_as_expired() {
     let mut rig = Rig::new();
+    rig.version = Version::ENDED_LOST_KEYS;
     let put_off = delegate(&mut rig);
     // The host's answer is never delivered.
     post(&mut rig, put_off);
@@ -299,6 +299,10 @@ fn known_issue_a_delegated_call_whose_host_has_lost_it_ends_as_expired() {
     let told = rig.apply(vec![deliver(&answer)]).statements;
     let has_failed = |it: &AnyStatement| format!("{it:?}").contains("Failed");
     assert!(!told.iter().any(has_failed), "it is said to have failed");
+    let (entity, nonce) = (account("ann"), twinrun_proto::Seal::default());
+    let recall = Item::recall(entity.clone(), KeyId::of(&entity, "pay"), nonce);
+    let answer = rig.apply(vec![recall]).statements.remove(0);
+    assert!(matches!(answer, AnyStatement::Answer(Answer::Expired(_))), "{answer:?}");
 }
 
 #[test]

@@ -110,13 +110,7 @@ impl Key {
                 let End::Committed { result, .. } = outcome.conclusion.end else { return Ok(()) };
                 Told::Seen(serde_json::from_slice::<Reply>(&result).is_ok_and(|it| it.has_run))
             }
-            Ok(Answer::Concluded(outcome)) => match outcome.conclusion.end {
-                // It says in words what `key_expired` says by its code. That is a known issue.
-                End::Failed { message } if message.contains("has lost the outcome") => {
-                    Told::Expired
-                }
-                end => Told::Ended(end),
-            },
+            Ok(Answer::Concluded(outcome)) => Told::Ended(outcome.conclusion.end),
             Ok(Answer::Unused) => Told::Unused,
             Err(Error::KeyExpired) => Told::Expired,
             Err(Error::Refused { why: Refusal::Deleted, .. }) if self.act == Act::Delete => {
