@@ -6,6 +6,7 @@
 use twinrun_proto::atomic::Hosted;
 use twinrun_proto::client::OUTCOME_LOST;
 use twinrun_proto::commits::Cause;
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::deletion;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::evidence::Disagreement;
@@ -141,7 +142,7 @@ impl<'e> Turns<'_, 'e> {
     pub fn cancel_withdrawn(&mut self, admitted: &Admitted, reason: String) -> Result<(), Damaged> {
         let key = admitted.subject.id.key_id();
         // Those who wait for it must not hear that it is cancelled. They learn more when they ask again.
-        if self.cx.tables.may_have_run(key)? {
+        if self.may_have_run(key)? {
             self.cx.output.note(Note::Withdrawn { id: key.id, reason });
             return crate::keys::end_for_all(self.cx, &admitted.entity(), key);
         }
@@ -150,6 +151,13 @@ impl<'e> Turns<'_, 'e> {
             false => End::Failed { message: reason },
         };
         self.reject(admitted, end)
+    }
+
+    /// A loss expires the dated keys of its time, even one whose call the surviving log has under way.
+    fn may_have_run(&mut self, key: KeyId) -> Result<bool, Damaged> {
+        let is_expiry_counted = self.cx.entry.version >= Version::ENDED_LOST_KEYS;
+        Ok(self.cx.tables.may_have_run(key)?
+            || (is_expiry_counted && self.cx.tables.has_expired(key)?))
     }
 
     /// Turns a client's call away and leaves its key unused.
@@ -161,7 +169,7 @@ impl<'e> Turns<'_, 'e> {
         if why == Refusal::Deleted
             && !of.subject.is_query()
             && of.handler != Some(HandlerId::of(deletion::HANDLER))
-            && self.cx.tables.may_have_run(of.subject.id.key_id())?
+            && self.may_have_run(of.subject.id.key_id())?
         {
             return self.cancel_withdrawn(of, OUTCOME_LOST.into());
         }
