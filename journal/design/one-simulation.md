@@ -42,10 +42,12 @@ The survivor cannot know which of those entries were ever proven. The judge allo
 ## What it found
 
 On the code before undated keys were doubted after a loss, six seeds of each disaster were run. Each of the six showed a double payout or a false answer.
-Before shards checked the archive at a cold start, 3 of 8 rollbacks gave a false answer about a committed key. Three faults of the product were new, and each has a test that is expected to fail:
+Before shards checked the archive at a cold start, 3 of 8 rollbacks gave a false answer about a committed key. About 2,500 fresh seeds then showed these faults of the product, which were all new:
 
 | Fault | Harm |
 | --- | --- |
-| A delegated call whose host has lost it ends as `handler_failed` | Only the message says that it may have committed |
+| A delegated call that committed in lost commits ends as cancelled, declined or failed | Its caller may pay again |
+| The archiver copies entries from a keeper on a rehearsal's disk, if their terms and indexes match | The archive has a foreign log, and all effects wait |
+| An effect that was claimed as its shard split stays pending after a salvage | It is never listed as unknown |
 | A child that gets the number of a forgotten one repeats its claims' tokens | Payouts that were never sent become `unknown` |
 | A restored spare doubts the work that a split later gives it | The same |
