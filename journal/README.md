@@ -25,6 +25,7 @@ Each file is named after its symptom.
 ## Decisions and measurements
 
 - [Where the time goes at full size](design/where-the-time-goes.md)
+- [One rule of seats for every size of shard](design/seats.md)
 - [What protocol 9 holds](design/protocol-9.md)
 - [Atomic calls](design/atomic-calls.md)
 - [The rate of atomic payments](design/atomic-rate.md)
@@ -96,7 +97,6 @@ Each file is named after its symptom.
 - [Prior work: what we take and what we reject](design/prior-work.md)
 - [One path for everything that leaves a shard](design/proofs.md)
 - [The Python and TypeScript clients under load](design/python-and-typescript-clients.md)
-- [One rule of seats for every size of shard](design/seats.md)
 - [Queries](design/queries.md)
 - [Listings and exports of states](design/listings.md)
 - [Reads](design/reads.md)

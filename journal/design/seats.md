@@ -1,11 +1,13 @@
 # One rule of seats for every size of shard
 
+**The seats are not in the product.** The quorum as a value and the longer proofs are. The rest of this page describes [a patch](seats.patch), which was taken out again for [two stops at three replicas](#why-it-was-taken-out).
+
 **The problem.** Three replicas stop after two overlapping faults, and the cure is five. But the rules were written for three.
 "Two" meant enough disks for a commit, enough machines to check a result, and more keepers than can be faulty. A move needed its own steps
 (Demote with a successor, Nominate, Undo) and its own kind of election, by three of four. A backup took any two holders for a majority.
 
 **The choice.** A membership has seats, and `Quorum` derives every number from their count. A model that shared no code with Twinrun designed these rules, and found no failure in 220 million states.
-[The manual](../../docs/internals/replication.md) states them. This page has what changed on the way from that design to the code, and why.
+The patch states them in the manual. This page has what changed on the way from that design to the code, and why.
 
 ## Proofs
 
@@ -63,6 +65,15 @@ A replica whose pledge has outlived its leader takes a new incarnation at its ne
 Nineteen planted bugs are new or rewritten, and the model checker catches each. Among them are three of five restarted keepers electing, two verdicts of five, a late voter and a broken pledge.
 Three were not found by a search within two minutes, and have scripts. The searches of five seats leave out orders of events that look alike, and are shallow: one election, with one restart or up to two changes.
 Forced recovery and splits with five seats have only scripts in the simulator.
+
+## Why it was taken out
+
+**A drain of a dead keeper stopped a shard for good.** `a_dead_keepers_shards_regain_three_replicas` hung once, on a busy host. One of four keepers was killed and drained, and no other process restarted.
+A second earlier, one shard had moved away from the keeper that now had to take it back, and that keeper had deleted its replica. The leader added it as a fourth seat beside the dead voter, lost its quorum 70 ms later, and stepped down.
+No election followed in seven minutes, although three of the four seats' keepers ran. The newcomer said that it waited for the dead keeper. So it probably did not count as the process that was listed, and a cold quorum of four seats is all of them. That is not traced.
+Four seats with a dead leaver have no keeper to spare, so the leaver should perhaps lose its seat before the newcomer gets one.
+
+**A move cannot bear the loss of one zone,** as described above, and the manual promises that a shard outlives a zone.
 
 ## Five replicas
 

@@ -147,7 +147,6 @@ fn of_change(change: &Change) -> Option<Description> {
         | FinishSplit(_)
         | DropSplit(_)
         | Move { .. }
-        | Resize { .. }
         | Settle(_)
         | Prefer { .. }
         | EndCancellation { .. }

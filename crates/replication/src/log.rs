@@ -210,7 +210,7 @@ impl Log {
         self.memberships.iter().rfind(|(from, _)| *from <= index).map(|(_, members)| members)
     }
 
-    /// It is not the last membership if cold elections have promoted nobody since.
+    /// It is not the last membership if unanimous elections have promoted nobody since.
     pub(crate) fn last_membership_with_voters(&self) -> Option<&Membership> {
         self.memberships.iter().map(|(_, members)| members).rfind(|it| it.voters().next().is_some())
     }

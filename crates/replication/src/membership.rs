@@ -1,10 +1,8 @@
 //! Who takes part in a group, and in which role.
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::view::REPLICAS;
 use twinrun_proto::{Incarnation, NodeId, Quorum, Seal};
-
-/// Stands for the process of a standby that took no part in the election which listed it.
-pub const ABSENT: Incarnation = Incarnation(0);
 
 /// Drawn at random when a replica is first stored on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,10 +19,10 @@ pub struct ReplicaId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
-    /// Holds a seat, and counts towards commits and elections.
+    /// Counts towards commits and elections.
     Voter,
-    /// Its node has a seat, which is vacant. It gives no verdicts, but counts in a cold election,
-    /// because some other log may already, or still, list a voter there.
+    /// On its way to or from being a voter. It gives no verdicts, but its node must be heard in a
+    /// unanimous election, because some other log may already, or still, list it as a voter.
     Standby,
     /// Is sent the log, and counts for nothing. So is any replica that is not listed at all.
     Learner,
@@ -73,22 +71,14 @@ impl Membership {
         self.with_role(Role::Voter)
     }
 
-    /// The voters and the standbys: one for each seat.
+    /// The voters and the standbys.
     pub fn electors(&self) -> impl Iterator<Item = ReplicaId> + Clone {
         self.voters().chain(self.with_role(Role::Standby))
     }
 
-    /// The electors that are not [`ABSENT`].
-    pub fn named(&self) -> impl Iterator<Item = ReplicaId> + Clone {
-        self.electors().filter(|elector| elector.incarnation != ABSENT)
-    }
-
-    pub fn seat_of(&self, node: NodeId) -> Option<ReplicaId> {
-        self.electors().find(|elector| elector.node == node)
-    }
-
+    /// The two standbys of a move share one seat.
     pub fn quorum(&self) -> Quorum {
-        Quorum::of(self.electors().count())
+        Quorum::of(self.electors().count().min(REPLICAS))
     }
 
     /// Whether these include a majority of the seats, each by the very process that is listed as its voter.
@@ -96,21 +86,15 @@ impl Membership {
         self.voters().filter(|voter| replicas.contains(voter)).count() >= self.quorum().majority()
     }
 
-    /// Whether these, which may be any processes of their nodes, include a [cold quorum](Quorum::cold).
-    /// Disks that have replaced the listed ones count as one node between them, as only one may be faulty.
-    pub fn has_cold_quorum_in(&self, replicas: &[ReplicaId]) -> bool {
-        let heard = replicas.iter().filter(|it| !self.is_fenced(it.disk));
-        let are_listed = heard.filter_map(|it| Some(self.seat_of(it.node)?.disk == it.disk));
-        let (all, listed) = (are_listed.clone().count(), are_listed.filter(|it| *it).count());
-        // Only release 0.6 stored so few voters, and its commits may be on two disks of five.
-        let needs_all = self.voters().next().is_some() && !self.can_commit();
-        let needed = if needs_all { self.quorum().seats() } else { self.quorum().cold() };
-        self.is_founded() && all.min(listed + 1) >= needed
-    }
-
-    /// False at the start of a term that no majority elected, until seats are filled.
+    /// False at the start of a term that no majority elected, until standbys are promoted.
     pub fn can_commit(&self) -> bool {
         self.voters().count() >= self.quorum().verdicts()
+    }
+
+    /// Whether it has some voter and at least four electors, as it does in the middle of a move.
+    /// All but one of those electors can then elect a leader.
+    pub fn has_spare_elector(&self) -> bool {
+        self.voters().next().is_some() && self.electors().count() > REPLICAS
     }
 
     /// Whether this disk is one of two that are the only electors, or would be after one more step.
@@ -131,13 +115,6 @@ impl Membership {
         self.electors().any(|elector| elector == replica)
     }
 
-    /// Whether listing this replica would fence another disk of its node.
-    pub fn lists_other_disk_than(&self, replica: ReplicaId) -> bool {
-        self.members
-            .iter()
-            .any(|it| it.replica.node == replica.node && it.replica.disk != replica.disk)
-    }
-
     pub fn is_fenced(&self, disk: DiskId) -> bool {
         self.fenced.contains(&disk)
     }
@@ -154,6 +131,11 @@ impl Membership {
         }
     }
 
+    /// Gives everyone who has one role another.
+    pub fn reassign(&mut self, from: Role, to: Role) {
+        self.members.iter_mut().filter(|it| it.role == from).for_each(|it| it.role = to);
+    }
+
     /// Forgets the learners whose nodes no longer hold the shard.
     pub fn retain_learners(&mut self, holders: &[NodeId]) {
         self.members.retain(|it| it.role != Role::Learner || holders.contains(&it.replica.node));
@@ -168,18 +150,14 @@ pub(crate) mod tests {
     pub fn replica(name: &str) -> ReplicaId {
         let [letter, digit] = name.as_bytes().try_into().unwrap();
         let node = NodeId(letter.to_ascii_lowercase().into());
-        ReplicaId {
-            node,
-            disk: DiskId(letter.into()),
-            incarnation: Incarnation((digit - b'0').into()),
-        }
+        ReplicaId { node, disk: DiskId(letter.into()), incarnation: Incarnation(digit.into()) }
     }
 
     pub fn replicas(names: &str) -> Vec<ReplicaId> {
         names.split_whitespace().map(replica).collect()
     }
 
-    /// Voters, and standbys after a semicolon. `"a0"` is [`ABSENT`].
+    /// Voters, and standbys after a semicolon.
     pub fn membership(names: &str) -> Membership {
         let (voters, standbys) = names.split_once(';').unwrap_or((names, ""));
         let mut membership = Membership::default();

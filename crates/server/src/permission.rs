@@ -39,9 +39,6 @@ pub(crate) fn check(caller: &Peer, ask: &Ask) -> Result<(), String> {
             Err("only keepers copy audit records and move history".into())
         }
         Peer::Client(_) if is_for_workers(ask) => Err("only a worker reports on its claims".into()),
-        Peer::Client(_) if is_resize(ask) => {
-            Err("the number of replicas cannot be changed: each shard has three".into())
-        }
         Peer::Client(rights) => rights.check(scope_needed(ask), resource(rights, ask)),
     }
 }
@@ -72,12 +69,6 @@ fn is_for_keepers(ask: &Ask) -> bool {
 
 fn is_for_workers(ask: &Ask) -> bool {
     matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Shard(_, ShardAsk::Report(_))))
-}
-
-/// Five replicas are unfinished (see journal/design/seats.md). A keeper asks only to make a shard follow
-/// the directory's size, so no cluster can leave three. The simulator's calls do not pass here.
-fn is_resize(ask: &Ask) -> bool {
-    matches!(ask, Ask::Admin(admin, ..) if matches!(**admin, AdminAsk::Directory(Change::Resize { .. })))
 }
 
 fn resource<'a>(rights: &Rights, ask: &'a Ask) -> Resource<'a> {
@@ -217,8 +208,6 @@ mod tests {
         let pause = Change::SetService("bank".into(), Default::default());
         let (shard, source, voters) = (ShardId(0), Default::default(), Vec::new());
         let recovery = twinrun_proto::admin::RecoveryOrder { shard, source, voters };
-        let at = twinrun_proto::view::ShardEpoch { shard: ShardId::DIRECTORY, epoch: 0 };
-        let resize = Change::Resize { at, replicas: (0..5).map(NodeId).collect() };
         for (ask, expected) in [
             (Ask::Subscribe, "fridawk"),
             (Ask::Read { entity, nonce: Seal::default() }, "fridak"),
@@ -230,7 +219,6 @@ mod tests {
             (admin(AdminAsk::Lane(LaneAsk::Recover(recovery))), "ak"),
             (admin(AdminAsk::Node(NodeId(1), NodeAsk::ClearFaults)), "ak"),
             (admin(AdminAsk::Directory(pause)), "ak"),
-            (admin(AdminAsk::Directory(resize)), "k"),
             (admin(AdminAsk::Shard(ShardId(0), ShardAsk::Sample { after: "".into() })), "ak"),
             (admin(AdminAsk::Shard(ShardId(0), ShardAsk::KeepAudit(Vec::new()))), "k"),
             (claims_of("w"), "awk"),

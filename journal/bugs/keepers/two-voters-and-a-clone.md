@@ -19,6 +19,4 @@ Under "A B, standby C", the leader drops C, and only the first process of A gets
 **Fix.** The winner waits for the disks of each *pair*: two that are the only electors of a membership, or the only voters beside one standby. It looks at every membership that it does not know to be outdated.
 It does not wait for a disk that has replaced one of those. That keeper is the faulty one, so the other's disk is enough, and a cold start need not wait for a new disk to copy the shard.
 
-The [rules of seats](../../design/seats.md) have since replaced these steps, and keep this rule.
-
 **Test.** `two_voters.rs` in the model checker has both paths. `model-pair-restarted.patch` takes the rule out, and `model-pair-to-be.patch` leaves the first fix.

@@ -28,10 +28,6 @@ pub enum Feature {
     CopiedDisks,
     /// A spare shard, as a split that release 0.4 cancelled has left. The first split copies its rows.
     Spare,
-    /// The shards grow to five replicas, and may change their size again during a move.
-    /// No seed draws it, as no operator can ask for five yet.
-    #[value(skip)]
-    FiveReplicas,
 }
 
 impl Feature {
@@ -41,7 +37,6 @@ impl Feature {
             Self::Archive => 0.4,
             Self::Coins | Self::Purses | Self::Diaries | Self::Lockers | Self::Tickets => 0.3,
             Self::ColdHistory | Self::CopiedDisks | Self::Spare => 0.2,
-            Self::FiveReplicas => 0.0,
         }
     }
 
@@ -55,8 +50,6 @@ impl Feature {
             }
             Self::CopiedDisks => plan.add_trouble(Trouble::CopiedDisks, 4),
             Self::Spare => plan.add_trouble(Trouble::Split, 4),
-            // The script that loses commits takes two disks, which five replicas bear.
-            Self::FiveReplicas => (plan.keepers, plan.loses_commits) = (plan.keepers + 2, false),
             _ => {}
         }
     }
@@ -66,9 +59,6 @@ impl Feature {
         match self {
             Self::Archive => _ = cluster.await_archive(),
             Self::ColdHistory => cluster.start_moving_history(),
-            Self::FiveReplicas => {
-                assert!(cluster.resize(5), "the shards do not grow to five replicas")
-            }
             _ => {}
         }
     }

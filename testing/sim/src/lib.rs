@@ -57,7 +57,6 @@ mod rehearsals;
 mod restores;
 mod runbook;
 mod scale;
-mod sizes;
 mod splits;
 #[cfg(test)]
 mod staged;

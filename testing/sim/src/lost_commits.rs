@@ -113,8 +113,7 @@ impl Cluster {
     fn lose_two_disks(&mut self) -> Exposure {
         let view = self.newest_view();
         let shard = ShardId(self.world.dice.random_range(0..view.slots.count()));
-        let replicas = view.placement[&shard].replicas;
-        let mut holders = [0, 1, 2].map(|nth| self.world.network.hosts[&replicas[nth]]);
+        let mut holders = view.placement[&shard].replicas.map(|it| self.world.network.hosts[&it]);
         holders.rotate_left(self.world.dice.random_range(0..REPLICAS));
         let [behind, lost @ ..] = holders;
 

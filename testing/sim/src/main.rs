@@ -46,9 +46,6 @@ struct Arguments {
     /// Begin with a recovery that takes a shard back to before a split.
     #[arg(long)]
     lost_split: bool,
-    /// Give each shard five replicas.
-    #[arg(long)]
-    five: bool,
     /// Print how often each logged path was reached.
     #[arg(long)]
     marks: bool,
@@ -169,9 +166,6 @@ fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Fail
     plan.loses_commits |= arguments.lost_commits;
     if arguments.lost_split {
         plan = plan.with_lost_split();
-    }
-    if arguments.five {
-        plan = plan.with(Feature::FiveReplicas);
     }
     if !arguments.troubles.is_empty() {
         plan.troubles.clone_from(&arguments.troubles);

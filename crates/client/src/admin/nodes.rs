@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use twinrun_proto::admin::{AdminAsk, Health, NodeAsk};
 use twinrun_proto::order::Subject;
-use twinrun_proto::view::{Change, Role, View};
+use twinrun_proto::view::{Change, REPLICAS, Role, View};
 use twinrun_proto::{BuildId, NodeId};
 
 use super::{Admin, NodeReport, ask};
@@ -166,12 +166,12 @@ fn unsettled_shards(view: &View, keeper: NodeId, health: Health) -> impl Iterato
     })
 }
 
-/// Whether the keeper holds shards, and its machine cannot be spared among those that they could end up on.
+/// Whether the keeper holds shards, and its machine is one of just three that they could end up on.
 fn has_only_successors_beside_it(view: &View, keeper: NodeId) -> bool {
     let others = view.with_role(Role::Keeper).filter(|(id, _)| *id != keeper);
     let staying = others.filter(|(id, _)| !view.draining.contains(id));
     let machines: BTreeSet<_> = staying.map(|(_, node)| &node.machine).collect();
-    machines.len() == view.replica_count()
+    machines.len() == REPLICAS
         && view.nodes.get(&keeper).is_some_and(|node| machines.contains(&node.machine))
         && view.placement.values().any(|it| it.is_held_by(keeper))
 }

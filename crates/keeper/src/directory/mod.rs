@@ -4,7 +4,6 @@ mod attendance;
 mod balancer;
 mod leaders;
 mod replicas;
-mod sizes;
 mod survey;
 
 pub use self::survey::Census;

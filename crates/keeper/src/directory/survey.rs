@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::Usage;
 use twinrun_proto::view::{Placement, ShardEpoch, View};
-use twinrun_proto::{NodeId, Quorum, ShardId};
+use twinrun_proto::{NodeId, ShardId};
 
 /// What a keeper says of itself, every second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,9 +24,6 @@ pub struct Census {
 
 /// A move must narrow the gap by this share of what it moves, or loads that vary would never settle.
 pub const WORTHWHILE: f64 = 0.3;
-
-/// How many shards may be moving in the whole cluster. Each keeper takes in one at a time.
-const MOVING: usize = 4;
 
 /// Replicas leave a disk that is fuller than this. The rest is for merges, and for growth until they have.
 const CROWDED: f64 = 0.8;
@@ -73,28 +70,6 @@ impl Survey<'_> {
     /// The keepers that may be given more.
     pub fn available(&self) -> impl Iterator<Item = NodeId> {
         self.censuses.keys().copied().filter(|keeper| self.is_available(*keeper))
-    }
-
-    /// Those of them that are taking in no shard, or `None` if no further shard may begin to move.
-    pub fn targets(&self) -> Option<Vec<NodeId>> {
-        // A shard copies nothing if it has no leader, or if its newcomers vote already, as they do in
-        // place of a dead keeper. It must not hold up the others, or the replacement of that keeper.
-        let moving = self.placements.iter().filter(|(shard, placement)| {
-            placement.joining.iter().any(|it| !self.votes(*it, **shard)) && self.has_leader(**shard)
-        });
-        let busy: BTreeSet<_> = moving.clone().flat_map(|(_, it)| &it.joining).collect();
-        (moving.count() < MOVING)
-            .then(|| self.available().filter(|it| !busy.contains(it)).collect())
-    }
-
-    /// How well these keepers of a shard of this size are spread over zones. A zone counts for no more of
-    /// them than the shard can lose, so five are best dealt 2, 2 and 1.
-    pub fn spread(&self, keepers: impl Iterator<Item = NodeId>, size: usize) -> usize {
-        let mut counts = BTreeMap::<_, usize>::new();
-        for zone in keepers.filter_map(|it| self.view.nodes.get(&it)?.zone.as_ref()) {
-            *counts.entry(zone).or_default() += 1;
-        }
-        counts.into_values().map(|count| count.min(size - Quorum::of(size).majority())).sum()
     }
 
     pub fn is_available(&self, keeper: NodeId) -> bool {

@@ -79,8 +79,7 @@ impl Replica {
         let is_awaited = self.leader.is_some() && (placement.is_moving() || !placement.has_started);
         let membership = self.replicator.settled_membership().filter(|_| is_awaited)?;
         let wanted = membership.voters().filter(|voter| placement.replicas.contains(&voter.node));
-        let counts = [wanted.count(), membership.quorum().seats()];
-        (counts == [placement.replicas.len(); 2] && membership.epoch == placement.epoch)
+        (wanted.count() == placement.replicas.len() && membership.epoch == placement.epoch)
             .then_some(ShardEpoch { shard: self.shard, epoch: placement.epoch })
     }
 

@@ -18,8 +18,8 @@ use crate::log::Reader;
 use crate::membership::ReplicaId;
 use crate::message::{Body, Fitness, Piggyback};
 use crate::timing::{
-    BUSY_BEAT, BUSY_PATIENCE, CHANGE_PATIENCE, HANDOVER_TIMEOUT, PULSE_AFTER, QUIET_AFTER,
-    QUIET_BEAT, SUCCESSOR_SILENCE,
+    BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, PULSE_AFTER, QUIET_AFTER, QUIET_BEAT,
+    SUCCESSOR_SILENCE,
 };
 use crate::{Log, Membership, entry};
 
@@ -42,8 +42,6 @@ pub struct Leading {
     next_beat: Moment,
     /// When the membership and the choice of leader are next reviewed.
     review_at: Moment,
-    /// When it may next ask for pledges.
-    pledges_at: Moment,
     /// The end of the log at the last [`Leading::send`]. A follower that got that far is not paced.
     offered: u64,
     /// The index of the last agreement that it has logged.
@@ -68,7 +66,6 @@ impl Leading {
             busy_at: now,
             next_beat: now + BUSY_BEAT,
             review_at: now,
-            pledges_at: now,
             offered: first - 1,
             logged_agreement: 0,
             repeat_after: None,
@@ -132,7 +129,7 @@ impl Leading {
         else {
             return false;
         };
-        let listed = members.named().find(|elector| elector.node == from.node);
+        let listed = members.electors().find(|elector| elector.node == from.node);
         if listed == Some(from) || progress.replica.or(listed).is_none_or(|known| known == from) {
             return true;
         }
@@ -187,8 +184,8 @@ impl Leading {
             return if has_failed { Err(Exit::StepDown) } else { Ok(()) };
         }
         let Some(current) = consensus.log().membership() else { return Err(Exit::StepDown) };
-        // In the middle of a change, each acknowledgement may allow the next step.
-        let is_changing = !current.can_commit() || now - self.changed_at < CHANGE_PATIENCE;
+        // While there are standbys, each acknowledgement may allow the next step.
+        let is_changing = current.electors().count() > current.voters().count();
         let is_urgent = is_changing || self.must_go || host.health.fitness == Fitness::Caught;
         if !is_urgent && now < self.review_at {
             return Ok(());
@@ -207,10 +204,12 @@ impl Leading {
             age: now - self.changed_at,
         };
         self.misses_elector = survey.misses_elector();
-        if now >= self.pledges_at && consensus.ask_for_pledges() {
-            self.pledges_at = now + BUSY_BEAT;
+        if survey.regrets_demotion() && consensus.reconfigure(&Change::Undo) {
+            tracing::info!(%shard, "{}", Change::Undo.headline());
+            self.changed_at = now;
+            return Ok(());
         }
-        if !consensus.would_be_secured_by(&survey.present()) {
+        if survey.has_lost_quorum(consensus.incumbents()) {
             tracing::info!(%shard, "a leader has lost its quorum");
             return Err(Exit::Campaign);
         }
@@ -230,8 +229,8 @@ impl Leading {
             tracing::info!(%shard, ?change, "{}", change.headline());
             self.changed_at = now;
             self.note_busy(now);
-        } else if survey.awaits_demotion() && !self.must_go {
-            // A successor would start to count the silence again.
+        } else if (consensus.could_undo() || survey.awaits_demotion()) && !self.must_go {
+            // A successor would start to count the silence again, and could not undo a demotion.
         } else if let Some(successor) = incumbent.successor(&replica_states[1..]) {
             tracing::info!(%shard, ?successor, "a leader hands over");
             self.handover = Some((successor, now));

@@ -141,11 +141,12 @@ impl<'e> Turns<'_, 'e> {
                 self.cancel_withdrawn(&admitted, message)?;
             }
             // It may have committed in what its host has lost, so its key ends as any such key does.
-            (HostedEnd::Unknown(_), Some(Delegation { request, .. }))
+            (HostedEnd::Unknown(send), Some(Delegation { request, .. }))
                 if self.cx.entry.version >= Version::ENDED_LOST_KEYS =>
             {
                 let admitted = self.readmit(&request.subject, diverged)?;
                 lost_keys::note_as_lost(self.cx, &request.subject.entity, id)?;
+                super::search::list_lost_at_host(self.cx, &request.subject, send)?;
                 self.cancel_withdrawn(&admitted, LOST_AT_HOST.into())?;
             }
             (HostedEnd::Unknown(_), Some(Delegation { request, .. })) => {

@@ -171,6 +171,23 @@ fn list_if_lost(cx: &mut Context, sequel: &Sequel, listed: &BTreeSet<u64>) -> Re
     add_line(cx, (holder, sequel.line()), ("(lost call)", Some(cause)), reason)
 }
 
+/// The caller only hears that its key has expired, so an operator must look at what the callees have kept.
+pub(super) fn list_lost_at_host(
+    cx: &mut Context,
+    subject: &twinrun_proto::request::Subject,
+    delegation: twinrun_proto::stream::SendId,
+) -> Result<(), Damaged> {
+    let (origin, Some(key)) = (&subject.entity, subject.idempotency_key()) else { return Ok(()) };
+    let reason = format!(
+        "the invocation under the key {key:?} of {origin} is gone, as the shard that ran it has lost \
+         commits; the entities that it calls may have kept their parts, and its key never runs again"
+    );
+    let caller = Seal::of(&Caller::Client { entity: origin.as_str(), key });
+    let cause = Cause::new(None, key, origin.as_str(), cx.entry.version).text("");
+    let line = ((origin.clone(), caller), delegation.stream.epoch);
+    add_line(cx, line, ("(lost call)", Some(cause)), reason)
+}
+
 /// `epoch` tells this line from one about another run of the same caller.
 fn add_line(
     cx: &mut Context,

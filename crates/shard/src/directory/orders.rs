@@ -155,7 +155,6 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         | FinishSplit(_)
         | DropSplit(_)
         | Move { .. }
-        | Resize { .. }
         | Settle(_)
         | Prefer { .. }
         | EndCancellation { .. }

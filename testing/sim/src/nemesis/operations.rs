@@ -49,10 +49,6 @@ impl Nemesis<'_> {
     }
 
     fn strike_during_move(&mut self, drained: Host) {
-        if self.cluster.plan.has(crate::Feature::FiveReplicas) && self.cluster.world.happens(0.5) {
-            let size = self.cluster.newest_view().replica_count();
-            self.cluster.order_size(if size == 5 { 3 } else { 5 });
-        }
         self.cluster.evacuate(drained, true);
         // The balancer looks once a second, and the next strike should meet what it starts.
         let placement = self.cluster.newest_view().placement.clone();
@@ -60,9 +56,9 @@ impl Nemesis<'_> {
         self.cluster.load(10, Duration::ZERO, 2 * SECOND);
         // The voters change within a few round trips, which a strike at a random time would miss.
         if self.pass_until(2 * SECOND, has_moved) && self.cluster.world.happens(0.5) {
-            let additions = || marks::count_of("a seat is added");
-            let before = additions();
-            self.pass_until(SECOND, |_| additions() != before);
+            let demotions = || marks::count_of("a voter is demoted");
+            let before = demotions();
+            self.pass_until(SECOND, |_| demotions() != before);
             let lag = self.pick(&[0, 1, 3]) * (self.cluster.plan.latency + self.cluster.plan.sync);
             self.pass(lag);
         }

@@ -400,9 +400,9 @@ fn a_power_cut_and_one_lost_disk_in_a_move_need_no_recovery() {
     (0..50).for_each(|_| _ = deposit(&mut cluster, 1));
     cluster.run_for(10 * SECOND);
     cluster.inject(newcomer, slow_disk(400));
-    let additions = count(&cluster, "a seat is added");
+    let demotions = count(&cluster, "a voter is demoted");
     cluster.evacuate(leaver, true);
-    assert!(cluster.run_until(9 * SECOND, |it| count(it, "a seat is added") > additions));
+    assert!(cluster.run_until(9 * SECOND, |it| count(it, "a voter is demoted") > demotions));
     cluster.run_for(SECOND / 50);
     keepers.iter().for_each(|keeper| cluster.cut_power(*keeper));
     cluster.swap_disk(emptied, cluster.rejoined_disk());
