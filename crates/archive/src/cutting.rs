@@ -227,7 +227,9 @@ impl Tip {
         (after, after_seal): Seam,
     ) -> anyhow::Result<Vec<LogEntry>> {
         let through = self.head.last_entry();
-        let ask = AdminAsk::Archive(self.shard, ArchiveAsk::Log { after, after_seal, through });
+        let lineage = twinrun_proto::codec::encode(&self.lineage).into();
+        let ask = ArchiveAsk::Log { after, after_seal, through, lineage };
+        let ask = AdminAsk::Archive(self.shard, ask);
         match client.admin().ask(Destination::Keeper(keeper), ask).await? {
             AdminAnswer::Log(entries) if !entries.is_empty() => {
                 entry::check(self.shard, after.unwrap_or(LogId::FIRST), &entries, through.term)

@@ -23,8 +23,8 @@ pub enum ArchiveAsk {
     Outline(CutId),
     /// For any replica: the first entries of this stretch of the log, or `NotFound`. Without `after`,
     /// the stretch begins after the charter of a split's child. A replica whose entry at that index is not
-    /// `after`, with the seal `after_seal`, refuses.
-    Log { after: Option<LogId>, after_seal: Option<Seal>, through: LogId },
+    /// `after`, with the seal `after_seal`, refuses. `lineage` is the [outline's](Outline::lineage).
+    Log { after: Option<LogId>, after_seal: Option<Seal>, through: LogId, lineage: Bytes },
     /// For every replica.
     Stored(Archived),
     /// For any replica. Answered with the span's `Rows`, which are `None` while it reads them.

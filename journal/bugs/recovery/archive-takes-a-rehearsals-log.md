@@ -1,14 +1,14 @@
 # The archive takes log entries from a rehearsal's disk
 
-This is open, and has no test. The simulator showed it in seed 4001465 of commit `16388079`. Later commits have moved that seed's timing.
+The simulator showed it in seed 4001465 of commit `16388079`, and again in seed 106, which is one of the test suite's. There the check at the next cold start then stopped the shard.
 
 A keeper starts on a disk from a rehearsal, whose log parts from production's at entry 329 and goes on in term 6. Production also elects a term 6. The archiver asks that follower for the entries after 329 and up to entry 340 of term 6.
 Both IDs match, so it gives the rehearsal's entries, although it has just logged that its disk counts for nothing. The cut is stored, and is said to be restorable.
 Every keeper then refuses the next stretch of the log, so no cut follows and all effects wait. By reading, a restore of that last cut fails too, as its log does not lead to the proven head.
 
-**The cause.** `Tip::fetch_from` in `crates/archive/src/cutting.rs` takes a term and an index for an entry's identity at the end of a stretch.
+**The cause.** The archiver took a term and an index for an entry's identity at the end of a stretch.
 
-**The cure,** not tried: ask for the stretch by the seal of its last entry, or by the leader's lineage. To refuse only on a disk that counts for nothing would leave a race.
+**The cure.** The archiver sends the leader's lineage with its question, and a replica whose own conflicts with that gives nothing. To refuse only on a disk that counts for nothing would leave a race.
 
 ## Other stops in the same sweep
 

@@ -53,11 +53,12 @@ impl Lane {
                     None => AdminAnswer::Refused("its leader is newer than the cut".into()),
                 }
             }
-            ArchiveAsk::Log { after, after_seal, through } => {
+            ArchiveAsk::Log { after, after_seal, through, lineage } => {
                 let (replica, local) = (self.replicas.get(&shard), &self.local);
                 let is_another_log = replica
                     .zip(after)
                     .is_some_and(|(it, id)| it.contradicts(local, id, after_seal));
+                let replica = replica.filter(|it| it.is_of_same_run(&lineage));
                 match replica.and_then(|it| it.log_between(local, after, through)) {
                     _ if is_another_log => AdminAnswer::Refused(
                         "its disks have forgotten commits that the archive has, so restore that"

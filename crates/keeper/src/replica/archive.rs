@@ -63,6 +63,12 @@ impl Replica {
         log.id(id.index).is_some_and(|own| own != id || seal.is_some_and(differs))
     }
 
+    /// A rehearsal's log can give other entries the same IDs as the log with this encoded lineage does.
+    pub fn is_of_same_run(&self, lineage: &[u8]) -> bool {
+        let theirs = twinrun_proto::codec::decode(lineage);
+        theirs.is_ok_and(|it| !self.replicator.lineage().conflicts_with(&it))
+    }
+
     /// A log that holds the entry `through` matches the leader's up to there, so a follower can answer
     /// before it has heard of that entry's proof.
     pub fn log_between(
