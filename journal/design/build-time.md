@@ -65,3 +65,8 @@ Merging test programs would now save under a minute, as the small ones take 1 to
 
 The release profile is unchanged. Its single codegen unit, LTO and recorded profile are there for the program's speed, so a default install gains only the two dropped dependencies.
 `cargo install --profile quick` is for trying Twinrun out. We did not try lower levels for cold crates in the release build.
+
+## The demo on 32 cores
+
+From an empty target folder, with the crates downloaded, `cargo run --profile quick -- demo` took 85 to 112 s in six runs of commits `2f30aa5c` and `ef353246`, and its books balanced each time.
+It used 11.0 to 12.8 minutes of processor time. The two runs over 12 minutes were those in which other tenants took the most, 8% and 14%.

@@ -45,3 +45,19 @@ That commit has the rules against losses, splits by fork, queries and cancelled 
 | p99 in ms at 90,000 a second for 3 s, at 2 copies | 17.2, 15.3, 15.8 | 15.5, 17.5, 15.6 |
 
 The median peak is 7% lower, and the ranges overlap. No change was timed by itself.
+
+## The cures of release 0.7
+
+Release 0.6 took turns with commit `2f30aa5c` on one 32-core host, both with no recorded profile: `halvard` on a million accounts, 12 workers, 4 s a step. That commit still had the [seats](seats.md). Every audit passed, with 3 copies and with 2.
+Rates are in thousands a second. A run in which other tenants took over 3% counts neither way, so neither side has three that count.
+
+| Run | Taken by others | The p99 in ms at 120, 150, 180 | Committed of 240 | µs an invocation at 180 |
+| --- | --- | --- | --- | --- |
+| 0.6 | 3.05% | 31.6, 24.7, 26.1 | 231 | 115 |
+| New | 3.03% | 18.7, 25.0, 45.3 | 217 | 116 |
+| 0.6 | 0.44% | 17.2, 19.2, 24.6 | 223 | 113 |
+| New | 0.30% | 16.8, 20.2, 24.6 | 235 | 116 |
+| 0.6 | 3.10% | 15.0, 20.6, 57.9 | 222 | 117 |
+| New | 2.15% | 18.2, 23.4, 59.6 | 135 | 118 |
+
+The cures cost under 1% of the processor time at the median. The last run's collapse under overload is not traced.

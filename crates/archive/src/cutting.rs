@@ -227,7 +227,7 @@ impl Tip {
         (after, after_seal): Seam,
     ) -> anyhow::Result<Vec<LogEntry>> {
         let through = self.head.last_entry();
-        let lineage = twinrun_proto::codec::encode(&self.lineage).into();
+        let lineage = twinrun_proto::codec::encode(&self.lineage);
         let ask = ArchiveAsk::Log { after, after_seal, through, lineage };
         let ask = AdminAsk::Archive(self.shard, ask);
         match client.admin().ask(Destination::Keeper(keeper), ask).await? {

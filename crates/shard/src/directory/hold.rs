@@ -28,9 +28,11 @@ pub fn subjects(view: &View) -> impl Iterator<Item = Subject> {
     services.map(|name| Subject::Service(name, Setting::Pause)).chain([Subject::Loss])
 }
 
-/// A restore by an earlier release only paused the services. If none has been resumed, the upgrade
-/// completes its hold.
-pub fn complete_at_upgrade(view: &mut View, before: Version) {
+/// Raises the view's version after a full stop. A restore by an earlier release only paused the services,
+/// so if none has been resumed, this completes its hold.
+pub fn upgrade(view: &mut View, to: Version) {
+    let before = view.protocol;
+    view.protocol = before.max(to);
     if before < Version::ONE_HOLD
         && view.protocol >= Version::ONE_HOLD
         && view.are_all_services_paused()

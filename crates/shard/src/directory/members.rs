@@ -17,9 +17,7 @@ pub fn join(view: &mut View, node: &Node, at: Timestamp) -> Result<(), String> {
         check_return(view, known, node)?;
     }
     // Only after a full stop can a node pass the check above without speaking the cluster's version.
-    let protocol = view.protocol;
-    view.protocol = protocol.max(node.versions.oldest);
-    super::hold::complete_at_upgrade(view, protocol);
+    super::hold::upgrade(view, node.versions.oldest);
     let before = view.nodes.insert(node.id(), node.clone()).and_then(|known| known.build);
     if let (Role::Worker, Some(build)) = (node.role, node.build) {
         builds::register(view, build, before, at);

@@ -39,7 +39,7 @@ impl ViewRow {
             let least = if version >= Version::RANKED_RECOVERIES { recoveries } else { 0 };
             let multiple = least.max(view.version / VERSIONS_PER_RECOVERY + 1);
             view.version = multiple.saturating_mul(VERSIONS_PER_RECOVERY);
-            view.protocol = view.protocol.max(version);
+            super::hold::upgrade(view, version);
             view.added.recoveries = recoveries;
             super::orders::note_recovery(&mut view.added.revisions, at);
         } else if begins_restore {
@@ -59,7 +59,7 @@ impl ViewRow {
         let mut changed = view.clone();
         // The first change after a full stop may set a field that earlier versions do not store.
         if cx.entry.version >= Version::ADDED_VIEW_FIELDS {
-            changed.protocol = changed.protocol.max(cx.entry.version);
+            super::hold::upgrade(&mut changed, cx.entry.version);
         }
         let answer = match super::apply_logged(&mut changed, change, cx.entry.at) {
             Ok(answer) => answer,
