@@ -11,6 +11,9 @@ Completing it whenever one service is still paused would stop the callers of a c
 
 ## What is left
 
+The upgrade completes the hold in the view, which withdraws the declarations. But a shard doubts undated keys only once it has logged the policies, which takes an order. The manual has that step, and a leader should log them by itself.
+A unit test of the directory passed while the tester's script still failed, first for that and because the version rises in three places.
+
 A dated key runs again on old disks whose lost archive is turned off. Only a forced election or a restore refuses the dated keys of the lost time, and neither has happened.
 
 The cure is that only `recover` sets the check at a cold start aside. A shard whose own logged policy names an archive, which its view no longer has, would be shut out as one that has forgotten commits is.
