@@ -165,6 +165,7 @@ impl Backup {
             | Content::Released { .. }
             | Content::Outstanding(_)
             | Content::LiveTimer(_)
+            | Content::CancelledTimer(_)
             | Content::Suspended(_)
             | Content::Owned(_)
             | Content::Splitting { .. }

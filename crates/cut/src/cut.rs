@@ -47,7 +47,7 @@ pub enum SendStage {
 
 pub struct Cut {
     surveys: Vec<Survey>,
-    /// The timers that the parts on their way have cancelled.
+    /// The timers that are cancelled and may still have rows, as they are distant or a part on its way cancels them.
     pub(crate) cancelled: BTreeSet<TimerName>,
 }
 
@@ -61,7 +61,11 @@ impl Cut {
             }
         }
         let cut = Self { surveys, cancelled: BTreeSet::new() };
-        Ok(Self { cancelled: cut.decided().flat_map(Decided::cancels).collect(), ..cut })
+        let unswept = cut.surveys.iter().flat_map(|it| &it.held().cancelled_timers).copied();
+        Ok(Self {
+            cancelled: cut.decided().flat_map(Decided::cancels).chain(unswept).collect(),
+            ..cut
+        })
     }
 
     /// Fails if a shard is in a fork or a handover that neither these slots nor this split account for. A view
@@ -122,7 +126,7 @@ impl Cut {
         parts::newest_states(self.decided())
     }
 
-    /// Whether a timer that has yet to fire is in the cut. It is not if a part has cancelled it.
+    /// Whether a timer that has yet to fire is in the cut. It is not if it is cancelled.
     pub fn has_timer(&self, timer: &Timer) -> bool {
         timer.name().is_none_or(|name| !self.cancelled.contains(&name))
     }

@@ -70,6 +70,8 @@ pub struct Holdings {
     pub fired_timers: Vec<TimerName>,
     /// The timers that no stored commit has cancelled.
     pub live_timers: BTreeSet<TimerName>,
+    /// The distant timers that one has, and whose rows may still be there.
+    pub cancelled_timers: Vec<TimerName>,
 }
 
 /// Whether a row belongs to the shard that holds these slots.
@@ -106,6 +108,7 @@ impl Holdings {
                 self.unfired_timers.extend(timer.name());
             }
             Content::LiveTimer(timer) => _ = self.live_timers.insert(*timer),
+            Content::CancelledTimer(timer) => self.cancelled_timers.push(*timer),
             Content::Effect(effect) => self.effects.push(effect.key),
             Content::Outstanding(send) => _ = self.outstanding.insert((*send).into()),
             Content::Outbound { .. }

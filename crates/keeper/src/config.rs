@@ -73,6 +73,8 @@ pub struct Tuning {
     pub chunk_bytes: usize,
     /// The pause between two scrubs of a replica.
     pub scrub_interval: Duration,
+    /// A timer with at least this delay waits on the disk.
+    pub distant_delay: Duration,
     /// How many calls one caller may have under way to one handler of a shard.
     pub open_invocations: usize,
     /// How many more may wait for those. It bounds the burst that is taken with no refusal.
@@ -123,6 +125,7 @@ impl Default for Tuning {
             cached_log_bytes: 4 << 20,
             chunk_bytes: 128 << 10,
             scrub_interval: Duration::from_secs(600),
+            distant_delay: Duration::MAX,
             open_invocations: 16_384,
             waiting_calls: 131_072,
             open_bytes: 16 << 20,

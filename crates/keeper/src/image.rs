@@ -12,7 +12,7 @@ use twinrun_shard::split::{Layout, Splitting};
 
 pub use twinrun_shard::migration::convert;
 pub use twinrun_shard::rows::{AfterCut, EffectRow, Inbound, Queued, Stage, Timer, Unacknowledged};
-use twinrun_shard::rows::{BookKind, Hold, Outbound, Outstanding, TimerName};
+use twinrun_shard::rows::{BookKind, Hold, OrderedRow, Outbound, Outstanding, TimerName};
 pub use twinrun_shard::sends::first_position;
 pub use twinrun_shard::{Head, Sum};
 
@@ -44,8 +44,10 @@ pub enum Content {
     /// A direct send of this shard's that was taken, and of whose end it has yet to hear.
     Outstanding(SendId),
     Timer(Timer),
-    /// This timer has been set, and has neither run nor been cancelled.
+    /// This timer has entered the book, and has neither run nor been cancelled.
     LiveTimer(TimerName),
+    /// This distant timer is cancelled, although it may still have its row.
+    CancelledTimer(TimerName),
     /// An invocation that has issued an inline effect, and has not ended.
     Suspended(Entity),
     Effect(Box<EffectRow>),
@@ -79,6 +81,10 @@ impl Content {
                 Ok(Self::Id(InvocationId(id)))
             }
             Table::History => Ok(Self::Other),
+            Table::Ordered => Ok(match OrderedRow::decode(key, value)? {
+                OrderedRow::Timer(timer) => Self::Timer(timer),
+                OrderedRow::Location(_) => Self::Other,
+            }),
             Table::Metadata => {
                 let kind = key.first().copied().and_then(BookKind::of);
                 let kind = kind.ok_or_else(|| damaged("is of no known kind"))?;
@@ -115,12 +121,13 @@ impl Content {
             }
             PoliciesKey => Self::Policies(codec::decode(value)?),
             LiveTimerKey => Self::LiveTimer(TimerName::in_key(key)?),
+            CancelledKey => Self::CancelledTimer(TimerName::in_key(key)?),
             OutstandingKey => Self::Outstanding(codec::decode::<Outstanding>(value)?.send.id),
             // What a loan or a delegation has decided is in a step, and so in a batch or a queue.
             BorrowedKey | DelegationKey | LoanKey | CallPauseKey | SearchedKey => Self::Other,
             // These only order, find or explain the sends, timers and effects that other rows hold.
             EpochKey | PastStreamKey | InLineKey | LossesKey | InterventionKey | StrikesKey
-            | TimerBaseKey | BackoffsKey | UncancelledKey => Self::Other,
+            | TimerBaseKey | BackoffsKey | UncancelledKey | HorizonKey | DistanceKey => Self::Other,
             // An earlier restore has left these, and they hold for the next too.
             UnbookedKey | LaterEffectsKey | LaterCallKey | DecidedEffectKey | ClosureKey => {
                 Self::Other

@@ -183,12 +183,23 @@ pub enum Table {
     History,
     /// As `Ids`, for dated idempotency keys. It is a [dated table](Table::is_dated).
     DatedIds,
+    /// Distant timers. Hundreds of millions of rows that stay on the disk, and are read by [range](Store::ranges).
+    Ordered,
 }
+
+/// A key's *stem* is this many of its first bytes. Within one stem, a range of an ordered table costs about one
+/// read, and an empty one none. Any other range costs a read of each of the table's files.
+pub const STEM_BYTES: usize = 9;
 
 impl Table {
     /// In the order of their discriminants, which index the arrays that have an item for each.
-    pub const ALL: [Self; 5] =
-        [Self::State, Self::Ids, Self::Metadata, Self::History, Self::DatedIds];
+    pub const ALL: [Self; 6] =
+        [Self::State, Self::Ids, Self::Metadata, Self::History, Self::DatedIds, Self::Ordered];
+
+    /// Whether its rows are on the disk in the order of their keys.
+    pub fn is_ordered(self) -> bool {
+        self == Self::Ordered
+    }
 
     /// Whether each key begins with a big-endian [`Date`], by which its row [expires](Store::expire).
     /// Most rows must be written at about that date, since only whole files are dropped.
@@ -203,7 +214,7 @@ impl Table {
     }
 
     /// Each half of a split sheds the other's rows of these. Dated rows are left to expire.
-    pub const DIVIDED: [Self; 3] = [Self::State, Self::Ids, Self::Metadata];
+    pub const DIVIDED: [Self; 4] = [Self::State, Self::Ids, Self::Metadata, Self::Ordered];
 
     pub fn is_divided(self) -> bool {
         Self::DIVIDED.contains(&self)
@@ -223,6 +234,14 @@ pub struct Row {
     pub table: Table,
     pub key: Bytes,
     pub value: Bytes,
+}
+
+/// What a read of [ranges](Store::ranges) has found.
+#[derive(Debug, Default)]
+pub struct RangeRows {
+    pub rows: Vec<Row>,
+    /// The last key that it has looked at, if it was cut short.
+    pub last: Option<Bytes>,
 }
 
 /// Orders and places a store's rows. Each store has its own seed, so that callers cannot choose
@@ -294,6 +313,25 @@ pub trait Store: Send {
     /// Up to `limit` rows of [`Table::Metadata`] whose keys are in `keys`, in key order.
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged>;
 
+    /// The rows of an [ordered table](Table::is_ordered) in each of these ranges in turn, in key order. It
+    /// stops once it has passed `max_bytes` of keys and values, those of deleted rows included. It waits for the disk.
+    fn ranges(
+        &mut self,
+        table: Table,
+        keys: &[Range<Bytes>],
+        max_bytes: usize,
+    ) -> Result<RangeRows, Damaged>;
+
+    /// The same rows, as they are now. Another thread waits for the disk, and wakes the lane.
+    fn ranges_apart(
+        &mut self,
+        table: Table,
+        keys: &[Range<Bytes>],
+        max_bytes: usize,
+    ) -> Box<dyn Task<RangeRows>> {
+        Box::new(Finished(Some(self.ranges(table, keys, max_bytes))))
+    }
+
     /// Shows `visit` the rows of one small part of [`Table::State`], in any order. Parts count from 0,
     /// and it returns false if there is no such part.
     fn visit_state(&mut self, part: usize, visit: &mut VisitRow) -> Result<bool, Damaged>;
@@ -330,13 +368,18 @@ pub trait Store: Send {
     /// Every row as it is now, once each, in any order, unaffected by later puts.
     fn scan(&mut self) -> Box<dyn Scan>;
 
-    /// As [`Store::scan`], for the picked rows of `tables`, which may be [`Table::Metadata`] and [`Table::State`].
+    /// As [`Store::scan`], for the picked rows of `tables`, which may be [`Table::Metadata`], [`Table::State`] and
+    /// [`Table::Ordered`].
     fn scan_picked(&mut self, tables: &[Table], is_picked: RowFn<bool>) -> Box<dyn Scan> {
         let rows = self.book(&[][..]..&[u8::MAX][..], usize::MAX).and_then(|mut rows| {
             visit_all_states(self, &mut |key, value| {
                 let [key, value] = [key, value].map(Bytes::copy_from_slice);
                 rows.push(Row { table: Table::State, key, value });
             })?;
+            let all = [Bytes::new()..Bytes::from_static(&[u8::MAX])];
+            if tables.contains(&Table::Ordered) {
+                rows.extend(self.ranges(Table::Ordered, &all, usize::MAX)?.rows);
+            }
             rows.retain(|row| {
                 tables.contains(&row.table) && is_picked(row.table, &row.key, &row.value)
             });
@@ -444,6 +487,25 @@ impl<T: Send> Task<T> for Finished<T> {
     fn poll(&mut self) -> Result<Option<T>, Damaged> {
         self.0.take().transpose()
     }
+}
+
+/// [`Store::ranges`] for a store that has its rows in memory. `from` gives them in order from a key on.
+pub fn rows_in_ranges<I: Iterator<Item = Result<Row, Damaged>>>(
+    keys: &[Range<Bytes>],
+    max_bytes: usize,
+    from: impl Fn(&Bytes) -> I,
+) -> Result<RangeRows, Damaged> {
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    for keys in keys {
+        for row in from(&keys.start).take_while(|it| !matches!(it, Ok(it) if it.key >= keys.end)) {
+            let Row { key, value, .. } = rows.push_mut(row?);
+            bytes += key.len() + value.len();
+            if bytes >= max_bytes {
+                return Ok(RangeRows { last: Some(key.clone()), rows });
+            }
+        }
+    }
+    Ok(RangeRows { rows, last: None })
 }
 
 fn visit_all_states(

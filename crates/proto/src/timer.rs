@@ -24,6 +24,10 @@ impl TimerId {
         Self(request.then(Seal(place as u64)))
     }
 
+    pub fn to_bytes(self) -> [u8; 8] {
+        self.0.0.to_be_bytes()
+    }
+
     /// What a commit of `entity` lists in order to cancel this timer.
     pub fn cancellation(self, entity: Entity) -> Outgoing {
         let (handler, body) = (CANCEL.into(), codec::encode(&self));

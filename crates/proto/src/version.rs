@@ -100,6 +100,8 @@ impl Version {
 
     /// An effect that is closed by hand keeps its first settlement.
     pub const FIRST_SETTLEMENTS: Self = Self::RELEASE_0_7;
+    /// Timers with long delays wait on the disk.
+    pub const DISTANT_TIMERS: Self = Self::RELEASE_0_7;
     /// A shard logs that it has served after a cold start.
     pub const SERVED_STARTS: Self = Self::RELEASE_0_7;
 

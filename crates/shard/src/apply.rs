@@ -194,6 +194,7 @@ impl<'e> Parts<'_, 'e> {
             }
             Item::Atomic(item) => Turns { cx, inbox, outbox, arena }.atomic_item(logs, item)?,
             Item::Fire { timers, time } => sends::fire(cx, outbox, &timers, time)?,
+            Item::Distant(step) => sends::distant::step(cx, step)?,
             Item::Intervene(order) => answer(cx, |cx| match order.open() {
                 Some(order) => intervene(cx, inbox, outbox, order),
                 None => Ok(AdminAnswer::Refused("the order was damaged on its way".into())),

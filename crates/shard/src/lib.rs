@@ -65,7 +65,7 @@ use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
 pub use selection::FirstNames;
 pub use sum::Sum;
-pub use tables::{FoundBase, Portion, Tables, WARM_KEYS, decode_state, due_buckets};
+pub use tables::{FoundBase, Portion, RangeFetch, Tables, WARM_KEYS, decode_state, due_buckets};
 pub use tally::{Tally, TermEnds};
 use twinrun_proto::disk::{Damaged, LogId, Store, StoreFork};
 use twinrun_proto::effect::Salt;

@@ -173,7 +173,11 @@ impl Pager<'_> {
         if self.has_more {
             return Ok(());
         }
-        self.tables.walk::<K>(&self.seen.clone(), |key, bytes, row| {
+        let distant = match K::PREFIX {
+            TimerKey::PREFIX => self.tables.listed_distant_timers(&self.seen, self.through)?,
+            _ => Default::default(),
+        };
+        self.tables.walk_with::<K>(distant, &self.seen.clone(), |key, bytes, row| {
             if let Some(through) = self.through.filter(|it| **it < key) {
                 (self.seen, self.has_more) = (through.clone(), true);
             } else if row.is_some() || self.is_draft {

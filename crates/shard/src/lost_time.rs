@@ -10,7 +10,7 @@ use twinrun_proto::{Entity, InvocationId, Timestamp};
 
 use crate::context::{Context, Halt};
 use crate::reruns::{add_lost_time, latest_time, mark_waiting_work};
-use crate::rows::{LaterCall, LaterCallKey, LostSince, LostSinceKey, LostTimeKey};
+use crate::rows::{LaterCall, LaterCallKey, LostSince, LostSinceKey, LostTimeKey, TimerMark};
 use crate::sends::Outbox;
 
 /// A restore's own entries have the time of its cut. An earlier restore's time may not have ended yet.
@@ -45,7 +45,8 @@ pub fn end(
     if has_unlisted_effects {
         let until = now + MISDATED_BY;
         let rerun = |ready: Timestamp| Rerun::within(until - ready.max(cut));
-        mark_waiting_work(cx, outbox, shards, (until, rerun), rerun)?;
+        let of_timers = TimerMark { not_due: until, earliest: cut, is_of_one_shard: false };
+        mark_waiting_work(cx, outbox, shards, of_timers, rerun)?;
     }
     Ok(())
 }

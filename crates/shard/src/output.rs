@@ -119,6 +119,8 @@ pub enum Note {
     Send(SendNote),
     TimerSet(Timestamp),
     TimerFired,
+    DistantTimerSet(Timestamp),
+    DistantTimerCancelled,
     /// The changes that were queued for a child are deleted.
     SplitCancelled,
     /// This child has no slots, and its split cannot end as commits are lost.

@@ -18,9 +18,9 @@ use crate::effects::Effects;
 use crate::history;
 use crate::rows::{
     BookKey, ClaimedInKey, HoldExtra, HoldKey, Key, LostTimeKey, QueuedKey, ReachedKey, SalvageKey,
-    TimerKey,
+    TimerKey, TimerMark,
 };
-use crate::sends::{Outbox, catch_up, disowned, reopening};
+use crate::sends::{Outbox, catch_up, disowned, distant, reopening};
 
 /// An archive spares no effect. It may have been lost with the disks, or be a copy that is as far behind
 /// as the recovered log, and that log has forgotten the cuts that would show it.
@@ -46,12 +46,12 @@ fn mark_open_work(cx: &mut Context, outbox: &mut Outbox, shards: u16) -> Result<
     // run at any time since the loss, and a timer may have been due earlier by the length of the freeze.
     let frozen_for = latest_time(cx)? - lost_from;
     let not_due = lost_until + frozen_for;
-    let of_timer = |due: Timestamp| Rerun::on_one_shard(not_due - due.max(lost_from + frozen_for));
+    let of_timers = TimerMark { not_due, earliest: lost_from + frozen_for, is_of_one_shard: true };
 
     crate::sends::torn::note_recovery(cx, outbox, shards)?;
     reopening::announce(cx, outbox, shards)?;
     // This comes first, so that what the effects post is not taken for older than it is.
-    mark_waiting_work(cx, outbox, shards, (not_due, of_timer), |_| rerun)?;
+    mark_waiting_work(cx, outbox, shards, of_timers, |_| rerun)?;
     Effects { cx, outbox }.recovered(rerun)
 }
 
@@ -106,20 +106,21 @@ pub fn note_proven_commits(cx: &mut Context, end: Sealed<FeedPosition>) -> Resul
     Ok(())
 }
 
-/// Marks the sends, the timers that are due before `not_due` and the suspended invocations.
-/// `rerun` is given a time before which the work cannot have run, and `of_timer` a due time.
+/// Marks the sends, the timers and the suspended invocations.
+/// `rerun` is given a time before which the work cannot have run.
 pub fn mark_waiting_work(
     cx: &mut Context,
     outbox: &mut Outbox,
     shards: u16,
-    (not_due, of_timer): (Timestamp, impl Fn(Timestamp) -> Rerun),
+    of_timers: TimerMark,
     rerun: impl Fn(Timestamp) -> Rerun,
 ) -> Result<(), Damaged> {
     let queued = cx.tables.book_under(&[QueuedKey::PREFIX])?;
     change_own::<QueuedKey>(cx, queued, |it| rerun(it.since).mark(&mut it.send.cause))?;
-    let not_due = TimerKey { due: not_due.0, set: (0, 0) }.raw();
+    let not_due = TimerKey { due: of_timers.not_due.0, set: (0, 0) }.raw();
     let due = cx.tables.book_between(&[TimerKey::PREFIX][..]..&not_due[..], usize::MAX)?;
-    change_own::<TimerKey>(cx, due, |it| of_timer(Timestamp(it.key.due)).mark(&mut it.cause))?;
+    change_own::<TimerKey>(cx, due, |it| of_timers.put_on(it))?;
+    distant::mark(cx, of_timers)?;
     let holds = cx.tables.book_under(&[HoldKey::PREFIX])?;
     change_own::<HoldKey>(cx, holds, |hold| {
         if let Some(suspended) = &hold.suspended {

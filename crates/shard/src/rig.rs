@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinrun_proto::disk::{
-    Damaged, Key, LogId, Row, RowFn, Scan, Store, StoreFork, Table, VisitRow,
+    Damaged, Key, LogId, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, VisitRow,
+    rows_in_ranges,
 };
 use twinrun_proto::effect::Effect;
 use twinrun_proto::fault::Faults;
@@ -207,6 +208,19 @@ impl Store for MemoryStore {
             self.rows().into_iter().filter(|row| row.table == Table::State).collect();
         let rows = rows.chunks(100).nth(part);
         Ok(rows.map(|rows| rows.iter().for_each(|row| visit(&row.key, &row.value))).is_some())
+    }
+
+    fn ranges(
+        &mut self,
+        table: Table,
+        keys: &[Range<Bytes>],
+        max_bytes: usize,
+    ) -> Result<RangeRows, Damaged> {
+        rows_in_ranges(keys, max_bytes, |first| {
+            let mut rows = self.rows();
+            rows.retain(|row| row.table == table && row.key >= first);
+            rows.into_iter().map(Ok)
+        })
     }
 
     fn checkpoint(&mut self, _head: Bytes) {}

@@ -67,7 +67,9 @@ impl Tables {
             }
         };
         let opening = self.store.scan_picked(&[Table::Metadata], Arc::new(is_in_opening));
-        let body = self.store.scan_picked(&[Table::Metadata, Table::State], Arc::new(is_in_body));
+        let body = self
+            .store
+            .scan_picked(&[Table::Metadata, Table::Ordered, Table::State], Arc::new(is_in_body));
         let (opening, body) = (self.without_shed_rows(opening), self.without_shed_rows(body));
         let check = Some(self.gather_checked(|timers: &mut FiredTimers, table, key, row| {
             if table == Table::Metadata {
@@ -149,8 +151,13 @@ struct ExportScan {
 
 impl ExportScan {
     fn is_cancelled_timer(&self, Row { table, key, value }: &Row) -> bool {
-        (*table, key.first()) == (Table::Metadata, Some(&QueuedKey::PREFIX))
-            && queued_send(value).is_some_and(|send| self.timers.is_cancelled(&send))
+        match (table, key.first()) {
+            (Table::Metadata, Some(&QueuedKey::PREFIX)) => {
+                queued_send(value).is_some_and(|send| self.timers.is_cancelled(&send))
+            }
+            (Table::Ordered, _) => codec::decode(value).is_ok_and(|it| self.timers.is_unswept(&it)),
+            _ => false,
+        }
     }
 }
 

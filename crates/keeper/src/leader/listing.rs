@@ -1,5 +1,6 @@
 //! Prepares an operator's list for the log, through which every replica answers it.
 
+use bytes::Bytes;
 use twinrun_proto::admin::{AdminAnswer, Page};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::lists::{List, ListAsk};
@@ -24,6 +25,7 @@ pub fn draft(
     env: &Env,
     ask: ListAsk,
     nonce: Seal,
+    through: Option<Bytes>,
     effects: &Effects,
     view: &View,
     tables: &mut Tables,
@@ -33,7 +35,7 @@ pub fn draft(
         ListAsk::Page { list: List::ParkedSends, .. } => view.paused_handlers.clone(),
         _ => Default::default(),
     };
-    let (through, waits) = Default::default();
+    let waits = Default::default();
     let question = ListQuestion { ask, nonce, through, late_before, paused_handlers, waits };
     let (answer, row_bytes) = question.draft(tables)?;
     let (through, listed) = match &answer {

@@ -150,6 +150,7 @@ impl Leader {
 
         let cx = &mut self.core.context(env, tables, out);
         self.sends.poll(cx)?;
+        operator::poll(cx, &self.effects, &mut self.background)?;
         cx.queues.poll_loans(env, cx.tables, cx.budget, cx.proposal, cx.out)?;
         cx.queues.loans.stepped.drain(..).for_each(|to| self.splitter.note_step_of_loan(&to));
         // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.

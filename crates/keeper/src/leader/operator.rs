@@ -1,5 +1,6 @@
 //! Lists effects, sends and timers for an operator, and logs the operator's decisions about them.
 
+use bytes::Bytes;
 use twinrun_proto::admin::{AdminAnswer, SendAction, ShardAsk};
 use twinrun_proto::atomic::search::SearchAsk;
 use twinrun_proto::client::Reply;
@@ -15,7 +16,7 @@ use twinrun_shard::history::ANSWER_BYTES;
 use twinrun_shard::rows::QueuedKey;
 use twinrun_shard::{Tables, check_closing, check_settlement};
 
-use super::background::Background;
+use super::background::{Background, Question, TimerReader};
 use super::context::Context;
 use super::effects::{Effects, handle_brought_report};
 use super::invocation::Stage;
@@ -31,6 +32,36 @@ pub fn handle(
     asker: Asker,
     ask: ShardAsk,
     nonce: Seal,
+    effects: &Effects,
+    background: &mut Background,
+) -> Result<(), Damaged> {
+    match background.timer_readers.hold(cx, Question { asker, ask, nonce })? {
+        Some(question) => answer(cx, question, None, effects, background),
+        None => Ok(()),
+    }
+}
+
+/// Goes on with the questions whose timers have come from the disk.
+pub fn poll(
+    cx: &mut Context,
+    effects: &Effects,
+    background: &mut Background,
+) -> Result<(), Damaged> {
+    let max_bytes = cx.env.config.tuning.chunk_bytes;
+    while let Some(TimerReader { question, fetch, .. }) =
+        background.timer_readers.take_ready(cx.tables, max_bytes)?
+    {
+        let through = cx.tables.last_fetched(&fetch);
+        answer(cx, question, through, effects, background)?;
+    }
+    Ok(())
+}
+
+/// It looks at no timer whose raw key comes after `through`.
+fn answer(
+    cx: &mut Context,
+    Question { asker, ask, nonce }: Question,
+    through: Option<Bytes>,
     effects: &Effects,
     background: &mut Background,
 ) -> Result<(), Damaged> {
@@ -52,7 +83,7 @@ pub fn handle(
     let answer = match ask {
         ShardAsk::List(ask) => {
             let Draft { question, answer, cost_in_bytes } =
-                draft(env, ask, nonce, effects, &queues.view, tables)?;
+                draft(env, ask, nonce, through, effects, &queues.view, tables)?;
             let asker = (asker, cost_in_bytes);
             let needs_parts = match &answer {
                 AdminAnswer::Effect(effect) => queues.loans.is_lent(&effect.entity),
@@ -65,7 +96,7 @@ pub fn handle(
             return Ok(());
         }
         ShardAsk::Estimate(ask) => {
-            let draft = draft(env, ask, nonce, effects, &queues.view, tables)?;
+            let draft = draft(env, ask, nonce, through, effects, &queues.view, tables)?;
             answer_after_barrier(env, asker, draft.cost_in_bytes, draft.answer, proposal, out);
             return Ok(());
         }

@@ -106,6 +106,8 @@ impl Leader {
         match note {
             Note::Send(note) => sends.note(cx, note, |entity| splitter.note_invocation(entity))?,
             Note::TimerSet(due) => background.timers.note_set(due),
+            Note::DistantTimerSet(due) => background.timers.note_distant(due),
+            Note::DistantTimerCancelled => background.sweeper.note_cancelled(cx.now()),
             Note::TimerFired => background.timers.note_fired(),
             Note::SplitCancelled => sends.outbox.stop_withholding(cx.tables, cx.proposal)?,
             Note::Cleared(child, attempt) => splitter.note_cleared(child, attempt),

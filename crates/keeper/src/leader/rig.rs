@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, Key, Row, Scan, Store, StoreFork, Table, VisitRow};
+use twinrun_proto::disk::{Damaged, Key, RangeRows, Row, Scan, Store, StoreFork, Table, VisitRow};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::proof::Conclusion;
 use twinrun_proto::version::Versions;
@@ -92,6 +92,10 @@ impl Store for Book {
 
     fn visit_state(&mut self, _: usize, _: &mut VisitRow) -> Result<bool, Damaged> {
         Ok(false)
+    }
+
+    fn ranges(&mut self, _: Table, _: &[Range<Bytes>], _: usize) -> Result<RangeRows, Damaged> {
+        Ok(RangeRows::default())
     }
 
     fn checkpoint(&mut self, _: Bytes) {}

@@ -59,7 +59,8 @@ enum Stage {
 }
 
 impl Search {
-    /// For the deletions up to this time. `None` while a split is in the way, or the last erasure has no proof.
+    /// For the deletions up to this time. `None` while a split is in the way, the last erasure has no proof,
+    /// or a timer that such a deletion may have cancelled is still on the disk.
     pub fn start(tables: &mut Tables, through: Timestamp) -> Result<Option<Self>, Damaged> {
         let search = Self {
             through,
@@ -70,7 +71,8 @@ impl Search {
             given: 0,
         };
         let is_proven = tables.get(&ErasedKey)? == tables.get_agreed(&ErasedKey)?;
-        Ok((is_proven && is_settled(tables)?).then_some(search))
+        let may_start = is_proven && is_settled(tables)? && !tables.has_unswept_timers(through)?;
+        Ok(may_start.then_some(search))
     }
 
     /// Whether the present leader has been given every item.
@@ -180,7 +182,7 @@ fn find(due: &Due, unread: &mut Vec<Row>) -> Result<Option<Erasure>, Damaged> {
                 let named = IdRow::entity(&value).and_then(|name| due.of_name(name));
                 (Vec::from_iter(named), (table, key))
             }
-            Table::State | Table::Metadata | Table::History => continue,
+            Table::State | Table::Metadata | Table::History | Table::Ordered => continue,
         };
         rows.extend((!found.is_empty()).then_some(row));
         for deletion in found {

@@ -1,6 +1,7 @@
 //! The format of a log entry.
 
 mod atomic;
+mod distant;
 mod erasure;
 mod list;
 mod named_handler;
@@ -26,6 +27,7 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, TimelineId, Timestamp, codec};
 
 pub use self::atomic::Atomic;
+pub use self::distant::DistantStep;
 pub use self::erasure::Erasure;
 pub use self::list::ListQuestion;
 pub use self::named_handler::NamedHandler;
@@ -175,6 +177,7 @@ pub enum Item {
     ProvenUntil(twinrun_proto::Sealed<twinrun_proto::commits::FeedPosition>),
     /// A leader has taken office after the cold start of this name, so no later one waits for the archive.
     ServedAfter(Seal),
+    Distant(DistantStep),
 }
 
 /// The items by which history leaves a shard.

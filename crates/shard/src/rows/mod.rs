@@ -1,6 +1,7 @@
 //! The rows that a shard stores, and their keys. Their format is versioned with the store's head.
 
 mod deletions;
+mod distant;
 mod effects;
 mod history;
 mod home;
@@ -29,6 +30,10 @@ use twinrun_proto::view::View;
 use twinrun_proto::{BuildId, Entity, Extras, InvocationId, Seal, TokenId};
 
 pub use self::deletions::{Closure, ClosureKey, Deletion, DeletionKey, ErasableKey, ErasedKey};
+pub use self::distant::{
+    Cancelled, CancelledKey, Distance, DistanceKey, HorizonKey, OrderedRow, TimerLocation,
+    TimerMark,
+};
 pub use self::effects::{
     BY_HANDLER, EffectExtra, EffectRow, EffectStage, Kind, Lookups, OpenClaim, Origin, Received,
     Stage, is_presumed_unperformed, reporter_of,
@@ -137,6 +142,7 @@ book! {
         b'8' ReachedKey => twinrun_proto::Timestamp,
         b'7' SearchedKey => u64,
         b'0' LostSinceKey => LostSince,
+        b'?' HorizonKey => bytes::Bytes,
         b'v' ViewKey => View,
         b'x' ExtentKey => twinrun_proto::commits::Extent,
         b'w' SpanKey => twinrun_proto::commits::Span,
@@ -151,6 +157,7 @@ book! {
         b'p' PoliciesKey => twinrun_proto::order::Policies,
         b'u' UnbookedKey => Vec<twinrun_proto::Name>,
         b'9' LostTimeKey => std::time::Duration,
+        b'@' DistanceKey => Distance,
         b'y' DeletionKey<'_> => Deletion,
         b'z' ErasedKey => twinrun_proto::Timestamp,
         b'~' ErasableKey => twinrun_proto::Timestamp,
@@ -173,6 +180,7 @@ book! {
         b'r' BackoffsKey<'_> => Backoffs: entity,
         b'l' LiveTimerKey<'_> => LiveTimer: entity,
         b'q' ClosureKey<'_> => Closure: entity,
+        b'|' CancelledKey<'_> => Cancelled: entity,
         b't' TimerKey => Timer: from,
     }
 }
@@ -189,6 +197,10 @@ impl Home {
                 value.and_then(|it| IdRow::offset(key, it)).map_or(Self::Both, Self::Slot)
             }
             Table::History => Self::Both,
+            Table::Ordered => match value {
+                Some(value) => OrderedRow::decode(key, value)?.home(roots),
+                None => Self::Both,
+            },
             Table::Metadata => home_in_book(key, value, roots)?,
         })
     }

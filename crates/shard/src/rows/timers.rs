@@ -64,7 +64,7 @@ impl TimerName {
         Some(Self::new(&send.to, id))
     }
 
-    /// Reads an encoded [`LiveTimerKey`], without its prefix.
+    /// Reads an encoded [`LiveTimerKey`] or [`CancelledKey`](super::CancelledKey), without its prefix.
     pub fn in_key(key: &[u8]) -> Result<Self, codec::Malformed> {
         codec::decode(key).map(|(entity, id): (Entity, _)| Self::new(&entity, id))
     }

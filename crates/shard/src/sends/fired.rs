@@ -1,7 +1,9 @@
-//! Finds out, for an export, which of the timers that have fired are still to run.
+//! Finds out, for an export, which of the timers that have fired, or that are distant, are still to run.
 //!
 //! One that was cancelled since keeps its send until its turn. Its [`LiveTimer`] row is gone, but there are
 //! too many of those rows to give them all to the export's reader.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use twinrun_proto::disk::{Row, Table};
@@ -10,7 +12,9 @@ use twinrun_proto::stream::PendingSend;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::{Entity, codec};
 
-use crate::rows::{BatchKey, BookKey, Key, LiveTimer, LiveTimerKey, TimerKey, TimerName};
+use crate::rows::{
+    BatchKey, BookKey, CancelledKey, Key, LiveTimer, LiveTimerKey, Timer, TimerKey, TimerName,
+};
 use crate::tables::Map;
 
 /// Gathered from all rows of the book, in any order.
@@ -18,6 +22,7 @@ use crate::tables::Map;
 pub struct FiredTimers {
     live: Map<TimerName, TimerKey>,
     in_streams: Vec<(Entity, TimerId)>,
+    unswept: BTreeSet<TimerName>,
 }
 
 impl FiredTimers {
@@ -28,6 +33,7 @@ impl FiredTimers {
                 let due = LiveTimerKey::decode(row).ok().map(|timer| timer.key);
                 self.live.extend(TimerName::in_key(key).ok().zip(due));
             }
+            Some((&CancelledKey::PREFIX, key)) => self.unswept.extend(TimerName::in_key(key)),
             Some((&BatchKey::PREFIX, _)) => {
                 let Ok(row) = BatchKey::decode(row) else { return };
                 for (_, send) in row.batch.sends().flatten() {
@@ -42,6 +48,10 @@ impl FiredTimers {
 
     pub fn is_cancelled(&self, send: &PendingSend) -> bool {
         TimerName::of_send(send).is_some_and(|timer| !self.live.contains_key(&timer))
+    }
+
+    pub fn is_unswept(&self, distant: &Timer) -> bool {
+        distant.name().is_some_and(|name| self.unswept.contains(&name))
     }
 
     /// A batch is exported whole, so its reader needs the rows of the timers in it.

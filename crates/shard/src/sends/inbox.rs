@@ -166,7 +166,7 @@ impl<'e> Inbox<'e> {
         id: TimerId,
     ) -> Result<(), Damaged> {
         // An operator may have retried it since, and its leader may then be running it.
-        if let Some(send) = timers::end(cx, of, id)?
+        if let Some(send) = timers::cancel(cx, of, id)?
             && let Some(received) = self.queue.find(cx, send)?
             && received.parked().is_some_and(|it| it.retry != Retry::Automatic)
         {

@@ -11,6 +11,7 @@ mod by_shard;
 pub(crate) mod catch_up;
 mod control;
 pub(crate) mod disowned;
+pub(crate) mod distant;
 mod fired;
 mod firing_order;
 pub(crate) mod forwarding;
@@ -27,6 +28,7 @@ pub(crate) mod timers;
 pub(crate) mod torn;
 
 pub(crate) use self::control::{ArchivedSpans, Control};
+pub use self::distant::due_of;
 pub(crate) use self::fired::FiredTimers;
 pub use self::firing_order::{FiringOrder, NextTimers};
 pub(crate) use self::inbox::{Cursors, Inbox};

@@ -13,6 +13,7 @@ use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, Seal, Timestamp};
 
+use super::distant;
 use super::outbox::{Outbox, first_position};
 use super::queue::Received;
 use crate::context::{Context, Halt, ensure};
@@ -49,10 +50,14 @@ impl Timers {
         };
         let key = TimerKey { due: due.0, set };
         self.set += 1;
-        if let Some(id) = id {
-            begin(cx, &from, id, key)?;
+        let timer = Timer { key, from, send, cause, id };
+        if distant::set(cx, &timer, delay)? {
+            return Ok(());
         }
-        cx.tables.insert(&key, &Timer { key, from, send, cause, id });
+        if let Some(id) = id {
+            begin(cx, &timer.from, id, key)?;
+        }
+        cx.tables.insert(&key, &timer);
         cx.output.note(Note::TimerSet(due));
         Ok(())
     }
@@ -62,6 +67,14 @@ fn begin(cx: &mut Context, entity: &Entity, id: TimerId, key: TimerKey) -> Resul
     let slot = cx.tables.open(&LiveTimerKey(entity, id))?;
     cx.tables.replace(&slot, Some(&LiveTimer::new(entity.clone(), key)));
     Ok(())
+}
+
+/// As [`end`], for a timer that may be distant.
+pub fn cancel(cx: &mut Context, entity: &Entity, id: TimerId) -> Result<Option<SendId>, Damaged> {
+    if cx.tables.size_of(&LiveTimerKey(entity, id))? == 0 {
+        return distant::cancel(cx, entity, id).map(|()| None);
+    }
+    end(cx, entity, id)
 }
 
 /// Forgets one of the entity's timers, whether or not it has fired. Returns what [`note_parked`] kept.

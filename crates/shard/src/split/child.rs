@@ -10,9 +10,10 @@ use twinrun_proto::version::Version;
 use crate::context::Context;
 use crate::output::{Lost, Note};
 use crate::rows::{
-    BookKey, BucketKey, ExtentKey, Home, Inheritance, InheritanceKey, KeptKey, Layout, LossesKey,
-    Queued, QueuedKey, ReachedKey, STAYING_PREFIXES, SearchedKey, SpanKey, decode,
+    BookKey, BucketKey, ExtentKey, Home, HorizonKey, Inheritance, InheritanceKey, KeptKey, Layout,
+    LossesKey, Queued, QueuedKey, ReachedKey, STAYING_PREFIXES, SearchedKey, SpanKey, decode,
 };
+use crate::sends::distant;
 use crate::tables::Tables;
 
 /// Turns a fork of the parent into a shard that has no slots and no streams. It is the first thing
@@ -23,7 +24,9 @@ pub(crate) fn leave_parent(tables: &mut Tables) -> Result<(), Damaged> {
     // dated rows and its history, too.
     let of_files = [KeptKey::PREFIX, BucketKey::PREFIX, ExtentKey::PREFIX, SpanKey::PREFIX];
     // The time that the parent had reached before the fork comes before all of the child's commits.
-    let is_kept = |prefix: u8| of_files.contains(&prefix) || prefix == ReachedKey::PREFIX;
+    // So does its horizon before all of the child's distant timers.
+    let bounds = [ReachedKey::PREFIX, HorizonKey::PREFIX];
+    let is_kept = |prefix: u8| of_files.contains(&prefix) || bounds.contains(&prefix);
     for &prefix in STAYING_PREFIXES.iter().filter(|prefix| !is_kept(**prefix)) {
         let rows = tables.store.book(&[prefix][..]..&[prefix + 1][..], usize::MAX)?;
         for Row { table, key, value } in rows {
@@ -41,6 +44,9 @@ pub(super) fn inherit(
     if inherits_from(cx, parent)? {
         for (table, key, value) in rows {
             cx.tables.put_raw(table, &key, value.as_deref())?;
+            if table == Table::Ordered && value.is_some() {
+                distant::note_row(cx.tables, &key)?;
+            }
         }
     }
     Ok(())

@@ -2,6 +2,7 @@
 
 mod conclusions;
 mod expiry;
+mod ordered;
 mod overlay;
 mod spans;
 mod state;
@@ -21,6 +22,9 @@ use twinrun_proto::{Entity, InvocationId, Seal, codec};
 
 use self::expiry::DatedChanges;
 pub use self::expiry::due_buckets;
+use self::ordered::RangeCopy;
+pub use self::ordered::RangeFetch;
+pub(crate) use self::ordered::{KeyRange, after};
 use self::overlay::Overlay;
 pub use self::state::{State, decode_state};
 pub use self::subtotal::FoundBase;
@@ -85,6 +89,7 @@ pub struct Tables {
     pub store: Box<dyn Store>,
     hasher: Hasher,
     overlay: Overlay,
+    range_copies: Vec<RangeCopy>,
     /// Of the rows as the overlay shows them.
     pub sum: Sum,
     /// As it was before the entry that is being applied.
@@ -115,6 +120,7 @@ impl Tables {
             hasher: store.hasher(),
             store,
             overlay: Overlay::default(),
+            range_copies: Vec::new(),
             sum,
             sum_before_entry: sum,
             stored_sum: sum,
@@ -152,6 +158,7 @@ impl Tables {
 
     /// Stores the changes of entries up to `index`, which left the rows with this sum.
     pub(crate) fn store_through(&mut self, index: u64, sum: Sum) {
+        self.update_range_copies(index);
         self.overlay.store_through(index, &mut *self.store);
         self.subtotal.store_through(index);
         self.stored_sum = sum;
@@ -383,10 +390,19 @@ impl Tables {
     pub(crate) fn walk<K: BookKey>(
         &mut self,
         after: &[u8],
+        visit: impl FnMut(Bytes, usize, Option<K::Row>) -> bool,
+    ) -> Result<(), Damaged> {
+        self.walk_with::<K>(BTreeMap::new(), after, visit)
+    }
+
+    /// The same, as if the book had had these `changes` too.
+    pub(crate) fn walk_with<K: BookKey>(
+        &mut self,
+        mut changes: BTreeMap<Bytes, Option<Bytes>>,
+        after: &[u8],
         mut visit: impl FnMut(Bytes, usize, Option<K::Row>) -> bool,
     ) -> Result<(), Damaged> {
         let (mut start, end) = ([after, &[0]].concat().max(vec![K::PREFIX]), [K::PREFIX + 1]);
-        let mut changes = BTreeMap::new();
         for (key, value) in self.overlay.changes(Table::Metadata) {
             if (&start[..]..&end[..]).contains(&key) {
                 changes.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
@@ -486,6 +502,9 @@ impl Tables {
 
     /// Reads a row as it is stored, whoever it belongs to.
     pub(crate) fn get_raw(&mut self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Damaged> {
+        if table == Table::Ordered {
+            return self.ordered_row(key);
+        }
         self.read_bytes(table, key, |value| value.map(Bytes::copy_from_slice))
     }
 

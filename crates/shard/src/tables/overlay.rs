@@ -91,7 +91,16 @@ impl Overlay {
 
     /// Every change to one table, oldest first.
     pub fn changes(&self, table: Table) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        self.layers.iter().flat_map(move |layer| {
+        self.changes_through(table, u64::MAX)
+    }
+
+    /// The same, for the entries up to `index`.
+    pub fn changes_through(
+        &self,
+        table: Table,
+        index: u64,
+    ) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        self.layers.iter().take_while(move |layer| layer.index <= index).flat_map(move |layer| {
             let changes = layer.changes.iter().filter(move |change| change.table == table);
             changes.map(|change| (layer.key(change).bytes, layer.value(change)))
         })

@@ -1,8 +1,8 @@
-//! The part of a shard's sum that its states and its book make up.
+//! The part of a shard's sum that its states, its book and its ordered table make up.
 //!
 //! Two replicas agree on the sum of all rows, so a pass over them all shows whether one is lost or stale.
 //! But idempotency keys and history are far larger than what a listing or an export reads. So each
-//! replica also adds up what it changes in the other two tables, from the very digests that go into the
+//! replica also adds up what it changes in the other tables, from the very digests that go into the
 //! agreed sum. It needs one pass to learn what that *change* started from, which is the *base*.
 
 use std::collections::VecDeque;
@@ -15,7 +15,7 @@ use super::Tables;
 use crate::rows::KeptKey;
 use crate::sum::{Sum, key_seal, row_digest};
 
-const COVERED: [Table; 2] = [Table::State, Table::Metadata];
+const COVERED: [Table; 3] = [Table::State, Table::Metadata, Table::Ordered];
 const UNPOISONED: &str = "nothing panics while it adds up rows";
 
 pub(super) struct Subtotal {
@@ -97,7 +97,7 @@ impl FoundBase {
 }
 
 impl Tables {
-    /// Has `gather` see each agreed state and row of the book, in the background. The task gives what was
+    /// Has `gather` see each agreed row of those tables, in the background. The task gives what was
     /// gathered only if those are the rows that two replicas have agreed on.
     pub(crate) fn gather_checked<T: Default + Send + 'static>(
         &mut self,

@@ -1,6 +1,7 @@
 //! Whole entries, applied to a replica in memory. Effects, history and the directory have their own.
 
 mod dated_keys;
+mod distant_timers;
 mod erasures;
 mod items;
 mod queries;

@@ -33,7 +33,7 @@ fn start(version: Version) -> (Rig, [TimerId; 2]) {
     (rig, [0, 1].map(|place| TimerId::new(seal, place)))
 }
 
-fn commit(rig: &mut Rig, name: &str, key: &str, sends: Vec<Outgoing>) -> Subject {
+pub(super) fn commit(rig: &mut Rig, name: &str, key: &str, sends: Vec<Outgoing>) -> Subject {
     let subject = request(&account(name), key).subject;
     let commit = Ending::Commit(Commit { sends, ..rig.commit(&subject.entity) });
     let turn = rig.turn(&subject, commit);
@@ -41,12 +41,12 @@ fn commit(rig: &mut Rig, name: &str, key: &str, sends: Vec<Outgoing>) -> Subject
     subject
 }
 
-fn cancel(rig: &mut Rig, name: &str, timer: TimerId) {
+pub(super) fn cancel(rig: &mut Rig, name: &str, timer: TimerId) {
     commit(rig, name, &timer.to_string(), vec![timer.cancellation(account(name))]);
 }
 
 /// Fires all timers, and queues their sends.
-fn fire(rig: &mut Rig) -> Vec<Subject> {
+pub(super) fn fire(rig: &mut Rig) -> Vec<Subject> {
     let timers = rig.state.tables.all::<TimerKey>().unwrap().map(|timer| timer.key).collect();
     let fire = Item::Fire { timers, time: WitnessedTime::agreed(rig.now) };
     let batch = batch_in(rig.apply(vec![fire]).statements);
@@ -55,7 +55,7 @@ fn fire(rig: &mut Rig) -> Vec<Subject> {
 }
 
 /// Gives how many items were void, and by how much Ann's version rose.
-fn ring(rig: &mut Rig, timer: &Subject) -> (u64, u64) {
+pub(super) fn ring(rig: &mut Rig, timer: &Subject) -> (u64, u64) {
     let (before, turn) = (rig.record(&timer.entity).unwrap().version, credit(rig, timer));
     (rig.apply(vec![turn]).voided, rig.record(&timer.entity).unwrap().version - before)
 }

@@ -4,17 +4,23 @@
 //! background threads.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::hint::black_box;
+use std::ops::Bound;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
+use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Hasher, Key};
 
+use super::ordered::Change;
 use super::row::{self, Decoded};
 
 const CHUNK_BYTES: usize = if cfg!(test) { 512 } else { 64 << 10 };
 /// About what the saver needs to sort one row.
 const SORTING_BYTES: usize = 24;
+/// What a row takes in `by_key`, whose nodes are half full at worst.
+const ORDERING_BYTES: usize = 96;
 const ROWS_PER_BLOCK: usize = 256;
 
 #[derive(Default)]
@@ -23,6 +29,8 @@ pub struct Changes {
     chunks: Vec<Vec<u8>>,
     /// Each key's latest row. Only for a table that is not resident.
     latest: Option<HashTable<Slot>>,
+    /// The same, for an ordered table.
+    by_key: Option<BTreeMap<SmallVec<[u8; 32]>, RowOffset>>,
     rows: usize,
     /// Of the keys as they were written, so that one that is damaged in memory is never saved.
     hash_sum: u64,
@@ -49,12 +57,17 @@ impl Changes {
         Self { latest: Some(HashTable::new()), ..Self::default() }
     }
 
+    pub fn ordered() -> Self {
+        Self { by_key: Some(BTreeMap::new()), ..Self::default() }
+    }
+
     /// An empty list of the same kind, whose table need not grow if the load stays the same, even
     /// if a checkpoint has cut this one short.
     pub fn successor(&self) -> Self {
         let expected_rows = self.rows().max(self.expected_rows * 3 / 4);
         let latest = self.latest.as_ref().map(|_| HashTable::with_capacity(expected_rows));
-        Self { latest, expected_rows, ..Self::default() }
+        let by_key = self.by_key.as_ref().map(|_| BTreeMap::new());
+        Self { latest, by_key, expected_rows, ..Self::default() }
     }
 
     /// Counts overwritten rows too.
@@ -86,14 +99,33 @@ impl Changes {
             let rehash = |slot: &Slot| widen(slot.short_hash);
             let entry = latest.entry(widen(short_hash), |it| it.holds(key, &self.chunks), rehash);
             entry.insert(Slot { short_hash, place });
+        } else if let Some(by_key) = &mut self.by_key {
+            by_key.insert(SmallVec::from_slice(key.bytes), RowOffset::new(last, offset));
+            self.bytes += ORDERING_BYTES - SORTING_BYTES;
         }
     }
 
     /// `Some(None)` is a deletion.
     pub fn get(&self, key: Key) -> Option<Option<&[u8]>> {
+        if let Some(by_key) = &self.by_key {
+            return Some(by_key.get(key.bytes)?.row(&self.chunks).value);
+        }
         let latest = self.latest.as_ref().expect("a resident table's changes are never searched");
         let slot = latest.find(widen(key.hash as u32), |slot| slot.holds(key, &self.chunks))?;
         Some(slot.place.row(&self.chunks).value)
+    }
+
+    pub fn is_in_key_order(&self) -> bool {
+        self.by_key.is_some()
+    }
+
+    /// The latest change of each key from `first` on, if it [has that order](Self::is_in_key_order).
+    pub fn in_key_order(&self, first: &[u8]) -> impl Iterator<Item = Change> + use<'_> {
+        let by_key = self.by_key.as_ref().expect("only an ordered table has ranges");
+        by_key.range::<[u8], _>((Bound::Included(first), Bound::Unbounded)).map(|(_, place)| {
+            let Decoded { key, value, .. } = place.row(&self.chunks);
+            (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice))
+        })
     }
 
     pub fn warm(&self, hashes: &[u64]) {

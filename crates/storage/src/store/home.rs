@@ -14,7 +14,7 @@ use twinrun_proto::disk::{Damaged, Hasher, Table};
 use super::bundle::{Bundle, Footprint};
 use super::disk_locator::{DiskLocator, DiskLocatorInfo};
 use super::index_cache::IndexCache;
-use super::layers::{Layer, Layers, PerTable, is_resident};
+use super::layers::{Layer, Layers, PerTable, has_locators};
 use super::merge::Source;
 use super::recycler::Recycler;
 use super::run::{self, Run, RunFile, RunInfo};
@@ -60,8 +60,19 @@ impl Manifest {
         // Format 2 ends before the list of history runs, and formats 3 to 5 before that of dated
         // IDs. A zero is an empty list, or no locator.
         let body = [frame::parse(bytes, Self::place(shard))?, &[0; 4]].concat();
-        let manifest: Self = postcard::from_bytes(&body).ok()?;
-        (OLDEST_FORMAT..=FORMAT).contains(&manifest.format).then_some(manifest)
+        match postcard::from_bytes(&body).ok()? {
+            FORMAT => postcard::from_bytes(&body).ok(),
+            OLDEST_FORMAT..FORMAT => Self::parse_older(&body),
+            _ => None,
+        }
+    }
+
+    /// Formats up to 7 have no ordered table.
+    fn parse_older(body: &[u8]) -> Option<Self> {
+        let (format, hasher, head, runs, salts, disk_locator) = postcard::from_bytes(body).ok()?;
+        let runs: [Vec<RunInfo>; Table::Ordered as usize] = runs;
+        let runs = Table::ALL.map(|table| runs.get(table as usize).cloned().unwrap_or_default());
+        Some(Self { format, hasher, head, runs, salts, disk_locator })
     }
 }
 
@@ -153,7 +164,7 @@ impl Home {
     /// Those of the checkpoint's runs that the cache must find room for.
     pub fn footprints(&self) -> impl Iterator<Item = Footprint> {
         let tables = self.manifest.iter().flat_map(|it| Table::ALL.into_iter().zip(&it.runs));
-        let searched = tables.filter(|(table, _)| !is_resident(*table));
+        let searched = tables.filter(|(table, _)| has_locators(*table));
         let located = self.manifest.as_ref().and_then(|it| it.disk_locator).map_or(0, |it| it.runs);
         searched.flat_map(move |(table, runs)| {
             let of_run =

@@ -17,7 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use twinrun_proto::disk::Table;
 
 use super::bundle::{Bundle, Footprint, SPILLED_PRECISION_MIN};
-use super::layers::{Layers, is_resident};
+use super::layers::{Layers, has_locators};
 use super::locator::PREFIX_BITS_MAX;
 
 /// Writing or loading a run holds its whole locator twice over, which is a tenth of the run's size.
@@ -69,13 +69,13 @@ impl IndexCache {
     /// Cuts a run that was just written or loaded down to the present precision.
     pub fn admit(&self, table: Table, bundle: Bundle) -> Bundle {
         let coarser = || bundle.coarsened(self.precision.load(Relaxed));
-        (!is_resident(table)).then(coarser).flatten().unwrap_or(bundle)
+        has_locators(table).then(coarser).flatten().unwrap_or(bundle)
     }
 
     /// Lowers the precision until all stores fit. Only the thread that joins bundles may call this.
     pub fn fit(&self) {
         let stores: Vec<_> = self.stores.lock().iter().filter_map(Weak::upgrade).collect();
-        let searched = || Table::ALL.into_iter().filter(|table| !is_resident(*table));
+        let searched = || Table::ALL.into_iter().filter(|table| has_locators(*table));
         let tables = || stores.iter().flat_map(|store| searched().map(move |it| (store, it)));
         let bundles = tables().flat_map(|(store, table)| store.bundles(table));
         let footprints: Vec<_> = bundles.map(|bundle| bundle.footprint()).collect();

@@ -27,6 +27,11 @@ pub fn is_resident(table: Table) -> bool {
     matches!(table, Table::State | Table::Metadata)
 }
 
+/// Whether a table's runs are searched by hash, within the index cache.
+pub fn has_locators(table: Table) -> bool {
+    !is_resident(table) && !table.is_ordered()
+}
+
 /// A set of changes to one table.
 #[derive(Clone)]
 pub enum Layer {

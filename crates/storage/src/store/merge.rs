@@ -1,4 +1,4 @@
-//! One pass in hash order over several layers, in which the newest version of each row wins.
+//! One pass over several layers in the order of their rows, in which the newest version of each row wins.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,9 +8,9 @@ use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Hasher, Key};
 
 use super::changes::Changes;
-use super::row;
 use super::run::Run;
 use super::tournament::Tournament;
+use super::{ordered, row};
 
 /// A pass reads this far ahead in all its runs together, and at most the second in each.
 const READ_AHEAD_BYTES: u64 = 2 << 20;
@@ -41,6 +41,13 @@ impl Source {
         }
     }
 
+    fn is_in_key_order(&self) -> bool {
+        match self {
+            Self::Frozen(changes) => changes.is_in_key_order(),
+            Self::Run(run) => run.key_index.is_some(),
+        }
+    }
+
     fn blocks(&self, hasher: Hasher, ahead_bytes: u64) -> Blocks<'_> {
         match self {
             Self::Frozen(changes) => match changes.sorted_blocks(hasher) {
@@ -59,6 +66,12 @@ pub fn merge<E: From<Damaged>>(
     mut visit: impl FnMut(Key, Option<&[u8]>) -> Result<(), E>,
 ) -> Result<(), E> {
     let ahead_bytes = ahead_bytes(sources.len());
+    if sources.iter().any(Source::is_in_key_order) {
+        return ordered::changes_from(sources, &[], ahead_bytes)?.try_for_each(|change| {
+            let (key, value) = change?;
+            visit(hasher.key(&key), value.as_deref())
+        });
+    }
     // The newest comes first, and so wins among equal hashes.
     let cursors =
         sources.iter().rev().map(|source| Cursor::new(source.blocks(hasher, ahead_bytes)));

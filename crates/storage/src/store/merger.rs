@@ -14,7 +14,7 @@ use super::bundle::{Bundle, Guide, SMALL_RUN_BYTES, due_to_join, split_settled};
 use super::disk_locator::{DiskLocator, RUNS_MAX};
 use super::home::folder;
 use super::index_cache::IndexCache;
-use super::layers::{Layer, Layers, is_resident};
+use super::layers::{Layer, Layers, has_locators, is_resident};
 use super::output::{Destination, Failure, Urgency};
 use super::recycler::Recycler;
 use super::rewrite::Stage;
@@ -139,8 +139,8 @@ impl Merger {
             // The bundler may have joined the last source to others, and so have undone its merge.
             let bundles = layers.bundles(table);
             let Some(first) = bundles.iter().position(is_old) else { return true };
-            // A resident table's runs cannot be searched, and another's may be too large for one merge.
-            let count = if is_resident(table) { bundles.len() - first } else { 1 };
+            // Only locators make a search for each row cheap, and such a table may be too large for one merge.
+            let count = if !has_locators(table) { bundles.len() - first } else { 1 };
             let (sources, newer) = bundles[first..].split_at(count);
             if layers.is_abandoned.load(Ordering::Relaxed)
                 || !self.volume.can_spare(sources.iter().map(|bundle| bundle.bytes()).sum())
@@ -308,8 +308,8 @@ impl Merger {
             Some(0)
         } else {
             let is_within_cache =
-                |bytes| is_resident(table) || bytes <= self.cache.merged_bytes_max();
-            let is_searched_often = matches!(table, Table::Ids | Table::DatedIds);
+                |bytes| !has_locators(table) || bytes <= self.cache.merged_bytes_max();
+            let is_searched_often = matches!(table, Table::Ids | Table::DatedIds | Table::Ordered);
             first_of_full_tier(&sizes, is_searched_often, |it| is_within_cache(it) && fits(it))
         };
         let full_bundle =
@@ -322,7 +322,7 @@ fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
     let live = match table {
         Table::State => layers.state_bytes.load(Ordering::Relaxed),
         // What was live when it was last rewritten.
-        Table::Metadata => bundles.first().map_or(0, |oldest| oldest.row_bytes()),
+        Table::Metadata | Table::Ordered => bundles.first().map_or(0, |oldest| oldest.row_bytes()),
         Table::Ids | Table::History | Table::DatedIds => return false,
     };
     let stored: u64 = bundles.iter().map(|bundle| bundle.row_bytes()).sum();

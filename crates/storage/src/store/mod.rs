@@ -22,6 +22,7 @@ mod layers;
 mod locator;
 mod merge;
 mod merger;
+mod ordered;
 mod output;
 mod page;
 mod recycler;
@@ -55,6 +56,7 @@ pub use self::home::Manifest;
 use self::index_cache::IndexCache;
 pub use self::index_cache::vain_reads;
 use self::merger::Mergers;
+use self::ordered::RangeReaders;
 use self::recycler::Recycler;
 use self::saver::{Job, Saver};
 pub use self::shard_store::ShardStore;
@@ -73,6 +75,7 @@ pub struct Stores {
     savers: Vec<Worker<Job>>,
     scanners: Starter,
     readers: Readers,
+    range_readers: RangeReaders,
     dir: PathBuf,
     recycler: Arc<Recycler>,
     spill_bytes: usize,
@@ -139,6 +142,7 @@ impl Stores {
             savers,
             scanners,
             readers: Readers::spawn()?,
+            range_readers: RangeReaders::spawn()?,
             dir,
             recycler,
             spill_bytes,

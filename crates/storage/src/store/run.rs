@@ -1,4 +1,4 @@
-//! A run: an immutable file of rows, in the order of their hashes.
+//! A run: an immutable file of rows, in the order of their hashes or, in an [ordered](super::ordered) table, their keys.
 //!
 //! ```text
 //! block | block | ... | footer
@@ -25,6 +25,7 @@ use twinrun_proto::disk::{Damaged, Key};
 use super::bundle::{Bundle, Guide};
 use super::dates::Dates;
 use super::index_cache::note_vain_read;
+use super::ordered::KeyIndex;
 use super::recycler::Recycler;
 use super::row;
 use crate::directory::numbered_file;
@@ -121,7 +122,7 @@ impl RunFile {
         FramePosition { salt: self.salt, offset }
     }
 
-    fn damaged(&self, cause: impl Display) -> Damaged {
+    pub fn damaged(&self, cause: impl Display) -> Damaged {
         crate::note_damage();
         Damaged(format!("{:?}: {cause}", self.path))
     }
@@ -197,6 +198,8 @@ pub struct Run {
     pub trailer: Trailer,
     /// Only in a dated table. They follow the trailer.
     pub dates: Option<Dates>,
+    /// In place of `blocks`, if its rows are in key order. It follows the dates.
+    pub key_index: Option<Arc<KeyIndex>>,
 }
 
 impl Run {
@@ -204,10 +207,11 @@ impl Run {
         let body = file.body(&file.read(info.footer.clone())?, info.footer.start)?;
         let ((Footer { blocks, guide }, trailer), rest) =
             postcard::take_from_bytes(&body).map_err(|error| file.damaged(error))?;
-        // Formats 2 to 5 end with the trailer.
-        let dates = if rest.is_empty() { Ok(None) } else { postcard::from_bytes(rest) };
-        let dates = dates.map_err(|error| file.damaged(error))?;
-        Ok(Bundle::of_one(Self { file, info, blocks, stride: 1, trailer, dates }, guide))
+        // Formats 2 to 5 end with the trailer, and 6 and 7 with the dates. A zero is `None`.
+        let (dates, key_index): (_, Option<KeyIndex>) =
+            postcard::from_bytes(&[rest, &[0; 2]].concat()).map_err(|error| file.damaged(error))?;
+        let key_index = key_index.map(|it| Arc::new(it.shrunk()));
+        Ok(Bundle::of_one(Self { file, info, blocks, stride: 1, trailer, dates, key_index }, guide))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -217,7 +221,9 @@ impl Run {
     /// The same run with less of its index in memory. `stride` is a multiple of the present one.
     pub fn thinned(&self, stride: u64) -> Self {
         let blocks = self.blocks.iter().step_by((stride / self.stride) as usize).copied().collect();
-        Self { file: self.file.clone(), info: self.info.clone(), blocks, stride, ..*self }
+        let (file, info, key_index) =
+            (self.file.clone(), self.info.clone(), self.key_index.clone());
+        Self { file, info, blocks, stride, key_index, ..*self }
     }
 
     fn span_of(&self, hash: u64) -> Option<Range<u64>> {
@@ -240,6 +246,9 @@ impl Run {
 
     /// Reads one span. `Some(None)` is a deletion.
     pub fn get(&self, key: Key) -> Result<Option<Option<Vec<u8>>>, Damaged> {
+        if self.key_index.is_some() {
+            return self.get_in_key_order(key.bytes);
+        }
         let Some(span) = self.span_of(key.hash) else { return Ok(None) };
         let block = self.rows_in(&self.file.read(span.clone())?, span.start)?;
         let mut rest = &block[..];

@@ -9,9 +9,10 @@ use twinrun_proto::time::Date;
 
 use super::bundle::{Bundle, Guide};
 use super::dates::Dates;
-use super::layers::{Layer, is_resident};
+use super::layers::{Layer, has_locators};
 use super::locator;
 use super::merge::{Source, merge};
+use super::ordered::IndexWriter;
 use super::output::{Destination, Failure, Output, Urgency};
 use super::row;
 use super::run::{BlockStart, Footer, Run, RunInfo, Trailer};
@@ -46,7 +47,8 @@ impl RunPlan<'_> {
         let mut writer = RunWriter {
             plan: self,
             output: self.to.create(bytes)?,
-            locator: (!is_resident(self.table))
+            key_index: self.table.is_ordered().then(IndexWriter::default),
+            locator: has_locators(self.table)
                 .then(|| locator::Builder::new(rows_max, 1, prefix_bits)),
             blocks: Vec::new(),
             block: Vec::new(),
@@ -79,6 +81,8 @@ struct RunWriter<'a> {
     plan: &'a RunPlan<'a>,
     output: Output<'a>,
     locator: Option<locator::Builder>,
+    /// In place of that, and of `blocks`.
+    key_index: Option<IndexWriter>,
     blocks: Vec<BlockStart>,
     /// The rows of the last of `blocks`.
     block: Vec<u8>,
@@ -93,7 +97,12 @@ impl RunWriter<'_> {
         if self.block.len() >= BLOCK_BYTES && key.hash != self.last_hash {
             self.end_block()?;
         }
-        if self.block.is_empty() {
+        if let Some(index) = &mut self.key_index {
+            if self.block.is_empty() {
+                index.begin_block(key.bytes, &mut self.output)?;
+            }
+            index.add(key.bytes);
+        } else if self.block.is_empty() {
             self.blocks.push(BlockStart { hash: key.hash, offset: self.output.offset() });
         }
         row::append(&mut self.block, key.bytes, value);
@@ -126,8 +135,9 @@ impl RunWriter<'_> {
         };
         let footer = Footer { blocks: self.blocks[..].into(), guide };
         let trailer = Trailer { format: FORMAT, row_bytes: self.row_bytes };
+        let key_index = self.key_index.map(|it| it.finish(&mut self.output)).transpose()?;
         let footer_start = self.output.offset();
-        self.output.append(&(&footer, &trailer, self.dates), &[])?;
+        self.output.append(&(&footer, &trailer, self.dates, &key_index), &[])?;
         let (end, file) = (self.output.offset(), self.output.finish()?);
         let info = RunInfo { id: file.id, rows: self.rows, footer: footer_start..end };
         let run = Run {
@@ -137,6 +147,7 @@ impl RunWriter<'_> {
             stride: 1,
             trailer,
             dates: self.dates,
+            key_index: key_index.map(Arc::new),
         };
         Ok(Bundle::of_one(run, footer.guide))
     }

@@ -8,7 +8,8 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use twinrun_proto::disk::{
-    Damaged, Expiry, Hasher, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
+    Damaged, Expiry, Hasher, Key, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Task,
+    VisitRow,
 };
 use twinrun_proto::listing::FirstKeys;
 use twinrun_proto::{ShardId, Timestamp};
@@ -19,6 +20,7 @@ use super::fetches::Fetches;
 use super::fork::Fork;
 use super::home::{Loaded, folder};
 use super::layers::{Layer, Layers, is_resident};
+use super::ordered::Ranges;
 use super::rewrite::{PurgeNote, Stage};
 use super::saver::Job;
 use super::scan::LayerScan;
@@ -173,6 +175,26 @@ impl Store for ShardStore {
     fn visit_state(&mut self, part: usize, visit: &mut VisitRow) -> Result<bool, Damaged> {
         self.layers.check()?;
         Ok(self.tables.visit_state(part, visit))
+    }
+
+    fn ranges(
+        &mut self,
+        table: Table,
+        keys: &[Range<Bytes>],
+        max_bytes: usize,
+    ) -> Result<RangeRows, Damaged> {
+        self.layers.check()?;
+        Ranges::of(table, keys, max_bytes, self.tables.changes(table), &self.layers).read()
+    }
+
+    fn ranges_apart(
+        &mut self,
+        table: Table,
+        keys: &[Range<Bytes>],
+        max_bytes: usize,
+    ) -> Box<dyn Task<RangeRows>> {
+        let ranges = Ranges::of(table, keys, max_bytes, self.tables.changes(table), &self.layers);
+        self.shared.stores.range_readers.start(self.layers.shard, ranges, self.wake.clone())
     }
 
     fn checkpoint(&mut self, head: Bytes) {

@@ -28,8 +28,10 @@ struct Eviction {
 
 impl Tables {
     pub fn new(hasher: Hasher) -> Self {
-        let changes = Table::ALL.map(|table| {
-            if is_resident(table) { Changes::default() } else { Changes::searchable() }
+        let changes = Table::ALL.map(|table| match is_resident(table) {
+            true => Changes::default(),
+            false if table.is_ordered() => Changes::ordered(),
+            false => Changes::searchable(),
         });
         Self { changes, state: RowMap::for_rows(hasher, 0), book: Book::default(), eviction: None }
     }
@@ -61,7 +63,9 @@ impl Tables {
     pub fn get(&self, table: Table, key: Key) -> Option<Option<&[u8]>> {
         match table {
             Table::State => Some(self.state.get(key)),
-            Table::Ids | Table::History | Table::DatedIds => self.changes[table as usize].get(key),
+            Table::Ids | Table::History | Table::DatedIds | Table::Ordered => {
+                self.changes[table as usize].get(key)
+            }
             Table::Metadata => Some(self.book.get(key)),
         }
     }
@@ -80,7 +84,7 @@ impl Tables {
             (Table::Metadata, None) => return self.book.remove(key, changes),
             (Table::State, Some(value)) => self.state.put(key, value),
             (Table::State, None) => self.state.remove(key),
-            (Table::Ids | Table::History | Table::DatedIds, _) => {}
+            (Table::Ids | Table::History | Table::DatedIds | Table::Ordered, _) => {}
         }
         changes.push(key, value);
     }
@@ -118,6 +122,10 @@ impl Tables {
 
     pub fn state_bytes(&self) -> u64 {
         self.state.row_bytes()
+    }
+
+    pub fn changes(&self, table: Table) -> &Changes {
+        &self.changes[table as usize]
     }
 
     pub fn changed_bytes(&self, table: Table) -> usize {

@@ -84,7 +84,7 @@ fn shed_rows_leave_memory_and_then_the_files() {
         let is_odd = is_odd.clone();
         move |table, key: &[u8], value: &[u8]| is_odd(table, key, value).into()
     });
-    assert_eq!(finish(store.add_up(&Table::DIVIDED, count)), 300);
+    assert_eq!(finish(store.add_up(&Table::DIVIDED, count)), 100 * Table::DIVIDED.len() as u64);
 
     let before = store.state_bytes();
     store.shed(is_odd.clone());

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use twinrun_proto::disk::{
-    Damaged, Expiry, Key, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
+    Damaged, Expiry, Key, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
+    rows_in_ranges,
 };
 use twinrun_proto::fault::{Hit, Pattern};
 use twinrun_proto::{Seal, ShardId, Timestamp};
@@ -164,6 +165,29 @@ impl Store for VirtualStore {
         Ok(part == 0)
     }
 
+    fn ranges(
+        &mut self,
+        table: Table,
+        keys: &[Range<Bytes>],
+        max_bytes: usize,
+    ) -> Result<RangeRows, Damaged> {
+        let rows = &self.rows.0[table as usize];
+        rows_in_ranges(keys, max_bytes, |first| {
+            rows.range(first.clone()..).map(|it| row(table, it))
+        })
+    }
+
+    fn ranges_apart(
+        &mut self,
+        table: Table,
+        keys: &[Range<Bytes>],
+        max_bytes: usize,
+    ) -> Box<dyn Task<RangeRows>> {
+        let (drive, found) = (self.drive.clone(), Some(self.ranges(table, keys, max_bytes)));
+        let polls_left = drive.lock().salt().0 % 4;
+        Box::new(RangeRead { drive, found, polls_left })
+    }
+
     fn checkpoint(&mut self, head: Bytes) {
         assert!(!self.is_saving(), "a checkpoint was started while another was being saved");
         let (shard, rows, saving) = (self.shard, self.rows.clone(), self.saving.clone());
@@ -270,6 +294,21 @@ impl Scan for VirtualScan {
             rows.push(row);
         }
         Ok(Some(rows))
+    }
+}
+
+/// It takes a few polls.
+struct RangeRead {
+    drive: SharedDrive,
+    found: Option<Result<RangeRows, Damaged>>,
+    polls_left: u64,
+}
+
+impl Task<RangeRows> for RangeRead {
+    fn poll(&mut self) -> Result<Option<RangeRows>, Damaged> {
+        self.polls_left = self.polls_left.saturating_sub(1);
+        self.drive.lock().owes_wake |= self.polls_left > 0;
+        self.found.take_if(|_| self.polls_left == 0).transpose()
     }
 }
 

@@ -3,6 +3,8 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `timers` | Fires delayed sends. |
+//! | `loader`, `sweeper` | Bring distant timers into the book, and delete the cancelled ones. |
+//! | `timer_readers` | Holds the questions that wait for distant timers. |
 //! | `eraser` | Finds and erases the rows of deleted entities. |
 //! | `history_upkeep` | Gathers history into spans, and expires them. |
 //! | `time_marks` | Logs the times from which a forced recovery counts what it has lost. |
@@ -13,8 +15,11 @@ mod censuses;
 mod eraser;
 mod feed_watchers;
 mod history_upkeep;
+mod loader;
 mod names;
+mod sweeper;
 mod time_marks;
+mod timer_readers;
 mod timers;
 
 use twinrun_proto::Moment;
@@ -27,13 +32,18 @@ use self::eraser::Eraser;
 use self::feed_watchers::FeedWatchers;
 use self::history_upkeep::HistoryUpkeep;
 use self::names::NameScans;
+use self::sweeper::Sweeper;
 use self::time_marks::TimeMarks;
+use self::timer_readers::TimerReaders;
+pub use self::timer_readers::{Question, TimerReader};
 use self::timers::Timers;
 use super::context::Context;
 use crate::env::Env;
 
 pub struct Background {
     pub timers: Timers,
+    pub sweeper: Sweeper,
+    pub timer_readers: TimerReaders,
     pub feed_watchers: FeedWatchers,
     pub name_scans: NameScans,
     pub censuses: Censuses,
@@ -48,6 +58,8 @@ impl Background {
         let first_mark = env.now.moment + env.config.tuning.first_time_mark;
         Ok(Self {
             timers: Timers::new(),
+            timer_readers: TimerReaders::default(),
+            sweeper: Sweeper::default(),
             feed_watchers: FeedWatchers::default(),
             name_scans: NameScans::default(),
             censuses: Censuses::default(),
@@ -69,12 +81,16 @@ impl Background {
         self.censuses.drop_abandoned(cx.now());
         self.eraser.poll(cx, scheduler)?;
         self.time_marks.poll(cx);
-        if may_work { self.timers.poll(cx, scheduler) } else { Ok(()) }
+        if may_work {
+            self.sweeper.poll(cx)?;
+            self.timers.poll(cx, scheduler)?;
+        }
+        Ok(())
     }
 
     /// The jobs that are not asked here are slow enough to rely on the heartbeat.
     pub fn next_wake(&self, env: &Env, may_work: bool) -> Moment {
-        let timers = if may_work { self.timers.next_wake(env) } else { Moment::NEVER };
-        timers.min(self.eraser.next_wake())
+        let timers = self.timers.next_wake(env).min(self.sweeper.next_wake().max(env.now.moment));
+        if may_work { timers } else { Moment::NEVER }.min(self.eraser.next_wake())
     }
 }

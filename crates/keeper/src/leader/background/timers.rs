@@ -7,8 +7,10 @@ use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::{Moment, Timestamp};
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::Item;
+use twinrun_shard::rows::{HorizonKey, Key, TimerKey};
 use twinrun_shard::sends::{FiringOrder, NextTimers};
 
+use super::loader::Loader;
 use crate::env::Env;
 use crate::leader::context::Context;
 use crate::leader::timing::{TIMERS_BEHIND, TIMERS_FAR_BEHIND};
@@ -27,6 +29,7 @@ pub struct Timers {
     /// that was slow when it set a timer must not also be fast when it fires it.
     lead: Duration,
     order: FiringOrder,
+    loader: Loader,
     /// How many have fired since they were last on time.
     fired_late: usize,
 }
@@ -34,12 +37,25 @@ pub struct Timers {
 impl Timers {
     pub fn new() -> Self {
         let (earliest, order) = (Some(Timestamp::default()), FiringOrder::default());
-        Self { earliest, firing: 0, fired_late: 0, lead: Duration::ZERO, order }
+        Self {
+            earliest,
+            firing: 0,
+            fired_late: 0,
+            lead: Duration::ZERO,
+            order,
+            loader: Loader::default(),
+        }
     }
 
     pub fn note_set(&mut self, due: Timestamp) {
         self.earliest = Some(self.earliest.map_or(due, |earliest| earliest.min(due)));
         self.order.note_set(due);
+    }
+
+    pub fn note_distant(&mut self, due: Timestamp) {
+        self.loader.note_set(due);
+        // The listing at that time gives the loader room, if it has none.
+        self.earliest = Some(self.earliest.map_or(due, |earliest| earliest.min(due)));
     }
 
     pub fn note_fired(&mut self) {
@@ -67,9 +83,16 @@ impl Timers {
     }
 
     pub fn poll(&mut self, cx: &mut Context, scheduler: &Scheduler) -> Result<(), Damaged> {
-        let Context { env, tables, proposal, .. } = cx;
-        let Some(time) = env.witnessed else { return Ok(()) };
-        self.note_lead(time, || scheduler.lead_of(time.at, env.now));
+        self.loader.begin(cx)?;
+        let Some(time) = cx.env.witnessed else { return Ok(()) };
+        self.note_lead(time, || scheduler.lead_of(time.at, cx.env.now));
+        self.loader.note_proofs(cx.proposal.proven());
+        self.fire(cx, time)?;
+        self.loader.poll(cx, time.at)
+    }
+
+    fn fire(&mut self, cx: &mut Context, time: WitnessedTime) -> Result<(), Damaged> {
+        let Context { tables, proposal, .. } = cx;
         if self.wait(time) != Some(Duration::ZERO) {
             return Ok(());
         }
@@ -77,10 +100,16 @@ impl Timers {
             NextTimers::Listed(timers) => timers,
             NextTimers::NoneBefore(due) => {
                 self.earliest = Some(due);
+                self.loader.note_next(Some(&TimerKey { due: due.0, set: (0, 0) }.raw()));
                 return Ok(());
             }
             NextTimers::Sorting => return Ok(()),
         };
+        // A distant timer may come before the rest. The load that passes them sets `earliest` again.
+        if let Some(horizon) = tables.get_agreed(&HorizonKey)? {
+            timers.truncate(timers.iter().take_while(|timer| timer.raw()[..] < horizon).count());
+        }
+        self.loader.note_next(timers.first().map(Key::raw).as_deref());
         self.earliest = timers.first().map(|timer| Timestamp(timer.due));
         timers.retain(|timer| Timestamp(timer.due) + self.lead <= time.at);
         self.firing = timers.len();
@@ -91,7 +120,9 @@ impl Timers {
     }
 
     pub fn next_wake(&self, env: &Env) -> Moment {
-        let wait = env.witnessed.and_then(|time| self.wait(time));
+        let Some(time) = env.witnessed else { return Moment::NEVER };
+        let wait =
+            self.wait(time).into_iter().chain(self.loader.wait(&env.config.tuning, time.at)).min();
         wait.map_or(Moment::NEVER, |wait| env.now.moment + wait)
     }
 

@@ -2,6 +2,7 @@
 
 mod archived;
 mod copies;
+mod distant_timers;
 mod feed_gaps;
 mod forks;
 mod forwarding;

@@ -1,0 +1,182 @@
+//! Reads the ordered table, whose rows are on the disk.
+//!
+//! A *fetch* has another thread copy some ranges into memory, and every later write to them updates the copy.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use twinrun_proto::disk::{Damaged, RangeRows, Row, Table, Task};
+
+use super::Tables;
+use crate::sum::row_digest;
+
+pub type KeyRange = Range<Bytes>;
+
+/// Its ranges stay in memory for as long as this is kept.
+pub struct RangeFetch(Arc<()>);
+
+pub(crate) struct RangeCopy {
+    holder: Weak<()>,
+    /// Their ends by their starts.
+    ranges: BTreeMap<Bytes, Bytes>,
+    /// As the store has them. `None` is a row that has been deleted since the fetch began.
+    rows: BTreeMap<Bytes, Option<Bytes>>,
+    /// Until it has ended.
+    task: Option<Box<dyn Task<RangeRows>>>,
+    /// The last key that it has, if it was cut short.
+    last: Option<Bytes>,
+}
+
+impl RangeCopy {
+    fn poll(&mut self) -> Result<bool, Damaged> {
+        if let Some(task) = &mut self.task
+            && let Some(found) = task.poll().transpose()
+        {
+            self.task = None;
+            let RangeRows { rows, last } = found.inspect_err(|_| self.ranges.clear())?;
+            for Row { key, value, .. } in rows {
+                self.rows.entry(key).or_insert(Some(value));
+            }
+            self.last = last;
+        }
+        Ok(self.task.is_none())
+    }
+
+    /// The end of the range that has this key, or else of one before it.
+    fn end_for(&self, key: &[u8]) -> Option<&Bytes> {
+        let up_to_key = (std::ops::Bound::Unbounded, std::ops::Bound::Included(key));
+        self.ranges.range::<[u8], _>(up_to_key).next_back().map(|(_, end)| end)
+    }
+
+    fn covers(&self, keys: &KeyRange) -> bool {
+        self.task.is_none()
+            && self.end_for(&keys.start).is_some_and(|end| keys.end <= *end)
+            && self.last.as_ref().is_none_or(|last| keys.end <= after(last))
+    }
+}
+
+/// The lowest key that follows this one.
+pub fn after(key: &[u8]) -> Bytes {
+    [key, &[0]].concat().into()
+}
+
+impl Tables {
+    /// Begins to copy these ranges into memory, or as much of them as a read of about `max_bytes` gives.
+    pub(crate) fn fetch_ranges(&mut self, mut keys: Vec<KeyRange>, max_bytes: usize) -> RangeFetch {
+        keys.retain(|keys| !keys.is_empty());
+        keys.sort_by(|a, b| a.start.cmp(&b.start));
+        keys.dedup_by(|next, kept| {
+            let overlaps = next.start <= kept.end;
+            if overlaps && next.end > kept.end {
+                kept.end = next.end.clone();
+            }
+            overlaps
+        });
+        let task =
+            (!keys.is_empty()).then(|| self.store.ranges_apart(Table::Ordered, &keys, max_bytes));
+        let (fetch, ranges) =
+            (Arc::new(()), keys.into_iter().map(|it| (it.start, it.end)).collect());
+        let (holder, rows) = (Arc::downgrade(&fetch), BTreeMap::new());
+        self.range_copies.push(RangeCopy { holder, ranges, rows, task, last: None });
+        RangeFetch(fetch)
+    }
+
+    /// The store wakes the lane when this may have changed.
+    pub(crate) fn has_fetched(&mut self, fetch: &RangeFetch) -> Result<bool, Damaged> {
+        self.copy_of(fetch).poll()
+    }
+
+    /// The last key of a fetch that has ended, if it was cut short.
+    pub fn last_fetched(&mut self, fetch: &RangeFetch) -> Option<Bytes> {
+        self.copy_of(fetch).last.clone()
+    }
+
+    /// The agreed rows that a fetch has found, whoever they belong to.
+    pub(crate) fn fetched_rows(
+        &mut self,
+        fetch: &RangeFetch,
+    ) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        let RangeCopy { rows, last, .. } = &*self.copy_of(fetch);
+        let rows =
+            rows.iter().take_while(move |(key, _)| last.as_ref().is_none_or(|it| *key <= it));
+        rows.filter_map(|(key, value)| Some((key, value.as_ref()?)))
+    }
+
+    fn copy_of(&mut self, fetch: &RangeFetch) -> &mut RangeCopy {
+        let is_held = |it: &&mut RangeCopy| it.holder.as_ptr() == Arc::as_ptr(&fetch.0);
+        self.range_copies.iter_mut().find(is_held).expect("a fetch does not outlive its tables")
+    }
+
+    /// Call this before the overlay stores the entries up to `index`.
+    #[inline]
+    pub(super) fn update_range_copies(&mut self, index: u64) {
+        self.range_copies.retain(|copy| copy.holder.strong_count() > 0);
+        for copy in &mut self.range_copies {
+            for (key, value) in self.overlay.changes_through(Table::Ordered, index) {
+                if copy.end_for(key).is_some_and(|end| key < end) {
+                    copy.rows
+                        .insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
+                }
+            }
+        }
+    }
+
+    /// The rows in the ranges `stored`, whoever they belong to, with those of the overlay's changes that
+    /// `is_wanted` picks by their keys.
+    pub(crate) fn ordered_rows(
+        &mut self,
+        stored: &[KeyRange],
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Result<BTreeMap<Bytes, Bytes>, Damaged> {
+        let mut rows = self.stored_ranges(stored)?;
+        for (key, value) in self.overlay.changes(Table::Ordered).filter(|it| is_wanted(it.0)) {
+            match value {
+                Some(it) => rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(it)),
+                None => rows.remove(key),
+            };
+        }
+        Ok(rows)
+    }
+
+    #[cold]
+    pub(super) fn ordered_row(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damaged> {
+        if let Some(value) = self.overlay.get(Table::Ordered, self.hasher.key(key)) {
+            return Ok(value.map(Bytes::copy_from_slice));
+        }
+        Ok(self.stored_ranges(&[Bytes::copy_from_slice(key)..after(key)])?.remove(key))
+    }
+
+    pub(crate) fn range_copy_with(&self, keys: &KeyRange) -> Option<&RangeCopy> {
+        // A copy is kept up to date for as long as it is in the list, even if nobody holds it.
+        self.range_copies.iter().find(|copy| copy.covers(keys))
+    }
+
+    fn stored_ranges(&mut self, ranges: &[KeyRange]) -> Result<BTreeMap<Bytes, Bytes>, Damaged> {
+        let (mut rows, mut missed) = (BTreeMap::new(), Vec::new());
+        for keys in ranges.iter().filter(|keys| !keys.is_empty()) {
+            let Some(copy) = self.range_copy_with(keys) else {
+                missed.push(keys.clone());
+                continue;
+            };
+            let copied = copy.rows.range(keys.clone());
+            rows.extend(copied.filter_map(|(key, value)| Some((key.clone(), value.clone()?))));
+        }
+        if !missed.is_empty() {
+            let read = self.store.ranges(Table::Ordered, &missed, usize::MAX)?.rows;
+            rows.extend(read.into_iter().map(|row| (row.key, row.value)));
+        }
+        Ok(rows)
+    }
+
+    /// What this row of the ordered table adds to the shard's sum.
+    pub(crate) fn digest_of_ordered(&self, key: &[u8], value: &[u8]) -> u64 {
+        row_digest(self.address(Table::Ordered, key).seal, Some(value))
+    }
+
+    /// Deletes a row that is known to have this digest, without reading it.
+    pub(crate) fn delete_ordered(&mut self, key: &[u8], digest: u64) {
+        self.write_row(self.address(Table::Ordered, key), digest, None::<&()>);
+    }
+}

@@ -1,0 +1,71 @@
+//! One pass in key order over several layers, in which the newest change of each key wins.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+
+use bytes::Bytes;
+use twinrun_proto::disk::Damaged;
+
+use super::{Change, Changes};
+
+pub struct Newest<'a> {
+    /// Oldest first.
+    layers: Vec<Changes<'a>>,
+    /// The next change of each layer that has one.
+    heads: BinaryHeap<Head>,
+}
+
+/// The greatest has the lowest key, and among those the newest layer.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Head {
+    key: Reverse<Bytes>,
+    layer: usize,
+    value: Option<Bytes>,
+}
+
+impl<'a> Newest<'a> {
+    pub fn of(mut layers: Vec<Changes<'a>>) -> Result<Self, Damaged> {
+        let mut heads = BinaryHeap::with_capacity(layers.len());
+        for layer in 0..layers.len() {
+            heads.extend(Head::next_of(&mut layers, layer)?);
+        }
+        Ok(Self { layers, heads })
+    }
+
+    /// Takes the first head, and puts the next change of its layer in its place.
+    fn take(&mut self) -> Result<Option<Head>, Damaged> {
+        let Some(mut first) = self.heads.peek_mut() else { return Ok(None) };
+        Ok(Some(match Head::next_of(&mut self.layers, first.layer)? {
+            Some(next) if next.key.0 <= first.key.0 => {
+                return Err(Damaged("a store's rows are out of order".into()));
+            }
+            Some(next) => std::mem::replace(&mut *first, next),
+            None => PeekMut::pop(first),
+        }))
+    }
+
+    fn next_change(&mut self) -> Result<Option<Change>, Damaged> {
+        let Some(Head { key, value, .. }) = self.take()? else { return Ok(None) };
+        while self.heads.peek().is_some_and(|older| older.key == key) {
+            self.take()?;
+        }
+        Ok(Some((key.0, value)))
+    }
+}
+
+impl Iterator for Newest<'_> {
+    type Item = Result<Change, Damaged>;
+
+    /// It ends at an error, since the rows after that would lack those of one layer.
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next_change().inspect_err(|_| self.heads.clear()).transpose()
+    }
+}
+
+impl Head {
+    fn next_of(layers: &mut [Changes], layer: usize) -> Result<Option<Self>, Damaged> {
+        let next = layers[layer].next().transpose()?;
+        Ok(next.map(|(key, value)| Self { key: Reverse(key), layer, value }))
+    }
+}
