@@ -146,6 +146,10 @@ impl Content {
             | RecoveredEndsKey | UndoneKey | FeedTermsKey => Self::Other,
             // The answers that it waits for are in the streams.
             CatchUpKey => Self::Other,
+            // Copies of entities' states, and what waits for them. A restored shard compares its own with the others'.
+            SharedStateKey | SharedTypeKey | SharingKey | ComparisonKey | UnconfirmedKey => {
+                Self::Other
+            }
             // The shard's own records and upkeep.
             AuditKey | RecordedKey | OpenPageKey | ExtentKey | SpanKey | BucketKey
             | KeyWindowKey | DeletionKey | ErasedKey | ErasableKey | FencesKey | LastCutKey

@@ -48,6 +48,8 @@ pub enum FaultKind {
     Cut,
     /// In elections, any candidate's log passes for the better one, this keeper's own included.
     MisjudgeLog,
+    /// The worker's copy of a shared state, as a handler reads it.
+    FlipShared,
 }
 
 impl FaultKind {
@@ -55,7 +57,7 @@ impl FaultKind {
         use FaultKind::*;
         match self {
             FlipRead | FlipWrite | FlipCall | WrongResult | FlipEffect | FlipOutcome | FlipLate
-            | Stall => role == Role::Worker,
+            | Stall | FlipShared => role == Role::Worker,
             FlipState | StaleState | ForgetId | FlipEntry | FalseMatch | FlipReply
             | MisjudgeLog | SlowDisk | FailedSync => role == Role::Keeper,
             ClockSkew | Cut => true,

@@ -63,6 +63,7 @@ pub mod request;
 pub mod retention;
 pub mod sample;
 pub mod seal;
+pub mod shared;
 pub mod slots;
 pub mod stream;
 pub mod tape;

@@ -12,6 +12,12 @@ pub const BODY_BYTES: usize = 256 << 10;
 pub const TRACE_BYTES: usize = 256;
 /// An entity's encoded state.
 pub const STATE_BYTES: usize = 1 << 20;
+/// The encoded state of an entity of a shared type.
+pub const SHARED_STATE_BYTES: usize = 64 << 10;
+/// The names and states of all entities of shared types, together. Every shard and worker holds them.
+pub const SHARED_BYTES: usize = 8 << 20;
+/// What each of those entities counts besides its name and its state.
+pub const SHARED_OVERHEAD_BYTES: usize = 64;
 /// How deep arrays and objects may nest in any JSON value.
 pub const NESTING: usize = 64;
 /// A decline's reason, a failure's message or an operator's note. Longer messages are cut.

@@ -79,6 +79,10 @@ pub enum Ending {
     LaterSchema {
         message: String,
     },
+    /// Not final: the shard's [copies](crate::shared) of this shared type cannot be relied on yet.
+    AwaitsShared {
+        kind: Name,
+    },
 }
 
 /// Starts the message of an [`Ending::Fail`] that a forbidden system call caused. The runtime writes

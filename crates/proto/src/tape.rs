@@ -53,6 +53,8 @@ pub enum Observed {
     Inconclusive(Bytes),
     /// Encoded [`Loans`](crate::atomic::Loans), which come with the entity's turn.
     Lent(Bytes),
+    /// The encoded shared states that a handler read before its inline effect. It answers no call.
+    Shared(Bytes),
 }
 
 impl Tape {
@@ -97,6 +99,7 @@ impl Event {
             Observed::Answer(answer)
             | Observed::Attempt { answer, .. }
             | Observed::Lent(answer)
+            | Observed::Shared(answer)
             | Observed::Inconclusive(answer) => answer.len(),
             Observed::NoAnswer(text) | Observed::NotSent(text) => text.len(),
             Observed::Done => 0,

@@ -104,6 +104,8 @@ impl Version {
     pub const DISTANT_TIMERS: Self = Self::RELEASE_0_7;
     /// A shard logs that it has served after a cold start.
     pub const SERVED_STARTS: Self = Self::RELEASE_0_7;
+    /// Shards keep copies of shared entities, which must agree again after a restore or a forced recovery.
+    pub const SHARED_DATA: Self = Self::RELEASE_0_7;
 
     /// The view stores `View::added`.
     pub const ADDED_VIEW_FIELDS: Self = Self::RELEASE_0_4;

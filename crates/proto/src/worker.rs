@@ -20,6 +20,7 @@ use crate::limits::CLOCK_SKEW;
 use crate::outcome::{AttemptId, Member};
 use crate::proof::Proven;
 use crate::request::{Record, Request};
+use crate::shared::SharedUpdate;
 use crate::tape::{Event, Tape};
 use crate::time::ClockReading;
 use crate::{BuildId, Incarnation, NodeId, Seal, Sealed, Timestamp};
@@ -42,8 +43,9 @@ pub enum ToWorker {
     Preludes(Preludes),
     /// Drop whatever is left of a dispatch or a batch of preludes.
     Cancel(AttemptId),
-    /// Run a step on its tape with no outside calls, and describe every call.
-    Replay(Box<Replay>, Salt),
+    /// Run a step on its tape with no outside calls, and describe every call. The seal is the digest of
+    /// its shared data.
+    Replay(Box<Replay>, Salt, Seal),
     Claim(Proven<Claim>),
     /// What became of this claim? If it has not arrived, destroy the token and hand it back.
     Inquire {
@@ -58,6 +60,8 @@ pub enum ToWorker {
     RollCall(AttemptId),
     /// Remember these, and show them to every keeper.
     Fences(Vec<Sealed<Fence>>),
+    /// Comes ahead of the first dispatch or replay on a link that names this table.
+    Shared(Box<SharedUpdate>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +103,8 @@ pub enum FromWorker {
     /// Sent before each pong, which a keeper awaits before it uses a link, and before any answer to a
     /// dispatch that one of them shuts out.
     Fences(Vec<Sealed<Fence>>),
+    /// A dispatch or a replay has named a table of shared data that this worker lacks, and was not run.
+    LacksShared,
 }
 
 /// Who a worker is. It also sends one unasked, with number 0, when it starts to drain.
@@ -145,7 +151,9 @@ pub struct Dispatch {
     /// record. A copy that did not finish that one drops it. Each copy attests the state that it
     /// read, so a wrong name can void a run and do no more.
     pub predecessors: Vec<Predecessor>,
-    /// Covers the build that is to run it, the stamp, the lead and the runs. A worker that was handed
+    /// The digest of the [shared data](crate::shared) that all its handlers read.
+    pub shared: Seal,
+    /// Covers the build that is to run it, the stamp, the lead, the runs and that digest. A worker that was handed
     /// another tape than the rest of its crew would otherwise be blamed for the difference.
     seal: Seal,
 }
@@ -159,9 +167,14 @@ impl Dispatch {
         runs: impl Into<Runs>,
     ) -> Self {
         let runs = runs.into();
-        let (ping, brief, predecessors, seal) = Default::default();
-        let unsealed = Self { attempt, ping, stamp, lead, brief, runs, predecessors, seal };
+        let (ping, brief, predecessors, shared, seal) = Default::default();
+        let unsealed = Self { attempt, ping, stamp, lead, brief, runs, predecessors, shared, seal };
         Self { seal: unsealed.seal_for(build), ..unsealed }
+    }
+
+    #[must_use]
+    pub fn with_shared(self, shared: Seal) -> Self {
+        Self { seal: self.seal - self.shared + shared, shared, ..self }
     }
 
     pub fn is_intact_for(&self, build: BuildId) -> bool {
@@ -170,7 +183,7 @@ impl Dispatch {
 
     fn seal_for(&self, build: BuildId) -> Seal {
         let header = Seal::of(&(build, self.attempt, self.stamp, self.lead, self.runs.count));
-        header.then(Seal::of_bytes(&self.runs.encoded))
+        header.then(Seal::of_bytes(&self.runs.encoded)) + self.shared
     }
 }
 
@@ -328,4 +341,6 @@ pub struct Replayed {
     pub report: Report,
     /// Each runtime call with its arguments and result, as text of bounded length.
     pub calls: Vec<String>,
+    /// The shared states that it read, as an [event](crate::shared::to_event).
+    pub shared: Option<Event>,
 }

@@ -4,6 +4,7 @@
 //! bytes the scheduler keeps only what it needs to judge the reports.
 
 use twinrun_proto::ShardId;
+use twinrun_proto::shared::SharedTable;
 use twinrun_proto::worker::{Predecessor, Runs};
 
 use crate::attempt::OpenRun;
@@ -25,6 +26,8 @@ pub struct Draft {
     pub steps: Vec<JobStep>,
     /// Empty, or one for each run.
     pub predecessors: Vec<Predecessor>,
+    /// That of all its jobs.
+    pub shared: SharedTable,
 }
 
 impl Default for Draft {
@@ -35,6 +38,7 @@ impl Default for Draft {
             runs: Vec::with_capacity(USUAL_RUNS),
             steps: Vec::with_capacity(USUAL_RUNS),
             predecessors: Vec::new(),
+            shared: SharedTable::default(),
         }
     }
 }
@@ -88,7 +92,8 @@ impl Work for Draft {
         if self.tickets.iter().all(|ticket| ticket.shard != shard) {
             return;
         }
-        let Self { encoded, tickets, runs, steps, predecessors } = std::mem::take(self);
+        let Self { encoded, tickets, runs, steps, predecessors, shared } = std::mem::take(self);
+        self.shared = shared;
         for (index, (ticket, run)) in tickets.into_iter().zip(runs.iter().flatten()).enumerate() {
             let record = || Input::Record(run.record(&encoded).unwrap_or_default());
             let input = predecessors.get(index).map_or_else(record, |it| Input::After(*it));
@@ -125,7 +130,7 @@ mod tests {
             }
             draft
         };
-        let columns = |Draft { encoded, tickets, runs, steps, predecessors }| {
+        let columns = |Draft { encoded, tickets, runs, steps, predecessors, .. }| {
             let places = |run: &OpenRun| (run.steps(), run.record(&encoded).map(<[u8]>::to_vec));
             let places: Vec<_> = runs.iter().flatten().map(places).collect();
             let requests: Vec<_> = steps.into_iter().map(|step| step.request).collect();

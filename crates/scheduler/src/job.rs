@@ -9,6 +9,7 @@ use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::incident::{Incident, Suspect};
 pub use twinrun_proto::outcome::Crew;
 use twinrun_proto::outcome::{AttemptId, Ending, Member};
+use twinrun_proto::shared::SharedTable;
 use twinrun_proto::tape::{Event, Tape};
 use twinrun_proto::worker::{Predecessor, StepSpec};
 use twinrun_proto::{BuildId, InvocationId, MachineId, Moment, Seal, ShardId, encoded_record};
@@ -30,6 +31,7 @@ pub struct Job<'a> {
     /// Of the first step. Steps share a run only if they are on one side of a trial, and have no other
     /// past than one casualty each.
     pub past: &'a Past,
+    pub shared: &'a SharedTable,
 }
 
 /// The state that a job starts from.

@@ -175,22 +175,25 @@ impl Scheduler {
     }
 
     /// Queues a run. Unless it is a retry, it waits here for as long as no crew can be drawn.
-    pub fn run(&mut self, Job { ticket, input, steps, past }: Job) {
-        let (demand, is_probe) = match self.plan(input, steps, past) {
+    pub fn run(&mut self, Job { ticket, input, steps, past, shared }: Job) {
+        let (mut demand, is_probe) = match self.plan(input, steps, past) {
             Ok(plan) => plan,
             Err(stop) => {
                 steps.clear();
                 return self.cx.ended.push(unrun(ticket, stop));
             }
         };
+        demand.shared = shared.digest();
         let Context { pool, hazards, costs, .. } = &mut self.cx;
         if is_probe {
             let (suspect, mut probe) = (input.suspect(&steps[0]), Draft::default());
+            probe.shared.follow(shared);
             probe.add(ticket, input, steps.drain(..));
             self.jobs.push_probe(pool, hazards, demand, (suspect, probe));
         } else {
             let (carrying, computing) = (PER_STEP * steps.len() as u32, costs.estimate(steps));
             let draft = self.jobs.batch_for(demand, Cost { carrying, computing }, steps.len());
+            draft.shared.follow(shared);
             draft.add(ticket, input, steps.drain(..));
         }
         self.has_news = true;
@@ -314,6 +317,7 @@ impl Scheduler {
             FromWorker::Replayed(replayed) => {
                 return cx.analyses.handle(&mut cx.pool, from, *replayed);
             }
+            FromWorker::LacksShared => return cx.pool.note_lack_of_shared(from),
             FromWorker::ClaimReport(_) | FromWorker::Fences(_) => return,
             FromWorker::Events(ref events) => events.attempt,
             FromWorker::Reports { attempt, .. }
@@ -495,6 +499,16 @@ impl Scheduler {
 
     pub fn health(&self) -> Vec<(NodeId, Health)> {
         self.cx.pool.health()
+    }
+
+    /// No attempt that has begun has this number or a higher one.
+    pub fn next_attempt(&self) -> u64 {
+        self.cx.pool.next_attempt()
+    }
+
+    /// How often a worker has failed to make a table of shared data from what it was sent.
+    pub fn lacks_of_shared(&self) -> u64 {
+        self.cx.pool.lacks_of_shared
     }
 
     /// Copies of handlers dispatched so far.

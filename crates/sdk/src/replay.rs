@@ -13,6 +13,7 @@ use twinrun_proto::divergence::Divergence;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::outcome::{Ending, Member, Outcome};
+use twinrun_proto::shared::{self, SharedState, SharedTable, SharedType, SharedUpdate};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{FromWorker, Replay, Replayed, ToWorker};
 use twinrun_proto::{BuildId, Incarnation, MachineId, NodeId, Now, codec};
@@ -56,12 +57,34 @@ pub fn replay(app: &App, build: BuildId, file: &Path) -> anyhow::Result<String> 
     Ok(text)
 }
 
+/// The shared states that the handler read in the cluster are the last event of the saved tape.
 fn play(app: &App, saved: &Replay, salt: Salt) -> anyhow::Result<Replayed> {
+    let (mut saved, mut table) = (saved.clone(), SharedTable::default());
+    let event = saved.step.tape.events.pop_if(|it| matches!(it.observed, Observed::Shared(_)));
+    for (entity, record) in event.iter().flat_map(shared::reads_in) {
+        table.set_type(SharedType::whole(entity.kind().into()));
+        if table.state(entity.as_str()).is_none() {
+            table.add(SharedState { entity, stamp: 0, record });
+        }
+    }
+    loop {
+        let replayed = play_on(app, &saved, salt, &table)?;
+        match codec::decode::<Outcome>(&replayed.report.outcome)?.ending {
+            Ending::AwaitsShared { kind } => table.set_type(SharedType::whole(kind)),
+            _ => return Ok(replayed),
+        }
+    }
+}
+
+fn play_on(app: &App, saved: &Replay, salt: Salt, table: &SharedTable) -> anyhow::Result<Replayed> {
     let member = Member { node: NodeId(1), machine: MachineId(1) };
     let identity = Identity { member, incarnation: Incarnation(0), build: BuildId(0) };
     let mut engine = Engine::new(app.clone(), identity, Faults::new(0));
     let now = Now { wall: saved.step.tape.turn, ..Now::default() };
-    engine.handle(now, LinkId(0), ToWorker::Replay(Box::new(saved.clone()), salt));
+    for update in SharedUpdate::between(SharedTable::EMPTY, table) {
+        engine.handle(now, LinkId(0), ToWorker::Shared(Box::new(update)));
+    }
+    engine.handle(now, LinkId(0), ToWorker::Replay(Box::new(saved.clone()), salt, table.digest()));
     while let Some(output) = engine.poll_output() {
         match output {
             Output::Send(_, FromWorker::Replayed(replayed)) => return Ok(*replayed),

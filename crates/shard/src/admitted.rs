@@ -4,8 +4,9 @@ use twinrun_proto::commits::{Cause, Rerun};
 use twinrun_proto::outcome::{dated_input_seal, input_seal};
 use twinrun_proto::reach::HandlerId;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Entity, Seal, TokenId};
+use twinrun_proto::{Entity, Seal, TokenId, shared};
 
+use crate::context::Context;
 use crate::in_place::SubjectRef;
 use crate::rows::{Hold, Suspended};
 use crate::sends::Received;
@@ -82,10 +83,11 @@ impl<'e> Admitted<'e> {
 
     /// The input seal that its copies attest.
     #[inline]
-    pub fn input(&self, state: &State, version: Version) -> Seal {
-        let seal =
-            if version >= Version::UNDATED_INPUT_SEALS { input_seal } else { dated_input_seal };
-        seal(state.seal, self.suspended().map(|suspended| &suspended.tape))
+    pub fn input(&self, state: &State, cx: &Context) -> Seal {
+        let is_undated = cx.entry.version >= Version::UNDATED_INPUT_SEALS;
+        let seal = if is_undated { input_seal } else { dated_input_seal };
+        let input = seal(state.seal, self.suspended().map(|suspended| &suspended.tape));
+        shared::input(input, cx.shared.table)
     }
 
     #[inline]

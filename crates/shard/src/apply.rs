@@ -19,7 +19,9 @@ use crate::output::{Answer, AnyStatement};
 use crate::rows::AfterCut;
 use crate::sends::{self, Control, Cursors, Inbox, Outbox, Timers};
 use crate::turns::{CommitLogs, Turns, check_crew};
-use crate::{audit, deletion, fences, history, keys, last_cut, lost_time, policies, reruns, split};
+use crate::{
+    audit, deletion, fences, history, keys, last_cut, lost_time, policies, reruns, shared, split,
+};
 
 /// Decoded copies of the rows that nearly every entry changes. Each entry writes its changes to them
 /// through, so they can be dropped between any two entries, and must be when one is undone.
@@ -100,6 +102,12 @@ impl<'e> Parts<'_, 'e> {
                             proven.batch.stream.from,
                             term,
                         )?,
+                        Control::Shared(message) => shared::receive(
+                            self.cx,
+                            self.outbox,
+                            proven.batch.stream.from,
+                            message,
+                        )?,
                         Control::Unended(sends) => sends::reopening::reopen_own(self.cx, sends)?,
                         Control::CaughtUp(term) => {
                             sends::catch_up::note_answer(self.cx, proven.batch.stream.from, term)?
@@ -119,8 +127,14 @@ impl<'e> Parts<'_, 'e> {
     }
 
     fn turns(&mut self, attestors: &Attestors, all: &'e [TurnRef<'e>]) -> Result<(), Damaged> {
-        if let Err(Halt::Void(why)) = check_crew(&attestors.crew, self.cx.entry.shape) {
-            return all.iter().try_for_each(|_| self.tolerate_void(Err(Halt::Void(why))));
+        let checked = check_crew(&attestors.crew, self.cx.entry.shape)
+            .and_then(|()| shared::check_table(self.cx, attestors.attempt));
+        match checked {
+            Ok(()) => {}
+            Err(Halt::Damaged(damage)) => return Err(damage),
+            Err(Halt::Void(why)) => {
+                return all.iter().try_for_each(|_| self.tolerate_void(Err(Halt::Void(why))));
+            }
         }
         for turn in all {
             let Self { cx, inbox, outbox, arena, logs, .. } = self;
@@ -207,6 +221,7 @@ impl<'e> Parts<'_, 'e> {
             }
             Item::Recovered { shards } => {
                 inbox.store_fresh_sends(cx)?;
+                shared::comparison::doubt_copies(cx)?;
                 reruns::note_recovery(cx, outbox, shards)?
             }
             Item::Reached(time) => reruns::note_time_reached(cx, time)?,
@@ -289,6 +304,7 @@ impl<'e> Parts<'_, 'e> {
             Item::Policies(sealed) => answer(cx, |cx| policies::log(cx, *sealed))?,
             Item::Fence(sealed) => answer(cx, |cx| fences::log(cx, *sealed))?,
             Item::ServedAfter(start) => last_cut::note_served(cx, start)?,
+            Item::Shared(step) => shared::step(cx, inbox, outbox, step)?,
             Item::LastCut(sealed) => answer(cx, |cx| last_cut::apply(cx, *sealed))?,
             Item::List(question) => cx.output.answer(Answer::Listed(question.state(cx.tables)?)),
             Item::Publish(view, seal) => self.view.publish(cx, *view, seal)?,

@@ -6,7 +6,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
-use twinrun_proto::{ShardId, Timestamp};
+use twinrun_proto::{Seal, ShardId, Timestamp};
 
 use crate::address::EntityRef;
 use crate::entry::NamedHandler;
@@ -39,7 +39,18 @@ pub struct Context<'e> {
     pub handler: Option<NamedHandler>,
     /// Whether the last answer to an operator says that nothing was changed.
     pub has_refused: bool,
+    pub shared: SharedUse,
     layout: Arc<Layout>,
+}
+
+/// What an entry has had to do with shared data so far.
+#[derive(Default)]
+pub struct SharedUse {
+    /// The digest in its last [`SharedStep::Table`](crate::entry::SharedStep::Table).
+    pub table: Seal,
+    pub has_changed: bool,
+    /// The next commit ends an atomic call that has a shared entity.
+    pub ends_call: bool,
 }
 
 impl<'e> Context<'e> {
@@ -52,6 +63,7 @@ impl<'e> Context<'e> {
             caller: None,
             handler: None,
             has_refused: false,
+            shared: SharedUse::default(),
         })
     }
 

@@ -40,6 +40,7 @@ pub mod rows;
 pub mod sample;
 mod selection;
 pub mod sends;
+pub mod shared;
 pub mod split;
 mod sum;
 mod tables;

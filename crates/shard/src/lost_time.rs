@@ -38,6 +38,7 @@ pub fn end(
     let since = cx.tables.get(&LostSinceKey)?.filter(|_| cx.layout().owned.is_some());
     let Some(LostSince { cut, has_unlisted_effects }) = since else { return Ok(()) };
     cx.tables.remove(&LostSinceKey)?;
+    crate::shared::comparison::doubt_copies(cx)?;
 
     // The cluster that an earlier restore replaced may have done this cut's open work too.
     add_lost_time(cx, now - cut)?;

@@ -154,6 +154,8 @@ pub enum Note {
     SlotsConfirmed,
     /// With the cause of the deletion, for a restore that reads the log after its cut.
     Deleted(Entity, Name),
+    /// A direct send has written shared data, and waits for that to spread.
+    Unconfirmed(SendId),
 }
 
 #[derive(Debug)]

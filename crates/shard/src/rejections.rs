@@ -38,7 +38,7 @@ impl<'e> Turns<'_, 'e> {
     ) -> Result<(), Halt> {
         let mut admitted = self.admit(self.borrow(&candidate.subject), candidate.retried)?;
         let state = self.cx.tables.state(admitted.subject.entity)?;
-        let input = admitted.input(&state, self.cx.entry.version);
+        let input = admitted.input(&state, self.cx);
         ensure(evidence.holds(&candidate.subject, input), "no two copies attest a divergence")?;
         ensure(evidence.copies.iter().all(|copy| crew.contains(&copy.by)), "another crew's word")?;
 
@@ -94,7 +94,7 @@ impl<'e> Turns<'_, 'e> {
         let admitted = self.admit(self.borrow(&turn.candidate.subject), turn.candidate.retried)?;
         let state = self.cx.tables.state(admitted.subject.entity)?;
         check_crew(&attestors.crew, self.cx.entry.shape)?;
-        let input = admitted.input(&state, self.cx.entry.version);
+        let input = admitted.input(&state, self.cx);
         check_attestations(attestors, &admitted, input, &turn.outcome, turn.attestations)?;
         let ending = codec::decode::<Outcome>(&turn.outcome).map(|outcome| outcome.ending);
         if matches!(ending, Ok(Ending::OffTape { .. }))

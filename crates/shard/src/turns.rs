@@ -29,7 +29,7 @@ use crate::output::{AnyStatement, Offspring, SendNote};
 use crate::rows::{DelegationKey, KeyRow, decode};
 use crate::sends::{Inbox, Outbox, Received, Timers, refusal, timers};
 use crate::tables::State;
-use crate::{deletion, history};
+use crate::{deletion, history, shared};
 
 /// Ends invocations. A send's leaves the inbox, and any of them may post sends.
 pub struct Turns<'a, 'e> {
@@ -63,7 +63,7 @@ impl<'e> Turns<'_, 'e> {
         }
         let state = &mut State::default();
         self.cx.tables.fill_state(admitted.subject.entity, state)?;
-        let input = admitted.input(state, self.cx.entry.version);
+        let input = admitted.input(state, self.cx);
         check_attestations(attestors, admitted, input, turn.outcome, turn.attestations)?;
 
         if self.effects().is_called_off(admitted.subject)? {
@@ -178,10 +178,16 @@ impl<'e> Turns<'_, 'e> {
         (build, crew): (BuildId, &[Member]),
     ) -> Result<(), Halt> {
         let (subject, version) = (admitted.subject, commit.record.version);
+        let ends_shared_call = std::mem::take(&mut self.cx.shared.ends_call);
         ensure(!subject.is_query(), "a query that writes")?;
         ensure(commit.record.is_intact(subject.entity.seal), "the new record fails its seal")?;
         ensure(version == state.version + 1, "a version out of turn")?;
         let cause = admitted.cause(self.cx.entry.version);
+        // This goes ahead of a deletion's news, so that each shard's erasure finds no copy left.
+        let writes_shared = match commit.call {
+            None => shared::note_commit(self.cx, self.outbox, subject.entity.name, commit.record)?,
+            Some(_) => ends_shared_call,
+        };
         if commit.record.is_deleted() && self.cx.entry.version >= Version::DELETIONS {
             let of = (admitted.entity(), cause);
             deletion::begin(self.cx, self.outbox, of, commit, &mut state.links)?;
@@ -189,9 +195,21 @@ impl<'e> Turns<'_, 'e> {
         logs.history.append(self.cx, subject.entity.name, cause, commit, &mut state.links)?;
         self.cx.tables.replace_state(subject.entity, state, commit.encoded_record);
 
-        let sends = &self.post_sends(&mut logs.timers, admitted, cause, commit)?;
+        let sends = &mut self.post_sends(&mut logs.timers, admitted, cause, commit)?;
         self.effects().committed(admitted, build, commit.effects_and_findings.take())?;
         self.cx.output.tally.committed += 1;
+        if writes_shared && admitted.send.as_ref().is_none_or(|it| it.send.is_direct) {
+            let awaited = shared::await_spread(self.cx, self.outbox)?;
+            match &admitted.send {
+                None => sends.extend(awaited),
+                Some(_) if awaited.is_empty() => {}
+                Some(send) => {
+                    self.clear_strikes(admitted)?;
+                    self.inbox.end_unconfirmed(self.cx, send, awaited);
+                    return Ok(());
+                }
+            }
+        }
         // A send that commits leaves no conclusion.
         if admitted.send.is_some() {
             return if admitted.is_call_to_host { Ok(()) } else { Ok(self.end_send(admitted)?) };

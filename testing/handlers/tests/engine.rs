@@ -429,6 +429,7 @@ fn a_replay_lists_its_calls_and_performs_nothing() {
         worker.tell(ToWorker::Replay(
             Box::new(Replay { attempt: ATTEMPT, record, step }),
             Default::default(),
+            Default::default(),
         ));
         assert_eq!(worker.lookups, []);
         let Some(FromWorker::Replayed(replayed)) = worker.messages.pop() else {

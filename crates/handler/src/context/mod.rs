@@ -6,6 +6,7 @@ mod query;
 mod random;
 mod sends;
 mod services;
+mod shared;
 mod tasks;
 
 use std::cell::{OnceCell, RefCell, RefMut};
@@ -223,6 +224,9 @@ impl<S: State> Context<S> {
     fn commit(&self, json: &mut Vec<u8>) {
         let (invocation, result_bytes) = (&*self.invocation, json.len());
         if invocation.step.request.handler == deletion::HANDLER {
+            if S::SHARED {
+                invocation.note_shared_commit(None);
+            }
             return invocation.commit(TOMBSTONE, NO_STATE, deletion::RESULT);
         }
         let deleted = invocation.record.as_ref().map_or(0, |record| record.schema & DELETED);
@@ -230,12 +234,18 @@ impl<S: State> Context<S> {
             (Some(state), _) => self.encode_changed_state(state, json),
             (None, None) => self.encode_changed_state(&S::default(), json),
             (None, Some(untouched)) => {
+                if S::SHARED {
+                    invocation.note_shared_commit(Some(&untouched.value));
+                }
                 return invocation.commit(untouched.schema, &untouched.value, json);
             }
         }
         let (result, state) = json.split_at(result_bytes);
         if deleted != 0 && state::is_text_of_default::<S>(state) {
             return invocation.commit(TOMBSTONE, NO_STATE, result);
+        }
+        if S::SHARED && deleted == 0 {
+            invocation.check_shared_write(state);
         }
         invocation.commit(S::SCHEMA | deleted, state, result);
     }

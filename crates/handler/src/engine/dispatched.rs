@@ -226,7 +226,8 @@ mod tests {
             Observed::NotSent(_) => Some(Observed::Attempt { answer: "d".into(), is_sole: true }),
             Observed::Attempt { .. } => Some(Observed::Inconclusive("e".into())),
             Observed::Inconclusive(_) => Some(Observed::Lent("f".into())),
-            Observed::Lent(_) => None,
+            Observed::Lent(_) => Some(Observed::Shared("g".into())),
+            Observed::Shared(_) => None,
         })
     }
 

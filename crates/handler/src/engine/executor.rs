@@ -36,8 +36,8 @@ pub struct Executor {
 
 impl Executor {
     pub fn new(id: ExecutorId, app: App, identity: Identity, faults: Faults) -> Self {
-        let stage =
-            Stage::new(Host { registry: app.into_registry(), faults, pulse: Arc::default() });
+        let (pulse, shared) = Default::default();
+        let stage = Stage::new(Host { registry: app.into_registry(), faults, pulse, shared });
         let (waiting, updates) = Default::default();
         Self { stage, identity, waiting, waits: Waits::new(id), updates, played: None }
     }

@@ -18,6 +18,7 @@ use twinrun_proto::{Entity, Moment, Now, Seal, Sealed};
 use super::attempt::{Attempt, RunState};
 use super::dispatched;
 use super::recent::{Finished, Recent};
+use super::shared::KeptTables;
 use super::work::Input;
 use super::{
     Batch, Command, ExecutorId, Identity, LinkId, Notice, Output, Ran, RunId, Update, Work,
@@ -49,6 +50,7 @@ pub struct Frontend {
     /// The latest attempts in which this copy performed reads.
     led: VecDeque<Key>,
     recent: Recent,
+    shared: KeptTables,
     /// Runs that wait for the state of an open one, by that one.
     successors: BTreeMap<RunId, Work>,
     backlog_us: u32,
@@ -74,6 +76,7 @@ impl Frontend {
             identity,
             cores,
             faults,
+            shared: KeptTables::default(),
             fences: Fences::default(),
             fenced_links: BTreeSet::new(),
             has_unsaved_fences: false,
@@ -116,6 +119,7 @@ impl Frontend {
                     self.has_unsaved_fences = true;
                 }
             }
+            ToWorker::Shared(update) => self.shared.update(link, *update),
             ToWorker::Dispatch(it) => self.handle_dispatch(now, link, &it),
             ToWorker::Events(it) => _ = it.open().map(|it| self.handle_events(now, link, it)),
             ToWorker::Preludes(Preludes { attempt, salt, steps }) => {
@@ -136,12 +140,16 @@ impl Frontend {
                     self.queue((0..).zip(steps).map(work).collect());
                 }
             }
-            ToWorker::Replay(replay, salt) => {
+            ToWorker::Replay(replay, salt, shared) => {
+                let Some(shared) = self.shared.find(link, shared).cloned() else {
+                    return self.send(link, FromWorker::LacksShared);
+                };
                 let Replay { attempt, record, step } = *replay;
                 self.maybe_stall([step.request.subject.entity.clone()].into_iter());
                 if self.begin(now, (link, attempt), Role::Replay, false, 1) {
                     let id = RunId { link, attempt, index: 0 };
-                    self.queue(vec![Work::single(id, Role::Replay, salt, record, step)]);
+                    let work = Work::single(id, Role::Replay, salt, record, step);
+                    self.queue(vec![Work { shared, ..work }]);
                 }
             }
             ToWorker::RollCall(attempt) => self.answer_roll_call((link, attempt)),
@@ -156,6 +164,7 @@ impl Frontend {
     /// Drops all the work that came by this link.
     pub fn link_closed(&mut self, link: LinkId) {
         self.fenced_links.remove(&link);
+        self.shared.forget(link);
         let keys: Vec<_> = self.attempts.keys().copied().filter(|key| key.0 == link).collect();
         keys.into_iter().for_each(|key| self.cancel(key));
     }
@@ -277,6 +286,10 @@ impl Frontend {
         if !stamp.clock.is_near(now.wall) {
             return self.send(link, FromWorker::Skewed(attempt));
         }
+        let Some(shared) = self.shared.find(link, dispatch.shared).cloned() else {
+            self.send(link, FromWorker::LacksShared);
+            return self.send(link, FromWorker::Holding { attempt, runs: Vec::new() });
+        };
         self.maybe_stall(starts.iter().filter_map(|start| dispatched::entity(runs, *start)));
         let role = if lead == self.identity.member.node { Role::Lead } else { Role::Follower };
         let is_brief = brief.contains(&self.identity.member.node);
@@ -287,7 +300,8 @@ impl Frontend {
         for (index, start) in (0..).zip(starts) {
             let (dispatch, arrived) = (dispatch.clone(), now.moment);
             let input = Input::Dispatched { dispatch, start, arrived, inherited: None };
-            let work = Work { id: RunId { link, attempt, index }, role, input };
+            let work =
+                Work { id: RunId { link, attempt, index }, role, input, shared: shared.clone() };
             match predecessors.get(index as usize) {
                 None => ready.push(work),
                 Some(&Predecessor { attempt, run: index }) => {

@@ -16,6 +16,7 @@ mod frontend;
 mod io;
 mod recent;
 mod run;
+mod shared;
 mod waits;
 mod work;
 

@@ -10,6 +10,7 @@ use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::limits::{ATTEMPT_TIME, BATCH_BYTES};
 use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
 use twinrun_proto::request::{Purpose, Record};
+use twinrun_proto::shared::{self, SharedTable};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Step};
 use twinrun_proto::{Moment, Now, Seal, Timestamp, codec, encoded_record};
@@ -23,6 +24,7 @@ use crate::invocation::{Played, Player, Role, Seals, Stage};
 pub(super) struct RunCopy {
     role: Role,
     salt: Salt,
+    shared: SharedTable,
     player: Player,
     later_steps: Option<DispatchedSteps>,
     ran: Ran,
@@ -45,7 +47,11 @@ impl RunCopy {
     /// A run that has only waited for a thread starts on the reading that was checked when it arrived.
     /// If each copy could drop it, an overloaded pool would waste the other copies for ever.
     #[inline]
-    pub fn new(stage: &mut Stage, now: Now, Work { id, role, input }: Work) -> Option<Self> {
+    pub fn new(
+        stage: &mut Stage,
+        now: Now,
+        Work { id, role, input, shared }: Work,
+    ) -> Option<Self> {
         let (salt, player, later_steps) = match input {
             Input::Dispatched { dispatch, start, arrived, inherited } => {
                 let salt = dispatch.stamp.salt;
@@ -65,6 +71,7 @@ impl RunCopy {
         Some(Self {
             role,
             salt,
+            shared,
             player,
             later_steps,
             ran: Ran::default(),
@@ -114,6 +121,7 @@ impl RunCopy {
     /// Plays as far as it can, and says whether the run has ended and been reported.
     pub fn play(&mut self, stage: &mut Stage, identity: &Identity, window: &mut Window) -> bool {
         let RunId { link, attempt, .. } = window.run;
+        stage.host.shared.show(&self.shared);
         loop {
             window.step = self.ran.attestations.len() as u32;
             window.suspect = self.player.suspect();
@@ -132,7 +140,8 @@ impl RunCopy {
             let attestation = self.attest(attempt, identity);
             if self.role == Role::Replay {
                 let report = Report { outcome: self.player.outcome().to_vec().into(), attestation };
-                let replayed = Replayed { attempt, report, calls: transcript };
+                let shared = stage.host.shared.take_replayed();
+                let replayed = Replayed { attempt, report, calls: transcript, shared };
                 window.output(Output::Send(link, FromWorker::Replayed(Box::new(replayed))));
                 window.updates.push(Update::Ended(window.run));
                 return true;
@@ -145,6 +154,7 @@ impl RunCopy {
             let goes_on = added.is_empty()
                 && !is_suspended
                 && !keeps_place
+                && !self.player.outdates_shared()
                 && self.reported_bytes <= BATCH_BYTES;
             self.has_cancelled |= self.player.cancels_timer();
             let later = self.later_steps.as_mut().filter(|it| goes_on && !it.is_empty());
@@ -217,6 +227,7 @@ impl RunCopy {
 
     fn attest(&self, attempt: AttemptId, identity: &Identity) -> Seal {
         let input = input_seal(Record::seal_of(self.player.record()), self.player.resumed_on());
+        let input = shared::input(input, self.shared.digest());
         let (subject, outcome) =
             (self.player.subject_seal(), Outcome::digest(&self.player.outcome()));
         Execution::of_seals(attempt, identity.build, subject, input, outcome)

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::request::Record;
+use twinrun_proto::shared::SharedTable;
 use twinrun_proto::tape::{Event, Observed};
 use twinrun_proto::worker::{Dispatch, Events, ReportHead, Step};
 use twinrun_proto::{Moment, Seal};
@@ -100,6 +101,7 @@ pub struct Work {
     pub id: RunId,
     pub(super) role: Role,
     pub(super) input: Input,
+    pub(super) shared: SharedTable,
 }
 
 pub(super) enum Input {
@@ -129,7 +131,8 @@ impl Work {
         record: Option<Record>,
         step: Step,
     ) -> Self {
-        Self { id, role, input: Input::Single(Box::new(Single { salt, record, step })) }
+        let input = Input::Single(Box::new(Single { salt, record, step }));
+        Self { id, role, input, shared: SharedTable::default() }
     }
 
     pub(super) fn inheriting(mut self, left: &[u8]) -> Self {

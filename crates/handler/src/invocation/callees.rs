@@ -169,6 +169,7 @@ impl Invocation {
     fn keep_part(&self, callee: &Self, tree: &mut CallTree) -> Bytes {
         // The callee may be the entity whose run this is.
         self.writes.borrow_mut().cancels_timer |= callee.writes.borrow().cancels_timer;
+        self.writes.borrow_mut().shared.is_outdated |= callee.writes.borrow().shared.is_outdated;
         let mut outcome = std::mem::take(&mut callee.writes.borrow_mut().outcome);
         outcome.extend_from_slice(&callee.calls.digest().0.to_le_bytes());
         let outcome = Bytes::from(outcome);

@@ -22,6 +22,7 @@ pub(crate) enum Call {
     Settle,
     Cancel,
     Atomic,
+    Shared,
 }
 
 impl Call {
@@ -40,6 +41,7 @@ impl Call {
             Self::Settle => "settle",
             Self::Cancel => "cancel",
             Self::Atomic => "call",
+            Self::Shared => "shared",
         }
     }
 }

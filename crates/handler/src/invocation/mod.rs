@@ -11,6 +11,7 @@ mod reads;
 pub(crate) mod registry;
 mod rules;
 mod second_try;
+mod shared;
 mod stage;
 mod tasks;
 mod turn;
@@ -57,6 +58,7 @@ pub(crate) struct Host {
     pub registry: Arc<Registry>,
     pub faults: Faults,
     pub pulse: Arc<Activity>,
+    pub shared: shared::SharedData,
 }
 
 /// What another thread can see of an engine at work.

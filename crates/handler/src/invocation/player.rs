@@ -184,6 +184,11 @@ impl Player {
         self.invocation.writes.borrow().cancels_timer
     }
 
+    /// Whether an atomic call has met a later state of a shared entity than its run has a copy of.
+    pub fn outdates_shared(&self) -> bool {
+        self.invocation.writes.borrow().shared.is_outdated
+    }
+
     pub fn step(&self) -> &Step {
         &self.invocation.step
     }
@@ -275,8 +280,10 @@ impl Player {
         self.stop(outside);
         let ending = ended.err();
         let is_suspended = matches!(ending.as_deref(), Some(Ending::Suspend { .. }));
-        let is_postponed =
-            matches!(ending.as_deref(), Some(Ending::NeedsPrelude | Ending::Borrow(_)));
+        let is_postponed = matches!(
+            ending.as_deref(),
+            Some(Ending::NeedsPrelude | Ending::Borrow(_) | Ending::AwaitsShared { .. })
+        );
         Some(Played { is_suspended, is_postponed, added: take(&mut self.added), transcript })
     }
 
@@ -288,6 +295,7 @@ impl Player {
             && self.step().resumed
             && !self.has_news
             && self.invocation.tree.get().is_none()
+            && !self.invocation.has_new_shared_reads()
     }
 
     #[inline]
@@ -506,9 +514,10 @@ impl Player {
             reads.open_effect()
         {
             // The last effect's answer may have passed the limit, which no resumption would get past.
-            self.limit_tape();
+            let shared = self.invocation.new_shared_reads();
+            self.limit_tape(shared.as_ref().map_or(0, Event::size));
             let mut tape: Tape = self.step().tape.clone();
-            tape.events.extend_from_slice(&self.added);
+            tape.events.extend(self.added.iter().cloned().chain(shared));
             let (mut effect, asked, tape) = (effect.clone(), *asked, Box::new(tape));
             effect.trace = self.step().request.trace.clone();
             return Some(Ending::Suspend { effect, call, asked, tape, ruling: None });
@@ -585,6 +594,11 @@ impl Player {
             Some(index) if self.added[index].is_intact() => &self.added[index],
             Some(_) => return AfterStandstill::Ended(Ending::BadInput { what: "an event".into() }),
         };
+        if let Observed::Shared(_) = event.observed {
+            // The handler has found these on its tape as it asked for them.
+            (self.taken, self.taken_bytes) = (self.taken + 1, self.taken_bytes + event.size());
+            return AfterStandstill::Made;
+        }
         let upgraded = match invocation.reads.borrow().open.get(&event.call) {
             Some(read) if read.asked == event.asked => {
                 if matches!(read.question, Question::Thread { finished: false, .. }) {
@@ -614,14 +628,14 @@ impl Player {
         invocation.answer(event);
         // Once an effect has happened, its answer must be able to reach the handler.
         if !(invocation.step.resumed && self.taken == dispatched.len()) {
-            self.limit_tape();
+            self.limit_tape(0);
         }
         self.grant_if_due();
         AfterStandstill::Made
     }
 
-    fn limit_tape(&self) {
-        self.invocation.limit("the handler's tape", self.taken_bytes, TAPE_BYTES);
+    fn limit_tape(&self, more_bytes: usize) {
+        self.invocation.limit("the handler's tape", self.taken_bytes + more_bytes, TAPE_BYTES);
     }
 
     fn perform(&self, calls: Vec<u32>, outside: &mut impl Outside) {
@@ -704,6 +718,7 @@ fn describe(ending: &Ending) -> String {
         Ending::NeedsPrelude => "wait for a prelude".into(),
         Ending::OffTape { call, made } => format!("off the tape, whose #{call} is not {made}"),
         Ending::BadInput { what } => format!("{what} failed its seal"),
+        Ending::AwaitsShared { kind } => format!("wait for the shared type {kind}"),
         Ending::Borrow(wanted) => format!("wait for {} entities", wanted.entities.len()),
         Ending::Joint(joint) => match codec::decode::<Outcome>(&joint.own.outcome) {
             Ok(own) => format!("{}, with {} calls", describe(&own.ending), joint.parts.len()),

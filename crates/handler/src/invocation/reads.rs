@@ -120,7 +120,9 @@ pub(crate) fn finding_of(observed: &Observed, rule: Rule) -> (Finding, Option<&B
     match observed {
         Observed::Attempt { answer, is_sole } => (judge(answer, *is_sole), Some(answer)),
         Observed::Inconclusive(answer) => (Finding::Unknown, Some(answer)),
-        Observed::NoAnswer(_) | Observed::Done | Observed::Lent(_) => (Finding::Unknown, None),
+        Observed::NoAnswer(_) | Observed::Done | Observed::Lent(_) | Observed::Shared(_) => {
+            (Finding::Unknown, None)
+        }
         // Only migrated tapes hold these two, and they must replay as they first did.
         Observed::Answer(answer) => (judge(answer, true), Some(answer)),
         Observed::NotSent(_) => (Finding::Refused, None),

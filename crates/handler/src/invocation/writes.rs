@@ -24,6 +24,7 @@ pub(crate) struct Writes {
     /// Whether one of those was not refused.
     pub may_have_paid: bool,
     pub cancels_timer: bool,
+    pub(super) shared: super::shared::Use,
     /// A JSON array that lacks its closing bracket, or nothing.
     events: Vec<u8>,
     pub ordinals: u16,
@@ -52,6 +53,7 @@ impl Writes {
             after_effect,
             may_have_paid,
             cancels_timer,
+            shared,
             events,
             ordinals,
             held,
@@ -63,6 +65,7 @@ impl Writes {
         (*after_effect, *may_have_paid, *cancels_timer) = (false, false, false);
         (*ordinals, *held, *held_bytes) = (0, 0, 0);
         empty(sends);
+        shared.clear();
         empty(effects);
         empty(unknown);
         empty(refused);

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::request::Record;
+use twinrun_proto::shared::SharedTable;
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Name, Timestamp};
 
@@ -28,7 +29,7 @@ pub(super) struct ConfinedCrew {
 
 enum Order {
     Deploy(App),
-    Attempt(Timestamp, Step, Option<Record>),
+    Attempt(Timestamp, Step, Option<Record>, SharedTable),
 }
 
 enum Report {
@@ -58,8 +59,14 @@ impl ConfinedCrew {
 
     /// # Panics
     /// If the handler is not deterministic.
-    pub fn attempt(&mut self, step: Step, record: Option<&Record>, fakes: &mut Fakes) -> Attempted {
-        self.order(Order::Attempt(self.clock, step, record.cloned()));
+    pub fn attempt(
+        &mut self,
+        step: Step,
+        record: Option<&Record>,
+        shared: &SharedTable,
+        fakes: &mut Fakes,
+    ) -> Attempted {
+        self.order(Order::Attempt(self.clock, step, record.cloned(), shared.clone()));
         loop {
             match self.reports.recv().expect("the crew outlives the kit") {
                 Report::Lookup(service, request, answer) => {
@@ -87,8 +94,9 @@ fn serve(mut crew: Crew, orders: Receiver<Order>, reports: &Sender<Report>) {
     for order in orders {
         match order {
             Order::Deploy(app) => crew.deploy(app),
-            Order::Attempt(clock, step, record) => {
+            Order::Attempt(clock, step, record, shared) => {
                 crew.clock = clock;
+                crew.share(shared);
                 let attempt = AssertUnwindSafe(|| crew.attempt(step, record.as_ref(), &look_up));
                 let attempted = catch_unwind(attempt);
                 drop(reports.send(Report::Ended(crew.clock, attempted)));

@@ -13,6 +13,7 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::limits::ATTEMPT_TIME;
 use twinrun_proto::outcome::{AttemptId, Ending, Member, Outcome};
 use twinrun_proto::request::Record;
+use twinrun_proto::shared::{SharedTable, SharedUpdate};
 use twinrun_proto::tape::{Event, Observed, Tape};
 use twinrun_proto::worker::{
     Dispatch, Events, FromWorker, Preludes, Replay, Run, Stamp, Step, ToWorker,
@@ -35,6 +36,8 @@ pub(super) struct Crew {
     engines: Vec<Engine>,
     rng: ChaCha8Rng,
     attempts: u64,
+    /// What the engines were last sent.
+    shared: SharedTable,
 }
 
 pub(super) enum Attempted {
@@ -56,7 +59,14 @@ impl Crew {
     pub fn new(app: App, copies: usize, seed: u64, clock: Timestamp) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         let faults = (0..copies).map(|_| Faults::new(rng.random())).collect();
-        let mut crew = Self { clock, faults, engines: vec![], rng, attempts: 0 };
+        let mut crew = Self {
+            clock,
+            faults,
+            engines: vec![],
+            rng,
+            attempts: 0,
+            shared: SharedTable::default(),
+        };
         crew.deploy(app);
         crew
     }
@@ -70,6 +80,17 @@ impl Crew {
         };
         let faults = self.faults.iter().cloned().chain([Faults::new(0)]);
         self.engines = (0..).zip(faults).map(engine).collect();
+        self.shared = SharedTable::default();
+    }
+
+    /// Sets the shared data of the attempts that follow.
+    pub fn share(&mut self, table: SharedTable) {
+        if table.digest() != self.shared.digest() {
+            for update in SharedUpdate::between(&self.shared, &table) {
+                self.tell(0..self.engines.len(), &ToWorker::Shared(Box::new(update)));
+            }
+            self.shared = table;
+        }
     }
 
     /// # Panics
@@ -105,13 +126,16 @@ impl Crew {
     fn dispatch(&mut self, mut step: Step, record: Option<&Record>, fakes: &LookUp) -> Attempted {
         let (attempt, lead) = (self.next_attempt(), NodeId(LEAD as u32));
         let runs = vec![Run { record: record.cloned(), steps: vec![step.clone().into()] }];
-        let dispatch = ToWorker::Dispatch(Arc::new(Dispatch::new(
-            attempt,
-            BuildId(0),
-            Stamp { clock: self.clock, seed: step.tape.seed, salt: Default::default() },
-            lead,
-            runs,
-        )));
+        let dispatch = ToWorker::Dispatch(Arc::new(
+            Dispatch::new(
+                attempt,
+                BuildId(0),
+                Stamp { clock: self.clock, seed: step.tape.seed, salt: Default::default() },
+                lead,
+                runs,
+            )
+            .with_shared(self.shared.digest()),
+        ));
         let Some((answers, events)) = self.exchange(0..self.faults.len(), attempt, dispatch, fakes)
         else {
             return Attempted::TimedOut;
@@ -166,7 +190,7 @@ impl Crew {
             let answers = self.exchange(
                 trusted..trusted + 1,
                 attempt,
-                ToWorker::Replay(replay, Default::default()),
+                ToWorker::Replay(replay, Default::default(), self.shared.digest()),
                 fakes,
             );
             self.clock = clock;

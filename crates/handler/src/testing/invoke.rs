@@ -135,7 +135,7 @@ impl TestKit {
             let tape = logged.clone().or(lent.take()).unwrap_or(fresh);
             let step = Step { request: request.clone(), tape, resumed: logged.is_some() };
             let record = self.records.get(&request.subject.entity);
-            match self.crew.attempt(step, record, &mut self.fakes) {
+            match self.crew.attempt(step, record, &self.shared, &mut self.fakes) {
                 Attempted::Agreed(Ending::Suspend { effect, call, asked, mut tape, ruling }) => {
                     let observed = match (ruling, inline.last()) {
                         (Some(ruling), Some(&key)) => {
@@ -169,6 +169,7 @@ impl TestKit {
                     }
                     self.crew.clock = self.now() + RESUME_PAUSE;
                 }
+                Attempted::Agreed(Ending::AwaitsShared { kind }) => self.share_type(kind),
                 Attempted::Borrows(wanted, tape) => lent = Some(self.lend(wanted, tape)?),
                 Attempted::Agreed(ending) => return Ok(ending),
                 Attempted::Diverged => {
@@ -198,7 +199,7 @@ impl TestKit {
     ) -> Bytes {
         let Commit { record, events, result, sends, effects, findings, handler } = commit;
         let (entity, at) = (&subject.entity, record.at);
-        self.records.insert(entity.clone(), record);
+        self.put_record(entity.clone(), record);
         if handler == twinrun_proto::deletion::HANDLER {
             self.events.remove(entity);
         }

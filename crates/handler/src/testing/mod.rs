@@ -10,6 +10,7 @@ mod direct_sends;
 mod effects;
 mod fakes;
 mod invoke;
+mod shared;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +28,7 @@ use twinrun_proto::effect::EffectKey;
 pub use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::json::encode;
 use twinrun_proto::request::{Origin, Purpose, Record, Request};
+use twinrun_proto::shared::SharedTable;
 use twinrun_proto::{Entity, Name, Seal, Timestamp};
 
 use crate::state::{self, State};
@@ -86,6 +88,7 @@ pub struct TestKit {
     app: App,
     rng: ChaCha8Rng,
     records: BTreeMap<Entity, Record>,
+    shared: SharedTable,
     events: BTreeMap<Entity, Vec<Value>>,
     /// What is still to happen, by its time and then by its order of arrival.
     agenda: BTreeMap<(Timestamp, u64), Due>,
@@ -120,6 +123,7 @@ impl TestKit {
             app,
             rng: ChaCha8Rng::seed_from_u64(seed),
             records: BTreeMap::new(),
+            shared: SharedTable::default(),
             events: BTreeMap::new(),
             agenda: BTreeMap::new(),
             parked: Vec::new(),
@@ -250,7 +254,7 @@ impl TestKit {
             value = marked.expect("the state is an object").into();
         }
         let record = Record::new(&entity, version, schema, self.now(), value);
-        self.records.insert(entity, record);
+        self.put_record(entity, record);
     }
 
     /// Replaces the handlers. State, timers and effects stay.

@@ -17,6 +17,7 @@
 //! | `proposal` | Gathers log items into entries. `until_proven` holds the answers that wait for one. |
 //! | `sends` | Streams to and from other shards, and the replies that wait for them. |
 //! | `effects`, `splitter` | Claims effects, and leads a split. `lookup_pace` spaces the lookups of unknown effects. |
+//! | `sharing` | Declares shared types, compares their copies, and confirms the sends that have written them. |
 //! | `background` | Timers, erasure, history and scans. |
 //! | `fences` | Stops the writes of a build that is being withdrawn. |
 //! | `policies` | Says which pauses, declarations, builds and quarantines the other parts follow. |
@@ -52,6 +53,7 @@ mod requests;
 #[cfg(test)]
 mod rig;
 mod sends;
+mod sharing;
 mod splitter;
 mod status;
 mod takeover;
@@ -82,6 +84,7 @@ use self::policies::ShardPolicies;
 pub use self::proven::Proofs;
 pub use self::queues::Suspensions;
 use self::sends::{Inbox, Sends};
+use self::sharing::Sharing;
 use self::splitter::Splitter;
 use self::takeover::Takeover;
 use crate::env::Env;
@@ -96,6 +99,7 @@ pub struct Leader {
     policies: ShardPolicies,
     fences: Fences,
     takeover: Takeover,
+    sharing: Sharing,
     splitter: Splitter,
     background: Background,
     /// For the directory: a keeper waits for an entry that states the view.
@@ -162,7 +166,9 @@ impl Leader {
             self.effects.poll(env, scheduler, cx.proposal, cx.out);
         }
         let may_work = !self.is_work_held(env);
-        self.background.poll(&mut self.core.context(env, tables, out), scheduler, may_work)
+        let cx = &mut self.core.context(env, tables, out);
+        self.sharing.poll(cx, &mut self.waits.for_shared, may_work)?;
+        self.background.poll(cx, scheduler, may_work)
     }
 
     /// Whether a restore has yet to mark the open work, or a recovery has yet to pause the services or may
@@ -211,6 +217,15 @@ impl Leader {
         Ok(())
     }
 
+    /// Call this between applying entries and the scheduler's next flush.
+    pub fn follow_shared(
+        &mut self,
+        scheduler: &Scheduler,
+        tables: &mut Tables,
+    ) -> Result<(), Damaged> {
+        self.core.queues.follow_shared(scheduler, tables, &mut self.core.proposal)
+    }
+
     pub fn next_wake(&self, env: &Env) -> Moment {
         let Core { queues, budget, proposal } = &self.core;
         let (now, may_work) = (env.now.moment, !self.is_work_held(env));
@@ -230,6 +245,7 @@ impl Leader {
             proposal.next_wake(now),
             queues.loans.next_wake(now),
             self.sends.next_wake(now),
+            self.sharing.next_wake(&self.waits.for_shared),
             self.background.next_wake(env, may_work),
             budget.brake.next_wake(),
             if env.view_trust.is_trusted() { by_view } else { Moment::NEVER },

@@ -22,6 +22,7 @@ use super::policies::ShardPolicies;
 use super::proposal::Proposal;
 use super::queues::{Queues, Suspensions};
 use super::sends::Sends;
+use super::sharing::Sharing;
 use super::splitter::Splitter;
 use super::takeover::Takeover;
 use super::{Leader, audit};
@@ -75,6 +76,7 @@ impl Leader {
             fences: Fences::load(tables)?,
             background: Background::load(env, tables)?,
             takeover: Takeover::load(tables)?,
+            sharing: Sharing::load(tables)?,
             splitter: Splitter::load(now, shard, tables)?,
             must_restate_view: false,
             has_logged_start: false,

@@ -29,6 +29,8 @@ const HELD_REFUSALS: usize = 1 << 17;
 pub struct Proposal {
     pub shard: ShardId,
     pub term: u64,
+    /// The digest of the shared data of the run that is being logged.
+    pub shared: Seal,
     /// Each with roughly its encoded size.
     entries: Vec<(EntryWriter, usize)>,
     /// About the size of the larger recent entries, so that a new one seldom moves as it grows.
@@ -58,6 +60,7 @@ impl Proposal {
         Self {
             shard,
             term,
+            shared: Seal::default(),
             entries,
             usual_bytes: 0,
             attestors,
@@ -276,6 +279,7 @@ impl Proposal {
         }
         let (entry, size) = self.entries.last_mut().expect("one was just made");
         *size += bytes + ITEM_BYTES;
+        entry.set_shared(self.shared);
         entry
     }
 }

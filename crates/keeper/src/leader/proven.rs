@@ -101,7 +101,7 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        let Self { core, sends, effects, splitter, background, .. } = self;
+        let Self { core, sends, effects, splitter, background, sharing, .. } = self;
         let cx = &mut core.context(env, tables, out);
         match note {
             Note::Send(note) => sends.note(cx, note, |entity| splitter.note_invocation(entity))?,
@@ -125,6 +125,7 @@ impl Leader {
                 effects.note_attempt(cx, service, sender, result)
             }
             Note::Deleted(..) => {}
+            Note::Unconfirmed(send) => sharing.note_unconfirmed(send),
             Note::CallSearch => cx.queues.loans.follow_search(cx.tables)?,
             Note::SlotsConfirmed => cx.queues.loans.confirm_slots(),
             Note::Withdrawn { id, reason } => cx.turn_away_for_now(id, reason),

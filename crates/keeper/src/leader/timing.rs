@@ -131,3 +131,9 @@ pub const INVITATION_LASTS: Duration = ms(2000);
 /// New calls are put off while the lookup of earlier ones' keys has taken this long. Calls that waited
 /// much longer would be sent again, and each repeat costs more reads.
 pub const KEYS_BEHIND: Duration = Duration::from_millis(100);
+
+/// How often a leader looks at what waits for shared data to spread. Each look costs a row or two.
+pub const REVIEW_SHARED_EVERY: Duration = Duration::from_millis(5);
+/// A shard that is unsure of its slots does not answer a comparison, and is soon sure if both were restored.
+pub const COMPARE_SHARED_AGAIN: Backoff =
+    Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(1) };

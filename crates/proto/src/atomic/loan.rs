@@ -33,11 +33,14 @@ pub struct Decided {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PartExtra {
     Call(CallId),
+    /// Some part of the call is of a shared entity, so its answer must wait for that to spread.
+    WritesShared,
 }
 
 impl Identity {
     pub fn in_step(decided: Decided, extras: &Extras<PartExtra>) -> Self {
-        Self { decision: decided.decision, id: extras.get(|PartExtra::Call(id)| Some(*id)) }
+        let id = extras.get(|it| if let PartExtra::Call(id) = it { Some(*id) } else { None });
+        Self { decision: decided.decision, id }
     }
 
     /// What a step carries of it besides the decision.

@@ -8,6 +8,7 @@ use twinrun_proto::outcome::{
     AttemptId, Ending, Execution, FORBIDDEN_CALL, Member, Outcome, input_seal,
 };
 use twinrun_proto::request::Record;
+use twinrun_proto::shared::{self, SharedTable};
 use twinrun_proto::worker::{Replay, Report, Step};
 use twinrun_proto::{BuildId, Entity, Name, NodeId, Seal, codec};
 
@@ -20,6 +21,7 @@ pub struct Dispute {
     pub record: Option<Record>,
     /// Its tape includes the events that the lead added.
     pub step: Step,
+    pub shared: SharedTable,
     /// The input seal that the copies attested, which covers no added event.
     pub input: Seal,
     pub copies: Vec<(Member, Report)>,
@@ -57,10 +59,9 @@ impl Dispute {
 
     /// The input seal that a replay attests.
     pub fn replay_input(&self) -> Seal {
-        input_seal(
-            Record::seal_of(self.record.as_ref()),
-            self.step.resumed.then_some(&self.step.tape),
-        )
+        let resumed_on = self.step.resumed.then_some(&self.step.tape);
+        let input = input_seal(Record::seal_of(self.record.as_ref()), resumed_on);
+        shared::input(input, self.shared.digest())
     }
 
     /// A replay's report as testimony, if its attestation holds.

@@ -150,6 +150,12 @@ impl Analyses {
             }
             Finding::Undecided(why) => Cause::Undecided(why.into()),
         };
-        self.reports.conclude(pool, analysis.report, cause, analysis.first_differing_call());
+        self.reports.conclude(
+            pool,
+            analysis.report,
+            cause,
+            analysis.first_differing_call(),
+            analysis.shared_reads(),
+        );
     }
 }

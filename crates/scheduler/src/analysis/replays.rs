@@ -9,6 +9,7 @@ use twinrun_proto::difference::Difference;
 use twinrun_proto::divergence::DivergenceId;
 use twinrun_proto::evidence::{Evidence, Testimony};
 use twinrun_proto::outcome::{AttemptId, Member};
+use twinrun_proto::shared::{self, Reads};
 use twinrun_proto::view::Change;
 use twinrun_proto::worker::{Replayed, ToWorker};
 use twinrun_proto::{Moment, NodeId, Seal};
@@ -146,6 +147,12 @@ impl Analysis {
         }
     }
 
+    /// What any replay has read of the shared data.
+    pub fn shared_reads(&self) -> Reads {
+        let events = self.samples.values().filter_map(|(_, replayed)| replayed.shared.as_ref());
+        events.flat_map(shared::reads_in).collect()
+    }
+
     pub fn first_differing_call(&self) -> Option<Difference> {
         // Each worker is shown once, unless it was the first to give every outcome.
         let workers: BTreeSet<_> = self.samples.values().map(|(node, _)| node).collect();
@@ -169,7 +176,9 @@ impl Analysis {
         for replayer in self.replayers.iter_mut().filter(|replayer| !replayer.absent) {
             replayer.awaited = true;
             let replay = Box::new(self.dispute.replay(self.round));
-            pool.send(replayer.member.node, ToWorker::Replay(replay, pool.view().salt()));
+            let (node, shared) = (replayer.member.node, &self.dispute.shared);
+            pool.supply(node, shared);
+            pool.send(node, ToWorker::Replay(replay, pool.view().salt(), shared.digest()));
         }
         self.deadline = pool.now() + FIRST_REPLAY + 2 * self.dispute.took;
         pool.clock.wake_by(self.deadline);

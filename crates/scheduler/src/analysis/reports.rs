@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use twinrun_proto::difference::Difference;
 use twinrun_proto::divergence::{Cause, Divergence, DivergenceId};
+use twinrun_proto::shared::{self, Reads};
 use twinrun_proto::{Seal, Timestamp, codec};
 
 use super::dispute::{Dispute, handler_seal};
@@ -105,9 +106,14 @@ impl Reports {
         id: DivergenceId,
         cause: Cause,
         call: Option<Difference>,
+        shared: Reads,
     ) {
         if let Some(report) = self.amend(|kept| kept.report.id == id) {
             (report.cause, report.call) = (cause, call);
+            // `twinrun replay` has no keeper to send it a table. No real tape ends with such an event.
+            if let Some(replay) = report.replay.as_mut().filter(|_| !shared.is_empty()) {
+                replay.step.tape.events.push(shared::to_event(&shared));
+            }
             log(pool, report);
         }
     }

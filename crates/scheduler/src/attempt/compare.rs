@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::outcome::{Ending, Execution, Member, Outcome, input_seal};
-use twinrun_proto::{Seal, codec, encoded_record};
+use twinrun_proto::{Seal, codec, encoded_record, shared};
 
 use super::CrewAttempt;
 use super::open_run::{OpenRun, Reported};
@@ -42,6 +42,7 @@ impl CrewAttempt {
             };
             let (subject, input) =
                 (step.request.subject_seal(), input_seal(record, step.resumed_on()));
+            let input = shared::input(input, self.dispatch.shared);
             let execution =
                 Execution::of_seals(attempt, self.build, subject, input, Outcome::digest(outcome));
             let (mut attestations, mut all_concur) = (Seal::default(), true);

@@ -7,7 +7,7 @@ use twinrun_proto::atomic::Rewritten;
 use twinrun_proto::encoded_record;
 use twinrun_proto::outcome::input_seal;
 use twinrun_proto::worker::ToWorker;
-use twinrun_proto::{Moment, codec};
+use twinrun_proto::{Moment, codec, shared};
 
 use super::compare::Comparison;
 use super::crew::LEAD;
@@ -139,6 +139,7 @@ impl CrewAttempt {
         rewritten.update(&mut step.tape);
         step.tape.events.extend(run.events_of(at).cloned());
         let record = state_after(self.input_of(run).unwrap_or_default(), agreed);
+        let input = input_seal(encoded_record::seal_of(record), disputed.resumed_on());
         let mut reports = run.reports.clone();
         reports.sort_unstable_by_key(|reported| reported.copy);
         let report = |it: &Reported| {
@@ -147,7 +148,8 @@ impl CrewAttempt {
         Dispute {
             attempt: self.id(),
             build: self.build,
-            input: input_seal(encoded_record::seal_of(record), disputed.resumed_on()),
+            input: shared::input(input, self.dispatch.shared),
+            shared: self.shared.clone(),
             record: codec::decode(record).ok(),
             step,
             copies: reports.iter().filter_map(report).collect(),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use twinrun_proto::limits::TAPE_BYTES;
 use twinrun_proto::outcome::{AttemptId, Member};
+use twinrun_proto::shared::SharedTable;
 use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Dispatch, Events, FromWorker, ReportHead, RunReports, Runs, ToWorker};
 use twinrun_proto::{BuildId, NodeId, Seal, Sealed, ShardId, prefetch};
@@ -29,6 +30,7 @@ pub struct CrewAttempt {
     pub(super) dispatch: Arc<Dispatch>,
     pub(super) build: BuildId,
     pub(super) demand: Demand,
+    pub(super) shared: SharedTable,
     /// The crew as drawn, and then any spares.
     pub(super) copies: SmallVec<[Assignment; 4]>,
     /// In the order of the dispatch. `None` once ended.
@@ -54,10 +56,11 @@ impl CrewAttempt {
     /// A crew of one starts a probe.
     pub fn start(cx: &mut Context, attempt: AttemptId, batch: Batch<Draft>) -> Self {
         let Batch { demand, build, crew, cost, work } = batch;
-        let Draft { encoded, tickets, runs, steps, predecessors } = work;
+        let Draft { encoded, tickets, runs, steps, predecessors, shared } = work;
         let open = runs.len();
         let encoded = Runs { count: open as u32, encoded: encoded.into() };
-        let mut dispatch = Dispatch::new(attempt, build, cx.stamp(), crew[LEAD].node, encoded);
+        let mut dispatch = Dispatch::new(attempt, build, cx.stamp(), crew[LEAD].node, encoded)
+            .with_shared(shared.digest());
         dispatch.predecessors = predecessors;
         // A retry is likely to diverge again, and then every outcome is needed.
         if demand.last_crew.is_empty() {
@@ -72,6 +75,7 @@ impl CrewAttempt {
             dispatch,
             build,
             demand,
+            shared,
             cost,
             copies,
             runs,
@@ -149,6 +153,7 @@ impl CrewAttempt {
         if self.copies.len() > 1 && self.dispatch.ping.is_some() {
             Arc::make_mut(&mut self.dispatch).ping = None;
         }
+        cx.pool.supply(member.node, &self.shared);
         cx.pool.send(member.node, ToWorker::Dispatch(self.dispatch.clone()));
         for events in self.runs.iter().flatten().flat_map(OpenRun::events) {
             cx.pool.send(member.node, ToWorker::Events(Sealed::new(events.clone())));

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use twinrun_proto::outcome::Member;
-use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId};
+use twinrun_proto::{BuildId, Entity, Incarnation, MachineId, Moment, NodeId, Seal};
 
 use super::order::Order;
 use super::{LEAST_REACH, Listed, Pool, Worker};
@@ -31,6 +31,8 @@ pub struct Demand {
     pub was_casualty: bool,
     /// For a probe: only workers that have been heard from since then, and are trying no other.
     pub probe_since: Option<Moment>,
+    /// The digest of its shared data, of which a dispatch names one table.
+    pub shared: Seal,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@
 //! | `patience` | how long they are waited for |
 //! | `draw`, `order`, `bookings` | which of them get a batch |
 //! | `clocks` | whether their clocks bear out the keeper's |
+//! | `shared` | which tables of shared data they have |
 
 mod bookings;
 mod clocks;
@@ -14,6 +15,7 @@ mod draw;
 mod order;
 mod patience;
 mod ring;
+mod shared;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -54,6 +56,7 @@ pub struct Pool {
     /// Rotates the choice among equally good workers.
     turn: u64,
     attempts: u64,
+    pub lacks_of_shared: u64,
     /// Since when work has been waiting for workers.
     backlog_since: Option<Moment>,
     /// Since when it has reached too few workers for a crew, although the view has enough.
@@ -79,6 +82,7 @@ impl Pool {
             last_survey: None,
             turn: 0,
             attempts: 0,
+            lacks_of_shared: 0,
             backlog_since: None,
             short_since: None,
             may_be_skewed: false,
@@ -143,6 +147,10 @@ impl Pool {
     pub fn new_attempt(&mut self, shard: ShardId, term: u64) -> AttemptId {
         self.attempts += 1;
         AttemptId { shard, term, number: self.attempts }
+    }
+
+    pub fn next_attempt(&self) -> u64 {
+        self.attempts + 1
     }
 
     /// Says so in the log when work keeps finding no workers.

@@ -44,6 +44,7 @@ pub struct Worker {
     pub probe: Option<u64>,
     pub draining: bool,
     pub skewed: bool,
+    pub(super) shared: super::shared::Supplied,
     /// Its last reading of the wall clock, with when that arrived here.
     pub clock: Option<(ClockReading, Moment)>,
     lost: bool,
@@ -101,6 +102,7 @@ impl Worker {
             probe: None,
             draining: false,
             skewed: false,
+            shared: Default::default(),
             clock: None,
             lost: false,
             unanswered_since: None,

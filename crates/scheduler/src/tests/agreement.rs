@@ -24,7 +24,13 @@ fn run_of(rig: &mut Rig, bodies: &[&str]) -> RunEnded {
     let steps = &mut steps.collect();
     let ticket = Ticket { shard: ShardId(0), term: 1, number: 1 };
     rig.captured = Some(Vec::new());
-    rig.scheduler.run(Job { ticket, input: Input::Record(&[]), steps, past: &Past::default() });
+    rig.scheduler.run(Job {
+        ticket,
+        input: Input::Record(&[]),
+        steps,
+        past: &Past::default(),
+        shared: &Default::default(),
+    });
     rig.run_for(ms(2));
     match rig.captured.take().unwrap().pop() {
         Some(Ended::Run(ended)) => ended,

@@ -21,7 +21,13 @@ fn chain(rig: &mut Rig, runs: &[&[(&str, &str)]], wait: Duration) -> Vec<(Stop, 
         let after = rig.scheduler.predecessor(ticket(number - 1));
         assert_eq!(after.is_some(), number > 1);
         let input = after.map_or(Input::Record(&[]), Input::After);
-        rig.scheduler.run(Job { ticket: ticket(number), input, steps, past: &Past::default() });
+        rig.scheduler.run(Job {
+            ticket: ticket(number),
+            input,
+            steps,
+            past: &Past::default(),
+            shared: &Default::default(),
+        });
         rig.run_for(Duration::from_micros(20));
     }
     rig.run_for(wait);

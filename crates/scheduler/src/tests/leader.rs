@@ -132,7 +132,13 @@ impl Leader {
             return scheduler.run_prelude(Prelude { ticket, request: step.request.clone(), past });
         }
         let steps = &mut vec![step.clone()];
-        scheduler.run(Job { ticket, input: Input::Record(&[]), steps, past });
+        scheduler.run(Job {
+            ticket,
+            input: Input::Record(&[]),
+            steps,
+            past,
+            shared: &Default::default(),
+        });
     }
 }
 

@@ -1,6 +1,6 @@
 //! The turn that decides an atomic call, and the commit of each of its parts.
 
-use twinrun_proto::atomic::loan::{Decided, HostedEnd, LoanStep};
+use twinrun_proto::atomic::loan::{Decided, HostedEnd, LoanStep, PartExtra};
 use twinrun_proto::atomic::search::{CallId, Caller, Decision, Identity};
 use twinrun_proto::atomic::{Joint, Part};
 use twinrun_proto::disk::Damaged;
@@ -15,6 +15,7 @@ use crate::context::{Halt, ensure};
 use crate::entry::Attestors;
 use crate::in_place::CommitRef;
 use crate::rows::{Borrowed, BorrowedKey};
+use crate::shared;
 use crate::tables::{Slot, Tables};
 use crate::turns::{CommitLogs, Turns};
 
@@ -47,6 +48,7 @@ impl<'e> Turns<'_, 'e> {
             return Ok(self.reject(admitted, rejection(&joint.own)?)?);
         }
         check_commits(joint, (&host, version), &loans)?;
+        let writes_shared = shared::note_call(self.cx, self.outbox, joint)?;
 
         let cause = admitted.cause(self.cx.entry.version);
         let send =
@@ -78,17 +80,18 @@ impl<'e> Turns<'_, 'e> {
             }
         }
         match loans.write(&joint.own, &call.decision) {
-            Some(decided) => self.end_hosted(
-                admitted,
-                HostedEnd::Committed(
-                    decided,
-                    joint.own.clone(),
-                    *build,
-                    crew.clone(),
-                    call.extras(),
-                ),
-            )?,
-            None => self.commit_part(logs, admitted, (&joint.own, call), (*build, crew))?,
+            Some(decided) => {
+                let (own, mut extras) = (joint.own.clone(), call.extras());
+                if writes_shared {
+                    extras.set(PartExtra::WritesShared);
+                }
+                let end = HostedEnd::Committed(decided, own, *build, crew.clone(), extras);
+                self.end_hosted(admitted, end)?
+            }
+            None => {
+                self.cx.shared.ends_call = writes_shared;
+                self.commit_part(logs, admitted, (&joint.own, call), (*build, crew))?
+            }
         }
         loans.0.iter().for_each(|slot| self.cx.tables.save(slot));
         Ok(())

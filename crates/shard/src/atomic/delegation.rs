@@ -4,7 +4,7 @@
 //! cancelled until the host has said how it ended.
 
 use twinrun_proto::atomic::Hosted;
-use twinrun_proto::atomic::loan::{HostedEnd, LoanStep};
+use twinrun_proto::atomic::loan::{HostedEnd, LoanStep, PartExtra};
 use twinrun_proto::atomic::search::Identity;
 use twinrun_proto::commits::{Cause, Rerun};
 use twinrun_proto::disk::Damaged;
@@ -126,6 +126,8 @@ impl<'e> Turns<'_, 'e> {
                 let admitted =
                     Admitted { token, added_rerun, ..self.readmit(&part.subject, diverged)? };
                 let call = Identity::in_step(decided, &extras);
+                self.cx.shared.ends_call =
+                    extras.get(|it| (*it == PartExtra::WritesShared).then_some(())).is_some();
                 self.commit_part(logs, &admitted, (&part, &call), (build, &crew))?;
             }
             (_, None) => {}

@@ -17,6 +17,7 @@ use crate::deletion;
 use crate::output::Answer;
 use crate::rows::{Borrowed, BorrowedKey, Loan, LoanKey, Parked, Retry};
 use crate::sends::Received;
+use crate::shared;
 use crate::turns::{CommitLogs, Turns};
 
 impl<'e> Turns<'_, 'e> {
@@ -101,8 +102,11 @@ impl<'e> Turns<'_, 'e> {
     }
 
     fn after_loan(&mut self, logs: &mut CommitLogs, ended: Option<Loan>) -> Result<(), Damaged> {
-        match ended.filter(|loan| loan.ends_in_deletion) {
-            Some(loan) => deletion::close_again(self.cx, self.outbox, logs.history, &loan.entity),
+        match ended {
+            Some(loan) if loan.ends_in_deletion => {
+                deletion::close_again(self.cx, self.outbox, logs.history, &loan.entity)
+            }
+            Some(loan) => shared::review(self.cx, self.outbox, &loan.entity),
             None => Ok(()),
         }
     }
@@ -117,7 +121,9 @@ impl<'e> Turns<'_, 'e> {
             && !self.cx.tables.is_lent(received.send.to)?
         {
             tracing::debug!("a part whose loan was lost is completed");
-            return self.take_step(logs, received, step);
+            let entity = part.subject.entity.clone();
+            self.take_step(logs, received, step)?;
+            shared::review(self.cx, self.outbox, &entity)?;
         }
         Ok(())
     }

@@ -67,6 +67,7 @@ fn close_with_state(
         state.links.clear();
     }
     cx.tables.replace_state(located, &state, &codec::encode(&closed));
+    crate::shared::review(cx, outbox, entity)?;
 
     let slot = cx.tables.open(&ClosureKey(entity.as_str()))?;
     cx.tables.replace(&slot, Some(&Closure { entity: entity.clone(), at: cx.entry.at }));

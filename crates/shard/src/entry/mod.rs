@@ -7,6 +7,7 @@ mod list;
 mod named_handler;
 pub(crate) mod packing;
 mod sends;
+mod shared;
 pub(crate) mod split;
 mod writer;
 
@@ -32,6 +33,7 @@ pub use self::erasure::Erasure;
 pub use self::list::ListQuestion;
 pub use self::named_handler::NamedHandler;
 pub use self::sends::{Receiving, Sending};
+pub use self::shared::{Fit, SharedStep};
 pub use self::writer::{EncodedTurn, EntryWriter};
 use crate::rows::{PutOff, TimerKey};
 
@@ -178,6 +180,7 @@ pub enum Item {
     /// A leader has taken office after the cold start of this name, so no later one waits for the archive.
     ServedAfter(Seal),
     Distant(DistantStep),
+    Shared(SharedStep),
 }
 
 /// The items by which history leaves a shard.

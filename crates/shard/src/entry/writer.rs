@@ -9,7 +9,7 @@ use twinrun_proto::request::Request;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Seal, Timestamp, TokenId, codec};
 
-use super::{Attestors, Item, KeyStep, NamedHandler, packing};
+use super::{Attestors, Item, KeyStep, NamedHandler, SharedStep, packing};
 
 /// The tag of [`Item::Turns`].
 const TURNS: u8 = 0;
@@ -27,6 +27,8 @@ pub struct EntryWriter {
     turns: Option<(usize, usize)>,
     /// That of the last [`Item::Caller`].
     caller: Option<TokenId>,
+    /// That of the last [`SharedStep::Table`].
+    shared: Seal,
 }
 
 /// A [`Turn`](crate::entry::Turn) whose subject and outcome are encoded.
@@ -61,6 +63,15 @@ impl EntryWriter {
         if self.caller.as_ref() != token {
             self.caller = token.copied();
             self.push(&Item::Caller(self.caller));
+        }
+    }
+
+    /// Says which table of shared data the next crews were given.
+    #[inline]
+    pub fn set_shared(&mut self, digest: Seal) {
+        if self.shared != digest {
+            self.shared = digest;
+            self.push(&Item::Shared(SharedStep::Table(digest)));
         }
     }
 

@@ -10,6 +10,7 @@ mod key;
 mod later_effects;
 mod loans;
 mod sends;
+mod shared;
 mod split;
 mod timers;
 
@@ -53,6 +54,10 @@ pub use self::loans::{
     SearchedKey,
 };
 pub use self::sends::*;
+pub use self::shared::{
+    Comparison, ComparisonKey, Round, SharedStateKey, SharedTypeKey, Sharing, SharingKey,
+    Unconfirmed, UnconfirmedKey,
+};
 pub use self::split::*;
 pub use self::timers::{
     LiveTimer, LiveTimerExtra, LiveTimerKey, Timer, TimerBase, TimerBaseKey, TimerKey, TimerName,
@@ -143,6 +148,8 @@ book! {
         b'7' SearchedKey => u64,
         b'0' LostSinceKey => LostSince,
         b'?' HorizonKey => bytes::Bytes,
+        b's' SharingKey => Sharing,
+        b'^' UnconfirmedKey => Unconfirmed,
         b'v' ViewKey => View,
         b'x' ExtentKey => twinrun_proto::commits::Extent,
         b'w' SpanKey => twinrun_proto::commits::Span,
@@ -150,6 +157,9 @@ book! {
     is_copied {
         b'F' FencesKey => Vec<twinrun_proto::deployment::Fence>,
         b'j' CallPauseKey => CallPause,
+        b'm' SharedStateKey<'_> => twinrun_proto::shared::SharedState,
+        b'_' SharedTypeKey<'_> => twinrun_proto::shared::SharedType,
+        b'n' ComparisonKey => Comparison,
         b'd' StrikesKey => Strikes,
         b'k' KeyWindowKey => KeyWindow,
         b'6' LostKeysKey => u64,

@@ -1,4 +1,4 @@
-//! The messages of splits, deletions and recoveries, which travel on the streams.
+//! The messages of splits, deletions, recoveries and shared data, which travel on the streams.
 
 use std::ops::Range;
 
@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::commits::{Extent, FeedPosition, Span};
 use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::shared::{SharedState, SharedType};
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::stream::TrackedSend;
 use twinrun_proto::{Entity, Seal, ShardId, codec};
@@ -66,13 +67,29 @@ pub enum Control {
     /// To the parent: the sender has your commits before this place.
     SharedUntil(FeedPosition),
     /// To every shard: the positions that the sender lost in this recovery, and its child has kept.
-    KeptByChild { recoveries: u64, sent: Range<u64>, taken: Range<u64> },
+    KeptByChild {
+        recoveries: u64,
+        sent: Range<u64>,
+        taken: Range<u64>,
+    },
     /// The answer to that: those of the taken positions that the sender has lost too.
     LostHereToo(Range<u64>),
     /// To a child's descendant, in place of `Clear`: say if you keep your rows, and delete none.
     Enquire(Attempt),
     /// The last answer to that.
     Answered(Attempt),
+    Shared(SharedMessage),
+}
+
+/// What shards tell each other of shared data.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum SharedMessage {
+    /// A type's news never comes ahead of the states that it vouches for.
+    News { states: Vec<SharedState>, types: Vec<SharedType> },
+    /// Send all your copies, unless your table has this digest.
+    Compare { question: Seal, digest: Seal },
+    /// Follows those copies.
+    Compared { question: Seal },
 }
 
 /// Takes the place of the child's spans of one origin, from the page `first` on.

@@ -25,7 +25,7 @@ use crate::in_place::{BatchRef, ContentRef, ProvenBatchRef, SubjectRef};
 use crate::output::{AnyStatement, Note, SendNote};
 use crate::rows::{
     BookKey, Inbound, InboundKey, Key, Loss, Losses, LossesKey, Parked, ParkedExtra, PastStreamKey,
-    Queued, QueuedKey, ReleasedKey, Retry, Side, StrikesKey,
+    Queued, QueuedKey, ReleasedKey, Retry, Side, StrikesKey, Unconfirmed, UnconfirmedKey,
 };
 use crate::tables::Slot;
 
@@ -99,20 +99,50 @@ impl<'e> Inbox<'e> {
     /// Ends a send that has committed, or that had nothing to do.
     #[inline]
     pub fn end_committed(&mut self, cx: &mut Context, received: &Received) -> Result<(), Damaged> {
-        let id = received.id;
         self.queue.remove(cx, received);
-        cx.output.note(SendNote::Ended(id));
-        let open = self.cursor(cx, id.stream.from)?;
-        let is_own = id.stream.to == cx.entry.shard;
-        match open.slot.row.as_mut().filter(|row| is_own && row.epoch == id.stream.epoch) {
-            Some(row) => {
-                row.committed.insert(id.position);
-                open.is_changed = true;
-            }
-            // No more receipts are made for its stream.
-            None => self.report(received, None),
+        cx.output.note(SendNote::Ended(received.id));
+        if !self.add_to_receipts(cx, received.id)? {
+            self.report(received, None);
         }
         Ok(())
+    }
+
+    /// Ends a direct send that has committed, and tells its sender only at [`Self::confirm`].
+    #[cold]
+    pub fn end_unconfirmed(
+        &mut self,
+        cx: &mut Context,
+        received: &Received,
+        awaited: Vec<(ShardId, u64)>,
+    ) {
+        let Received { id, send, .. } = *received;
+        self.queue.remove(cx, received);
+        let (from, to) = (Entity::decoded(send.from), Entity::decoded(send.to));
+        cx.tables.insert(
+            &UnconfirmedKey(id),
+            &Unconfirmed { send: TrackedSend { id, from, to }, awaited },
+        );
+        cx.output.note(SendNote::Ended(id));
+        cx.output.note(Note::Unconfirmed(id));
+    }
+
+    pub fn confirm(&mut self, cx: &mut Context, send: TrackedSend) -> Result<(), Damaged> {
+        if !self.add_to_receipts(cx, send.id)? {
+            self.reports.push(Report { send, refusal: None });
+        }
+        Ok(())
+    }
+
+    /// Returns false if no more receipts are made for this committed send's stream.
+    #[inline]
+    fn add_to_receipts(&mut self, cx: &mut Context, id: SendId) -> Result<bool, Damaged> {
+        let open = self.cursor(cx, id.stream.from)?;
+        let is_own = id.stream.to == cx.entry.shard;
+        let row = open.slot.row.as_mut().filter(|row| is_own && row.epoch == id.stream.epoch);
+        let Some(row) = row else { return Ok(false) };
+        row.committed.insert(id.position);
+        open.is_changed = true;
+        Ok(true)
     }
 
     /// Ends a send for good, without a commit.
@@ -413,6 +443,7 @@ impl<'e> Inbox<'e> {
         let SendId { stream, position } = send.id;
         if cx.layout().routes.shard_of(&send.to) != cx.entry.shard
             || self.queue.find(cx, send.id)?.is_some()
+            || cx.tables.is_unconfirmed(send.id)?
         {
             return Ok(());
         }

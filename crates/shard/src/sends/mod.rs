@@ -27,7 +27,7 @@ mod sequels;
 pub(crate) mod timers;
 pub(crate) mod torn;
 
-pub(crate) use self::control::{ArchivedSpans, Control};
+pub(crate) use self::control::{ArchivedSpans, Control, SharedMessage};
 pub use self::distant::due_of;
 pub(crate) use self::fired::FiredTimers;
 pub use self::firing_order::{FiringOrder, NextTimers};

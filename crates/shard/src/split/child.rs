@@ -13,7 +13,8 @@ use crate::rows::{
     BookKey, BucketKey, ExtentKey, Home, HorizonKey, Inheritance, InheritanceKey, KeptKey, Layout,
     LossesKey, Queued, QueuedKey, ReachedKey, STAYING_PREFIXES, SearchedKey, SpanKey, decode,
 };
-use crate::sends::distant;
+use crate::sends::{Outbox, distant};
+use crate::shared;
 use crate::tables::Tables;
 
 /// Turns a fork of the parent into a shard that has no slots and no streams. It is the first thing
@@ -43,7 +44,9 @@ pub(super) fn inherit(
 ) -> Result<(), Damaged> {
     if inherits_from(cx, parent)? {
         for (table, key, value) in rows {
-            cx.tables.put_raw(table, &key, value.as_deref())?;
+            if !shared::inherit(cx, table, &key, value.as_deref())? {
+                cx.tables.put_raw(table, &key, value.as_deref())?;
+            }
             if table == Table::Ordered && value.is_some() {
                 distant::note_row(cx.tables, &key)?;
             }
@@ -52,7 +55,12 @@ pub(super) fn inherit(
     Ok(())
 }
 
-pub(super) fn adopt(cx: &mut Context, parent: ShardId, routes: SlotMap) -> Result<(), Damaged> {
+pub(super) fn adopt(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    parent: ShardId,
+    routes: SlotMap,
+) -> Result<(), Damaged> {
     if cx.layout().owned.is_some() {
         return Ok(());
     }
@@ -63,6 +71,7 @@ pub(super) fn adopt(cx: &mut Context, parent: ShardId, routes: SlotMap) -> Resul
     }
     cx.tables.remove(&InheritanceKey)?;
     cx.set_layout(Layout { owned: routes.range_of(cx.entry.shard), routes })?;
+    shared::note_adoption(cx, outbox)?;
     crate::sends::link_early_sends(cx)
 }
 

@@ -50,6 +50,9 @@ pub(super) fn follow_trace(
     outbox: &mut Outbox,
     send: Box<TrackedSend>,
 ) -> Result<(), Damaged> {
+    if cx.tables.is_unconfirmed(send.id)? {
+        return Ok(());
+    }
     let layout = cx.layout();
     let owner = layout.routes.shard_of(&send.to);
     // A taker that holds the entity has forgotten the split, and knows nothing of how the send ended.

@@ -86,7 +86,7 @@ pub(crate) fn receive(
             Control::Rerouted.send(cx, outbox, from)
         }
         Control::Rerouted => handover::note_rerouted(cx, from),
-        Control::Adopt(routes) => child::adopt(cx, from, routes),
+        Control::Adopt(routes) => child::adopt(cx, outbox, from, routes),
         Control::Claim(attempt) => copy::note_claim(cx, from, attempt),
         Control::Claimed(attempt) => {
             cx.output.note(Note::Cleared(from, attempt));
@@ -135,9 +135,10 @@ pub(crate) fn receive(
         | Control::DeleteAgain(_)
         | Control::Recovered(_)
         | Control::Unended(_)
+        | Control::Shared(_)
         | Control::CaughtUp(_) => unreachable!("it is not about a split"),
         Control::Forget => salvage::forget(cx),
-        Control::AdoptSalvaged(routes) => salvage::adopt(cx, routes),
+        Control::AdoptSalvaged(routes) => salvage::adopt(cx, outbox, routes),
     }
 }
 

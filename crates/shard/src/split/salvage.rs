@@ -21,6 +21,7 @@ use crate::rows::{
     SalvageKey, SearchedKey, Splitting, UnsettledRelease, UnsettledReleaseKey,
 };
 use crate::sends::{Control, Outbox, first_position, torn};
+use crate::shared;
 use crate::tables::Tables;
 
 pub(super) fn step(
@@ -262,12 +263,15 @@ pub(super) fn forget(cx: &mut Context) -> Result<(), Damaged> {
 }
 
 /// If this shard has split again in commits that it has lost, its leader goes on to salvage that split.
-pub(super) fn adopt(cx: &mut Context, routes: SlotMap) -> Result<(), Damaged> {
+pub(super) fn adopt(cx: &mut Context, outbox: &mut Outbox, routes: SlotMap) -> Result<(), Damaged> {
     if cx.layout().owned.is_some() {
         return Ok(());
     }
     let owned = routes.origin_of(cx.entry.shard).map(|(_, given)| given);
     reroute(cx, routes)?;
     cx.set_layout(Layout { routes: cx.layout().routes.clone(), owned })?;
+    shared::note_adoption(cx, outbox)?;
+    // It has deleted its copies, and its parent may have lost some.
+    shared::comparison::doubt_copies(cx)?;
     crate::sends::link_early_sends(cx)
 }

@@ -4,6 +4,7 @@ mod conclusions;
 mod expiry;
 mod ordered;
 mod overlay;
+mod shared;
 mod spans;
 mod state;
 mod subtotal;
@@ -18,6 +19,7 @@ use smallvec::SmallVec;
 use twinrun_proto::commits::Erasable;
 use twinrun_proto::disk::{self, Damaged, Hasher, Row, Store, Table};
 use twinrun_proto::fault::Faults;
+use twinrun_proto::shared::SharedTable;
 use twinrun_proto::{Entity, InvocationId, Seal, codec};
 
 use self::expiry::DatedChanges;
@@ -107,6 +109,8 @@ pub struct Tables {
     /// As the overlay shows it. `None` until it has been read.
     key_window: Option<KeyWindow>,
     dated_changes: DatedChanges,
+    /// `None` until it has been read.
+    shared: Option<SharedTable>,
     /// `None` until the store has been asked.
     may_have_locks: Option<bool>,
     faults: Faults,
@@ -130,6 +134,7 @@ impl Tables {
             unsplit: unsplit.into(),
             key_window: None,
             dated_changes: DatedChanges::new(),
+            shared: None,
             may_have_locks: None,
             faults,
             earlier: Map::default(),
@@ -169,6 +174,7 @@ impl Tables {
         self.overlay.roll_back(index);
         self.subtotal.roll_back(index);
         (self.sum, self.layout, self.key_window) = (sum, None, None);
+        self.shared = None;
     }
 
     /// The rows that the entry being applied has changed so far, in the order of their last changes.
@@ -491,6 +497,9 @@ impl Tables {
         // `look_for_locks` asks only the store, which would not know of one that is written here.
         if table == Table::Metadata && key.first().is_some_and(|prefix| LOCKS.contains(prefix)) {
             self.may_have_locks = Some(true);
+        }
+        if table == Table::Metadata && key.first().is_some_and(|it| shared::PREFIXES.contains(it)) {
+            self.shared = None;
         }
         let address = self.address(table, key);
         let old = row_digest(address.seal, old);

@@ -12,10 +12,10 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Incident;
-use twinrun_proto::outcome::{Ending, Outcome};
+use twinrun_proto::outcome::{AttemptId, Ending, Outcome};
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
-use twinrun_proto::{codec, limits};
+use twinrun_proto::{Name, codec, limits};
 use twinrun_scheduler::{
     Agreed, Attestors, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket, TrialSide,
 };
@@ -88,11 +88,8 @@ impl<G: Guessed> Endings<'_, G> {
         Ok(())
     }
 
-    fn requeue(&mut self, Retry { id, arrived, .. }: Retry) {
-        let open = &self.queues.open;
-        if let Some(slot) = open.find(id).filter(|slot| open[*slot].arrived == arrived) {
-            self.queues.requeue(self.env.now.moment, slot);
-        }
+    fn requeue(&mut self, retry: Retry) {
+        self.queues.retry(self.env.now.moment, retry);
     }
 
     fn prelude_ended(&mut self, slot: Slot, end: PreludeEnd) {
@@ -113,6 +110,9 @@ impl<G: Guessed> Endings<'_, G> {
         let id = RunId::of(ended.ticket);
         // It is unknown if it became void while it was at its crew.
         let Some(run) = self.queues.runs.get_mut(id) else { return Ok(()) };
+        if !self.queues.shared.was_current(run.shared, ended.attestors.attempt.number) {
+            run.void_from = Some(run.logged);
+        }
         run.back = Some(Box::new(ended));
         self.settle(id)?;
         self.queues.note_held(id);
@@ -130,6 +130,7 @@ impl<G: Guessed> Endings<'_, G> {
         while let Some(id) = next
             && self.queues.runs.get(id).is_some_and(|run| run.back.is_some())
         {
+            self.proposal.shared = self.queues.runs[id].shared;
             match self.queues.dependency_of(id, |send| self.guesses.deadline(send)) {
                 Some(Dependency::EarlierRun) => break,
                 _ if !self.may_log(id, has_room == Some(id)) => break,
@@ -207,8 +208,10 @@ impl<G: Guessed> Endings<'_, G> {
         }
         // The steps after a send that turns out to need a prelude or a loan may have passed it, so they run again.
         let is_passed = |(slot, step): (&Slot, &Agreed)| {
-            matches!(step.uncommitted.as_deref(), Some(Ending::NeedsPrelude | Ending::Borrow(_)))
-                && self.queues.open[*slot].sender.is_some()
+            matches!(
+                step.uncommitted.as_deref(),
+                Some(Ending::NeedsPrelude | Ending::Borrow(_) | Ending::AwaitsShared { .. })
+            ) && self.queues.open[*slot].sender.is_some()
         };
         let passed = slots.iter().zip(agreed).position(is_passed);
         let is_whole = agreed.len() == slots.len()
@@ -394,6 +397,10 @@ impl<G: Guessed> Endings<'_, G> {
             Some(Ending::BadInput { what }) => {
                 return Err(Damaged(format!("every copy was given a bad {what}")));
             }
+            Some(Ending::AwaitsShared { kind }) => {
+                self.await_shared(slot, kind.clone(), attestors);
+                return Ok(());
+            }
             Some(unlogged) => {
                 match self.expiry(slot, unlogged) {
                     Some(time) => self.expire(slot, attestors, agreed, time),
@@ -418,6 +425,22 @@ impl<G: Guessed> Endings<'_, G> {
             self.queues.open[slot].set_aside(self.budget);
         }
         Ok(())
+    }
+
+    /// The wait uses up none of a suspended invocation's time, as it is no fault of its handler.
+    fn await_shared(&mut self, slot: Slot, kind: Name, by: &Attestors) {
+        let Invocation { request, arrived, stage, .. } = &self.queues.open[slot];
+        let waiting = self.waits.for_shared.entry(kind).or_default();
+        if *stage == Stage::Suspended {
+            return self.put_off(slot, String::new());
+        }
+        let AttemptId { shard, term, number } = by.attempt;
+        waiting.push(Retry {
+            ticket: Ticket { shard, term, number },
+            id: request.id(),
+            arrived: *arrived,
+        });
+        self.queues.keep_place(slot);
     }
 
     fn borrow(&mut self, slot: Slot, wanted: Wanted) {

@@ -9,6 +9,7 @@ use twinrun_scheduler::Retry;
 use crate::leader::budget::{Amount, Budget, Lines, Permit};
 use crate::leader::queues::{Queues, RunId};
 use crate::leader::sends::Inbox;
+use crate::leader::sharing::AwaitingShared;
 use crate::leader::until_proven::UntilProven;
 
 /// Knows which sends are still guesses.
@@ -36,6 +37,7 @@ pub struct Waits {
     pub(super) resumptions: VecDeque<(Moment, Entity)>,
     /// The sends that a fence has stopped, and when to look whether it is still up.
     pub(super) for_fences: Option<(Moment, Vec<Retry>)>,
+    pub for_shared: AwaitingShared,
     /// By sender: runs that are held for the proof of a guess, in the order of those sends.
     for_proofs: Vec<(ShardId, VecDeque<Held>)>,
     /// Runs with large outcomes. A burst of them, logged as it came back, would put every other item

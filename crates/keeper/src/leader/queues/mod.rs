@@ -13,6 +13,7 @@
 //! | `loans` | Lends and borrows the entities of atomic calls. |
 //! | `starting` | Hands runs to the scheduler, as far as the budget has room. |
 //! | `runs` | Follows each run until it is confirmed or void. |
+//! | `shared` | Says which table of shared data each run has. |
 //! | `slow` | Finds the work that waits long, for the budget to set aside. |
 
 mod arrivals;
@@ -24,6 +25,7 @@ mod prefetch;
 mod preludes;
 mod queue;
 mod runs;
+mod shared;
 mod slow;
 mod starting;
 mod suspensions;
@@ -35,7 +37,7 @@ use slotmap::SlotMap;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Moment, ShardId};
-use twinrun_scheduler::JobStep;
+use twinrun_scheduler::{JobStep, Retry};
 use twinrun_shard::Tables;
 use twinrun_shard::split::Layout;
 
@@ -47,6 +49,7 @@ use self::preludes::Preludes;
 pub use self::queue::RunId;
 use self::queue::WaitingSend;
 pub use self::runs::{Dependency, Remainder, Running};
+use self::shared::SharedTables;
 pub use self::slow::STUCK_CALLS;
 use self::slow::SlowCalls;
 pub use self::suspensions::Suspensions;
@@ -60,6 +63,7 @@ pub struct Queues {
     pub open: Open,
     pub runs: SlotMap<RunId, Running>,
     pub loans: Loans,
+    pub shared: SharedTables,
     entities: Entities,
     preludes: Preludes,
     slow_calls: SlowCalls,
@@ -98,6 +102,7 @@ impl Queues {
             open,
             runs: SlotMap::default(),
             loans: Loans::default(),
+            shared: SharedTables::default(),
             entities: Entities::default(),
             preludes: Preludes::new(office),
             slow_calls: SlowCalls::default(),
@@ -182,6 +187,13 @@ impl Queues {
         }
         self.void_step(self.entities.find(name_of(&invocation))?, slot);
         Some(invocation)
+    }
+
+    /// Puts an invocation that had to wait back in line, unless it has been closed meanwhile.
+    pub fn retry(&mut self, now: Moment, Retry { id, arrived, .. }: Retry) {
+        if let Some(slot) = self.open.find(id).filter(|slot| self.open[*slot].arrived == arrived) {
+            self.requeue(now, slot);
+        }
     }
 
     /// A retry that had to wait may start.

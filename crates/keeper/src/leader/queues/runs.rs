@@ -13,7 +13,7 @@
 use slotmap::{Key, KeyData};
 use twinrun_proto::stream::SendId;
 use twinrun_proto::worker::Predecessor;
-use twinrun_proto::{Moment, ShardId};
+use twinrun_proto::{Moment, Seal, ShardId};
 use twinrun_scheduler::{RunEnded, Scheduler, Stop, Ticket};
 
 use super::entities::QueueId;
@@ -40,6 +40,8 @@ pub struct Running {
     /// It runs on borrowed states, which must not be returned meanwhile. No run may follow it, as a
     /// crew does not keep what it writes to them.
     pub has_loans: bool,
+    /// The digest of its shared data.
+    pub shared: Seal,
     /// `None` while it is at its crew.
     pub back: Option<Box<RunEnded>>,
 }

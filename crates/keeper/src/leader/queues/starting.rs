@@ -190,8 +190,18 @@ impl Queues {
             return Ok(());
         }
         let (steps, (logged, void_from, has_loans, back)) = (slots, Default::default());
-        let run =
-            Running { queue: id, steps, logged, void_from, permits, is_closed, has_loans, back };
+        let shared = self.shared.current.digest();
+        let run = Running {
+            queue: id,
+            steps,
+            logged,
+            void_from,
+            permits,
+            is_closed,
+            has_loans,
+            shared,
+            back,
+        };
         let run = self.runs.insert(run);
         self.entities[id].running.push(run);
         let state_bytes = self.hand_in(env.now.moment, run, start, resumed, scheduler, tables)?;
@@ -235,7 +245,7 @@ impl Queues {
         let past = with_build.as_ref().unwrap_or(past);
         let ticket = id.ticket(self.office);
         let mut run_on = |input: Input| {
-            scheduler.run(Job { ticket, input, steps, past });
+            scheduler.run(Job { ticket, input, steps, past, shared: &self.shared.current });
             if let Input::Record(record) = input { Some(record.len()) } else { None }
         };
         Ok(match start {
